@@ -15,8 +15,9 @@ using Peer = std::uint32_t;
 inline constexpr Peer kFirstClient = 1U << 16;
 constexpr bool is_client(Peer peer) { return peer >= kFirstClient; }
 
-// Separate connections, so that a frame never queues behind a checkpoint.
-enum class Channel : std::uint8_t { kUrgent, kBulk };
+// The first two are separate connections, so that nothing urgent queues behind a checkpoint. A datagram is
+// one packet that nobody acknowledges or repeats, so losing it holds up no later message.
+enum class Channel : std::uint8_t { kUrgent, kBulk, kDatagram };
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
 
@@ -36,8 +37,11 @@ class Host {
   // Messages on one channel to one peer arrive whole, in order and at most once. Any may be lost: those to
   // an unreachable peer are dropped, not kept. A client has one connection, so its channel is ignored.
   // Never to the sender itself.
+  //
+  // Datagrams are whole and arrive at most once too, but in any order, and nobody is told of a lost one.
+  // The urgent connection takes those that do not fit a packet, and all while packets do not get through.
   virtual void send(Peer to, Channel channel, Bytes message) = 0;
-  // Bytes given to send() that the network has not taken yet.
+  // Bytes given to send() that the network has not taken yet. Datagrams count as urgent.
   virtual std::size_t backlog(Peer to, Channel channel) = 0;
   // Delays all later messages between nodes by `delay` plus up to `jitter`, keeping their order.
   virtual void delay_links(Nanos delay, Nanos jitter) = 0;

@@ -32,7 +32,7 @@ Network::Network(asio::io_context& io, const HostOptions& options, std::uint64_t
 
 Link& Network::link(NodeId node, Channel channel) {
   MYELIN_CHECK(node < links_.size() && node != station_.self);
-  if (station_.self == kNoNode) channel = Channel::kUrgent;
+  if (station_.self == kNoNode || channel == Channel::kDatagram) channel = Channel::kUrgent;
   auto& link = links_[node][static_cast<std::size_t>(channel)];
   if (!link) link = std::make_unique<Link>(station_, node, channel, addresses_[node]);
   return *link;

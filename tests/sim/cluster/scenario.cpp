@@ -67,6 +67,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   if (mode == Mode::kFailover) {
     // A round trip of 1 to 2 ms, and syncs as they were measured: 0.4 ms, and now and then many.
     scenario.wires = {.delay = random.between(500, 800) * kMicrosecond, .jitter = 200 * kMicrosecond};
+    scenario.wires.datagram_loss_chance = 0.001;
     scenario.speed = {.compute = 20 * kMicrosecond,
                       .step = random.between(50, 400) * kMicrosecond,
                       .compute_threads = 8,
@@ -84,6 +85,9 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
                     .compute_threads = static_cast<unsigned>(random.between(1, 4)),
                     .sync = random.spread(100, 3000) * kMicrosecond,
                     .long_sync_chance = random.one_of({0.0, 0.001, 0.02})};
+  scenario.wires.datagram_loss_chance = random.one_of({0.0, 0.001, 0.02, 0.1});
+  scenario.wires.datagram_late_chance = random.one_of({0.0, 0.001, 0.02});
+  scenario.wires.datagram_bytes = random.one_of({0, 100, 1400, 1400, 60'000});
   return scenario;
 }
 

@@ -11,7 +11,8 @@ bool Network::reaches(const Machine& from, const Machine& to) const {
 }
 
 Network::Route Network::route(const Machine& from, Peer to, Channel channel) const {
-  return {from.id(), to, from.id() < nodes_ && !is_client(to) ? channel : Channel::kUrgent};
+  const bool bulk = from.id() < nodes_ && !is_client(to) && channel == Channel::kBulk;
+  return {from.id(), to, bulk ? Channel::kBulk : Channel::kUrgent};
 }
 
 Connection* Network::connect(Machine& from, Peer to, Channel channel) {
@@ -46,6 +47,8 @@ void Network::send(Machine& from, Peer to, Channel channel, Bytes message) {
   if (from.id() < nodes_ && !is_client(to)) {
     if (random.chance(wires.loss_chance)) return;
     arrival += from.link_delay_ + random.between(0, from.link_jitter_);
+    if (channel == Channel::kDatagram && takes_datagram(*connection, from, message.size()))
+      return send_datagram(*connection, from, arrival, std::move(message));
   }
   if (random.chance(wires.stall_chance)) arrival += random.between(0, wires.stall);
   Connection::End& end = connection->other(connection->end_at(from));
@@ -55,6 +58,28 @@ void Network::send(Machine& from, Peer to, Channel channel, Bytes message) {
   end.unread += message.size();
   end.incoming.push_back({arrival, std::move(message)});
   if (end.incoming.size() == 1) deliver_at(arrival, *connection, end);
+}
+
+// A real host notices a cut after a while, and turns to the connection.
+bool Network::takes_datagram(Connection& connection, const Machine& from, std::size_t bytes) {
+  const Connection::End& far = connection.other(connection.end_at(from));
+  if (bytes > wires.datagram_bytes || far.life == 0) return false;
+  return reaches(from, *far.machine) || timeline_.random().chance(0.5);
+}
+
+void Network::send_datagram(Connection& connection, const Machine& from, Nanos arrival, Bytes message) {
+  Random& random = timeline_.random();
+  if (random.chance(wires.datagram_loss_chance)) return;
+  if (random.chance(wires.datagram_late_chance)) arrival += random.between(0, wires.stall);
+  arrival += wires.per_kilobyte * static_cast<Nanos>(message.size()) / 1024;
+  timeline_.at(arrival, [this, over = connection.shared_from_this(), &from, message = std::move(message)] {
+    Connection::End& end = over->other(over->end_at(from));
+    Machine& to = *end.machine;
+    if (over->broke != kNever || !reaches(from, to) || !to.running() || end.life != to.life()) return;
+    timeline_.add_to_trace(message);
+    end.unread += message.size();
+    to.take({.peer = end.peer, .message = message, .over = over});
+  });
 }
 
 void Network::deliver_at(Nanos time, Connection& connection, Connection::End& end) {

@@ -18,6 +18,9 @@ struct Wires {
   Nanos timeout = 2 * kSecond;       // after which a connection that makes no progress breaks
   Nanos redial = 10 * kMillisecond;  // for so long after a break, messages are dropped
   std::size_t buffer = 64 << 10;     // the unread bytes that a connection takes before there is a backlog
+  double datagram_loss_chance = 0;
+  double datagram_late_chance = 0;    // that one takes up to `stall` longer, and is overtaken
+  std::size_t datagram_bytes = 1400;  // a larger one goes over the urgent connection
 };
 
 // As with TCP, messages wait in order behind a cut, and a break loses those that have not arrived.
@@ -76,6 +79,8 @@ class Network {
   Route route(const Machine& from, Peer to, Channel channel) const;
   Connection* connect(Machine& from, Peer to, Channel channel);
   bool reaches(const Machine& from, const Machine& to) const;
+  bool takes_datagram(Connection& connection, const Machine& from, std::size_t bytes);
+  void send_datagram(Connection& connection, const Machine& from, Nanos arrival, Bytes message);
   void deliver_at(Nanos time, Connection& connection, Connection::End& end);
   void deliver(Connection& connection, Connection::End& end);
   void sever(Connection& connection, Nanos notice);

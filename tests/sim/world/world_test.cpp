@@ -16,7 +16,7 @@ struct Counter final : Actor {
   Nanos poll() override {
     if (!sends) return kNever;
     if (host.now() >= due) {
-      host.send(0, Channel::kUrgent, {static_cast<std::uint8_t>(sent), static_cast<std::uint8_t>(sent >> 8)});
+      host.send(0, channel, {static_cast<std::uint8_t>(sent), static_cast<std::uint8_t>(sent >> 8)});
       ++sent;
       due = host.now() + kMillisecond;
     }
@@ -25,6 +25,7 @@ struct Counter final : Actor {
 
   Host& host;
   bool sends;
+  Channel channel = Channel::kUrgent;
   Nanos due = 0;
   int sent = 0;
   int disconnections = 0;
@@ -51,6 +52,19 @@ TEST(World, KeepsOrderThroughResetsAndRepeatsItself) {
   };
   EXPECT_EQ(trace_of(1), trace_of(1));
   EXPECT_NE(trace_of(1), trace_of(2));
+}
+
+TEST(World, LosesAndReordersDatagramsButRepeatsNone) {
+  World world(1, 2);
+  world.network().wires = {.jitter = 5 * kMillisecond, .datagram_loss_chance = 0.1};
+  const Counter& receiver = start(world[0]);
+  Counter& sender = start(world[1]);
+  sender.channel = Channel::kDatagram;
+  world.run_for(2 * kSecond);
+  EXPECT_FALSE(std::ranges::is_sorted(receiver.heard));
+  EXPECT_EQ(std::set(receiver.heard.begin(), receiver.heard.end()).size(), receiver.heard.size());
+  EXPECT_NEAR(receiver.heard.size(), 0.9 * sender.sent, 60);
+  EXPECT_EQ(sender.disconnections, 0);
 }
 
 TEST(World, ShortCutsAndPausesOnlyDelay) {
