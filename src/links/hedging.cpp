@@ -13,6 +13,10 @@ constexpr Nanos kLatePatience = 500 * kMicrosecond;
 // After a suspicion that came to nothing the whole run is probably late, and only a longer silence counts.
 constexpr Nanos kRespite = 400 * kMillisecond;
 constexpr Nanos kRespitePatience = 7 * kMillisecond;
+// But a slow node's twin may not have been far enough ahead yet. While the run is all but on time, each step
+// further behind earns another look.
+constexpr Nanos kSlipStep = 3 * kMillisecond;
+constexpr Nanos kAllButOnTime = 8 * kMillisecond;
 
 constexpr Tick kHurriedMargin = 3;
 constexpr Tick kCalmMargin = 2 * kLazyBatch;
@@ -58,17 +62,20 @@ void Hedging::starved(NodeId preferred, Tick tick, Nanos since) {
     lazy_until_ = context_.now + kLazyTime;
   }
 
-  const Suspicion& suspicion = suspicions_[preferred];
+  Suspicion& suspicion = suspicions_[preferred];
   if (context_.now < suspicion.until) return;
   Nanos at = std::max(since, suspicion.heard) + kCalmPatience;
   if (paced && !mirrored_) {
-    const bool respite = !suspicion.borne_out && context_.now < suspicion.until + kRespite;
+    const bool slipped = suspicion.overdue < kAllButOnTime && overdue > suspicion.overdue + kSlipStep;
+    const bool respite = !suspicion.borne_out && !slipped && context_.now < suspicion.until + kRespite;
     at = std::max(since, suspicion.heard) + (respite ? kRespitePatience : kHurriedPatience);
     if (!respite && overdue > -options.lead / 2) at = std::min(at, since + kLatePatience);
   }
   // The node may be sending every link but this one, if its copy of the sender is catching up.
   at = std::min(at, since + 2 * kCalmPatience);
-  if (context_.reached(at)) suspect(preferred, false);
+  if (!context_.reached(at)) return;
+  suspicion.overdue = overdue;
+  suspect(preferred, false);
 }
 
 void Hedging::overtaken(NodeId preferred, Tick ticks) {

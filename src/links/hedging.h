@@ -38,6 +38,7 @@ class Hedging {
     Nanos until = INT64_MIN;
     Nanos heard = INT64_MIN;  // the node's last frame
     bool borne_out = true;    // the other copies were ahead last time
+    Nanos overdue = 0;  // how late the module was that raised it
   };
 
   void suspect(NodeId node, bool with_proof);
