@@ -12,7 +12,7 @@ constexpr double kCrowdedMessages = 16;
 constexpr double kImbalanceTolerated = 0.04;
 constexpr double kSlightImbalancePrice = 5;
 constexpr double kOverloadPrice = 250;
-constexpr double kUnderloadPrice = 60;
+constexpr double kUnderloadPrice = 120;
 
 double traffic_price(double messages) { return messages / 2 * (1 + messages / kCrowdedMessages); }
 
@@ -24,7 +24,7 @@ double cut_price(Tick reach) { return 2 / static_cast<double>(reach * reach * re
 Layout::Layout(const Problem& problem, std::vector<Pair> homes, const std::vector<NodeId>& in_use)
     : problem_(problem),
       homes_(std::move(homes)),
-      channels_(problem.nodes.size() * problem.nodes.size()),
+      channel_of_(problem.nodes.size() * problem.nodes.size()),
       traffic_(problem.nodes.size()),
       work_(problem.nodes.size()) {
   double threads = 0;
@@ -44,28 +44,20 @@ void Layout::move(ModuleId module, Pair to) {
 }
 
 double Layout::sent_per_tick(NodeId node) const {
-  int total = 0;
-  for (const Channel& channel : std::span(channels_).subspan(node * work_.size(), work_.size()))
-    total += rate(channel);
+  std::int64_t total = 0;
+  for (const std::uint32_t channel : std::span(channel_of_).subspan(node * work_.size(), work_.size()))
+    total += channels_[channel].rate();
   return static_cast<double>(total) / kPeriod;
 }
 
 Tick Layout::batch(NodeId from, NodeId to) const {
-  const int messages = rate(channels_[from * work_.size() + to]);
-  return messages == 0 ? 0 : kPeriod / messages;
+  return channels_[channel_of_[from * work_.size() + to]].batch();
 }
 
 unsigned Layout::heard_copy(const Link& link, unsigned copy) const {
   const bool other_is_local =
       problem_.copies == 2 && homes_[link.source][1 - copy] == homes_[link.target][copy];
   return other_is_local ? 1 - copy : copy;
-}
-
-int Layout::rate(const Channel& channel) {
-  int messages = 0;
-  for (int size = kBatchSizes - 1; size >= 0; --size)
-    messages = channel[size] != 0 ? kPeriod >> size : messages;
-  return messages;
 }
 
 void Layout::count_module(ModuleId module, int sign) {
@@ -84,24 +76,30 @@ void Layout::count_work(ModuleId module, int sign) {
 }
 
 void Layout::count_link(const Link& link, int sign) {
-  const int size = std::countr_zero(static_cast<unsigned>(batch_ticks(link.reach)));
+  const Tick batch = batch_ticks(link.reach);
   const double cut = sign * cut_price(link.reach);
   for (unsigned copy = 0; copy < problem_.copies; ++copy) {
     const NodeId from = homes_[link.source][heard_copy(link, copy)];
     const NodeId to = homes_[link.target][copy];
     if (from == to) continue;
-    Channel& channel = channels_[from * work_.size() + to];
-    const int before = rate(channel);
-    channel[size] += sign;
+    std::uint32_t& index = channel_of_[from * work_.size() + to];
+    if (index == 0) {
+      index = channels_.size();
+      channels_.emplace_back();
+    }
+    Channel& channel = channels_[index];
+    const std::int64_t before = channel.rate();
+    channel.links[batch] += sign;
+    if (channel.links[batch] == (sign > 0 ? 1 : 0)) channel.batches ^= std::uint64_t{1} << batch;
     cost_ += cut;
-    if (const int change = rate(channel) - before; change != 0) {
+    if (const std::int64_t change = channel.rate() - before; change != 0) {
       add_traffic(from, change);
       add_traffic(to, change);
     }
   }
 }
 
-void Layout::add_traffic(NodeId node, int change) {
+void Layout::add_traffic(NodeId node, std::int64_t change) {
   const double before = traffic_price(static_cast<double>(traffic_[node]) / kPeriod);
   traffic_[node] += change;
   cost_ += traffic_price(static_cast<double>(traffic_[node]) / kPeriod) - before;

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "placement/batch.h"
 #include "placement/placement.h"
 
 namespace myelin {
@@ -38,23 +39,27 @@ class Layout {
 
  private:
   // Rates count messages in this many ticks, which makes them whole numbers.
-  static constexpr int kPeriod = batch_ticks(kMaxDelay);
-  static constexpr int kBatchSizes = std::bit_width(static_cast<unsigned>(kPeriod));
+  static constexpr std::int64_t kPeriod = 720'720;
 
-  // The links that share the messages from one node to another, by the logarithm of their batch.
-  using Channel = std::array<std::int32_t, kBatchSizes>;
-  static int rate(const Channel& channel);
+  // The links that share the messages from one node to another.
+  struct Channel {
+    std::array<std::int32_t, kLongestBatch + 1> links{};  // by batch
+    std::uint64_t batches = 0;                            // a bit for each that has links
+    Tick batch() const { return batches == 0 ? 0 : std::countr_zero(batches); }
+    std::int64_t rate() const { return batches == 0 ? 0 : kPeriod / batch(); }
+  };
 
   void count_module(ModuleId module, int sign);
   void count_work(ModuleId module, int sign);
   void count_link(const Link& link, int sign);
-  void add_traffic(NodeId node, int change);
+  void add_traffic(NodeId node, std::int64_t change);
   double imbalance(NodeId node) const;
 
   Problem problem_;
   std::vector<Pair> homes_;
-  std::vector<Channel> channels_;  // by sender, then receiver
-  std::vector<int> traffic_;       // by node: the rate of messages in and out
+  std::vector<Channel> channels_ = {Channel{}};  // the first stands for all that never had a link
+  std::vector<std::uint32_t> channel_of_;        // by sender, then receiver
+  std::vector<std::int64_t> traffic_;            // by node: the rate of messages in and out
   std::vector<double> work_;
   double fair_work_per_thread_ = 0;
   double mean_threads_ = 0;

@@ -2,17 +2,11 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <string>
 
 #include "model/wiring.h"
 
 namespace myelin {
-
-// The most ticks that a link's spikes may be held back to share a message.
-constexpr Tick batch_ticks(Tick reach) {
-  return static_cast<Tick>(std::bit_floor(static_cast<std::uint64_t>(std::clamp<Tick>(reach / 2, 1, 8))));
-}
 
 inline constexpr unsigned kMaxThreads = 1024;
 

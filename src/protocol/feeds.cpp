@@ -1,18 +1,8 @@
 #include "protocol/feeds.h"
 
-#include "placement/placement.h"
+#include "placement/batch.h"
 
 namespace myelin {
-namespace {
-
-// Placement reckons with batch_ticks. A long link can wait longer, and still leave its hop more time than a
-// tight one has.
-Tick batch_of(const Link& link) {
-  constexpr Tick kKeptForTheHop = 4;
-  return std::max(batch_ticks(link.reach), std::min(link.reach - kKeptForTheHop, kLazyBatch));
-}
-
-}  // namespace
 
 Bytes Feed::encode(const Raster& raster) const {
   return kind == Kind::kLink ? encode_spikes(raster, width) : encode_values(raster);
@@ -38,8 +28,8 @@ Feeds::Feeds(const Model& model, const Wiring& wiring)
                       .source = link.source,
                       .target = link.target,
                       .reach = link.reach,
-                      .batch = batch_of(link),
-                      .calm_batch = std::max(batch_of(link), std::min<Tick>(link.reach - 1, 2)),
+                      .batch = batch_ticks(link.reach),
+                      .calm_batch = calm_batch_ticks(link.reach),
                       .width = model.modules[link.source].size(),
                       .senders = link.senders});
   }

@@ -32,10 +32,11 @@ Model busy_brain(NeuronId size = 100'000) {
   return model;
 }
 
-TEST(BatchTicks, IsThePowerOfTwoWithinHalfTheReach) {
-  for (const auto& [reach, batch] :
-       std::map<Tick, Tick>{{1, 1}, {3, 1}, {4, 2}, {7, 2}, {8, 4}, {15, 4}, {16, 8}, {256, 8}}) {
-    EXPECT_EQ(batch_ticks(reach), batch) << reach;
+TEST(BatchTicks, NeverHoldBackWhatTheTargetNeedsNext) {
+  for (Tick reach = 1; reach <= kMaxDelay + 1; ++reach) {
+    EXPECT_GE(batch_ticks(reach), 1) << reach;
+    EXPECT_GE(calm_batch_ticks(reach), batch_ticks(reach)) << reach;
+    EXPECT_LE(calm_batch_ticks(reach), std::min(reach, kLongestBatch)) << reach;
   }
 }
 
