@@ -27,12 +27,13 @@ ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) 
 
 }  // namespace
 
-Bytes ModuleEngine::save() const {
+Bytes ModuleEngine::save(Bytes room) const {
   Header header{kNumericsVersion, tick_, first_tick_, stimuli_.held(), readout_.rates()};
   for (const History& history : histories_) header.histories.push_back(history.ticks());
   const Bytes encoded = encode(header);
   const std::vector<std::uint64_t> length = {encoded.size()};
-  Bytes bytes;
+  Bytes bytes = std::move(room);
+  bytes.clear();
   bytes.reserve(sizeof length[0] + encoded.size() + state_.arrays() * layout_.slots() * sizeof(float));
   append(bytes, bytes_of(length));
   append(bytes, encoded);

@@ -51,7 +51,8 @@ class Engine {
   virtual void step(const Intake& intake, TickOutput& output, Parallel& parallel) = 0;
 
   // The whole changing state, with the tick and the spikes under way: the same bytes on every copy.
-  virtual Bytes save() const = 0;
+  // The memory of `room` is used for them, if there is enough.
+  virtual Bytes save(Bytes room) const = 0;
   // Goes to a saved state, earlier or later. Throws DecodeError.
   virtual void load(ByteView state) = 0;
   // A hash of that state, the same on every copy. Called every 32 ticks.

@@ -18,7 +18,7 @@ class ModuleEngine final : public Engine {
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
 
   // In checkpoint.cpp.
-  Bytes save() const override;
+  Bytes save(Bytes room) const override;
   void load(ByteView state) override;
   Digest digest(Parallel& parallel) const override;
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "node/pacer.h"
 
@@ -55,25 +56,25 @@ void Runner::for_each_source(const auto& visit) {
 
 void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done) {
   busy_ = true;
-  const auto error = std::make_shared<std::string>();
+  if (!checkpoint_room_.empty()) stepper_->checkpoint_room = std::exchange(checkpoint_room_, {});
   context_.host.compute(
       rank,
-      [stepper = stepper_, work = std::move(work), error](Parallel& parallel) {
+      [stepper = stepper_, work = std::move(work), error = error_](Parallel& parallel) {
         try {
           work(*stepper, parallel);
         } catch (const DecodeError& malformed) {
           *error = malformed.what();
         }
       },
-      lifeline_.guard([this, generation = generation_, done = std::move(done), error] {
+      lifeline_.guard([this, generation = generation_, done = std::move(done)] {
         busy_ = false;
         context_.now = context_.host.now();
         projected_.computing_to = 0;
         outlets_.touch();
-        if (!error->empty()) {
+        if (!error_->empty()) {
           context_.failure = fmt::format("the log of module {} on {} cannot be used: {}",
                                          context_.run->model.modules[module_].name,
-                                         context_.run->nodes[context_.self].name, *error);
+                                         context_.run->nodes[context_.self].name, std::exchange(*error_, {}));
           start_over();
         }
         if (generation == generation_) done();
@@ -184,7 +185,19 @@ void Runner::computed(Tick stop) {
     source.extend(fresh, stop);
     source.drop_before(forget);
   });
-  if (stepper_->block) take_block();
+  if (!stepper_->block) return;
+  take_block();
+  make_checkpoint_room();
+}
+
+// Touching fresh memory can take 20 times as long as copying the state into it, and both copies of a module
+// would stall at the same tick. The archive's thread does it, since no tick waits for that one.
+void Runner::make_checkpoint_room() {
+  const std::size_t bytes = stepper_->upcoming_checkpoint_bytes();
+  if (bytes == 0) return;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive, [bytes](Files& /*unused*/) { return Bytes(bytes); },
+      [this](Bytes room, const std::string& /*error*/) { checkpoint_room_ = std::move(room); });
 }
 
 void Runner::take_block() {

@@ -37,6 +37,7 @@ class Runner {
   void compute(Tick stop, BlockPtr logged);
   void computed(Tick stop);
   void take_block();
+  void make_checkpoint_room();
   void offer_feeds(bool offered);
   void for_each_source(const auto& visit);
 
@@ -60,6 +61,8 @@ class Runner {
   std::vector<FeedSource> actuators_;
   std::vector<std::int32_t> lateness_us_;  // of the open block
   msg::ClockReading finished_;
+  Bytes checkpoint_room_;
+  std::shared_ptr<std::string> error_ = std::make_shared<std::string>();  // of the last job
   Lifeline lifeline_;
 };
 

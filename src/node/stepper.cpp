@@ -40,6 +40,7 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
 void Stepper::build(Parallel& parallel) {
   engine_.reset();
   engine_ = Engine::build(run_->model, run_->wiring, module_, {run_->options.first_tick, threads_}, parallel);
+  checkpoint_bytes_ = engine_->save({}).size();
 }
 
 void Stepper::load(const Checkpoint& from, Parallel& parallel) {
@@ -134,9 +135,15 @@ void Stepper::close_block(Parallel& parallel) {
   open_.record.shrink_to_fit();
   block = std::make_shared<Block>(std::move(open_));
   if (checkpoint_due(module_, tick())) {
-    checkpoint = std::make_shared<Checkpoint>(Checkpoint{module_, tick(), digest_, engine_->save()});
+    checkpoint = std::make_shared<Checkpoint>(
+        Checkpoint{module_, tick(), digest_, engine_->save(std::move(checkpoint_room))});
+    checkpoint_bytes_ = checkpoint->state.size();
   }
   open_block();
+}
+
+std::size_t Stepper::upcoming_checkpoint_bytes() const {
+  return checkpoint_due(module_, open_.to()) ? checkpoint_bytes_ + checkpoint_bytes_ / 8 : 0;
 }
 
 void Stepper::recall(const std::vector<BlockPtr>& blocks) {

@@ -24,6 +24,10 @@ class Stepper {
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
   void recall(const std::vector<BlockPtr>& blocks);
 
+  // If the open block ends with a checkpoint, about how many bytes that will take. Otherwise 0.
+  std::size_t upcoming_checkpoint_bytes() const;
+  Bytes checkpoint_room;  // memory for it, if any has been made ready
+
   // What the last call gave.
   Raster projected;               // the spikes that may cross a link
   std::vector<Raster> actuators;  // for each of the module's
@@ -45,6 +49,7 @@ class Stepper {
   std::vector<NeuronRange> projecting_;  // one range around all senders, or none
 
   std::unique_ptr<Engine> engine_;
+  std::size_t checkpoint_bytes_ = 0;  // of the last
   Intake step_intake_;
   TickOutput output_;
 

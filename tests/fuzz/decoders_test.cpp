@@ -90,7 +90,7 @@ TEST(FuzzDecoders, Checkpoint) {
   };
   const auto original = build();
   step(*original);
-  const Bytes state = original->save();
+  const Bytes state = original->save({});
   std::uint64_t length = 0;
   std::memcpy(&length, state.data(), sizeof length);
   const auto arrays = state.begin() + sizeof length + length;

@@ -28,9 +28,9 @@ class WatchedEngine final : public Engine {
     if (cluster.on_step) cluster.on_step(now, output);
   }
   Tick tick() const override { return engine_->tick(); }
-  Bytes save() const override {
+  Bytes save(Bytes room) const override {
     if (const auto& tell = Cluster::current()->on_checkpoint) tell(Machine::current()->id());
-    return engine_->save();
+    return engine_->save(std::move(room));
   }
   void load(ByteView state) override { engine_->load(state); }
   Digest digest(Parallel& parallel) const override { return engine_->digest(parallel); }

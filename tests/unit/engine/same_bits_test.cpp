@@ -85,7 +85,7 @@ TEST_P(SameBits, AsTheReferenceOnEveryInstructionSetAndThreadCount) {
       }
     }
     EXPECT_GT(events, 50'000U);
-    endings.emplace(run.engine(0)->save(), run.digests(), events);
+    endings.emplace(run.engine(0)->save({}), run.digests(), events);
   }
   EXPECT_EQ(endings.size(), 1U);
 }
@@ -98,8 +98,8 @@ TEST_P(SameBits, AfterLoadingACheckpointIntoAnyEngine) {
   Lockstep restarted(model, {first_tick, 2}, serial, serial);
   for (Tick tick = 0; tick < kTicks; ++tick) {
     const ModuleId module = tick % model.modules.size();
-    const Bytes saved = restarted.engine(module)->save();
-    ASSERT_EQ(saved, unbroken.engine(module)->save());
+    const Bytes saved = restarted.engine(module)->save({});
+    ASSERT_EQ(saved, unbroken.engine(module)->save({}));
     if (tick < 12)
       restarted.engine(module) = Engine::build(model, restarted.wiring(), module, {0, 3}, serial);
     restarted.engine(module)->load(saved);
@@ -177,7 +177,7 @@ Digest digest_after_a_while() {
   Serial serial;
   Lockstep run(model, {}, serial, serial);
   for (Tick tick = 0; tick < kTicks; ++tick) step(run);
-  return hash(run.engine(0)->save(), hash(bytes_of(run.digests())));
+  return hash(run.engine(0)->save({}), hash(bytes_of(run.digests())));
 }
 
 TEST(Numerics, ChangeOnlyWithTheirVersion) {
@@ -214,26 +214,26 @@ class Checkpoints : public testing::Test {
 };
 
 TEST_F(Checkpoints, TakeAnEngineBack) {
-  const Bytes saved = engine.save();
+  const Bytes saved = engine.save({});
   const Digest digest = engine.digest(serial);
   for (Tick tick = 0; tick < 20; ++tick) step(run);
   EXPECT_NE(engine.digest(serial), digest);
   engine.load(saved);
   EXPECT_EQ(engine.digest(serial), digest);
-  EXPECT_EQ(engine.save(), saved);
+  EXPECT_EQ(engine.save({}), saved);
 }
 
 TEST_F(Checkpoints, ThatAreCutShortOrOfAnotherModuleAreRefusedAndChangeNothing) {
-  const Bytes saved = engine.save();
+  const Bytes saved = engine.save({});
   for (std::size_t size = 0; size < saved.size(); ++size) {
     ASSERT_THROW(engine.load(ByteView(saved).first(size)), DecodeError);
   }
-  EXPECT_THROW(engine.load(run.engine(1)->save()), DecodeError);
-  EXPECT_EQ(engine.save(), saved);
+  EXPECT_THROW(engine.load(run.engine(1)->save({})), DecodeError);
+  EXPECT_EQ(engine.save({}), saved);
 }
 
 TEST_F(Checkpoints, ThatAreDamagedAreRefusedOrShowInTheDigest) {
-  const Bytes saved = engine.save();
+  const Bytes saved = engine.save({});
   const Digest digest = engine.digest(serial);
   for (std::size_t place = 0; place < saved.size(); ++place) {
     Bytes damaged = saved;
