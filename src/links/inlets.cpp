@@ -7,9 +7,12 @@
 namespace myelin {
 namespace {
 
-// A subscription may have been lost, so a silent supplier is asked again.
-constexpr Nanos kStarvedAskGap = 10 * kMillisecond;
+// Frames and subscriptions may be lost, so a silent supplier is asked again: soon if a module waits for it,
+// and then ever less often, since the supplier is more likely late than deaf.
+constexpr Nanos kFirstAskGap = 3 * kMillisecond;
+constexpr Nanos kStarvedAskGap = 20 * kMillisecond;
 constexpr Nanos kAskGap = 100 * kMillisecond;
+constexpr Nanos kSweepGap = 20 * kMillisecond;
 
 }  // namespace
 
@@ -65,8 +68,7 @@ void Inlets::take(NodeId from, const Frame& frame) {
 
   const Tick mark = inlet.known.to();
   if (frame.from > mark) {
-    inlet.starved_at = context_.now;
-    sweep_at_ = std::min(sweep_at_, std::max(context_.now, supplier->contact + kStarvedAskGap));
+    if (context_.now >= supplier->asked + kFirstAskGap) ask(frame.feed, *supplier);
     return;
   }
   supplier->contact = context_.now;
@@ -84,12 +86,19 @@ void Inlets::take(NodeId from, const Frame& frame) {
 void Inlets::starved(FeedId feed, Tick tick, Nanos since) {
   Inlet& inlet = inlets_[feed];
   if (inlet.suppliers.empty()) return;
-  if (context_.reached(since + kStarvedAskGap)) {
-    inlet.starved_at = context_.now;
-    sweep_at_ = std::min(sweep_at_, context_.now + kStarvedAskGap);
+  for (Supplier& supplier : inlet.suppliers) {
+    const Nanos last = std::max(since, supplier.contact);
+    if (context_.reached(last + std::clamp(2 * (last - since), kFirstAskGap, kStarvedAskGap)))
+      ask(feed, supplier);
+    context_.wake_at(context_.now + kStarvedAskGap);
   }
   if (context_.run->feeds[feed].kind == Feed::Kind::kLink)
     hedging_.starved(inlet.suppliers.front().node, tick, since);
+}
+
+void Inlets::ask(FeedId feed, Supplier& supplier) {
+  supplier.asked = supplier.contact = context_.now;
+  wants_[supplier.node].wants.push_back({feed, inlets_[feed].known.to(), supplier.lazy});
 }
 
 bool Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const {
@@ -113,7 +122,7 @@ bool Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const {
 
 void Inlets::sweep() {
   const bool over = context_.progress.over();
-  sweep_at_ = context_.now + (over ? kAskGap : 2 * kStarvedAskGap);
+  sweep_at_ = context_.now + (over ? kAskGap : kSweepGap);
   std::vector<NodeId> nodes;
   std::vector<Supplier> suppliers;
   for (const FeedId feed : open_) {
@@ -132,11 +141,8 @@ void Inlets::sweep() {
     }
     inlet.suppliers = suppliers;
 
-    const Nanos gap = context_.now - kStarvedAskGap <= inlet.starved_at ? kStarvedAskGap : kAskGap;
     for (Supplier& supplier : inlet.suppliers) {
-      if (over || context_.now < supplier.contact + gap) continue;
-      supplier.contact = context_.now;
-      wants_[supplier.node].wants.push_back({feed, inlet.known.to(), supplier.lazy});
+      if (!over && context_.now >= supplier.contact + kAskGap) ask(feed, supplier);
     }
   }
 }
@@ -147,7 +153,7 @@ void Inlets::poll() {
   if (moved) hedging_.follow_placement();
   if (hedging_.take_risen() || moved || context_.now >= sweep_at_) sweep();
   context_.wake_at(sweep_at_);
-  for (auto& [node, subscribe] : wants_) context_.send(node, std::move(subscribe));
+  for (auto& [node, subscribe] : wants_) context_.send(node, std::move(subscribe), Channel::kDatagram);
   wants_.clear();
 }
 

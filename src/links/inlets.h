@@ -33,16 +33,17 @@ class Inlets {
     Tick delivered = 0;
     bool lazy = false;
     Nanos contact = INT64_MIN;  // when it was last asked, or sent a frame that fitted
+    Nanos asked = INT64_MIN;
   };
   struct Inlet {
     bool open = false;
     Raster known;
     std::vector<Supplier> suppliers;  // a link's preferred one is first
-    Nanos starved_at = INT64_MIN;
   };
 
   void take(NodeId from, const Frame& frame);
   void greet_other_copies(FeedId id);
+  void ask(FeedId feed, Supplier& supplier);
   void sweep();
   // Returns whether all but the first are lazy.
   bool choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const;

@@ -70,7 +70,7 @@ void Outlets::poll(Tick paced_limit) {
     }
     subscriber.due_since = kNever;
     subscriber.sent_at = context_.now;
-    context_.send(peer, gather(peer, subscriber));
+    context_.send(peer, gather(peer, subscriber), Channel::kDatagram);
   }
   touched_ = std::exchange(overflowed_, false);
   context_.wake_at(touched_ ? context_.now : look_again_at_);
