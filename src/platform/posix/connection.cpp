@@ -33,11 +33,13 @@ void Connection::greet(const Greeting& greeting) {
   write();
 }
 
-void Connection::establish(const Tolerance& tolerance, OnMessage on_message, OnClosed on_closed) {
+void Connection::establish(const Tolerance& tolerance, OnMessage on_message, OnClosed on_closed,
+                           OnMessage on_notice) {
   tolerance_ = tolerance;
   tune(socket_, tolerance_);
   deadline_.cancel();
   on_message_ = std::move(on_message);
+  on_notice_ = std::move(on_notice);
   on_closed_ = std::move(on_closed);
 }
 
@@ -92,6 +94,10 @@ bool Connection::deliver_some() {
     if (!message) {
       plaintext_ = tls_.decrypt();
       if (plaintext_.empty()) return false;
+    } else if (reader_.addressee() == Addressee::kTransport) {
+      MYELIN_WELL_FORMED(on_notice_ != nullptr);
+      ++delivered;
+      on_notice_(*message);
     } else if (established()) {
       ++delivered;
       on_message_(*message);

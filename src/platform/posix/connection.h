@@ -28,9 +28,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Calls no handler before it returns.
   void start(Opening opening);
   void greet(const Greeting& greeting);
-  void establish(const Tolerance& tolerance, OnMessage on_message, OnClosed on_closed);
+  // Without `on_notice`, a notice closes the connection.
+  void establish(const Tolerance& tolerance, OnMessage on_message, OnClosed on_closed,
+                 OnMessage on_notice = nullptr);
   bool established() const { return on_message_ != nullptr; }
 
+  Socket& socket() { return socket_; }
+  const TlsSession& tls() const { return tls_; }
   SendQueue& queue() { return queue_; }
   std::size_t backlog() { return queue_.bytes() + tls_.output().size(); }
   // Starts sending the queue, or closes the connection if it is too long.
@@ -53,6 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TlsSession tls_;
   Opening opening_;
   OnMessage on_message_;
+  OnMessage on_notice_;
   OnClosed on_closed_;
   Tolerance tolerance_ = kUrgentTolerance;
 

@@ -13,19 +13,21 @@ namespace myelin::posix {
 namespace {
 
 using Length = std::uint32_t;
+constexpr Length kNoticeBit = Length{1} << 31U;
 constexpr std::size_t kChunkBytes = 16384;  // a chunk grows no more once it has this many
 constexpr std::size_t kKeptBufferBytes = 256 << 10;
 
 }  // namespace
 
-void SendQueue::push(Bytes message) {
+void SendQueue::push(Bytes message, Addressee addressee) {
   MYELIN_CHECK(message.size() <= kMaxMessageBytes);
   const Length length = message.size();
   const bool large = length >= kChunkBytes;
   if (chunks_.empty() || chunks_.back().size() >= kChunkBytes) {
     chunks_.emplace_back().reserve(sizeof length + (large ? 0 : length));
   }
-  append(chunks_.back(), {reinterpret_cast<const std::uint8_t*>(&length), sizeof length});
+  const Length prefix = addressee == Addressee::kActor ? length : length | kNoticeBit;
+  append(chunks_.back(), {reinterpret_cast<const std::uint8_t*>(&prefix), sizeof prefix});
   large ? chunks_.push_back(std::move(message)) : append(chunks_.back(), message);
   bytes_ += sizeof length + length;
   largest_ = std::max<std::size_t>(largest_, length);
@@ -64,6 +66,8 @@ std::optional<ByteView> MessageReader::next(ByteView& stream, std::size_t limit)
     Length length = 0;
     std::memcpy(&length, partial_.data(), sizeof length);
     partial_.clear();
+    addressee_ = (length & kNoticeBit) == 0 ? Addressee::kActor : Addressee::kTransport;
+    length &= ~kNoticeBit;
     if (length > limit) throw DecodeError(fmt::format("a message of {} bytes is too long", length));
     if (length <= stream.size()) return std::exchange(stream, stream.subspan(length)).first(length);
     // This takes addresses only: memory follows as bytes arrive, with no copying as the message grows.

@@ -1,4 +1,5 @@
-// Messages on a byte stream: each follows its length, in four little-endian bytes.
+// Messages on a byte stream: each follows its length, in four little-endian bytes. The length's top
+// bit marks a notice, which is for the transport itself.
 #pragma once
 
 #include <deque>
@@ -8,10 +9,12 @@
 
 namespace myelin::posix {
 
+enum class Addressee : std::uint8_t { kActor, kTransport };
+
 // Packs small messages together, so that they share a TLS record, and never copies a large one.
 class SendQueue {
  public:
-  void push(Bytes message);
+  void push(Bytes message, Addressee addressee = Addressee::kActor);
   // Moves all of `later`, of which nothing may have been popped, to the end of this queue.
   void splice(SendQueue& later);
 
@@ -36,11 +39,14 @@ class MessageReader {
   // Takes bytes off `stream` and returns the message that they complete, which is valid until the next call.
   // Returns nothing once `stream` is used up. Throws DecodeError for a message longer than `limit`.
   std::optional<ByteView> next(ByteView& stream, std::size_t limit);
+  // Of the message that was last returned.
+  Addressee addressee() const { return addressee_; }
 
  private:
   bool fill(ByteView& stream, std::size_t size);
 
   Bytes partial_;
+  Addressee addressee_ = Addressee::kActor;
   std::optional<std::size_t> size_;  // of the message being gathered
   bool delivered_ = false;           // partial_ holds the message that was last returned
 };

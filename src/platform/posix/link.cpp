@@ -1,6 +1,7 @@
 #include "platform/posix/link.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
 
@@ -9,6 +10,7 @@ namespace myelin::posix {
 Link::Link(Station& station, NodeId node, Channel channel, const Address& address)
     : station_(station),
       node_(node),
+      address_(address),
       channel_(channel),
       tolerance_(channel == Channel::kUrgent ? kUrgentTolerance : kBulkTolerance),
       delay_timer_(station.io),
@@ -16,9 +18,21 @@ Link::Link(Station& station, NodeId node, Channel channel, const Address& addres
           station.io, address, [this](Socket socket) { call(std::move(socket)); },
           [this](const std::string& reason) { fail(reason); }) {}
 
-bool Link::push(Bytes message) {
+void Link::Batch::splice(Batch& later) {
+  stream.splice(later.stream);
+  std::ranges::move(later.datagrams, std::back_inserter(datagrams));
+  later.datagrams.clear();
+  datagram_bytes += std::exchange(later.datagram_bytes, 0);
+}
+
+bool Link::push(Channel channel, Bytes message) {
   const bool first = pushed_.empty();
-  pushed_.push(std::move(message));
+  if (channel == Channel::kDatagram) {
+    pushed_.datagram_bytes += message.size();
+    pushed_.datagrams.push_back(std::move(message));
+  } else {
+    pushed_.stream.push(std::move(message));
+  }
   return first;
 }
 
@@ -28,26 +42,42 @@ void Link::flush(Nanos delay) {
     return;
   }
   delayed_bytes_ += pushed_.bytes();
-  delayed_.emplace_back(Clock::now() + std::chrono::nanoseconds(delay)).messages.splice(pushed_);
+  delayed_.emplace_back(Clock::now() + std::chrono::nanoseconds(delay)).batch.splice(pushed_);
   if (delayed_.size() == 1) await_delayed();
 }
 
 void Link::await_delayed() {
   delay_timer_.expires_at(delayed_.front().due);
   delay_timer_.async_wait([this](std::error_code) {
-    SendQueue due;
+    Batch due;
     for (const auto now = Clock::now(); !delayed_.empty() && delayed_.front().due <= now;
          delayed_.pop_front()) {
-      due.splice(delayed_.front().messages);
+      due.splice(delayed_.front().batch);
     }
     delayed_bytes_ -= due.bytes();
     transmit(due);
+    if (station_.packets) station_.packets->flush();
     if (!delayed_.empty()) await_delayed();
   });
 }
 
 std::size_t Link::backlog() const {
   return pushed_.bytes() + delayed_bytes_ + unconnected_.bytes() + (connection_ ? connection_->backlog() : 0);
+}
+
+void Link::transmit(Batch& batch) {
+  if (!path_) {
+    for (Bytes& message : batch.datagrams) batch.stream.push(std::move(message));
+  } else if (!batch.datagrams.empty()) {
+    path_->send(batch.datagrams, batch.stream,
+                std::chrono::nanoseconds(Clock::now().time_since_epoch()).count());
+    if (path_->blocked() && !std::exchange(warned_, true))
+      spdlog::warn("UDP does not reach {}:{}, so frames go by TCP, which is slower", address_.host,
+                   address_.port);
+  }
+  batch.datagrams.clear();
+  batch.datagram_bytes = 0;
+  if (!batch.stream.empty()) transmit(batch.stream);
 }
 
 void Link::transmit(SendQueue& messages) {
@@ -75,7 +105,7 @@ void Link::call(Socket socket) {
       .greeted =
           [this](const Greeting& greeting) {
             check_answer(greeting);
-            adopt(std::move(call_), greeting);
+            adopt(std::move(call_), greeting, Side::kCaller);
           },
       .closed = [this](const std::string& reason) { fail(reason); },
   });
@@ -102,23 +132,65 @@ void Link::answer(const std::shared_ptr<Connection>& connection, const Greeting&
   if (ours_wins || given_up) return;
   if (connection_) fail("it called again");
   connection->greet(station_.greeting(node_, channel_));
-  adopt(connection, greeting);
+  adopt(connection, greeting, Side::kCallee);
 }
 
-void Link::adopt(std::shared_ptr<Connection> connection, const Greeting& greeting) {
+void Link::adopt(std::shared_ptr<Connection> connection, const Greeting& greeting, Side side) {
   hang_up();
   connection_ = std::move(connection);
   last_greeting_ = greeting;
   connection_->establish(
       tolerance_, [this](ByteView message) { station_.received(node_, message); },
-      [this](const std::string& reason) { fail(reason); });
+      [this](const std::string& reason) { fail(reason); },
+      [this](ByteView notice) {
+        MYELIN_WELL_FORMED(path_.has_value());
+        path_->receive_notice(notice);
+      });
+  if (station_.packets && channel_ == Channel::kUrgent) open_path(side);
   station_.note_error(node_, "");
   transmit(unconnected_);
+}
+
+// A node with a name listens on all its addresses, so the one that it is connected by will do.
+void Link::open_path(Side side) {
+  const PacketSocket::Endpoint to(
+      literal_address(address_.host).value_or(remote_address(connection_->socket())), address_.port);
+  const TlsSession& tls = connection_->tls();
+  path_.emplace(
+      station_.self, tls.export_key(side),
+      tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller),
+      PacketPath::Wire{
+          .add_packet = [this, to](std::size_t bytes) { return station_.packets->add(node_, to, bytes); },
+          .largest_packet = [this] { return largest_packet(connection_->socket()); },
+          .deliver = [this](ByteView message) { station_.received(node_, message); },
+      });
+}
+
+void Link::receive_packet(std::span<std::uint8_t> packet) {
+  if (!path_) return;
+  try {
+    path_->receive(packet, connection_->queue());
+  } catch (const DecodeError& error) {
+    return fail(error.what());
+  }
+  connection_->flush();
+}
+
+bool Link::check_packets() {
+  if (!path_ || !path_->listening()) return false;
+  path_->check_silence(connection_->queue());
+  connection_->flush();
+  return true;
+}
+
+void Link::distrust_packets() {
+  if (path_) path_->distrust();
 }
 
 void Link::hang_up() {
   dialer_.cancel();
   call_greeted_ = false;
+  path_.reset();
   if (call_) std::exchange(call_, nullptr)->abandon();
   if (connection_) std::exchange(connection_, nullptr)->abandon();
 }

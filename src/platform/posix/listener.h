@@ -16,6 +16,8 @@ class Listener {
   // Throws RunError if the address cannot be had.
   Listener(asio::io_context& io, const Address& address, const TlsContext& tls, OnCall on_call);
 
+  asio::ip::address address() const { return acceptor_.local_endpoint().address(); }
+
  private:
   void accept();
   void admit(Socket socket);

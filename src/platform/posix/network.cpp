@@ -1,6 +1,7 @@
 #include "platform/posix/network.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -25,9 +26,43 @@ Network::Network(asio::io_context& io, const HostOptions& options, std::uint64_t
                .disconnected = std::move(disconnected),
                .note_error = std::bind_front(&Network::note_error, this)},
       links_(addresses_.size()),
+      packet_watch_(io),
       errors_(addresses_.size()) {
   if (options.self == kNoNode) return;
   listener_.emplace(io, addresses_.at(options.self), station_.tls, std::bind_front(&Network::answer, this));
+  open_packet_socket({listener_->address(), addresses_[options.self].port});
+}
+
+void Network::open_packet_socket(const PacketSocket::Endpoint& local) {
+  try {
+    station_.packets = std::make_unique<PacketSocket>(
+        station_.io, local,
+        PacketSocket::Handlers{
+            .received = std::bind_front(&Network::receive_packet, this),
+            .too_large = [this](NodeId node) { link(node, Channel::kUrgent).distrust_packets(); },
+        });
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot use UDP port {} ({}), so frames go by TCP, which is slower", local.port(),
+                 error.code().message());
+  }
+}
+
+void Network::receive_packet(std::span<std::uint8_t> packet) {
+  const auto header = peek_header(packet);
+  if (!header || header->sender >= links_.size()) return;
+  const auto& urgent = links_[header->sender].front();
+  if (!urgent) return;
+  urgent->receive_packet(packet);
+  if (!std::exchange(watching_packets_, true)) watch_packets();
+}
+
+void Network::watch_packets() {
+  packet_watch_.expires_after(std::chrono::nanoseconds(PacketPath::kListenTime));
+  packet_watch_.async_wait([this](std::error_code) {
+    watching_packets_ = false;
+    for (const auto& [urgent, bulk] : links_) watching_packets_ |= urgent && urgent->check_packets();
+    if (watching_packets_) watch_packets();
+  });
 }
 
 Link& Network::link(NodeId node, Channel channel) {
@@ -41,7 +76,7 @@ Link& Network::link(NodeId node, Channel channel) {
 void Network::send(Peer to, Channel channel, Bytes message) {
   if (!is_client(to)) {
     Link& target = link(to, channel);
-    if (target.push(std::move(message))) unflushed_links_.push_back(&target);
+    if (target.push(channel, std::move(message))) unflushed_links_.push_back(&target);
   } else if (const auto client = clients_.find(to); client != clients_.end()) {
     client->second->queue().push(std::move(message));
     if (std::ranges::find(unflushed_clients_, to) == unflushed_clients_.end())
@@ -55,6 +90,7 @@ void Network::flush() {
     unflushed_links_[index]->flush(delay_(random_));
   }
   unflushed_links_.clear();
+  if (station_.packets) station_.packets->flush();
   for (const Peer peer : std::exchange(unflushed_clients_, {})) {
     if (const auto client = clients_.find(peer); client != clients_.end()) client->second->flush();
   }

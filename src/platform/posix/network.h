@@ -16,7 +16,7 @@ class Network {
           std::function<void(Peer, ByteView)> received, std::function<void(Peer)> disconnected);
 
   void send(Peer to, Channel channel, Bytes message);
-  // Sends all that send() was given, in one write for each connection.
+  // Sends all that send() was given, in one write for each connection and one for all packets.
   void flush();
   std::size_t backlog(Peer to, Channel channel);
   void delay_links(Nanos delay, Nanos jitter);
@@ -25,6 +25,9 @@ class Network {
 
  private:
   Link& link(NodeId node, Channel channel);
+  void open_packet_socket(const PacketSocket::Endpoint& local);
+  void receive_packet(std::span<std::uint8_t> packet);
+  void watch_packets();
   void answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting);
   void admit_client(const std::shared_ptr<Connection>& connection);
   void note_error(NodeId node, const std::string& reason);
@@ -36,6 +39,8 @@ class Network {
   std::unordered_map<Peer, std::shared_ptr<Connection>> clients_;
   Peer next_client_ = kFirstClient;
   std::optional<Listener> listener_;
+  Timer packet_watch_;
+  bool watching_packets_ = false;
 
   std::vector<Link*> unflushed_links_;
   std::vector<Peer> unflushed_clients_;

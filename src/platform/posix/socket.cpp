@@ -9,26 +9,40 @@ namespace {
 constexpr int kTcpRtoMinUs = 45;  // Linux 6.15; older kernels refuse it and keep their 200 ms
 constexpr int kLeastResendWaitUs = 20'000;
 
-// A connection that is already broken refuses options, and its next read says why.
-void set_option(Socket& socket, int level, int name, int value) {
-  ::setsockopt(socket.native_handle(), level, name, &value, sizeof value);
-}
-
 }  // namespace
 
+void set_option(int descriptor, int level, int name, int value) {
+  ::setsockopt(descriptor, level, name, &value, sizeof value);
+}
+
 void tune(Socket& socket, const Tolerance& tolerance) {
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(tolerance.silence.count()));
-  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kLeastResendWaitUs);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  std::error_code closed;
-  if (tolerance.bytes_per_second > 0 && !socket.remote_endpoint(closed).address().is_loopback())
-    set_option(socket, SOL_SOCKET, SO_MAX_PACING_RATE, tolerance.bytes_per_second);
+  const int descriptor = socket.native_handle();
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(tolerance.silence.count()));
+  set_option(descriptor, IPPROTO_TCP, kTcpRtoMinUs, kLeastResendWaitUs);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  if (tolerance.bytes_per_second > 0 && !remote_address(socket).is_loopback())
+    set_option(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, tolerance.bytes_per_second);
 }
 
 void close_on_exec(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+asio::ip::address remote_address(const Socket& socket) {
+  std::error_code broken;
+  const auto address = socket.remote_endpoint(broken).address();
+  const bool mapped = address.is_v6() && address.to_v6().is_v4_mapped();
+  return mapped ? asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()) : address;
+}
+
+std::size_t largest_packet(Socket& socket) {
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  ::getsockopt(socket.native_handle(), IPPROTO_IP, IP_MTU, &mtu, &size);
+  const int headers = remote_address(socket).is_v4() ? 28 : 48;
+  return std::max(mtu - headers, 0);
+}
 
 std::optional<asio::ip::address> literal_address(const std::string& host) {
   if (host == "localhost") return asio::ip::address_v4::loopback();

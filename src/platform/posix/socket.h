@@ -32,8 +32,15 @@ inline constexpr Tolerance kBulkTolerance{std::chrono::seconds(3), 256 << 20, 25
 // A reader of the record may stop to think.
 inline constexpr Tolerance kClientTolerance{std::chrono::seconds(30), 64 << 20};
 
+// A failure is ignored: a connection that is already broken refuses options, and its next read says why.
+void set_option(int descriptor, int level, int name, int value);
 void tune(Socket& socket, const Tolerance& tolerance);
 void close_on_exec(int descriptor);
+
+// Where a connection leads, with an IPv4 address always in its own form. Unspecified once it is broken.
+asio::ip::address remote_address(const Socket& socket);
+// The most that a UDP packet can carry unfragmented along a connection's route. 0 once it is broken.
+std::size_t largest_packet(Socket& socket);
 
 // Nothing for a name that needs a look-up.
 std::optional<asio::ip::address> literal_address(const std::string& host);

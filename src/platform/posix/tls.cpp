@@ -114,6 +114,15 @@ bool TlsSession::encrypt(ByteView plaintext) {
   return false;
 }
 
+std::array<std::uint8_t, 32> TlsSession::export_key(Side sender) const {
+  const std::string_view label =
+      sender == Side::kCaller ? "EXPERIMENTAL myelin caller" : "EXPERIMENTAL myelin callee";
+  std::array<std::uint8_t, 32> key{};
+  MYELIN_CHECK(SSL_export_keying_material(ssl_.get(), key.data(), key.size(), label.data(), label.size(),
+                                          nullptr, 0, 0) == 1);
+  return key;
+}
+
 void TlsSession::throw_unless_starved(int result, const char* failure) {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
   const char* reason = ERR_reason_error_string(ERR_peek_error());

@@ -42,6 +42,8 @@ class TlsSession {
   ByteView decrypt();
   // Appends one record to output(). False if the session has failed.
   bool encrypt(ByteView plaintext);
+  // A key for what `sender` sends outside the stream. Only the two sides of this session can derive it.
+  std::array<std::uint8_t, 32> export_key(Side sender) const;
   // Ciphertext for the other side. The caller erases what it has sent.
   Bytes& output() { return output_; }
 

@@ -52,7 +52,8 @@ struct TemporaryFolder {
 
 // A plain blocking socket on loopback.
 struct RawSocket {
-  RawSocket() = default;
+  explicit RawSocket(int type) : number(::socket(AF_INET, type | SOCK_CLOEXEC, 0)) {}
+  RawSocket() : RawSocket(SOCK_STREAM) {}
   RawSocket(const RawSocket&) = delete;
   ~RawSocket() { ::close(number); }
 
@@ -94,7 +95,7 @@ struct RawSocket {
     return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
   }
 
-  int number = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  int number;
 };
 
 inline std::vector<int> open_sockets() {

@@ -1,0 +1,101 @@
+#include "platform/posix/packet.h"
+
+#include <openssl/evp.h>
+
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace myelin::posix {
+namespace {
+
+constexpr std::size_t kNonceBytes = 12;
+static_assert(sizeof(PacketHeader) == 16);
+
+// Unlike AES-GCM, this cipher does not wear out its key, however long a run is.
+Cipher make_cipher(const PacketKey& key, bool encrypts) {
+  Cipher cipher(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  MYELIN_CHECK(cipher != nullptr);
+  MYELIN_CHECK(
+      EVP_CipherInit_ex2(cipher.get(), EVP_chacha20_poly1305(), key.data(), nullptr, encrypts, nullptr) == 1);
+  return cipher;
+}
+
+// The whole header is authenticated, and its end, which holds the number, is the nonce.
+// False if a tag was set and does not match.
+bool apply(EVP_CIPHER_CTX* cipher, std::span<std::uint8_t> packet, ByteView body) {
+  std::uint8_t* const output = packet.data() + sizeof(PacketHeader);
+  int size = 0;
+  MYELIN_CHECK(EVP_CipherInit_ex2(cipher, nullptr, nullptr, output - kNonceBytes, -1, nullptr) == 1);
+  MYELIN_CHECK(EVP_CipherUpdate(cipher, nullptr, &size, packet.data(), sizeof(PacketHeader)) == 1);
+  if (!body.empty()) MYELIN_CHECK(EVP_CipherUpdate(cipher, output, &size, body.data(), body.size()) == 1);
+  return EVP_CipherFinal_ex(cipher, output + body.size(), &size) == 1;
+}
+
+void exchange_tag(EVP_CIPHER_CTX* cipher, int command, std::span<std::uint8_t> packet) {
+  MYELIN_CHECK(EVP_CIPHER_CTX_ctrl(cipher, command, kPacketTagBytes, packet.last(kPacketTagBytes).data()) ==
+               1);
+}
+
+}  // namespace
+
+std::optional<PacketHeader> peek_header(ByteView packet) {
+  if (packet.size() < kPacketOverhead) return {};
+  PacketHeader header;
+  std::memcpy(&header, packet.data(), sizeof header);
+  return header;
+}
+
+void append_message(Bytes& body, ByteView message) {
+  const auto length = static_cast<PacketLength>(message.size());
+  append(body, {reinterpret_cast<const std::uint8_t*>(&length), sizeof length});
+  append(body, message);
+}
+
+ByteView take_message(ByteView& body) {
+  PacketLength length = 0;
+  MYELIN_WELL_FORMED(body.size() >= sizeof length);
+  std::memcpy(&length, body.data(), sizeof length);
+  MYELIN_WELL_FORMED(body.size() >= sizeof length + length);
+  const ByteView message = body.subspan(sizeof length, length);
+  body = body.subspan(sizeof length + length);
+  return message;
+}
+
+PacketSealer::PacketSealer(const PacketKey& key, NodeId sender)
+    : cipher_(make_cipher(key, true)), header_{.sender = sender} {}
+
+void PacketSealer::seal(PacketKind kind, ByteView body, std::span<std::uint8_t> packet) {
+  MYELIN_CHECK(packet.size() == body.size() + kPacketOverhead);
+  header_.kind = kind;
+  ++header_.number;
+  std::memcpy(packet.data(), &header_, sizeof header_);
+  MYELIN_CHECK(apply(cipher_.get(), packet, body));
+  exchange_tag(cipher_.get(), EVP_CTRL_AEAD_GET_TAG, packet);
+}
+
+PacketOpener::PacketOpener(const PacketKey& key) : cipher_(make_cipher(key, false)) {}
+
+std::optional<ByteView> PacketOpener::open(std::span<std::uint8_t> packet) {
+  const auto header = peek_header(packet);
+  if (!header || !is_new(header->number)) return {};
+  const ByteView body = packet.subspan(sizeof(PacketHeader), packet.size() - kPacketOverhead);
+  exchange_tag(cipher_.get(), EVP_CTRL_AEAD_SET_TAG, packet);
+  if (!apply(cipher_.get(), packet, body)) return {};
+  remember(header->number);
+  return body;
+}
+
+bool PacketOpener::is_new(std::uint64_t number) const {
+  return number > newest_ || (newest_ - number < kWindow && !seen_[newest_ - number]);
+}
+
+void PacketOpener::remember(std::uint64_t number) {
+  if (number > newest_) {
+    seen_ <<= number - newest_;
+    newest_ = number;
+  }
+  seen_.set(newest_ - number);
+}
+
+}  // namespace myelin::posix

@@ -1,0 +1,69 @@
+// A UDP packet between two nodes: a header in the clear, then encrypted messages and their tag.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <array>
+#include <bitset>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/types.h"
+
+namespace myelin::posix {
+
+enum class PacketKind : std::uint32_t { kMessages, kProbe };
+
+struct PacketHeader {
+  NodeId sender = 0;
+  PacketKind kind = PacketKind::kMessages;
+  std::uint64_t number = 0;  // rises from 1 under each key
+};
+
+using PacketLength = std::uint16_t;  // comes before each message
+inline constexpr std::size_t kPacketTagBytes = 16;
+inline constexpr std::size_t kPacketOverhead = sizeof(PacketHeader) + kPacketTagBytes;
+inline constexpr std::size_t kMaxPacketBytes = 65'507;
+
+// Each direction of each connection has its own.
+using PacketKey = std::array<std::uint8_t, 32>;
+
+// What a packet says of itself, which proves nothing until it is opened. Nothing if it is too short.
+std::optional<PacketHeader> peek_header(ByteView packet);
+
+void append_message(Bytes& body, ByteView message);
+// Takes the first message off `body`. Throws DecodeError if it is cut short.
+ByteView take_message(ByteView& body);
+
+using Cipher = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
+
+class PacketSealer {
+ public:
+  PacketSealer(const PacketKey& key, NodeId sender);
+  // `packet` has kPacketOverhead more bytes than `body`.
+  void seal(PacketKind kind, ByteView body, std::span<std::uint8_t> packet);
+
+ private:
+  Cipher cipher_;
+  PacketHeader header_;
+};
+
+class PacketOpener {
+ public:
+  static constexpr std::size_t kWindow = 1024;  // a packet that so many have overtaken counts as lost
+
+  explicit PacketOpener(const PacketKey& key);
+  // Decrypts in place and returns the body. Nothing for a packet that is forged, damaged or repeated.
+  std::optional<ByteView> open(std::span<std::uint8_t> packet);
+
+ private:
+  bool is_new(std::uint64_t number) const;
+  void remember(std::uint64_t number);
+
+  Cipher cipher_;
+  std::uint64_t newest_ = 0;
+  std::bitset<kWindow> seen_;  // by how far behind the newest
+};
+
+}  // namespace myelin::posix

@@ -1,0 +1,81 @@
+#include "platform/posix/packet_path.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/errors.h"
+
+namespace myelin::posix {
+namespace {
+
+struct Notice {
+  std::uint32_t arrived_bytes = 0;  // of a probe; 0 once nothing arrives
+  MYELIN_FIELDS(arrived_bytes)
+};
+
+}  // namespace
+
+PacketPath::PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming, Wire wire)
+    : wire_(std::move(wire)), sealer_(outgoing, self), opener_(incoming) {}
+
+void PacketPath::send(std::span<Bytes> messages, SendQueue& stream, Nanos now) {
+  // Rare messages stay on the connection: the other side would take each pause for a failure.
+  const bool frequent = std::exchange(last_sent_, now) > now - kListenTime / 2;
+  std::size_t smallest_refused = 0;
+  for (Bytes& message : messages) {
+    const std::size_t bytes = kPacketOverhead + sizeof(PacketLength) + message.size();
+    if (bytes > proven_bytes_) {
+      if (smallest_refused == 0 || bytes < smallest_refused) smallest_refused = bytes;
+      stream.push(std::move(message));
+      continue;
+    }
+    if (body_.size() + bytes > proven_bytes_) seal(PacketKind::kMessages);
+    append_message(body_, message);
+  }
+  if (!body_.empty()) seal(PacketKind::kMessages);
+  if (smallest_refused > 0 && frequent && now >= next_probe_) probe(smallest_refused, now);
+}
+
+void PacketPath::seal(PacketKind kind) {
+  sealer_.seal(kind, body_, wire_.add_packet(kPacketOverhead + body_.size()));
+  body_.clear();
+}
+
+// The small size comes first, since a path may silently drop what this machine takes to fit.
+void PacketPath::probe(std::size_t needed_bytes, Nanos now) {
+  next_probe_ = now + probe_gap_;
+  const std::size_t largest = std::min(wire_.largest_packet(), kMaxPacketBytes);
+  if (needed_bytes > largest) return;
+  body_.resize((proven_bytes_ == 0 ? std::min(kSmallProbeBytes, largest) : largest) - kPacketOverhead);
+  seal(PacketKind::kProbe);
+  probe_gap_ = std::min(2 * probe_gap_, kLongestProbeGap);
+}
+
+void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream) {
+  auto body = opener_.open(packet);
+  if (!body) return;
+  heard_ = true;
+  if (peek_header(packet).value().kind == PacketKind::kProbe) {
+    listening_ = true;
+    stream.push(encode(Notice{static_cast<std::uint32_t>(packet.size())}), Addressee::kTransport);
+    return;
+  }
+  while (!body->empty()) wire_.deliver(take_message(*body));
+}
+
+void PacketPath::receive_notice(ByteView notice) {
+  const std::size_t arrived = decode<Notice>(notice).arrived_bytes;
+  MYELIN_WELL_FORMED(arrived <= kMaxPacketBytes);
+  if (arrived == 0) return distrust();
+  proven_bytes_ = std::max(proven_bytes_, arrived);
+  probe_gap_ = kFirstProbeGap;
+  next_probe_ = 0;
+}
+
+void PacketPath::check_silence(SendQueue& stream) {
+  if (std::exchange(heard_, false) || !std::exchange(listening_, false)) return;
+  stream.push(encode(Notice{}), Addressee::kTransport);
+}
+
+}  // namespace myelin::posix

@@ -1,0 +1,154 @@
+// Datagrams between real hosts.
+#include "platform/posix/packet.h"
+#include "unit/platform/harness.h"
+
+namespace myelin {
+namespace {
+
+// A UDP port that node 0 takes for node 1's. The test decides what reaches the real one.
+class Tap {
+ public:
+  explicit Tap(std::uint16_t port) {
+    const sockaddr_in address = RawSocket::loopback(port);
+    MYELIN_CHECK(::bind(socket_.number, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
+  }
+
+  std::vector<Bytes> take() const {
+    std::vector<Bytes> packets;
+    Bytes room(posix::kMaxPacketBytes);
+    for (ssize_t size = 0; (size = ::recv(socket_.number, room.data(), room.size(), MSG_DONTWAIT)) >= 0;)
+      packets.emplace_back(room.begin(), room.begin() + size);
+    return packets;
+  }
+
+  void send(std::uint16_t port, ByteView packet) const {
+    const sockaddr_in address = RawSocket::loopback(port);
+    ::sendto(socket_.number, packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+             sizeof address);
+  }
+
+ private:
+  RawSocket socket_{SOCK_DGRAM};
+};
+
+class Datagrams : public Cluster {
+ protected:
+  static HostOptions misled(HostOptions options) {
+    options.nodes[1] = options.nodes[2];
+    return options;
+  }
+
+  void start_receiver() {
+    const std::size_t greetings = sender.call([&] { return sender.heard[1].size(); });
+    receiver = std::make_unique<Process>(options(1));
+    receiver->send(0, text("connect"));
+    sender.await(1, greetings + 1);
+  }
+
+  // Sends `message` until it leaves in a packet, which is returned. Only probes pass the tap.
+  Bytes catch_packet(const Bytes& message) {
+    Bytes caught;
+    EXPECT_TRUE(eventually([&] {
+      sender.send(1, message, Channel::kDatagram);
+      sender.call([] {});  // the turn that sends it is over
+      for (const Bytes& packet : tap.take()) {
+        const bool probe = posix::peek_header(packet).value().kind == posix::PacketKind::kProbe;
+        probe ? pass(packet) : void(caught = packet);
+      }
+      return !caught.empty();
+    }));
+    // Those that went over the connection have arrived once this has.
+    const Bytes marker = text("marker " + std::to_string(++markers));
+    sender.send(1, marker);
+    EXPECT_TRUE(eventually([&] { return times_heard(marker) == 1; }));
+    return caught;
+  }
+
+  void pass(ByteView packet) const { tap.send(nodes[1].port, packet); }
+
+  // Returns once the receiver has dealt with all packets so far.
+  void settle() {
+    const Bytes message = text("settled");
+    const Bytes packet = catch_packet(message);
+    const auto before = times_heard(message);
+    pass(packet);
+    EXPECT_TRUE(eventually([&] { return times_heard(message) == before + 1; }));
+  }
+
+  std::ptrdiff_t times_heard(const Bytes& message) {
+    return receiver->call([&] { return std::ranges::count(receiver->heard[0], message); });
+  }
+
+  Tap tap{nodes[2].port};
+  Process sender{misled(options(0))};
+  std::unique_ptr<Process> receiver;
+  int markers = 0;
+};
+
+TEST_F(Datagrams, AMessageIsOnePacketWhichCountsOnceHoweverOftenItComes) {
+  start_receiver();
+  for (const Bytes& message : {pattern(100, 1), pattern(40'000, 2)}) {
+    const Bytes packet = catch_packet(message);
+    EXPECT_EQ(packet.size(), message.size() + 34);
+    const auto before = times_heard(message);
+    pass(packet);
+    pass(packet);
+    settle();
+    EXPECT_EQ(times_heard(message), before + 1);
+  }
+}
+
+TEST_F(Datagrams, DamagedReflectedAndOutdatedPacketsHaveNoEffect) {
+  const Bytes message = text("frame");
+  start_receiver();
+  const Bytes outdated = catch_packet(message);
+  receiver.reset();
+  ASSERT_TRUE(sender.loses(1));
+  start_receiver();
+  Bytes packet = catch_packet(message);
+  const auto before = times_heard(message);
+  pass(outdated);
+  pass({});
+  pass(Bytes(100, 0xFF));
+  pass(ByteView(packet).first(packet.size() - 1));
+  packet[0] = 1;
+  pass(packet);
+  tap.send(nodes[0].port, packet);
+  settle();
+  EXPECT_EQ(times_heard(message), before);
+  EXPECT_EQ(receiver->losses_of(0), 0);
+  EXPECT_EQ(sender.losses_of(1), 1);
+  EXPECT_THAT(sender.await(1, 2), testing::Each(text("connect")));
+}
+
+TEST_F(Datagrams, GoOverTheConnectionWhilePacketsDoNotGetThrough) {
+  start_receiver();
+  for (int count = 0; count < 100; ++count) sender.send(1, text("blocked"), Channel::kDatagram);
+  EXPECT_EQ(receiver->await(0, 100).size(), 100);
+  settle();
+  EXPECT_TRUE(eventually([&] {
+    sender.send(1, text("blocked again"), Channel::kDatagram);
+    return times_heard(text("blocked again")) > 0;
+  }));
+  EXPECT_EQ(sender.losses_of(1), 0);
+}
+
+TEST_F(Datagrams, OneThatFitsNoPacketGoesOverTheConnection) {
+  start_receiver();
+  settle();
+  const Bytes large = pattern(posix::kMaxPacketBytes, 0);
+  sender.send(1, large, Channel::kDatagram);
+  EXPECT_TRUE(eventually([&] { return times_heard(large) == 1; }));
+}
+
+TEST_F(Datagrams, AMalformedMessageClosesTheConnection) {
+  start_receiver();
+  settle();
+  sender.send(1, text("malformed"), Channel::kDatagram);
+  sender.call([] {});
+  for (const Bytes& packet : tap.take()) pass(packet);
+  EXPECT_TRUE(receiver->loses(0));
+}
+
+}  // namespace
+}  // namespace myelin
