@@ -6,34 +6,10 @@
 #include <numeric>
 
 #include "unit/engine/simulation.h"
+#include "unit/engine/statistics.h"
 
 namespace myelin {
 namespace {
-
-constexpr double kDeviations = 5;
-
-// Pearson's statistic, by Wilson and Hilferty's cube root. Too even a spread fails too.
-double misfit(const std::vector<double>& counts, const std::function<double(std::size_t)>& expected) {
-  double sum = 0;
-  double freedom = -1;
-  for (std::size_t bin = 0; bin < counts.size(); ++bin) {
-    const double mean = expected(bin);
-    if (mean < 5) continue;
-    sum += (counts[bin] - mean) * (counts[bin] - mean) / mean;
-    ++freedom;
-  }
-  return std::abs(std::cbrt(sum / freedom) - 1 + 2 / (9 * freedom)) / std::sqrt(2 / (9 * freedom));
-}
-
-double unevenness(const std::vector<double>& counts) {
-  const double mean = std::reduce(counts.begin(), counts.end()) / counts.size();
-  return misfit(counts, [&](std::size_t) { return mean; });
-}
-
-double poisson(double mean, double count) {
-  return std::exp(count * std::log(mean) - mean - std::lgamma(count + 1));
-}
-double normal_below(double z) { return std::erfc(-z / std::sqrt(2)) / 2; }
 
 class Correlation {
  public:
