@@ -1,5 +1,5 @@
 // Each cell's update, for a vector of neurons. `term(name)` gives their constants. A cell has finish(), which
-// completes the tick and says which fired, and may have substeps before it.
+// completes the tick and says which fired, and may have substeps before it, which no refractory neuron takes.
 #if defined(MYELIN_ENGINE_CELL_EQUATIONS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef MYELIN_ENGINE_CELL_EQUATIONS_INL_H
 #undef MYELIN_ENGINE_CELL_EQUATIONS_INL_H
@@ -156,16 +156,16 @@ struct Adaptive {
   static HWY_INLINE void substep(Neurons& n, const Terms& term) {
     const Floats peak = term(Term::kThreshold);
     const Floats reset = term(Term::kReset);
-    const Mask held = is_held(n.v);
     const Mask refractory = is_held(term(Term::kAfterSpike));
     const Membrane membrane = next_substep(n, term);
     const Floats v = n.moving;
-    const Rise rise = adaptive_rise(v, n.adaptation, membrane, term(Term::kGain), term);
+    // Going first makes up for taking `v` from the start of the substep.
     n.adaptation += term(Term::kRate) * (term(Term::kCoupling) * v - n.adaptation);
+    const Rise rise = adaptive_rise(v, n.adaptation, membrane, term(Term::kGain), term);
     // A second spike waits at the peak for the next tick.
     const Floats next = hn::IfThenElse(rise.growth >= splat(1), peak, hn::Min(v + rise.size, peak));
-    const Mask fires = hn::AndNot(hn::Or(held, n.fired), next >= peak);
-    n.moving = hn::IfThenElse(hn::Or(held, hn::And(n.fired, refractory)), reset, next);
+    const Mask fires = hn::AndNot(n.fired, next >= peak);
+    n.moving = hn::IfThenElse(hn::And(n.fired, refractory), reset, next);
     if (HWY_LIKELY(hn::AllFalse(kFloat, fires))) return;
 
     n.fired = hn::Or(n.fired, fires);
@@ -180,8 +180,7 @@ struct Adaptive {
   template <class Terms>
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
     const Mask becomes_held = hn::And(n.fired, is_held(term(Term::kAfterSpike)));
-    n.v = hn::IfThenElse(is_held(n.v), counted_down(n.v, term(Term::kReset)),
-                         hn::IfThenElse(becomes_held, term(Term::kAfterSpike), n.moving));
+    n.v = hn::IfThenElse(becomes_held, term(Term::kAfterSpike), n.moving);
     return n.fired;
   }
 };

@@ -1,70 +1,178 @@
 #include "engine/cell_kernels.h"
 
+#include <span>
+#include <utility>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "engine/cell_kernels.cpp"
 #include <hwy/foreach_target.h>
 
-#include "engine/cell_equations-inl.h"
+#include "engine/cell_calm-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-// A substep is one long chain of operations. Taking it for several vectors in turn lets their chains overlap.
+// A step is one long chain of operations. Taking a part for several vectors in turn lets their chains
+// overlap.
 inline constexpr std::uint32_t kTileVectors = 16;
+
+// One population's state and terms.
+template <class Equations, bool kVaries>
+class Cells {
+ public:
+  Cells(const CellGroup& group, Column currents, CellState& state)
+      : v_(state.v()),
+        excitation_(state.input(false)),
+        inhibition_(state.input(true)),
+        adaptation_(kAdapts ? state.adaptation() : nullptr),
+        currents_(currents),
+        columns_(group.terms),
+        shared_(group.shared) {}
+
+  // `read(column)` gives a vector of its values.
+  template <class Read>
+  HWY_INLINE auto terms(Read read) const {
+    return [this, read](Term name)
+               MYELIN_INLINE { return kVaries ? read(columns_[name]) : splat(shared_[name]); };
+  }
+  template <class Read>
+  HWY_INLINE Neurons load(const Read& read) const {
+    const auto state = [&](const float* array) MYELIN_INLINE { return read(Column{array, 0, UINT32_MAX}); };
+    const Floats v = state(v_);
+    return {v,
+            state(excitation_),
+            state(inhibition_),
+            kAdapts ? state(adaptation_) : splat(0),
+            read(currents_),
+            hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
+            hn::FirstN(kFloat, 0)};
+  }
+  template <class Write>
+  HWY_INLINE void store(const Neurons& n, const Write& write) const {
+    write(n.v, v_);
+    write(n.excitation, excitation_);
+    write(n.inhibition, inhibition_);
+    if constexpr (kAdapts) write(n.adaptation, adaptation_);
+  }
+  template <class Lanes>
+  HWY_INLINE void store(const Neurons& n, std::uint32_t slot, const Lanes& lanes) const {
+    store(n, [&](Floats values, float* array) MYELIN_INLINE { lanes.store(values, array + slot); });
+  }
+
+ private:
+  static constexpr bool kAdapts =
+      std::is_same_v<Equations, Izhikevich> || std::is_same_v<Equations, Adaptive>;
+
+  float* v_;
+  float* excitation_;
+  float* inhibition_;
+  float* adaptation_;
+  Column currents_;
+  Terms<Column> columns_;
+  Terms<float> shared_;
+};
+
+struct Adjacent {
+  std::uint32_t slot;
+  HWY_INLINE Floats operator()(const Column& column) const { return hn::Load(kFloat, column.at(slot)); }
+};
+
+struct Scattered {
+  Ints slots;
+  HWY_INLINE Floats operator()(const Column& column) const {
+    if (column.mask == 0) return splat(*column.values);
+    return hn::GatherIndex(kFloat, column.values, slots - hn::Set(kInt, column.origin));
+  }
+};
+
+// Advances the slots in a list by substeps, and leaves in it the neurons that fire.
+template <class Equations, bool kVaries>
+HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, CellState& state,
+                                     std::span<std::uint32_t> list) {
+  struct Gathered {
+    Ints slots;
+    Neurons neurons;
+    Terms<Floats> terms;
+  };
+  const Cells<Equations, kVaries> cells(group, currents, state);
+  const auto terms_of = [&](const Gathered& vector) MYELIN_INLINE {
+    return [&](Term name)
+               MYELIN_INLINE { return kVaries ? vector.terms[name] : cells.terms(Adjacent{})(name); };
+  };
+  // Spare lanes repeat a neuron.
+  std::fill_n(list.data() + list.size(), kWidth, list.back());
+  NeuronId* fired = list.data();
+  Gathered tile[kTileVectors];
+  for (std::size_t first = 0; first < list.size(); first += kTileVectors * kWidth) {
+    const std::span vectors(tile,
+                            std::min<std::size_t>((list.size() - first + kWidth - 1) / kWidth, kTileVectors));
+    for (std::size_t at = first; Gathered & vector : vectors) {
+      vector.slots = hn::BitCast(kInt, hn::LoadU(kWord, &list[std::exchange(at, at + kWidth)]));
+      const Scattered read{vector.slots};
+      vector.neurons = cells.load(read);
+      for (std::size_t term = 0; kVaries && term < static_cast<std::size_t>(Term::kTickLeak); ++term) {
+        if (group.terms.values[term].values != nullptr)
+          vector.terms.values[term] = read(group.terms.values[term]);
+      }
+    }
+    for (int substep = 0; substep < Equations::kSubsteps; ++substep) {
+      for (Gathered& vector : vectors) Equations::substep(vector.neurons, terms_of(vector));
+    }
+    for (std::size_t at = first; Gathered & vector : vectors) {
+      const Mask real = hn::FirstN(kFloat, std::min<std::size_t>(list.size() - at, kWidth));
+      const Mask spikes = hn::And(real, Equations::finish(vector.neurons, terms_of(vector)));
+      cells.store(vector.neurons, [&](Floats values, float* array) MYELIN_INLINE {
+        hn::ScatterIndex(values, kFloat, array, vector.slots);
+      });
+      std::array<std::uint32_t, kLanes> places;
+      const std::uint32_t* end = append_lanes(spikes, std::exchange(at, at + kWidth), places.data());
+      for (const std::uint32_t* place = places.data(); place != end; ++place)
+        *fired++ = list[*place] - group.slots.first + group.first_neuron;
+    }
+  }
+  return fired;
+}
+
+// Advances the calm neurons, and lists the slots of the others.
+template <class Equations, bool kVaries>
+HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slots, Column currents,
+                                         CellState& state, std::uint32_t* list) {
+  const Cells<Equations, kVaries> cells(group, currents, state);
+  Drift drifts[kTileVectors];
+  for (std::uint32_t first = slots.first / kWidth * kWidth; first < slots.last;
+       first += kTileVectors * kWidth) {
+    const NeuronRange tile = overlap(slots, {first, first + kTileVectors * kWidth});
+    for (std::uint32_t slot = first; slot < tile.last; slot += kWidth)
+      find_drift<Equations>(cells.load(Adjacent{slot}), cells.terms(Adjacent{slot}),
+                            drifts[(slot - first) / kWidth]);
+    for_each_vector(tile, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+      Neurons n = cells.load(Adjacent{slot});
+      const Mask calm =
+          step_calm(Equations(), n, drifts[(slot - first) / kWidth], cells.terms(Adjacent{slot}));
+      cells.store(n, slot, Partial{lanes.within(calm)});
+      list = append_lanes(lanes.within(hn::Not(calm)), slot, list);
+    });
+  }
+  return list;
+}
 
 template <class Equations, bool kVaries>
 HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, Column currents,
                                      CellState& state, NeuronId* fired) {
-  constexpr bool kAdapts = std::is_same_v<Equations, Izhikevich> || std::is_same_v<Equations, Adaptive>;
-  float* const v = state.v();
-  float* const excitation = state.input(false);
-  float* const inhibition = state.input(true);
-  float* const adaptation = kAdapts ? state.adaptation() : nullptr;
-  const Terms<float> shared = group.shared;
-  const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
-  const auto terms_at = [&](std::uint32_t slot) MYELIN_INLINE {
-    return [&, slot](Term name) MYELIN_INLINE {
-      return kVaries ? hn::Load(kFloat, group.terms[name].at(slot)) : splat(shared[name]);
-    };
-  };
-  const auto load = [&](std::uint32_t slot) MYELIN_INLINE {
-    const Floats potential = hn::Load(kFloat, v + slot);
-    return Neurons{potential,
-                   hn::Load(kFloat, excitation + slot),
-                   hn::Load(kFloat, inhibition + slot),
-                   kAdapts ? hn::Load(kFloat, adaptation + slot) : splat(0),
-                   hn::Load(kFloat, currents.at(slot)),
-                   hn::IfThenElse(is_held(potential), terms_at(slot)(Term::kReset), potential),
-                   hn::FirstN(kFloat, 0)};
-  };
-  const auto finish = [&](Neurons n, std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
-    const Mask spikes = lanes.within(Equations::finish(n, terms_at(slot)));
-    lanes.store(n.v, v + slot);
-    lanes.store(n.excitation, excitation + slot);
-    lanes.store(n.inhibition, inhibition + slot);
-    if constexpr (kAdapts) lanes.store(n.adaptation, adaptation + slot);
-    fired = append_fired(spikes, slot + slot_to_neuron, fired);
-  };
-
-  if constexpr (Equations::kSubsteps == 0) {
-    for_each_vector(
-        slots, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE { finish(load(slot), slot, lanes); });
+  if constexpr (Equations::kSubsteps > 0) {
+    const std::span list(fired, advance_calm<Equations, kVaries>(group, slots, currents, state, fired));
+    return list.empty() ? fired : take_substeps<Equations, kVaries>(group, currents, state, list);
   } else {
-    Neurons tile[kTileVectors];
-    for (std::uint32_t first = slots.first / kWidth * kWidth; first < slots.last;
-         first += kTileVectors * kWidth) {
-      const std::uint32_t vectors = std::min((slots.last - first + kWidth - 1) / kWidth, kTileVectors);
-      for (std::uint32_t at = 0; at < vectors; ++at) tile[at] = load(first + at * kWidth);
-      for (int substep = 0; substep < Equations::kSubsteps; ++substep) {
-        for (std::uint32_t at = 0; at < vectors; ++at)
-          Equations::substep(tile[at], terms_at(first + at * kWidth));
-      }
-      for_each_vector(overlap(slots, {first, first + vectors * kWidth}),
-                      [&](std::uint32_t slot, const auto& lanes)
-                          MYELIN_INLINE { finish(tile[(slot - first) / kWidth], slot, lanes); });
-    }
+    const Cells<Equations, kVaries> cells(group, currents, state);
+    const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
+    for_each_vector(slots, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+      Neurons n = cells.load(Adjacent{slot});
+      const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
+      cells.store(n, slot, lanes);
+      fired = append_lanes(spikes, slot + slot_to_neuron, fired);
+    });
+    return fired;
   }
-  return fired;
 }
 
 template <class Equations>

@@ -75,6 +75,27 @@ void set_current_based(const TermWriter& terms, Cell cell) {
   terms.set(Term::kEffectI, effect_of_current, "tau_syn_I", "tau_m", "cm");
 }
 
+// The faster the synapses, the less conductance one step can take.
+double most_calm(double tau_e, double tau_i) { return std::clamp(2 * std::min(tau_e, tau_i), 0.25, 1.0); }
+
+void set_whole_tick(const TermWriter& terms) {
+  const auto decay = [](double tau) { return exp(-1 / tau); };
+  const auto effect = [](double tau, double cm) { return exp_slope(-1 / tau) / cm; };
+  const auto early = [](double tau) {
+    return tau > 1e3 ? 1 / (12 * tau) : 0.5 - tau + tau / exp_slope(1 / tau);
+  };
+  const auto inverse = [](double value) { return 1 / value; };
+  terms.set(Term::kTickLeak, inverse, "tau_m");
+  terms.set(Term::kTickGain, inverse, "cm");
+  terms.set(Term::kTickDecayE, decay, "tau_syn_E");
+  terms.set(Term::kTickDecayI, decay, "tau_syn_I");
+  terms.set(Term::kTickEffectE, effect, "tau_syn_E", "cm");
+  terms.set(Term::kTickEffectI, effect, "tau_syn_I", "cm");
+  terms.set(Term::kEarlyE, early, "tau_syn_E");
+  terms.set(Term::kEarlyI, early, "tau_syn_I");
+  terms.set(Term::kMostCalm, most_calm, "tau_syn_E", "tau_syn_I");
+}
+
 void set_conductance_based(const TermWriter& terms, double step) {
   const auto decay = [&](double tau) { return exp(-step / tau); };
   const auto mean = [&](double tau) { return exp_slope(-step / tau); };
@@ -88,6 +109,7 @@ void set_conductance_based(const TermWriter& terms, double step) {
   terms.set(Term::kEffectI, mean, "tau_syn_I");
   terms.above_rest(Term::kReversalE, "e_rev_E");
   terms.above_rest(Term::kReversalI, "e_rev_I");
+  set_whole_tick(terms);
 }
 
 void set_adaptive(const TermWriter& terms) {
@@ -107,6 +129,18 @@ void set_adaptive(const TermWriter& terms) {
   terms.set(Term::kRate, [](double tau) { return kStep / tau * exp_slope(-kStep / tau); }, "tau_w");
   terms.set(Term::kCoupling, [](double nanosiemens) { return nanosiemens / 1000; }, "a");
   terms.copy(Term::kJump, "b");
+
+  terms.copy(Term::kWidth, "delta_T");
+  terms.set(Term::kTickRate, [](double tau) { return exp_slope(-1 / tau) / tau; }, "tau_w");
+  const auto far_below = [](double width, double spike, double onset, double rest) {
+    return std::min(onset - 6 * width, spike) - rest;
+  };
+  terms.set(Term::kFarBelow, far_below, "delta_T", "v_spike", "v_thresh", "v_rest");
+  // Adaptation that feeds back on `v` within a tick always needs substeps.
+  const auto calm = [](double tau_e, double tau_i, double tau_w, double nanosiemens, double cm) {
+    return tau_w >= 4 && std::abs(nanosiemens) / 1000 / (tau_w * cm) <= 0.02 ? most_calm(tau_e, tau_i) : -1;
+  };
+  terms.set(Term::kMostCalm, calm, "tau_syn_E", "tau_syn_I", "tau_w", "a", "cm");
 }
 
 void set_izhikevich(const TermWriter& terms) {

@@ -58,6 +58,19 @@ enum class Term : std::uint8_t {
   kOnset,      // of the exponential current: v_thresh,
   kSharpness,  // 1 / delta_T,
   kUpswing,    // and its size at v_thresh
+  // Conductance cells again, for a whole tick in one step.
+  kTickLeak,  // 1 / tau_m
+  kTickGain,
+  kTickDecayE,
+  kTickDecayI,
+  kTickEffectE,  // the tick's mean over its start, and over the capacitance
+  kTickEffectI,
+  kEarlyE,  // how long before the middle of the tick the conductance acts, on average
+  kEarlyI,
+  kTickRate,
+  kMostCalm,  // the largest conductance, over the capacitance, for which one step is accurate
+  kWidth,     // delta_T
+  kFarBelow,  // where the exponential current is negligible
   kCount,
 };
 

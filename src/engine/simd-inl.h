@@ -11,6 +11,8 @@
 
 #include <hwy/highway.h>
 
+#include <array>
+
 #include "engine/buffer.h"
 #include "model/model.h"
 
@@ -98,12 +100,33 @@ HWY_INLINE void for_each_vector(NeuronRange range, const Body& body) {
   }
 }
 
-// Appends the neurons of the lanes that fired, and returns the new end. May write 16 places.
+// Appends `first` plus the number of each marked lane, and returns the new end. May write 16 places.
+HWY_INLINE std::uint32_t* append_lanes(Mask lanes, std::uint32_t first, std::uint32_t* to) {
+#if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4
+  // Here Highway's Compress copies its whole table to the stack at every call.
+  static constexpr auto kMarked = [] {
+    std::array<std::array<std::uint8_t, kWidth>, 1U << kWidth> table{};
+    for (std::uint32_t bits = 0; bits < table.size(); ++bits) {
+      for (std::uint32_t lane = 0, count = 0; lane < kWidth; ++lane) {
+        if ((bits >> lane & 1U) != 0) table[bits][count++] = lane;
+      }
+    }
+    return table;
+  }();
+  std::uint8_t bits = 0;
+  hn::StoreMaskBits(kFloat, lanes, &bits);
+  const Words marked =
+      hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<std::uint8_t, decltype(kWord)>(), kMarked[bits].data()));
+#else
+  const Words marked = hn::Compress(hn::Iota(kWord, 0), hn::RebindMask(kWord, lanes));
+#endif
+  hn::StoreU(marked + hn::Set(kWord, first), kWord, to);
+  return to + hn::CountTrue(kFloat, lanes);
+}
+
+// The same, for lanes that are seldom marked.
 HWY_INLINE NeuronId* append_fired(Mask lanes, NeuronId first, NeuronId* fired) {
-  if (HWY_LIKELY(hn::AllFalse(kFloat, lanes))) return fired;
-  const Words neurons = hn::Set(kWord, first) + hn::Iota(kWord, 0);
-  hn::StoreU(hn::Compress(neurons, hn::RebindMask(kWord, lanes)), kWord, fired);
-  return fired + hn::CountTrue(kFloat, lanes);
+  return HWY_LIKELY(hn::AllFalse(kFloat, lanes)) ? fired : append_lanes(lanes, first, fired);
 }
 
 }  // namespace myelin::engine::HWY_NAMESPACE

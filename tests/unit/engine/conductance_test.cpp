@@ -56,7 +56,8 @@ class FineCell {
     for (int step = 0; step < kSteps; ++step) {
       const double v = std::min(v_, peak);
       const double upswing = width > 0 ? leak * width * std::exp((v - onset) / width) : 0;
-      const double current = leak * (rest - v) + g_e_ * (e_e - v) + g_i_ * (e_i - v) + upswing - w_ + offset;
+      const double synaptic = g_e_ * (1 + decay_e) / 2 * (e_e - v) + g_i_ * (1 + decay_i) / 2 * (e_i - v);
+      const double current = leak * (rest - v) + synaptic + upswing - w_ + offset;
       if (refractory_ == 0) v_ += kStep * current / cm;
       if (adaptive) w_ += kStep * (coupling * (v - rest) - w_) / tau_w;
       g_e_ *= decay_e;
@@ -118,6 +119,8 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"HighConductance", "IF_cond_exp", "cm = 0.2, tau_refrac = 0, tau_syn_E = 0.2, tau_syn_I = 5",
              0.5, 0.5},
         Case{"FastInhibition", "IF_cond_exp", "cm = 0.1, tau_syn_E = 2, tau_syn_I = 0.2", 0.01, 2},
+        Case{"Balanced", "IF_cond_exp", "cm = 0.2, tau_syn_I = 10, e_rev_I = -80, tau_refrac = 5", 0.02,
+             0.04},
         Case{"AdaptiveUsual", kAdaptive, "", 0.012, 0.01},
         Case{"AdaptiveFastSynapses", kAdaptive, "tau_syn_E = 0.2, tau_syn_I = 2, v_spike = 0, tau_refrac = 0",
              0.25, 0.02},
@@ -128,6 +131,9 @@ INSTANTIATE_TEST_SUITE_P(
              0.005},
         Case{"AdaptiveSharp", kAdaptive, "delta_T = 0.2, tau_refrac = 2", 0.012, 0.01},
         Case{"AdaptiveHighConductance", kAdaptive, "tau_syn_E = 0.5, tau_refrac = 0, b = 0", 0.3, 0.3},
+        Case{"AdaptiveNearRheobase", kAdaptive, "i_offset = 0.66, b = 0.01", 0.0002, 0.0002},
+        Case{"AdaptiveResonant", kAdaptive, "a = 80, tau_w = 15, b = 0", 0.03, 0.01},
+        Case{"AdaptiveFastAdaptation", kAdaptive, "a = 80, tau_w = 1", 0.04, 0.01},
         Case{"AdaptiveWithoutUpswing", kAdaptive, "delta_T = 0", 0.012, 0.01}),
     [](const auto& test) { return test.param.name; });
 

@@ -67,7 +67,56 @@ float relaxed(float x, float bend = 1.0F / 6) {
   return series / (x * series + 1);
 }
 
+struct Drift {
+  float conductance, relaxed, change, lead, swing;
+};
+
+Drift drift(const Neuron& n, const OwnTerms& t, float current) {
+  const float excitation = n.excitation * t[kTickEffectE];
+  const float inhibition = n.inhibition * t[kTickEffectI];
+  const float x = excitation + inhibition + t[kTickLeak];
+  const float pull_e = excitation * (t[kReversalE] - n.v);
+  const float pull_i = inhibition * (t[kReversalI] - n.v);
+  const float euler = pull_e + pull_i + (current * t[kTickGain] - n.v * t[kTickLeak]);
+  const float early = excitation * t[kEarlyE] + inhibition * t[kEarlyI];
+  const float lead = pull_e * t[kEarlyE] + pull_i * t[kEarlyI];
+  const float share = (0.15995F - 0.029F * x) * (x * x) + (1 - 0.49892F * x);
+  return {x, share, (euler * (early + 1) - x * lead) * share, lead,
+          2 * (std::abs(pull_e * t[kEarlyE]) + std::abs(pull_i * t[kEarlyI]))};
+}
+
+// Takes the whole tick in one step, if the neuron stays below `ceiling`.
+bool step_calm(Neuron& n, const OwnTerms& t, const Drift& d, float next, float ceiling) {
+  if (n.refractory > 0) {
+    --n.refractory;
+  } else if (d.conductance <= t[kMostCalm] && std::max(n.v, next) + d.swing < ceiling) {
+    n.v = next;
+  } else {
+    return false;
+  }
+  n.excitation *= t[kTickDecayE];
+  n.inhibition *= t[kTickDecayI];
+  return true;
+}
+
+bool step_calm_adaptive(Neuron& n, const OwnTerms& t, float current) {
+  const auto adapted = [&](float v) { return t[kTickRate] * (t[kCoupling] * v - n.adaptation); };
+  const Drift d = drift(n, t, current - (n.adaptation + 0.5F * adapted(n.v)));
+  const float middle = d.conductance * (1.0F / 12) + 0.5F;
+  const float mean = n.v + d.lead * d.relaxed + d.change * middle;
+  const float widths = d.change * t[kSharpness];
+  const float growth = power_of_two((mean - t[kOnset]) * (t[kSharpness] * 1.44269504F)) *
+                       ((widths * widths * (1.0F / 22) + 1) * (d.relaxed * t[kTickLeak]));
+  const float upswing = growth * t[Term::kWidth] * ((growth * 0.4F + middle) * growth + 1);
+  const float change = adapted(n.refractory > 0 ? n.v : mean + upswing * 0.5F);
+  const float ceiling = (std::abs(d.change) + d.swing) * t[kSharpness] <= 3 ? t[kThreshold] : t[kFarBelow];
+  if (!step_calm(n, t, d, n.v + d.change + upswing, growth <= 0.35F ? ceiling : -INFINITY)) return false;
+  n.adaptation += change;
+  return true;
+}
+
 bool cond_exp(Neuron& n, const OwnTerms& t, float current) {
+  if (const Drift d = drift(n, t, current); step_calm(n, t, d, n.v + d.change, t[kThreshold])) return false;
   float v = n.v;
   for (int substep = 0; substep < kConductanceSubsteps; ++substep) {
     const auto [source, conductance] = membrane(n, t, current);
@@ -79,6 +128,7 @@ bool cond_exp(Neuron& n, const OwnTerms& t, float current) {
 }
 
 bool adaptive(Neuron& n, const OwnTerms& t, float current) {
+  if (step_calm_adaptive(n, t, current)) return false;
   bool fired = false;
   for (int substep = 0; substep < kAdaptiveSubsteps; ++substep) {
     const auto [source, conductance] = membrane(n, t, current);
@@ -89,9 +139,9 @@ bool adaptive(Neuron& n, const OwnTerms& t, float current) {
       return std::pair(step * relaxed(std::max(x, -1.0F), x < 0 ? 0.375F : 1.0F / 6), step > 0 ? -x : 0);
     };
     const float before = n.v;
-    const auto [rise, growth] = rise_and_growth(n.v, t[kGain]);
     n.adaptation += t[kRate] * (t[kCoupling] * n.v - n.adaptation);
     if (n.refractory > 0) continue;
+    const auto [rise, growth] = rise_and_growth(n.v, t[kGain]);
     n.v = growth >= 1 ? t[kThreshold] : std::min(n.v + rise, t[kThreshold]);
     if (fired || n.v < t[kThreshold]) continue;
     fired = true;

@@ -1,0 +1,105 @@
+// A whole tick of a conductance cell in one step, with no division. It holds for *calm* neurons: those whose
+// conductance is moderate, and that cannot fire in this tick. The others must take substeps instead.
+#if defined(MYELIN_ENGINE_CELL_CALM_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef MYELIN_ENGINE_CELL_CALM_INL_H
+#undef MYELIN_ENGINE_CELL_CALM_INL_H
+#else
+#define MYELIN_ENGINE_CELL_CALM_INL_H
+#endif
+
+#include "engine/cell_equations-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace myelin::engine::HWY_NAMESPACE {
+
+// How `v` moves over a tick if there is no threshold and no exponential current.
+struct Drift {
+  Floats conductance;  // its mean, over the capacitance
+  Floats relaxed;      // the part of an Euler step that relaxation really makes
+  Floats change;
+  Floats mean;   // of `v`
+  Floats swing;  // the furthest that it can stray from a straight path, since synapses act mostly early
+};
+
+// Where a relaxing path has its mean, as a share of its change.
+HWY_INLINE Floats middle(Floats conductance) { return conductance * splat(1.0F / 12) + splat(0.5F); }
+
+// The adaptation's change over a tick in which `v` has this mean.
+template <class Terms>
+HWY_INLINE Floats adapted(const Neurons& n, Floats mean, const Terms& term) {
+  return term(Term::kTickRate) * (term(Term::kCoupling) * mean - n.adaptation);
+}
+
+// The first two terms of the Magnus series. Returning a Drift would have the compiler copy it in scraps.
+template <class Equations, class Terms>
+HWY_INLINE void find_drift(const Neurons& n, const Terms& term, Drift& drift) {
+  const Floats v = n.moving;
+  const Floats current = std::is_same_v<Equations, Adaptive>
+                             ? n.current - (n.adaptation + splat(0.5F) * adapted(n, v, term))
+                             : n.current;
+  const Floats excitation = n.excitation * term(Term::kTickEffectE);
+  const Floats inhibition = n.inhibition * term(Term::kTickEffectI);
+  const Floats x = excitation + inhibition + term(Term::kTickLeak);
+  const Floats pull_e = excitation * (term(Term::kReversalE) - v);
+  const Floats pull_i = inhibition * (term(Term::kReversalI) - v);
+  const Floats euler = pull_e + pull_i + (current * term(Term::kTickGain) - v * term(Term::kTickLeak));
+  const Floats lead_e = pull_e * term(Term::kEarlyE);
+  const Floats lead_i = pull_i * term(Term::kEarlyI);
+  const Floats lead = lead_e + lead_i;
+  const Floats early = excitation * term(Term::kEarlyE) + inhibition * term(Term::kEarlyI);
+  // (1 - exp(-x)) / x within 1e-4, for x up to 1.
+  const Floats relaxed = (splat(0.15995F) - splat(0.029F) * x) * (x * x) + (splat(1) - splat(0.49892F) * x);
+  const Floats change = (euler * (early + splat(1)) - x * lead) * relaxed;
+  const Floats swing = hn::Abs(lead_e) + hn::Abs(lead_i);
+  drift.conductance = x;
+  drift.relaxed = relaxed;
+  drift.change = change;
+  drift.mean = v + lead * relaxed + change * middle(x);
+  drift.swing = swing + swing;
+}
+
+// A refractory neuron always counts as calm.
+template <class Terms>
+HWY_INLINE Mask settle_calm(Neurons& n, Floats next, Mask calm, const Terms& term) {
+  const Mask held = is_held(n.v);
+  n.excitation *= term(Term::kTickDecayE);
+  n.inhibition *= term(Term::kTickDecayI);
+  n.v = hn::IfThenElse(held, counted_down(n.v, term(Term::kReset)), next);
+  return hn::Or(held, calm);
+}
+
+// Both return which neurons are calm, and leave nonsense in the others.
+template <class Terms>
+HWY_INLINE Mask step_calm(CondExp /*cell*/, Neurons& n, const Drift& d, const Terms& term) {
+  const Floats next = n.moving + d.change;
+  const Mask below = hn::Max(n.moving, next) + d.swing < term(Term::kThreshold);
+  return settle_calm(n, next, hn::And(below, d.conductance <= term(Term::kMostCalm)), term);
+}
+
+// If the exponential current would add g widths delta_T along the drift, its own feedback makes that
+// -log(1 - g).
+template <class Terms>
+HWY_INLINE Mask step_calm(Adaptive /*cell*/, Neurons& n, const Drift& d, const Terms& term) {
+  const Floats v = n.moving;
+  const Floats octaves = term(Term::kSharpness) * splat(1.44269504F);
+  const Floats widths = d.change * term(Term::kSharpness);
+  const Floats growth =
+      power_of_two((d.mean - term(Term::kOnset)) * octaves) *
+      ((widths * widths * splat(1.0F / 22) + splat(1)) * (d.relaxed * term(Term::kTickLeak)));
+  const Floats upswing =
+      growth * term(Term::kWidth) * ((growth * splat(0.4F) + middle(d.conductance)) * growth + splat(1));
+  n.adaptation += adapted(n, hn::IfThenElse(is_held(n.v), v, d.mean + upswing * splat(0.5F)), term);
+
+  const Floats next = v + d.change + upswing;
+  // One sample of the exponential does not do for a path over many widths, unless all of it is far below.
+  const Mask short_path = (hn::Abs(d.change) + d.swing) * term(Term::kSharpness) <= splat(3);
+  const Mask below =
+      hn::Max(v, next) + d.swing < hn::IfThenElse(short_path, term(Term::kThreshold), term(Term::kFarBelow));
+  const Mask moderate = hn::And(growth <= splat(0.35F), d.conductance <= term(Term::kMostCalm));
+  return settle_calm(n, next, hn::And(below, moderate), term);
+}
+
+}  // namespace myelin::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
