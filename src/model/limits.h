@@ -11,6 +11,7 @@ namespace myelin::limits {
 inline constexpr std::size_t kModelFileBytes = 64U << 20U;
 inline constexpr std::size_t kSynapseFileBytes = std::size_t{4} << 30U;
 inline constexpr std::size_t kNameLength = 100;
+inline constexpr std::size_t kKeyParts = 16;
 
 // In the whole model. Together they keep an encoded model below the largest message.
 inline constexpr std::size_t kModules = 4096;

@@ -28,6 +28,39 @@ std::string described(const toml::node& node) {
   return node.is_table() ? "a table" : "a date or time";
 }
 
+// What follows the bare or quoted name that `text` starts with, if there is one.
+std::string_view after_key_part(std::string_view text) {
+  const auto skip_blanks = [&] { text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size())); };
+  skip_blanks();
+  std::size_t end = 0;
+  if (text.starts_with('"') || text.starts_with('\'')) {
+    for (end = 1; end < text.size() && text[end] != text[0]; ++end) {
+      if (text[0] == '"' && text[end] == '\\') ++end;
+    }
+    ++end;
+  } else {
+    end = text.find_first_of(". \t\n\"'=,#[]{}");
+  }
+  if (end == 0 || end >= text.size()) return {};
+  text.remove_prefix(end);
+  skip_blanks();
+  return text;
+}
+
+// toml++ limits the nesting of values but not of keys, and recurses once for each part of one.
+void check_key_depth(std::string_view text, const std::filesystem::path& file) {
+  for (std::size_t dot = text.find('.'); dot != std::string_view::npos; dot = text.find('.', dot + 1)) {
+    std::size_t parts = 1;
+    for (std::string_view rest = text.substr(dot); rest.starts_with('.');
+         rest = after_key_part(rest.substr(1))) {
+      if (++parts <= limits::kKeyParts) continue;
+      throw InputError(fmt::format("{}:{}: {}", file.string(),
+                                   1 + std::ranges::count(text.substr(0, dot), '\n'),
+                                   past_limit(limits::kKeyParts, "parts in a dotted key")));
+    }
+  }
+}
+
 }  // namespace
 
 std::string read_toml_text(const std::filesystem::path& file) {
@@ -54,6 +87,7 @@ toml::table parse_toml(std::string_view text, const std::filesystem::path& file)
   if (text.substr(0, 4).find('\0') != std::string_view::npos) {
     throw InputError(fmt::format("{}:1: {}", file.string(), kNotUtf8));
   }
+  check_key_depth(text, file);
   try {
     return toml::parse(text, file.string());
   } catch (const toml::parse_error& error) {

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -27,6 +28,31 @@ void expect_refused(const std::vector<Slip>& slips) {
                 testing::AllOf(StartsWith(fmt::format("model.toml:{}: ", line)), HasSubstr(slip.cause)))
         << slip.new_text;
   }
+}
+
+std::string repeated(std::string_view text, std::size_t times) {
+  return fmt::to_string(fmt::join(std::vector(times, text), ""));
+}
+
+TEST(Refusal, KeysThatWouldOverflowTheStack) {
+  for (const char* part : {"a.", "a \t. ", "'=,'.", R"("\".=".)", R"('\'.""."#".)"}) {
+    const std::string key = repeated(part, 200'000) + "a";
+    for (const std::string& line :
+         {key + " = 1", "[" + key + "]", "[[" + key + "]]", "x = {" + key + " = 1}"}) {
+      EXPECT_THAT(refusal_of("seed = 1\n" + line + "\n"),
+                  testing::AllOf(StartsWith("model.toml:2: "), HasSubstr("16 parts in a dotted key")));
+    }
+  }
+}
+
+TEST(Refusal, TheDeepestNestingThatParsesFitsTheStack) {
+  const std::string key = repeated("a.", limits::kKeyParts - 1) + "a";
+  EXPECT_THAT(refusal_of(repeated(key + " = {", 255) + repeated("}", 255)), HasSubstr(R"(unknown key "a")"));
+}
+
+TEST(Refusal, ManyDotsAreNoDeepKey) {
+  const std::string dots = "# " + repeated(".", 100) + "\nx = [" + repeated("0.5,", 100) + "]";
+  EXPECT_THAT(refusal_of(dots), HasSubstr(R"(unknown key "x")"));
 }
 
 TEST(Refusal, UnknownNamesGetASuggestion) {
