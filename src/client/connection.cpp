@@ -107,11 +107,26 @@ ActuatorReader Connection::actuator(const std::string& name, Tick from) {
 
 void Connection::on_actuator(const std::string& name, std::function<void(const ActuatorValue&)> handle,
                              Tick from) {
-  session_->after_events([stream = actuator(name, from).stream_, handle = std::move(handle)] {
-    const bool any = stream->ready();
-    while (const auto value = stream->take()) handle(*value);
-    return any;
-  });
+  session_->after_events(
+      [stream = actuator(name, from).stream_, handle = std::move(handle)](Client&, Nanos now) {
+        const bool any = stream->ready();
+        while (const auto value = stream->take()) handle(*value);
+        return any ? now : kNever;
+      });
+}
+
+void Connection::on_tick(Tick from, std::function<bool(Tick)> handle) {
+  session_->after_events(
+      [tick = from, clock = progress().clock, handle = std::move(handle)](Client& client, Nanos now) mutable {
+        const Progress& progress = client.cluster().progress();
+        const std::optional<Nanos> time = client.cluster().time(now);
+        if (clock == 0) clock = progress.clock;
+        if (!time || progress.clock != clock || tick >= progress.end) return kNever;
+        if (*time < progress.start_of(tick)) return now + progress.start_of(tick) - *time;
+        if (!handle(tick)) return kNever;
+        ++tick;
+        return now;
+      });
 }
 
 void Connection::with_client(const std::function<void(Client&)>& action) { session_->change(action); }

@@ -71,6 +71,9 @@ class Connection {
   // It may send and ask for the time, but must not wait. What it throws ends the connection.
   void on_actuator(const std::string& name, std::function<void(const ActuatorValue&)> handle,
                    Tick from = msg::kFromNow);
+  // Calls `handle` on that thread too, as each tick of a paced run begins, until the run ends or gets a new
+  // clock. If it returns false, it gets the same tick again a little later.
+  void on_tick(Tick from, std::function<bool(Tick)> handle);
 
   // For those who start, watch and stop runs. `action` has the client to itself, and a poll follows it.
   void with_client(const std::function<void(Client&)>& action);

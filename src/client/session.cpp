@@ -113,9 +113,8 @@ Nanos Session::poll() {
   Nanos wake = client_->poll();
   const Nanos now = host_->now();
   // By index: a hook may add another.
-  for (std::size_t index = 0; index < hooks_.size(); ++index) {
-    if (hooks_[index]()) wake = now;
-  }
+  for (std::size_t index = 0; index < hooks_.size(); ++index)
+    wake = std::min(wake, hooks_[index](*client_, now));
   if (closing_) host_->stop();
   if (!client_->cluster().stored()) {
     if (now >= next_check_) {
@@ -156,7 +155,7 @@ bool Session::wait(const std::function<bool(Client&)>& done, Nanos timeout, Sile
   }
 }
 
-void Session::after_events(std::function<bool()> hook) {
+void Session::after_events(Hook hook) {
   change([&](Client&) { hooks_.push_back(std::move(hook)); });
 }
 

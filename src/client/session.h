@@ -37,8 +37,10 @@ class Session final : Actor {
   // False if the time runs out before `done` holds.
   bool wait(const std::function<bool(Client&)>& done, Nanos timeout = kNever,
             Silence silence = Silence::kIsAnError);
-  // `hook` runs after every event, and says whether it changed the client.
-  void after_events(std::function<bool()> hook);
+  // It runs after every event, and gets the local time. It returns the time by which it wants to run again:
+  // the same one if it changed the client.
+  using Hook = std::function<Nanos(Client&, Nanos)>;
+  void after_events(Hook hook);
   std::string connection_error(NodeId node);
 
  private:
@@ -59,7 +61,7 @@ class Session final : Actor {
   std::condition_variable_any changed_;
   std::unique_ptr<PosixHost> host_;
   std::optional<Client> client_;
-  std::deque<std::function<bool()>> hooks_;
+  std::deque<Hook> hooks_;
   std::exception_ptr failure_;
   bool closing_ = false;
   bool woken_ = false;

@@ -117,6 +117,7 @@ void Member::poll() {
   if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);
 
   follow_membership();
+  if (log_->leadership() != 0) context_.clock.keep(context_.now);
   if (seat_) {
     seat_->coordinator.poll();
     for (SensorDesk& desk : seat_->desks) desk.poll(!seat_->coordinator.ending());

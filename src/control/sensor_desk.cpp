@@ -18,6 +18,8 @@ constexpr Tick kUnpacedStride = 1024;
 constexpr std::size_t kMaxWaiters = 64;
 // A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
 constexpr std::size_t kMaxValuesUnderWay = 1 << 15;
+// Longer than a take-over.
+constexpr Tick kMaxWitnessedTicks = 64;
 
 }  // namespace
 
@@ -27,7 +29,10 @@ SensorDesk::SensorDesk(RunContext& context, const Ledger& ledger, ReplicatedLog&
       log_(log),
       sensor_(sensor),
       spec_(context.run->model.sensors[sensor]),
-      mode_(context.run->options.sensor_modes[sensor]) {}
+      mode_(context.run->options.sensor_modes[sensor]),
+      // Both cost a little of the sensor's slack. Fewer seals mean fewer messages and syncs.
+      stride_(std::clamp<Tick>((spec_.delay - spec_.deadline) / 3, 1, 4)),
+      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)) {}
 
 bool SensorDesk::paced_now() const { return context_.run->options.paced && context_.running(); }
 
@@ -77,7 +82,10 @@ std::string SensorDesk::out_of_range(Tick tick) const {
 // What is held for an open tick may have been refused by the leader, for lying past the old end.
 void SensorDesk::follow_clock() {
   const std::uint64_t before = std::exchange(clock_, ledger_.progress().clock);
-  if (before != 0 && before != clock_) pending_.erase(pending_.lower_bound(sealed()), pending_.end());
+  if (before == 0 || before == clock_) return;
+  pending_.erase(pending_.lower_bound(sealed()), pending_.end());
+  overdue_.clear();
+  witnessed_ = 0;
 }
 
 void SensorDesk::receive(Peer from, msg::Offers& offers) {
@@ -93,12 +101,12 @@ void SensorDesk::receive(Peer from, msg::Offers& offers) {
     } else if (decided(offer)) {
       answer(waiter, offer);
     } else if (tick < sealed() || offers.clock == 0 || offers.clock == clock_) {
-      hold(from, std::move(offer));
+      hold(from, std::move(offer), offers.witnessed && !is_client(from));
     }
   }
 }
 
-void SensorDesk::hold(Peer from, msg::Offer offer) {
+void SensorDesk::hold(Peer from, msg::Offer offer, bool witnessed) {
   const Tick tick = offer.sample.tick;
   // Without the clock this member cannot tell whether the sample is on time. Its sender will try again.
   if (context_.run->options.paced && context_.progress.phase == Phase::kRunning && !context_.has_clock())
@@ -106,9 +114,21 @@ void SensorDesk::hold(Peer from, msg::Offer offer) {
   // The leader may have seen it a moment earlier, and refused it as too far ahead. If not, it comes again.
   if (log_.leadership() == 0 && tick > current_tick() + msg::kMaxTicksAhead / 2) return;
   const Waiter waiter{from, fingerprint(offer.sample.values)};
-  const auto on_time = paced_now() ? std::optional(meets_deadline(tick, context_.now)) : std::nullopt;
-  Pending& pending =
-      pending_.try_emplace(tick, Pending{std::move(offer), context_.now, on_time}).first->second;
+  const auto [held, is_first] = pending_.try_emplace(tick);
+  Pending& pending = held->second;
+  if (is_first) {
+    pending = {std::move(offer), context_.now};
+    if (paced_now()) {
+      // The longer this member has heard no timekeeper, the more its clock may have fallen behind.
+      const Nanos at_most = context_.clock.at_most(context_.now);
+      pending.on_time =
+          meets_deadline(tick, std::max(context_.run_time(), at_most - context_.clock.round_trip() / 2));
+      pending.certain = *pending.on_time && meets_deadline(tick, at_most);
+    }
+  } else if (witnessed && !pending.on_time.value_or(false)) {
+    pending.offer = std::move(offer);
+  }
+  if (witnessed) pending.on_time = true;
   pending.forwarded = false;
   if (pending.waiters.size() < kMaxWaiters &&
       std::ranges::find(pending.waiters, waiter) == pending.waiters.end()) {
@@ -117,8 +137,8 @@ void SensorDesk::hold(Peer from, msg::Offer offer) {
   offered_ = true;
 }
 
-bool SensorDesk::meets_deadline(Tick tick, Nanos arrived) const {
-  return context_.clock.time(arrived) <= context_.progress.start_of(tick + spec_.deadline);
+bool SensorDesk::meets_deadline(Tick tick, Nanos run_time) const {
+  return run_time <= context_.progress.start_of(tick + spec_.deadline);
 }
 
 bool SensorDesk::decided(const msg::Offer& offer) const {
@@ -162,26 +182,55 @@ void SensorDesk::resolve() {
     context_.send(leader, std::move(missed));
 }
 
+// The whole strides before it are past their deadlines.
+Tick SensorDesk::overdue() const {
+  return round_down(std::max<Tick>(current_tick() - spec_.deadline + 1, 0), stride_);
+}
+
+// The grace is counted in ticks in which this member ran, so after a stall it first reads its sockets.
+void SensorDesk::watch_deadlines() {
+  const Tick tick = current_tick();
+  const bool begun = context_.run_time() >= context_.progress.start_of(tick);
+  if (leadership_ != 0 || !pending_.empty())
+    context_.wake_at(context_.clock.local(context_.progress.start_of(begun ? tick + 1 : tick)));
+  if (!begun || (std::exchange(watched_, tick) == tick && !overdue_.empty())) return;
+  overdue_.push_back(overdue());
+  if (std::ssize(overdue_) > grace_ + 1) overdue_.pop_front();
+}
+
+// A leader that has every sample seals ahead of the deadlines, so this is seldom needed.
+void SensorDesk::bear_witness() {
+  const NodeId leader = log_.leader();
+  if (grace_ == 0 || overdue_.empty() || leader == kNoNode || leader == context_.self) return;
+  if (std::exchange(witnessed_to_, leader) != leader) witnessed_ = 0;
+  const Tick from = std::max({witnessed_, sealed(), overdue_.back() - kMaxWitnessedTicks});
+  witnessed_ = overdue_.back();
+  msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
+  for (auto next = pending_.lower_bound(from); next != pending_.end() && next->first < witnessed_; ++next) {
+    const bool has_room = offers.offers.size() * spec_.channels < kMaxValuesUnderWay;
+    if (has_room && next->second.certain) offers.offers.push_back(next->second.offer);
+  }
+  if (!offers.offers.empty()) context_.send(leader, std::move(offers));
+}
+
 Tick SensorDesk::sealable() {
   const Progress& progress = ledger_.progress();
   if (progress.phase != Phase::kRunning || !context_.running()) return proposed_;
   const Tick limit = std::min(offers_end(), progress.saved + kMaxUnsaved);
   const auto past_offers = [&](Tick tick, Tick stop) {
     for (auto next = pending_.find(tick); next != pending_.end() && next->first == tick && tick < stop;
-         ++next)
-      ++tick;
+         ++next, ++tick) {
+      if (!next->second.on_time.value_or(true)) break;
+    }
     return tick;
   };
   Tick to = limit;
   Tick stride = kUnpacedStride;
   if (paced_now()) {
-    // Fewer seals mean fewer messages and syncs, and cost a little of the sensor's slack.
-    stride = std::clamp<Tick>((spec_.delay - spec_.deadline) / 3, 1, 4);
-    const Tick tick = current_tick();
-    const bool begun = context_.run_time() >= progress.start_of(tick);
+    if (overdue_.empty()) return proposed_;
+    stride = stride_;
     // A tick that has its sample need not wait for its deadline.
-    to = begun ? past_offers(std::max(proposed_, tick - spec_.deadline + 1), tick + 1) : proposed_;
-    context_.wake_at(context_.clock.local(progress.start_of(begun ? tick + 1 : tick)));
+    to = past_offers(std::max(proposed_, std::min(overdue_.front(), overdue())), current_tick() + 1);
   } else if (mode_ != SensorMode::kLive) {
     stride = 1;
     to = past_offers(proposed_, limit);
@@ -203,8 +252,9 @@ void SensorDesk::propose(Tick to) {
     }
     values += spec_.channels;
     if (std::exchange(pending.proposed_under, leadership_) == leadership_) continue;
-    const bool accepted = tick >= seal.from && pending.offer.kind == Kind::kSample &&
-                          pending.on_time.value_or(!paced_now() || meets_deadline(tick, pending.arrived));
+    const bool accepted =
+        tick >= seal.from && pending.offer.kind == Kind::kSample &&
+        pending.on_time.value_or(!paced_now() || meets_deadline(tick, context_.clock.time(pending.arrived)));
     (accepted ? seal.accepted : seal.late).push_back(pending.offer.sample);
   }
   if (seal.to == seal.from && seal.late.empty()) return;
@@ -220,6 +270,10 @@ void SensorDesk::poll(bool may_seal) {
   if (offered || changed) resolve();
   if (leadership_ != log_.leadership()) proposed_ = sealed();
   leadership_ = log_.leadership();
+  if (paced_now()) {
+    watch_deadlines();
+    bear_witness();
+  }
   if (leadership_ != 0) {
     const Tick to = may_seal ? sealable() : proposed_;
     if (to > proposed_ || offered || changed) propose(to);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "consensus/replicated_log.h"
@@ -9,6 +10,7 @@ namespace myelin {
 
 // A member's dealings with one sensor. Every member holds the offers that it gets and answers them from the
 // ledger; the leader also seals ticks and marks late samples. So a new leader needs nothing from the old one.
+// A sample is on time if any member had it by its deadline: followers bear witness to a leader that lacks it.
 class SensorDesk {
  public:
   SensorDesk(RunContext& context, const Ledger& ledger, ReplicatedLog& log, std::uint32_t sensor);
@@ -28,6 +30,7 @@ class SensorDesk {
     Nanos arrived = 0;  // local
     // Unknown if it came before this member knew the run to be running, as after a restart.
     std::optional<bool> on_time;
+    bool certain = false;  // on time whatever the error of this member's clock
     bool forwarded = false;
     std::uint64_t proposed_under = 0;  // a leadership
     std::vector<Waiter> waiters;
@@ -41,12 +44,15 @@ class SensorDesk {
   std::string malformed(const msg::Offers& offers, const msg::Offer& offer) const;
   std::string out_of_range(Tick tick) const;
   void follow_clock();
-  void hold(Peer from, msg::Offer offer);
-  bool meets_deadline(Tick tick, Nanos arrived) const;
+  void hold(Peer from, msg::Offer offer, bool witnessed);
+  bool meets_deadline(Tick tick, Nanos run_time) const;
   bool decided(const msg::Offer& offer) const;
   void answer(const Waiter& waiter, const msg::Offer& offer);
   void refuse(const Waiter& waiter, Tick tick, std::string error);
   void resolve();
+  Tick overdue() const;
+  void watch_deadlines();
+  void bear_witness();
   Tick sealable();
   void propose(Tick to);
 
@@ -56,6 +62,8 @@ class SensorDesk {
   const std::uint32_t sensor_;
   const Sensor& spec_;
   const SensorMode mode_;
+  const Tick stride_;  // of a paced run's seals
+  const Tick grace_;   // how long the leader waits for witnesses
 
   std::map<Tick, Pending> pending_;
   std::uint64_t clock_ = 0;  // under which they are held
@@ -64,6 +72,11 @@ class SensorDesk {
   bool offered_ = false;
   std::uint64_t leadership_ = 0;
   Tick proposed_ = 0;  // under that leadership
+
+  std::deque<Tick> overdue_;  // as of the last few ticks in which this member ran
+  Tick watched_ = -1;         // the last of those ticks
+  Tick witnessed_ = 0;        // what came on time for the ticks before it has gone to `witnessed_to_`
+  NodeId witnessed_to_ = kNoNode;
 };
 
 }  // namespace myelin

@@ -92,7 +92,8 @@ struct Offers {
   // The run's clock as the sender knows it, or 0. A resume moves the end, so a copy that was held up on its
   // way must not count after it: the sample may have been refused meanwhile.
   std::uint64_t clock = 0;
-  MYELIN_FIELDS(sensor, offers, replayed, clock)
+  bool witnessed = false;  // between members: the sender had them by their deadlines
+  MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed)
 };
 
 struct Answer {

@@ -4,26 +4,37 @@
 
 namespace myelin {
 
-void RunClock::observe(msg::ClockReading reading, Nanos sent, Nanos received) {
-  // Few enough to follow drift, and enough that one of them met no queue.
-  constexpr std::size_t kObservations = 24;
-  constexpr Nanos kHeldUp = 100 * kMillisecond;
-  if (reading.clock != clock_) recent_.clear();
-  clock_ = reading.clock;
-  const Observation latest{reading.time - (sent + received) / 2, received - sent};
-  // Each is right to within half its round trip. If two cannot both be, a clock has moved since the older.
-  std::erase_if(recent_, [&](const Observation& older) {
-    return std::abs(older.offset - latest.offset) > (older.round_trip + latest.round_trip) / 2;
-  });
+Nanos RunClock::at_most(Nanos local) const {
+  const Nanos passed = local - bound_.local;
+  return bound_.time + passed + std::abs(passed) / 100;
+}
+
+void RunClock::note_round_trip(Nanos round_trip) {
+  // Enough that one of them met no queue.
+  constexpr std::size_t kRoundTrips = 128;
   // A timekeeper that wakes from a pause answers many old requests at once. They must not crowd out the good.
-  const auto far_better = [&](const Observation& older) {
-    return older.round_trip + kHeldUp < latest.round_trip;
-  };
-  if (std::ranges::none_of(recent_, far_better)) recent_.push_back(latest);
-  if (recent_.size() > kObservations) recent_.pop_front();
-  const Observation& quickest = *std::ranges::min_element(recent_, {}, &Observation::round_trip);
-  offset_ = quickest.offset;
-  round_trip_ = quickest.round_trip;
+  constexpr Nanos kHeldUp = 100 * kMillisecond;
+  if (!round_trips_.empty() && round_trip > round_trip_ + kHeldUp) return;
+  round_trips_.push_back(round_trip);
+  if (round_trips_.size() > kRoundTrips) round_trips_.pop_front();
+  round_trip_ = std::ranges::min(round_trips_);
+}
+
+void RunClock::observe(msg::ClockReading reading, Nanos sent, Nanos received) {
+  const Nanos round_trip = std::max<Nanos>(received - sent, 0);
+  const Nanos middle = reading.time - (sent + received) / 2;
+  const bool is_new = reading.clock != clock_;
+  const bool stepped = is_new || std::abs(middle - offset_) > round_trip;
+  if (is_new) round_trips_.clear();
+  clock_ = reading.clock;
+  note_round_trip(round_trip);
+
+  // What a reading took beyond the least round trip may have been spent on either way, so the estimate moves
+  // only as far as it must. One that was held up then says little, and does no harm.
+  const Nanos doubt = (round_trip - round_trip_) / 2;
+  offset_ = stepped ? middle : std::clamp(offset_, middle - doubt, middle + doubt);
+  if (stepped || reading.time < at_most(sent) || reading.time > at_most(received))
+    bound_ = {sent, reading.time};
 }
 
 }  // namespace myelin

@@ -13,23 +13,30 @@ class RunClock {
   bool knows(std::uint64_t clock) const { return clock != 0 && clock == clock_; }
   Nanos time(Nanos local) const { return local + offset_; }
   Nanos local(Nanos time) const { return time - offset_; }
+  // The run's clock shows no more than this, however lopsided the network, unless clocks drift by over 1%.
+  Nanos at_most(Nanos local) const;
   Nanos round_trip() const { return round_trip_; }
   msg::ClockReading read(Nanos local) const { return {clock_, time(local)}; }
 
   // A reading that was asked for at `sent` and came at `received`, both local. The caller makes sure that
   // it is of the current clock: one of another replaces all that was known.
   void observe(msg::ClockReading reading, Nanos sent, Nanos received);
+  // This machine keeps the time, so its estimate is exact.
+  void keep(Nanos local) { bound_ = {local, time(local)}; }
 
  private:
-  struct Observation {
-    Nanos offset;
-    Nanos round_trip;
+  struct Bound {
+    Nanos local = 0;
+    Nanos time = 0;
   };
+
+  void note_round_trip(Nanos round_trip);
 
   std::uint64_t clock_ = 0;
   Nanos offset_ = 0;
-  Nanos round_trip_ = 0;
-  std::deque<Observation> recent_;
+  Bound bound_;
+  Nanos round_trip_ = 0;  // the least of the recent ones
+  std::deque<Nanos> round_trips_;
 };
 
 }  // namespace myelin

@@ -56,19 +56,17 @@ class Stint {
   }
 
   void drive_by_the_clock() {
-    Tick tick = progress_.sealed[sensor_];
+    const Tick from = progress_.sealed[sensor_];
     connection_.on_actuator(
-        kWheelsActuator, [this](const ActuatorValue& value) { rover_.take(value); }, tick);
-    while (carry_on() && !ended_) {
-      const bool may_send = tick < progress_.end && rover_.collect_answers() < kMostUnanswered;
-      const Nanos wait = may_send ? connection_.time_until(tick).value_or(kMillisecond) : kMillisecond;
-      if (wait > 0) {
-        rest(wait);
-        continue;
-      }
+        kWheelsActuator, [this](const ActuatorValue& value) { rover_.take(value); }, from);
+    // On the connection's thread, a sample waits for one thread to wake and not for two.
+    connection_.on_tick(from, [this](Tick tick) {
+      if (interrupted_ || rover_.collect_answers() >= kMostUnanswered) return false;
       rover_.send_sample(connection_, tick);
-      rover_.move(tick++);
-    }
+      rover_.move(tick);
+      return true;
+    });
+    while (carry_on() && !ended_) rest(kLookInterval);
   }
 
   // Always from the run's first tick, so that a restarted rover comes to be exactly where the last one was.

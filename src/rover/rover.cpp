@@ -32,36 +32,48 @@ Rover::Rover(const RunFolder& folder, const std::optional<RoverFigures>& earlier
 }
 
 void Rover::take(const ActuatorValue& wheels) {
-  const std::scoped_lock lock(actuator_mutex_);
+  const std::scoped_lock lock(mutex_);
   wheels_ = {wheels.values[0], wheels.values[1]};
   ++figures_.actuator_ticks;
   if (wheels.lateness) figures_.actuator_lateness.add(*wheels.lateness);
 }
 
 void Rover::send_sample(Connection& connection, Tick tick) {
-  unanswered_.push_back({tick, connection.send(kRangeSensor, tick, body_.sense(rays_))});
+  std::unique_lock lock(mutex_);
+  std::vector<float> ranges = body_.sense(rays_);
+  lock.unlock();
+  Receipt receipt = connection.send(kRangeSensor, tick, std::move(ranges));
+  lock.lock();
+  unanswered_.push_back({tick, std::move(receipt)});
   ++figures_.samples.sent;
 }
 
 void Rover::count_as_accepted(Tick tick) {
+  const std::scoped_lock lock(mutex_);
   ++figures_.samples.sent;
   figures_.samples.accept(tick);
 }
 
 void Rover::move(Tick tick) {
+  const std::scoped_lock lock(mutex_);
   const BodyState& state = body_.state();
   if (tick % kWaypointTicks == 0) {
     unwritten_path_.push_back({tick, state.position, state.heading, state.collisions});
   }
-  const std::scoped_lock lock(actuator_mutex_);
   body_.step(wheels_);
 }
 
 std::size_t Rover::collect_answers() {
+  const std::scoped_lock lock(mutex_);
   for (; !unanswered_.empty() && unanswered_.front().receipt.done(); unanswered_.pop_front()) {
     count_answer(unanswered_.front());
   }
   return unanswered_.size();
+}
+
+void Rover::close_gap(Tick tick) {
+  const std::scoped_lock lock(mutex_);
+  figures_.samples.reach(tick);
 }
 
 void Rover::count_answer(const Sent& sent) {
@@ -70,10 +82,11 @@ void Rover::count_answer(const Sent& sent) {
       figures_.samples.accept(sent.tick);
     } else {
       ++figures_.samples.late;
-      close_gap(sent.tick + 1);
+      figures_.samples.reach(sent.tick + 1);
     }
   } catch (const InputError&) {
-    close_gap(sent.tick + 1);  // another sample stands for the tick, or the log no longer remembers it
+    // Another sample stands for the tick, or the log no longer remembers it.
+    figures_.samples.reach(sent.tick + 1);
   } catch (const RunError&) {
     return;  // the run ended first, so the tick may not be part of it
   }
@@ -84,13 +97,14 @@ void Rover::write_files_in_background() {
     if (writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
     writing_.get();
   }
-  const std::scoped_lock lock(actuator_mutex_);
+  std::unique_lock lock(mutex_);
   figures_.body = body_.state();
-  writing_ = std::async(std::launch::async,
-                        [folder = folder_, figures = figures_, path = std::exchange(unwritten_path_, {})] {
-                          extend_path(folder, path);
-                          write_figures(folder, figures);
-                        });
+  auto write = [folder = folder_, figures = figures_, path = std::exchange(unwritten_path_, {})] {
+    extend_path(folder, path);
+    write_figures(folder, figures);
+  };
+  lock.unlock();
+  writing_ = std::async(std::launch::async, std::move(write));
 }
 
 void Rover::write_files() {

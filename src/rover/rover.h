@@ -18,10 +18,9 @@ std::uint32_t rover_sensor(const Model& model);
 
 class Rover {
  public:
-  // Goes on from `earlier` figures, or begins a new path. It must outlive any calls of take().
+  // Goes on from `earlier` figures, or begins a new path. It must outlive the connection that calls it.
   Rover(const RunFolder& folder, const std::optional<RoverFigures>& earlier);
 
-  // The only call that may come from another thread.
   void take(const ActuatorValue& wheels);
 
   void send_sample(Connection& connection, Tick tick);
@@ -33,7 +32,7 @@ class Rover {
   // Counts the answers that have come. Returns how many samples are still without one.
   std::size_t collect_answers();
   // Nothing before `tick` will be accepted any more.
-  void close_gap(Tick tick) { figures_.samples.reach(tick); }
+  void close_gap(Tick tick);
 
   // On another thread, so that a slow disk delays no sample. Does nothing while the last write is under way.
   void write_files_in_background();
@@ -54,9 +53,9 @@ class Rover {
   std::deque<Sent> unanswered_;
   std::vector<Waypoint> unwritten_path_;
   std::future<void> writing_;
-
-  std::mutex actuator_mutex_;  // guards wheels_ and the actuator's part of figures_
   WheelRates wheels_;
+  // For all but `writing_`. The connection's thread takes it, so it is not held while calling the connection.
+  std::mutex mutex_;
 };
 
 }  // namespace myelin

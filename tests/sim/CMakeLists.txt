@@ -21,6 +21,7 @@ foreach(shard RANGE 7)
   math(EXPR last "${first} + 49")
   add_test(NAME sim.seeds_${first}_to_${last} COMMAND myelin_sim --seeds ${first}..${last})
 endforeach()
+add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.a_seed_repeats_itself COMMAND myelin_sim --seeds 400..419 --twice)
 
 # Passes if the check that should catch the planted bug does so on some seed.

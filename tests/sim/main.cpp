@@ -121,6 +121,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
   const std::map<std::string, Mode> modes{{"storm", Mode::kStorm},
                                           {"failover", Mode::kFailover},
+                                          {"noise", Mode::kNoise},
                                           {"ruin", Mode::kRuin},
                                           {"diverge", Mode::kDiverge}};
   app.add_option_function<Mode>(

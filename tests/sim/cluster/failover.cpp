@@ -123,11 +123,7 @@ void Trial::measure_failover() {
   cluster_.on_saved = nullptr;
 
   const Tick to = cluster_.progress().saved;
-  operator_.wanted = 0;
-  operator_.interrupt();
-  cluster_.await("the stop", kSecond, [&] { return finished(); });
-  operator_.wanted = cluster_.progress().saved;
-  finish();
+  stop_and_finish();
 
   const Nanos lateness = stopwatch.worst_lateness(from, to);
   const Tick gap_in_samples = longest_gap(cluster_.history().log().sensors()[0], from, to);
@@ -135,6 +131,7 @@ void Trial::measure_failover() {
   times[title + ": worst lateness"].push_back(lateness);
   times[title + ": longest gap in saving"].push_back(gap_in_saving);
   times[title + ": until two copies compute"].push_back(with_one_copy);
+  times[title + ": longest gap in samples"].push_back(gap_in_samples * kTickLength);
   const InputLog& log = cluster_.history().log();
   require(log.worst_lateness() >= lateness - kClockError, "{}: the run reports less lateness than it had",
           title);

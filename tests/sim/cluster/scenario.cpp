@@ -10,7 +10,7 @@ namespace myelin::sim {
 namespace {
 
 Tick draw_length(Random& random, Mode mode) {
-  if (mode == Mode::kFailover) return 30'000;  // stopped once it has recovered
+  if (is_timed(mode)) return 30'000;  // stopped once it has recovered
   if (mode == Mode::kRuin) return random.between(1000, 2 * kChunkTicks + 1000);
   const double share = random.unit();
   if (share < 0.02) return random.between(1, 3 * kBlockTicks);
@@ -25,7 +25,7 @@ void draw_options(Random& random, Mode mode, Setup& setup) {
   RunOptions& options = setup.options;
   options.end = options.first_tick + draw_length(random, mode);
   options.sensor_modes.resize(setup.model.sensors.size(), SensorMode::kLive);
-  if (mode == Mode::kFailover) return;
+  if (is_timed(mode)) return;
   options.copies = mode == Mode::kDiverge || random.chance(0.65) ? 2 : 1;
   options.paced = random.chance(0.75);
   if (!options.paced && mode == Mode::kStorm && random.chance(0.01)) options.end += 13 * kChunkTicks;
@@ -51,7 +51,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   Scenario scenario;
   Setup setup{.id = random.next() | RunId{1} << 63U, .numerics = kNumericsVersion};
   if (random.chance(0.2)) setup.options.first_tick = (Tick{1} << 32U) - random.between(0, 1) * kChunkTicks;
-  scenario.model_file = random_model(random, setup.options.first_tick, mode == Mode::kFailover);
+  scenario.model_file = random_model(random, setup.options.first_tick, is_timed(mode));
   setup.model = parse_model(scenario.model_file);
   draw_options(random, mode, setup);
 
@@ -64,7 +64,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   setup.plan = plan_placement(setup.model, Wiring(setup.model), setup.nodes, setup.options.copies);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
 
-  if (mode == Mode::kFailover) {
+  if (is_timed(mode)) {
     // A round trip of 1 to 2 ms, and syncs as they were measured: 0.4 ms, and now and then many.
     scenario.wires = {.delay = random.between(500, 800) * kMicrosecond, .jitter = 200 * kMicrosecond};
     scenario.wires.datagram_loss_chance = 0.001;

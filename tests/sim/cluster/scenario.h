@@ -11,7 +11,11 @@ enum class Mode : std::uint8_t {
   kFailover,  // one fault in a healthy cluster, which must be barely noticed
   kRuin,      // every copy of something is damaged
   kDiverge,   // one copy of a module computes a wrong spike
+  kNoise,     // moments of delay in a healthy cluster, which must cost no samples
 };
+
+// Then the model, the network and the clients are like those for which real time is promised.
+constexpr bool is_timed(Mode mode) { return mode == Mode::kFailover || mode == Mode::kNoise; }
 
 struct Scenario {
   std::string model_file;

@@ -29,6 +29,7 @@ void Trial::run() {
   add_users();
   if (mode_ == Mode::kStorm) weather_storms();
   if (mode_ == Mode::kFailover) measure_failover();
+  if (mode_ == Mode::kNoise) endure_noise();
   if (mode_ == Mode::kRuin) ruin_every_copy();
   if (mode_ == Mode::kDiverge) diverge();
   cluster_.tally().counts["ticks saved"] += cluster_.history().saved() - cluster_.setup().options.first_tick;
@@ -50,7 +51,7 @@ void Trial::add_users() {
     add_user<Reader>(streams);
   }
   for (std::uint32_t sensor = 0; sensor < model.sensors.size(); ++sensor) {
-    add_user<Sender>(sensor, mode_ != Mode::kFailover && random.chance(0.7));
+    add_user<Sender>(sensor, !is_timed(mode_) && random.chance(0.7));
   }
   for (std::uint32_t actuator = 0; actuator < model.actuators.size(); ++actuator) {
     add_user<Motor>(actuator);
@@ -137,6 +138,14 @@ void Trial::weather_storms() {
       operator_.wanted += random.spread(1, 1000);
     }
   }
+  finish();
+}
+
+void Trial::stop_and_finish() {
+  operator_.wanted = 0;
+  operator_.interrupt();
+  cluster_.await("the stop", kSecond, [&] { return finished(); });
+  operator_.wanted = cluster_.progress().saved;
   finish();
 }
 

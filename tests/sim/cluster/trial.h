@@ -18,6 +18,7 @@ class Trial {
  private:
   void weather_storms();
   void measure_failover();
+  void endure_noise();
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);
@@ -38,6 +39,7 @@ class Trial {
   void await_users();
   void wait_for_next_storm();
   void repeat_failed_launch();
+  void stop_and_finish();
   void finish();
 
   Mode mode_;

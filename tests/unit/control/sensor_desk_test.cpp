@@ -12,6 +12,8 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
+constexpr Tick kGrace = 3;
+
 // Keeps proposals until the test commits them.
 struct HeldLog final : ReplicatedLog {
   std::uint64_t leadership() const override { return reign; }
@@ -56,6 +58,11 @@ class SensorDeskTest : public ::testing::Test, protected testing::LoneNode {
   void wait(Tick ticks) {
     run_for(ticks * kTickLength, [&] { desk.poll(true); });
   }
+  void hear_witness(Peer from, Tick tick) {
+    msg::Offers offers{.offers = {{{tick, {1, 2}}}}, .clock = 1, .witnessed = true};
+    desk.receive(from, offers);
+    desk.poll(true);
+  }
   void commit() {
     for (const Entry& entry : std::exchange(log.proposals, {})) ledger.apply(entry);
     context.adopt(ledger.progress(), nullptr);
@@ -97,7 +104,7 @@ TEST_F(SensorDeskTest, NeverSealsATickWithoutASampleBeforeItsDeadline) {
     wait(1);
     commit();
     ASSERT_LE(sealed(), std::max<Tick>(now - 4, 0));
-    ASSERT_GE(sealed(), now - 8);
+    ASSERT_GE(sealed(), now - 8 - kGrace);
   }
 }
 
@@ -107,6 +114,7 @@ TEST_F(SensorDeskTest, ASampleAfterItsDeadlineIsLateWhetherItsTickIsSealedOrNot)
   offer(3);
   run_for(20 * kTickLength, [] {});
   offer(30);
+  wait(kGrace);
   commit();
   EXPECT_THAT(answers(), ElementsAre("3 late", "30 late"));
   EXPECT_EQ(ledger.progress().totals.inputs_late, 2);
@@ -154,6 +162,45 @@ TEST_F(SensorDeskTest, ANewLeaderAcceptsWhatItGotInTimeAsAFollower) {
   wait(1);
   commit();
   EXPECT_THAT(answers(), ElementsAre("0 accepted", "1 late"));
+}
+
+TEST_F(SensorDeskTest, AStalledLeaderAcceptsWhatAFollowerHadInTime) {
+  wait(4);
+  run_for(30 * kTickLength, [] {});
+  desk.poll(true);
+  for (const Tick tick : {4, 5, 6}) offer(tick);
+  hear_witness(1, 4);
+  hear_witness(kFirstClient, 6);
+  wait(20);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("4 accepted", "5 late", "6 late"));
+}
+
+TEST_F(SensorDeskTest, AFollowerBearsWitnessOnlyToWhatCameInTimeAndIsNotSealed) {
+  log.reign = 0;
+  for (const Tick tick : {1, 4}) offer(tick);
+  log.proposals = {entry::Seal{0, 0, 4, {{1, {1, 2}}}}};
+  commit();
+  sent.clear();
+  wait(11);
+  offer(5);
+  wait(50);
+  ASSERT_EQ(sent.size(), 1);
+  const auto& offers = std::get<msg::Offers>(sent[0].second);
+  EXPECT_TRUE(offers.witnessed);
+  ASSERT_EQ(offers.offers.size(), 1);
+  EXPECT_EQ(offers.offers[0].sample.tick, 4);
+}
+
+TEST_F(SensorDeskTest, AMemberThatHearsNoTimekeeperAllowsForDrift) {
+  log.reign = 0;
+  wait(300);
+  offer(296);
+  offer(299);
+  log.reign = 2;
+  wait(20);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("296 late", "299 accepted"));
 }
 
 TEST_F(SensorDeskTest, ProposesAgainWhatAnEarlierReignLost) {

@@ -46,6 +46,23 @@ TEST_F(RunClockTest, HoldsSteadyWhileAPausedTimekeeperAnswersItsBacklog) {
   }
 }
 
+TEST_F(RunClockTest, AHeldUpReadingFromANewTimekeeperMovesItLittle) {
+  ask(kMillisecond, kMillisecond);
+  offset -= 2 * kMillisecond;
+  ask(500 * kMicrosecond, 80 * kMillisecond);
+  EXPECT_LE(std::abs(error()), kMillisecond);
+}
+
+TEST_F(RunClockTest, ItsBoundHoldsOnALopsidedNetworkAndUnderDrift) {
+  ask(100, 4 * kMillisecond);
+  EXPECT_LT(error(), -kMillisecond);
+  EXPECT_GE(clock.at_most(local), local + offset);
+  EXPECT_LE(clock.at_most(local), local + offset + 500 * kMicrosecond);
+  local += kSecond;
+  offset += 10 * kMillisecond;
+  EXPECT_GE(clock.at_most(local), local + offset);
+}
+
 TEST_F(RunClockTest, FollowsAStepAtTheNextReading) {
   ask(100, 100);
   offset -= kSecond;

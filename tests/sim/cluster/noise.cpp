@@ -1,0 +1,41 @@
+// A healthy cluster on shared machines: nodes stall for moments, and now and then a lost packet holds up its
+// connection. The sensor's client is punctual, so next to none of its samples may be refused.
+#include "sim/cluster/trial.h"
+#include "sim/cluster/violation.h"
+
+namespace myelin::sim {
+namespace {
+
+constexpr Nanos kNoiseLasts = 5 * kSecond;
+constexpr Nanos kLongestStall = 40 * kMillisecond;
+constexpr double kLeastAccepted = 0.998;
+
+}  // namespace
+
+void Trial::endure_noise() {
+  Random& random = cluster_.random();
+  await_ticks(cluster_.progress().saved + 300);
+  const Tick from = cluster_.progress().saved;
+  Wires& wires = world().network().wires;
+  wires.stall_chance = wires.datagram_loss_chance = 0.001;
+  wires.stall = kLongestStall / 2;
+  for (const Nanos end = world().now() + kNoiseLasts; world().now() < end;) {
+    Machine& machine = world()[random.chance(0.4) ? cluster_.leader() : random.below(cluster_.nodes())];
+    machine.pause();
+    world().run_for(random.spread(kMillisecond, kLongestStall));
+    machine.resume();
+    world().run_for(random.spread(20, 400) * kMillisecond);
+  }
+  wires = scenario_.wires;
+
+  const Tick to = cluster_.progress().saved;
+  stop_and_finish();
+  const InputLog::Sensor& sensor = cluster_.history().log().sensors()[0];
+  const Tick accepted = std::distance(sensor.accepted.lower_bound(from), sensor.accepted.lower_bound(to));
+  cluster_.tally().counts["noise: samples sent"] += to - from;
+  cluster_.tally().counts["noise: samples refused"] += to - from - accepted;
+  require(static_cast<double>(accepted) > kLeastAccepted * static_cast<double>(to - from),
+          "only {} of {} punctual samples were accepted", accepted, to - from);
+}
+
+}  // namespace myelin::sim
