@@ -19,22 +19,25 @@ inline constexpr std::size_t kAhead = 64;      // how far past its end a batch m
 inline constexpr std::size_t kRowsAhead = 32;  // between fetching memory and using it
 
 struct Batch {
-  // Random words, or what is listed. Later, weights.
-  alignas(64) std::uint32_t words[kBatch + kPiece + kAhead + kLanes];
+  alignas(64) std::uint32_t words[kBatch + kPiece + kAhead + kLanes];  // random, or what is listed
   alignas(64) std::uint32_t targets[kBatch + kPiece + kAhead + kLanes];
 };
 
 // A supply of synapses, by the index of their row. write() may write up to 15 more than `count`.
 class RedrawnSupply {
  public:
-  explicit RedrawnSupply(const Tufts& tufts)
+  HWY_INLINE explicit RedrawnSupply(const Tufts& tufts)
       : table_(tufts.located.reader),
-        entries_(tufts.located.entries.data()),
+        sizes_(tufts.located.sizes),
         rows_(tufts.rows.data()),
         generator_(tufts.bundle.key, {0, 0, tufts.strip, 0}) {}
 
   HWY_INLINE void fetch(std::size_t /*index*/) const {}
-  HWY_INLINE std::uint32_t size(std::size_t index) const { return table_.size(entries_[index]); }
+  HWY_INLINE std::uint32_t size(std::size_t index) const { return table_.size(sizes_[index]); }
+  template <std::uint32_t kCount>
+  HWY_INLINE void write_start(std::size_t index, Batch& batch, std::size_t at) const {
+    generator_.fill_start<kCount>(rows_[index], batch.words + at);
+  }
   HWY_INLINE void write(std::size_t index, std::uint32_t first, std::uint32_t count, Batch& batch,
                         std::size_t at) const {
     generator_.fill(first, rows_[index], batch.words + at, count);
@@ -42,19 +45,20 @@ class RedrawnSupply {
 
  protected:
   TuftTable::Reader table_;
-  const std::uint64_t* entries_;
 
  private:
+  const std::uint64_t* sizes_;
   const std::uint32_t* rows_;
   Generator generator_;
 };
 
 class StoredSupply : public RedrawnSupply {
  public:
-  explicit StoredSupply(const Tufts& tufts)
+  HWY_INLINE explicit StoredSupply(const Tufts& tufts)
       : RedrawnSupply(tufts),
         stored_(tufts.bundle.stored),
-        first_(tufts.located.first.data()),
+        entries_(tufts.located.entries),
+        first_(tufts.located.first),
         targets_(stored_.target.data()),
         listed_(tufts.bundle.weights.kind == Weights::Kind::kListed),
         queued_(tufts.bundle.is_queued()),
@@ -72,6 +76,17 @@ class StoredSupply : public RedrawnSupply {
   HWY_INLINE void write(std::size_t index, std::uint32_t first, std::uint32_t count, Batch& batch,
                         std::size_t at) const {
     if (random_) RedrawnSupply::write(index, first, count, batch, at);
+    copy(index, first, count, batch, at);
+  }
+  template <std::uint32_t kCount>
+  HWY_INLINE void write_start(std::size_t index, Batch& batch, std::size_t at) const {
+    if (random_) RedrawnSupply::write_start<kCount>(index, batch, at);
+    copy(index, 0, kCount, batch, at);
+  }
+
+ private:
+  HWY_INLINE void copy(std::size_t index, std::uint32_t first, std::uint32_t count, Batch& batch,
+                       std::size_t at) const {
     const std::uint64_t start = place_of(index) + first;
     for (std::uint64_t place = start; place < start + count; place += kWidth, at += kWidth) {
       hn::StoreU(widened(targets_ + place), kWord, batch.targets + at);
@@ -82,8 +97,6 @@ class StoredSupply : public RedrawnSupply {
       hn::StoreU(listed, kWord, batch.words + at);
     }
   }
-
- private:
   template <class Narrow>
   static HWY_INLINE Words widened(const Narrow* from) {
     return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<Narrow, decltype(kWord)>(), from));
@@ -93,6 +106,7 @@ class StoredSupply : public RedrawnSupply {
   }
 
   const StoredSynapses& stored_;
+  const std::uint64_t* entries_;
   const std::uint64_t* first_;
   const std::uint16_t* targets_;
   bool listed_;
@@ -100,36 +114,61 @@ class StoredSupply : public RedrawnSupply {
   bool random_;
 };
 
-// Calls take(batch, size) until it has seen every synapse, and returns their number.
-template <class Supply, class Take>
-HWY_NOINLINE std::uint64_t for_each_batch(const Tufts& tufts, const Take& take) {
-  const Supply supply(tufts);
-  // Writing as much as a usual tuft needs, whatever this one does, makes the loops predictable.
+// How far a supply has been read.
+struct Cursor {
+  std::size_t index = 0;
+  std::uint32_t done = 0;  // of a tuft that takes several pieces
+};
+
+// Returns the batch's size. Writing as much as a usual tuft needs, whatever this one does, makes the loop
+// predictable. Where that is at most `kShort`, it takes no inner loop at all.
+template <class Supply, std::uint32_t kShort>
+HWY_NOINLINE std::size_t fill_batch(const Tufts& tufts, Cursor& cursor, Batch& batch) {
+  Supply supply(tufts);
   const std::uint32_t usual = tufts.bundle.usual_tuft;
   const std::size_t rows = tufts.rows.size();
-  for (std::size_t index = 0; index < std::min(rows, kRowsAhead); ++index) supply.fetch(index);
+  auto [index, done] = cursor;
+  for (std::size_t ahead = index; ahead < std::min(rows, index + kRowsAhead); ++ahead) supply.fetch(ahead);
+  std::size_t filled = 0;
+  while (filled < kBatch && index < rows) {
+    const std::uint32_t size = supply.size(index);
+    if (kShort != 0 && HWY_LIKELY(size <= kShort)) {
+      supply.template write_start<kShort>(index, batch, filled);
+      filled += size;
+    } else if (HWY_LIKELY(size <= kPiece)) {
+      supply.write(index, 0, std::max(size, usual), batch, filled);
+      filled += size;
+    } else {
+      const std::uint32_t piece = std::min(size - done, kPiece);
+      supply.write(index, done, piece, batch, filled);
+      filled += piece;
+      if ((done += piece) < size) continue;
+      done = 0;
+    }
+    supply.fetch(std::min(index++ + kRowsAhead, rows - 1));
+  }
+  cursor = {index, done};
+  return filled;
+}
+
+template <class Supply>
+auto batch_filler(std::uint32_t usual_tuft) {
+  if (usual_tuft <= 8) return fill_batch<Supply, std::max(kWidth, 8U)>;
+  if (usual_tuft <= 16) return fill_batch<Supply, 16>;
+  return usual_tuft <= 32 ? fill_batch<Supply, 32> : fill_batch<Supply, 0>;
+}
+
+// Calls take(batch, size) until it has seen every synapse, and returns their number.
+template <class Take>
+std::uint64_t for_each_batch(const Tufts& tufts, const Take& take) {
+  const auto fill = tufts.bundle.is_stored() ? batch_filler<StoredSupply>(tufts.bundle.usual_tuft)
+                                             : batch_filler<RedrawnSupply>(tufts.bundle.usual_tuft);
   Batch batch;
   std::uint64_t total = 0;
-  std::uint32_t done = 0;  // of a tuft that takes several pieces
-  for (std::size_t index = 0; index < rows;) {
-    std::size_t filled = 0;
-    // No call in here, so that the supply stays in registers.
-    while (filled < kBatch && index < rows) {
-      const std::uint32_t size = supply.size(index);
-      if (HWY_LIKELY(size <= kPiece)) {
-        supply.write(index, 0, std::max(size, usual), batch, filled);
-        filled += size;
-      } else {
-        const std::uint32_t piece = std::min(size - done, kPiece);
-        supply.write(index, done, piece, batch, filled);
-        filled += piece;
-        if ((done += piece) < size) continue;
-        done = 0;
-      }
-      supply.fetch(std::min(index++ + kRowsAhead, rows - 1));
-    }
-    take(batch, filled);
-    total += filled;
+  for (Cursor cursor; cursor.index < tufts.rows.size();) {
+    const std::size_t size = fill(tufts, cursor, batch);
+    take(batch, size);
+    total += size;
   }
   return total;
 }

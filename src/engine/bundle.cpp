@@ -15,6 +15,8 @@ constexpr double kLeastTuft = 1.5;              // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kSynapsesInPart = 1 << 20;
 constexpr double kMostParts = 32;
+constexpr std::uint32_t kStripsAtOnce = 16;
+constexpr std::size_t kRowsAtOnce = 256;
 
 // Widens the strips until tufts are worth finding, if they can be. Returns a tuft's mean size.
 double choose_strips(Bundle& bundle, const Layout& layout, double degree) {
@@ -54,21 +56,46 @@ Bundle outline(const Projection& projection, double synapses, const Layout& layo
 
 }  // namespace
 
-void LocatedRows::locate(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint32_t strip) {
-  if (!located_ && bundle.is_stored()) {
-    const Divider source_of(bundle.rows_per_source);
-    first.resize(rows.size());
-    std::ranges::transform(rows, first.data(),
-                           [&](std::uint32_t row) { return bundle.stored.first[source_of(row)]; });
+void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> rows) {
+  const TuftTable::Words table = bundle.tufts.words_from(gathered_.first);
+  const std::uint32_t step = bundle.tufts.strips_in_word();
+  const std::size_t words = (gathered_.size() + step - 1) / step;
+  const auto fill = [&](std::vector<std::uint64_t>& column, const auto& word_at) {
+    if (column.size() < words * rows.size()) column.resize(words * rows.size());
+    std::uint64_t* const out = column.data();
+    // Only a loop that does nothing else has many misses under way at once.
+    for (std::size_t first = 0; first < rows.size(); first += kRowsAtOnce) {
+      const std::size_t last = std::min(first + kRowsAtOnce, rows.size());
+      for (std::size_t at = first; at < last; ++at) {
+        __builtin_prefetch(table.address(rows[at], 0));
+        __builtin_prefetch(table.address(rows[at], words * step));
+      }
+      for (std::size_t word = 0; word < words; ++word) {
+        for (std::size_t at = first; at < last; ++at)
+          out[word * rows.size() + at] = word_at(rows[at], word * step);
+      }
+    }
+  };
+  fill(sizes_, [table](std::uint32_t row, std::size_t strips_on) { return table.sizes(row, strips_on); });
+  if (!bundle.is_stored()) return;
+  fill(entries_, [table](std::uint32_t row, std::size_t strips_on) { return table.entries(row, strips_on); });
+  const Divider source_of(bundle.rows_per_source);
+  first_.resize(rows.size());
+  std::ranges::transform(rows, first_.data(),
+                         [&](std::uint32_t row) { return bundle.stored.first[source_of(row)]; });
+}
+
+LocatedTufts LocatedRows::locate(const Bundle& bundle, std::span<const std::uint32_t> rows,
+                                 std::uint32_t strip) {
+  if (strip - gathered_.first >= gathered_.size()) {
+    const std::uint32_t first = round_down(strip, kStripsAtOnce);
+    gathered_ = {first, std::min(first + kStripsAtOnce, bundle.strips)};
+    gather(bundle, rows);
   }
-  if (!located_ || !bundle.tufts.describes(strip - strip_)) {
-    entries.resize(rows.size());
-    std::ranges::transform(rows, entries.data(),
-                           [&](std::uint32_t row) { return bundle.tufts.entries(row, strip); });
-    located_ = true;
-    strip_ = strip;
-  }
-  reader = bundle.tufts.reader(strip - strip_);
+  const std::uint32_t step = bundle.tufts.strips_in_word();
+  const std::size_t start = (strip - gathered_.first) / step * rows.size();
+  return {bundle.tufts.reader((strip - gathered_.first) % step), sizes_.data() + start,
+          bundle.is_stored() ? entries_.data() + start : nullptr, first_.data()};
 }
 
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,

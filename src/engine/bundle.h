@@ -86,22 +86,32 @@ class StripFinder {
   Divider divided_;
 };
 
+// Some rows' tufts in one strip, by the index of the row.
+struct LocatedTufts {
+  TuftTable::Reader reader;
+  const std::uint64_t* sizes;
+  // Only if synapses are stored.
+  const std::uint64_t* entries;
+  const std::uint64_t* first;  // of the row's source
+};
+
 // What the tables say about some rows. They are scattered over a large table, and looking them up afresh for
 // every strip would push the input sums out of the cache.
 class LocatedRows {
  public:
   // Other rows will come.
-  void forget() { located_ = false; }
+  void forget() { gathered_ = {}; }
 
-  void locate(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint32_t strip);
-
-  TuftTable::Reader reader{};
-  std::vector<std::uint64_t> entries;  // by row
-  std::vector<std::uint64_t> first;    // of its source's stored synapses
+  // Good until the next call.
+  LocatedTufts locate(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint32_t strip);
 
  private:
-  bool located_ = false;
-  std::uint32_t strip_ = 0;
+  void gather(const Bundle& bundle, std::span<const std::uint32_t> rows);
+
+  NeuronRange gathered_;              // strips
+  std::vector<std::uint64_t> sizes_;  // by word and row
+  std::vector<std::uint64_t> entries_;
+  std::vector<std::uint64_t> first_;
 };
 
 // Calls body(part) for parts of [0, count) that are worth a thread each, in the engine's FloatMode.

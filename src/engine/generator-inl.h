@@ -1,5 +1,5 @@
 // Key::draw in bulk. The words of a *sequence* come from the counters that are a base with 0, 1, 2... added
-// to its first word, and the sequence's number to its second.
+// to its first word, and the bits of the sequence's number flipped in its second.
 #if defined(MYELIN_ENGINE_GENERATOR_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef MYELIN_ENGINE_GENERATOR_INL_H
 #undef MYELIN_ENGINE_GENERATOR_INL_H
@@ -20,29 +20,43 @@ namespace myelin::engine::HWY_NAMESPACE {
 
 class Generator {
  public:
-  Generator(const Key& key, const Quad& base) {
+  HWY_INLINE Generator(const Key& key, const Quad& base) {
     alignas(64) static constexpr std::uint32_t kSteps[16] = {0, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0};
     base_ =
         only<0>(base[0]) + only<1>(base[1]) + only<2>(base[2]) + only<3>(base[3]) + hn::Load(kWord, kSteps);
 #pragma GCC unroll 6
     for (std::size_t round = 0; round <= kRounds; ++round)
       keys_[round] = hn::LoadDup128(kWord, key.round_key(round).data());
+#pragma GCC unroll 8
+    for (std::uint32_t vector = 0; vector < kLongestStart / kWidth; ++vector) {
+      starts_[vector] = (base_ + only<0>(vector * kWidth / 4)) ^ keys_[0];
+      asm("" : "+v"(starts_[vector].raw));  // or the compiler takes it apart again
+    }
   }
 
   // From word `first` on, which is a multiple of the width.
   HWY_INLINE Words words(std::uint32_t first, std::uint32_t sequence) const {
-    return draw(base_ + only<0>(first / 4) + only<1>(sequence));
+    return rounds((base_ + only<0>(first / 4)) ^ keys_[0] ^ only<1>(sequence));
   }
 
   // Writes at least `count` words from word `first` on, and at most a vector more.
   HWY_INLINE void fill(std::uint32_t first, std::uint32_t sequence, std::uint32_t* words,
                        std::size_t count) const {
-    Words counter = base_ + only<0>(first / 4) + only<1>(sequence);
+    Words counter = base_ + only<0>(first / 4);
     const std::uint32_t* const end = words + count;
     do {
-      hn::StoreU(draw(counter), kWord, words);
+      hn::StoreU(rounds(counter ^ (keys_[0] ^ only<1>(sequence))), kWord, words);
       counter += only<0>(kWidth / 4);
     } while ((words += kWidth) < end);
+  }
+
+  // The first `kCount` words. All but the sequence is the same from call to call, and stays in registers.
+  template <std::uint32_t kCount>
+  HWY_INLINE void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
+    static_assert(kCount <= kLongestStart);
+#pragma GCC unroll 8
+    for (std::uint32_t first = 0; first < kCount; first += kWidth)
+      hn::StoreU(rounds(starts_[first / kWidth] ^ only<1>(sequence)), kWord, words + first);
   }
 
  private:
@@ -53,8 +67,7 @@ class Generator {
     return hn::Set(kWord, value) & hn::LoadDup128(kWord, kMask.data());
   }
 
-  HWY_INLINE Words draw(Words counter) const {
-    Words state = counter ^ keys_[0];
+  HWY_INLINE Words rounds(Words state) const {
 #if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2
     // Highway has no target for AVX2 with wide AES, which most such processors have.
     if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide_)) {
@@ -91,7 +104,10 @@ class Generator {
     }
   }
 
+  static constexpr std::uint32_t kLongestStart = 32;
+
   Words base_;
+  Words starts_[kLongestStart / kWidth];
   Words keys_[kRounds + 1];
   [[maybe_unused]] bool wide_ = HWY_TARGET == HWY_AVX2 && uses_wide_aes();
 };
@@ -112,9 +128,14 @@ class Generator {
     }
   }
 
+  template <std::uint32_t kCount>
+  void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
+    fill(0, sequence, words, kCount);
+  }
+
  private:
   Quad quad(std::uint32_t word, std::uint32_t sequence) const {
-    return key_.draw({base_[0] + word / 4, base_[1] + sequence, base_[2], base_[3]});
+    return key_.draw({base_[0] + word / 4, base_[1] ^ sequence, base_[2], base_[3]});
   }
 
   const Key& key_;

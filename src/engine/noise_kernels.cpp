@@ -18,7 +18,7 @@ HWY_INLINE Generator generator_for(const Key& key, Tick tick) {
 template <bool kSmall, bool kOneDraw>
 HWY_NOINLINE void add_counts(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots,
                              float weight, float* inputs) {
-  const Generator generator = generator_for(key, tick);
+  Generator generator = generator_for(key, tick);
   const std::uint32_t* entries = table.entries.data();
   const std::uint32_t draws = kOneDraw ? 1 : table.draws;
   alignas(64) std::uint32_t small[PoissonTable::kSmall];  // a copy that can stay in registers
@@ -31,7 +31,7 @@ HWY_NOINLINE void add_counts(const PoissonTable& table, const Key& key, Tick tic
       const Words words = generator.words(slot, draw);
       const Words entry = kSmall ? look_up(small, words)
                                  : hn::GatherIndex(kWord, entries, hn::BitCast(kInt, words & low_bits));
-      count += hn::IfThenElse(words < entry, words, entry) & low_bits;
+      count += hn::Min(words, entry) & low_bits;
     }
     lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
   });
@@ -47,7 +47,7 @@ void poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange s
 
 NeuronId* fire(const std::int32_t* limits, std::uint32_t count, const Key& key, Tick tick, NeuronId first,
                NeuronId* fired) {
-  const Generator generator = generator_for(key, tick);
+  Generator generator = generator_for(key, tick);
   for_each_vector({0, count}, [&](std::uint32_t index, const auto& lanes) MYELIN_INLINE {
     const Ints halved = hn::BitCast(kInt, hn::ShiftRight<1>(generator.words(index, 0)));
     const Mask fires = hn::Not(hn::RebindMask(kFloat, halved > hn::Load(kInt, limits + index)));

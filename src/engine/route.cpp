@@ -47,8 +47,7 @@ void RouteWork::reset(const Bundle& bundle) {
 
 Tufts RouteWork::due_tufts(const Route& route, std::uint32_t strip, int shift) {
   if (std::exchange(tick_, route.tick()) != route.tick()) located_.forget();
-  located_.locate(route.bundle(), route.due(), strip);
-  return {route.bundle(), strip, route.due(), located_, shift};
+  return {route.bundle(), strip, route.due(), located_.locate(route.bundle(), route.due(), strip), shift};
 }
 
 // Returns the queue whose turn it is.

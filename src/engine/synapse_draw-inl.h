@@ -19,32 +19,46 @@ using Kind = Weights::Kind;
 
 #if HWY_TARGET <= HWY_SSE4
 
-// choose(), which leaves the words as they are.
+// An instruction that Highway lacks, at the width in use.
+#undef MYELIN_X86
+#if HWY_TARGET <= HWY_AVX3
+#define MYELIN_X86(name) _mm512_##name
+#elif HWY_TARGET == HWY_AVX2
+#define MYELIN_X86(name) _mm256_##name
+#else
+#define MYELIN_X86(name) _mm_##name
+#endif
+
+// choose(), which leaves the words as they are. The choice of lane n is in lane lane_of_choice(n).
 HWY_INLINE Words choices(Words words, Words count) {
-  const hn::RepartitionToWide<decltype(kWord)> pairs;
-  const auto odd = hn::MulEven(hn::BitCast(kWord, hn::ShiftRight<32>(hn::BitCast(pairs, words))), count);
-  const auto even = hn::ShiftRight<32>(hn::MulEven(words, count));
-  return hn::OddEven(hn::BitCast(kWord, odd), hn::BitCast(kWord, even));
+  const auto even = hn::BitCast(kFloat, hn::MulEven(words, count));
+  const auto odd = hn::BitCast(kFloat, hn::MulEven(Words{MYELIN_X86(srli_epi64)(words.raw, 32)}, count));
+  return hn::BitCast(kWord, Floats{MYELIN_X86(shuffle_ps)(even.raw, odd.raw, _MM_SHUFFLE(3, 1, 3, 1))});
 }
 
+constexpr std::size_t lane_of_choice(std::size_t lane) { return lane ^ ((lane ^ lane >> 1U) & 1U) * 3; }
+
 // Bell::at().
-HWY_INLINE Ints bell(Words words) {
-  const hn::Repartition<std::int8_t, decltype(kWord)> bytes;
-  const auto levels = [&](const auto& table, Words halves) MYELIN_INLINE {
-    return hn::TableLookupBytes(hn::LoadDup128(bytes, table.data()),
-                                hn::BitCast(bytes, halves & hn::Set(kWord, 0x0f0f0f0f)));
-  };
-  const auto sums = (levels(Bell::kLow, words) + levels(Bell::kHigh, hn::ShiftRight<4>(words))).raw;
-  const auto of_bytes = hn::Set(kWord, std::bit_cast<std::uint32_t>(Bell::kByteFactors)).raw;
-  const auto of_pairs = hn::Set(kWord, std::bit_cast<std::uint32_t>(Bell::kPairFactors)).raw;
-#if HWY_TARGET <= HWY_AVX3
-  return {_mm512_madd_epi16(_mm512_maddubs_epi16(of_bytes, sums), of_pairs)};
-#elif HWY_TARGET == HWY_AVX2
-  return {_mm256_madd_epi16(_mm256_maddubs_epi16(of_bytes, sums), of_pairs)};
-#else
-  return {_mm_madd_epi16(_mm_maddubs_epi16(of_bytes, sums), of_pairs)};
-#endif
-}
+class Bells {
+ public:
+  HWY_INLINE explicit Bells(const Bell& bell)
+      : of_bytes_(hn::Set(kWord, std::bit_cast<std::uint32_t>(bell.byte_factors))),
+        of_pairs_(hn::Set(kWord, std::bit_cast<std::uint32_t>(bell.pair_factors))) {}
+
+  HWY_INLINE Ints at(Words words) const {
+    const hn::Repartition<std::int8_t, decltype(kWord)> bytes;
+    const auto levels = [&](const auto& table, Words halves) MYELIN_INLINE {
+      return hn::TableLookupBytes(hn::LoadDup128(bytes, table.data()),
+                                  hn::BitCast(bytes, halves & hn::Set(kWord, 0x0f0f0f0f)));
+    };
+    const auto sums = levels(Bell::kLow, words) + levels(Bell::kHigh, hn::ShiftRight<4>(words));
+    return {MYELIN_X86(madd_epi16)(MYELIN_X86(maddubs_epi16)(of_bytes_.raw, sums.raw), of_pairs_.raw)};
+  }
+
+ private:
+  Words of_bytes_;
+  Words of_pairs_;
+};
 
 #else
 
@@ -60,30 +74,58 @@ inline Words choices(Words words, Words count) {
   return each_lane(words, [&](std::uint32_t word) { return choose(word, hn::GetLane(count)); });
 }
 
-inline Ints bell(Words words) { return hn::BitCast(kInt, each_lane(words, Bell::at)); }
+constexpr std::size_t lane_of_choice(std::size_t lane) { return lane; }
+
+class Bells {
+ public:
+  explicit Bells(const Bell& bell) : bell_(bell) {}
+
+  Ints at(Words words) const {
+    return hn::BitCast(kInt, each_lane(words, [&](std::uint32_t word) { return bell_.at(word); }));
+  }
+
+ private:
+  Bell bell_;
+};
 
 #endif
 
+// Gives weights in a unit that is 2^shift times smaller than their own.
 template <Kind kKind>
 class WeightDraw {
  public:
-  explicit WeightDraw(const Weights& weights)
-      : slope_(splat(weights.slope)),
+  HWY_INLINE WeightDraw(const Weights& weights, int shift)
+      : bells_(scaled(weights.bell, kKind == Kind::kBell ? shift : 0)),
+        middle_(
+            hn::Set(kWord, kKind == Kind::kBell ? static_cast<std::uint32_t>(weights.offset) << shift : 0)),
+        shifts_(hn::Set(kWord, shift)),
+        slope_(splat(weights.slope)),
         offset_(splat(weights.offset + (kKind == Kind::kLognormal ? 0 : kRounder))),
         bound_(splat(kKind == Kind::kLognormal ? weights.largest : kRounder)) {}
 
   HWY_INLINE Words operator()(Words words) const {
+    if constexpr (kKind == Kind::kListed) return (words & hn::Set(kWord, 0xffffff)) << shifts_;
     words = words * hn::Set(kWord, kStir);
-    const Floats variable =
-        kKind == Kind::kUniform ? as_floats(hn::ShiftRight<8>(words)) : hn::ConvertTo(kFloat, bell(words));
+    if constexpr (kKind == Kind::kBell) return middle_ + hn::BitCast(kWord, bells_.at(words));
+    const Floats variable = kKind == Kind::kUniform ? as_floats(hn::ShiftRight<8>(words))
+                                                    : hn::ConvertTo(kFloat, bells_.at(words));
     const Floats line = variable * slope_ + offset_;
     if constexpr (kKind == Kind::kLognormal) {
-      return hn::BitCast(kWord, hn::ConvertTo(kInt, hn::Min(power_of_two(line), bound_) + splat(0.5F)));
+      const Floats size = hn::Min(power_of_two(line), bound_);
+      return hn::BitCast(kWord, hn::ConvertTo(kInt, size + splat(0.5F))) << shifts_;
     }
-    return hn::BitCast(kWord, hn::Max(line, bound_)) - hn::BitCast(kWord, bound_);
+    return (hn::BitCast(kWord, hn::Max(line, bound_)) - hn::BitCast(kWord, bound_)) << shifts_;
   }
 
  private:
+  static Bell scaled(Bell bell, int shift) {
+    for (std::int16_t& factor : bell.pair_factors) factor = static_cast<std::int16_t>(factor << shift);
+    return bell;
+  }
+
+  Bells bells_;
+  Words middle_;
+  Words shifts_;
   Floats slope_;
   Floats offset_;
   Floats bound_;

@@ -24,8 +24,7 @@ void append_synapses(const Bundle& bundle, NeuronId source, std::vector<Event>* 
     const std::uint32_t row = source * bundle.rows_per_source + tuft / bundle.strips;
     if (bundle.tufts.size(row, strip) == 0) continue;
     located.forget();
-    located.locate(bundle, {&row, 1}, strip);
-    queue_tufts({bundle, strip, {&row, 1}, located}, queues, 0);
+    queue_tufts({bundle, strip, {&row, 1}, located.locate(bundle, {&row, 1}, strip)}, queues, 0);
     const NeuronId first = bundle.slots_of_strip(strip).first - bundle.targets.first;
     for (std::uint32_t wait = 0; wait < bundle.waits; ++wait) {
       const auto delay = static_cast<std::uint8_t>(bundle.min_delay + tuft / bundle.strips + wait);

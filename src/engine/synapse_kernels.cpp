@@ -4,171 +4,117 @@
 #define HWY_TARGET_INCLUDE "engine/synapse_kernels.cpp"
 #include <hwy/foreach_target.h>
 
-#include "engine/batch-inl.h"
-#include "engine/synapse_draw-inl.h"
+#include "engine/decoder-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-HWY_INLINE std::uint64_t pair_at(const std::uint32_t* words) {
-  std::uint64_t pair = 0;
-  std::memcpy(&pair, words, sizeof pair);
-  return pair;
-}
+// The locals that hold a loop's constants are not const, which would make g++ keep them in memory.
 
-// Turns a batch's words into targets and weights.
-template <bool kStored, Kind kKind>
-class Decoder {
+// Adds up to a batch of events. It makes no call, which would cost the loops their registers.
+class Adder {
  public:
-  explicit Decoder(const Tufts& tufts)
-      : draw_(tufts.bundle.weights),
-        shifts_(hn::Set(kWord, tufts.shift)),
-        width_(tufts.bundle.slots_of_strip(tufts.strip).size()),
-        constant_(tufts.bundle.weights.largest << tufts.shift) {}
+  using Carried = std::array<std::uint32_t, kBatch + kPiece>;
 
-  HWY_INLINE void decode_16(Batch& batch, std::size_t first) const {
-#pragma GCC unroll 4
-    for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
-      const std::size_t at = first + lane;
-      const Words words = hn::Load(kWord, batch.words + at);
-      if constexpr (!kStored) hn::Store(choices(words, hn::Set(kWord, width_)), kWord, batch.targets + at);
-      if constexpr (kKind == Kind::kConstant) continue;
-      const Words weights = kKind == Kind::kListed ? words & hn::Set(kWord, 0xffffff) : draw_(words);
-      hn::Store(weights << shifts_, kWord, batch.words + at);
-    }
+  Adder(const StripSums& to, Carried& carried) : sums_(to.sums), first_(carried.data()), last_(first_) {}
+
+  HWY_INLINE void operator()(Event event) {
+    bool passed = false;  // Compilers take three instructions for what this does in one.
+    asm("addl %2, %0" : "+m"(sums_[event.target]), "=@ccs"(passed) : "r"(event.weight));
+    if (HWY_LIKELY(!passed)) return;
+    asm("" : "+r"(event.target));  // or the address would be kept for here, in one more instruction for all
+    sums_[event.target] &= INT32_MAX;
+    *last_++ = event.target;
   }
 
-  HWY_INLINE Event event(const Batch& batch, std::size_t at) const {
-    return {batch.targets[at], kKind == Kind::kConstant ? constant_ : batch.words[at]};
-  }
-  HWY_INLINE std::uint64_t weight_pair(const Batch& batch, std::size_t at) const {
-    return kKind == Kind::kConstant ? std::uint64_t{constant_} << 32U | constant_ : pair_at(batch.words + at);
-  }
-
-  // Before the word is decoded. It is drawn from what the choice of a target leaves over.
-  std::uint32_t wait(std::uint32_t word, std::uint32_t waits) const {
-    if constexpr (!kStored) choose(word, width_);
-    return kKind == Kind::kListed ? word >> 24U : choose(word, waits);
+  HWY_INLINE void finish(const StripSums& to) const {
+    if (HWY_UNLIKELY(last_ != first_)) note_carries({first_, last_}, to);
   }
 
  private:
-  WeightDraw<kKind> draw_;
-  Words shifts_;
-  std::uint32_t width_;
-  std::uint32_t constant_;
+  static HWY_NOINLINE void note_carries(std::span<const std::uint32_t> targets, const StripSums& to) {
+    for (const std::uint32_t target : targets) to.carries.push_back(to.first_slot + target);
+  }
+
+  std::uint32_t* sums_;
+  std::uint32_t* first_;
+  std::uint32_t* last_;
 };
 
-[[gnu::cold]] HWY_NOINLINE void carry(const StripSums& to, std::uint32_t target) {
-  to.sums[target] &= INT32_MAX;
-  to.carries.push_back(to.first_slot + target);
-}
-
-// Says whether the sum is still below 2^31. Compilers take three instructions for what this does in one.
-HWY_INLINE bool add(std::uint32_t* sums, std::uint64_t target, std::uint32_t weight) {
-  bool passed = false;
-  asm("addl %2, %0" : "+m"(sums[target]), "=@ccs"(passed) : "r"(weight));
-  return !passed;
-}
-
-// Returns how many it added before one passed 2^31. Loading in pairs leaves room for more misses at once.
-template <class Decoder>
-HWY_INLINE std::size_t add_16(const Decoder& decoder, const Batch& batch, std::size_t first,
-                              std::uint32_t* sums) {
-#pragma GCC unroll 8
-  for (std::size_t lane = 0; lane < kLanes; lane += 2) {
-    const std::uint64_t targets = pair_at(batch.targets + first + lane);
-    const std::uint64_t weights = decoder.weight_pair(batch, first + lane);
-    if (HWY_UNLIKELY(!add(sums, targets & UINT32_MAX, weights))) return lane;
-    if (HWY_UNLIKELY(!add(sums, targets >> 32U, weights >> 32U))) return lane + 1;
-  }
-  return kLanes;
-}
-
-// What is left after the whole vectors, or after a sum passed 2^31 at `first`.
-template <bool kStored, Kind kKind>
-HWY_NOINLINE void sum_rest(const Tufts& tufts, Batch& batch, std::size_t first, bool passed, std::size_t size,
-                           const StripSums& to) {
-  const Decoder<kStored, kKind> decoder(tufts);
-  if (passed) {
-    for (std::size_t at = first / kLanes * kLanes + kAhead + kLanes; at < size; at += kLanes)
-      decoder.decode_16(batch, at);
-    carry(to, batch.targets[first++]);
-  }
-  for (; first < size; ++first) {
-    const Event event = decoder.event(batch, first);
-    if (HWY_UNLIKELY(!add(to.sums, event.target, event.weight))) carry(to, event.target);
-  }
-}
-
 // Decoding keeps the vector units busy and adding the others, so one loop does both, on different synapses.
-// It makes no call, which would cost it its registers.
 template <bool kStored, Kind kKind>
-HWY_NOINLINE void sum_batch(const Tufts& tufts, Batch& batch, std::size_t size, const StripSums& to) {
+HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t size, const StripSums& to) {
   const char* upcoming = to.upcoming.take(size * sizeof(float));
   if (upcoming == nullptr) upcoming = reinterpret_cast<const char*>(batch.words);
-  const Decoder<kStored, kKind> decoder(tufts);
-  std::uint32_t* const sums = to.sums;
-  for (std::size_t at = 0; at < kAhead; at += kLanes) decoder.decode_16(batch, at);
+  Decoder<kStored, kKind> decoder(tufts, batch);
+  Adder::Carried carried;
+  Adder add(to, carried);
+  std::array<DecodedGroup, 2 * kAhead / kGroup> ring;
+  const auto group_at = [&](std::size_t first) -> DecodedGroup& {
+    return ring[first / kGroup % ring.size()];
+  };
+  for (std::size_t first = 0; first < kAhead; first += kGroup) decoder.decode(first, group_at(first));
   std::size_t first = 0;
-  for (; first + kLanes <= size; first += kLanes) {
+  for (; first + kGroup <= size; first += kGroup) {
     __builtin_prefetch(upcoming + first * sizeof(float), 0, 2);
-    decoder.decode_16(batch, first + kAhead);
-    const std::size_t added = add_16(decoder, batch, first, sums);
-    if (HWY_UNLIKELY(added != kLanes))
-      return sum_rest<kStored, kKind>(tufts, batch, first + added, true, size, to);
+    decoder.decode(first + kAhead, group_at(first + kAhead));
+    decoder.for_each_event(first, group_at(first), add);
   }
-  sum_rest<kStored, kKind>(tufts, batch, first, false, size, to);
+  for (std::size_t lane = 0; first + lane < size; ++lane) add(decoder.event(first, group_at(first), lane));
+  add.finish(to);
 }
 
 template <bool kStored, Kind kKind>
-HWY_NOINLINE void queue_batch(const Tufts& tufts, Batch& batch, std::size_t size, std::vector<Event>* queues,
-                              std::uint32_t now) {
-  const Decoder<kStored, kKind> decoder(tufts);
+HWY_NOINLINE void queue_batch(const Tufts& tufts, const Batch& batch, std::size_t size,
+                              std::vector<Event>* queues, std::uint32_t now) {
+  Decoder<kStored, kKind> decoder(tufts, batch);
   const std::uint32_t waits = tufts.bundle.waits;
-  std::array<std::uint8_t, kBatch + kPiece> due;
-  for (std::size_t at = 0; at < size; ++at) {
-    const std::uint32_t later = now + decoder.wait(batch.words[at], waits);
-    due[at] = later - (later >= waits ? waits : 0);
-  }
-  for (std::size_t at = 0; at < size; at += kLanes) decoder.decode_16(batch, at);
-  for (std::size_t at = 0; at < size; ++at) {
-    std::vector<Event>& queue = queues[due[at]];
-    queue.push_back(decoder.event(batch, at));
-    __builtin_prefetch(reinterpret_cast<const char*>(&queue.back()) + 64);
+  DecodedGroup group;
+  for (std::size_t first = 0; first < size; first += kGroup) {
+    decoder.decode(first, group);
+    for (std::size_t lane = 0; lane < std::min(kGroup, size - first); ++lane) {
+      const std::uint32_t later = now + decoder.wait(first + lane, waits);
+      std::vector<Event>& queue = queues[later - (later >= waits ? waits : 0)];
+      queue.push_back(decoder.event(first, group, lane));
+      __builtin_prefetch(reinterpret_cast<const char*>(&queue.back()) + 64);
+    }
   }
 }
 
 // In the order of Kind.
 template <bool kStored>
-constexpr std::array kSumBatch = {sum_batch<kStored, Kind::kConstant>, sum_batch<kStored, Kind::kUniform>,
-                                  sum_batch<kStored, Kind::kNormal>, sum_batch<kStored, Kind::kLognormal>,
-                                  sum_batch<true, Kind::kListed>};
+constexpr std::array kSumBatch = {sum_batch<kStored, Kind::kConstant>,  sum_batch<kStored, Kind::kUniform>,
+                                  sum_batch<kStored, Kind::kBell>,      sum_batch<kStored, Kind::kNormal>,
+                                  sum_batch<kStored, Kind::kLognormal>, sum_batch<true, Kind::kListed>};
 template <bool kStored>
-constexpr std::array kQueueBatch = {queue_batch<kStored, Kind::kConstant>,
-                                    queue_batch<kStored, Kind::kUniform>, queue_batch<kStored, Kind::kNormal>,
-                                    queue_batch<kStored, Kind::kLognormal>, queue_batch<true, Kind::kListed>};
+constexpr std::array kQueueBatch = {
+    queue_batch<kStored, Kind::kConstant>,  queue_batch<kStored, Kind::kUniform>,
+    queue_batch<kStored, Kind::kBell>,      queue_batch<kStored, Kind::kNormal>,
+    queue_batch<kStored, Kind::kLognormal>, queue_batch<true, Kind::kListed>};
 
 std::uint64_t sum(const Tufts& tufts, const StripSums& to) {
   const bool stored = tufts.bundle.is_stored();
   const auto kernel =
       (stored ? kSumBatch<true> : kSumBatch<false>)[static_cast<std::size_t>(tufts.bundle.weights.kind)];
-  const auto take = [&](Batch& batch, std::size_t size) { kernel(tufts, batch, size, to); };
-  return stored ? for_each_batch<StoredSupply>(tufts, take) : for_each_batch<RedrawnSupply>(tufts, take);
+  return for_each_batch(tufts, [&](const Batch& batch, std::size_t size) { kernel(tufts, batch, size, to); });
 }
 
 void queue(const Tufts& tufts, std::vector<Event>* queues, std::uint32_t now) {
   const bool stored = tufts.bundle.is_stored();
   const auto kernel =
       (stored ? kQueueBatch<true> : kQueueBatch<false>)[static_cast<std::size_t>(tufts.bundle.weights.kind)];
-  const auto take = [&](Batch& batch, std::size_t size) { kernel(tufts, batch, size, queues, now); };
-  stored ? for_each_batch<StoredSupply>(tufts, take) : for_each_batch<RedrawnSupply>(tufts, take);
+  for_each_batch(tufts,
+                 [&](const Batch& batch, std::size_t size) { kernel(tufts, batch, size, queues, now); });
 }
 
 void sum_queued(std::span<const Event> events, const StripSums& to) {
-  std::uint32_t* const sums = to.sums;
+  Adder::Carried carried;
+  for (std::size_t first = 0; first < events.size(); first += kBatch) {
+    Adder add(to, carried);
 #pragma GCC unroll 4
-  for (const Event& event : events) {
-    if (HWY_UNLIKELY(!add(sums, event.target, event.weight))) carry(to, event.target);
+    for (const Event& event : events.subspan(first, std::min<std::size_t>(kBatch, events.size() - first)))
+      add(event);
+    add.finish(to);
   }
 }
 

@@ -13,7 +13,7 @@ struct Tufts {
   const Bundle& bundle;
   std::uint32_t strip;
   std::span<const std::uint32_t> rows;
-  const LocatedRows& located;
+  LocatedTufts located;
   int shift = 0;  // from the bundle's unit to the one wanted
 };
 

@@ -9,7 +9,10 @@ namespace myelin::engine {
 TuftTable::TuftTable(std::uint32_t rows, std::uint32_t strips, std::uint32_t largest)
     : strips_(strips),
       entry_bytes_((std::bit_width(largest | 1U) + 7) / 8),
-      entries_((rows * strips_ + 1) * entry_bytes_) {}
+      entries_((rows * strips_ + 1) * entry_bytes_) {
+  for (std::size_t bits = 8 * entry_bytes_; bits <= 64; bits += 8 * entry_bytes_)
+    top_bits_ |= std::uint64_t{1} << (bits - 1);
+}
 
 void TuftTable::set_sizes(std::size_t first, std::uint64_t before, std::span<const std::uint32_t> sizes) {
   std::uint8_t* next = entries_.data() + (first + 1) * entry_bytes_;

@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
+#include <ranges>
+#include <utility>
 
 #include "engine/numerics.h"
 #include "engine/random.h"
@@ -13,9 +15,10 @@ namespace {
 
 using Kind = Weights::Kind;
 
-constexpr int kWeightBits = 20;        // of a constant weight, and of the largest drawn one
-constexpr int kMedianBits = 14;        // of lognormal weights, if their tail leaves room
-constexpr double kLognormalReach = 5;  // standard deviations of the logarithm
+constexpr int kWeightBits = 20;           // of a constant weight, and of the largest drawn one
+constexpr int kMedianBits = 14;           // of lognormal weights, if their tail leaves room
+constexpr double kLognormalReach = 5;     // standard deviations of the logarithm
+constexpr double kUsualByteFactor = 120;  // a pair of bytes must sum within 16 bits
 constexpr int kListedBits = 24;
 constexpr int kOctavesInBand = 8;
 constexpr int kLeastExponent = -126;  // a smaller unit is no float
@@ -51,10 +54,59 @@ void set_lognormal(Weights& weights, const Distribution& distribution) {
   weights.kind = Kind::kLognormal;
   set_unit(weights, largest, std::clamp(for_median, kWeightBits, kSummedWeightBits - 1));
   weights.offset = static_cast<float>(middle * std::numbers::log2e - weights.exponent);
-  weights.slope = static_cast<float>(spread * std::numbers::log2e / Bell::kDeviation);
+  weights.slope = static_cast<float>(spread * std::numbers::log2e / weights.bell.deviation());
 }
 
+void set_normal(Weights& weights, double mean, double deviation) {
+  set_line(weights, Kind::kNormal, mean, deviation / weights.bell.deviation(), weights.bell.reach());
+  const std::optional<Bell> bell = Bell::with_deviation(std::ldexp(deviation, -weights.exponent));
+  const std::uint32_t middle = rounded(mean, weights.exponent);
+  if (!bell || std::cmp_less(middle, bell->reach())) return;
+  weights.kind = Kind::kBell;
+  weights.bell = *bell;
+  weights.offset = static_cast<float>(middle);
+  weights.largest = middle + bell->reach();
+}
+
+constexpr double squared(double x) { return x * x; }
+
+// Of a byte's two levels together.
+constexpr double kByteVariance = [] {
+  double sum = 0;
+  for (std::size_t half = 0; half < 16; ++half) sum += squared(Bell::kLow[half]) + squared(Bell::kHigh[half]);
+  return sum / 16;
+}();
+
 }  // namespace
+
+double Bell::deviation() const {
+  double sum = 0;
+  for (std::size_t byte = 0; byte < 4; ++byte) sum += squared(byte_factors[byte] * pair_factors[byte / 2]);
+  return std::sqrt(sum * kByteVariance);
+}
+
+// The four bytes must count about equally for the sum to be normal, but not exactly, or it would be coarse.
+std::optional<Bell> Bell::with_deviation(double deviation) {
+  const double even = deviation / std::sqrt(4 * kByteVariance);  // each byte's factor, were they equal
+  const auto pair = static_cast<std::int16_t>(std::ceil(even / kUsualByteFactor));
+  if (pair < 2) return std::nullopt;
+  const auto other_pair = static_cast<std::int16_t>(pair + 1);
+  const auto factors = [&](int of_pair, double from, double to) {
+    return std::views::iota(static_cast<std::uint8_t>(even / of_pair * from),
+                            static_cast<std::uint8_t>(even / of_pair * to));
+  };
+  for (const std::uint8_t first : factors(pair, 1.04, 1.14)) {
+    for (const std::uint8_t second : factors(pair, 0.88, 0.98)) {
+      for (const std::uint8_t third : factors(other_pair, 0.88, 0.98)) {
+        for (const std::uint8_t fourth : factors(other_pair, 1.04, 1.14)) {
+          const Bell bell{{first, second, third, fourth}, {pair, other_pair}};
+          if (std::abs(bell.deviation() / deviation - 1) < 1e-5) return bell;
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
 
 Weights weights_of(const Distribution& distribution) {
   const auto [kind, a, b] = distribution;
@@ -62,7 +114,7 @@ Weights weights_of(const Distribution& distribution) {
   if (kind == Distribution::Kind::kUniform && a != b) {
     set_line(weights, Kind::kUniform, weights.inhibitory ? -b : a, (b - a) * 0x1p-24, 0x1p24);
   } else if (kind == Distribution::Kind::kNormal && b != 0) {
-    set_line(weights, Kind::kNormal, std::abs(a), b / Bell::kDeviation, Bell::at(UINT32_MAX));
+    set_normal(weights, std::abs(a), b);
   } else if (kind == Distribution::Kind::kLognormal && b != 0) {
     set_lognormal(weights, distribution);
   } else {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "model/model.h"
 
@@ -18,17 +19,22 @@ struct Bell {
                                                        9,   10,  17,  20,  32,  34,  35,  59};
   static constexpr std::array<std::int8_t, 16> kHigh = {-63, -21, -18, -12, -10, -9, -6, -4,
                                                         4,   6,   9,   10,  12,  18, 21, 63};
-  static constexpr std::array<std::uint8_t, 4> kByteFactors = {127, 113, 109, 121};
-  static constexpr std::array<std::int16_t, 2> kPairFactors = {31, 33};
-  static constexpr double kDeviation = 301'860.8456;
 
-  static constexpr std::int32_t at(std::uint32_t word) {
+  std::array<std::uint8_t, 4> byte_factors = {127, 113, 109, 121};
+  std::array<std::int16_t, 2> pair_factors = {31, 33};
+
+  // With factors that give this deviation to within 1e-5, unless it is too small for whole numbers to do so.
+  static std::optional<Bell> with_deviation(double deviation);
+
+  double deviation() const;
+  std::int32_t at(std::uint32_t word) const {
     std::int32_t sum = 0;
     for (std::size_t byte = 0; byte < 4; ++byte, word >>= 8U) {
-      sum += (kLow[word & 15U] + kHigh[word >> 4U & 15U]) * kByteFactors[byte] * kPairFactors[byte / 2];
+      sum += (kLow[word & 15U] + kHigh[word >> 4U & 15U]) * byte_factors[byte] * pair_factors[byte / 2];
     }
     return sum;
   }
+  std::int32_t reach() const { return at(UINT32_MAX); }
 };
 
 // A synapse has one random word, whose high bits pick its target. Multiplying by this spreads the others over
@@ -39,7 +45,8 @@ struct Weights {
   enum class Kind : std::uint8_t {
     kConstant,   // largest
     kUniform,    // offset + slope * the word's high 24 bits
-    kNormal,     // offset + slope * Bell
+    kBell,       // offset + bell: normal, where that needs no scaling, rounding or clipping
+    kNormal,     // offset + slope * bell
     kLognormal,  // 2 to the power of that, up to largest
     kListed,
   };
@@ -49,6 +56,7 @@ struct Weights {
   std::uint32_t largest = 0;  // in units
   float offset = 0;
   float slope = 0;
+  Bell bell;
 
   bool are_drawn() const { return kind != Kind::kConstant && kind != Kind::kListed; }
 };

@@ -33,6 +33,7 @@ class Writer {
   std::string number(double mean) {
     return one_of(
         {fmt::format("{}", mean), fmt::format("{{normal = [{}, {}]}}", mean, std::abs(mean) / 2),
+         fmt::format("{{normal = [{}, {}]}}", mean, std::abs(mean) / 10),
          fmt::format("{{lognormal = [{}, {}]}}", mean, std::abs(mean)),
          fmt::format("{{uniform = [{}, {}]}}", mean - std::abs(mean) / 2, mean + std::abs(mean) / 2)});
   }

@@ -16,8 +16,9 @@ std::uint32_t word_of(const Key& key, std::uint32_t index, std::uint32_t sequenc
 
 std::uint32_t drawn_weight(const Weights& weights, std::uint32_t word) {
   word *= kStir;
+  if (weights.kind == Weights::Kind::kBell) return static_cast<int>(weights.offset) + weights.bell.at(word);
   const float variable = weights.kind == Weights::Kind::kUniform ? static_cast<float>(word >> 8U)
-                                                                 : static_cast<float>(Bell::at(word));
+                                                                 : static_cast<float>(weights.bell.at(word));
   if (weights.kind == Weights::Kind::kLognormal) {
     const float size =
         std::min<float>(power_of_two(variable * weights.slope + weights.offset), weights.largest);
