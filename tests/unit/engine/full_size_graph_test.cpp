@@ -2,6 +2,8 @@
 // shifting a pattern, can pass on a small graph and still change what each neuron takes in.
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "unit/engine/simulation.h"
 #include "unit/engine/statistics.h"
 
@@ -103,6 +105,33 @@ class Distances {
   std::vector<std::vector<NeuronId>> targets_{kNeurons};
 };
 
+// The gaps between eight successive targets of one source and delay. By chance, a graph repeats such a run
+// less than once in 10,000 times. A reused pattern repeats them however it is shifted.
+class Patterns {
+ public:
+  void add(const Synapse& synapse) {
+    // One source in 20, at no fixed stride.
+    if (synapse.source * 0x9e3779b1U > UINT32_MAX / 20) return;
+    rows_[{synapse.source, synapse.delay}].push_back(synapse.target);
+  }
+
+  std::size_t repeats() {
+    std::vector<std::array<NeuronId, 7>> runs;
+    for (auto& [row, targets] : rows_) {
+      std::ranges::sort(targets);
+      std::adjacent_difference(targets.begin(), targets.end(), targets.begin());
+      for (std::size_t first = 1; first + 7 <= targets.size(); ++first) {
+        std::copy_n(&targets[first], 7, runs.emplace_back().begin());
+      }
+    }
+    std::ranges::sort(runs);
+    return std::ranges::unique(runs).size();
+  }
+
+ private:
+  std::map<std::pair<NeuronId, std::uint8_t>, std::vector<NeuronId>> rows_;
+};
+
 // All in one pass, since the synapses would take gigabytes to keep.
 struct Tally {
   explicit Tally(const Graph& of) : graph(of) {}
@@ -120,6 +149,7 @@ struct Tally {
     sampled_targets.add(synapse.source, synapse.target);
     sampled_sources.add(synapse.target, synapse.source);
     distances.add(synapse);
+    patterns.add(synapse);
   }
 
   const Graph& graph;
@@ -133,6 +163,7 @@ struct Tally {
   SampledPartners sampled_targets;
   SampledPartners sampled_sources;
   Distances distances{graph.degree};
+  Patterns patterns;
 };
 
 void expect_degrees(const std::vector<double>& degrees, const Graph& graph, bool fixed) {
@@ -188,6 +219,7 @@ TEST_P(FullSizeGraphs, AreRandomInDegreesDelaysWeightsAndSharedInputs) {
   EXPECT_LT(tally.sampled_targets.deviations(), kDeviations);
   EXPECT_LT(tally.sampled_sources.deviations(), kDeviations);
   EXPECT_LT(tally.distances.deviations(), kDeviations);
+  EXPECT_EQ(tally.patterns.repeats(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Rules, FullSizeGraphs,
