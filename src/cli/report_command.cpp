@@ -13,6 +13,7 @@ namespace {
 std::string readable(const nlohmann::ordered_json& figure) {
   if (figure.is_null() || figure.empty()) return "-";
   if (figure.is_number_float()) return fmt::format("{:.3f}", figure.get<double>());
+  if (figure.is_string()) return figure.get<std::string>();
   if (!figure.is_object()) return figure.dump();
   std::vector<std::string> parts;
   for (const auto& [name, value] : figure.items()) parts.push_back(name + " " + readable(value));

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "client/log_reader.h"
+#include "client/node_loads.h"
 
 namespace myelin {
 namespace {
@@ -76,7 +77,11 @@ Json run_report(const RunFolder& folder) {
   const Setup& setup = *folder.setup();
   LogReader log(folder, false);
   LoggedTiming timing(setup);
-  while (const auto entry = log.next()) timing.add(*entry);
+  NodeLoads loads(setup);
+  while (const auto entry = log.next()) {
+    timing.add(*entry);
+    loads.add(*entry);
+  }
 
   const Totals& totals = log.progress().totals;
   Json report = {{"ticks", log.progress().saved - setup.options.first_tick},
@@ -99,6 +104,7 @@ Json run_report(const RunFolder& folder) {
     rover.erase(kLateness);
   }
   report["most_overruns"] = most_overruns(setup.model, timing.overruns());
+  loads.describe(report);
   if (!rover.empty()) report["rover"] = std::move(rover);
   return report;
 }

@@ -8,6 +8,7 @@ namespace {
 // Long enough for a restart or a hiccup to pass without moving anything, and short enough to save again
 // within 2 s.
 constexpr Nanos kSilence = 750 * kMillisecond;
+constexpr Nanos kMissed = 400 * kMillisecond;
 constexpr Nanos kTimeToAppear = 2 * kSecond;
 constexpr Tick kLagTicks = 750;
 constexpr Tick kOnTimeTicks = 250;
@@ -15,16 +16,23 @@ constexpr Nanos kSlowTime = 10 * kSecond;
 
 }  // namespace
 
-Census::Census(RunContext& context) : context_(context) {
-  const bool just_started = context.led_since == kNever;
-  nodes_.resize(context.run->nodes.size(),
-                {.heard = context.now + (just_started ? kTimeToAppear : 0), .since = context.now});
-}
+Census::Census(RunContext& context)
+    : context_(context),
+      patient_until_(context.now + kSilence + (context.led_since == kNever ? kTimeToAppear : 0)),
+      nodes_(context.run->nodes.size(), {.heard = context.now, .since = context.now}) {}
 
-void Census::receive(NodeId from, msg::Report report) {
-  report.usage.node = from;
-  nodes_[from].report = std::move(report);
-  nodes_[from].heard = context_.now;
+bool Census::receive(NodeId node, msg::Report report, bool relayed) {
+  Entry& entry = nodes_[node];
+  if (entry.report) {
+    const bool same_process = entry.report->usage.incarnation == report.usage.incarnation;
+    if (same_process && report.serial < entry.report->serial) return false;
+    // A relay that was paused may pass on the last words of a node that has since died, or lost its disk.
+    if (relayed && !(same_process && up(node))) return false;
+  }
+  report.usage.node = node;
+  entry.report = std::move(report);
+  entry.heard = context_.now;
+  return true;
 }
 
 const msg::CopyReport* Census::copy(ModuleId module, NodeId node) const {
@@ -43,6 +51,8 @@ const CopyStatus* Census::status(ModuleId module, NodeId node) const {
 bool Census::up(NodeId node) const {
   return nodes_[node].report && context_.now < nodes_[node].heard + kSilence;
 }
+
+bool Census::missed(NodeId node) const { return context_.now >= nodes_[node].heard + kMissed; }
 
 // Behind a twin that keeps time. When both are late, the run is overloaded and moving work would not help.
 bool Census::lags(const msg::Report& report) const {
@@ -67,7 +77,7 @@ void Census::review() {
     Entry& entry = nodes_[node];
     if (up(node) && lags(*entry.report)) entry.slow_until = context_.now + kSlowTime;
     std::string trouble;
-    if (context_.now >= entry.heard + kSilence) {
+    if (entry.report ? !up(node) : context_.now >= patient_until_) {
       trouble = "silent";
     } else if (entry.report && !entry.report->trouble.empty()) {
       trouble = entry.report->trouble;

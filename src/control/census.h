@@ -10,7 +10,8 @@ class Census {
  public:
   explicit Census(RunContext& context);
 
-  void receive(NodeId from, msg::Report report);
+  // Returns whether it is now that node's newest.
+  bool receive(NodeId node, msg::Report report, bool relayed = false);
   // Looks for nodes that have fallen silent or behind.
   void review();
 
@@ -23,6 +24,8 @@ class Census {
   const CopyStatus* status(ModuleId module, NodeId node) const;
 
   bool up(NodeId node) const;
+  // Unheard for so long that its relays may have failed, but maybe not yet for long enough to count as down.
+  bool missed(NodeId node) const;
   // Empty unless the node's work should go elsewhere.
   const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
   // For how long that has been so, or not so.
@@ -43,6 +46,7 @@ class Census {
   bool lags(const msg::Report& report) const;
 
   RunContext& context_;
+  Nanos patient_until_;  // with nodes that have yet to be heard
   std::vector<Entry> nodes_;
 };
 

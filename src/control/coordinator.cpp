@@ -10,7 +10,6 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kReviewGap = 25 * kMillisecond;
-constexpr Nanos kInviteGap = 200 * kMillisecond;
 constexpr Nanos kNotingTime = 200 * kMillisecond;
 constexpr Nanos kUsageGap = kSecond;
 // Time for every node to report to a leader that was missing, or was itself paused.
@@ -34,18 +33,21 @@ Coordinator::Coordinator(RunContext& context, const Ledger& ledger, ReplicatedLo
       ledger_(ledger),
       log_(log),
       census_(context),
+      herald_(context, ledger, log, census_),
       noted_(context.run->nodes.size()),
       noted_members_(log.members()) {}
 
-void Coordinator::receive(NodeId from, msg::Report report) {
-  census_.receive(from, std::move(report));
-  if (!leads()) return;
-  const msg::Report& stored = *census_.report(from);
-  if (!context_.has_clock() && stored.reading.clock != 0 && stored.reading.clock == context_.progress.clock) {
-    context_.clock.observe(stored.reading, context_.now - stored.round_trip, context_.now);
+void Coordinator::receive(NodeId from, msg::Reports& reports) {
+  const msg::Report& own = reports.reports.front();
+  if (leads() && !context_.has_clock() && own.reading.clock != 0 &&
+      own.reading.clock == context_.progress.clock)
+    context_.clock.observe(own.reading, context_.now - own.round_trip, context_.now);
+  herald_.heard(from, own);
+  for (msg::Report& report : reports.reports) {
+    const NodeId node = report.usage.node;
+    if (census_.receive(node, std::move(report), node != from)) herald_.reported(node, from);
   }
   reported_ = true;
-  send_bulletin(from, &stored);
 }
 
 void Coordinator::receive(const msg::Resume& resume) {
@@ -62,18 +64,19 @@ void Coordinator::applied(const Entry& entry) {
     context_.clock.observe({prepare->clock, context_.now}, context_.now, context_.now);
   }
   if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note>(entry)) {
-    news_ |= ledger_.progress().over();
+    if (ledger_.progress().over()) herald_.announce();
     return;
   }
   deciding_ = ending_ = false;
-  news_ = reported_ = true;
+  reported_ = true;
+  herald_.announce();
   if (const auto* save = std::get_if<entry::Save>(&entry);
       save != nullptr && leads() && context_.has_clock()) {
-    Nanos round_trip = 0;
+    Nanos transit = 0;
     for (NodeId node = 0; node < noted_.size(); ++node) {
-      if (census_.healthy(node)) round_trip = std::max(round_trip, census_.report(node)->round_trip);
+      if (census_.healthy(node)) transit = std::max(transit, census_.report(node)->transit);
     }
-    published_ = {save->to, context_.run_time() + round_trip / 2};
+    published_ = {save->to, context_.run_time() + transit};
   }
 }
 
@@ -83,22 +86,19 @@ void Coordinator::poll() {
     leading_since_ = context_.now;
     deciding_ = ending_ = false;
     reported_ = true;
-    news_ |= context_.led_since == kNever;
+    if (context_.led_since == kNever) herald_.announce();
     resume_.reset();
   }
-  if (context_.reached(invite_at_)) invite_silent();
   const bool review_due = context_.reached(review_at_);
   if (review_due) {
     context_.wake_at(review_at_ = context_.now + kReviewGap);
     census_.review();
   }
+  herald_.poll();
   if (!leads()) {
     published_.reset();
     if (review_due) assume_noted();
     return;
-  }
-  if (std::exchange(news_, false)) {
-    for (NodeId node = 0; node < noted_.size(); ++node) send_bulletin(node, nullptr);
   }
   if (published_) log_.propose(encode_entry(*std::exchange(published_, std::nullopt)));
   if (!deciding_ && (reported_ || review_due)) decide(next_phase());
@@ -219,35 +219,6 @@ void Coordinator::note_changes() {
     noted_[node] = !trouble.empty();
     note(nodes[node].name + (trouble.empty() ? " is back" : " failed: " + trouble));
   }
-}
-
-void Coordinator::invite_silent() {
-  context_.wake_at(invite_at_ = context_.now + kInviteGap);
-  for (NodeId node = 0; node < noted_.size(); ++node) {
-    if (census_.up(node) || node == context_.self) continue;
-    context_.send(node, msg::Invite{context_.has_clock() && !context_.progress.over()});
-    if (leads()) send_bulletin(node, nullptr);
-  }
-}
-
-void Coordinator::send_bulletin(NodeId to, const msg::Report* answered) {
-  msg::Bulletin bulletin{.reading = context_.clock.read(context_.now),
-                         .progress = ledger_.progress(),
-                         .members = log_.members()};
-  if (answered != nullptr) {
-    bulletin.report_sent = answered->sent;
-    bulletin.incarnation = answered->usage.incarnation;
-  }
-  const msg::Report* report = census_.up(to) ? census_.report(to) : nullptr;
-  const Placement& placement = ledger_.placement();
-  // A node that restarted has forgotten the version in its last report, so it acts on answers only.
-  if (report == nullptr || report->placement_version < placement.version) bulletin.placement = placement;
-  for (ModuleId module = 0; module < placement.holders.size(); ++module) {
-    if (placement.find(module, to) == nullptr) continue;
-    bulletin.sources.push_back(ledger_.digests_for(module, to));
-    bulletin.sources.back().node = best_source(context_, census_, module, to);
-  }
-  context_.send(to, std::move(bulletin));
 }
 
 void Coordinator::describe(const msg::StatusRequest& request, msg::Status& status) const {

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "consensus/replicated_log.h"
-#include "control/census.h"
-#include "control/ledger.h"
+#include "control/herald.h"
 
 namespace myelin {
 
@@ -13,7 +12,7 @@ class Coordinator {
  public:
   Coordinator(RunContext& context, const Ledger& ledger, ReplicatedLog& log);
 
-  void receive(NodeId from, msg::Report report);
+  void receive(NodeId from, msg::Reports& reports);
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
   void applied(const Entry& entry);
@@ -35,19 +34,17 @@ class Coordinator {
   void note(std::string text);
   void assume_noted();
   void note_changes();
-  void invite_silent();
-  void send_bulletin(NodeId to, const msg::Report* answered);
 
   RunContext& context_;
   const Ledger& ledger_;
   ReplicatedLog& log_;
   Census census_;
+  Herald herald_;
 
   std::uint64_t leadership_ = 0;
   Nanos leading_since_ = 0;
   bool deciding_ = false;
   bool ending_ = false;
-  bool news_ = false;      // nodes should get a bulletin
   bool reported_ = false;  // there may be more to save
   std::optional<entry::Publish> published_;
 
@@ -55,7 +52,6 @@ class Coordinator {
   std::uint64_t stop_clock_ = 0;  // under which the run has been told to stop
   std::uint64_t proposed_clock_ = 0;
   Nanos review_at_ = 0;
-  Nanos invite_at_ = 0;
   Nanos usage_at_ = 0;
   Nanos loss_since_ = kNever;
   std::vector<bool> noted_;  // by node: its trouble is in the log

@@ -142,7 +142,7 @@ void Ledger::take(const entry::Save& save) {
   }
   for (const NodeUsage& usage : save.usage) {
     NodeUsage& before = usage_[usage.node];
-    totals.usage += before.incarnation == usage.incarnation ? usage.usage - before.usage : usage.usage;
+    totals.usage += usage.since(before);
     before = usage;
   }
   for (FeedSource& source : samples_)

@@ -59,8 +59,8 @@ void Member::send(NodeId to, Channel channel, Bytes message) {
   context_.send(to, msg::Consensus{std::move(message)}, channel);
 }
 
-void Member::receive(NodeId from, msg::Report& report) {
-  if (seat_) seat_->coordinator.receive(from, std::move(report));
+void Member::receive(NodeId from, msg::Reports& reports) {
+  if (seat_) seat_->coordinator.receive(from, reports);
 }
 
 void Member::receive(Peer from, msg::Offers& offers) {
@@ -82,7 +82,7 @@ void Member::follow_membership() {
   // Bulletins say who the members are, but there are none until the members have found each other.
   if (log_->leadership() != 0 || context_.led_since == kNever) context_.members = members;
   if (seat_) return;
-  Seat& seat = seat_.emplace(Seat{Coordinator(context_, ledger_, *log_), {}});
+  Seat& seat = seat_.emplace(context_, ledger_, *log_);
   for (std::uint32_t sensor = 0; sensor < context_.run->model.sensors.size(); ++sensor) {
     seat.desks.emplace_back(context_, ledger_, *log_, sensor);
   }

@@ -14,7 +14,7 @@ class Member final : private LogUser {
   Member(RunContext& context, Outlets& outlets, bool founding);
 
   void receive(NodeId from, const msg::Consensus& message) { log_->receive(from, message.message); }
-  void receive(NodeId from, msg::Report& report);
+  void receive(NodeId from, msg::Reports& reports);
   void receive(NodeId from, msg::Items& items) { archivist_.receive(from, items); }
   void receive(Peer from, msg::Offers& offers);
   void receive(const msg::Resume& resume);
@@ -34,6 +34,7 @@ class Member final : private LogUser {
 
  private:
   struct Seat {
+    Seat(RunContext& context, const Ledger& ledger, ReplicatedLog& log) : coordinator(context, ledger, log) {}
     Coordinator coordinator;
     std::vector<SensorDesk> desks;
   };

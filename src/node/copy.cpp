@@ -16,6 +16,9 @@ constexpr Nanos kBacklogWait = 2 * kMillisecond;
 // A report is repeated until the saved mark moves, so it names only the next blocks.
 constexpr std::size_t kPacedSummaries = 16;
 constexpr std::size_t kUnpacedSummaries = 128;
+// While it stands still, such as after a failure, long reports would only keep the members from sealing.
+constexpr std::size_t kStalledSummaries = 2;
+constexpr Nanos kStall = 100 * kMillisecond;
 constexpr std::size_t kMaxExpected = 64;
 
 }  // namespace
@@ -39,6 +42,7 @@ bool Copy::all_archived() const {
 }
 
 void Copy::hear(const msg::Source& source) {
+  if (source.newest.tick > heard_) heard_at_ = context_.now;
   heard_ = std::max(heard_, source.newest.tick);
   // An old tail never reaches the newest, yet may have the only other copy of what it was compared for.
   expect(source.witnessed);
@@ -182,7 +186,8 @@ msg::CopyReport Copy::report() const {
        .gap_from = archivist_.checked(),
        .gap_to = archivist_.archived(),
        .held = tail().end()}};
-  const std::size_t most = context_.run->options.paced ? kPacedSummaries : kUnpacedSummaries;
+  const std::size_t when_paced = context_.now > heard_at_ + kStall ? kStalledSummaries : kPacedSummaries;
+  const std::size_t most = context_.run->options.paced ? when_paced : kUnpacedSummaries;
   const Tick stop =
       log_.error().empty() && !wrong_ ? std::min(report.status.durable, context_.progress.end) : 0;
   for (Tick from = std::max(context_.progress.saved, tail().base());

@@ -61,6 +61,7 @@ class Copy {
   SavedDigest confirmed_;
   std::map<Tick, Digest> expected_;  // at saved marks that the tail has yet to reach
   Tick heard_;                       // the newest saved mark whose digests have come from the input log
+  Nanos heard_at_ = context_.now;
   bool wrong_ = false;
 
   NodeId source_ = kNoNode;

@@ -1,18 +1,26 @@
 #pragma once
 
-#include "protocol/run_context.h"
+#include <set>
+
+#include "control/branches.h"
+#include "control/relay_tree.h"
 
 namespace myelin {
 
-// A node's side of its talk with the input log's members: reports out, bulletins in. The same round trips
-// set the node's clock.
+// A node's side of its talk with the input log's members: reports up the tree and bulletins down, its own and
+// those of the nodes that it relays for. The same round trips set the node's clock.
 class Liaison {
  public:
   explicit Liaison(RunContext& context);
 
-  void receive(NodeId from, const msg::Bulletin& bulletin);
-  // Whether a report is due. `news` changes whenever there is something that the leader waits for.
-  bool due(std::uint64_t news);
+  // Returns what it says to this node.
+  std::optional<msg::Notice> receive(NodeId from, msg::Bulletin& bulletin);
+  void relay(NodeId from, msg::Reports& reports);
+  // That member misses this node, and gets its next report directly.
+  void invited(NodeId member);
+
+  // Whether a report is due. `synced` is as in msg::Reports, for this node alone.
+  bool due(Tick synced);
   // Adds what concerns the node as a whole.
   void send(msg::Report report);
 
@@ -21,7 +29,15 @@ class Liaison {
   NodeId leader() const { return leader_; }
 
  private:
+  struct Child {
+    Tick synced;
+    Nanos heard;
+  };
+
   void notice_break();
+  void set_clock(NodeId from, const msg::Bulletin& bulletin);
+  void take(const msg::Notice& notice);
+  NodeId choose_relay();
   void count_usage();
 
   RunContext& context_;
@@ -29,9 +45,26 @@ class Liaison {
   NodeId leader_ = kNoNode;
   std::int64_t newest_entries_ = 0;  // of any bulletin
   Nanos heard_;
+  Nanos transit_ = 0;
+
   Nanos reported_;
-  std::uint64_t news_ = 0;
-  std::uint64_t reported_news_ = 0;
+  Nanos pressed_;  // when a report last went early
+  bool pressing_ = false;
+  Tick synced_ = kMaxTick;
+  Tick reported_synced_ = kMaxTick;
+  std::int64_t serial_ = 0;
+  std::set<NodeId> inviters_;
+
+  NodeId relay_;
+  Nanos patience_;
+  std::int64_t acknowledged_ = 0;
+  Nanos acknowledged_at_;
+  NodeId shunned_ = kNoNode;
+  Nanos shunned_until_ = 0;
+
+  Branches branches_;
+  std::map<NodeId, Child> children_;
+  std::map<NodeId, msg::Report> gathered_;
 
   NodeUsage usage_;
   bool counting_ = false;

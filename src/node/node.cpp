@@ -53,15 +53,15 @@ class NodeActor final : public Node {
     if (auto* open = std::get_if<msg::Open>(&message)) return receive({from, run, std::move(*open)});
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
     if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
-    const auto* invite = std::get_if<msg::Invite>(&message);
-    if (current) return invite == nullptr ? participant_->receive(from, message) : void();
+    if (current) return participant_->receive(from, message);
 
     if (joining_) return;
     if (!is_client(from)) {
+      const auto* invite = std::get_if<msg::Invite>(&message);
       const bool free =
           !participant_ || (invite != nullptr && invite->running && !participant_->in_progress());
       // A node that reports may have just restarted, and then hands the setup to nobody.
-      if (free && !std::holds_alternative<msg::Report>(message)) request_setup(from, run);
+      if (free && !std::holds_alternative<msg::Reports>(message)) request_setup(from, run);
     } else if (const auto* read = std::get_if<msg::Read>(&message)) {
       past_.read(from, run, *read);
     }

@@ -33,6 +33,7 @@ Copy* Participant::copy_of(ModuleId module) {
 
 void Participant::receive(Peer from, Message& message) {
   context_.now = context_.host.now();
+  if (!is_client(from) && from != context_.self) ++context_.sent.received;
   std::visit(Overloaded{
                  [&](const msg::Subscribe& subscribe) { outlets_.receive(from, subscribe); },
                  [&](const msg::Read& read) { server_.receive(from, read); },
@@ -54,25 +55,32 @@ void Participant::from_node(NodeId from, Message& message) {
   std::visit(Overloaded{
                  [&](const msg::Frames& frames) { inlets_.receive(from, frames); },
                  [&](const msg::Consensus& consensus) { member_.receive(from, consensus); },
-                 [&](msg::Report& report) { member_.receive(from, report); },
+                 [&](msg::Reports& reports) {
+                   MYELIN_WELL_FORMED(reports.reports.front().usage.node == from);
+                   reports.to_relay ? liaison_.relay(from, reports) : member_.receive(from, reports);
+                 },
+                 [&](const msg::Invite& /*invite*/) { liaison_.invited(from); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
                  [&](const msg::Shipment& shipment) { to_copy(shipment.module, shipment); },
                  [&](msg::Items& items) {
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
-                 [&](const msg::Bulletin& bulletin) {
-                   liaison_.receive(from, bulletin);
-                   follow_placement();
-                   for (const msg::Source& source : bulletin.sources) {
-                     Copy* copy = copy_of(source.module);
-                     if (copy == nullptr) continue;
-                     copy->hear(source);
-                     copy->fetch_from(source.node);
-                   }
-                 },
+                 [&](msg::Bulletin& bulletin) { hear(from, bulletin); },
                  [&](const auto& /*for_clients*/) { throw DecodeError("a message that no node takes"); },
              },
              message);
+}
+
+void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
+  const std::optional<msg::Notice> notice = liaison_.receive(from, bulletin);
+  follow_placement();
+  if (!notice) return;
+  for (const msg::Source& source : notice->sources) {
+    Copy* copy = copy_of(source.module);
+    if (copy == nullptr) continue;
+    copy->hear(source);
+    copy->fetch_from(source.node);
+  }
 }
 
 void Participant::disconnected(Peer peer) {
@@ -116,7 +124,7 @@ Nanos Participant::poll() {
 }
 
 void Participant::poll_parts() {
-  const bool report_due = liaison_.due(log_.syncs() + context_.failure.size());
+  const bool report_due = liaison_.due(synced());
   member_.poll();
   hear_own_ledger();
   inlets_.receive(context_.self, outlets_.take_own());
@@ -140,6 +148,18 @@ void Participant::poll_parts() {
   server_.poll();
   if (report_due) report();
   if (progress().over() && liaison_.informed()) store_outcome();
+}
+
+// A copy that is behind the saved mark, or is not meant to stay, holds nothing up.
+Tick Participant::synced() const {
+  Tick least = kMaxTick;
+  for (const auto& [module, copy] : copies_) {
+    const auto& holders = context_.placement.holders[module];
+    const bool stays = holders[0].node == context_.self || holders[1].node == context_.self;
+    const Tick durable = log_.durable(module);
+    if (stays && durable >= context_.progress.saved) least = std::min(least, durable);
+  }
+  return least;
 }
 
 void Participant::report() {

@@ -31,10 +31,12 @@ class Participant {
 
  private:
   void from_node(NodeId from, Message& message);
+  void hear(NodeId from, msg::Bulletin& bulletin);
   Copy* copy_of(ModuleId module);
   Copy& open_copy(ModuleId module);
   void follow_placement();
   void poll_parts();
+  Tick synced() const;
   void report();
 
   RunContext context_;

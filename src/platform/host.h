@@ -33,6 +33,8 @@ class Host {
   // Differs from call to call and from start to start. Never feeds a result.
   virtual std::uint64_t random() = 0;
   virtual Nanos cpu_used() = 0;
+  // The most bytes that this process has had resident, where there is one to ask.
+  virtual std::int64_t peak_memory() { return 0; }
 
   // Messages on one channel to one peer arrive whole, in order and at most once. Any may be lost: those to
   // an unreachable peer are dropped, not kept. A client has one connection, so its channel is ignored.

@@ -110,6 +110,7 @@ void check(const Blueprint& run, const msg::CopyReport& copy) {
 
 void check(const Blueprint& run, const msg::Report& report) {
   MYELIN_WELL_FORMED(is_time(report.sent) && is_time(report.reading.time) && is_time(report.round_trip));
+  MYELIN_WELL_FORMED(is_node(run, report.usage.node) && is_time(report.transit));
   ModuleId least = 0;
   for (const msg::CopyReport& copy : report.copies) {
     check(run, copy);
@@ -118,15 +119,28 @@ void check(const Blueprint& run, const msg::Report& report) {
   }
 }
 
-void check(const Blueprint& run, const msg::Bulletin& bulletin) {
-  MYELIN_WELL_FORMED(is_time(bulletin.report_sent.value_or(0)) && is_time(bulletin.reading.time));
-  check_progress(run, bulletin.progress);
-  check_members(run, bulletin.members);
-  if (bulletin.placement) check_placement(run, *bulletin.placement);
-  for (const msg::Source& source : bulletin.sources) {
+void check(const Blueprint& run, const msg::Reports& reports) {
+  MYELIN_WELL_FORMED(!reports.reports.empty());
+  for (const msg::Report& report : reports.reports) check(run, report);
+}
+
+void check(const Blueprint& run, const msg::Notice& notice) {
+  MYELIN_WELL_FORMED(is_node(run, notice.node) && notice.relay != notice.node);
+  MYELIN_WELL_FORMED(notice.relay == kNoNode || is_node(run, notice.relay));
+  for (const msg::Source& source : notice.sources) {
     MYELIN_WELL_FORMED(source.node == kNoNode || is_node(run, source.node));
     MYELIN_WELL_FORMED(is_tick(source.newest.tick) && is_tick(source.witnessed.tick));
   }
+}
+
+void check(const Blueprint& run, const msg::Bulletin& bulletin) {
+  MYELIN_WELL_FORMED(is_node(run, bulletin.leader) && is_time(bulletin.reading.time) &&
+                     is_time(bulletin.transit));
+  MYELIN_WELL_FORMED(!bulletin.echo || (is_time(bulletin.echo->sent) && is_time(bulletin.echo->held)));
+  check_progress(run, bulletin.progress);
+  check_members(run, bulletin.members);
+  if (bulletin.placement) check_placement(run, *bulletin.placement);
+  for (const msg::Notice& notice : bulletin.notices) check(run, notice);
 }
 
 }  // namespace

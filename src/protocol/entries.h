@@ -29,7 +29,12 @@ struct NodeUsage {
   NodeId node = 0;
   std::uint64_t incarnation = 0;
   Usage usage;
-  MYELIN_FIELDS(node, incarnation, usage)
+  std::int64_t peak_memory = 0;  // in bytes
+  MYELIN_FIELDS(node, incarnation, usage, peak_memory)
+
+  Usage since(const NodeUsage& before) const {
+    return before.incarnation == incarnation ? usage - before.usage : usage;
+  }
 };
 
 // A holder whose copy was not among those that were compared.

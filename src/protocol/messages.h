@@ -179,8 +179,18 @@ struct Report {
   bool voting = false;
   std::vector<CopyReport> copies;
   std::int64_t log_gap = 0;
+  std::int64_t serial = 0;  // counts the reports of one process, which may overtake each other
+  Nanos transit = 0;        // how long a bulletin takes from the leader to this node
   MYELIN_FIELDS(sent, reading, round_trip, usage, placement_version, trouble, failure, voting, copies,
-                log_gap)
+                log_gap, serial, transit)
+};
+
+// Up the tree of control/relay_tree.h.
+struct Reports {
+  std::vector<Report> reports;  // the sender's own, then those that it relays
+  Tick synced = kMaxTick;       // as far as these nodes are concerned, the saved mark may move up to here
+  bool to_relay = false;        // and not to a member
+  MYELIN_FIELDS(reports, synced, to_relay)
 };
 
 struct Source {
@@ -191,16 +201,37 @@ struct Source {
   MYELIN_FIELDS(module, node, newest, witnessed)
 };
 
-// From the leader: in answer to a report, and whenever the saved mark, the phase or the placement moves.
+// The part of a bulletin that is for one node.
+struct Notice {
+  NodeId node = 0;
+  std::uint64_t incarnation = 0;  // of the newest report that the leader has from it
+  std::int64_t serial = 0;
+  bool needs_placement = false;
+  NodeId relay = kNoNode;       // for its reports; without one they go to the members
+  std::vector<Source> sources;  // for each module that it holds, the best other holder to fetch from
+  MYELIN_FIELDS(node, incarnation, serial, needs_placement, relay, sources)
+};
+
+// The receiver's last report to the sender, for timing the round trip.
+struct Echo {
+  std::uint64_t incarnation = 0;
+  Nanos sent = 0;
+  Nanos held = 0;  // by the sender, until this answer
+  MYELIN_FIELDS(incarnation, sent, held)
+};
+
+// From the leader down the tree, whenever the saved mark, the phase or the placement moves.
 struct Bulletin {
-  std::optional<Nanos> report_sent;
-  ClockReading reading;
+  NodeId leader = 0;
   Progress progress;
-  std::optional<Placement> placement;  // if the node's is older
+  std::optional<Placement> placement;  // if a notice needs it
   std::vector<NodeId> members;
-  std::vector<Source> sources;    // for each module that the node holds, the best other holder to fetch from
-  std::uint64_t incarnation = 0;  // of the report that it answers
-  MYELIN_FIELDS(report_sent, reading, progress, placement, members, sources, incarnation)
+  std::vector<Notice> notices;  // for the receiver, and the nodes that it relays for
+  // The rest is about the sender, be it the leader or a relay.
+  ClockReading reading;
+  std::optional<Echo> echo;
+  Nanos transit = 0;
+  MYELIN_FIELDS(leader, progress, placement, members, notices, reading, echo, transit)
 };
 
 struct Consensus {
@@ -208,7 +239,7 @@ struct Consensus {
   MYELIN_FIELDS(message)
 };
 
-// From a member to a silent node, which may have lost the run with its disk.
+// From a member to a silent node, which may have lost its relay, or the run with its disk.
 struct Invite {
   bool running = false;
   MYELIN_FIELDS(running)
@@ -284,7 +315,7 @@ struct Status {
 // Sent by position: new kinds go last.
 using Message =
     std::variant<msg::Subscribe, msg::Frames, msg::Offers, msg::Answers, msg::Read, msg::Items, msg::Fetch,
-                 msg::Shipment, msg::Report, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
+                 msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status>;
 
 struct Envelope {

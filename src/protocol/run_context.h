@@ -58,7 +58,7 @@ class RunContext {
   RunClock clock;
   Nanos led_since = kNever;  // since when bulletins have come without a long break
 
-  Usage sent;           // messages and null frames, since the node started
+  Usage sent;           // messages both ways and null frames, since the node started
   std::string failure;  // a reason to stop the run, for the leader
 };
 

@@ -34,7 +34,8 @@ struct RunOptions {
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
   std::vector<SensorMode> sensor_modes;  // one for each sensor
-  MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes)
+  std::uint32_t fan_out = 6;             // of the tree that carries reports and bulletins
+  MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out)
 };
 
 struct Setup {

@@ -31,7 +31,8 @@ struct Usage {
   Nanos cpu = 0;
   std::int64_t messages = 0;
   std::int64_t null_frames = 0;
-  MYELIN_FIELDS(cpu, messages, null_frames)
+  std::int64_t received = 0;  // messages from other nodes
+  MYELIN_FIELDS(cpu, messages, null_frames, received)
 
   Usage& operator+=(const Usage& other) { return *this = plus(other, 1); }
   Usage operator-(const Usage& other) const { return plus(other, -1); }
@@ -42,7 +43,8 @@ struct Usage {
     const auto sum = [&](std::uint64_t one, std::uint64_t two) {
       return static_cast<std::int64_t>(one + sign * two);
     };
-    return {sum(cpu, other.cpu), sum(messages, other.messages), sum(null_frames, other.null_frames)};
+    return {sum(cpu, other.cpu), sum(messages, other.messages), sum(null_frames, other.null_frames),
+            sum(received, other.received)};
   }
 };
 

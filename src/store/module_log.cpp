@@ -119,7 +119,6 @@ void ModuleLog::write() {
         if (error_.empty() && !synced) spdlog::error("the module log failed: {}", error);
         error_ = error;
         if (!synced) return start_over();
-        ++syncs_;
         for (const SegmentNumber old : removed) segments_.erase(old);
         for (const Mark& mark : marks) {
           const auto logged = logged_.find(mark.module);

@@ -19,7 +19,6 @@ class ModuleLog {
 
   // The tail is synced up to this tick.
   Tick durable(ModuleId module) const { return logged_.at(module).durable; }
-  std::uint64_t syncs() const { return syncs_; }
   bool idle() const { return !writing_ && waiting_since_ == kNever; }
   // Not empty from a failed write until the whole of every tail is in a new segment.
   const std::string& error() const { return error_; }
@@ -63,7 +62,6 @@ class ModuleLog {
   bool writing_ = false;
   Nanos waiting_since_ = kNever;
   Nanos retry_at_ = 0;
-  std::uint64_t syncs_ = 0;
   std::string error_;
   Lifeline lifeline_;
 };

@@ -38,7 +38,7 @@ std::vector<Message> client_messages(const Setup& setup) {
           msg::Open{setup_file(other), true},
           msg::Invite{true},
           msg::Frames{{{0, 0, 4, {}}}},
-          msg::Report{.failure = "made up"},
+          msg::Reports{{{.failure = "made up"}}},
           msg::Bulletin{.progress = initial_progress(setup), .members = {0, 1, 2}}};
 }
 

@@ -1,6 +1,7 @@
 #include "platform/posix/posix_host.h"
 
 #include <sys/resource.h>
+#include <fstream>
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
@@ -60,6 +61,15 @@ class AsioHost final : public PosixHost {
   Nanos now() override { return read_clock(CLOCK_MONOTONIC); }
   std::uint64_t random() override { return random_(); }
   Nanos cpu_used() override { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
+  std::int64_t peak_memory() override {
+    // Not getrusage, whose figure begins at that of the process which started this one.
+    std::ifstream status("/proc/self/status");
+    for (std::string word; status >> word && word != "VmHWM:";) {
+    }
+    std::int64_t kibibytes = 0;
+    status >> kibibytes;
+    return kibibytes * 1024;
+  }
 
   void send(Peer to, Channel channel, Bytes message) override {
     network_.send(to, channel, std::move(message));

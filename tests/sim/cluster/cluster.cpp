@@ -38,7 +38,7 @@ class WatchedNode final : public Actor, private Host {
       }
     }
     if (const auto bulletin = heard_ || is_client(from) ? std::nullopt : open_if<msg::Bulletin>(message)) {
-      heard_ = bulletin->report_sent >= started_ && bulletin->report_sent <= host_.now();
+      heard_ = std::ranges::count(bulletin->notices, incarnation_, &msg::Notice::incarnation) > 0;
     }
     node_->receive(from, message);
   }
@@ -51,11 +51,13 @@ class WatchedNode final : public Actor, private Host {
 
  private:
   void send(Peer to, Channel channel, Bytes message) override {
-    if (const auto bulletin = open_if<msg::Bulletin>(message)) {
+    if (const auto bulletin = open_if<msg::Bulletin>(message); bulletin && bulletin->leader == id_) {
       cluster_.history().see_clock(bulletin->reading, cluster_.world().now());
       cluster_.leader_ = id_;
       heard_ = true;
     }
+    if (const auto reports = incarnation_ ? std::nullopt : open_if<msg::Reports>(message))
+      incarnation_ = reports->reports.front().usage.incarnation;
     host_.send(to, channel, std::move(message));
   }
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
@@ -74,7 +76,7 @@ class WatchedNode final : public Actor, private Host {
   Cluster& cluster_;
   Host& host_;
   NodeId id_;
-  Nanos started_ = host_.now();
+  std::optional<std::uint64_t> incarnation_;
   bool heard_ = false;
   std::unique_ptr<Node> node_;
 };

@@ -41,7 +41,7 @@ class Rogue final : public Actor {
   Message out_of_turn() {
     return random_.one_of<Message>({msg::Frames{{{index(), tick(), tick(), {}}}}, msg::Fetch{index(), tick()},
                                     msg::Shipment{.module = index(), .afresh = true},
-                                    msg::Report{.failure = "made up"}, msg::Consensus{},
+                                    msg::Reports{{{.failure = "made up"}}}, msg::Consensus{},
                                     msg::Bulletin{.progress = {.entries = INT64_MAX, .saved = tick()}}});
   }
 

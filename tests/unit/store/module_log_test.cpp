@@ -94,8 +94,9 @@ TEST_F(ModuleLogTest, ASegmentThatCannotBeReadIsNeitherRemovedNorWrittenTo) {
   wait();
   log.emplace(context, recover_log(unreadable, *context.run));
   log->put(0, Tail::at_first_tick(0, 0));
+  const std::uint64_t syncs = files().syncs();
   wait();
-  EXPECT_EQ(log->syncs(), 1);
+  EXPECT_EQ(files().syncs(), syncs + 1);
   EXPECT_EQ(recover_log(files(), *context.run).tails.at(0).end(), 64);
 }
 
@@ -104,7 +105,8 @@ TEST_F(ModuleLogTest, AWriteOfAReplacedTailDoesNotCountForItsSuccessor) {
   log->poll();
   log->put(0, Tail::at_first_tick(0, 0));
   run_for(20 * kMillisecond, [] {});
-  EXPECT_EQ(log->syncs(), 1);
+  EXPECT_EQ(recover_log(files(), *context.run).tails.at(0).end(), 64);
+  EXPECT_TRUE(log->idle());
   EXPECT_EQ(log->durable(0), 0);
 }
 

@@ -1,0 +1,34 @@
+#include "control/relay_tree.h"
+
+#include <numeric>
+
+namespace myelin {
+
+RelayTree::RelayTree(const Setup& setup) : parents_(setup.nodes.size(), kNoNode) {
+  std::vector<double> load(setup.nodes.size());
+  for (ModuleId module = 0; module < setup.plan.homes.size(); ++module) {
+    for (const NodeId node : std::span(setup.plan.homes[module]).first(setup.options.copies))
+      load[node] += setup.plan.work[module] / setup.nodes[node].threads;
+  }
+  std::vector<NodeId> order(setup.nodes.size());
+  std::iota(order.begin(), order.end(), 0);
+  for (const NodeId member : setup.plan.members) std::erase(order, member);
+  std::ranges::stable_sort(order, {}, [&](NodeId node) { return load[node]; });
+  const std::size_t fan_out = setup.options.fan_out;
+  for (std::size_t place = fan_out; place < order.size(); ++place)
+    parents_[order[place]] = order[place / fan_out - 1];
+}
+
+NodeId RelayTree::relay_of(NodeId node, const std::function<bool(NodeId)>& usable) const {
+  NodeId relay = parents_[node];
+  while (relay != kNoNode && !usable(relay)) relay = parents_[relay];
+  return relay;
+}
+
+int RelayTree::depth(NodeId node) const {
+  int above = 0;
+  while ((node = parents_[node]) != kNoNode) ++above;
+  return above;
+}
+
+}  // namespace myelin

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/setup.h"
+
+namespace myelin {
+
+// Who passes on whose reports, so that no node talks to more than a few others however large the cluster is.
+// The input log's first members and `fan_out` other nodes report to the members. Each of those relays for
+// `fan_out` more, and so on, with the nodes that have least work nearest the top.
+class RelayTree {
+ public:
+  explicit RelayTree(const Setup& setup);
+
+  // The nearest node above this one that is `usable`, or kNoNode for the members themselves.
+  NodeId relay_of(NodeId node, const std::function<bool(NodeId)>& usable) const;
+  // How many nodes are above it.
+  int depth(NodeId node) const;
+
+ private:
+  std::vector<NodeId> parents_;
+};
+
+}  // namespace myelin
