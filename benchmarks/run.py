@@ -22,7 +22,7 @@ from typing import Any
 from checks import BenchmarkError, Program, check_record, logged_coverage
 
 HERE = Path(__file__).resolve().parent
-RUN_OPTIONS = ["nodes", "threads", "copies", "pace", "link_delay", "cluster"]
+RUN_OPTIONS = ["nodes", "threads", "copies", "pace", "link_delay", "link_loss", "cluster"]
 
 Figures = dict[str, object]
 
@@ -47,6 +47,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--copies", type=int, choices=[1, 2], default=2)
     parser.add_argument("--pace", choices=["on", "off"], default="on")
     parser.add_argument("--link-delay", metavar="MS[+JITTER]")
+    parser.add_argument("--link-loss", metavar="PERCENT")
     parser.add_argument("--readers", type=count, help="of the live record (default 4, unpaced 0)")
     parser.add_argument("--rover", action="store_true", help="close the loop with the built-in rover")
     parser.add_argument("--myelin", type=Path, default=HERE.parent / "build" / "myelin", metavar="PATH")

@@ -125,9 +125,9 @@ struct Bench : Cluster {
       };
     });
     round_trips(node, "round trip of 300 bytes");
-    node.call([&] { node.host->delay_links(300 * kMicrosecond, 0); });
+    node.call([&] { node.host->impair_links({.delay = 300 * kMicrosecond}); });
     round_trips(node, "the same, delayed by 300 us");
-    node.call([&] { node.host->delay_links(0, 0); });
+    node.call([&] { node.host->impair_links({}); });
 
     timers(node, "lateness of a timer", [] {});
     timers(node, "the same, while sending 16 MB messages", [&] {

@@ -28,6 +28,7 @@ class MachineOptions(TypedDict, total=False):
     threads: int
     copies: Literal[1, 2]
     link_delay: float | str
+    link_loss: float
 
 
 class RunOptions(MachineOptions, total=False):

@@ -38,7 +38,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .paced = options.paced.value_or(true),
                  .lead = options.lead,
                  .link_delay = options.machines.link_delay,
-                 .link_jitter = options.machines.link_jitter};
+                 .link_jitter = options.machines.link_jitter,
+                 .link_loss = options.machines.link_loss_percent / 100};
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : SensorMode::kLive);
   if (options.rover) {
     const auto range = rover_sensor(model);

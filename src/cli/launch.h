@@ -21,6 +21,7 @@ struct MachineOptions {
   unsigned copies = 2;
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
+  double link_loss_percent = 0;
 };
 
 struct LaunchOptions {

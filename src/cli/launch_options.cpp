@@ -68,6 +68,9 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
   };
   command.add_option_function<std::string>("--link-delay", store_delay, "Added one way between nodes")
       ->type_name("MS[+JITTER]");
+  add_number(command, "--link-loss", options.link_loss_percent, 0.0, 100 * kMaxLinkLoss,
+             "The share of UDP packets between nodes to drop")
+      ->type_name("PERCENT");
 }
 
 void add_launch_options(CLI::App& command, LaunchOptions& options) {

@@ -44,7 +44,7 @@ void DiskHost::send(Peer to, Channel /*channel*/, Bytes message) {
   }
 }
 
-void DiskHost::delay_links(Nanos, Nanos) { MYELIN_CHECK(false); }
+void DiskHost::impair_links(const LinkConditions&) { MYELIN_CHECK(false); }
 void DiskHost::compute(std::int64_t, std::function<void(Parallel&)>, std::function<void()>) {
   MYELIN_CHECK(false);
 }

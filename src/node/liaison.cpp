@@ -92,6 +92,7 @@ void Liaison::invited(NodeId member) { inviters_.insert(member); }
 
 void Liaison::count_usage() {
   Usage total = context_.sent;
+  total.messages += context_.host.repeated_packets();
   total.cpu = context_.host.cpu_used();
   if (counting_) usage_.usage += total - counted_until_;
   counted_until_ = total;

@@ -18,7 +18,8 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
       server_(context_, member_, copies_),
       liaison_(context_),
       pacer_(context_) {
-  host.delay_links(context_.run->options.link_delay, context_.run->options.link_jitter);
+  const RunOptions& options = context_.run->options;
+  host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
   for (const ModuleId module : log_.modules()) open_copy(module);
 }
 

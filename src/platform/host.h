@@ -24,6 +24,13 @@ inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
 // Each disk lane runs its jobs one at a time, in order.
 enum class DiskLane : std::uint8_t { kInputLog, kModuleLog, kArchive };
 
+// A worse network between nodes than the real one, for trying a model out.
+struct LinkConditions {
+  Nanos delay = 0;
+  Nanos jitter = 0;  // up to this much more delay, without a change of order
+  double loss = 0;   // the chance that a datagram's packet is dropped
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -45,8 +52,10 @@ class Host {
   virtual void send(Peer to, Channel channel, Bytes message) = 0;
   // Bytes given to send() that the network has not taken yet. Datagrams count as urgent.
   virtual std::size_t backlog(Peer to, Channel channel) = 0;
-  // Delays all later messages between nodes by `delay` plus up to `jitter`, keeping their order.
-  virtual void delay_links(Nanos delay, Nanos jitter) = 0;
+  // Applies to all later messages.
+  virtual void impair_links(const LinkConditions& conditions) = 0;
+  // How many packets were sent a second time, as a host may do while its network loses some.
+  virtual std::uint64_t repeated_packets() { return 0; }
 
   // Both run `work` on another thread, then `done` on the actor's. Of the waiting compute jobs, the one
   // with the least `rank` goes first. Work that throws ends the process.

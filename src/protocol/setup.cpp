@@ -18,6 +18,7 @@ void check_options(const RunOptions& options, std::size_t sensors) {
   MYELIN_WELL_FORMED(options.fan_out >= 1);
   for (const Nanos time : {options.lead, options.link_delay, options.link_jitter})
     MYELIN_WELL_FORMED(time >= 0 && time <= kMaxOptionTime);
+  MYELIN_WELL_FORMED(options.link_loss >= 0 && options.link_loss <= kMaxLinkLoss);
   MYELIN_WELL_FORMED(options.sensor_modes.size() == sensors);
   for (const SensorMode mode : options.sensor_modes) MYELIN_WELL_FORMED(mode <= SensorMode::kReplay);
 }

@@ -13,6 +13,7 @@ inline constexpr Tick kBlockTicks = 32;           // ticks are saved in blocks, 
 inline constexpr Tick kChunkTicks = 4096;         // and archived in chunks
 inline constexpr Tick kMaxTick = Tick{1} << 42;   // 139 years, whose nanoseconds still fit in 63 bits
 inline constexpr Nanos kMaxOptionTime = kSecond;  // of the lead, the link delay and its jitter
+inline constexpr double kMaxLinkLoss = 0.5;
 
 enum class SensorMode : std::uint8_t {
   kLive,      // a tick is sealed at its deadline, or at once in an unpaced run
@@ -35,7 +36,9 @@ struct RunOptions {
   Nanos link_jitter = 0;
   std::vector<SensorMode> sensor_modes;  // one for each sensor
   std::uint32_t fan_out = 6;             // of the tree that carries reports and bulletins
-  MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out)
+  double link_loss = 0;                  // the chance that a datagram is dropped
+  MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
+                link_loss)
 };
 
 struct Setup {

@@ -19,12 +19,14 @@ struct Ends {
     sealer.seal(kind, body, packet);
     return packet;
   }
-  void receive(Bytes packet) { path.receive(packet, notices); }
+  void receive(Bytes packet) { path.receive(packet, notices, 0); }
 
   std::multiset<Bytes> heard;
   SendQueue notices;
   PacketSealer sealer{{1}, 0};
-  PacketPath path{1, {2}, {1}, {.deliver = [this](ByteView got) { heard.emplace(got.begin(), got.end()); }}};
+  Repetition repetition;
+  PacketPath path{
+      1, {2}, {1}, repetition, {.deliver = [this](ByteView got) { heard.emplace(got.begin(), got.end()); }}};
 };
 
 Bytes random_body(Random& random, std::multiset<Bytes>& messages) {
@@ -60,7 +62,7 @@ TEST(FuzzPacket, WithTheKeyAMalformedBodyIsRefusedAndNeverOverrun) {
       std::multiset<Bytes> unused;
       const Bytes body = mutate_bytes(random_body(random, unused), random);
       try {
-        ends.receive(ends.seal(static_cast<PacketKind>(random.below(3)), body));
+        ends.receive(ends.seal(static_cast<PacketKind>(random.one_of({0, 1, 7})), body));
       } catch (const DecodeError&) {
         ++refused;
       }

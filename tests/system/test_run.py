@@ -45,6 +45,13 @@ def test_runs_that_start_together_keep_apart(myelin):
     assert len({myelin.digest(name) for name in names}) == 1
 
 
+def test_lost_packets_change_no_result(myelin):
+    model = myelin.write(noisy_ring())
+    myelin.run(model, "whole", 1500)
+    myelin.run(model, "lossy", 1500, "--nodes", 4, "--copies", 1, "--link-loss", 10)
+    assert myelin.digest("lossy") == myelin.digest("whole")
+
+
 def test_one_of_two_commands_gets_the_folder(myelin):
     arguments = ["run", myelin.write(noisy_ring()), "--out", "run", "--ticks", 200, "--pace", "off"]
     commands = [myelin.start(*arguments) for _ in range(2)]

@@ -31,6 +31,8 @@ def test_help_and_version_are_data(myelin):
         ("--ticks 9 --lead nan", "--lead must be"),
         ("--ticks 9 --link-delay 1+", "jitter"),
         ("--ticks 9 --link-delay 1ms", "--link-delay must be"),
+        ("--ticks 9 --link-loss 51", "--link-loss must be"),
+        ("--ticks 9 --link-loss 1%", "--link-loss must be"),
         ("--ticks 9 --seed -1", "--seed must be"),
         ("--ticks 9 --first-tick 100", "multiple of 4096"),
         (f"--ticks 9 --first-tick {2**42}", "cannot go past"),

@@ -6,6 +6,11 @@
 #include "base/errors.h"
 
 namespace myelin::posix {
+namespace {
+
+Nanos now() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
+
+}  // namespace
 
 Link::Link(Station& station, NodeId node, Channel channel, const Address& address)
     : station_(station),
@@ -50,7 +55,7 @@ void Link::await_delayed() {
   delay_timer_.expires_at(delayed_.front().due);
   delay_timer_.async_wait([this](std::error_code) {
     Batch due;
-    for (const auto now = Clock::now(); !delayed_.empty() && delayed_.front().due <= now;
+    for (const auto time = Clock::now(); !delayed_.empty() && delayed_.front().due <= time;
          delayed_.pop_front()) {
       due.splice(delayed_.front().batch);
     }
@@ -69,8 +74,7 @@ void Link::transmit(Batch& batch) {
   if (!path_) {
     for (Bytes& message : batch.datagrams) batch.stream.push(std::move(message));
   } else if (!batch.datagrams.empty()) {
-    path_->send(batch.datagrams, batch.stream,
-                std::chrono::nanoseconds(Clock::now().time_since_epoch()).count());
+    path_->send(batch.datagrams, batch.stream, now());
     if (path_->blocked() && !std::exchange(warned_, true))
       spdlog::warn("UDP does not reach {}:{}, so frames go by TCP, which is slower", address_.host,
                    address_.port);
@@ -158,7 +162,7 @@ void Link::open_path(Side side) {
   const TlsSession& tls = connection_->tls();
   path_.emplace(
       station_.self, tls.export_key(side),
-      tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller),
+      tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller), station_.repetition,
       PacketPath::Wire{
           .add_packet = [this, to](std::size_t bytes) { return station_.packets->add(node_, to, bytes); },
           .largest_packet = [this] { return largest_packet(connection_->socket()); },
@@ -169,7 +173,7 @@ void Link::open_path(Side side) {
 void Link::receive_packet(std::span<std::uint8_t> packet) {
   if (!path_) return;
   try {
-    path_->receive(packet, connection_->queue());
+    path_->receive(packet, connection_->queue(), now());
   } catch (const DecodeError& error) {
     return fail(error.what());
   }

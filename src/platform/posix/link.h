@@ -20,6 +20,7 @@ struct Station {
   std::function<void(NodeId, const std::string&)> note_error;  // empty once connected
   std::uint64_t greetings = 0;
   std::unique_ptr<PacketSocket> packets;  // null in a client, or if the port is taken
+  Repetition repetition;
 
   Greeting greeting(NodeId to, Channel channel) {
     return {.from = self, .to = to, .channel = channel, .incarnation = incarnation, .serial = ++greetings};

@@ -102,9 +102,11 @@ std::size_t Network::backlog(Peer to, Channel channel) {
   return client == clients_.end() ? 0 : client->second->backlog();
 }
 
-void Network::delay_links(Nanos delay, Nanos jitter) {
-  MYELIN_CHECK(delay >= 0 && jitter >= 0);
+void Network::impair_links(const LinkConditions& conditions) {
+  const auto [delay, jitter, loss] = conditions;
+  MYELIN_CHECK(delay >= 0 && jitter >= 0 && loss >= 0 && loss <= 1);
   if (station_.self != kNoNode) delay_ = std::uniform_int_distribution<Nanos>(delay, delay + jitter);
+  if (station_.packets) station_.packets->lose(loss, random_());
 }
 
 void Network::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {

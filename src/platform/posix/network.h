@@ -19,7 +19,8 @@ class Network {
   // Sends all that send() was given, in one write for each connection and one for all packets.
   void flush();
   std::size_t backlog(Peer to, Channel channel);
-  void delay_links(Nanos delay, Nanos jitter);
+  void impair_links(const LinkConditions& conditions);
+  std::uint64_t repeated_packets() const { return station_.repetition.packets; }
   // From any thread.
   std::string connection_error(NodeId node);
 

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/errors.h"
@@ -10,6 +11,7 @@ namespace myelin::posix {
 namespace {
 
 constexpr std::size_t kNonceBytes = 12;
+constexpr std::size_t kOverdue = 8;  // a packet that so many have overtaken is taken for lost
 static_assert(sizeof(PacketHeader) == 16);
 
 // Unlike AES-GCM, this cipher does not wear out its key, however long a run is.
@@ -21,7 +23,7 @@ Cipher make_cipher(const PacketKey& key, bool encrypts) {
   return cipher;
 }
 
-// The whole header is authenticated, and its end, which holds the number, is the nonce.
+// The whole header is authenticated, and its end, the kind and the number, is the nonce.
 // False if a tag was set and does not match.
 bool apply(EVP_CIPHER_CTX* cipher, std::span<std::uint8_t> packet, ByteView body) {
   std::uint8_t* const output = packet.data() + sizeof(PacketHeader);
@@ -63,13 +65,16 @@ ByteView take_message(ByteView& body) {
 }
 
 PacketSealer::PacketSealer(const PacketKey& key, NodeId sender)
-    : cipher_(make_cipher(key, true)), header_{.sender = sender} {}
+    : cipher_(make_cipher(key, true)), sender_(sender) {}
 
 void PacketSealer::seal(PacketKind kind, ByteView body, std::span<std::uint8_t> packet) {
   MYELIN_CHECK(packet.size() == body.size() + kPacketOverhead);
-  header_.kind = kind;
-  ++header_.number;
-  std::memcpy(packet.data(), &header_, sizeof header_);
+  // No nonce may be used twice.
+  const bool repeatable = std::exchange(repeatable_, kind == PacketKind::kMessages);
+  MYELIN_CHECK(kind != PacketKind::kRepeat || repeatable);
+  if (kind == PacketKind::kMessages) ++messages_;
+  const PacketHeader header{sender_, kind, kind == PacketKind::kProbe ? ++probes_ : messages_};
+  std::memcpy(packet.data(), &header, sizeof header);
   MYELIN_CHECK(apply(cipher_.get(), packet, body));
   exchange_tag(cipher_.get(), EVP_CTRL_AEAD_GET_TAG, packet);
 }
@@ -78,24 +83,30 @@ PacketOpener::PacketOpener(const PacketKey& key) : cipher_(make_cipher(key, fals
 
 std::optional<ByteView> PacketOpener::open(std::span<std::uint8_t> packet) {
   const auto header = peek_header(packet);
-  if (!header || !is_new(header->number)) return {};
+  if (!header || !is_new(*header)) return {};
   const ByteView body = packet.subspan(sizeof(PacketHeader), packet.size() - kPacketOverhead);
   exchange_tag(cipher_.get(), EVP_CTRL_AEAD_SET_TAG, packet);
   if (!apply(cipher_.get(), packet, body)) return {};
-  remember(header->number);
+  remember(*header);
   return body;
 }
 
-bool PacketOpener::is_new(std::uint64_t number) const {
-  return number > newest_ || (newest_ - number < kWindow && !seen_[newest_ - number]);
+bool PacketOpener::is_new(const PacketHeader& header) const {
+  if (header.kind == PacketKind::kProbe) return header.number > newest_probe_;
+  return header.number > newest_ || (newest_ - header.number < kWindow && !seen_[newest_ - header.number]);
 }
 
-void PacketOpener::remember(std::uint64_t number) {
-  if (number > newest_) {
-    seen_ <<= number - newest_;
-    newest_ = number;
+void PacketOpener::remember(const PacketHeader& header) {
+  if (header.kind == PacketKind::kProbe) {
+    newest_probe_ = header.number;
+    return;
   }
-  seen_.set(newest_ - number);
+  const std::uint64_t advance = header.number - std::min(header.number, newest_);
+  newest_ += advance;
+  seen_ <<= advance;
+  seen_.set(newest_ - header.number);
+  lost_ |= header.kind == PacketKind::kRepeat;
+  for (std::size_t age = kOverdue; age < kWindow && age - kOverdue < advance; ++age) lost_ |= !seen_[age];
 }
 
 }  // namespace myelin::posix

@@ -8,12 +8,14 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/types.h"
 
 namespace myelin::posix {
 
-enum class PacketKind : std::uint32_t { kMessages, kProbe };
+// A repeat has the body and the number of the last packet of messages. Probes are numbered apart.
+enum class PacketKind : std::uint32_t { kMessages, kProbe, kRepeat };
 
 struct PacketHeader {
   NodeId sender = 0;
@@ -46,24 +48,31 @@ class PacketSealer {
 
  private:
   Cipher cipher_;
-  PacketHeader header_;
+  NodeId sender_;
+  std::uint64_t messages_ = 0;
+  std::uint64_t probes_ = 0;
+  bool repeatable_ = false;
 };
 
 class PacketOpener {
  public:
-  static constexpr std::size_t kWindow = 1024;  // a packet that so many have overtaken counts as lost
+  static constexpr std::size_t kWindow = 1024;  // a packet that so many have overtaken is dropped
 
   explicit PacketOpener(const PacketKey& key);
   // Decrypts in place and returns the body. Nothing for a packet that is forged, damaged or repeated.
   std::optional<ByteView> open(std::span<std::uint8_t> packet);
+  // Whether a packet of messages has been found missing since the last call.
+  bool take_loss() { return std::exchange(lost_, false); }
 
  private:
-  bool is_new(std::uint64_t number) const;
-  void remember(std::uint64_t number);
+  bool is_new(const PacketHeader& header) const;
+  void remember(const PacketHeader& header);
 
   Cipher cipher_;
   std::uint64_t newest_ = 0;
-  std::bitset<kWindow> seen_;  // by how far behind the newest
+  std::bitset<kWindow> seen_ = ~std::bitset<kWindow>();  // by how far behind the newest
+  std::uint64_t newest_probe_ = 0;
+  bool lost_ = false;
 };
 
 }  // namespace myelin::posix

@@ -16,8 +16,9 @@ struct Notice {
 
 }  // namespace
 
-PacketPath::PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming, Wire wire)
-    : wire_(std::move(wire)), sealer_(outgoing, self), opener_(incoming) {}
+PacketPath::PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming,
+                       Repetition& repetition, Wire wire)
+    : wire_(std::move(wire)), repetition_(repetition), sealer_(outgoing, self), opener_(incoming) {}
 
 void PacketPath::send(std::span<Bytes> messages, SendQueue& stream, Nanos now) {
   // Rare messages stay on the connection: the other side would take each pause for a failure.
@@ -30,15 +31,23 @@ void PacketPath::send(std::span<Bytes> messages, SendQueue& stream, Nanos now) {
       stream.push(std::move(message));
       continue;
     }
-    if (body_.size() + bytes > proven_bytes_) seal(PacketKind::kMessages);
+    if (body_.size() + bytes > proven_bytes_) send_body(now);
     append_message(body_, message);
   }
-  if (!body_.empty()) seal(PacketKind::kMessages);
+  if (!body_.empty()) send_body(now);
   if (smallest_refused > 0 && frequent && now >= next_probe_) probe(smallest_refused, now);
 }
 
 void PacketPath::seal(PacketKind kind) {
   sealer_.seal(kind, body_, wire_.add_packet(kPacketOverhead + body_.size()));
+}
+
+void PacketPath::send_body(Nanos now) {
+  seal(PacketKind::kMessages);
+  if (repetition_.wanted(now)) {
+    seal(PacketKind::kRepeat);
+    ++repetition_.packets;
+  }
   body_.clear();
 }
 
@@ -49,13 +58,15 @@ void PacketPath::probe(std::size_t needed_bytes, Nanos now) {
   if (needed_bytes > largest) return;
   body_.resize((proven_bytes_ == 0 ? std::min(kSmallProbeBytes, largest) : largest) - kPacketOverhead);
   seal(PacketKind::kProbe);
+  body_.clear();
   probe_gap_ = std::min(2 * probe_gap_, kLongestProbeGap);
 }
 
-void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream) {
+void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream, Nanos now) {
   auto body = opener_.open(packet);
   if (!body) return;
   heard_ = true;
+  if (opener_.take_loss()) repetition_.note_loss(now);
   if (peek_header(packet).value().kind == PacketKind::kProbe) {
     listening_ = true;
     stream.push(encode(Notice{static_cast<std::uint32_t>(packet.size())}), Addressee::kTransport);

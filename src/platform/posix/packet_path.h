@@ -4,6 +4,7 @@
 
 #include "platform/posix/framing.h"
 #include "platform/posix/packet.h"
+#include "platform/posix/repetition.h"
 
 namespace myelin::posix {
 
@@ -22,12 +23,13 @@ class PacketPath {
     std::function<void(ByteView)> deliver;
   };
 
-  PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming, Wire wire);
+  PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming, Repetition& repetition,
+             Wire wire);
 
   // Puts `messages` into as few packets as it can, and moves those that no packet can take to `stream`.
   void send(std::span<Bytes> messages, SendQueue& stream, Nanos now);
   // Throws DecodeError only for what the other side really sent.
-  void receive(std::span<std::uint8_t> packet, SendQueue& stream);
+  void receive(std::span<std::uint8_t> packet, SendQueue& stream, Nanos now);
   void receive_notice(ByteView notice);
   // Call it every kListenTime while listening().
   void check_silence(SendQueue& stream);
@@ -43,9 +45,11 @@ class PacketPath {
   static constexpr Nanos kLongestProbeGap = 4 * kSecond;
 
   void seal(PacketKind kind);
+  void send_body(Nanos now);
   void probe(std::size_t needed_bytes, Nanos now);
 
   Wire wire_;
+  Repetition& repetition_;
   PacketSealer sealer_;
   Bytes body_;
   std::size_t proven_bytes_ = 0;

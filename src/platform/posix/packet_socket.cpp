@@ -34,7 +34,7 @@ std::span<std::uint8_t> PacketSocket::add(NodeId node, const Endpoint& to, std::
   MYELIN_CHECK(bytes <= kMaxPacketBytes);
   if (outgoing_.size() == kBatch) flush();
   std::uint8_t* const slot = (*outbox_)[outgoing_.size()].data();
-  outgoing_.push_back({node, to, {slot, bytes}});
+  if (!lost_(random_)) outgoing_.push_back({node, to, {slot, bytes}});
   return {slot, bytes};
 }
 
@@ -54,6 +54,11 @@ void PacketSocket::flush() {
     done += std::max(sent, 1);
   }
   outgoing_.clear();
+}
+
+void PacketSocket::lose(double chance, std::uint64_t seed) {
+  lost_ = std::bernoulli_distribution(chance);
+  random_.seed(seed);
 }
 
 void PacketSocket::await_packets() {

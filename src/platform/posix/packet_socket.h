@@ -4,6 +4,7 @@
 
 #include <asio/ip/udp.hpp>
 #include <functional>
+#include <random>
 
 #include "platform/posix/packet.h"
 #include "platform/posix/socket.h"
@@ -27,6 +28,8 @@ class PacketSocket {
   std::span<std::uint8_t> add(NodeId node, const Endpoint& to, std::size_t bytes);
   // Sends what was added. What the kernel does not take at once is lost.
   void flush();
+  // Drops later packets by chance.
+  void lose(double chance, std::uint64_t seed);
 
  private:
   static constexpr std::size_t kBatch = 32;
@@ -42,6 +45,8 @@ class PacketSocket {
 
   asio::basic_datagram_socket<asio::ip::udp, Executor> socket_;
   Handlers handlers_;
+  std::minstd_rand random_;
+  std::bernoulli_distribution lost_{0};
 
   // Room for the largest packets. Only the pages that packets reach take memory.
   using Slots = std::array<std::array<std::uint8_t, kMaxPacketBytes>, kBatch>;

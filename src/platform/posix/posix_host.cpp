@@ -75,7 +75,8 @@ class AsioHost final : public PosixHost {
     network_.send(to, channel, std::move(message));
   }
   std::size_t backlog(Peer to, Channel channel) override { return network_.backlog(to, channel); }
-  void delay_links(Nanos delay, Nanos jitter) override { network_.delay_links(delay, jitter); }
+  void impair_links(const LinkConditions& conditions) override { network_.impair_links(conditions); }
+  std::uint64_t repeated_packets() override { return network_.repeated_packets(); }
   std::string connection_error(NodeId node) override { return network_.connection_error(node); }
 
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, Task done) override {

@@ -68,7 +68,7 @@ class WatchedNode final : public Actor, private Host {
   std::uint64_t random() override { return host_.random(); }
   Nanos cpu_used() override { return host_.cpu_used(); }
   std::size_t backlog(Peer to, Channel channel) override { return host_.backlog(to, channel); }
-  void delay_links(Nanos delay, Nanos jitter) override { host_.delay_links(delay, jitter); }
+  void impair_links(const LinkConditions& conditions) override { host_.impair_links(conditions); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
     host_.compute(rank, std::move(work), std::move(done));
   }

@@ -24,7 +24,8 @@ void Machine::start(const std::function<std::unique_ptr<Actor>(Host&)>& make) {
   MYELIN_CHECK(!running_);
   running_ = powered_ = true;
   ++life_;
-  cpu_ = link_delay_ = link_jitter_ = 0;
+  cpu_ = 0;
+  link_ = {};
   current_ = this;
   actor_ = make(*this);
   current_ = nullptr;
@@ -141,11 +142,6 @@ void Machine::send(Peer to, Channel channel, Bytes message) {
 }
 
 std::size_t Machine::backlog(Peer to, Channel channel) { return network_.backlog(*this, to, channel); }
-
-void Machine::delay_links(Nanos delay, Nanos jitter) {
-  link_delay_ = delay;
-  link_jitter_ = jitter;
-}
 
 void Machine::compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) {
   if (!running_) return;

@@ -72,7 +72,7 @@ class Machine final : public Host {
   Nanos cpu_used() override { return cpu_; }
   void send(Peer to, Channel channel, Bytes message) override;
   std::size_t backlog(Peer to, Channel channel) override;
-  void delay_links(Nanos delay, Nanos jitter) override;
+  void impair_links(const LinkConditions& conditions) override { link_ = conditions; }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override;
 
@@ -121,8 +121,7 @@ class Machine final : public Host {
   bool paused_ = false;
   std::uint64_t life_ = 0;
   Nanos cpu_ = 0;
-  Nanos link_delay_ = 0;
-  Nanos link_jitter_ = 0;
+  LinkConditions link_;
   Nanos next_turn_ = kNever;
   Nanos busy_until_ = 0;
   std::vector<Input> inbox_;

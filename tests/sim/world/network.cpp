@@ -46,7 +46,7 @@ void Network::send(Machine& from, Peer to, Channel channel, Bytes message) {
   Nanos arrival = timeline_.now() + wires.delay + random.between(0, wires.jitter);
   if (from.id() < nodes_ && !is_client(to)) {
     if (random.chance(wires.loss_chance)) return;
-    arrival += from.link_delay_ + random.between(0, from.link_jitter_);
+    arrival += from.link_.delay + random.between(0, from.link_.jitter);
     if (channel == Channel::kDatagram && takes_datagram(*connection, from, message.size()))
       return send_datagram(*connection, from, arrival, std::move(message));
   }
@@ -69,7 +69,7 @@ bool Network::takes_datagram(Connection& connection, const Machine& from, std::s
 
 void Network::send_datagram(Connection& connection, const Machine& from, Nanos arrival, Bytes message) {
   Random& random = timeline_.random();
-  if (random.chance(wires.datagram_loss_chance)) return;
+  if (random.chance(wires.datagram_loss_chance + from.link_.loss)) return;
   if (random.chance(wires.datagram_late_chance)) arrival += random.between(0, wires.stall);
   arrival += wires.per_kilobyte * static_cast<Nanos>(message.size()) / 1024;
   timeline_.at(arrival, [this, over = connection.shared_from_this(), &from, message = std::move(message)] {

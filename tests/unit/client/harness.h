@@ -46,7 +46,7 @@ class ScriptedHost final : public Host {
     sent.emplace_back(to, decode_envelope(message).message);
   }
   std::size_t backlog(Peer, Channel) override { return unsent_bytes; }
-  void delay_links(Nanos, Nanos) override { FAIL(); }
+  void impair_links(const LinkConditions&) override { FAIL(); }
   void compute(std::int64_t, std::function<void(Parallel&)>, std::function<void()>) override { FAIL(); }
   void disk(DiskLane, std::function<void(Files&)>, std::function<void()>) override { FAIL(); }
 

@@ -150,5 +150,28 @@ TEST_F(Datagrams, AMalformedMessageClosesTheConnection) {
   EXPECT_TRUE(receiver->loses(0));
 }
 
+using LossyLinks = Cluster;
+
+// A node with a name listens on IPv6 too, where the machine has it.
+TEST_F(LossyLinks, DelayAndLoseDatagramsAndThePeerAnswersWithRepeats) {
+  constexpr Nanos kDelay = 5 * kMillisecond;
+  nodes[0].host = nodes[1].host = "127.1";
+  Process lossy(options(0));
+  Process peer(options(1));
+  lossy.call([&] { lossy.host->impair_links({.delay = kDelay, .loss = 0.3}); });
+  EXPECT_TRUE(eventually([&] {
+    lossy.send(1, text("forth"), Channel::kDatagram);
+    peer.send(0, text("back"), Channel::kDatagram);
+    return peer.call([&] { return peer.host->repeated_packets(); }) > 100;
+  }));
+  const Bytes timed = text("timed");
+  const Nanos start = lossy.host->now();
+  EXPECT_TRUE(eventually([&] {
+    lossy.send(1, timed, Channel::kDatagram);
+    return peer.call([&] { return std::ranges::count(peer.heard[0], timed) > 0; });
+  }));
+  EXPECT_GE(lossy.host->now() - start, kDelay);
+}
+
 }  // namespace
 }  // namespace myelin

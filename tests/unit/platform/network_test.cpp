@@ -202,14 +202,14 @@ TEST_F(Network, DelayedMessagesKeepTheirOrderAndAreNeverEarly) {
   Process receiver(options(1));
   sender.send(1, text("connect"));
   std::vector<Bytes> sent = receiver.await(0, 1);
-  sender.call([&] { sender.host->delay_links(kDelay, 5 * kMillisecond); });
+  sender.call([&] { sender.host->impair_links({kDelay, 5 * kMillisecond}); });
   const Nanos start = sender.host->now();
   sender.send(1, sent.emplace_back(text("timed")));
   receiver.await(0, 2);
   EXPECT_GE(sender.host->now() - start, kDelay);
 
   for (int index = 0; index < 500; ++index) {
-    if (index == 400) sender.call([&] { sender.host->delay_links(0, 0); });
+    if (index == 400) sender.call([&] { sender.host->impair_links({}); });
     sender.send(1, sent.emplace_back(text(std::to_string(index))));
   }
   EXPECT_EQ(receiver.await(0, sent.size()), sent);

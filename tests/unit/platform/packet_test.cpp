@@ -48,6 +48,16 @@ TEST(Packet, OpensOnceInAnyOrderWithinTheWindow) {
   for (const Bytes& packet : packets) ASSERT_FALSE(opens(opener, packet));
 }
 
+TEST(Packet, OneThatIsOvertakenIsNoLoss) {
+  PacketSealer sealer(kOneKey, 0);
+  PacketOpener opener(kOneKey);
+  for (int pair = 0; pair < 100; ++pair) {
+    const Bytes first = seal(sealer, {});
+    ASSERT_TRUE(opens(opener, seal(sealer, {})) && opens(opener, first));
+  }
+  EXPECT_FALSE(opener.take_loss());
+}
+
 // One direction of a path, over a wire that silently drops packets above `passes`.
 class Path : public testing::Test {
  protected:
@@ -64,7 +74,7 @@ class Path : public testing::Test {
       drain(forth, [&](ByteView) { ++streamed; });
       for (Bytes& packet : std::exchange(in_flight, {})) {
         ++packets_sent;
-        if (packet.size() <= passes) receiver.receive(packet, back);
+        if (packet.size() <= passes && !lost(packets_sent)) receiver.receive(packet, back, now);
       }
       if (now % PacketPath::kListenTime == 0) receiver.check_silence(back);
       drain(back, [&](ByteView notice) {
@@ -83,6 +93,8 @@ class Path : public testing::Test {
 
   Nanos now = 0;
   std::size_t passes = kLargest;
+  std::function<bool(int packet)> lost = [](int) { return false; };
+  Repetition repetition;  // shared, as if the way back lost as much
   std::vector<Bytes> in_flight;
   std::vector<Bytes> delivered;
   int packets_sent = 0;
@@ -92,8 +104,8 @@ class Path : public testing::Test {
       .add_packet = [this](std::size_t bytes) { return std::span(in_flight.emplace_back(bytes)); },
       .largest_packet = [] { return kLargest; },
       .deliver = [this](ByteView message) { delivered.emplace_back(message.begin(), message.end()); }};
-  PacketPath sender{0, kOneKey, kOtherKey, wire};
-  PacketPath receiver{1, kOtherKey, kOneKey, wire};
+  PacketPath sender{0, kOneKey, kOtherKey, repetition, wire};
+  PacketPath receiver{1, kOtherKey, kOneKey, repetition, wire};
 };
 
 TEST_F(Path, ASteadyFlowCostsOnePacketForEachMessageAndNothingElse) {
@@ -121,6 +133,7 @@ TEST_F(Path, ASizeThatIsSilentlyDroppedIsNeverUsed) {
   EXPECT_EQ(streamed + delivered.size(), 20'000);
   EXPECT_THAT(delivered, SizeIs(testing::Gt(9'990)));
   EXPECT_FALSE(sender.blocked());
+  EXPECT_EQ(repetition.packets, 0);
 }
 
 TEST_F(Path, TurnsToTheStreamWhilePacketsAreDroppedAndBackAfterwards) {
@@ -135,6 +148,24 @@ TEST_F(Path, TurnsToTheStreamWhilePacketsAreDroppedAndBackAfterwards) {
   run_for(4 * kSecond, {Bytes(100)});
   run_for(kSecond, {Bytes(100)});
   EXPECT_THAT(delivered, SizeIs(1000));
+}
+
+TEST_F(Path, SteadyLossIsHiddenByRepeatsThatEndAfterIt) {
+  lost = [](int packet) { return packet % 1001 == 0; };
+  run_for(2 * kSecond, {Bytes(100)});
+  run_for(60 * kSecond, {Bytes(100)});
+  EXPECT_THAT(delivered, SizeIs(60'000));
+  EXPECT_EQ(packets_sent, 120'000);
+  lost = [](int) { return false; };
+  run_for(31 * kSecond, {Bytes(100)});
+  run_for(kSecond, {Bytes(100)});
+  EXPECT_EQ(packets_sent, 1000);
+}
+
+TEST_F(Path, AStrayLossCausesRepeatsForThreeSeconds) {
+  lost = [](int packet) { return packet == 100; };
+  run_for(10 * kSecond, {Bytes(100)});
+  EXPECT_NEAR(repetition.packets, 3000, 2);
 }
 
 TEST_F(Path, RareMessagesCauseNoProbes) {

@@ -26,6 +26,7 @@ TEST(SetupFile, RefusesPartsThatDoNotFit) {
                                              [](Setup& setup) { setup.nodes[1].name = "../elsewhere"; },
                                              [](Setup& setup) { setup.options.copies = 0; },
                                              [](Setup& setup) { setup.options.link_jitter = -kSecond; },
+                                             [](Setup& setup) { setup.options.link_loss = 2; },
                                              [](Setup& setup) { setup.options.first_tick = kBlockTicks; },
                                              [](Setup& setup) { setup.options.sensor_modes.clear(); }};
   for (std::size_t fault = 0; fault < faults.size(); ++fault) {

@@ -40,7 +40,7 @@ class LoneNode : private Host {
     sent.emplace_back(to, decode_envelope(message).message);
   }
   std::size_t backlog(Peer /*to*/, Channel /*channel*/) override { return 0; }
-  void delay_links(Nanos /*delay*/, Nanos /*jitter*/) override {}
+  void impair_links(const LinkConditions& /*conditions*/) override {}
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
     world_[0].compute(rank, std::move(work), std::move(done));
   }

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace myelin::posix {
+
+// Whether a node sends each packet twice. Asking again for a lost frame takes a round trip, and a second
+// packet costs microseconds. A node judges the network by the packets that it misses itself, from any peer.
+class Repetition {
+ public:
+  // One loss may be a stray. Two mean that the network is lossy.
+  void note_loss(Nanos now) {
+    const bool again = last_loss_ > now - kLongTime;
+    until_ = std::max(until_, now + (again ? kLongTime : kShortTime));
+    last_loss_ = now;
+  }
+  bool wanted(Nanos now) const { return now < until_; }
+
+  std::uint64_t packets = 0;  // repeats so far
+
+ private:
+  static constexpr Nanos kShortTime = 3 * kSecond;
+  static constexpr Nanos kLongTime = 30 * kSecond;
+
+  Nanos last_loss_ = -kNever;
+  Nanos until_ = 0;
+};
+
+}  // namespace myelin::posix
