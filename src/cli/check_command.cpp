@@ -192,6 +192,8 @@ class Report {
     switch (limit.kind) {
       case Limit::Kind::kNode:
         return "node " + nodes_[limit.where.front()].name;
+      case Limit::Kind::kMessages:
+        return "the messages of node " + nodes_[limit.where.front()].name;
       case Limit::Kind::kModule:
         return "module " + model_.modules[limit.where.front()].name;
       case Limit::Kind::kLoop:

@@ -10,14 +10,14 @@ namespace {
 constexpr double kCrowdedMessages = 16;
 // Estimates of work are rough, so messages decide among layouts that are this close to even.
 constexpr double kImbalanceTolerated = 0.04;
+// With this few modules on a node, one more or less is tolerated too: whole loops may then fit.
+constexpr double kFewModules = 4;
 constexpr double kSlightImbalancePrice = 5;
 constexpr double kOverloadPrice = 250;
 constexpr double kUnderloadPrice = 120;
+constexpr double kFullSharePrice = 60;
 
 double traffic_price(double messages) { return messages / 2 * (1 + messages / kCrowdedMessages); }
-
-// A network delay takes most of a tight link's slack, whether or not the link shares a message.
-double cut_price(Tick reach) { return 2 / static_cast<double>(reach * reach * reach); }
 
 }  // namespace
 
@@ -26,13 +26,19 @@ Layout::Layout(const Problem& problem, std::vector<Pair> homes, const std::vecto
       homes_(std::move(homes)),
       channel_of_(problem.nodes.size() * problem.nodes.size()),
       traffic_(problem.nodes.size()),
-      work_(problem.nodes.size()) {
+      work_(problem.nodes.size()),
+      residents_(problem.nodes.size()) {
   double threads = 0;
   for (const NodeId node : in_use) threads += problem.nodes[node].threads;
   mean_threads_ = threads / static_cast<double>(in_use.size());
   fair_work_per_thread_ =
       std::accumulate(problem.work.begin(), problem.work.end(), 0.0) * problem.copies / threads;
-  for (const NodeId node : in_use) cost_ += imbalance(node);
+  overload_ = std::max(1.0, fair_work_per_thread_ * kThreadsPerCore);
+  const double modules_each =
+      static_cast<double>(homes_.size() * problem.copies) / static_cast<double>(in_use.size());
+  const bool lumpy = problem.fill == Fill::kFitted && modules_each <= kFewModules;
+  tolerated_ = kImbalanceTolerated + (lumpy ? 2 / modules_each : 0);
+  for (const NodeId node : in_use) cost_ += work_price(node);
   for (ModuleId module = 0; module < homes_.size(); ++module) count_work(module, 1);
   for (const Link& link : problem.wiring.links) count_link(link, 1);
 }
@@ -41,6 +47,12 @@ void Layout::move(ModuleId module, Pair to) {
   count_module(module, -1);
   homes_[module] = to;
   count_module(module, 1);
+}
+
+double Layout::price_of_share(double share) const {
+  const double relative = share / overload_;
+  const double cube = relative * relative * relative;
+  return kFullSharePrice * cube * cube;
 }
 
 double Layout::sent_per_tick(NodeId node) const {
@@ -69,15 +81,19 @@ void Layout::count_module(ModuleId module, int sign) {
 
 void Layout::count_work(ModuleId module, int sign) {
   for (const NodeId node : std::span(homes_[module]).first(problem_.copies)) {
-    cost_ -= imbalance(node);
+    cost_ -= work_price(node);
     work_[node] += sign * problem_.work[module];
-    cost_ += imbalance(node);
+    if (sign > 0) {
+      residents_[node].push_back(module);
+    } else {
+      std::erase(residents_[node], module);
+    }
+    cost_ += work_price(node);
   }
 }
 
 void Layout::count_link(const Link& link, int sign) {
   const Tick batch = batch_ticks(link.reach);
-  const double cut = sign * cut_price(link.reach);
   for (unsigned copy = 0; copy < problem_.copies; ++copy) {
     const NodeId from = homes_[link.source][heard_copy(link, copy)];
     const NodeId to = homes_[link.target][copy];
@@ -91,7 +107,6 @@ void Layout::count_link(const Link& link, int sign) {
     const std::int64_t before = channel.rate();
     channel.links[batch] += sign;
     if (channel.links[batch] == (sign > 0 ? 1 : 0)) channel.batches ^= std::uint64_t{1} << batch;
-    cost_ += cut;
     if (const std::int64_t change = channel.rate() - before; change != 0) {
       add_traffic(from, change);
       add_traffic(to, change);
@@ -100,17 +115,18 @@ void Layout::count_link(const Link& link, int sign) {
 }
 
 void Layout::add_traffic(NodeId node, std::int64_t change) {
-  const double before = traffic_price(static_cast<double>(traffic_[node]) / kPeriod);
+  const double before = traffic_price(traffic(node));
   traffic_[node] += change;
-  cost_ += traffic_price(static_cast<double>(traffic_[node]) / kPeriod) - before;
+  cost_ += traffic_price(traffic(node)) - before;
 }
 
-double Layout::imbalance(NodeId node) const {
+double Layout::work_price(NodeId node) const {
   const double threads = problem_.nodes[node].threads;
   const double off = work_[node] / (threads * fair_work_per_thread_) - 1;
-  const double excess = std::max(0.0, std::abs(off) - kImbalanceTolerated);
+  const double excess = std::max(0.0, std::abs(off) - tolerated_);
   const double price = off > 0 ? kOverloadPrice : kUnderloadPrice;
-  return (kSlightImbalancePrice * off * off + price * excess * excess) * threads / mean_threads_;
+  return (kSlightImbalancePrice * off * off + price * excess * excess) * threads / mean_threads_ +
+         price_of_share(load(node));
 }
 
 }  // namespace myelin

@@ -1,23 +1,11 @@
 // Modules on nodes, with the work and the messages that follow, kept up to date as modules move.
 #pragma once
 
-#include <array>
-
 #include "placement/batch.h"
-#include "placement/placement.h"
+#include "placement/problem.h"
+#include "placement/workload.h"
 
 namespace myelin {
-
-// A first and a second holder.
-using Pair = std::array<NodeId, 2>;
-
-// What is to be placed, and where. Whatever it refers to must outlive it.
-struct Problem {
-  const Wiring& wiring;
-  const std::vector<NodeSpec>& nodes;
-  const std::vector<double>& work;
-  unsigned copies = 2;
-};
 
 class Layout {
  public:
@@ -26,11 +14,20 @@ class Layout {
 
   void move(ModuleId module, Pair to);
 
-  // In messages a tick, with prices for crowded nodes, uneven work, and tight links that are cut.
+  // In messages a tick, with prices for crowded nodes and uneven work. Loops are priced apart.
   double cost() const { return cost_; }
+  // Of a node or loop that needs this share of the time that it has.
+  double price_of_share(double share) const;
 
+  const Problem& problem() const { return problem_; }
   const std::vector<Pair>& homes() const { return homes_; }
+  // The modules that a node computes.
+  const std::vector<ModuleId>& residents(NodeId node) const { return residents_[node]; }
   double work(NodeId node) const { return work_[node]; }
+  // The share of its threads' time that this takes.
+  double load(NodeId node) const { return work_[node] * kThreadsPerCore / problem_.nodes[node].threads; }
+  // Messages a tick, in and out.
+  double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) / kPeriod; }
   double sent_per_tick(NodeId node) const;
   // The ticks between two messages, or 0 if there are none.
   Tick batch(NodeId from, NodeId to) const;
@@ -53,7 +50,7 @@ class Layout {
   void count_work(ModuleId module, int sign);
   void count_link(const Link& link, int sign);
   void add_traffic(NodeId node, std::int64_t change);
-  double imbalance(NodeId node) const;
+  double work_price(NodeId node) const;
 
   Problem problem_;
   std::vector<Pair> homes_;
@@ -61,8 +58,11 @@ class Layout {
   std::vector<std::uint32_t> channel_of_;        // by sender, then receiver
   std::vector<std::int64_t> traffic_;            // by node: the rate of messages in and out
   std::vector<double> work_;
+  std::vector<std::vector<ModuleId>> residents_;
   double fair_work_per_thread_ = 0;
   double mean_threads_ = 0;
+  double tolerated_ = 0;  // how far a node may be from its share of the work, as a part of that
+  double overload_ = 1;   // how many times too slow the nodes are in all, if they are
   double cost_ = 0;
 };
 

@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <optional>
 #include <set>
 
 #include "base/errors.h"
 #include "model/wording.h"
 #include "placement/first_fit.h"
 #include "placement/search.h"
+#include "placement/timing.h"
 #include "placement/workload.h"
 
 namespace myelin {
@@ -17,8 +19,11 @@ namespace {
 constexpr std::size_t kMembers = 3;
 // When nodes send more than this in a tick, on average, fewer and fuller ones are tried ...
 constexpr double kMessageBudget = 5;
-// ... as long as this share of their threads covers the work. Shared cores can be half as fast as estimated.
-constexpr double kFullestLoad = 0.25;
+// ... as long as the work takes no more than this share of their threads.
+constexpr double kLightLoad = 0.45;
+// They are also tried when a loop or node needs more than this share of its time, and kept if they help.
+constexpr double kEasyStrain = 0.7;
+constexpr double kNotablyLess = 0.97;
 constexpr std::size_t kFewestPairsForSpare = 5;
 
 Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
@@ -39,18 +44,23 @@ Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
 
 class Planner {
  public:
-  Planner(const Model& model, const Problem& problem) : problem_(problem), separation_(problem.nodes) {
-    for (const ModuleSpec& module : model.modules) pins_.push_back(read_pins(module, problem.nodes));
+  explicit Planner(const Problem& problem) : problem_(problem), separation_(problem.nodes) {
+    for (const ModuleSpec& module : problem.model.modules) pins_.push_back(read_pins(module, problem.nodes));
   }
 
   Layout lay_out() const {
     std::vector<Pair> pairs = without_odd_node(pair_up(problem_.nodes, separation_));
-    while (true) {
-      Layout layout(problem_, homes_on(pairs), nodes_in(pairs));
-      if (pinned() || mean_messages(layout) <= kMessageBudget) return layout;
-      pairs.resize(pairs.size() * 3 / 4);
-      if (!has_room(nodes_in(pairs))) return layout;
+    std::optional<Layout> best = layout_on(pairs);
+    while (problem_.fill == Fill::kFitted && !pinned() && pairs.size() > 1) {
+      pairs.resize(fewer_than(pairs.size()));
+      const bool chatty = mean_messages(*best) > kMessageBudget && load_on(nodes_in(pairs)) <= kLightLoad;
+      const double strain = strain_of(*best);
+      if (!chatty && (strain <= kEasyStrain || load_on(nodes_in(pairs)) > strain)) break;
+      Layout fuller = layout_on(pairs);
+      if (!chatty && strain_of(fuller) > kNotablyLess * strain) break;
+      best.emplace(std::move(fuller));
     }
+    return *std::move(best);
   }
 
   // With one computing copy, second holders only store: they are spread so that a failure is too.
@@ -64,6 +74,19 @@ class Planner {
   }
 
  private:
+  Layout layout_on(const std::vector<Pair>& pairs) const {
+    return {problem_, homes_on(pairs), nodes_in(pairs)};
+  }
+
+  static double strain_of(const Layout& layout) { return Timing(layout, kPlannedOneWayMs).strain(); }
+
+  // A quarter fewer, and no more than it takes to give each the same number of modules.
+  std::size_t fewer_than(std::size_t pairs) const {
+    const std::size_t modules = (problem_.work.size() * problem_.copies + 1) / 2;
+    const auto share = [&](std::size_t among) { return (modules + among - 1) / among; };
+    return share(share(pairs * 3 / 4));
+  }
+
   bool pinned() const {
     return std::ranges::any_of(pins_, [](const Pair& pins) { return pins[0] != kNoNode; });
   }
@@ -82,7 +105,9 @@ class Planner {
   std::vector<Pair> without_odd_node(const std::vector<Pair>& pairs) const {
     std::vector<Pair> even = pairs;
     even.resize(std::min(pairs.size(), problem_.nodes.size() / 2));
-    return even.size() >= kFewestPairsForSpare && can_mirror(even) && has_room(nodes_in(even)) ? even : pairs;
+    return even.size() >= kFewestPairsForSpare && can_mirror(even) && load_on(nodes_in(even)) <= kLightLoad
+               ? even
+               : pairs;
   }
 
   std::vector<Pair> homes_on(std::vector<Pair> pairs) const {
@@ -115,7 +140,7 @@ class Planner {
     Layout by_work(problem, with_pins(even), in_use);
     Layout by_links(problem, with_pins(fit_by_links(problem, even)), in_use);
     Layout& layout = by_links.cost() < by_work.cost() ? by_links : by_work;
-    improve(layout, problem, {separation_, in_use, pins_});
+    improve(layout, {separation_, in_use, pins_});
     return layout.homes();
   }
 
@@ -153,11 +178,11 @@ class Planner {
     return sent / static_cast<double>(holders.size());
   }
 
-  bool has_room(const std::vector<NodeId>& nodes) const {
+  double load_on(const std::vector<NodeId>& nodes) const {
     double threads = 0;
     for (const NodeId node : nodes) threads += problem_.nodes[node].threads;
-    return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0) * problem_.copies <=
-           kFullestLoad * threads;
+    return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0) * problem_.copies *
+           kThreadsPerCore / threads;
   }
 
   const Problem& problem_;
@@ -175,8 +200,8 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Lay
   std::multiset<std::string> zones;
   while (members.size() < kMembers) {
     const NodeId member = std::ranges::min(candidates, {}, [&](NodeId node) {
-      return std::tuple(zones.count(nodes[node].zone), twins.contains(node),
-                        layout.work(node) / nodes[node].threads);
+      return std::tuple(zones.count(nodes[node].zone), twins.contains(node), layout.load(node),
+                        layout.traffic(node));
     });
     members.push_back(member);
     for (const Pair& homes : layout.homes()) {
@@ -191,7 +216,7 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Lay
 }  // namespace
 
 Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                    unsigned copies) {
+                    unsigned copies, Fill fill) {
   MYELIN_CHECK(copies == 1 || copies == 2);
   std::set<std::uint32_t> machines;
   for (const NodeSpec& node : nodes) {
@@ -205,8 +230,8 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<
   Plan plan;
   for (ModuleId module = 0; module < model.modules.size(); ++module)
     plan.work.push_back(estimated_cores(model, wiring, module));
-  const Problem problem{wiring, nodes, plan.work, copies};
-  const Planner planner(model, problem);
+  const Problem problem{model, wiring, nodes, plan.work, copies, fill};
+  const Planner planner(problem);
   const Layout layout = planner.lay_out();
   for (const Pair& pair : copies == 1 ? planner.spread_second_holders(layout.homes()) : layout.homes()) {
     plan.homes.push_back({pair[0], pair[1]});

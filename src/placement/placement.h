@@ -31,8 +31,13 @@ struct Plan {
   MYELIN_FIELDS(homes, work, members)
 };
 
+enum class Fill : std::uint8_t {
+  kFitted,  // nodes may be fuller than others, or idle, where that shortens loops or saves messages
+  kEven,    // every node gets its share of the work
+};
+
 // Throws InputError with fewer than three machines.
 Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                    unsigned copies);
+                    unsigned copies, Fill fill = Fill::kFitted);
 
 }  // namespace myelin

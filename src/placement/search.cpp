@@ -3,6 +3,8 @@
 #include <random>
 #include <utility>
 
+#include "placement/loop_prices.h"
+
 namespace myelin {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr std::size_t kMostLinkVisits = 2'500'000;
 // A step may raise the cost by this much at first, and by nothing at the end.
 constexpr double kFirstTolerance = 1.0;
 
+constexpr std::size_t kLooksForLoops = 8;
+
 struct Move {
   ModuleId module = 0;
   Pair to{};
@@ -20,21 +24,24 @@ struct Move {
 // Threshold accepting: annealing without exp(), whose last bit differs between machines.
 class Search {
  public:
-  Search(Layout& layout, const Problem& problem, const Freedom& freedom)
-      : layout_(layout), problem_(problem), freedom_(freedom), residents_(problem.nodes.size()) {
-    for (ModuleId module = 0; module < modules(); ++module) residents_[homes(module)[0]].push_back(module);
-  }
+  Search(Layout& layout, const Freedom& freedom)
+      : layout_(layout), problem_(layout.problem()), freedom_(freedom), loops_(layout) {}
 
   void run() {
     const std::size_t links_per_module = 1 + 2 * problem_.wiring.links.size() / modules();
     const std::size_t steps = std::min(kStepsPerModule * modules(), kMostLinkVisits / links_per_module);
     for (std::size_t left = steps; left > 0; --left) {
+      if ((steps - left) % (steps / kLooksForLoops + 1) == 0) {
+        loops_.look_for_more();
+        cost_ = cost();
+      }
       const double remaining = static_cast<double>(left) / static_cast<double>(steps);
       step(kFirstTolerance * remaining * remaining);
     }
   }
 
  private:
+  double cost() { return layout_.cost() + loops_.cost(); }
   std::size_t modules() const { return layout_.homes().size(); }
   Pair homes(ModuleId module) const { return layout_.homes()[module]; }
   std::uint32_t below(std::size_t count) { return static_cast<std::uint32_t>(random_() % count); }
@@ -51,7 +58,7 @@ class Search {
   // Mostly a module from the node of a neighbour, since that is where `module` has something to gain.
   ModuleId counterpart(ModuleId module) {
     if (below(8) == 0) return below(modules());
-    const std::vector<ModuleId>& near = residents_[homes(neighbour(module))[0]];
+    const std::vector<ModuleId>& near = layout_.residents(homes(neighbour(module))[0]);
     return near[below(near.size())];
   }
 
@@ -92,31 +99,31 @@ class Search {
   template <std::size_t kCount>
   void attempt(std::array<Move, kCount> moves, double tolerance) {
     if (!std::ranges::all_of(moves, [&](const Move& move) { return allowed(move); })) return;
-    const double before = layout_.cost();
     for (Move& move : moves) apply(move);
-    if (layout_.cost() <= before + tolerance) return;
+    if (const double after = cost(); after <= cost_ + tolerance) {
+      cost_ = after;
+      return;
+    }
     for (Move& move : moves) apply(move);
   }
 
   // Turns `move` into its own reverse.
   void apply(Move& move) {
     const Pair from = homes(move.module);
-    std::erase(residents_[from[0]], move.module);
-    residents_[move.to[0]].push_back(move.module);
     layout_.move(move.module, std::exchange(move.to, from));
+    loops_.moved(move.module, from);
   }
 
   Layout& layout_;
   const Problem& problem_;
   const Freedom& freedom_;
-  std::vector<std::vector<ModuleId>> residents_;  // by first holder
-  std::mt19937 random_;                           // NOLINT(cert-msc32-c, cert-msc51-cpp): plans must repeat
+  LoopPrices loops_;
+  double cost_ = 0;
+  std::mt19937 random_;  // NOLINT(cert-msc32-c, cert-msc51-cpp): plans must repeat
 };
 
 }  // namespace
 
-void improve(Layout& layout, const Problem& problem, const Freedom& freedom) {
-  Search(layout, problem, freedom).run();
-}
+void improve(Layout& layout, const Freedom& freedom) { Search(layout, freedom).run(); }
 
 }  // namespace myelin

@@ -12,6 +12,6 @@ struct Freedom {
 };
 
 // Takes a bounded number of steps, the same ones every time.
-void improve(Layout& layout, const Problem& problem, const Freedom& freedom);
+void improve(Layout& layout, const Freedom& freedom);
 
 }  // namespace myelin

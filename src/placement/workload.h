@@ -8,6 +8,10 @@ namespace myelin {
 // Of every cell but the spike sources, whose rates the model gives.
 inline constexpr double kAssumedRateHz = 4;
 
+// A thread is often one of a core's two, or shares its core with other guests, so it takes this many to do
+// a core's work.
+inline constexpr double kThreadsPerCore = 1.8;
+
 // The cores that one copy takes in real time.
 double estimated_cores(const Model& model, const Wiring& wiring, ModuleId module);
 

@@ -227,7 +227,7 @@ TEST(Layout, CostAfterMovesIsThatOfAFreshCount) {
   const Wiring wiring(model);
   const std::vector<NodeSpec> nodes = equal_nodes(5);
   const std::vector<double> work(40, 0.1);
-  const Problem problem{wiring, nodes, work};
+  const Problem problem{model, wiring, nodes, work};
   const std::vector<NodeId> all = {0, 1, 2, 3, 4};
   Layout layout(problem, std::vector(40, Pair{0, 1}), all);
   std::mt19937 random(4);
