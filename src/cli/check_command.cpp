@@ -77,14 +77,14 @@ void print_heaviest(const Row& header, const std::vector<double>& weights, const
 
 class Report {
  public:
-  Report(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, Nanos one_way_delay,
-         std::ostream& out)
+  Report(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, Fill fill,
+         Nanos one_way_delay, std::ostream& out)
       : model_(model),
         nodes_(nodes),
         copies_(copies),
         one_way_delay_(one_way_delay),
         wiring_(model),
-        plan_(plan_placement(model, wiring_, nodes, copies)),
+        plan_(plan_placement(model, wiring_, nodes, copies, fill)),
         feasibility_(assess(model, wiring_, nodes, plan_, copies, one_way_delay)),
         out_(out) {}
 
@@ -216,9 +216,9 @@ class Report {
 
 }  // namespace
 
-void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, Nanos one_way_delay,
-                 std::ostream& out) {
-  const Report report(model, nodes, copies, one_way_delay, out);
+void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, Fill fill,
+                 Nanos one_way_delay, std::ostream& out) {
+  const Report report(model, nodes, copies, fill, one_way_delay, out);
   report.sizes();
   report.links();
   report.loops();

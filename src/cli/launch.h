@@ -19,6 +19,7 @@ struct MachineOptions {
   std::filesystem::path cluster;  // the cluster file
   unsigned threads = 0;           // of each node; 0: the cluster file's, or a share of this machine's cores
   unsigned copies = 2;
+  Fill fill = Fill::kFitted;
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
   double link_loss_percent = 0;

@@ -60,6 +60,9 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
   add_threads_option(command, options.threads);
   add_number(command, "--copies", options.copies, 1U, 2U, "Computing copies of each module (default: 2)")
       ->type_name("1|2");
+  command.add_flag_callback(
+      "--even", [&options] { options.fill = Fill::kEven; },
+      "Give every node its share of the work, even where fuller nodes would be faster");
   const auto store_delay = [&options](const std::string& text) {
     const std::size_t plus = text.find('+');
     options.link_delay = parse_milliseconds("--link-delay", text.substr(0, plus));

@@ -52,7 +52,7 @@ void exit_unless(bool complete) {
 void check(Arguments& arguments) {
   const MachineOptions& machines = arguments.options.machines;
   const Model model = load_model(arguments.subject);
-  print_check(model, choose_nodes(machines).nodes, machines.copies,
+  print_check(model, choose_nodes(machines).nodes, machines.copies, machines.fill,
               machines.link_delay + machines.link_jitter, std::cout);
 }
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace myelin {
 namespace {
@@ -12,10 +13,16 @@ constexpr double kCrowdedMessages = 16;
 constexpr double kImbalanceTolerated = 0.04;
 // With this few modules on a node, one more or less is tolerated too: whole loops may then fit.
 constexpr double kFewModules = 4;
+constexpr double kEmptiest = 0.55;
 constexpr double kSlightImbalancePrice = 5;
 constexpr double kOverloadPrice = 250;
 constexpr double kUnderloadPrice = 120;
-constexpr double kFullSharePrice = 60;
+constexpr double kUnevenPrice = 3000;  // of either, where the user has asked for even work
+// Times the sixth power of a node's load: what is not used is there for bursts, and for a failed node's
+// modules.
+constexpr double kFullLoadPrice = 300;
+// Even a quiet peer costs a connection, and may stall a node. This keeps brains on nodes of their own.
+constexpr double kPeerPrice = 0.4;
 
 double traffic_price(double messages) { return messages / 2 * (1 + messages / kCrowdedMessages); }
 
@@ -27,6 +34,9 @@ Layout::Layout(const Problem& problem, std::vector<Pair> homes, const std::vecto
       channel_of_(problem.nodes.size() * problem.nodes.size()),
       traffic_(problem.nodes.size()),
       work_(problem.nodes.size()),
+      prices_{std::vector<double>(problem.wiring.links.size()), std::vector<double>(homes_.size())},
+      step_price_(problem.nodes.size()),
+      queue_price_(problem.nodes.size()),
       residents_(problem.nodes.size()) {
   double threads = 0;
   for (const NodeId node : in_use) threads += problem.nodes[node].threads;
@@ -37,10 +47,22 @@ Layout::Layout(const Problem& problem, std::vector<Pair> homes, const std::vecto
   const double modules_each =
       static_cast<double>(homes_.size() * problem.copies) / static_cast<double>(in_use.size());
   const bool lumpy = problem.fill == Fill::kFitted && modules_each <= kFewModules;
-  tolerated_ = kImbalanceTolerated + (lumpy ? 2 / modules_each : 0);
+  tolerated_ = kImbalanceTolerated + (lumpy ? std::max(1.0, kFewModules - modules_each) / modules_each : 0);
   for (const NodeId node : in_use) cost_ += work_price(node);
-  for (ModuleId module = 0; module < homes_.size(); ++module) count_work(module, 1);
-  for (const Link& link : problem.wiring.links) count_link(link, 1);
+  count_all(1);
+}
+
+void Layout::set_prices(DelayPrices prices) {
+  count_all(-1);
+  prices_ = std::move(prices);
+  prices_.by_link.resize(problem_.wiring.links.size());
+  prices_.by_step.resize(homes_.size());
+  count_all(1);
+}
+
+void Layout::count_all(int sign) {
+  for (ModuleId module = 0; module < homes_.size(); ++module) count_work(module, sign);
+  for (LinkId link = 0; link < problem_.wiring.links.size(); ++link) count_link(link, sign);
 }
 
 void Layout::move(ModuleId module, Pair to) {
@@ -49,16 +71,10 @@ void Layout::move(ModuleId module, Pair to) {
   count_module(module, 1);
 }
 
-double Layout::price_of_share(double share) const {
-  const double relative = share / overload_;
-  const double cube = relative * relative * relative;
-  return kFullSharePrice * cube * cube;
-}
-
 double Layout::sent_per_tick(NodeId node) const {
   std::int64_t total = 0;
   for (const std::uint32_t channel : std::span(channel_of_).subspan(node * work_.size(), work_.size()))
-    total += channels_[channel].rate();
+    total += channels_[channel].rate;
   return static_cast<double>(total) / kPeriod;
 }
 
@@ -75,14 +91,15 @@ unsigned Layout::heard_copy(const Link& link, unsigned copy) const {
 void Layout::count_module(ModuleId module, int sign) {
   count_work(module, sign);
   const Wiring& wiring = problem_.wiring;
-  for (const LinkId link : wiring.modules[module].incoming) count_link(wiring.links[link], sign);
-  for (const LinkId link : wiring.modules[module].outgoing) count_link(wiring.links[link], sign);
+  for (const LinkId link : wiring.modules[module].incoming) count_link(link, sign);
+  for (const LinkId link : wiring.modules[module].outgoing) count_link(link, sign);
 }
 
 void Layout::count_work(ModuleId module, int sign) {
   for (const NodeId node : std::span(homes_[module]).first(problem_.copies)) {
     cost_ -= work_price(node);
     work_[node] += sign * problem_.work[module];
+    step_price_[node] += sign * prices_.by_step[module] / problem_.copies;
     if (sign > 0) {
       residents_[node].push_back(module);
     } else {
@@ -92,41 +109,61 @@ void Layout::count_work(ModuleId module, int sign) {
   }
 }
 
-void Layout::count_link(const Link& link, int sign) {
+void Layout::count_link(LinkId id, int sign) {
+  const Link& link = problem_.wiring.links[id];
   const Tick batch = batch_ticks(link.reach);
+  const double price = sign * prices_.by_link[id] * (problem_.copies == 1 ? 1 : 0.5);
   for (unsigned copy = 0; copy < problem_.copies; ++copy) {
     const NodeId from = homes_[link.source][heard_copy(link, copy)];
     const NodeId to = homes_[link.target][copy];
     if (from == to) continue;
-    std::uint32_t& index = channel_of_[from * work_.size() + to];
-    if (index == 0) {
-      index = channels_.size();
-      channels_.emplace_back();
-    }
-    Channel& channel = channels_[index];
-    const std::int64_t before = channel.rate();
+    // As in Timing::hop.
+    const double queue_price = price * (kMessageMs / 2);
+    cost_ += price * (kPlannedOneWayMs + kWakeMs) + queue_price * (traffic(from) + traffic(to));
+    queue_price_[from] += queue_price;
+    queue_price_[to] += queue_price;
+
+    Channel& channel = open_channel(from, to);
     channel.links[batch] += sign;
-    if (channel.links[batch] == (sign > 0 ? 1 : 0)) channel.batches ^= std::uint64_t{1} << batch;
-    if (const std::int64_t change = channel.rate() - before; change != 0) {
-      add_traffic(from, change);
-      add_traffic(to, change);
-    }
+    if (channel.links[batch] != (sign > 0 ? 1 : 0)) continue;
+    channel.batches ^= std::uint64_t{1} << batch;
+    const std::int32_t before = std::exchange(
+        channel.rate, channel.batches == 0 ? 0 : kPeriod / static_cast<std::int32_t>(channel.batch()));
+    if (channel.rate == before) continue;
+    if (before == 0 || channel.rate == 0) cost_ += sign * kPeerPrice;
+    add_traffic(from, channel.rate - before);
+    add_traffic(to, channel.rate - before);
   }
 }
 
+Layout::Channel& Layout::open_channel(NodeId from, NodeId to) {
+  std::uint32_t& index = channel_of_[from * work_.size() + to];
+  if (index == 0) {
+    index = channels_.size();
+    channels_.emplace_back();
+  }
+  return channels_[index];
+}
+
 void Layout::add_traffic(NodeId node, std::int64_t change) {
-  const double before = traffic_price(traffic(node));
+  const double before = traffic(node);
   traffic_[node] += change;
-  cost_ += traffic_price(traffic(node)) - before;
+  cost_ +=
+      traffic_price(traffic(node)) - traffic_price(before) + queue_price_[node] * (traffic(node) - before);
 }
 
 double Layout::work_price(NodeId node) const {
   const double threads = problem_.nodes[node].threads;
   const double off = work_[node] / (threads * fair_work_per_thread_) - 1;
-  const double excess = std::max(0.0, std::abs(off) - tolerated_);
-  const double price = off > 0 ? kOverloadPrice : kUnderloadPrice;
+  const double excess =
+      std::max(0.0, std::abs(off) - (off > 0 ? tolerated_ : std::min(tolerated_, kEmptiest)));
+  const double price = problem_.fill == Fill::kEven ? kUnevenPrice
+                       : off > 0                    ? kOverloadPrice
+                                                    : kUnderloadPrice;
+  const double full = load(node) / overload_;
+  const double cube = full * full * full;
   return (kSlightImbalancePrice * off * off + price * excess * excess) * threads / mean_threads_ +
-         price_of_share(load(node));
+         step_price_[node] * load(node) + kFullLoadPrice * cube * cube;
 }
 
 }  // namespace myelin

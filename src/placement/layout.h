@@ -7,17 +7,22 @@
 
 namespace myelin {
 
+// What a ms of delay costs, in messages a tick. Nothing, where the lists end.
+struct DelayPrices {
+  std::vector<double> by_link;  // between two nodes
+  std::vector<double> by_step;  // by module: in its computing
+};
+
 class Layout {
  public:
   // Work is balanced over the nodes that are `in_use`.
   Layout(const Problem& problem, std::vector<Pair> homes, const std::vector<NodeId>& in_use);
 
   void move(ModuleId module, Pair to);
+  void set_prices(DelayPrices prices);
 
-  // In messages a tick, with prices for crowded nodes and uneven work. Loops are priced apart.
+  // In messages a tick, with prices for crowded nodes, uneven work, and delays.
   double cost() const { return cost_; }
-  // Of a node or loop that needs this share of the time that it has.
-  double price_of_share(double share) const;
 
   const Problem& problem() const { return problem_; }
   const std::vector<Pair>& homes() const { return homes_; }
@@ -27,7 +32,7 @@ class Layout {
   // The share of its threads' time that this takes.
   double load(NodeId node) const { return work_[node] * kThreadsPerCore / problem_.nodes[node].threads; }
   // Messages a tick, in and out.
-  double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) / kPeriod; }
+  double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
   double sent_per_tick(NodeId node) const;
   // The ticks between two messages, or 0 if there are none.
   Tick batch(NodeId from, NodeId to) const;
@@ -36,19 +41,21 @@ class Layout {
 
  private:
   // Rates count messages in this many ticks, which makes them whole numbers.
-  static constexpr std::int64_t kPeriod = 720'720;
+  static constexpr std::int32_t kPeriod = 720'720;
 
   // The links that share the messages from one node to another.
   struct Channel {
     std::array<std::int32_t, kLongestBatch + 1> links{};  // by batch
     std::uint64_t batches = 0;                            // a bit for each that has links
     Tick batch() const { return batches == 0 ? 0 : std::countr_zero(batches); }
-    std::int64_t rate() const { return batches == 0 ? 0 : kPeriod / batch(); }
+    std::int32_t rate = 0;
   };
 
+  void count_all(int sign);
   void count_module(ModuleId module, int sign);
   void count_work(ModuleId module, int sign);
-  void count_link(const Link& link, int sign);
+  void count_link(LinkId id, int sign);
+  Channel& open_channel(NodeId from, NodeId to);
   void add_traffic(NodeId node, std::int64_t change);
   double work_price(NodeId node) const;
 
@@ -58,6 +65,9 @@ class Layout {
   std::vector<std::uint32_t> channel_of_;        // by sender, then receiver
   std::vector<std::int64_t> traffic_;            // by node: the rate of messages in and out
   std::vector<double> work_;
+  DelayPrices prices_;
+  std::vector<double> step_price_;   // by node: of a ms more in all its modules' steps
+  std::vector<double> queue_price_;  // by node: of one more message a tick, to the hops that wait for it
   std::vector<std::vector<ModuleId>> residents_;
   double fair_work_per_thread_ = 0;
   double mean_threads_ = 0;

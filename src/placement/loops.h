@@ -10,7 +10,6 @@ struct Edge {
   std::uint32_t to = 0;
   double cost = 0;
   double allowance = 1;  // above 0
-  bool operator==(const Edge&) const = default;
 };
 
 struct Cycle {
@@ -21,12 +20,6 @@ struct Cycle {
 };
 
 Cycle critical_cycle(std::size_t vertices, const std::vector<Edge>& edges);
-
-// Up to `count` cycles, the greatest ratio first, among the critical one and, for each edge, one with little
-// to spare through it. Each is a list of indices into `edges`, in order, from the least on.
-std::vector<std::vector<std::uint32_t>> nearly_critical_cycles(std::size_t vertices,
-                                                               const std::vector<Edge>& edges,
-                                                               std::size_t count);
 
 // Up to `count` loops of modules that share no link, the least mean reach first. An allowance is a reach.
 std::vector<Cycle> tightest_loops(const Wiring& wiring, std::size_t count);

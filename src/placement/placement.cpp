@@ -9,8 +9,8 @@
 #include "base/errors.h"
 #include "model/wording.h"
 #include "placement/first_fit.h"
+#include "placement/pace.h"
 #include "placement/search.h"
-#include "placement/timing.h"
 #include "placement/workload.h"
 
 namespace myelin {
@@ -19,11 +19,12 @@ namespace {
 constexpr std::size_t kMembers = 3;
 // When nodes send more than this in a tick, on average, fewer and fuller ones are tried ...
 constexpr double kMessageBudget = 5;
-// ... as long as the work takes no more than this share of their threads.
+// ... as long as the work takes no more than this share of their threads, and the model stays easy for them.
 constexpr double kLightLoad = 0.45;
-// They are also tried when a loop or node needs more than this share of its time, and kept if they help.
-constexpr double kEasyStrain = 0.7;
-constexpr double kNotablyLess = 0.97;
+constexpr double kCalmStrain = 0.75;
+// They are also tried when a tick takes more than this many ms, and kept if they help.
+constexpr double kHighStrain = 0.9;
+constexpr double kNotablyLess = 0.95;
 constexpr std::size_t kFewestPairsForSpare = 5;
 
 Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
@@ -48,19 +49,24 @@ class Planner {
     for (const ModuleSpec& module : problem.model.modules) pins_.push_back(read_pins(module, problem.nodes));
   }
 
-  Layout lay_out() const {
+  std::vector<Pair> homes() const {
     std::vector<Pair> pairs = without_odd_node(pair_up(problem_.nodes, separation_));
-    std::optional<Layout> best = layout_on(pairs);
+    std::optional<Draft> best = draft_on(pairs);
     while (problem_.fill == Fill::kFitted && !pinned() && pairs.size() > 1) {
       pairs.resize(fewer_than(pairs.size()));
-      const bool chatty = mean_messages(*best) > kMessageBudget && load_on(nodes_in(pairs)) <= kLightLoad;
-      const double strain = strain_of(*best);
-      if (!chatty && (strain <= kEasyStrain || load_on(nodes_in(pairs)) > strain)) break;
-      Layout fuller = layout_on(pairs);
-      if (!chatty && strain_of(fuller) > kNotablyLess * strain) break;
+      const double load = load_on(nodes_in(pairs));
+      const bool chatty = mean_messages(best->layout) > kMessageBudget && load <= kLightLoad;
+      const double strain = strain_of(best->layout);
+      if (!chatty && (strain <= kHighStrain || load > strain)) break;
+      Draft fuller = draft_on(pairs);
+      if (strain_of(fuller.layout) > (chatty ? std::max(strain, kCalmStrain) : kNotablyLess * strain)) break;
       best.emplace(std::move(fuller));
     }
-    return *std::move(best);
+    std::vector<Pair> homes = best->layout.homes();
+    if (!best->mirror.empty()) {
+      for (Pair& pair : homes) pair[1] = best->mirror[pair[0]];
+    }
+    return homes;
   }
 
   // With one computing copy, second holders only store: they are spread so that a failure is too.
@@ -74,11 +80,17 @@ class Planner {
   }
 
  private:
-  Layout layout_on(const std::vector<Pair>& pairs) const {
-    return {problem_, homes_on(pairs), nodes_in(pairs)};
-  }
+  struct Draft {
+    Layout layout;
+    std::vector<NodeId> mirror;  // by node, if the layout is of one side, which is to be copied to the other
+  };
 
-  static double strain_of(const Layout& layout) { return Timing(layout, kPlannedOneWayMs).strain(); }
+  static double strain_of(const Layout& layout) {
+    const Timing timing(layout, kPlannedOneWayMs);
+    double most = pace_of(timing).share;
+    for (const NodeId node : nodes_in(layout.homes())) most = std::max(most, timing.messages_ms(node));
+    return most;
+  }
 
   // A quarter fewer, and no more than it takes to give each the same number of modules.
   std::size_t fewer_than(std::size_t pairs) const {
@@ -110,38 +122,28 @@ class Planner {
                : pairs;
   }
 
-  std::vector<Pair> homes_on(std::vector<Pair> pairs) const {
-    if (can_mirror(pairs)) return mirrored_homes_on(pairs);
-    if (problem_.copies == 1) {
+  Draft draft_on(std::vector<Pair> pairs) const {
+    Problem problem = problem_;
+    Freedom freedom{separation_, nodes_in(pairs), pins_};
+    std::vector<NodeId> mirror;
+    if (can_mirror(pairs)) {
+      problem.copies = 1;
+      mirror.resize(problem.nodes.size());
+      freedom.in_use.clear();
+      for (const Pair& pair : pairs) {
+        freedom.in_use.push_back(pair[0]);
+        mirror[pair[0]] = pair[1];
+      }
+    } else if (problem.copies == 1) {
       for (std::size_t index = pairs.size(); index-- > 0;)
         pairs.push_back({pairs[index][1], pairs[index][0]});
     }
-    return search(problem_, pairs, nodes_in(pairs));
-  }
-
-  // Places one side, and copies it to the other.
-  std::vector<Pair> mirrored_homes_on(const std::vector<Pair>& pairs) const {
-    Problem one_side = problem_;
-    one_side.copies = 1;
-    std::vector<NodeId> side;
-    std::vector<NodeId> mirror(problem_.nodes.size());
-    for (const Pair& pair : pairs) {
-      side.push_back(pair[0]);
-      mirror[pair[0]] = pair[1];
-    }
-    std::vector<Pair> homes = search(one_side, pairs, side);
-    for (Pair& pair : homes) pair[1] = mirror[pair[0]];
-    return homes;
-  }
-
-  std::vector<Pair> search(const Problem& problem, const std::vector<Pair>& pairs,
-                           const std::vector<NodeId>& in_use) const {
     const std::vector<Pair> even = fit_by_work(problem, pairs);
-    Layout by_work(problem, with_pins(even), in_use);
-    Layout by_links(problem, with_pins(fit_by_links(problem, even)), in_use);
+    Layout by_work(problem, with_pins(even), freedom.in_use);
+    Layout by_links(problem, with_pins(fit_by_links(problem, even)), freedom.in_use);
     Layout& layout = by_links.cost() < by_work.cost() ? by_links : by_work;
-    improve(layout, {separation_, in_use, pins_});
-    return layout.homes();
+    improve(layout, freedom);
+    return {std::move(layout), std::move(mirror)};
   }
 
   std::vector<Pair> with_pins(std::vector<Pair> homes) const {
@@ -232,11 +234,11 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<
     plan.work.push_back(estimated_cores(model, wiring, module));
   const Problem problem{model, wiring, nodes, plan.work, copies, fill};
   const Planner planner(problem);
-  const Layout layout = planner.lay_out();
-  for (const Pair& pair : copies == 1 ? planner.spread_second_holders(layout.homes()) : layout.homes()) {
+  const std::vector<Pair> homes = planner.homes();
+  for (const Pair& pair : copies == 1 ? planner.spread_second_holders(homes) : homes) {
     plan.homes.push_back({pair[0], pair[1]});
   }
-  plan.members = choose_members(nodes, layout);
+  plan.members = choose_members(nodes, Layout(problem, homes, nodes_in(homes)));
   return plan;
 }
 

@@ -10,6 +10,11 @@ namespace myelin {
 // A first and a second holder.
 using Pair = std::array<NodeId, 2>;
 
+// Plans are made for this network, so that they depend on the model and the nodes alone.
+inline constexpr double kPlannedOneWayMs = 1.1;
+inline constexpr double kWakeMs = 0.25;     // of a node's own thread, and then of its compute threads
+inline constexpr double kMessageMs = 0.05;  // to send one, or to receive one
+
 // Whatever it refers to must outlive it.
 struct Problem {
   const Model& model;

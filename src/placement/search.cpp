@@ -3,18 +3,35 @@
 #include <random>
 #include <utility>
 
-#include "placement/loop_prices.h"
+#include "placement/pace.h"
 
 namespace myelin {
 namespace {
 
-constexpr std::size_t kStepsPerModule = 500;
+constexpr std::size_t kStepsPerModule = 400;
 // A step recounts the links of the modules that it moves. This keeps a large model to a fraction of a second.
-constexpr std::size_t kMostLinkVisits = 2'500'000;
+constexpr std::size_t kMostLinkVisits = 1'600'000;
 // A step may raise the cost by this much at first, and by nothing at the end.
-constexpr double kFirstTolerance = 1.0;
+constexpr double kFirstTolerance = 2;
+// Delays are priced afresh this often. A loop that has been eased looks harmless to the newest prices, so
+// they make up only a small part.
+constexpr std::size_t kPricings = 48;
+constexpr double kNewestPart = 0.02;
 
-constexpr std::size_t kLooksForLoops = 8;
+// Polishing finds the pace after every step, which takes a visit to each link of the model.
+constexpr std::size_t kPolishPerModule = 200;
+constexpr std::size_t kMostPolishVisits = 6'000'000;
+constexpr std::size_t kLeastPolishPerModule = 10;
+constexpr double kPolishTolerance = 1;
+
+// For each computing copy. It is steep, since the pace matters the more the closer it is to real time.
+constexpr double kPacePrice = 50;
+double pace_price(double share) {
+  return kPacePrice * (share < 1 ? share * share * share * share / 4 : 1.25 - 1 / share);
+}
+double pace_price_slope(double share) {
+  return kPacePrice * (share < 1 ? share * share * share : 1 / (share * share));
+}
 
 struct Move {
   ModuleId module = 0;
@@ -25,23 +42,67 @@ struct Move {
 class Search {
  public:
   Search(Layout& layout, const Freedom& freedom)
-      : layout_(layout), problem_(layout.problem()), freedom_(freedom), loops_(layout) {}
+      : layout_(layout),
+        problem_(layout.problem()),
+        freedom_(freedom),
+        timing_(layout, kPlannedOneWayMs),
+        share_(pace_of(timing_).share) {}
 
-  void run() {
+  // Prices each link and module by its part in the pace, which is quick but overlooks how they interact.
+  void draft() {
     const std::size_t links_per_module = 1 + 2 * problem_.wiring.links.size() / modules();
     const std::size_t steps = std::min(kStepsPerModule * modules(), kMostLinkVisits / links_per_module);
     for (std::size_t left = steps; left > 0; --left) {
-      if ((steps - left) % (steps / kLooksForLoops + 1) == 0) {
-        loops_.look_for_more();
-        cost_ = cost();
-      }
-      const double remaining = static_cast<double>(left) / static_cast<double>(steps);
-      step(kFirstTolerance * remaining * remaining);
+      if ((steps - left) % (steps / kPricings + 1) == 0) price_delays();
+      const double most = layout_.cost() + tolerance(kFirstTolerance, left, steps);
+      step([&] { return layout_.cost() <= most; });
+    }
+    layout_.set_prices({});
+  }
+
+  // Judges each step by the pace itself. It leaves alone a model so large that few steps could be tried.
+  void polish() {
+    const std::size_t hops = problem_.wiring.links.size() * problem_.copies + timing_.vertices();
+    const std::size_t steps = std::min(kPolishPerModule * modules(), kMostPolishVisits / hops);
+    if (steps < kLeastPolishPerModule * modules()) return;
+    share_ = pace_of(timing_).share;
+    const auto cost_at = [&](double share) {
+      return layout_.cost() + timing_.vertices() * pace_price(share);
+    };
+    for (std::size_t left = steps; left > 0; --left) {
+      const double most = cost_at(share_) + tolerance(kPolishTolerance, left, steps);
+      step([&] {
+        // No one step speeds a model up by more.
+        if (cost_at(0.95 * share_) > most) return false;
+        const double share = pace_near(timing_, share_).share;
+        if (cost_at(share) > most) return false;
+        share_ = pace_near(timing_, share).share;
+        return true;
+      });
     }
   }
 
  private:
-  double cost() { return layout_.cost() + loops_.cost(); }
+  static double tolerance(double first, std::size_t left, std::size_t steps) {
+    const double remaining = static_cast<double>(left) / static_cast<double>(steps);
+    return first * remaining * remaining;
+  }
+
+  void price_delays() {
+    const Pace pace = pace_near(timing_, share_);
+    share_ = pace.share;
+    const double price = timing_.vertices() * pace_price_slope(share_);
+    const double part = prices_.by_step.empty() ? 1 : kNewestPart;
+    const auto blend = [&](std::vector<double>& prices, const std::vector<double>& newest) {
+      prices.resize(newest.size());
+      for (std::size_t index = 0; index < prices.size(); ++index)
+        prices[index] += part * (price * newest[index] - prices[index]);
+    };
+    blend(prices_.by_link, pace.by_link);
+    blend(prices_.by_step, pace.by_step);
+    layout_.set_prices(prices_);
+  }
+
   std::size_t modules() const { return layout_.homes().size(); }
   Pair homes(ModuleId module) const { return layout_.homes()[module]; }
   std::uint32_t below(std::size_t count) { return static_cast<std::uint32_t>(random_() % count); }
@@ -62,7 +123,8 @@ class Search {
     return near[below(near.size())];
   }
 
-  void step(double tolerance) {
+  // Takes one at random, and takes it back unless the layout is then `acceptable`.
+  void step(const auto& acceptable) {
     const ModuleId module = below(modules());
     const ModuleId other = counterpart(module);
     Move mine{module, homes(module)};
@@ -84,8 +146,8 @@ class Search {
         std::swap(mine.to, theirs.to);
     }
     if (mine.to == homes(module)) return;
-    if (theirs.to == homes(other)) return attempt(std::array{mine}, tolerance);
-    if (other != module) attempt(std::array{mine, theirs}, tolerance);
+    if (theirs.to == homes(other)) return attempt(std::array{mine}, acceptable);
+    if (other != module) attempt(std::array{mine, theirs}, acceptable);
   }
 
   bool allowed(const Move& move) const {
@@ -97,33 +159,31 @@ class Search {
   }
 
   template <std::size_t kCount>
-  void attempt(std::array<Move, kCount> moves, double tolerance) {
+  void attempt(std::array<Move, kCount> moves, const auto& acceptable) {
     if (!std::ranges::all_of(moves, [&](const Move& move) { return allowed(move); })) return;
     for (Move& move : moves) apply(move);
-    if (const double after = cost(); after <= cost_ + tolerance) {
-      cost_ = after;
-      return;
-    }
+    if (acceptable()) return;
     for (Move& move : moves) apply(move);
   }
 
   // Turns `move` into its own reverse.
-  void apply(Move& move) {
-    const Pair from = homes(move.module);
-    layout_.move(move.module, std::exchange(move.to, from));
-    loops_.moved(move.module, from);
-  }
+  void apply(Move& move) { layout_.move(move.module, std::exchange(move.to, homes(move.module))); }
 
   Layout& layout_;
   const Problem& problem_;
   const Freedom& freedom_;
-  LoopPrices loops_;
-  double cost_ = 0;
+  Timing timing_;
+  DelayPrices prices_;
+  double share_;
   std::mt19937 random_;  // NOLINT(cert-msc32-c, cert-msc51-cpp): plans must repeat
 };
 
 }  // namespace
 
-void improve(Layout& layout, const Freedom& freedom) { Search(layout, freedom).run(); }
+void improve(Layout& layout, const Freedom& freedom) {
+  Search search(layout, freedom);
+  search.draft();
+  search.polish();
+}
 
 }  // namespace myelin

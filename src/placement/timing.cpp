@@ -7,8 +7,6 @@
 namespace myelin {
 namespace {
 
-constexpr double kWakeMs = 0.25;              // of a node's own thread, and then of its compute threads
-constexpr double kMessageMs = 0.05;           // to send one, or to receive one
 constexpr double kNeuronsPerThread = 16'384;  // the engine shares out blocks of this size
 
 }  // namespace
@@ -20,7 +18,6 @@ Timing::Timing(const Layout& layout, double one_way_ms)
     const double threads = std::ceil(problem.model.modules[module].size() / kNeuronsPerThread);
     alone_ms_.push_back(problem.work[module] * kThreadsPerCore / threads);
   }
-  count_queues();
 }
 
 double Timing::alone_ms(std::uint32_t vertex) const {
@@ -34,18 +31,10 @@ double Timing::step_ms(std::uint32_t vertex) const {
   return std::max(alone_ms_[module_of(vertex)], layout_.load(node_of(vertex)));
 }
 
-void Timing::count_queues() {
-  messages_ms_.resize(layout_.problem().nodes.size());
-  for (NodeId node = 0; node < messages_ms_.size(); ++node)
-    messages_ms_[node] = layout_.traffic(node) * kMessageMs;
-}
-
-double Timing::transit_ms() const { return one_way_ms_ + kWakeMs; }
-
 Edge Timing::hop(const Link& link, unsigned copy) const {
   const std::uint32_t from = vertex_of(link.source, layout_.heard_copy(link, copy));
   const std::uint32_t to = vertex_of(link.target, copy);
-  const double held = static_cast<double>(batch_ticks(link.reach) - 1) / 2;
+  const double held = mean_wait(link);
   Edge edge{from, to, (1 + held) * step_ms(from), static_cast<double>(link.reach) - held};
   // At each end, a message waits for half of that tick's others.
   if (node_of(from) != node_of(to))
@@ -55,17 +44,11 @@ Edge Timing::hop(const Link& link, unsigned copy) const {
 
 std::vector<Edge> Timing::hops() const {
   std::vector<Edge> edges;
+  edges.reserve(problem().wiring.links.size() * copies_ + vertices());
   for (const Link& link : layout_.problem().wiring.links) {
     for (unsigned copy = 0; copy < copies_; ++copy) edges.push_back(hop(link, copy));
   }
   return edges;
-}
-
-double Timing::strain() const {
-  double most = critical_cycle(vertices(), hops()).ratio();
-  for (std::uint32_t vertex = 0; vertex < vertices(); ++vertex)
-    most = std::max({most, step_ms(vertex), messages_ms(node_of(vertex))});
-  return most;
 }
 
 }  // namespace myelin

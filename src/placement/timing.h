@@ -9,14 +9,15 @@
 
 namespace myelin {
 
-// Plans are made for this, whatever the network, so that they depend on the model and the nodes alone.
-inline constexpr double kPlannedOneWayMs = 1.1;
+// The ticks that a link's spikes wait for their batch to fill.
+inline double mean_wait(const Link& link) { return static_cast<double>(batch_ticks(link.reach) - 1) / 2; }
 
 // Each computing copy is a vertex, and an edge says how long its end may have to wait for its start.
 class Timing {
  public:
   Timing(const Layout& layout, double one_way_ms);
 
+  const Problem& problem() const { return layout_.problem(); }
   std::uint32_t vertices() const { return static_cast<std::uint32_t>(alone_ms_.size()) * copies_; }
   std::uint32_t vertex_of(ModuleId module, unsigned copy) const { return module * copies_ + copy; }
   ModuleId module_of(std::uint32_t vertex) const { return vertex / copies_; }
@@ -27,26 +28,20 @@ class Timing {
   // And of one that shares it: a node's modules compute the same tick at about the same time.
   double step_ms(std::uint32_t vertex) const;
   // A tick's messages, all of which one thread handles.
-  double messages_ms(NodeId node) const { return messages_ms_[node]; }
-  // All else follows the layout as it changes, but messages are as they were at construction or at this call.
-  void count_queues();
+  double messages_ms(NodeId node) const { return layout_.traffic(node) * kMessageMs; }
   // From a message being due to the step that it frees, without the wait behind other messages.
-  double transit_ms() const;
+  double transit_ms() const { return one_way_ms_ + kWakeMs; }
 
   // Its allowance is the link's reach, less the mean wait for a batch to fill.
   Edge hop(const Link& link, unsigned copy) const;
   // By link, then copy.
   std::vector<Edge> hops() const;
 
-  // The greatest share of any loop or node.
-  double strain() const;
-
  private:
   const Layout& layout_;
   unsigned copies_;
   double one_way_ms_;
-  std::vector<double> alone_ms_;     // by module, on as many threads as it can use
-  std::vector<double> messages_ms_;  // by node
+  std::vector<double> alone_ms_;  // by module, on as many threads as it can use
 };
 
 }  // namespace myelin

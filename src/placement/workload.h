@@ -10,7 +10,7 @@ inline constexpr double kAssumedRateHz = 4;
 
 // A thread is often one of a core's two, or shares its core with other guests, so it takes this many to do
 // a core's work.
-inline constexpr double kThreadsPerCore = 1.8;
+inline constexpr double kThreadsPerCore = 1.4;
 
 // The cores that one copy takes in real time.
 double estimated_cores(const Model& model, const Wiring& wiring, ModuleId module);

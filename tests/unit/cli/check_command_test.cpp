@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 std::string check_of(const Model& model, std::uint32_t nodes, Nanos one_way_delay = 0) {
   std::ostringstream out;
-  print_check(model, equal_nodes(nodes), 2, one_way_delay, out);
+  print_check(model, equal_nodes(nodes), 2, Fill::kFitted, one_way_delay, out);
   return out.str();
 }
 

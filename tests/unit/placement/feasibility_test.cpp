@@ -76,7 +76,7 @@ TEST(Feasibility, ALoopLosesItsBatchingFromItsReach) {
   EXPECT_FALSE(slow.real_time());
   EXPECT_EQ(slow.limits[0].kind, Limit::Kind::kLoop);
   EXPECT_THAT(slow.limits[0].where, ElementsAre(0, 1));
-  EXPECT_EQ(slow.limits[0].allowed_ms, 5);
+  EXPECT_EQ(slow.limits[0].allowed_ms, 5.5);
 }
 
 TEST(Feasibility, ALinkWithoutALoopHasOnlyTheLeadToSpare) {

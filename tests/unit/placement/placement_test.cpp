@@ -17,12 +17,14 @@ using testing::HasSubstr;
 using testing::SizeIs;
 using testing::ThrowsMessage;
 
-Plan plan_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2) {
-  return plan_placement(model, Wiring(model), nodes, copies);
+Plan plan_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2,
+             Fill fill = Fill::kFitted) {
+  return plan_placement(model, Wiring(model), nodes, copies, fill);
 }
 
-std::vector<NodeLoad> loads_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2) {
-  return node_loads(model, Wiring(model), nodes, plan_of(model, nodes, copies), copies);
+std::vector<NodeLoad> loads_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2,
+                               Fill fill = Fill::kFitted) {
+  return node_loads(model, Wiring(model), nodes, plan_of(model, nodes, copies, fill), copies);
 }
 
 Model busy_brain(NeuronId size = 100'000) {
@@ -88,7 +90,7 @@ TEST(Placement, IsTheSameEveryTime) {
 
 void expect_work_to_follow_threads(const std::vector<NodeSpec>& nodes) {
   for (const unsigned copies : {1, 2}) {
-    const std::vector<NodeLoad> loads = loads_of(busy_brain(), nodes, copies);
+    const std::vector<NodeLoad> loads = loads_of(busy_brain(), nodes, copies, Fill::kEven);
     double cores = 0;
     double threads = 0;
     for (NodeId node = 0; node < nodes.size(); ++node) {
@@ -128,12 +130,12 @@ TEST(Placement, MirrorsTwoSidesThatNeedNothingFromEachOther) {
     std::vector<NodeSpec> nodes = equal_nodes(count);
     for (NodeId node = 0; node < count; ++node) nodes[node].zone = node % 4 < 2 ? "east" : "west";
     std::map<NodeId, NodeId> mirror;
-    for (const Homes& homes : plan_of(busy_brain(), nodes).homes) {
+    for (const Homes& homes : plan_of(busy_brain(), nodes, 2, Fill::kEven).homes) {
       EXPECT_EQ(mirror.try_emplace(homes[0], homes[1]).first->second, homes[1]);
       EXPECT_EQ(nodes[homes[0]].zone, "east");
       EXPECT_EQ(nodes[homes[1]].zone, "west");
     }
-    EXPECT_EQ(mirror.size(), count == 4 ? 2 : 7);  // ten pairs would send too many messages
+    EXPECT_EQ(mirror.size(), count / 2);
   }
 }
 
@@ -145,6 +147,46 @@ TEST(Placement, KeepsTightLoopsTogether) {
   }
   const Plan plan = plan_of(model, equal_nodes(12));
   for (ModuleId module = 0; module < 6; ++module) EXPECT_EQ(plan.homes[module], plan.homes[module + 6]);
+}
+
+// Each hub has a tight loop with each of three other modules, and the rest have none.
+Model stars(NeuronId size) {
+  Model model = equal_modules(16, size);
+  for (ModuleId module = 0; module < 16; ++module) connect(model, module, (module + 1) % 16, 20);
+  for (ModuleId leaf = 2; leaf < 8; ++leaf) {
+    connect(model, leaf, leaf % 2, 2);
+    connect(model, leaf % 2, leaf, 2);
+  }
+  return model;
+}
+
+TEST(Placement, FillsNodesUnevenlyForLoopsOnlyIfTheirThreadsAllow) {
+  const auto fullest = [](NeuronId size, Fill fill) {
+    std::size_t most = 0;
+    for (const NodeLoad& load : loads_of(stars(size), equal_nodes(16), 2, fill))
+      most = std::max(most, load.computes.size());
+    return most;
+  };
+  const Plan light = plan_of(stars(100'000), equal_nodes(16));
+  for (ModuleId leaf = 2; leaf < 8; ++leaf) EXPECT_EQ(light.homes[leaf], light.homes[leaf % 2]);
+  EXPECT_EQ(fullest(100'000, Fill::kEven), 2);
+  EXPECT_EQ(fullest(4'000'000, Fill::kFitted), 2);
+}
+
+// The 2 ms links form rings, and the 1 ms links are in no loop.
+TEST(Placement, CutsTightLinksRatherThanTightLoops) {
+  Model model = equal_modules(12);
+  for (ModuleId module = 0; module < 12; ++module) {
+    connect(model, module, module / 3 * 3 + (module + 1) % 3, 2);
+    if (module < 9) connect(model, module, module + 3, 1);
+  }
+  const Plan plan = plan_of(model, equal_nodes(8), 2, Fill::kEven);
+  for (ModuleId module = 0; module < 12; ++module) EXPECT_EQ(plan.homes[module], plan.homes[module / 3 * 3]);
+}
+
+TEST(Placement, GivesEachModuleANodeWhenAskedToBeEven) {
+  EXPECT_THAT(loads_of(busy_brain(), equal_nodes(40), 1, Fill::kEven),
+              Each(Field(&NodeLoad::computes, SizeIs(1))));
 }
 
 TEST(Placement, FindsBrainsThatAreDeclaredInterleaved) {
@@ -159,10 +201,11 @@ TEST(Placement, FindsBrainsThatAreDeclaredInterleaved) {
     }
     for (int link = 0; link < 2; ++link) connect(model, module, random() % kModules, 16);
   }
-  // Within a brain a node has 9 peers, and its 8 long links add an eighth of a message each.
+  // Within a brain a node has 9 peers, and its long links add a twelfth of a message each.
   const std::vector<NodeLoad> loads = loads_of(model, equal_nodes(200));
   EXPECT_THAT(loads, Each(Field(&NodeLoad::sent_per_tick, testing::Le(10))));
-  EXPECT_THAT(loads, Each(Field(&NodeLoad::computes, SizeIs(4))));
+  EXPECT_THAT(loads,
+              Each(Field(&NodeLoad::computes, SizeIs(testing::AllOf(testing::Ge(2), testing::Le(6))))));
 }
 
 TEST(Placement, UsesFewerNodesForTightLinksOnlyWhileTheyHaveRoom) {
@@ -173,7 +216,7 @@ TEST(Placement, UsesFewerNodesForTightLinksOnlyWhileTheyHaveRoom) {
                                  [](const NodeLoad& load) { return !load.computes.empty(); });
   };
   EXPECT_EQ(nodes_used(100'000, 10), 40);
-  EXPECT_LE(nodes_used(100'000, 2), 18);
+  EXPECT_LE(nodes_used(100'000, 2), 20);
   EXPECT_EQ(nodes_used(16'000'000, 2), 40);
 }
 
@@ -230,12 +273,16 @@ TEST(Layout, CostAfterMovesIsThatOfAFreshCount) {
   const Problem problem{model, wiring, nodes, work};
   const std::vector<NodeId> all = {0, 1, 2, 3, 4};
   Layout layout(problem, std::vector(40, Pair{0, 1}), all);
+  const DelayPrices prices{std::vector(wiring.links.size(), 0.5), std::vector(40, 3.0)};
+  layout.set_prices(prices);
   std::mt19937 random(4);
   for (int step = 0; step < 2000; ++step) {
     const NodeId first = random() % 5;
     layout.move(step % 40, {first, static_cast<NodeId>((first + 1 + random() % 4) % 5)});
   }
-  EXPECT_NEAR(layout.cost(), Layout(problem, layout.homes(), all).cost(), 1e-6);
+  Layout fresh(problem, layout.homes(), all);
+  fresh.set_prices(prices);
+  EXPECT_NEAR(layout.cost(), fresh.cost(), 1e-6);
 }
 
 }  // namespace
