@@ -52,7 +52,12 @@ py::dict describe_run(const RunFolder& folder) {
 }
 
 py::tuple synapses(const std::filesystem::path& file, std::uint32_t projection) {
-  SynapseList list;
+  struct {
+    std::vector<NeuronId> source;
+    std::vector<NeuronId> target;
+    std::vector<float> weight;
+    std::vector<std::uint8_t> delay;
+  } list;
   without_gil([&] {
     for_each_synapse(load_model(file), projection, [&](std::span<const Synapse> batch) {
       for (const Synapse& synapse : batch) {

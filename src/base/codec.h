@@ -37,6 +37,8 @@ concept Numbers = kIs<T, std::vector> && std::is_arithmetic_v<typename T::value_
 struct Sink {
   Bytes& bytes;
   void write(const char* data, std::size_t size) {
+    // Without room to spare, whatever follows a large array would have it copied.
+    if (bytes.size() + size > bytes.capacity()) bytes.reserve(2 * bytes.size() + size + size / 2);
     append(bytes, {reinterpret_cast<const std::uint8_t*>(data), size});
   }
 };

@@ -1,18 +1,22 @@
 #include "client/commands.h"
 
+#include <algorithm>
 #include <numeric>
+#include <ranges>
 
 namespace myelin {
 namespace {
 
 constexpr Nanos kRepeatPeriod = 25 * kMillisecond;
-constexpr Nanos kOpenPeriod = kSecond;  // a setup may be large
+constexpr Nanos kOpenPeriod = kSecond;
+constexpr Nanos kOpenTimePerByte = 100;        // a node stores the setup before it answers
+constexpr std::ptrdiff_t kMostLargeOpens = 3;  // at once, since each is a copy in memory
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 }  // namespace
 
 void Commands::open(bool founding) {
-  open_ = {setup_file(setup_), founding};
+  open_ = Opening{founding};
   opens_.assign(setup_.nodes.size(), {});
   next_ = 0;
 }
@@ -29,20 +33,26 @@ void Commands::stop() {
 }
 
 void Commands::send_opens(Outbox& out) {
+  // A second large setup behind the first would overflow the connection, and both would be lost.
+  const auto sending = [&](NodeId node) {
+    return out.host.backlog(node, Channel::kUrgent) > kIdleBacklogBytes;
+  };
+  const auto nodes = std::views::iota(NodeId{0}, static_cast<NodeId>(opens_.size()));
   bool all_opened = true;
-  for (NodeId node = 0; node < opens_.size(); ++node) {
+  for (const NodeId node : nodes) {
     const NodeView& view = cluster_.nodes()[node];
     Sent& sent = opens_[node];
     if (view.opened) continue;
     all_opened = false;
     const bool lost = view.disconnections != sent.disconnections || out.now >= sent.again;
-    // A second large setup behind the first would overflow the connection, and both would be lost.
-    const bool sending = out.host.backlog(node, Channel::kUrgent) > kIdleBacklogBytes;
-    if (!view.reachable || !lost || sending) continue;
-    sent = {out.now + kOpenPeriod, view.disconnections,
-            sent.disconnections_at_first.value_or(view.disconnections)};
-    out.send(node, msg::Open{open_->setup_file,
-                             open_->founding && sent.disconnections_at_first == view.disconnections});
+    if (!view.reachable || !lost || sending(node) || std::ranges::count_if(nodes, sending) >= kMostLargeOpens)
+      continue;
+    const auto at_first = sent.disconnections_at_first.value_or(view.disconnections);
+    const bool founding = open_->founding && at_first == view.disconnections;
+    Bytes& message = open_->encoded[founding ? 1 : 0];
+    if (message.empty()) message = encode_envelope({out.run, msg::Open{setup_file(setup_), founding}});
+    sent = {out.now + kOpenPeriod + kOpenTimePerByte * std::ssize(message), view.disconnections, at_first};
+    out.host.send(node, Channel::kUrgent, message);
   }
   if (all_opened) open_.reset();
 }

@@ -30,7 +30,11 @@ class Commands {
 
   const Setup& setup_;
   const ClusterView& cluster_;
-  std::optional<msg::Open> open_;
+  struct Opening {
+    bool founding = false;
+    std::array<Bytes, 2> encoded;  // by whether it founds, once needed
+  };
+  std::optional<Opening> open_;
   std::vector<Sent> opens_;  // by node
   std::optional<msg::Resume> resume_;
   bool stopping_ = false;

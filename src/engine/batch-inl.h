@@ -61,8 +61,9 @@ class StoredSupply : public RedrawnSupply {
         first_(tufts.located.first),
         targets_(stored_.target.data()),
         listed_(tufts.bundle.weights.kind == Weights::Kind::kListed),
-        queued_(tufts.bundle.is_queued()),
-        random_(!listed_ && (queued_ || tufts.bundle.weights.are_drawn())) {}
+        waits_(stored_.wait.size() > 0),
+        compact_(stored_.compact),
+        random_(!listed_ && (tufts.bundle.is_queued() || tufts.bundle.weights.are_drawn())) {}
 
   HWY_INLINE void fetch(std::size_t index) const {
     const std::uint64_t place = place_of(index);
@@ -71,7 +72,7 @@ class StoredSupply : public RedrawnSupply {
     if (!listed_) return;
     __builtin_prefetch(&stored_.weight_low[place]);
     __builtin_prefetch(&stored_.weight_high[place]);
-    if (queued_) __builtin_prefetch(&stored_.wait[place]);
+    if (waits_) __builtin_prefetch(&stored_.wait[place]);
   }
   HWY_INLINE void write(std::size_t index, std::uint32_t first, std::uint32_t count, Batch& batch,
                         std::size_t at) const {
@@ -93,13 +94,20 @@ class StoredSupply : public RedrawnSupply {
       if (!listed_) continue;
       Words listed =
           hn::ShiftLeft<16>(widened(&stored_.weight_high[place])) | widened(&stored_.weight_low[place]);
-      if (queued_) listed |= hn::ShiftLeft<24>(widened(&stored_.wait[place]));
+      if (compact_) listed = expanded(listed);
+      if (waits_) listed |= hn::ShiftLeft<24>(widened(&stored_.wait[place]));
       hn::StoreU(listed, kWord, batch.words + at);
     }
   }
   template <class Narrow>
   static HWY_INLINE Words widened(const Narrow* from) {
     return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<Narrow, decltype(kWord)>(), from));
+  }
+  static HWY_INLINE Words expanded(Words compact) {
+    const Words code = compact & hn::Set(kWord, (1U << kCompactWeightBits) - 1);
+    const Words shift = hn::Max(hn::ShiftRight<16>(code), hn::Set(kWord, 1));
+    const Words weight = (code + hn::Set(kWord, 1U << 16U) - hn::ShiftLeft<16>(shift)) << shift;
+    return hn::ShiftLeft<24 - kCompactWeightBits>(compact ^ code) | weight;
   }
   HWY_INLINE std::uint64_t place_of(std::size_t index) const {
     return table_.place(entries_[index], first_[index]);
@@ -110,7 +118,8 @@ class StoredSupply : public RedrawnSupply {
   const std::uint64_t* first_;
   const std::uint16_t* targets_;
   bool listed_;
-  bool queued_;
+  bool waits_;
+  bool compact_;
   bool random_;
 };
 

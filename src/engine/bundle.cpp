@@ -81,8 +81,9 @@ void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> ro
   fill(entries_, [table](std::uint32_t row, std::size_t strips_on) { return table.entries(row, strips_on); });
   const Divider source_of(bundle.rows_per_source);
   first_.resize(rows.size());
-  std::ranges::transform(rows, first_.data(),
-                         [&](std::uint32_t row) { return bundle.stored.first[source_of(row)]; });
+  std::ranges::transform(rows, first_.data(), [&](std::uint32_t row) {
+    return bundle.stored.first[source_of(row) >> bundle.stored.run_bits];
+  });
 }
 
 LocatedTufts LocatedRows::locate(const Bundle& bundle, std::span<const std::uint32_t> rows,
@@ -120,7 +121,7 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
     connect_by_rule(model, index, bundles.back(), parallel);
     return bundles;
   }
-  const WeightBands bands(projection.list.weight);
+  const WeightBands bands(projection.list);
   for (std::size_t band = 0; band < bands.bands().size(); ++band) {
     bundles.push_back(outline(projection, bands.members(band), layout, key, bands.bands()[band]));
     connect_listed(projection.list, bands, band, bundles.back(), parallel);

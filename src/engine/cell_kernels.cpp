@@ -20,7 +20,7 @@ inline constexpr std::uint32_t kTileVectors = 16;
 template <class Equations, bool kVaries>
 class Cells {
  public:
-  Cells(const CellGroup& group, Column currents, CellState& state)
+  HWY_INLINE Cells(const CellGroup& group, Column currents, CellState& state)
       : v_(state.v()),
         excitation_(state.input(false)),
         inhibition_(state.input(true)),
@@ -94,7 +94,7 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
     Neurons neurons;
     Terms<Floats> terms;
   };
-  const Cells<Equations, kVaries> cells(group, currents, state);
+  Cells<Equations, kVaries> cells(group, currents, state);
   const auto terms_of = [&](const Gathered& vector) MYELIN_INLINE {
     return [&](Term name)
                MYELIN_INLINE { return kVaries ? vector.terms[name] : cells.terms(Adjacent{})(name); };
@@ -137,7 +137,7 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
 template <class Equations, bool kVaries>
 HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slots, Column currents,
                                          CellState& state, std::uint32_t* list) {
-  const Cells<Equations, kVaries> cells(group, currents, state);
+  Cells<Equations, kVaries> cells(group, currents, state);
   Drift drifts[kTileVectors];
   for (std::uint32_t first = slots.first / kWidth * kWidth; first < slots.last;
        first += kTileVectors * kWidth) {
@@ -163,7 +163,7 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
     const std::span list(fired, advance_calm<Equations, kVaries>(group, slots, currents, state, fired));
     return list.empty() ? fired : take_substeps<Equations, kVaries>(group, currents, state, list);
   } else {
-    const Cells<Equations, kVaries> cells(group, currents, state);
+    Cells<Equations, kVaries> cells(group, currents, state);
     const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
     for_each_vector(slots, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons n = cells.load(Adjacent{slot});

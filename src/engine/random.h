@@ -2,6 +2,7 @@
 // schedule. A key says what the numbers are for, and a counter which of them is meant.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -42,6 +43,18 @@ class Key {
 // Writes the draws of `counter` and of those that follow it in its first word: `count` words, which is a
 // multiple of 16.
 void fill_random(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count);
+
+// Calls visit(word) for the first `count` words of a sequence.
+template <class Visit>
+void for_each_word(const Key& key, std::uint32_t sequence, std::uint64_t count, Visit visit) {
+  std::array<std::uint32_t, 1024> words;
+  for (std::uint64_t done = 0; done < count; done += words.size()) {
+    const std::size_t size = std::min<std::uint64_t>(count - done, words.size());
+    const auto batch = static_cast<std::uint32_t>(done / words.size());
+    fill_random(key, {0, batch, sequence, 0}, words.data(), round_up(size, 16));
+    for (std::size_t index = 0; index < size; ++index) visit(words[index]);
+  }
+}
 
 // A uniform choice among `count` things. `word` is left with the randomness that the choice did not use.
 inline std::uint32_t choose(std::uint32_t& word, std::uint32_t count) {

@@ -4,24 +4,13 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "engine/indegree.h"
 #include "engine/noise_kernels.h"
 #include "engine/numerics.h"
 #include "engine/store_synapses.h"
 
 namespace myelin::engine {
 namespace {
-
-// Calls visit(word) for the first `count` words of a sequence.
-template <class Visit>
-void for_each_word(const Key& key, std::uint32_t sequence, std::uint64_t count, Visit visit) {
-  std::array<std::uint32_t, 1024> words;
-  for (std::uint64_t done = 0; done < count; done += words.size()) {
-    const std::size_t size = std::min<std::uint64_t>(count - done, words.size());
-    const auto batch = static_cast<std::uint32_t>(done / words.size());
-    fill_random(key, {0, batch, sequence, 0}, words.data(), round_up(size, kLanes));
-    for (std::size_t index = 0; index < size; ++index) visit(words[index]);
-  }
-}
 
 // Deals each source's synapses out among its tufts, each tuft as likely as its share of targets and delays.
 // Within a tuft the targets are redrawn uniformly at delivery. Together that is exactly an independent,
@@ -56,41 +45,42 @@ std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t so
   return degrees;
 }
 
-void connect_indegree(std::uint32_t degree, const Key& key, double work, Bundle& bundle, Parallel& parallel) {
-  const std::uint32_t rows = bundle.rows();
-  store_synapses(bundle, bundle.strips, work, parallel, [&](NeuronRange part, SynapseSink& sink) {
-    const std::uint32_t first = bundle.slots_of_strip(part.first).first - bundle.targets.first;
-    const std::uint32_t last = bundle.slots_of_strip(part.last - 1).last - bundle.targets.first;
-    for (std::uint32_t target = first; target < last; ++target) {
-      for_each_word(key, target, degree, [&](std::uint32_t word) { sink.add({choose(word, rows), target}); });
-    }
-  });
-}
-
 // For the rules that join a pair at most once: `targets_of(source, join)` calls join(target).
 template <class TargetsOf>
 void connect_pairs(const Key& key, double work, Bundle& bundle, Parallel& parallel,
                    const TargetsOf& targets_of) {
-  const std::uint32_t rows = bundle.rows_per_source;
-  store_synapses(bundle, bundle.sources.size(), work, parallel, [&](NeuronRange part, SynapseSink& sink) {
-    for (std::uint32_t source = part.first; source < part.last; ++source) {
-      RandomStream delays(key, source);
-      targets_of(source, [&](std::uint32_t target) {
-        sink.add({source * rows + (rows == 1 ? 0 : delays.below(rows)), target});
-      });
-    }
+  const auto degree_of = [&](std::uint32_t source) {
+    std::uint32_t degree = 0;
+    targets_of(source, [&](std::uint32_t /*target*/) { ++degree; });
+    return degree;
+  };
+  store_by_source(bundle, work, parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
+    targets_of(source, [next = synapses.target.data()](std::uint32_t target) mutable { *next++ = target; });
+    if (bundle.rows_per_source == 1) return void(std::ranges::fill(synapses.row, 0));
+    for_each_word(key, source, synapses.row.size(),
+                  [next = synapses.row.data(), rows = bundle.rows_per_source](std::uint32_t word) mutable {
+                    *next++ = choose(word, rows);
+                  });
   });
+}
+
+void connect_all(const Key& key, double work, Bundle& bundle, Parallel& parallel) {
+  connect_pairs(key, work, bundle, parallel,
+                [targets = bundle.targets.size()](std::uint32_t /*source*/, auto join) {
+                  for (std::uint32_t target = 0, last = targets; target < last; ++target) join(target);
+                });
 }
 
 void connect_with_probability(double probability, const Key& key, double work, Bundle& bundle,
                               Parallel& parallel) {
-  const std::uint32_t targets = bundle.targets.size();
-  const double scale = probability < 1 ? 1 / log1p(-std::max(probability, 1e-300)) : 0;
-  connect_pairs(key, work, bundle, parallel, [&](std::uint32_t source, const auto& join) {
+  if (probability == 1) return connect_all(key, work, bundle, parallel);
+  const double scale = 1 / log1p(-std::max(probability, 1e-300));
+  connect_pairs(key, work, bundle, parallel, [&](std::uint32_t source, auto join) {
+    const std::uint32_t targets = bundle.targets.size();
     // The gaps between successes are geometric.
-    std::array<double, kGapsAtOnce> gaps{};
+    std::array<double, kGapsAtOnce> gaps;
     for (std::uint32_t target = 0, batch = 0;; ++batch) {
-      if (probability < 1) draw_gaps(key, {0, batch, source, 1}, scale, gaps.data());
+      draw_gaps(key, {0, batch, source, 1}, scale, gaps.data());
       for (const double gap : gaps) {
         target += static_cast<std::uint32_t>(std::min<double>(gap, targets));
         if (target >= targets) return;
@@ -115,14 +105,15 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
           shares_of_total(projection.count, sources, Key(model.seed, Purpose::kOutDegrees, index)), key, work,
           bundle, parallel);
     case Rule::kFixedIndegree:
-      return connect_indegree(projection.count, key, work, bundle, parallel);
+      return connect_indegree(projection.count, key, Key(model.seed, Purpose::kConnections, index, 1), bundle,
+                              parallel);
     case Rule::kProbability:
       return connect_with_probability(projection.probability, key, work, bundle, parallel);
     case Rule::kAllToAll:
-      return connect_with_probability(1, key, work, bundle, parallel);
+      return connect_all(key, work, bundle, parallel);
     case Rule::kOneToOne:
       return connect_pairs(key, work, bundle, parallel,
-                           [](std::uint32_t source, const auto& join) { join(source); });
+                           [](std::uint32_t source, auto join) { join(source); });
     case Rule::kList:
       MYELIN_CHECK(false);
   }
@@ -130,16 +121,20 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
 
 void connect_listed(const SynapseList& list, const WeightBands& bands, std::size_t band, Bundle& bundle,
                     Parallel& parallel) {
-  // Every part reads the whole list, so only a long one is worth splitting.
-  const double work = list.source.size() / 8.0;
-  store_synapses(bundle, bundle.sources.size(), work, parallel, [&](NeuronRange part, SynapseSink& sink) {
-    for (std::size_t index = 0; index < list.source.size(); ++index) {
-      const NeuronId source = list.source[index];
-      if (source - part.first >= part.size() || bands.band_of(list.weight[index]) != band) continue;
-      const std::uint32_t later = list.delay[index] - bundle.min_delay;
+  const auto in_band = [&](std::uint64_t packed) { return bands.band_of(unpacked(packed).weight) == band; };
+  const auto degree_of = [&](std::uint32_t source) {
+    return std::ranges::count_if(list.of(source), in_band);
+  };
+  const float per_unit = std::ldexp(1.0F, -bundle.weights.exponent);
+  store_by_source(bundle, list.size(), parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
+    for (std::size_t index = 0; const std::uint64_t packed : list.of(source)) {
+      if (!in_band(packed)) continue;
+      const ListedSynapse synapse = unpacked(packed);
+      const std::uint32_t later = synapse.delay - bundle.min_delay;
       const std::uint32_t wait = bundle.is_queued() ? later : 0;
-      sink.add({source * bundle.rows_per_source + later - wait, list.target[index],
-                wait << 24U | bands.units_of(list.weight[index])});
+      synapses.target[index] = synapse.target;
+      synapses.row[index] = later - wait;
+      synapses.listed[index++] = listed_word(bundle.stored, std::abs(synapse.weight) * per_unit, wait);
     }
   });
 }

@@ -1,109 +1,113 @@
 #include "engine/store_synapses.h"
 
+#include <bit>
 #include <numeric>
 #include <utility>
 
 #include "base/errors.h"
 
 namespace myelin::engine {
-
 namespace {
 
-// A number for each tuft while its bundle is built.
-class TuftCounters {
- public:
-  explicit TuftCounters(const Bundle& bundle) : rows_(bundle.rows()), counters_(rows_ * bundle.strips) {}
-  // By strip first, so that threads share no cache line whether they divide the sources or the strips.
-  std::uint32_t& at(std::uint32_t row, std::uint32_t strip) { return counters_[strip * rows_ + row]; }
+// A shorter list keeps its weights' last bits instead of saving a byte.
+constexpr std::uint64_t kLeastCompactList = 65'536;
 
- private:
-  std::size_t rows_;
-  Buffer<std::uint32_t> counters_;
-};
+// `size` is not negative. Adding a half first would round twice.
+std::uint32_t nearest(float size) { return (static_cast<std::uint32_t>(2 * size) + 1) / 2; }
 
-void count_synapses(std::span<const NewSynapse> synapses, TuftCounters& counters, const Bundle& bundle) {
+void store_source(std::uint32_t source, std::uint64_t before, NewSynapses& synapses, TuftSorter& sorter,
+                  Bundle& bundle) {
   const StripFinder strip_of(bundle);
-  for (const NewSynapse& synapse : synapses) ++counters.at(synapse.row, strip_of(synapse.target));
-}
+  const std::uint32_t strips = bundle.strips;
+  const std::uint32_t width = bundle.strip_width;
+  const std::uint32_t offset = bundle.targets.first % width;
+  const std::span targets(synapses.target);
+  const std::span places(synapses.row);
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    const std::uint32_t strip = strip_of(targets[index]);
+    places[index] = places[index] * strips + strip;
+    targets[index] -= std::max(strip * width, offset) - offset;
+  }
+  sorter.sort({source, source + 1}, before, places);
 
-// Makes the bundle's table and empty columns from the tufts' sizes. Leaves in each counter how many of its
-// source's synapses come before the tuft.
-void make_room(TuftCounters& counters, Bundle& bundle, Parallel& parallel) {
-  const std::uint32_t sources = bundle.sources.size();
-  const double work = 1.0 * bundle.rows() * bundle.strips;
-  const auto for_each_tuft = [&](std::uint32_t source, const auto& visit) {
-    for (std::uint32_t row = source * bundle.rows_per_source; row < (source + 1) * bundle.rows_per_source;
-         ++row) {
-      for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) visit(counters.at(row, strip));
-    }
+  StoredSynapses& stored = bundle.stored;
+  const auto scatter = [&](std::span<const std::uint32_t> values, unsigned shift, auto& column) {
+    if (column.size() == 0) return;
+    auto* const first = &column[before];
+    for (std::size_t index = 0; index < places.size(); ++index) first[places[index]] = values[index] >> shift;
   };
-  StoredSynapses& stored = bundle.stored;
-  stored.first.resize(sources + 1);
-  for_each_part(sources, work, parallel, [&](NeuronRange part) {
-    for (std::uint32_t source = part.first; source < part.last; ++source) {
-      for_each_tuft(source, [&](std::uint32_t size) { stored.first[source + 1] += size; });
-    }
-  });
-  const std::uint64_t largest_degree = std::ranges::max(stored.first);
-  MYELIN_CHECK(largest_degree <= UINT32_MAX);
-  std::partial_sum(stored.first.begin(), stored.first.end(), stored.first.begin());
-
-  bundle.tufts = TuftTable(bundle.rows(), bundle.strips, largest_degree);
-  for_each_part(sources, work, parallel, [&](NeuronRange part) {
-    std::vector<std::uint32_t> sizes;
-    for (std::uint32_t source = part.first; source < part.last; ++source) {
-      sizes.clear();
-      std::uint32_t before = 0;
-      for_each_tuft(source,
-                    [&](std::uint32_t& size) { before += sizes.emplace_back(std::exchange(size, before)); });
-      bundle.tufts.set_sizes(source * sizes.size(), stored.first[source], sizes);
-    }
-  });
-
-  const std::size_t synapses = stored.first.back();
-  stored.target = Buffer<std::uint16_t>(synapses);
-  if (bundle.weights.kind != Weights::Kind::kListed) return;
-  stored.weight_low = Buffer<std::uint16_t>(synapses);
-  stored.weight_high = Buffer<std::uint8_t>(synapses);
-  if (bundle.is_queued()) stored.wait = Buffer<std::uint8_t>(synapses);
-}
-
-void place_synapses(std::span<const NewSynapse> synapses, TuftCounters& counters, Bundle& bundle) {
-  const StripFinder strip_of(bundle);
-  const Divider source_of(bundle.rows_per_source);
-  StoredSynapses& stored = bundle.stored;
-  std::array<std::uint64_t, SynapseSink::kSize> places;
-  for (std::size_t index = 0; index < synapses.size(); ++index) {
-    const auto [row, target, listed] = synapses[index];
-    places[index] = stored.first[source_of(row)] + counters.at(row, strip_of(target))++;
-    __builtin_prefetch(&stored.target[places[index]]);
-  }
-  for (std::size_t index = 0; index < synapses.size(); ++index) {
-    const auto [row, target, listed] = synapses[index];
-    const std::uint64_t place = places[index];
-    stored.target[place] = bundle.targets.first + target - bundle.slots_of_strip(strip_of(target)).first;
-    if (bundle.weights.kind != Weights::Kind::kListed) continue;
-    stored.weight_low[place] = listed;
-    stored.weight_high[place] = listed >> 16U;
-    if (bundle.is_queued()) stored.wait[place] = listed >> 24U;
-  }
+  scatter(targets, 0, stored.target);
+  scatter(synapses.listed, 0, stored.weight_low);
+  scatter(synapses.listed, 16, stored.weight_high);
+  scatter(synapses.listed, 24, stored.wait);
 }
 
 }  // namespace
 
-void store_synapses(Bundle& bundle, std::uint32_t count, double work, Parallel& parallel,
-                    const std::function<void(NeuronRange, SynapseSink&)>& generate) {
-  TuftCounters counters(bundle);
-  const auto pass = [&](const auto& take) {
-    for_each_part(count, work, parallel, [&](NeuronRange part) {
-      SynapseSink sink([&](std::span<const NewSynapse> synapses) { take(synapses, counters, bundle); });
-      generate(part, sink);
-      sink.flush();
-    });
-  };
-  pass(count_synapses);
-  make_room(counters, bundle, parallel);
-  pass(place_synapses);
+void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_degree) {
+  MYELIN_CHECK(largest_degree <= UINT32_MAX);
+  bundle.tufts = TuftTable(bundle.rows(), bundle.strips, largest_degree);
+  StoredSynapses& stored = bundle.stored;
+  stored.run_bits =
+      std::bit_width(bundle.tufts.reader(0).mask / std::max<std::uint64_t>(largest_degree, 1)) - 1;
+  stored.first.resize(((bundle.sources.size() - 1) >> stored.run_bits) + 1);
+  stored.target = Buffer<std::uint16_t>(synapses);
+  if (bundle.weights.kind != Weights::Kind::kListed) return;
+  stored.weight_low = Buffer<std::uint16_t>(synapses);
+  stored.weight_high = Buffer<std::uint8_t>(synapses);
+  if (!bundle.is_queued()) return;
+  stored.compact = synapses >= kLeastCompactList && bundle.waits <= 1U << (24 - kCompactWeightBits);
+  if (!stored.compact) stored.wait = Buffer<std::uint8_t>(synapses);
+}
+
+void TuftSorter::sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> tufts) {
+  const std::size_t per_source = bundle_.tufts_per_source();
+  counters_.assign(sources.size() * per_source, 0);
+  const std::span counters(counters_);
+  for (const std::uint32_t tuft : tufts) ++counters[tuft];
+  bundle_.tufts.set_sizes(sources.first * per_source, before, counters);
+  std::exclusive_scan(counters.begin(), counters.end(), counters.begin(), 0U);
+
+  StoredSynapses& stored = bundle_.stored;
+  const std::uint32_t run = 1U << stored.run_bits;
+  for (Tick source = round_up(sources.first, run); source < sources.last; source += run)
+    stored.first[source / run] = before + counters[(source - sources.first) * per_source];
+  for (std::uint32_t& tuft : tufts) tuft = counters[tuft]++;
+}
+
+std::uint32_t listed_word(const StoredSynapses& stored, float weight, std::uint32_t wait) {
+  if (!stored.compact) return wait << 24U | nearest(weight);
+  const auto octave = static_cast<std::uint32_t>(std::bit_width(static_cast<std::uint32_t>(weight) >> 18U));
+  const std::uint32_t code = (octave << 16U) + nearest(weight / static_cast<float>(2U << octave));
+  return wait << kCompactWeightBits | std::min(code, (1U << kCompactWeightBits) - 1);
+}
+
+void store_by_source(Bundle& bundle, double work, Parallel& parallel,
+                     const std::function<std::uint32_t(std::uint32_t)>& degree_of,
+                     const std::function<void(std::uint32_t, NewSynapses&)>& write) {
+  const std::uint32_t sources = bundle.sources.size();
+  work += 1.0 * sources * bundle.tufts_per_source();
+  std::vector<std::uint64_t> before(sources + 1);
+  for_each_part(sources, work, parallel, [&](NeuronRange part) {
+    for (std::uint32_t source = part.first; source < part.last; ++source)
+      before[source + 1] = degree_of(source);
+  });
+  const std::uint64_t largest_degree = std::ranges::max(before);
+  std::partial_sum(before.begin(), before.end(), before.begin());
+  make_room(bundle, before.back(), largest_degree);
+
+  for_each_part(sources, work, parallel, [&](NeuronRange part) {
+    TuftSorter sorter(bundle);
+    NewSynapses synapses;
+    for (std::uint32_t source = part.first; source < part.last; ++source) {
+      const std::size_t degree = before[source + 1] - before[source];
+      synapses.target.resize(degree);
+      synapses.row.resize(degree);
+      if (bundle.weights.kind == Weights::Kind::kListed) synapses.listed.resize(degree);
+      if (degree > 0) write(source, synapses);
+      store_source(source, before[source], synapses, sorter, bundle);
+    }
+  });
 }
 
 }  // namespace myelin::engine

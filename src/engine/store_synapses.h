@@ -1,41 +1,40 @@
-// Sorts synapses into a bundle's tufts, in two passes that need no copy of them: count, then place.
+// Sorts synapses into a bundle's tufts, a few sources at a time, so that the work stays in cache.
 #pragma once
 
 #include "engine/bundle.h"
 
 namespace myelin::engine {
 
-struct NewSynapse {
-  std::uint32_t row;
-  std::uint32_t target;      // within the group
-  std::uint32_t listed = 0;  // a list's wait and weight, in 8 and 24 bits
-};
+// Makes the bundle's empty table and columns.
+void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_degree);
 
-// Collects synapses, so that the memory which they need can be fetched for many at once.
-class SynapseSink {
+// Fills in the table. Each thread needs its own.
+class TuftSorter {
  public:
-  static constexpr std::size_t kSize = 256;
+  explicit TuftSorter(Bundle& bundle) : bundle_(bundle) {}
 
-  explicit SynapseSink(std::function<void(std::span<const NewSynapse>)> take) : take_(std::move(take)) {}
-
-  void add(const NewSynapse& synapse) {
-    synapses_[size_++] = synapse;
-    if (size_ == kSize) flush();
-  }
-  void flush() {
-    take_({synapses_.data(), size_});
-    size_ = 0;
-  }
+  // Takes the tuft of each synapse of these sources, counting from the first source's first, and replaces it
+  // with the synapse's place, counting from `before`.
+  void sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> tufts);
 
  private:
-  std::function<void(std::span<const NewSynapse>)> take_;
-  std::array<NewSynapse, kSize> synapses_;
-  std::size_t size_ = 0;
+  Bundle& bundle_;
+  std::vector<std::uint32_t> counters_;
 };
 
-// `generate` adds the synapses of a part of [0, count), the same every time. Different parts must share no
-// tuft.
-void store_synapses(Bundle& bundle, std::uint32_t count, double work, Parallel& parallel,
-                    const std::function<void(NeuronRange, SynapseSink&)>& generate);
+// One source's synapses, in columns.
+struct NewSynapses {
+  std::vector<std::uint32_t> target;  // within the group
+  std::vector<std::uint32_t> row;     // of the source's
+  std::vector<std::uint32_t> listed;  // from listed_word(), or empty
+};
+
+// `weight` is in the bundle's unit.
+std::uint32_t listed_word(const StoredSynapses& stored, float weight, std::uint32_t wait);
+
+// For rules that can give any source's synapses: `write` sets as many as `degree_of` says.
+void store_by_source(Bundle& bundle, double work, Parallel& parallel,
+                     const std::function<std::uint32_t(std::uint32_t source)>& degree_of,
+                     const std::function<void(std::uint32_t source, NewSynapses&)>& write);
 
 }  // namespace myelin::engine

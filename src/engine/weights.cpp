@@ -20,7 +20,7 @@ constexpr int kMedianBits = 14;           // of lognormal weights, if their tail
 constexpr double kLognormalReach = 5;     // standard deviations of the logarithm
 constexpr double kUsualByteFactor = 120;  // a pair of bytes must sum within 16 bits
 constexpr int kListedBits = 24;
-constexpr int kOctavesInBand = 8;
+constexpr int kOctavesInBand = 7;
 constexpr int kLeastExponent = -126;  // a smaller unit is no float
 
 // The least n for which size < 2^n.
@@ -123,9 +123,9 @@ Weights weights_of(const Distribution& distribution) {
   return weights;
 }
 
-WeightBands::WeightBands(const std::vector<float>& listed) {
+WeightBands::WeightBands(const SynapseList& list) {
   std::array<std::size_t, 512> present{};
-  for (const float weight : listed) ++present[octave_of(weight)];
+  for (const std::uint64_t packed : list.packed) ++present[octave_of(unpacked(packed).weight)];
   for (int octave = present.size() - 1; octave >= 0; --octave) {
     if (present[octave] == 0) continue;
     const bool inhibitory = octave >= 256;
@@ -139,14 +139,6 @@ WeightBands::WeightBands(const std::vector<float>& listed) {
     members_.resize(bands_.size());
     members_.back() += present[octave];
   }
-}
-
-std::size_t WeightBands::octave_of(float weight) {
-  return weight == 0 ? 0 : std::bit_cast<std::uint32_t>(weight) >> 23U;
-}
-
-std::uint32_t WeightBands::units_of(float weight) const {
-  return rounded(std::abs(weight), bands_[band_of(weight)].exponent);
 }
 
 }  // namespace myelin::engine

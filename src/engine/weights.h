@@ -64,18 +64,19 @@ struct Weights {
 // The unit depends on nothing else in the model, so other projections never change these weights.
 Weights weights_of(const Distribution& distribution);
 
-// A list's weights, in bands of one sign that each hold their members to 17 bits or more, in 24.
+// A list's weights, in bands of one sign that each hold their members to 18 bits or more, in 24.
 class WeightBands {
  public:
-  explicit WeightBands(const std::vector<float>& listed);
+  explicit WeightBands(const SynapseList& list);
 
   const std::vector<Weights>& bands() const { return bands_; }
   std::size_t members(std::size_t band) const { return members_[band]; }
   std::size_t band_of(float weight) const { return by_octave_[octave_of(weight)]; }
-  std::uint32_t units_of(float weight) const;
 
  private:
-  static std::size_t octave_of(float weight);
+  static std::size_t octave_of(float weight) {
+    return weight == 0 ? 0 : std::bit_cast<std::uint32_t>(weight) >> 23U;
+  }
 
   std::vector<Weights> bands_;
   std::vector<std::size_t> members_;

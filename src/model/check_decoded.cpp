@@ -85,15 +85,18 @@ void check_targets(const Model& model, const Group& group) {
 
 void check_list(const Projection& projection) {
   const SynapseList& list = projection.list;
-  const std::size_t rows = projection.rule == Rule::kList ? list.source.size() : 0;
-  MYELIN_WELL_FORMED(list.source.size() == rows && list.target.size() == rows);
-  MYELIN_WELL_FORMED(list.weight.size() == rows && list.delay.size() == rows);
-  const NeuronId sources = projection.from.size();
+  const auto ascend = [](const auto& values) {
+    return std::ranges::adjacent_find(values, std::greater_equal()) == values.end();
+  };
+  MYELIN_WELL_FORMED(list.ends.size() == list.sources.size() && ascend(list.sources) && ascend(list.ends));
+  MYELIN_WELL_FORMED(list.size() == (list.ends.empty() ? 0 : list.ends.back()));
+  if (list.sources.empty()) return;
+  MYELIN_WELL_FORMED(projection.rule == Rule::kList && list.sources.back() < projection.from.size());
   const NeuronId targets = projection.to.size();
-  for (std::size_t row = 0; row < rows; ++row) {
-    MYELIN_WELL_FORMED(list.source[row] < sources && list.target[row] < targets);
-    MYELIN_WELL_FORMED(limits::kAmplitude.hold(list.weight[row]));
-    MYELIN_WELL_FORMED(list.delay[row] >= projection.min_delay && list.delay[row] <= projection.max_delay);
+  for (const std::uint64_t packed : list.packed) {
+    const ListedSynapse synapse = unpacked(packed);
+    MYELIN_WELL_FORMED(synapse.target < targets && limits::kAmplitude.hold(synapse.weight));
+    MYELIN_WELL_FORMED(synapse.delay >= projection.min_delay && synapse.delay <= projection.max_delay);
   }
 }
 

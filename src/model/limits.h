@@ -13,12 +13,12 @@ inline constexpr std::size_t kSynapseFileBytes = std::size_t{4} << 30U;
 inline constexpr std::size_t kNameLength = 100;
 inline constexpr std::size_t kKeyParts = 16;
 
-// In the whole model. Together they keep an encoded model below the largest message.
+// In the whole model, which must also fit the largest message.
 inline constexpr std::size_t kModules = 4096;
 inline constexpr std::size_t kPopulations = 65'536;
 inline constexpr std::size_t kProjections = 262'144;
 inline constexpr std::size_t kGroupRanges = 4'194'304;  // a group counts once for each of its populations
-inline constexpr std::size_t kListedSynapses = 40'000'000;
+inline constexpr std::size_t kListedSynapses = 100'000'000;
 inline constexpr std::size_t kSensorChannels = 4096;  // members of the input log hold seconds of them
 
 // In one module.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "model/synapse_list.h"
 
 namespace myelin {
 
@@ -88,15 +89,6 @@ enum class Rule : std::uint8_t {
   kList,
 };
 
-// Columns of equal length, in the order given. Indices count within the groups.
-struct SynapseList {
-  std::vector<NeuronId> source;
-  std::vector<NeuronId> target;
-  std::vector<float> weight;
-  std::vector<std::uint8_t> delay;
-  MYELIN_FIELDS(source, target, weight, delay)
-};
-
 struct Projection {
   Group from;
   Group to;
@@ -127,7 +119,7 @@ struct Projection {
       case Rule::kList:
         break;
     }
-    return static_cast<double>(list.source.size());
+    return static_cast<double>(list.size());
   }
   MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list)
 };

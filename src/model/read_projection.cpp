@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <ranges>
 
 #include "model/read_module.h"
 #include "model/synapse_file.h"
@@ -77,15 +78,16 @@ SynapseList read_list(const Field& field, const ListBounds& bounds) {
   const std::vector<Field> rows = field.items("an array of rows");
   if (rows.size() > bounds.rows)
     field.fail(past_limit(limits::kListedSynapses, "listed synapses in a model"));
-  SynapseList list;
+  std::vector<ListedRow> listed;
   for (const Field& row : rows) {
     const std::vector<Field> cells = row.called("a row of list").items("[source, target, weight, delay]", 4);
-    list.source.push_back(static_cast<NeuronId>(cells[0].called("source").whole(0, bounds.sources - 1)));
-    list.target.push_back(static_cast<NeuronId>(cells[1].called("target").whole(0, bounds.targets - 1)));
-    list.weight.push_back(static_cast<float>(cells[2].called("weight").number(limits::kAmplitude)));
-    list.delay.push_back(read_delay(cells[3]));
+    listed.push_back(
+        {static_cast<NeuronId>(cells[0].called("source").whole(0, bounds.sources - 1)),
+         {.target = static_cast<NeuronId>(cells[1].called("target").whole(0, bounds.targets - 1)),
+          .delay = read_delay(cells[3]),
+          .weight = static_cast<float>(cells[2].called("weight").number(limits::kAmplitude))}});
   }
-  return list;
+  return sort_by_source({std::move(listed)});
 }
 
 SynapseList read_file(const Field& field, const std::filesystem::path& folder, const ListBounds& bounds) {
@@ -116,8 +118,9 @@ void read_listed(const Field& table, const std::filesystem::path& folder, std::s
   projection.list = file ? read_file(*file, folder, bounds) : read_list(connect.at("list"), bounds);
   // Without synapses, nobody should have to wait for this projection.
   projection.min_delay = projection.max_delay = kMaxDelay;
-  if (projection.list.delay.empty()) return;
-  const auto [least, greatest] = std::ranges::minmax(projection.list.delay);
+  if (projection.list.size() == 0) return;
+  const auto [least, greatest] = std::ranges::minmax(std::views::transform(
+      projection.list.packed, [](std::uint64_t packed) -> std::uint8_t { return unpacked(packed).delay; }));
   projection.min_delay = least;
   projection.max_delay = greatest;
 }
@@ -138,7 +141,7 @@ std::vector<Projection> read_projections(const Field& root, GroupReader& groups,
     projection.rule = read_rule(table.at("connect"));
     if (projection.rule == Rule::kList) {
       read_listed(table, folder, rows_left, projection);
-      rows_left -= projection.list.source.size();
+      rows_left -= projection.list.size();
     } else {
       read_drawn(table, projection);
     }

@@ -8,7 +8,9 @@
 #include <charconv>
 #include <cmath>
 #include <cstdlib>
+#include <deque>
 #include <exception>
+#include <future>
 #include <utility>
 
 #include "base/errors.h"
@@ -20,12 +22,16 @@ namespace {
 
 enum Column : std::uint8_t { kSource, kTarget, kWeight, kDelay, kOther };
 constexpr std::array<std::string_view, 4> kColumnNames = {"source", "target", "weight", "delay"};
-constexpr std::size_t kBlockBytes = 1U << 16U;  // also the longest field
+constexpr std::size_t kFieldBytes = 1U << 16U;
+constexpr std::size_t kPieceBytes = 1U << 20U;  // also the longest row
+constexpr std::size_t kPiecesAtOnce = 16;
 constexpr std::size_t kMostColumns = 1024;
 
-std::string_view trimmed(std::string_view text, std::string_view padding = " \t") {
-  text.remove_prefix(std::min(text.find_first_not_of(padding), text.size()));
-  return text.substr(0, text.find_last_not_of(padding) + 1);
+std::string_view trimmed(std::string_view text, char also = ' ') {
+  const auto pads = [&](char letter) { return letter == ' ' || letter == '\t' || letter == also; };
+  while (!text.empty() && pads(text.front())) text.remove_prefix(1);
+  while (!text.empty() && pads(text.back())) text.remove_suffix(1);
+  return text;
 }
 
 // NaN if it is not one.
@@ -46,7 +52,7 @@ class Rows {
  public:
   Rows(const std::string& name, const ListBounds& bounds)
       : name_(name),
-        most_rows_(bounds.rows),
+        rows_left_(bounds.rows),
         bounds_{{{0, bounds.sources - 1.0}, {0, bounds.targets - 1.0}, limits::kAmplitude, {1, kMaxDelay}}} {}
 
   [[noreturn]] void fail(std::string_view cause) const {
@@ -76,15 +82,30 @@ class Rows {
     blank_ = true;
   }
 
-  SynapseList finish() {
-    if (!header_read_)
-      throw InputError(name_ + ":1: the file is empty; it needs the header source,target,weight,delay");
-    return std::move(list_);
+  bool header_read() const { return header_read_; }
+  std::vector<ListedRow> take() {
+    rows_left_ -= rows_.size();
+    return std::exchange(rows_, {});
+  }
+
+  // For reading a later piece before the earlier ones are done.
+  Rows fork() const {
+    Rows later = *this;
+    later.line_ = 0;
+    later.last_terminator_ = 0;
+    return later;
+  }
+  // Goes on from where a fork ended, unless it has too many rows.
+  bool join(Rows& later) {
+    if (later.rows_.size() > rows_left_) return false;
+    line_ += later.line_;
+    rows_ = std::move(later.rows_);
+    return true;
   }
 
  private:
   void name_column(std::size_t position, std::string_view text) {
-    std::string name(trimmed(text, "# \t"));  // NumPy puts "# " before a header
+    std::string name(trimmed(text, '#'));  // NumPy puts "# " before a header
     std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
     const auto column = static_cast<Column>(std::ranges::find(kColumnNames, name) - kColumnNames.begin());
     columns_.resize(position, kOther);
@@ -119,12 +140,11 @@ class Rows {
   void end_row() {
     if (const auto missing = first_missing(); !missing.empty())
       fail(fmt::format("the row has no {}", missing));
-    if (list_.source.size() == most_rows_)
-      fail(past_limit(limits::kListedSynapses, "listed synapses in a model"));
-    list_.source.push_back(static_cast<NeuronId>(values_[kSource]));
-    list_.target.push_back(static_cast<NeuronId>(values_[kTarget]));
-    list_.weight.push_back(static_cast<float>(values_[kWeight]));
-    list_.delay.push_back(static_cast<std::uint8_t>(values_[kDelay]));
+    if (rows_.size() == rows_left_) fail(past_limit(limits::kListedSynapses, "listed synapses in a model"));
+    rows_.push_back({static_cast<NeuronId>(values_[kSource]),
+                     {.target = static_cast<NeuronId>(values_[kTarget]),
+                      .delay = static_cast<std::uint32_t>(values_[kDelay]),
+                      .weight = static_cast<float>(values_[kWeight])}});
   }
 
   std::string_view first_missing() const {
@@ -133,13 +153,13 @@ class Rows {
   }
 
   const std::string& name_;
-  std::size_t most_rows_;
+  std::size_t rows_left_;
   std::array<limits::Bounds, 4> bounds_;
   std::vector<Column> columns_;
   bool header_read_ = false;
   std::size_t line_ = 1;
   int last_terminator_ = 0;
-  SynapseList list_;
+  std::vector<ListedRow> rows_;
 
   // Of the current line.
   std::size_t fields_ = 0;
@@ -155,7 +175,7 @@ class Splitter {
     csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
     csv_set_delim(&parser_, delimiter);
     csv_set_realloc_func(&parser_, [](void* old, std::size_t size) {
-      return size > kBlockBytes ? nullptr : std::realloc(old, size);  // NOLINT(*-no-malloc, *-owning-memory)
+      return size > kFieldBytes ? nullptr : std::realloc(old, size);  // NOLINT(*-no-malloc, *-owning-memory)
     });
   }
   Splitter(const Splitter&) = delete;
@@ -199,25 +219,96 @@ class Splitter {
   std::exception_ptr failure_;
 };
 
+// Whole rows, unless one is too long.
+struct Piece {
+  std::string text;
+  bool cut_short = false;
+};
+
+// Just after the last line end that is outside quotation marks and not half of a CRLF, or 0.
+std::size_t last_row_end(std::string_view text) {
+  bool quoted = text.find('"') != std::string_view::npos && std::ranges::count(text, '"') % 2 != 0;
+  for (std::size_t end = text.size(); end > 0; --end) {
+    const char last = text[end - 1];
+    if (!quoted && (last == '\n' || (last == '\r' && end < text.size()))) return end;
+    quoted ^= last == '"';
+  }
+  return 0;
+}
+
+// `rest` carries the start of a row from one piece to the next.
+Piece next_piece(std::istream& in, std::string& rest) {
+  std::string text = std::exchange(rest, {});
+  std::array<char, 1U << 14U> block;
+  while (in && text.size() < kPieceBytes)
+    text.append(block.data(), in.read(block.data(), block.size()).gcount());
+  const std::size_t end = in ? last_row_end(text) : text.size();
+  if (in && end == 0) return {std::move(text), true};
+  rest = text.substr(end);
+  text.resize(end);
+  return {std::move(text)};
+}
+
+void parse(const Piece& piece, char delimiter, Rows& rows) {
+  Splitter splitter(rows, delimiter);
+  splitter.feed(piece.text);
+  piece.cut_short ? rows.fail(past_limit(kPieceBytes >> 20U, "MiB in a row")) : splitter.finish();
+}
+
+// A piece that another thread parses.
+class Ahead {
+ public:
+  Ahead(Piece piece, char delimiter, const Rows& rows)
+      : piece_(std::move(piece)),
+        delimiter_(delimiter),
+        fork_(rows.fork()),
+        parsed_(std::async([this] { parse(piece_, delimiter_, fork_); })) {}
+
+  void join(Rows& rows) {
+    try {
+      parsed_.get();
+      if (rows.join(fork_)) return;
+    } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): it comes again below
+    }
+    // Only now is it known which line to blame.
+    parse(piece_, delimiter_, rows);
+  }
+
+ private:
+  Piece piece_;
+  char delimiter_;
+  Rows fork_;
+  std::future<void> parsed_;
+};
+
 }  // namespace
 
 SynapseList read_synapse_file(std::istream& in, const std::string& name, const ListBounds& bounds) {
   Rows rows(name, bounds);
-  std::string buffer(kBlockBytes, '\0');
-  const auto next_block = [&] {
-    in.read(buffer.data(), kBlockBytes);
-    if (in.bad()) rows.fail("the file cannot be read");
-    return std::string_view(buffer.data(), in.gcount());
-  };
-  std::string_view block = next_block();
-  if (block.substr(0, 4).find('\0') != std::string_view::npos) rows.fail(kNotUtf8);
-  if (block.starts_with("\xEF\xBB\xBF")) block.remove_prefix(3);
+  std::string rest;
+  Piece first = next_piece(in, rest);
+  if (first.text.substr(0, 4).find('\0') != std::string::npos) rows.fail(kNotUtf8);
+  if (first.text.starts_with("\xEF\xBB\xBF")) first.text.erase(0, 3);
   // The header's names hold none of these, so whichever comes first separates them.
-  const std::size_t separator = block.find_first_of(",;\t");
-  Splitter splitter(rows, separator == std::string_view::npos ? ',' : block[separator]);
-  for (; !block.empty(); block = next_block()) splitter.feed(block);
-  splitter.finish();
-  return rows.finish();
+  const std::size_t separator = first.text.find_first_of(",;\t");
+  const char delimiter = separator == std::string::npos ? ',' : first.text[separator];
+  if (!in.bad()) parse(first, delimiter, rows);
+  while (in && !rows.header_read()) parse(next_piece(in, rest), delimiter, rows);
+
+  std::vector<std::vector<ListedRow>> pieces{rows.take()};
+  for (std::deque<Ahead> ahead; !in.bad() && (in || !ahead.empty());) {
+    if (in && ahead.size() < kPiecesAtOnce) {
+      ahead.emplace_back(next_piece(in, rest), delimiter, rows);
+      continue;
+    }
+    ahead.front().join(rows);
+    ahead.pop_front();
+    pieces.push_back(rows.take());
+  }
+  if (in.bad()) rows.fail("the file cannot be read");
+  if (!rows.header_read())
+    throw InputError(name + ":1: the file is empty; it needs the header source,target,weight,delay");
+  return sort_by_source(std::move(pieces));
 }
 
 }  // namespace myelin

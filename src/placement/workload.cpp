@@ -18,7 +18,7 @@ constexpr std::array<double, 7> kUpdateNs = {0.35, 0.35, 3.6, 18, 0.8, 0.5, 0.1}
 
 constexpr double kNeuronBytes = 30;
 constexpr double kDrawnParameterBytes = 12;  // for each neuron
-constexpr double kListRowBytes = 13;
+constexpr double kListRowBytes = 8;
 constexpr double kSpikeListBytes = 24;
 
 bool is_stored(Rule rule) { return rule != Rule::kFixedOutdegree && rule != Rule::kFixedTotal; }
@@ -40,7 +40,7 @@ double projection_bytes(const Projection& projection) {
   const double sources = projection.from.size();
   const double tufts = sources * tufts_per_source(projection);
   if (!is_stored(projection.rule)) return 2 * tufts + 4 * sources;
-  return 6 * tufts + 8 * sources + (projection.rule == Rule::kList ? 5 : 2) * projection.synapses();
+  return 2 * tufts + 8 * sources + (projection.rule == Rule::kList ? 5 : 2) * projection.synapses();
 }
 
 double rate_hz(const Population& population) {
@@ -92,7 +92,7 @@ double estimated_bytes(const Model& model, const Wiring& wiring, ModuleId module
 double model_bytes(const Model& model) {
   double bytes = 0;
   for (const Projection& projection : model.projections) {
-    bytes += sizeof(Projection) + static_cast<double>(projection.list.source.size()) * kListRowBytes;
+    bytes += sizeof(Projection) + static_cast<double>(projection.list.size()) * kListRowBytes;
   }
   for (const ModuleSpec& module : model.modules) {
     for (const Population& population : module.populations) {

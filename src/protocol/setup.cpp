@@ -5,11 +5,14 @@
 #include "base/codec.h"
 #include "model/limits.h"
 #include "model/load.h"
+#include "platform/host.h"
 #include "platform/record_file.h"
 #include "protocol/checks.h"
 
 namespace myelin {
 namespace {
+
+constexpr std::size_t kEnvelopeBytes = 1024;
 
 void check_options(const RunOptions& options, std::size_t sensors) {
   MYELIN_WELL_FORMED(options.first_tick >= 0 && options.first_tick % kChunkTicks == 0);
@@ -44,6 +47,8 @@ void check_fit(const Setup& setup) {
 Bytes setup_file(const Setup& setup) {
   Bytes file = file_header(FileKind::kSetup, 0);
   append_record(file, encode(setup), 0);
+  if (file.size() > kMaxMessageBytes - kEnvelopeBytes)
+    throw InputError("the model takes over 1 GiB once packed: it needs fewer listed synapses or values");
   return file;
 }
 

@@ -68,9 +68,10 @@ TEST(FuzzDecoders, SynapseFile) {
     const Bytes bytes = mutate_bytes({text.begin(), text.end()}, random);
     std::istringstream in({bytes.begin(), bytes.end()});
     const SynapseList list = read_synapse_file(in, "file", {.sources = 10, .targets = 5, .rows = 100});
-    for (std::size_t row = 0; row < list.source.size(); ++row) {
-      EXPECT_TRUE(list.source[row] < 10 && list.target.at(row) < 5 && list.delay.at(row) >= 1);
-      EXPECT_TRUE(std::isfinite(list.weight.at(row)));
+    for (const NeuronId source : list.sources) EXPECT_LT(source, 10);
+    for (const std::uint64_t packed : list.packed) {
+      const ListedSynapse synapse = unpacked(packed);
+      EXPECT_TRUE(synapse.target < 5 && synapse.delay >= 1 && std::isfinite(synapse.weight));
     }
   });
 }

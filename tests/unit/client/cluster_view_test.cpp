@@ -73,7 +73,7 @@ TEST_F(View, ANodeThatMayHaveRestartedDoesNotFoundTheRun) {
 
 TEST_F(View, ALargeSetupIsNotQueuedBehindItself) {
   myelin::Setup large = small_setup();
-  large.model.projections.emplace_back().list.weight.resize(1'000'000);
+  large.model.projections.emplace_back().list.packed.resize(500'000);
   Client sender(host, std::make_shared<myelin::Setup>(large));
   const auto opens_a_while_later = [&] {
     host.time += 2 * kSecond;

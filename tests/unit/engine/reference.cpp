@@ -51,13 +51,19 @@ bool holds(NeuronRange range, std::uint32_t index) { return index >= range.first
 std::vector<ReferenceSynapse> reference_synapses(const Bundle& bundle, std::uint32_t source) {
   std::vector<ReferenceSynapse> synapses;
   const StoredSynapses& stored = bundle.stored;
+  const std::uint32_t run = source >> stored.run_bits;
+  std::size_t first = bundle.is_stored() ? stored.first[run] : 0;
+  for (std::uint32_t row = (run << stored.run_bits) * bundle.rows_per_source;
+       row < source * bundle.rows_per_source; ++row) {
+    for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) first += bundle.tufts.size(row, strip);
+  }
   for (std::uint32_t tuft = 0; tuft < bundle.tufts_per_source(); ++tuft) {
     const std::uint32_t later = tuft / bundle.strips;
     const std::uint32_t row = source * bundle.rows_per_source + later;
     const std::uint32_t strip = tuft % bundle.strips;
     const NeuronRange slots = bundle.slots_of_strip(strip);
     for (std::uint32_t index = 0; index < bundle.tufts.size(row, strip); ++index) {
-      const std::size_t place = bundle.is_stored() ? stored.first[source] + synapses.size() : 0;
+      const std::size_t place = first + synapses.size();
       std::uint32_t word = word_of(bundle.key, index, row, strip);
       std::uint32_t weight =
           bundle.weights.are_drawn() ? drawn_weight(bundle.weights, word) : bundle.weights.largest;
@@ -65,7 +71,12 @@ std::vector<ReferenceSynapse> reference_synapses(const Bundle& bundle, std::uint
       std::uint32_t wait = choose(word, bundle.waits);
       if (bundle.weights.kind == Weights::Kind::kListed) {
         weight = stored.weight_high[place] * 65'536 + stored.weight_low[place];
-        wait = bundle.is_queued() ? stored.wait[place] : 0;
+        wait = stored.wait.size() > 0 ? stored.wait[place] : 0;
+      }
+      if (stored.compact) {
+        const std::uint32_t octave = weight / 65'536 % 8;
+        wait = weight >> kCompactWeightBits;
+        weight = octave == 0 ? weight % 65'536 * 2 : (65'536 + weight % 65'536) << octave;
       }
       synapses.push_back({slots.first + target, weight, bundle.min_delay + later + wait});
     }

@@ -41,9 +41,21 @@ TEST(CheckDecoded, RefusesEachBrokenPromise) {
       [](Model& m) { m.projections[0].count = UINT64_MAX; },
       [](Model& m) { m.projections[0].min_delay = 0; },
       [](Model& m) { m.projections[0].weight.b = NAN; },
-      [](Model& m) { m.projections[1].list.weight.pop_back(); },
-      [](Model& m) { m.projections[1].list.target[0] = 70; },
-      [](Model& m) { m.projections[1].list.delay[0] = 2; },
+      [](Model& m) { m.projections[0].list = m.projections[1].list; },
+      [](Model& m) { m.projections[1].list.packed.pop_back(); },
+      [](Model& m) { m.projections[1].list.sources.pop_back(); },
+      [](Model& m) { m.projections[1].list.sources = {99, 0}; },
+      [](Model& m) { m.projections[1].list.sources[1] = 100; },
+      [](Model& m) { m.projections[1].list.ends[0] = 3; },
+      [](Model& m) {
+        m.projections[1].list.packed[0] = std::bit_cast<std::uint64_t>(ListedSynapse{70, 3, 1});
+      },
+      [](Model& m) {
+        m.projections[1].list.packed[0] = std::bit_cast<std::uint64_t>(ListedSynapse{0, 2, 1});
+      },
+      [](Model& m) {
+        m.projections[1].list.packed[0] = std::bit_cast<std::uint64_t>(ListedSynapse{0, 3, NAN});
+      },
       [](Model& m) { m.stimuli[0].rate = INFINITY; },
       [](Model& m) { m.stimuli[1].every = 50; },
       [](Model& m) { m.sensors[0].channels = 0; },

@@ -94,4 +94,17 @@ inline std::string refusal_of(std::string_view text) {
   return refusal_by([&] { parse_model(text); });
 }
 
+using Row = std::tuple<NeuronId, NeuronId, float, int>;  // source, target, weight, delay
+
+inline std::vector<Row> rows_of(const SynapseList& list) {
+  std::vector<Row> rows;
+  for (const NeuronId source : list.sources) {
+    for (const std::uint64_t packed : list.of(source)) {
+      const ListedSynapse synapse = unpacked(packed);
+      rows.emplace_back(source, +synapse.target, synapse.weight, +synapse.delay);
+    }
+  }
+  return rows;
+}
+
 }  // namespace myelin

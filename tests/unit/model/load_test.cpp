@@ -110,8 +110,7 @@ TEST(Load, ReadsEveryDrawnRule) {
 
 TEST(Load, TakesAListsDelaysFromItsRows) {
   const Projection listed = parse_model(kExample).projections[1];
-  EXPECT_THAT(listed.list,
-              FieldsAre(ElementsAre(99, 0), ElementsAre(69, 1), ElementsAre(1.5, -2), ElementsAre(7, 3)));
+  EXPECT_THAT(rows_of(listed.list), ElementsAre(Row(0, 1, -2, 3), Row(99, 69, 1.5, 7)));
   EXPECT_EQ(listed.min_delay, 3);
   EXPECT_EQ(listed.max_delay, 7);
 }

@@ -13,7 +13,6 @@ namespace myelin {
 namespace {
 
 using testing::ElementsAre;
-using testing::FieldsAre;
 using testing::HasSubstr;
 using testing::StartsWith;
 
@@ -40,21 +39,33 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            "# source,target,weight,delay\n0.0e+00,1.9e+01,5.0e-01,2.0e+00\n9.0,0.0,-1.25,255.0\n",
            ",source,target,weight,delay,note\n0,0,19,0.5,2,\"a, b\nc\"\n1,9,0,-1.25,255,\n",
        }) {
-    EXPECT_THAT(read(text), FieldsAre(ElementsAre(0, 9), ElementsAre(19, 0), ElementsAre(0.5, -1.25),
-                                      ElementsAre(2, 255)))
-        << text;
+    EXPECT_THAT(rows_of(read(text)), ElementsAre(Row(0, 19, 0.5, 2), Row(9, 0, -1.25, 255))) << text;
   }
 }
 
-TEST(SynapseFile, RowsSurviveBlockBoundaries) {
-  std::string text = "source,target,weight,delay\r\n";
-  constexpr int kRows = 50'000;
-  for (int row = 0; row < kRows; ++row)
-    text += fmt::format("{},{},{}.5,{}\r\n", row % 10, row % 20, row, 1 + row % 255);
-  const SynapseList list = read(text);
-  ASSERT_EQ(list.weight.size(), kRows);
-  for (int row = 0; row < kRows; ++row) ASSERT_EQ(list.weight[row], row + 0.5);
-  EXPECT_THAT(refusal(text + "0,0,0,0"), StartsWith("s.csv:50002: delay"));
+// Large files are cut into pieces, which several threads parse.
+TEST(SynapseFile, RowsAndLineNumbersSurviveTheCuts) {
+  constexpr int kRows = 200'000;
+  for (const char* end : {"\n", "\r\n", "\r"}) {
+    std::string text = fmt::format("source,target,weight,delay,note{}", end);
+    std::vector<Row> rows;
+    for (int row = 0; row < kRows; ++row) {
+      text += fmt::format("{},{},{}.5,{},\"a\n\"\"b\"{}", row % 10, row % 20, row, 1 + row % 255, end);
+      rows.emplace_back(row % 10, row % 20, row + 0.5, 1 + row % 255);
+    }
+    std::ranges::stable_sort(rows, {}, [](const Row& row) { return std::get<0>(row); });
+    EXPECT_TRUE(rows_of(read(text)) == rows);
+    const std::string body = text.substr(text.find('0'));
+    EXPECT_THAT(refusal(fmt::format("{0}0,0,0,0{1}{2}x{1}", text, end, body)),
+                StartsWith("s.csv:400002: delay"));
+    EXPECT_THAT(refusal_by([&] { read(text, 150'000); }),
+                StartsWith("s.csv:300003: this goes past the limit"));
+  }
+}
+
+TEST(SynapseFile, RefusesAnEndlessRow) {
+  EXPECT_THAT(refusal("source,target,weight,delay\n0,0,1,1\n" + std::string(3 << 20, ' ')),
+              testing::AllOf(StartsWith("s.csv:3: "), HasSubstr("1 MiB in a row")));
 }
 
 TEST(SynapseFile, BadRowsAreNamedByLineAndCause) {
@@ -107,7 +118,7 @@ TEST(SynapseFile, IsFoundBesideTheModel) {
 
   std::ofstream(folder / "data/s.csv") << "source,target,weight,delay\n99,69,1.5,7\n0,1,-2,3\n";
   const Projection projection = load().projections[1];
-  EXPECT_THAT(projection.list.target, ElementsAre(69, 1));
+  EXPECT_THAT(rows_of(projection.list), ElementsAre(Row(0, 1, -2, 3), Row(99, 69, 1.5, 7)));
   EXPECT_EQ(projection.min_delay, 3);
   std::filesystem::remove_all(folder);
 }

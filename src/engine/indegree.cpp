@@ -1,0 +1,122 @@
+// Synapses are drawn by target and stored by source, and putting each straight in its place would miss the
+// cache every time. So a target first draws only the *bin* of sources that each synapse comes from. Then each
+// bin, small enough for the cache, draws its synapses' rows and sorts them where they lie.
+#include "engine/indegree.h"
+
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "engine/store_synapses.h"
+
+namespace myelin::engine {
+namespace {
+
+constexpr double kUsualBin = 65'536;  // synapses and tufts
+constexpr double kMostBins = 4096;    // their ends must stay in cache while they fill
+
+class Bins {
+ public:
+  Bins(std::uint32_t degree, Bundle& bundle)
+      : degree_(degree),
+        bundle_(bundle),
+        mean_degree_(1.0 * degree * bundle.targets.size() / bundle.sources.size()) {
+    const double sources =
+        std::max(kUsualBin / (mean_degree_ + bundle.tufts_per_source()), bundle.sources.size() / kMostBins);
+    bits_ = std::bit_width(static_cast<std::uint32_t>(sources));
+    count_ = ((bundle.sources.size() - 1) >> bits_) + 1;
+    starts_.resize(std::size_t{count_} * bundle.strips + 1);
+  }
+
+  std::uint32_t count() const { return count_; }
+
+  void measure(std::uint32_t strip, const Key& key) {
+    std::vector<std::uint64_t> sizes(count_);
+    for_each_synapse(strip, key,
+                     [first = sizes.data()](std::uint32_t bin, std::uint32_t /*target*/) { ++first[bin]; });
+    for (std::uint32_t bin = 0; bin < count_; ++bin) starts_[cell(bin, strip) + 1] = sizes[bin];
+  }
+
+  void allocate() {
+    std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
+    // A source passes this bound less than once in 10^25 times.
+    const auto largest = static_cast<std::uint64_t>(mean_degree_ + 12 * std::sqrt(mean_degree_) + 30);
+    make_room(bundle_, starts_.back(), std::min(largest, starts_.back()));
+  }
+
+  void fill(std::uint32_t strip, const Key& key) {
+    std::vector<std::uint16_t*> ends(count_);
+    for (std::uint32_t bin = 0; bin < count_; ++bin)
+      ends[bin] = &bundle_.stored.target[starts_[cell(bin, strip)]];
+    for_each_synapse(strip, key, [first = ends.data()](std::uint32_t bin, std::uint32_t target) {
+      __builtin_prefetch(first[bin] + 32);
+      *first[bin]++ = target;
+    });
+  }
+
+  void sort(NeuronRange bins, const Key& key) {
+    TuftSorter sorter(bundle_);
+    std::vector<std::uint32_t> places;
+    std::vector<std::uint16_t> targets;
+    for (std::uint32_t bin = bins.first; bin < bins.last; ++bin) {
+      const NeuronRange sources = overlap({bin << bits_, (bin + 1) << bits_}, {0, bundle_.sources.size()});
+      const std::uint64_t before = starts_[cell(bin, 0)];
+      places.resize(starts_[cell(bin + 1, 0)] - before);
+      for (std::uint32_t strip = 0; strip < bundle_.strips; ++strip) {
+        const std::size_t at = cell(bin, strip);
+        const auto draw = [next = places.data() + (starts_[at] - before),
+                           rows = sources.size() * bundle_.rows_per_source, strips = bundle_.strips, strip](
+                              std::uint32_t word) mutable { *next++ = choose(word, rows) * strips + strip; };
+        for_each_word(key, at, starts_[at + 1] - starts_[at], draw);
+      }
+      sorter.sort(sources, before, places);
+      std::uint16_t* const first = &bundle_.stored.target[before];
+      targets.assign(first, first + places.size());
+      for (std::size_t index = 0; index < places.size(); ++index) first[places[index]] = targets[index];
+    }
+  }
+
+ private:
+  std::size_t cell(std::uint32_t bin, std::uint32_t strip) const {
+    return std::size_t{bin} * bundle_.strips + strip;
+  }
+
+  // Calls visit(bin, target within the strip).
+  template <class Visit>
+  void for_each_synapse(std::uint32_t strip, const Key& key, Visit visit) const {
+    const auto next = [=, degree = degree_, sources = bundle_.sources.size(), bits = bits_, target = 0U,
+                       left = degree_](std::uint32_t word) mutable {
+      visit(choose(word, sources) >> bits, target);
+      if (--left > 0) return;
+      left = degree;
+      ++target;
+    };
+    for_each_word(key, strip, std::uint64_t{degree_} * bundle_.slots_of_strip(strip).size(), next);
+  }
+
+  std::uint32_t degree_;
+  Bundle& bundle_;
+  double mean_degree_;  // of a source
+  std::uint32_t bits_;  // a bin has two to this power of sources
+  std::uint32_t count_;
+  std::vector<std::uint64_t> starts_;  // by bin and strip
+};
+
+}  // namespace
+
+void connect_indegree(std::uint32_t degree, const Key& for_bins, const Key& for_rows, Bundle& bundle,
+                      Parallel& parallel) {
+  const double work = 1.0 * degree * bundle.targets.size();
+  Bins bins(degree, bundle);
+  const auto for_each_strip = [&](auto step) {
+    for_each_part(bundle.strips, work, parallel, [&](NeuronRange part) {
+      for (std::uint32_t strip = part.first; strip < part.last; ++strip) (bins.*step)(strip, for_bins);
+    });
+  };
+  for_each_strip(&Bins::measure);
+  bins.allocate();
+  for_each_strip(&Bins::fill);
+  for_each_part(bins.count(), work, parallel, [&](NeuronRange part) { bins.sort(part, for_rows); });
+}
+
+}  // namespace myelin::engine
