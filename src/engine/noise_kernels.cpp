@@ -7,33 +7,53 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/generator-inl.h"
+#include "engine/layout.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-HWY_INLINE Generator generator_for(const Key& key, Tick tick) {
-  return {key, {0, 0, static_cast<std::uint32_t>(tick), static_cast<std::uint32_t>(tick >> 32)}};
+HWY_NOINLINE void fill(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count) {
+  Generator(key, counter).fill(0, 0, words, count);
+}
+
+inline Quad counter_of(std::uint32_t index, std::uint32_t draw, Tick tick) {
+  return {index / 4, draw, static_cast<std::uint32_t>(tick), static_cast<std::uint32_t>(tick >> 32)};
+}
+
+// Words are drawn this many at a time before they are used. Both in one loop would be too long a chain of
+// dependent instructions for the processor to overlap.
+inline constexpr std::uint32_t kChunk = 1024;
+
+// Calls body(part, first) for the parts of a range that lie in one chunk, whose first index is `first`.
+template <class Body>
+HWY_INLINE void for_each_chunk(NeuronRange range, const Body& body) {
+  for (std::uint32_t first = round_down(range.first, kLanes); first < range.last; first += kChunk)
+    body(overlap(range, {first, first + kChunk}), first);
 }
 
 template <bool kSmall, bool kOneDraw>
 HWY_NOINLINE void add_counts(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots,
                              float weight, float* inputs) {
-  Generator generator = generator_for(key, tick);
   const std::uint32_t* entries = table.entries.data();
   const std::uint32_t draws = kOneDraw ? 1 : table.draws;
   alignas(64) std::uint32_t small[PoissonTable::kSmall];  // a copy that can stay in registers
   std::memcpy(small, entries, sizeof small);
   const Words low_bits = hn::Set(kWord, table.entries.size() - 1);
   const Words least = hn::Set(kWord, kSmall ? 0 : table.least);
-  for_each_vector(slots, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
-    Words count = least;
-    for (std::uint32_t draw = 0; draw < draws; ++draw) {
-      const Words words = generator.words(slot, draw);
-      const Words entry = kSmall ? look_up(small, words)
-                                 : hn::GatherIndex(kWord, entries, hn::BitCast(kInt, words & low_bits));
-      count += hn::Min(words, entry) & low_bits;
-    }
-    lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
+  alignas(64) std::uint32_t drawn[PoissonTable::kMostDraws][kChunk];
+  for_each_chunk(slots, [&](NeuronRange part, std::uint32_t first) MYELIN_INLINE {
+    for (std::uint32_t draw = 0; draw < draws; ++draw)
+      fill(key, counter_of(first, draw, tick), drawn[draw], part.last - first);
+    for_each_vector(part, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+      Words count = least;
+      for (std::uint32_t draw = 0; draw < draws; ++draw) {
+        const Words words = hn::Load(kWord, drawn[draw] + (slot - first));
+        const Words entry = kSmall ? look_up(small, words)
+                                   : hn::GatherIndex(kWord, entries, hn::BitCast(kInt, words & low_bits));
+        count += hn::Min(words, entry) & low_bits;
+      }
+      lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
+    });
   });
 }
 
@@ -47,17 +67,16 @@ void poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange s
 
 NeuronId* fire(const std::int32_t* limits, std::uint32_t count, const Key& key, Tick tick, NeuronId first,
                NeuronId* fired) {
-  Generator generator = generator_for(key, tick);
-  for_each_vector({0, count}, [&](std::uint32_t index, const auto& lanes) MYELIN_INLINE {
-    const Ints halved = hn::BitCast(kInt, hn::ShiftRight<1>(generator.words(index, 0)));
-    const Mask fires = hn::Not(hn::RebindMask(kFloat, halved > hn::Load(kInt, limits + index)));
-    fired = append_fired(lanes.within(fires), first + index, fired);
+  alignas(64) std::uint32_t drawn[kChunk];
+  for_each_chunk({0, count}, [&](NeuronRange part, std::uint32_t start) MYELIN_INLINE {
+    fill(key, counter_of(start, 0, tick), drawn, part.size());
+    for_each_vector(part, [&](std::uint32_t index, const auto& lanes) MYELIN_INLINE {
+      const Ints halved = hn::BitCast(kInt, hn::ShiftRight<1>(hn::Load(kWord, drawn + (index - start))));
+      const Mask fires = hn::Not(hn::RebindMask(kFloat, halved > hn::Load(kInt, limits + index)));
+      fired = append_fired(lanes.within(fires), first + index, fired);
+    });
   });
   return fired;
-}
-
-void fill(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count) {
-  Generator(key, counter).fill(0, 0, words, count);
 }
 
 void gaps(const Key& key, const Quad& counter, double scale, double* out) {

@@ -9,7 +9,6 @@ namespace myelin::engine {
 namespace {
 
 constexpr double kSmallMean = 8;  // counts above 31 then have a probability of 1e-10
-constexpr std::uint32_t kMostDraws = 8;
 constexpr double kDeviations = 7;
 
 // In proportion to the probabilities of the counts from `least` on.

@@ -10,6 +10,7 @@ namespace myelin::engine {
 struct PoissonTable {
   // A table of this size fits in vector registers.
   static constexpr std::uint32_t kSmall = 32;
+  static constexpr std::uint32_t kMostDraws = 8;
 
   explicit PoissonTable(double mean);
 
