@@ -15,7 +15,7 @@ namespace myelin::engine::HWY_NAMESPACE {
 
 inline constexpr std::uint32_t kBatch = 8192;
 inline constexpr std::uint32_t kPiece = 256;   // the most of one tuft that is added at a time
-inline constexpr std::size_t kAhead = 64;      // how far past its end a batch may be decoded
+inline constexpr std::size_t kAhead = 96;      // how far past its end a batch may be decoded
 inline constexpr std::size_t kRowsAhead = 32;  // between fetching memory and using it
 
 struct Batch {
@@ -162,7 +162,8 @@ HWY_NOINLINE std::size_t fill_batch(const Tufts& tufts, Cursor& cursor, Batch& b
 
 template <class Supply>
 auto batch_filler(std::uint32_t usual_tuft) {
-  if (usual_tuft <= 8) return fill_batch<Supply, std::max(kWidth, 8U)>;
+  if (usual_tuft <= 4) return fill_batch<Supply, 4>;
+  if (usual_tuft <= 8) return fill_batch<Supply, 8>;
   if (usual_tuft <= 16) return fill_batch<Supply, 16>;
   return usual_tuft <= 32 ? fill_batch<Supply, 32> : fill_batch<Supply, 0>;
 }

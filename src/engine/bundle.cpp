@@ -9,9 +9,10 @@
 namespace myelin::engine {
 namespace {
 
-constexpr std::uint32_t kWidestStrip = 65'536;  // so that a stored target takes two bytes
-constexpr double kWorthwhileTuft = 16;          // below this, finding a tuft costs more than the cache saves
-constexpr double kLeastTuft = 1.5;              // below this, queuing is faster
+constexpr std::uint32_t kWidestStrip = 65'536;          // so that a stored target takes two bytes
+constexpr std::uint32_t kWidestRedrawnStrip = 262'144;  // so that the sums fit the second-level cache
+constexpr double kWorthwhileTuft = 16;     // below this, finding a tuft costs more than the cache saves
+constexpr double kLeastTuft = 1.5;         // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kSynapsesInPart = 1 << 20;
 constexpr double kMostParts = 32;
@@ -19,13 +20,16 @@ constexpr std::uint32_t kStripsAtOnce = 16;
 constexpr std::size_t kRowsAtOnce = 256;
 
 // Widens the strips until tufts are worth finding, if they can be. Returns a tuft's mean size.
-double choose_strips(Bundle& bundle, const Layout& layout, double degree) {
+double choose_strips(Bundle& bundle, const Layout& layout, double degree,
+                     std::uint32_t widest = kWidestStrip) {
   bundle.strip_blocks = 1;
   bundle.strip_width = layout.block_width();
   const auto tuft = [&] { return degree / bundle.rows_per_source * bundle.strip_share(); };
-  // Fewer strips mean fewer queues, whose ends must stay in cache.
-  while ((tuft() < kWorthwhileTuft || bundle.is_queued()) && bundle.strip_share() < 1 &&
-         2 * bundle.strip_width <= kWidestStrip) {
+  const auto wants_more = [&] {
+    if (2 * bundle.strip_width > kWidestStrip) return tuft() < kLeastTuft;
+    return tuft() < kWorthwhileTuft || bundle.is_queued();  // the ends of all queues must stay in cache
+  };
+  while (wants_more() && bundle.strip_share() < 1 && 2 * bundle.strip_width <= widest) {
     bundle.strip_blocks *= 2;
     bundle.strip_width *= 2;
   }
@@ -47,7 +51,9 @@ Bundle outline(const Projection& projection, double synapses, const Layout& layo
                 .key = key};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
   const double degree = synapses / bundle.sources.size();
-  if (choose_strips(bundle, layout, degree) < kLeastTuft && degree <= kMostQueuedDegree) {
+  const bool redrawn = projection.rule == Rule::kFixedOutdegree || projection.rule == Rule::kFixedTotal;
+  const std::uint32_t widest = redrawn && bundle.delays() > 1 ? kWidestRedrawnStrip : kWidestStrip;
+  if (choose_strips(bundle, layout, degree, widest) < kLeastTuft && degree <= kMostQueuedDegree) {
     std::swap(bundle.rows_per_source, bundle.waits);
     choose_strips(bundle, layout, degree);
   }
@@ -63,13 +69,9 @@ void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> ro
   const auto fill = [&](std::vector<std::uint64_t>& column, const auto& word_at) {
     if (column.size() < words * rows.size()) column.resize(words * rows.size());
     std::uint64_t* const out = column.data();
-    // Only a loop that does nothing else has many misses under way at once.
     for (std::size_t first = 0; first < rows.size(); first += kRowsAtOnce) {
       const std::size_t last = std::min(first + kRowsAtOnce, rows.size());
-      for (std::size_t at = first; at < last; ++at) {
-        __builtin_prefetch(table.address(rows[at], 0));
-        __builtin_prefetch(table.address(rows[at], words * step));
-      }
+      table.prefetch(rows.subspan(first, last - first), words * step);
       for (std::size_t word = 0; word < words; ++word) {
         for (std::size_t at = first; at < last; ++at)
           out[word * rows.size() + at] = word_at(rows[at], word * step);

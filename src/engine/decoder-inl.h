@@ -39,6 +39,14 @@ class Decoder {
     }
   }
 
+  // After decode(), and best not right after.
+  HWY_INLINE void finish(DecodedGroup& group) const {
+    if constexpr (!WeightDraw<kKind>::kTakesTwoSteps) return;
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kGroup; lane += kWidth)
+      hn::Store(draw_.finish(hn::Load(kWord, group.weights + lane)), kWord, group.weights + lane);
+  }
+
   HWY_INLINE Event event(std::size_t first, const DecodedGroup& group, std::size_t lane) const {
     return {targets(first, group)[target_lane(lane)],
             kKind == Kind::kConstant ? constant_ : group.weights[lane]};

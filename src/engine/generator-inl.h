@@ -55,8 +55,10 @@ class Generator {
   HWY_INLINE void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
     static_assert(kCount <= kLongestStart);
 #pragma GCC unroll 8
-    for (std::uint32_t first = 0; first < kCount; first += kWidth)
-      hn::StoreU(rounds(starts_[first / kWidth] ^ only<1>(sequence)), kWord, words + first);
+    for (std::uint32_t first = 0; first < kCount; first += kWidth) {
+      const Words drawn = rounds(starts_[first / kWidth] ^ only<1>(sequence));
+      std::memcpy(words + first, &drawn, std::min(kCount, kWidth) * sizeof *words);
+    }
   }
 
  private:

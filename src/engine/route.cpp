@@ -13,7 +13,20 @@ const NeuronId* first_from(const std::vector<NeuronId>& spikes, NeuronId neuron)
   return first + (count != 0 && *first < neuron ? 1 : 0);
 }
 
+std::uint32_t rows_worth_keeping(const Bundle& bundle) {
+  const std::uint32_t rows = bundle.tufts.strips_in_word() / bundle.strips;
+  return !bundle.is_stored() && rows >= 2 && bundle.rows_per_source >= 2 * rows ? rows : 0;
+}
+
 }  // namespace
+
+Route::Route(const Bundle& bundle, const History& history, Tick lag, std::size_t index)
+    : bundle_(&bundle),
+      history_(&history),
+      lag_(lag),
+      index_(index),
+      arrivals_(bundle.rows_per_source),
+      rows_in_word_(rows_worth_keeping(bundle)) {}
 
 bool Route::advance_to(Tick tick) {
   tick_ = tick;
@@ -30,8 +43,35 @@ bool Route::advance_to(Tick tick) {
   std::transform(first, last, due_.begin() + kept, [rows, origin = bundle_->sources.first](NeuronId neuron) {
     return (neuron - origin) * rows;
   });
+  if (rows_in_word_ != 0) advance_sizes(finished);
   if (!due_.empty()) busy_until_ = tick + bundle_->waits - 1;
   return tick <= busy_until_;
+}
+
+void Route::advance_sizes(std::size_t finished) {
+  const TuftTable::Words table = bundle_->tufts.words_from(0);
+  const std::size_t row_bits = 8 * table.row_bytes;
+  const std::uint32_t rows = bundle_->rows_per_source;
+  if (sizes_.size() < due_.size()) sizes_.resize(due_.size());
+  std::uint64_t* sizes = sizes_.data();
+  const std::uint32_t* due = due_.data();
+  for (std::uint32_t age = rows; age-- > 0;) {
+    const std::span<const std::uint32_t> arrived(due, arrivals_[(tick_ + rows - age) % rows]);
+    if (age % rows_in_word_ == 0) {
+      table.prefetch(arrived, bundle_->tufts.strips_in_word());
+      std::ranges::transform(arrived, sizes, [table](std::uint32_t row) { return table.sizes(row, 0); });
+    } else {
+      std::transform(sizes + finished, sizes + finished + arrived.size(), sizes,
+                     [row_bits](std::uint64_t word) { return word >> row_bits; });
+    }
+    due += arrived.size();
+    sizes += arrived.size();
+  }
+}
+
+std::optional<LocatedTufts> Route::kept_tufts(std::uint32_t strip) const {
+  if (rows_in_word_ == 0) return std::nullopt;
+  return LocatedTufts{bundle_->tufts.reader(strip), sizes_.data()};
 }
 
 void Route::reset() {
@@ -47,7 +87,9 @@ void RouteWork::reset(const Bundle& bundle) {
 
 Tufts RouteWork::due_tufts(const Route& route, std::uint32_t strip, int shift) {
   if (std::exchange(tick_, route.tick()) != route.tick()) located_.forget();
-  return {route.bundle(), strip, route.due(), located_.locate(route.bundle(), route.due(), strip), shift};
+  const std::optional<LocatedTufts> kept = route.kept_tufts(strip);
+  return {route.bundle(), strip, route.due(),
+          kept ? *kept : located_.locate(route.bundle(), route.due(), strip), shift};
 }
 
 // Returns the queue whose turn it is.

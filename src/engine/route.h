@@ -2,6 +2,8 @@
 // that follows from the history of spikes, so none of it is part of the state.
 #pragma once
 
+#include <optional>
+
 #include "engine/history.h"
 #include "engine/synapse_kernels.h"
 
@@ -9,8 +11,7 @@ namespace myelin::engine {
 
 class Route {
  public:
-  Route(const Bundle& bundle, const History& history, Tick lag, std::size_t index)
-      : bundle_(&bundle), history_(&history), lag_(lag), index_(index), arrivals_(bundle.rows_per_source) {}
+  Route(const Bundle& bundle, const History& history, Tick lag, std::size_t index);
 
   const Bundle& bundle() const { return *bundle_; }
   // Among the module's routes.
@@ -23,8 +24,12 @@ class Route {
 
   Tick tick() const { return tick_; }
   std::span<const std::uint32_t> due() const { return due_; }
+  // What the table says of the due rows, if the route keeps that from tick to tick.
+  std::optional<LocatedTufts> kept_tufts(std::uint32_t strip) const;
 
  private:
+  void advance_sizes(std::size_t finished);
+
   const Bundle* bundle_;
   const History* history_;
   Tick lag_;
@@ -33,6 +38,10 @@ class Route {
   Tick busy_until_ = -1;
   std::vector<std::uint32_t> due_;       // rows, those of the oldest spikes first
   std::vector<std::uint32_t> arrivals_;  // how many spikes came in each tick, as a ring
+  // With many delays and few strips, a word of the table serves a spike for several ticks. Keeping it saves a
+  // cache miss in all but the first.
+  std::uint32_t rows_in_word_;  // or 0 if none is kept
+  std::vector<std::uint64_t> sizes_;
 };
 
 // One thread's work on a route. `shift` is from the bundle's unit to that of the sums.

@@ -94,6 +94,9 @@ class Bells {
 template <Kind kKind>
 class WeightDraw {
  public:
+  // The result then needs finish(). In one go, the chain of instructions is too long to hide behind others.
+  static constexpr bool kTakesTwoSteps = kKind == Kind::kLognormal;
+
   HWY_INLINE WeightDraw(const Weights& weights, int shift)
       : bells_(scaled(weights.bell, kKind == Kind::kBell ? shift : 0)),
         middle_(
@@ -110,11 +113,13 @@ class WeightDraw {
     const Floats variable = kKind == Kind::kUniform ? as_floats(hn::ShiftRight<8>(words))
                                                     : hn::ConvertTo(kFloat, bells_.at(words));
     const Floats line = variable * slope_ + offset_;
-    if constexpr (kKind == Kind::kLognormal) {
-      const Floats size = hn::Min(power_of_two(line), bound_);
-      return hn::BitCast(kWord, hn::ConvertTo(kInt, size + splat(0.5F))) << shifts_;
-    }
+    if constexpr (kTakesTwoSteps) return hn::BitCast(kWord, line);
     return (hn::BitCast(kWord, hn::Max(line, bound_)) - hn::BitCast(kWord, bound_)) << shifts_;
+  }
+
+  HWY_INLINE Words finish(Words started) const {
+    const Floats size = hn::Min(power_of_two(hn::BitCast(kFloat, started)), bound_);
+    return hn::BitCast(kWord, hn::ConvertTo(kInt, size + splat(0.5F))) << shifts_;
   }
 
  private:

@@ -11,6 +11,8 @@ namespace myelin::engine::HWY_NAMESPACE {
 
 // The locals that hold a loop's constants are not const, which would make g++ keep them in memory.
 
+inline constexpr std::size_t kCacheLine = 64;
+
 // Adds up to a batch of events. It makes no call, which would cost the loops their registers.
 class Adder {
  public:
@@ -44,20 +46,26 @@ class Adder {
 // Decoding keeps the vector units busy and adding the others, so one loop does both, on different synapses.
 template <bool kStored, Kind kKind>
 HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t size, const StripSums& to) {
-  const char* upcoming = to.upcoming.take(size * sizeof(float));
-  if (upcoming == nullptr) upcoming = reinterpret_cast<const char*>(batch.words);
+  const std::span<const char> upcoming = to.upcoming.take(size / kGroup * kCacheLine);
+  const char* fetched = upcoming.data();
+  const std::size_t fetch_step = upcoming.size() / std::max<std::size_t>(size / kGroup, 1);
   Decoder<kStored, kKind> decoder(tufts, batch);
   Adder::Carried carried;
   Adder add(to, carried);
-  std::array<DecodedGroup, 2 * kAhead / kGroup> ring;
+  constexpr std::size_t kFinished = 64;  // how far ahead of the adds
+  constexpr std::size_t kDecoded = WeightDraw<kKind>::kTakesTwoSteps ? kAhead : kFinished;
+  std::array<DecodedGroup, std::bit_ceil(kAhead / kGroup + 1)> ring;
   const auto group_at = [&](std::size_t first) -> DecodedGroup& {
     return ring[first / kGroup % ring.size()];
   };
-  for (std::size_t first = 0; first < kAhead; first += kGroup) decoder.decode(first, group_at(first));
+  for (std::size_t first = 0; first < kDecoded; first += kGroup) decoder.decode(first, group_at(first));
+  for (std::size_t first = 0; first < kFinished; first += kGroup) decoder.finish(group_at(first));
   std::size_t first = 0;
   for (; first + kGroup <= size; first += kGroup) {
-    __builtin_prefetch(upcoming + first * sizeof(float), 0, 2);
-    decoder.decode(first + kAhead, group_at(first + kAhead));
+    __builtin_prefetch(fetched, 0, 2);
+    fetched += fetch_step;
+    decoder.decode(first + kDecoded, group_at(first + kDecoded));
+    decoder.finish(group_at(first + kFinished));
     decoder.for_each_event(first, group_at(first), add);
   }
   for (std::size_t lane = 0; first + lane < size; ++lane) add(decoder.event(first, group_at(first), lane));
@@ -72,6 +80,7 @@ HWY_NOINLINE void queue_batch(const Tufts& tufts, const Batch& batch, std::size_
   DecodedGroup group;
   for (std::size_t first = 0; first < size; first += kGroup) {
     decoder.decode(first, group);
+    decoder.finish(group);
     for (std::size_t lane = 0; lane < std::min(kGroup, size - first); ++lane) {
       const std::uint32_t later = now + decoder.wait(first + lane, waits);
       std::vector<Event>& queue = queues[later - (later >= waits ? waits : 0)];

@@ -24,11 +24,11 @@ class Upcoming {
   Upcoming(const void* first, std::size_t bytes, std::size_t arrays, std::size_t stride)
       : first_(static_cast<const char*>(first)), bytes_(bytes), arrays_(arrays), stride_(stride) {}
 
-  // Where to fetch `bytes` from, or null. They may run past the array's end.
-  const char* take(std::size_t bytes) {
-    if (arrays_ == 0) return nullptr;
-    const char* next = first_ + (arrays_ - 1) * stride_ + taken_;
-    taken_ += bytes;
+  // The next `bytes` or fewer to fetch.
+  std::span<const char> take(std::size_t bytes) {
+    if (arrays_ == 0) return {first_, std::size_t{0}};
+    const std::span next(first_ + (arrays_ - 1) * stride_ + taken_, std::min(bytes, bytes_ - taken_));
+    taken_ += next.size();
     if (taken_ < bytes_) return next;
     taken_ = 0;
     --arrays_;

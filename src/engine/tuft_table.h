@@ -31,6 +31,13 @@ class TuftTable {
     const std::uint8_t* address(std::uint32_t row, std::size_t strips_on) const {
       return first_row + row * row_bytes + strips_on * entry_bytes;
     }
+    // Only a loop that does nothing else has many misses under way at once.
+    [[gnu::always_inline]] void prefetch(std::span<const std::uint32_t> rows, std::size_t strips) const {
+      for (const std::uint32_t row : rows) {
+        __builtin_prefetch(address(row, 0));
+        __builtin_prefetch(address(row, strips));
+      }
+    }
     std::uint64_t entries(std::uint32_t row, std::size_t strips_on) const {
       std::uint64_t word = 0;
       std::memcpy(&word, address(row, strips_on), sizeof word);

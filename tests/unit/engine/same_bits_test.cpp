@@ -140,6 +140,33 @@ INSTANTIATE_TEST_SUITE_P(RandomModels, SameBits,
                                          Case{6, 40'000, 0}, Case{7, 70'000, 0}),
                          [](const auto& test) { return fmt::format("{}Neurons", test.param.largest); });
 
+// Few synapses in each row widen the strips to a quarter, half or all of the module, and routes then keep
+// the table's words from tick to tick. Every synapse here makes its target fire.
+TEST(SparseRows, ArriveAsInTheReferenceAlsoAfterACheckpoint) {
+  std::string text = module("m") + population("s", 40, "SpikeSourcePoisson", "rate = 100") +
+                     population("t", 140'000, "IF_curr_delta", "tau_refrac = 0");
+  for (const auto& [degree, delays] : {std::pair(30, 17), {60, 17}, {300, 40}, {300, 255}, {20, 30}}) {
+    text += projection("m.s", "m.t", fmt::format("{{fixed_outdegree = {}}}", degree), "{normal = [50, 5]}",
+                       fmt::format("{{uniform = [1, {}]}}", delays));
+  }
+  const Model model = seeded(text);
+  Reference reference(model, 0);
+  Serial serial;
+  Threads threads;
+  std::array runs = {Lockstep(model, {0, 1}, serial, serial), Lockstep(model, {0, 3}, serial, threads)};
+  std::size_t spikes = 0;
+  for (Tick tick = 0; tick < 50; ++tick) {
+    if (tick % 13 == 12) runs[1].engine(0)->load(runs[0].engine(0)->save({}));
+    const std::vector<NeuronId> fired = reference.step()[0].fired;
+    for (Lockstep& run : runs) {
+      run.step();
+      ASSERT_EQ(run.outputs()[0].fired, fired) << "tick " << tick;
+    }
+    spikes += fired.size();
+  }
+  EXPECT_GT(spikes, 40'000U);
+}
+
 // Tasks take over each other's blocks when every strip is one block, as in this model.
 TEST(Tasks, GiveTheSameBitsInWhateverOrderTheyRun) {
   struct Backwards final : Parallel {
