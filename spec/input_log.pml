@@ -1,7 +1,8 @@
 /*
  * Agreement in the input log, with take-over, lost disks and one change of members. docs/input-log.md
  * describes the protocol. check.sh sets the bounds (BALLOTS <= 3, ENTRIES <= 2, CHANGE <= 1, LOSSES) and
- * plants the faults. With START_CHANGED the search begins where the change has just been committed.
+ * plants the faults. With START_CHANGED the search begins where the change has just been committed. With
+ * VOUCH the operator may vouch, and SUPPORT also checks which members a leader may count on.
  *
  * Epoch 0 has members 0, 1 and 2. The entry STOP ends it, and epoch 1 has members 0, 1 and 3.
  *
@@ -14,19 +15,28 @@
  * - An old disk is an empty one that has accepted an old ballot again.
  * - A restart that keeps the disk only makes a member do less, which any member is free to do.
  * - So does learning of epoch 1 before meeting one of its ballots, which outrank all of epoch 0.
+ * - So does a member that is gone for good. The operator may vouch whether or not one is.
  * - So does a campaign that is abandoned. Instead, a candidate does not promise, stand or lose its disk.
  */
+
+#ifndef VOUCH
+#define VOUCH 0
+#endif
+#ifndef SUPPORT
+#define SUPPORT 0
+#endif
 
 #define OUT     2
 #define IN      3
 #define NOBODY  9
 #define STOP    15
 
-mtype = { campaigning, leading };
+mtype = { campaigning, leading, abandoned };
 
 typedef Ballot {
   mtype state;              /* 0 while unused */
   bit epoch;
+  byte leader;              /* with SUPPORT: the member that won it, until that loses its disk */
   byte admitted;            /* a bit for each non-voter that has not restarted since the campaign began */
   byte answered, voters;    /* the promises so far, */
   byte best, best_length;   /* and the best log among them */
@@ -49,6 +59,8 @@ byte committed[2];
 byte epoch_start;           /* of epoch 1, or 0 while the change is not committed */
 byte stale = NOBODY;        /* the one member whose disk may be behind what it once said */
 bit released;               /* the change was committed, at a time when neither member that stays was stale */
+byte change_rank;           /* with VOUCH: of the ballot whose votes committed the change */
+bit vouched;                /* from then until all members of epoch 1 have its log, no disk is lost */
 byte losses;
 hidden byte i, j, count;
 
@@ -107,12 +119,25 @@ inline plan_entries(b, k) {
 #define may_lead(n, b, k) (b > 0 && node[n].campaign == b && rank(b) > node[n].promised && \
                            (ballot[b].voters + node[n].voter >= 2 || both_answered(b)) && \
                            (k == 0 || CHANGE && ballot[b].epoch == 0))
+#ifdef ANY_CHANGE_WILL_DO
+#define holds_change(b, k) (ballot[b].epoch == 1 || ends_epoch(b, k))
+#else
+#define holds_change(b, k) (weight(b, k) >= change_rank * 4 + epoch_start)
+#endif
 inline lead(n, b, k) {
   promise(n, b);
-  ballot[b].base = ballot[b].best_length;
-  assert(ballot[b].epoch == 0 || ballot[b].base >= epoch_start);
-  for (i : 0 .. ballot[b].base - 1) { ballot[b].entry[i] = ballot[ballot[b].best].entry[i] }
-  plan_entries(b, k);
+  if
+  :: ballot[b].epoch == 1 && !holds_change(ballot[b].best, ballot[b].best_length) ->
+     /* Only vouching can leave two voters of epoch 1 without the change. The candidate then gives up. */
+     assert(vouched);
+     ballot[b].state = abandoned
+  :: else ->
+     ballot[b].base = ballot[b].best_length;
+     assert(ballot[b].epoch == 0 || ballot[b].base >= epoch_start);
+     for (i : 0 .. ballot[b].base - 1) { ballot[b].entry[i] = ballot[ballot[b].best].entry[i] }
+     plan_entries(b, k);
+     ballot[b].leader = SUPPORT * n
+  fi;
   ballot[b].answered = 0; ballot[b].voters = 0; ballot[b].best = 0; ballot[b].best_length = 0;
   node[n].campaign = 0
 }
@@ -122,7 +147,7 @@ inline lead(n, b, k) {
 #ifdef ANY_TWO_CHANGE_MEMBERS
 #define commits(b, k) two_voted(b, k)
 #else
-#define commits(b, k) (ends_epoch(b, k) -> voted(0, b, k) && voted(1, b, k) : two_voted(b, k))
+#define commits(b, k) (ends_epoch(b, k) && !vouched -> voted(0, b, k) && voted(1, b, k) : two_voted(b, k))
 #endif
 inline count_votes(b) {
   for (count : 1 .. ballot[b].length) {
@@ -132,6 +157,7 @@ inline count_votes(b) {
          assert(committed[i] == 0 || committed[i] == ballot[b].entry[i]);
          committed[i] = ballot[b].entry[i]
        }
+       change_rank = (VOUCH && ends_epoch(b, count) && epoch_start == 0 -> b : change_rank);
        epoch_start = (ends_epoch(b, count) -> count : epoch_start)
     :: else
     fi
@@ -153,6 +179,7 @@ inline drop_settled_votes() {
 #endif
 #define may_accept(n, b, k) (meets(n, b, leading) && rank(b) >= node[n].promised && k >= ballot[b].base && \
                              k <= ballot[b].length && (node[n].accepted != b || k > node[n].length))
+#define in_new_epoch(n) (ballot[node[n].accepted].epoch == 1)
 inline accept(n, b, k) {
   node[n].promised = rank(b);
   node[n].accepted = b;
@@ -166,18 +193,20 @@ inline accept(n, b, k) {
   :: earns_trust(n, b, k) -> node[n].voter = 1; stale = (stale == n -> NOBODY : stale); forget_admissions(n)
   :: else
   fi;
-  released = (released || epoch_start > 0 && stale != 0 && stale != 1)
+  vouched = (vouched && !(in_new_epoch(0) && in_new_epoch(1) && in_new_epoch(IN)));
+  released = (released || epoch_start > 0 && !vouched && stale != 0 && stale != 1)
 }
 
 /* Once released, the removed member does not count as the one that may be stale. */
 #define removed(n) (n == OUT && released)
 /* Members with the same part are alike, so the first loss need only be tried on one of them. */
 #define stands_for_its_kind(n) (losses > 0 || n == 0 || CHANGE && n != 1)
-#define may_lose_disk(n) (losses < LOSSES && idle(n) && (n != IN || epoch_start > 0) && \
+#define may_lose_disk(n) (losses < LOSSES && !vouched && idle(n) && (n != IN || epoch_start > 0) && \
                           (removed(n) || stale == NOBODY || stale == n) && stands_for_its_kind(n))
 inline lose_disk(n) {
   losses++;
   stale = (removed(n) -> stale : n);
+  for (i : 0 .. 3) { ballot[i].leader = (SUPPORT && ballot[i].leader == n -> NOBODY : ballot[i].leader) }
   node[n].promised = 0; node[n].accepted = 0; node[n].length = 0;
 #ifndef AMNESIAC_VOTES
   node[n].voter = 0;
@@ -189,6 +218,42 @@ inline lose_disk(n) {
 #endif
 }
 
+/*
+ * The operator's word is that no disk which will be seen again is stale. Any two votes then commit the
+ * change, and the new member is a voter without being admitted, unless it has voted before.
+ */
+#ifdef VOUCH_FOR_STALE_DISK
+#define may_vouch (VOUCH && !vouched)
+#else
+#define may_vouch (VOUCH && !vouched && stale == NOBODY && !(in_new_epoch(IN) && node[IN].voter))
+#endif
+inline vouch() {
+  vouched = 1;
+  count_votes(0); count_votes(1); count_votes(2); count_votes(3);
+  drop_settled_votes()
+}
+#define may_trust_newcomer (vouched && epoch_start > 0 && !node[IN].voter && idle(IN))
+inline trust_newcomer() { node[IN].voter = 1; forget_admissions(IN) }
+
+/*
+ * A leader resigns unless a member supports it, and only then does the operator step in. So a supporter
+ * must be of use without the third member: it can vote in the leader's ballot, or win it the next one.
+ */
+#define chief(b)         node[ballot[b].leader]
+#define reigns(b)        (ballot[b].leader != NOBODY && chief(b).accepted == b && chief(b).promised == rank(b) && \
+                          !ends_epoch(b, chief(b).length))
+#define follows(n, b)    (node[n].promised == rank(b) || \
+                          chief(b).campaign != 0 && node[n].promised == rank(chief(b).campaign))
+#define can_vote(n, b)   ((node[n].voter || admits(b, n)) && rank(b) >= node[n].promised)
+#ifdef OUTBID_MEMBER_SUPPORTS
+#define counts(n, b)     (node[n].voter || admits(b, n))
+#else
+#define counts(n, b)     (node[n].voter || admits(b, n) && node[n].promised <= rank(b))
+#endif
+#define supports(n, b)   (SUPPORT && meets(n, b, leading) && ballot[b].leader != n && reigns(b) && \
+                          follows(n, b) && counts(n, b))
+#define of_use(n, b)     (can_vote(n, b) || node[n].voter && chief(b).voter)
+
 #define step(guard, action) :: d_step { guard -> action; skip }
 #define steps_with_length(n, b, k) \
   step(may_lead(n, b, k), lead(n, b, k)) \
@@ -197,6 +262,7 @@ inline lose_disk(n) {
   step(may_stand(n, b, 0), stand(n, b, 0)) \
   step(may_stand(n, b, 1), stand(n, b, 1)) \
   step(may_promise(n, b), promise(n, b)) \
+  step(supports(n, b) && !of_use(n, b), assert(false)) \
   steps_with_length(n, b, 0) steps_with_length(n, b, 1) steps_with_length(n, b, 2)
 #define steps_of(n) \
   step(may_lose_disk(n), lose_disk(n)) \
@@ -215,6 +281,8 @@ init {
   fi;
 end:
   do
+  step(may_vouch, vouch())
+  step(may_trust_newcomer, trust_newcomer())
   steps_of(0) steps_of(1) steps_of(2) steps_of(3)
   od
 }

@@ -162,8 +162,8 @@ void Member::lead() {
     if (!best.suffix || !log_.adopt(best.log.ballot, std::move(*best.suffix))) return;
     reign_.reset();
   }
-  // If an operator took a member for gone that was not, it and the new one may both lack the change.
-  if (log_.accepted.epoch < log_.epoch.number && log_.successors() != members()) return;
+  // After a vouch, a member that stays and the new one may both lack the change, or hold an earlier attempt.
+  if (log_.position() < Position{log_.epoch.agreed_in, log_.epoch.start}) return;
   MYELIN_CHECK(won.ballot > promised_ && log_.end() >= log_.epoch.start);
   promised_ = won.ballot;
   log_.claim(won.ballot);

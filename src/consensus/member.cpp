@@ -119,6 +119,7 @@ void Member::send_status(NodeId to) { send(to, Status{.log = log_.position()}); 
 
 // Any member can do this, so a follower need not wait for its own vote to come back as a commit mark.
 void Member::count_votes() {
+  Ballot decisive;
   if (log_.commit < log_.end()) {
     const auto vote_of = [&](NodeId node) {
       return node == options_.self ? disk_.synced().last_vote() : contacts_[node].last.vote;
@@ -135,12 +136,15 @@ void Member::count_votes() {
           vouched() && contains(next, options_.self) && (one == options_.self || other == options_.self);
       const bool may_finish = next.empty() || survives || (contains(next, one) && contains(next, other));
       const LogIndex limit = log_.end() - (may_finish ? 0 : 1);
-      log_.commit = std::max(log_.commit, std::min(limit, committed_by(vote, vote_of(other))));
+      const LogIndex commit = std::min(limit, committed_by(vote, vote_of(other)));
+      if (commit <= log_.commit) continue;
+      log_.commit = commit;
+      decisive = vote.ballot;
     }
   }
   if (log_.stopped() && log_.commit == log_.end()) {
     const NodeId newcomer = *std::ranges::mismatch(log_.successors(), members()).in1;
-    enter({log_.epoch.number + 1, log_.successors(), log_.end(), newcomer});
+    enter({log_.epoch.number + 1, log_.successors(), log_.end(), newcomer, decisive});
   }
 }
 

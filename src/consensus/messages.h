@@ -48,7 +48,8 @@ struct Epoch {
   std::vector<NodeId> members;
   LogIndex start = 0;
   NodeId newcomer = kNoNode;  // joined with this epoch, and is not known to have had a log since
-  MYELIN_FIELDS(number, members, start, newcomer)
+  Ballot agreed_in;           // the votes that committed the change were of this ballot
+  MYELIN_FIELDS(number, members, start, newcomer, agreed_in)
 };
 
 // How far a member's memory of its votes can be relied on.

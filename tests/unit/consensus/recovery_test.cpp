@@ -161,6 +161,27 @@ TEST_F(Recovery, MembersFindEachOtherThoughNoneStoredThatAChangeWasCommitted) {
   EXPECT_TRUE(becomes_healthy() && commits(10));
 }
 
+TEST_F(Recovery, AnEarlierAttemptAtAVouchedChangeDoesNotPassForIt) {
+  isolate(0);
+  ASSERT_TRUE(replace_member(2, 3));
+  // The next leader commits other entries in that place, and then the same change, on the leaving member's
+  // vote.
+  ASSERT_TRUE(run_until([&] { return log(1).leadership() != 0; }, kSecond));
+  ASSERT_TRUE(commits(3));
+  ASSERT_TRUE(replace_member(2, 3));
+  vouch(1);
+  ASSERT_TRUE(run_until([&] { return log(3).members()[2] == 3; }, kSecond));
+  isolate(1);
+  machine(2).lose_power();
+  vouch(3);
+  rejoin(0);
+  run_for(3 * kSecond);
+  EXPECT_THAT(log(0).members(), ElementsAre(0, 1, 3));
+  EXPECT_EQ(leader(), kNoNode);
+  rejoin(1);
+  EXPECT_TRUE(becomes_healthy() && commits(10));
+}
+
 TEST_F(Recovery, CompactionBoundsTheFile) {
   workload.compact_every = 500;
   ASSERT_TRUE(commits(10'000, 20 * kSecond));
