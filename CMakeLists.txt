@@ -21,6 +21,8 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -ffp-
 if(MYELIN_SANITIZE)
   add_compile_options(-fsanitize=${MYELIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${MYELIN_SANITIZE})
+  # As two shared libraries, these cannot both write their reports to a file.
+  string(APPEND CMAKE_EXE_LINKER_FLAGS " -static-libasan -static-libubsan")
 endif()
 
 find_package(PkgConfig REQUIRED)

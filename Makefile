@@ -10,7 +10,7 @@ find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
 CPP_FILES = $(call find_files,src tests benchmarks python,-name '*.cpp' -o -name '*.h')
 PYTHON_SOURCE = $(call find_files,benchmarks python tools examples,-name '*.py')
 
-.PHONY: build demo test lint format wheel clean packages configure configure-python
+.PHONY: build demo test sanitize sanitize-address sanitize-thread lint format wheel clean packages configure configure-python
 
 build: configure
 	cmake --build $(BUILD) --parallel $(JOBS) --target myelin
@@ -25,6 +25,12 @@ test: configure-python
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --timeout 600 --output-on-failure
 	$(wildcard spec/check.sh)
 	env --default-signal=INT,HUP $(VENV)/pytest --numprocesses $(PYTEST_JOBS)
+
+sanitize: sanitize-address sanitize-thread
+
+sanitize-address sanitize-thread: sanitize-%: packages $(VENV)/.installed
+	@tools/install-packages.sh packages-test.txt
+	JOBS=$(JOBS) tools/sanitize.sh $* $(BUILD)/$*
 
 lint: configure-python
 	@echo clang-format && clang-format-19 --dry-run --Werror $(CPP_FILES)
