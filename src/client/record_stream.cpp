@@ -15,6 +15,7 @@ constexpr std::int64_t kBacklog = 512;  // positions behind the limit, past whic
 constexpr Nanos kSilence = 100 * kMillisecond;
 constexpr Nanos kSilenceWithBacklog = 500 * kMillisecond;
 constexpr Nanos kPauseBetweenRounds = 20 * kMillisecond;
+constexpr Nanos kLongestRound = 3 * kSecond;
 constexpr int kMaxDoublings = 3;
 
 std::size_t memory_of(const Piece& piece) {
@@ -142,8 +143,10 @@ void RecordStream::end_round(Outbox& out) {
     return;
   }
   next_round_ = out.now + kPauseBetweenRounds;
-  missed_since_ = std::min(missed_since_, out.now);
-  if (out.now - missed_since_ < patience_for_a_copy()) return;
+  // No one round uses up the patience, since this process may have been paused in it.
+  missed_for_ = missed_at_ == kNever ? 0 : missed_for_ + std::min(out.now - missed_at_, kLongestRound);
+  missed_at_ = out.now;
+  if (missed_for_ < patience_for_a_copy()) return;
   const std::int64_t stop = std::min(round_down(next_, kChunkPositions) + kChunkPositions, limit());
   error_ = "no node has a good copy of " + describe(request_.stream, next_, stop, setup_.model);
 }
@@ -173,7 +176,7 @@ void RecordStream::search_afresh() {
   lacking_.clear();
   rounds_ = 0;
   next_round_ = 0;
-  missed_since_ = kNever;
+  missed_at_ = kNever;
 }
 
 void RecordStream::poll(Outbox& out) {

@@ -74,7 +74,8 @@ class RecordStream {
   std::set<NodeId> lacking_;  // they said that they have no good copy
   int rounds_ = 0;
   Nanos next_round_ = 0;
-  Nanos missed_since_ = kNever;
+  Nanos missed_at_ = kNever;  // the end of the last round, if it was in vain
+  Nanos missed_for_ = 0;
 };
 
 // Such as "module v1, ticks 0 to 4095" or "the input log, entries 7 to 9".

@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass
 
-# Refusals that say nothing about a later attempt with the same sample.
-PASSING_REFUSALS = ("the run ends before", "more than 10 s ahead", "ticks old", "stalled for over a minute")
+# Half of each limit, since the member that refuses may know of fewer seals than the sender.
+FAR_AHEAD = {"more than 10 s ahead": 5000, "stalled for over a minute": 32_768}
+REMEMBERED_TICKS = 65_536
 
 
 @dataclass
@@ -47,7 +48,17 @@ def read_samples(evidence):
     return samples
 
 
-def agrees(sample, status, values):
+def is_out_of_range(sample, newest):
+    """Whether it was refused for its tick, and could rightly be. `newest` is the run's last."""
+    if "ticks old" in sample.reason:
+        return sample.tick < newest - REMEMBERED_TICKS / 2
+    ahead = sample.tick - sample.known_sealed
+    return "the run ends before" in sample.reason or any(
+        reason in sample.reason and ahead > least for reason, least in FAR_AHEAD.items()
+    )
+
+
+def agrees(sample, status, values, newest):
     if sample.kind == "bad":
         return sample.outcome in ("refused", "unanswered")
     if sample.outcome == "accepted":
@@ -56,7 +67,7 @@ def agrees(sample, status, values):
         return status == "late"
     if sample.outcome == "refused" and "already has another sample" in sample.reason:
         return status == "accepted" and values != sample.values
-    return sample.outcome == "unanswered" or any(reason in sample.reason for reason in PASSING_REFUSALS)
+    return sample.outcome == "unanswered" or is_out_of_range(sample, newest)
 
 
 def check_answers(evidence):
@@ -64,7 +75,7 @@ def check_answers(evidence):
     inputs = evidence.inputs()
     for sample in read_samples(evidence):
         logged = inputs.get(sample.slot, (None, None))
-        if not agrees(sample, *logged):
+        if not agrees(sample, *logged, evidence.end):
             yield f"{sample}, but it had {sample.values} and the log has {logged}"
 
 

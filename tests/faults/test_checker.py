@@ -149,6 +149,13 @@ def an_overdue_sample_is_accepted(evidence):
     relog(evidence, sample, "accepted", sample.values)
 
 
+@caught_by(checker.check_answers)
+def a_timely_sample_is_refused_as_far_ahead(evidence):
+    session = longest(evidence, "sensor:bits")
+    last = max(index for index, line in enumerate(session.lines) if line.endswith(",accepted,"))
+    session.lines[last] = session.lines[last].replace(",accepted,", ",refused,it is more than 10 s ahead")
+
+
 @caught_by(checker.check_log_invents_nothing)
 def a_bad_sample_is_logged(evidence):
     sample = sample_told(evidence, "refused", "bad")

@@ -32,9 +32,13 @@ def test_clients_cannot_reach_the_leader(launch):
     leader = rig.node("leader")
     rig.until_burst()
     rig.cluster.cut({CLIENTS}, {leader})
-    rig.until_saving(2000)
+    rig.until_saving(500)
+    # Samples are sent at most 300 ticks early, so the leader can have these only from the other members.
+    unheard = range(rig.newest(), rig.newest() + 1500)
+    rig.until_saving(1500)
     rig.cluster.heal()
-    rig.finish()
+    inputs = rig.finish().inputs()
+    assert any(tick in unheard and status == "accepted" for (_, tick), (status, _) in inputs.items())
 
 
 @pytest.mark.parametrize("copies", [1, 2])

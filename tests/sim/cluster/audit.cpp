@@ -83,8 +83,10 @@ void Audit::check_archive() {
 
 void Audit::check_pruned() const {
   constexpr std::int64_t kLongestKept = 4 * kChunkPositions;
-  // Unpaced, a module that waits for no other writes ticks this far past the saved mark.
-  const Tick ahead = cluster_.setup().options.paced && !cluster_.clocks_stepped() ? 0 : 8 * kChunkTicks;
+  // A module that waits for no other writes ticks past the saved mark: up to its limit, or by a clock's step.
+  constexpr Tick kMostAhead = 8 * kChunkTicks;
+  const Tick stepped = round_down(cluster_.stepped(cluster_.nodes()), kSecond) / kTickLength;
+  const Tick ahead = cluster_.setup().options.paced ? std::min(stepped, kMostAhead) : kMostAhead;
   const std::size_t header = file_header(FileKind::kModuleLog, 0).size();
   const RunId run = cluster_.setup().id;
   for (NodeId node = 0; node < cluster_.nodes(); ++node) {
@@ -92,6 +94,10 @@ void Audit::check_pruned() const {
     const Tick ticks =
         progress().saved - cluster_.mark_at(disk.oldest(layout::module_log(run), header)).saved;
     require(ticks <= kLongestKept + ahead, "n{} keeps a module log that it began {} ticks ago", node, ticks);
+    const auto empty = std::ranges::count_if(disk.sizes(), [&](const auto& file) {
+      return file.first.starts_with(layout::module_log(run)) && file.second <= header;
+    });
+    require(empty <= 1, "n{} keeps {} empty segments of its module log", node, empty);
     if (std::ranges::count(stored_->members(), node) == 0) continue;
     const std::int64_t entries =
         progress().entries - cluster_.mark_at(disk.oldest(layout::input_log(run), header)).entries;

@@ -129,11 +129,10 @@ std::size_t Cluster::machines_left() const {
   return machines.size();
 }
 
-bool Cluster::clocks_stepped() {
+Nanos Cluster::stepped(std::uint32_t machines) {
   Nanos stepped = 0;
-  for (std::uint32_t machine = 0; machine < world_.size(); ++machine)
-    stepped += world_[machine].clock().stepped();
-  return stepped > kSecond;
+  for (std::uint32_t machine = 0; machine < machines; ++machine) stepped += world_[machine].clock().stepped();
+  return stepped;
 }
 
 void Cluster::destroy(NodeId node) {

@@ -43,8 +43,8 @@ class Cluster {
   std::size_t machines_left() const;
   // A machine that went for good and has not been replaced yet, if any.
   NodeId last_gone() const { return degraded != kNoNode && gone(degraded) ? degraded : kNoNode; }
-  // Then a paced run may race ahead, and a client may be far off in its idea of the time.
-  bool clocks_stepped();
+  // By how much the clocks of the first `machines` have been stepped, together.
+  Nanos stepped(std::uint32_t machines);
   // The last to send a bulletin.
   NodeId leader() const { return leader_; }
   // The newest that any node has shown.

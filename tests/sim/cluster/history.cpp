@@ -148,6 +148,9 @@ const History::Offered& History::offered(std::uint32_t sensor, Tick tick,
 // Where the run waits for its sensor, it may seal no tick without the sample.
 void History::check_none_skipped(std::uint32_t sensor) const {
   const InputLog::Sensor& logged = log_.sensors()[sensor];
+  // A stop leaves unsealed what would not have acted yet.
+  require(logged.sealed + setup_.model.sensors[sensor].delay >= saved_, "tick {} was never sealed",
+          logged.sealed);
   for (Tick tick = setup_.options.first_tick; tick < std::min(saved_, logged.sealed); ++tick) {
     const Kind kind = kind_in_step(setup_.options.sensor_modes[sensor], tick);
     require(logged.accepted.contains(tick) == (kind == Kind::kSample) &&

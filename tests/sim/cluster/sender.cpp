@@ -42,9 +42,10 @@ void Sender::send(Client& client, msg::Offer offer, bool valid) {
     const bool error = answer->outcome == Outcome::kError;
     require(valid || error, "an invalid sample for tick {} was no error", tick);
     // Not for good: a resume may move the end.
-
     if (error && answer->error.starts_with("the run ends")) return forget_unsealed();
-    if (error && answer->error.ends_with("ahead") && cluster_.clocks_stepped()) return;
+    const bool far_off =
+        cluster_.stepped(cluster_.world().size()) > msg::kMaxTicksAhead * kTickLength * 9 / 10;
+    if (error && answer->error.ends_with("ahead") && far_off) return;
     require(!valid || !error || is_contested(tick), "the sample for tick {} was refused: {}", tick,
             answer->error);
     if (valid && offer.kind != Kind::kNothing)

@@ -2,8 +2,10 @@
 
 #include <numeric>
 
+#include "consensus/log_file.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/violation.h"
+#include "store/layout.h"
 
 namespace myelin::sim {
 namespace {
@@ -106,6 +108,14 @@ void Trial::wait_for_next_storm() {
 // nothing computed.
 void Trial::repeat_failed_launch() {
   if (world().run_until([&] { return cluster_.progress().clock != 0; }, kLongestStall)) return;
+  const Setup& setup = cluster_.setup();
+  const auto lacks_a_log = [&](NodeId node) {
+    const auto state =
+        consensus::LogFile(layout::input_log(setup.id), setup.id).load(world()[node].files()).state;
+    return !state || state->standing == consensus::Standing::kBlank;
+  };
+  require(std::ranges::count_if(setup.plan.members, lacks_a_log) >= 2,
+          "two founders have a log, but none leads");
   cluster_.note("launch failed, and was repeated");
   operator_.machine().kill();
   for (NodeId node = 0; node < cluster_.nodes(); ++node) {

@@ -66,8 +66,8 @@ Nanos Reader::act(Client& client, Nanos now) {
       drain(cursor);
       if (!cursor.stream->finished()) continue;
     } catch (const RunError& error) {
-      require(may_be_refused(), "a reader was refused: {}", error.what());
-      if (cluster_.may_fail) refusals_[cursor.id] = error.what();
+      require(cluster_.may_fail, "a reader was refused: {}", error.what());
+      refusals_[cursor.id] = error.what();
     }
     cursor.stream.reset();
     cursor.reopen = now + kReopenAfter;
@@ -116,7 +116,7 @@ Nanos Motor::act(Client& client, Nanos now) {
     }
     if (!stream_->finished()) return now + kReopenAfter;
   } catch (const RunError& error) {
-    require(may_be_refused(), "an actuator's client was refused: {}", error.what());
+    require(cluster_.may_fail, "an actuator's client was refused: {}", error.what());
   }
   stream_.reset();
   return reopen_ = now + kReopenAfter;

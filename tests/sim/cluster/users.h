@@ -25,9 +25,6 @@ class User {
   // Drops whatever belongs to the client, which is about to go.
   virtual void forget() = 0;
 
-  // A client gives up on an ended run after some seconds, which a step of its clock can use up.
-  bool may_be_refused() { return cluster_.may_fail || machine_.clock().stepped() > kSecond; }
-
   Cluster& cluster_;
 
  private:
