@@ -19,6 +19,7 @@ struct [[gnu::packed]] FileHeader {
 
 struct [[gnu::packed]] RecordHeader {
   std::uint32_t size = 0;
+  std::uint32_t size_check = 0;  // without it, a damaged size would pass for a write that was cut short
   Digest checksum = 0;
 };
 
@@ -39,6 +40,10 @@ Digest checksum_of(const FileHeader& header, Digest salt) {
   return hash(raw(header).first(offsetof(FileHeader, checksum)), salt);
 }
 
+std::uint32_t check_of(std::uint32_t size, Digest salt) {
+  return static_cast<std::uint32_t>(hash(raw(size), salt));
+}
+
 }  // namespace
 
 Bytes file_header(FileKind kind, Digest salt) {
@@ -49,7 +54,8 @@ Bytes file_header(FileKind kind, Digest salt) {
 
 void append_record(Bytes& file, ByteView record, Digest salt) {
   MYELIN_CHECK(record.size() <= UINT32_MAX);
-  append(file, raw(RecordHeader{static_cast<std::uint32_t>(record.size()), hash(record, salt)}));
+  const auto size = static_cast<std::uint32_t>(record.size());
+  append(file, raw(RecordHeader{size, check_of(size, salt), hash(record, salt)}));
   append(file, record);
 }
 
@@ -66,6 +72,7 @@ ScannedFile scan_records(ByteView file, FileKind kind, Digest salt) {
     scanned.torn = file.size() < sizeof(RecordHeader);
     if (scanned.torn) return scanned;
     const auto record = take<RecordHeader>(file);
+    if (record.size_check != check_of(record.size, salt)) return scanned;
     scanned.torn = record.size > file.size();
     if (scanned.torn || hash(file.first(record.size), salt) != record.checksum) return scanned;
     scanned.records.push_back(file.first(record.size));

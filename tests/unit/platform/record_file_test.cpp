@@ -43,11 +43,12 @@ TEST_F(RecordFile, AFileCutAnywhereKeepsItsWholeRecords) {
   }
 }
 
-TEST_F(RecordFile, EveryFlippedBitIsNoticed) {
+TEST_F(RecordFile, EveryFlippedBitIsDamageAndNotATornWrite) {
   for (std::size_t bit = 0; bit < file.size() * 8; ++bit) {
     Bytes damaged = file;
     damaged[bit / 8] ^= 1 << bit % 8;
-    EXPECT_FALSE(scan(damaged, bit / 8).whole);
+    const ScannedFile scanned = scan(damaged, bit / 8);
+    EXPECT_FALSE(scanned.whole || scanned.torn) << bit;
   }
 }
 
