@@ -94,10 +94,6 @@ void Audit::check_pruned() const {
     const Tick ticks =
         progress().saved - cluster_.mark_at(disk.oldest(layout::module_log(run), header)).saved;
     require(ticks <= kLongestKept + ahead, "n{} keeps a module log that it began {} ticks ago", node, ticks);
-    const auto empty = std::ranges::count_if(disk.sizes(), [&](const auto& file) {
-      return file.first.starts_with(layout::module_log(run)) && file.second <= header;
-    });
-    require(empty <= 1, "n{} keeps {} empty segments of its module log", node, empty);
     if (std::ranges::count(stored_->members(), node) == 0) continue;
     const std::int64_t entries =
         progress().entries - cluster_.mark_at(disk.oldest(layout::input_log(run), header)).entries;

@@ -6,6 +6,7 @@
 #include "sim/cluster/audit.h"
 #include "sim/cluster/violation.h"
 #include "store/layout.h"
+#include "store/node_files.h"
 
 namespace myelin::sim {
 namespace {
@@ -105,17 +106,20 @@ void Trial::wait_for_next_storm() {
 }
 
 // Faults on two members before they have a log look like two lost disks. `myelin run` then gives up, with
-// nothing computed.
+// nothing computed, as it does if a founder cannot store the run.
 void Trial::repeat_failed_launch() {
   if (world().run_until([&] { return cluster_.progress().clock != 0; }, kLongestStall)) return;
   const Setup& setup = cluster_.setup();
-  const auto lacks_a_log = [&](NodeId node) {
-    const auto state =
-        consensus::LogFile(layout::input_log(setup.id), setup.id).load(world()[node].files()).state;
-    return !state || state->standing == consensus::Standing::kBlank;
-  };
-  require(std::ranges::count_if(setup.plan.members, lacks_a_log) >= 2,
-          "two founders have a log, but none leads");
+  const consensus::LogFile log(layout::input_log(setup.id), setup.id);
+  bool refused = false;
+  int blank = 0;
+  for (const NodeId node : setup.plan.members) {
+    Files& files = world()[node].files();
+    const auto state = log.load(files).state;
+    refused |= read_current_run(files) != setup.id;
+    blank += !state || state->standing == consensus::Standing::kBlank ? 1 : 0;
+  }
+  require(refused || blank >= 2, "every founder has the run and two have a log, but none leads");
   cluster_.note("launch failed, and was repeated");
   operator_.machine().kill();
   for (NodeId node = 0; node < cluster_.nodes(); ++node) {
