@@ -1,6 +1,10 @@
 // Prints what the real host's messages, timers, jobs and parallel loops cost on this machine.
 #include <fmt/core.h>
 
+#include <cmath>
+#include <cstring>
+#include <deque>
+
 #include "unit/platform/harness.h"
 
 namespace myelin {
@@ -26,9 +30,9 @@ class Series {
     filled_.get_future().wait();
     node_.call([&] { node_.on_poll = [] { return kNever; }; });
     std::ranges::sort(times_);
-    const auto at = [&](std::size_t percent) { return times_[(kSamples - 1) * percent / 100] / 1e3; };
-    fmt::print("{:46} p50 {:7.1f}  p99 {:7.1f}  max {:7.1f}  CPU {:7.1f} us\n", name, at(50), at(99), at(100),
-               (node_.host->cpu_used() - cpu_) / 1e3 / kSamples);
+    const auto at = [&](double percent) { return times_[std::lround((kSamples - 1) * percent / 100)] / 1e3; };
+    fmt::print("{:46} p50 {:7.1f}  p99 {:7.1f}  p99.9 {:7.1f}  max {:7.1f}  CPU {:7.1f} us\n", name, at(50),
+               at(99), at(99.9), at(100), (node_.host->cpu_used() - cpu_) / 1e3 / kSamples);
   }
 
  private:
@@ -72,7 +76,7 @@ void timers(Process& node, const std::string& name, const std::function<void()>&
   });
 }
 
-void round_trips(Process& node, const std::string& name) {
+void round_trips(Process& node, const std::string& name, Channel channel) {
   Series series(node);
   Nanos sent = 0;
   series.run(name, [&] {
@@ -81,8 +85,30 @@ void round_trips(Process& node, const std::string& name) {
       series.add(node.host->now() - sent);
     }
     sent = node.host->now();
-    if (!series.full()) node.host->send(1, Channel::kUrgent, Bytes(300));
+    if (!series.full()) node.host->send(1, channel, Bytes(300, static_cast<std::uint8_t>(channel)));
     return kNever;
+  });
+}
+
+// Sends the time every `period`, and takes how old each is when it, or a later one, comes back.
+void lossy_echoes(Process& node, const std::string& name, Channel channel, Nanos period) {
+  const Partition lossy(0.01);
+  Series series(node);
+  std::deque<Nanos> unanswered;
+  Nanos due = 0;
+  series.run(name, [&] {
+    const Nanos now = node.host->now();
+    for (const Bytes& echo : std::exchange(node.heard[1], {})) {
+      Nanos sent = 0;
+      std::memcpy(&sent, &echo[1], sizeof sent);
+      for (; !unanswered.empty() && unanswered.front() <= sent; unanswered.pop_front())
+        series.add(now - unanswered.front());
+    }
+    if (now < due) return due;
+    Bytes message(300, static_cast<std::uint8_t>(channel));
+    std::memcpy(&message[1], &unanswered.emplace_back(now), sizeof now);
+    node.host->send(1, channel, std::move(message));
+    return due = now + period;
   });
 }
 
@@ -119,14 +145,16 @@ struct Bench : Cluster {
     echo.call([&] {
       echo.on_poll = [&] {
         for (Bytes& message : std::exchange(echo.heard[0], {})) {
-          if (message.size() < 1000) echo.host->send(0, Channel::kUrgent, std::move(message));
+          const auto channel = Channel{message[0]};
+          if (message.size() < 1000) echo.host->send(0, channel, std::move(message));
         }
         return kNever;
       };
     });
-    round_trips(node, "round trip of 300 bytes");
+    round_trips(node, "round trip of 300 bytes", Channel::kUrgent);
+    round_trips(node, "the same as a datagram", Channel::kDatagram);
     node.call([&] { node.host->impair_links({.delay = 300 * kMicrosecond}); });
-    round_trips(node, "the same, delayed by 300 us");
+    round_trips(node, "the same, delayed by 300 us", Channel::kDatagram);
     node.call([&] { node.host->impair_links({}); });
 
     timers(node, "lateness of a timer", [] {});
@@ -134,10 +162,28 @@ struct Bench : Cluster {
       if (node.host->backlog(1, Channel::kBulk) == 0) node.host->send(1, Channel::kBulk, Bytes(16 << 20));
     });
 
+    crowds(node);
+
     jobs(node, 16, 10 * kMicrosecond, 1);
     jobs(node, 8, 400 * kMicrosecond, 1);
     jobs(node, 1, 800 * kMicrosecond, wide.compute_threads);
     empty_loops(node, wide.compute_threads);
+
+    lossy_echoes(node, "round trip each 1 ms, with 1% lost each way", Channel::kUrgent, kMillisecond);
+    lossy_echoes(node, "the same each 8 ms", Channel::kUrgent, 8 * kMillisecond);
+    lossy_echoes(node, "the same as a datagram", Channel::kDatagram, 8 * kMillisecond);
+  }
+
+  void crowds(Process& node) {
+    const std::jthread callers([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        std::deque<Process> clients;
+        for (int count = 0; count < 20; ++count) clients.emplace_back(options(kNoNode));
+        for (Process& client : clients) client.send(0, {});
+        std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      }
+    });
+    timers(node, "the same, while 20 callers at a time connect", [] {});
   }
 };
 

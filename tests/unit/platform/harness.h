@@ -107,11 +107,17 @@ inline std::vector<int> open_sockets() {
   return numbers;
 }
 
-// While it lives, this process's TCP sockets silently lose all that arrives for them.
+// While it lives, this process's sockets silently lose all that arrives for them, or a share of it.
 struct Partition {
-  Partition() {
-    sock_filter drop{.code = BPF_RET | BPF_K};
-    set_on_all(SO_ATTACH_FILTER, sock_fprog{1, &drop});
+  explicit Partition(double share = 1) {
+    const auto threshold = static_cast<std::uint32_t>(share * UINT32_MAX);
+    std::array<sock_filter, 4> program{{
+        {BPF_LD | BPF_W | BPF_ABS, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM)},
+        {BPF_JMP | BPF_JGT | BPF_K, 1, 0, threshold},
+        {BPF_RET | BPF_K, 0, 0, 0},
+        {BPF_RET | BPF_K, 0, 0, UINT32_MAX},
+    }};
+    set_on_all(SO_ATTACH_FILTER, sock_fprog{program.size(), program.data()});
   }
   ~Partition() { set_on_all(SO_DETACH_FILTER, {}); }
 
@@ -120,7 +126,7 @@ struct Partition {
       int protocol = 0;
       socklen_t size = sizeof protocol;
       ::getsockopt(number, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
-      if (number > STDERR_FILENO && protocol == IPPROTO_TCP)
+      if (number > STDERR_FILENO && (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP))
         ::setsockopt(number, SOL_SOCKET, option, &program, sizeof program);
     }
   }
