@@ -12,8 +12,12 @@ constexpr int kMessagesPerSlice = 64;
 
 }  // namespace
 
-Connection::Connection(Socket socket, const TlsContext& tls, Side side)
-    : socket_(std::move(socket)), deadline_(socket_.get_executor()), tls_(tls, side) {
+Connection::Connection(Socket socket, const TlsContext& tls, HandshakeThread& handshakes, Side side)
+    : socket_(std::move(socket)),
+      deadline_(socket_.get_executor()),
+      handshakes_(handshakes),
+      tls_(tls, side),
+      side_(side) {
   socket_.non_blocking(true);
   tune(socket_, tolerance_);
 }
@@ -25,7 +29,7 @@ void Connection::start(Opening opening) {
   deadline_.async_wait([self = shared_from_this()](std::error_code cancelled) {
     if (!cancelled && !self->established()) self->close("no answer to the handshake");
   });
-  asio::post(socket_.get_executor(), [self = shared_from_this()] { self->digest(); });
+  side_ == Side::kCaller ? shake_hands() : read();
 }
 
 void Connection::greet(const Greeting& greeting) {
@@ -51,6 +55,7 @@ void Connection::close(const std::string& reason) {
 }
 
 void Connection::abandon() {
+  abandoned_ = true;
   std::error_code ignored;
   socket_.close(ignored);
   deadline_.cancel();
@@ -64,8 +69,33 @@ void Connection::read() {
           return;
         }
         self->tls_.feed(ByteView(self->received_).first(size));
-        self->digest();
+        self->secured_ ? self->digest() : self->shake_hands();
       });
+}
+
+void Connection::shake_hands() {
+  tls_lent_ = true;
+  handshakes_.submit([self = shared_from_this(), home = socket_.get_executor()]() mutable {
+    bool secured = false;
+    std::string failure;
+    try {
+      // Or a flood of callers that have been turned away would pile up here.
+      secured = !self->abandoned_ && self->tls_.handshake();
+    } catch (const DecodeError& error) {
+      failure = error.what();
+    }
+    asio::post(home, [self = std::move(self), secured, failure] { self->finish_step(secured, failure); });
+  });
+}
+
+void Connection::finish_step(bool secured, const std::string& failure) {
+  tls_lent_ = false;
+  if (!socket_.is_open()) return;
+  secured_ = secured;
+  if (secured && opening_.secured) opening_.secured();
+  write();  // after a failure too: the alert tells a caller with the wrong key why
+  if (!failure.empty()) return close(failure);
+  secured ? digest() : read();
 }
 
 // Works through what was last read, then reads on.
@@ -73,14 +103,8 @@ void Connection::digest() {
   if (!socket_.is_open()) return;
   bool more = false;
   try {
-    if (!secured_) {
-      secured_ = tls_.handshake();
-      if (secured_ && opening_.secured) opening_.secured();
-      write();
-    }
-    more = secured_ && deliver_some();
+    more = deliver_some();
   } catch (const DecodeError& error) {
-    if (!secured_) write();  // the alert tells a caller with the wrong key why
     close(error.what());
   }
   if (!socket_.is_open()) return;
@@ -119,7 +143,7 @@ void Connection::flush() {
 }
 
 void Connection::write() {
-  if (awaiting_room_ || !socket_.is_open()) return;
+  if (awaiting_room_ || tls_lent_ || !socket_.is_open()) return;
   Bytes& output = tls_.output();
   while (!queue_.empty() && output.size() < kSliceBytes) {
     const ByteView record = queue_.front(kTlsRecordBytes);

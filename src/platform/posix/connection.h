@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
 #include "platform/posix/framing.h"
 #include "platform/posix/greeting.h"
+#include "platform/posix/handshake_thread.h"
 #include "platform/posix/socket.h"
 #include "platform/posix/tls.h"
 
@@ -23,7 +25,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     OnClosed closed;
   };
 
-  Connection(Socket socket, const TlsContext& tls, Side side);
+  Connection(Socket socket, const TlsContext& tls, HandshakeThread& handshakes, Side side);
 
   // Calls no handler before it returns.
   void start(Opening opening);
@@ -48,12 +50,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   static constexpr std::size_t kSliceBytes = 64 << 10;
 
   void read();
+  void shake_hands();
+  void finish_step(bool secured, const std::string& failure);
   void digest();
   bool deliver_some();
   void write();
 
   Socket socket_;
   Timer deadline_;
+  HandshakeThread& handshakes_;
   TlsSession tls_;
   Opening opening_;
   OnMessage on_message_;
@@ -64,6 +69,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue queue_;
   MessageReader reader_;
   ByteView plaintext_;  // decrypted, and not yet given to reader_
+  Side side_;
+  std::atomic<bool> abandoned_ = false;
+  bool tls_lent_ = false;  // to the handshake thread
   bool secured_ = false;
   bool greeted_ = false;
   bool awaiting_room_ = false;

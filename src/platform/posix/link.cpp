@@ -18,7 +18,6 @@ Link::Link(Station& station, NodeId node, Channel channel, const Address& addres
       address_(address),
       channel_(channel),
       tolerance_(channel == Channel::kUrgent ? kUrgentTolerance : kBulkTolerance),
-      delay_timer_(station.io),
       dialer_(
           station.io, address, [this](Socket socket) { call(std::move(socket)); },
           [this](const std::string& reason) { fail(reason); }) {}
@@ -41,29 +40,17 @@ bool Link::push(Channel channel, Bytes message) {
   return first;
 }
 
-void Link::flush(Nanos delay) {
-  if (delay == 0 && delayed_.empty()) {
-    transmit(pushed_);
-    return;
-  }
+void Link::flush(std::optional<Clock::time_point> due) {
+  if (!due && delayed_.empty()) return transmit(pushed_);
   delayed_bytes_ += pushed_.bytes();
-  delayed_.emplace_back(Clock::now() + std::chrono::nanoseconds(delay)).batch.splice(pushed_);
-  if (delayed_.size() == 1) await_delayed();
+  (due ? delayed_.emplace_back(*due) : delayed_.back()).batch.splice(pushed_);
 }
 
-void Link::await_delayed() {
-  delay_timer_.expires_at(delayed_.front().due);
-  delay_timer_.async_wait([this](std::error_code) {
-    Batch due;
-    for (const auto time = Clock::now(); !delayed_.empty() && delayed_.front().due <= time;
-         delayed_.pop_front()) {
-      due.splice(delayed_.front().batch);
-    }
-    delayed_bytes_ -= due.bytes();
-    transmit(due);
-    if (station_.packets) station_.packets->flush();
-    if (!delayed_.empty()) await_delayed();
-  });
+void Link::release(Clock::time_point time) {
+  for (; !delayed_.empty() && delayed_.front().due <= time; delayed_.pop_front()) {
+    delayed_bytes_ -= delayed_.front().batch.bytes();
+    transmit(delayed_.front().batch);
+  }
 }
 
 std::size_t Link::backlog() const {
@@ -99,7 +86,7 @@ void Link::transmit(SendQueue& messages) {
 }
 
 void Link::call(Socket socket) {
-  call_ = std::make_shared<Connection>(std::move(socket), station_.tls, Side::kCaller);
+  call_ = std::make_shared<Connection>(std::move(socket), station_.tls, station_.handshakes, Side::kCaller);
   call_->start({
       .secured =
           [this] {

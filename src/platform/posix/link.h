@@ -13,6 +13,7 @@ namespace myelin::posix {
 struct Station {
   asio::io_context& io;
   TlsContext tls;
+  HandshakeThread handshakes;
   NodeId self = kNoNode;
   std::uint64_t incarnation = 0;
   std::function<void(Peer, ByteView)> received;
@@ -35,9 +36,10 @@ class Link {
 
   // True for the first message since the last flush().
   bool push(Channel channel, Bytes message);
-  // Sends what was pushed, `delay` from now and after all earlier messages. Packets are only added to the
-  // station's socket, which the caller flushes.
-  void flush(Nanos delay);
+  // Sends what was pushed, or with `due` holds it for release(). It never overtakes earlier messages.
+  // Both only add packets to the station's socket, which the caller flushes.
+  void flush(std::optional<Clock::time_point> due);
+  void release(Clock::time_point time);
   std::size_t backlog() const;
 
   // The node has called us.
@@ -64,7 +66,6 @@ class Link {
     Batch batch;
   };
 
-  void await_delayed();
   void transmit(Batch& batch);
   void transmit(SendQueue& messages);
   void call(Socket socket);
@@ -83,7 +84,6 @@ class Link {
   Batch pushed_;
   std::deque<Delayed> delayed_;
   std::size_t delayed_bytes_ = 0;
-  Timer delay_timer_;
   SendQueue unconnected_;
 
   Dialer dialer_;

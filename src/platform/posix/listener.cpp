@@ -15,8 +15,9 @@ constexpr auto kPauseAfterError = std::chrono::milliseconds(10);
 
 }  // namespace
 
-Listener::Listener(asio::io_context& io, const Address& address, const TlsContext& tls, OnCall on_call)
-    : acceptor_(io), pause_(io), tls_(tls), on_call_(std::move(on_call)) {
+Listener::Listener(asio::io_context& io, const Address& address, const TlsContext& tls,
+                   HandshakeThread& handshakes, OnCall on_call)
+    : acceptor_(io), pause_(io), tls_(tls), handshakes_(handshakes), on_call_(std::move(on_call)) {
   try {
     // On its own machine a name often stands for a loopback address, which no other machine could reach.
     auto local = literal_address(address.host);
@@ -57,8 +58,8 @@ void Listener::admit(Socket socket) {
   // The oldest gives way, so that idle sockets cannot lock out a caller that has the key.
   if (strangers_.size() == kMaxStrangers) strangers_.front()->close("too many handshakes at once");
   close_on_exec(socket.native_handle());
-  const auto place = strangers_.insert(strangers_.end(),
-                                       std::make_shared<Connection>(std::move(socket), tls_, Side::kCallee));
+  const auto place = strangers_.insert(
+      strangers_.end(), std::make_shared<Connection>(std::move(socket), tls_, handshakes_, Side::kCallee));
   (*place)->start({
       .greeted =
           [this, place](const Greeting& greeting) {

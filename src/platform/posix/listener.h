@@ -14,7 +14,8 @@ class Listener {
   using OnCall = std::function<void(const std::shared_ptr<Connection>&, const Greeting&)>;
 
   // Throws RunError if the address cannot be had.
-  Listener(asio::io_context& io, const Address& address, const TlsContext& tls, OnCall on_call);
+  Listener(asio::io_context& io, const Address& address, const TlsContext& tls, HandshakeThread& handshakes,
+           OnCall on_call);
 
   asio::ip::address address() const { return acceptor_.local_endpoint().address(); }
 
@@ -25,6 +26,7 @@ class Listener {
   asio::basic_socket_acceptor<asio::ip::tcp, Executor> acceptor_;
   Timer pause_;
   const TlsContext& tls_;
+  HandshakeThread& handshakes_;
   OnCall on_call_;
   std::list<std::shared_ptr<Connection>> strangers_;  // oldest first
 };

@@ -27,9 +27,11 @@ Network::Network(asio::io_context& io, const HostOptions& options, std::uint64_t
                .note_error = std::bind_front(&Network::note_error, this)},
       links_(addresses_.size()),
       packet_watch_(io),
+      delay_timer_(io),
       errors_(addresses_.size()) {
   if (options.self == kNoNode) return;
-  listener_.emplace(io, addresses_.at(options.self), station_.tls, std::bind_front(&Network::answer, this));
+  listener_.emplace(io, addresses_.at(options.self), station_.tls, station_.handshakes,
+                    std::bind_front(&Network::answer, this));
   open_packet_socket({listener_->address(), addresses_[options.self].port});
 }
 
@@ -86,14 +88,33 @@ void Network::send(Peer to, Channel channel, Bytes message) {
 
 // A connection may close here, and its handler send more, so the lists can grow meanwhile.
 void Network::flush() {
+  // One delay for the whole turn, so that its packets share a system call as they do without one.
+  std::optional<Clock::time_point> due;
+  if (delay_.max() > 0 && !unflushed_links_.empty())
+    due = Clock::now() + std::chrono::nanoseconds(delay_(random_));
+  const bool earliest = due && (delayed_.empty() || *due < delayed_.begin()->first);
   for (std::size_t index = 0; index < unflushed_links_.size(); ++index) {
-    unflushed_links_[index]->flush(delay_(random_));
+    if (due) delayed_.emplace(*due, unflushed_links_[index]);
+    unflushed_links_[index]->flush(due);
   }
+  if (earliest) await_delayed();
   unflushed_links_.clear();
   if (station_.packets) station_.packets->flush();
   for (const Peer peer : std::exchange(unflushed_clients_, {})) {
     if (const auto client = clients_.find(peer); client != clients_.end()) client->second->flush();
   }
+}
+
+void Network::await_delayed() {
+  delay_timer_.expires_at(delayed_.begin()->first);
+  delay_timer_.async_wait([this](std::error_code moved) {
+    if (moved) return;
+    const auto now = Clock::now();
+    for (; !delayed_.empty() && delayed_.begin()->first <= now; delayed_.erase(delayed_.begin()))
+      delayed_.begin()->second->release(now);
+    if (station_.packets) station_.packets->flush();
+    if (!delayed_.empty()) await_delayed();
+  });
 }
 
 std::size_t Network::backlog(Peer to, Channel channel) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <random>
 #include <unordered_map>
@@ -29,6 +30,7 @@ class Network {
   void open_packet_socket(const PacketSocket::Endpoint& local);
   void receive_packet(std::span<std::uint8_t> packet);
   void watch_packets();
+  void await_delayed();
   void answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting);
   void admit_client(const std::shared_ptr<Connection>& connection);
   void note_error(NodeId node, const std::string& reason);
@@ -46,6 +48,8 @@ class Network {
   std::vector<Link*> unflushed_links_;
   std::vector<Peer> unflushed_clients_;
   std::uniform_int_distribution<Nanos> delay_{0, 0};
+  std::multimap<Clock::time_point, Link*> delayed_;
+  Timer delay_timer_;
 
   std::mutex errors_mutex_;
   std::vector<std::string> errors_;
