@@ -1,4 +1,4 @@
-// A host on a real machine: TCP with TLS under a shared key, a compute pool and disk threads.
+// A host on a real machine: TCP and UDP, encrypted under a shared key, a compute pool and disk threads.
 #pragma once
 
 #include <filesystem>

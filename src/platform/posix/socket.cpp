@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
+#include <array>
+
 namespace myelin::posix {
 namespace {
 
 constexpr int kTcpRtoMinUs = 45;  // Linux 6.15; older kernels refuse it and keep their 200 ms
-constexpr int kLeastResendWaitUs = 20'000;
+// A kernel refuses less than two ticks of its own clock, so the last that it takes holds.
+constexpr std::array kLeastResendWaitsUs{20'000, 8'000};
 
 }  // namespace
 
@@ -19,7 +22,8 @@ void tune(Socket& socket, const Tolerance& tolerance) {
   const int descriptor = socket.native_handle();
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(tolerance.silence.count()));
-  set_option(descriptor, IPPROTO_TCP, kTcpRtoMinUs, kLeastResendWaitUs);
+  for (const int wait : kLeastResendWaitsUs) set_option(descriptor, IPPROTO_TCP, kTcpRtoMinUs, wait);
+  set_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);

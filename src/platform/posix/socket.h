@@ -25,12 +25,14 @@ struct Tolerance {
   int bytes_per_second = 0;  // between machines; 0 for no limit
 };
 
+// Sent at once, a new holder's blocks or a reader's chunks would queue ahead of the frames on the same wire.
+inline constexpr int kBulkBytesPerSecond = 25'000'000;
+
 // Dialling again finds a healed network sooner than TCP's doubling waits do.
 inline constexpr Tolerance kUrgentTolerance{std::chrono::seconds(1), 64 << 20};
-// Sent at once, a new holder's blocks would queue ahead of the frames on the same wire.
-inline constexpr Tolerance kBulkTolerance{std::chrono::seconds(3), 256 << 20, 25'000'000};
+inline constexpr Tolerance kBulkTolerance{std::chrono::seconds(3), 256 << 20, kBulkBytesPerSecond};
 // A reader of the record may stop to think.
-inline constexpr Tolerance kClientTolerance{std::chrono::seconds(30), 64 << 20};
+inline constexpr Tolerance kClientTolerance{std::chrono::seconds(30), 64 << 20, kBulkBytesPerSecond};
 
 // A failure is ignored: a connection that is already broken refuses options, and its next read says why.
 void set_option(int descriptor, int level, int name, int value);
