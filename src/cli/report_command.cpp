@@ -10,12 +10,19 @@
 namespace myelin {
 namespace {
 
+constexpr std::size_t kNameWidth = 22;
+
 std::string readable(const nlohmann::ordered_json& figure) {
   if (figure.is_null() || figure.empty()) return "-";
   if (figure.is_number_float()) return fmt::format("{:.3f}", figure.get<double>());
   if (figure.is_string()) return figure.get<std::string>();
-  if (!figure.is_object()) return figure.dump();
+  if (figure.is_primitive()) return figure.dump();
   std::vector<std::string> parts;
+  if (figure.is_array()) {
+    for (const auto& item : figure) parts.push_back(readable(item));
+    return fmt::format(
+        "{}", fmt::join(parts, figure.front().is_object() ? "\n" + std::string(kNameWidth, ' ') : " -> "));
+  }
   for (const auto& [name, value] : figure.items()) parts.push_back(name + " " + readable(value));
   return fmt::format("{}", fmt::join(parts, ", "));
 }
@@ -27,7 +34,8 @@ void add_report_command(CLI::App& app) {
   const auto print = [as_json](const RunFolder& run) {
     const nlohmann::ordered_json report = run_report(run);
     if (*as_json) return print_json(report);
-    for (const auto& [name, figure] : report.items()) fmt::print("{:<22}{}\n", name, readable(figure));
+    for (const auto& [name, figure] : report.items())
+      fmt::print("{:<{}}{}\n", name, kNameWidth, readable(figure));
   };
   add_reading_command(app, "report", "Print a run's counts and timing", print)
       .add_flag("--json", *as_json, "As one JSON object");

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "client/log_reader.h"
 #include "client/node_loads.h"
+#include "client/overrun_causes.h"
 
 namespace myelin {
 namespace {
@@ -78,9 +79,11 @@ Json run_report(const RunFolder& folder) {
   LogReader log(folder, false);
   LoggedTiming timing(setup);
   NodeLoads loads(setup);
+  OverrunCauses causes(setup);
   while (const auto entry = log.next()) {
     timing.add(*entry);
     loads.add(*entry);
+    causes.add(*entry);
   }
 
   const Totals& totals = log.progress().totals;
@@ -104,6 +107,7 @@ Json run_report(const RunFolder& folder) {
     rover.erase(kLateness);
   }
   report["most_overruns"] = most_overruns(setup.model, timing.overruns());
+  causes.describe(report);
   loads.describe(report);
   if (!rover.empty()) report["rover"] = std::move(rover);
   return report;

@@ -166,7 +166,7 @@ bool Coordinator::ready_to_start() const {
 Entry Coordinator::next_saved_mark() {
   const Progress& progress = ledger_.progress();
   if (progress.over()) return {};
-  Entry entry = next_save(context_, progress, census_);
+  Entry entry = next_save(context_, progress, census_, inquest_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr && (save->to == progress.end || context_.now >= usage_at_)) {
     usage_at_ = context_.now + kUsageGap;

@@ -2,6 +2,7 @@
 
 #include "consensus/replicated_log.h"
 #include "control/herald.h"
+#include "control/inquest.h"
 
 namespace myelin {
 
@@ -40,6 +41,7 @@ class Coordinator {
   ReplicatedLog& log_;
   Census census_;
   Herald herald_;
+  Inquest inquest_{*context_.run};
 
   std::uint64_t leadership_ = 0;
   Nanos leading_since_ = 0;

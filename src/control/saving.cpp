@@ -17,8 +17,10 @@ const BlockSummary* find_block(const msg::CopyReport& copy, Tick from, Tick to) 
   return found != copy.blocks.end() && found->from == from && found->to == to ? &*found : nullptr;
 }
 
-// Adds one module's part of a block to `save`, from whichever copy finished each tick first.
-void add_module(ModuleId module, const std::vector<Witness>& witnesses, entry::Save& save) {
+// Adds one module's part of a block to `save`, from whichever copy finished each tick first, and returns
+// those.
+std::vector<const BlockSummary*> add_module(ModuleId module, const std::vector<Witness>& witnesses,
+                                            entry::Save& save) {
   const BlockSummary& first = *witnesses.front().block;
   save.activity += first.activity;
   save.digests.push_back(first.digest);
@@ -27,18 +29,23 @@ void add_module(ModuleId module, const std::vector<Witness>& witnesses, entry::S
   save.finished = std::max(save.finished, finished);
 
   save.lateness_us.resize(first.lateness_us.size(), kUntimed);
-  for (std::size_t index = 0; index < first.lateness_us.size(); ++index) {
-    std::int32_t lateness = INT32_MAX;
-    for (const Witness& witness : witnesses) lateness = std::min(lateness, witness.block->lateness_us[index]);
+  std::vector<const BlockSummary*> soonest(first.lateness_us.size());
+  for (std::size_t index = 0; index < soonest.size(); ++index) {
+    soonest[index] = std::ranges::min(witnesses, {}, [&](const Witness& witness) {
+                       return witness.block->lateness_us[index];
+                     }).block;
+    const std::int32_t lateness = soonest[index]->lateness_us[index];
     save.lateness_us[index] = std::max(save.lateness_us[index], lateness);
     if (lateness > 0) save.overruns.push_back({first.from + static_cast<Tick>(index), module, lateness});
   }
+  return soonest;
 }
 
-Entry save_block(const RunContext& context, const Census& census, Tick from, Tick to) {
+Entry save_block(const RunContext& context, const Census& census, Inquest& inquest, Tick from, Tick to) {
   const std::vector<NodeSpec>& nodes = context.run->nodes;
   entry::Save save{.from = from, .to = to};
   std::vector<Witness> witnesses;
+  Inquest::FirstCopies first_copies;
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
     witnesses.clear();
     for (const Holder& holder : context.placement.holders[module]) {
@@ -62,19 +69,20 @@ Entry save_block(const RunContext& context, const Census& census, Tick from, Tic
                                      nodes[witness.node].name, from, to - 1)};
     }
     if (!two_machines) return {};
-    add_module(module, witnesses, save);
+    first_copies.push_back(add_module(module, witnesses, save));
   }
+  if (context.run->options.paced) inquest.examine(first_copies, save);
   std::ranges::stable_sort(save.overruns, {}, &Overrun::tick);
   return save;
 }
 
 }  // namespace
 
-Entry next_save(const RunContext& context, const Progress& progress, const Census& census) {
+Entry next_save(const RunContext& context, const Progress& progress, const Census& census, Inquest& inquest) {
   entry::Save all{.from = progress.saved, .to = progress.saved};
   while (all.to < progress.end) {
     const Tick to = std::min(round_down(all.to, kBlockTicks) + kBlockTicks, progress.end);
-    Entry next = save_block(context, census, all.to, to);
+    Entry next = save_block(context, census, inquest, all.to, to);
     const auto* block = std::get_if<entry::Save>(&next);
     if (block == nullptr && all.to == all.from) return next;
     if (block == nullptr || (all.to != all.from && block->absent != all.absent)) break;
@@ -85,6 +93,8 @@ Entry next_save(const RunContext& context, const Progress& progress, const Censu
     all.finished = block->finished;
     all.lateness_us.insert(all.lateness_us.end(), block->lateness_us.begin(), block->lateness_us.end());
     all.overruns.insert(all.overruns.end(), block->overruns.begin(), block->overruns.end());
+    all.blames.insert(all.blames.end(), block->blames.begin(), block->blames.end());
+    all.loops.insert(all.loops.end(), block->loops.begin(), block->loops.end());
   }
   return all.to == all.from ? Entry{} : Entry{std::move(all)};
 }

@@ -2,11 +2,12 @@
 #pragma once
 
 #include "control/census.h"
+#include "control/inquest.h"
 
 namespace myelin {
 
 // An entry::Save for the next ticks that every module has synced on two machines with equal digests, an
 // entry::Fail if two copies differ there, or nothing.
-Entry next_save(const RunContext& context, const Progress& progress, const Census& census);
+Entry next_save(const RunContext& context, const Progress& progress, const Census& census, Inquest& inquest);
 
 }  // namespace myelin

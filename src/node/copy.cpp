@@ -170,7 +170,9 @@ BlockSummary Copy::summarize(Tick from, Tick to) const {
   if (block.clock == context_.progress.clock) summary.finished = block.finished;
   for (Tick index = from - block.from; index < to - block.from; ++index) {
     summary.activity += {block.spikes[index], block.link_spikes[index], block.synaptic_events[index]};
-    if (context_.run->options.paced) summary.lateness_us.push_back(block.lateness_us[index]);
+    if (!context_.run->options.paced) continue;
+    summary.lateness_us.push_back(block.lateness_us[index]);
+    if (!block.holdups.empty()) summary.holdups.append(block.holdups, index);
   }
   return summary;
 }

@@ -136,6 +136,7 @@ void Liaison::send(msg::Report report) {
   report.serial = ++serial_;
   report.reading = context_.clock.read(context_.now);
   report.round_trip = context_.clock.round_trip();
+  usage_.round_trip = leader_ == context_.self ? 0 : report.round_trip;
   report.transit = transit_;
   report.usage = usage_;
   report.placement_version = context_.placement.version;

@@ -117,8 +117,10 @@ Nanos Participant::poll() {
   for (int round = 0; round < kRounds; ++round) {
     for (Message& message : std::exchange(context_.to_self, {})) receive(context_.self, message);
     context_.now = context_.host.now();
-    context_.wake = kNever;
+    context_.past_stalls = context_.stalled();
+    context_.wake = context_.poll_due = kNever;
     poll_parts();
+    context_.poll_due = std::max(context_.wake, context_.now);
     if (context_.to_self.empty() && context_.wake > context_.now) return context_.wake;
   }
   return context_.now;

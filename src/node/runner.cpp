@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/pacer.h"
-
 namespace myelin {
 
 bool has_room(const Tail& tail, Tick saved) {
@@ -23,8 +21,7 @@ Runner::Runner(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& out
       outlets_(outlets),
       module_(module),
       stepper_(std::make_shared<Stepper>(context.run, module, context.run->nodes[context.self].threads)),
-      actuators_(context.run->wiring.modules[module].actuators.size()),
-      lateness_us_(kBlockTicks, kUntimed) {
+      actuators_(context.run->wiring.modules[module].actuators.size()) {
   const ModuleWiring& wiring = context.run->wiring.modules[module];
   // A job's ticks all count as finished when it ends, and only then do their frames leave.
   if (context.run->options.paced) stride_ = wiring.actuators.empty() ? 4 : 2;
@@ -124,7 +121,7 @@ Tick Runner::known_until() {
     const Tick known = inlets_.known(feed).to() + context_.run->feeds[feed].reach;
     until = std::min(until, known);
     if (known > tick_) continue;
-    waiting_for_ = feed;
+    timekeeper_.waits_for(waiting_for_ = feed);
     waiting_since_ = std::min(waiting_since_, context_.now);
     inlets_.starved(feed, tick_, waiting_since_);
   }
@@ -154,6 +151,7 @@ void Runner::load(const CheckpointPtr& checkpoint) {
 void Runner::compute(Tick stop, BlockPtr logged) {
   waiting_for_ = kNoFeed;
   waiting_since_ = kNever;
+  timekeeper_.begins();
   const bool is_logged = logged != nullptr;
   if (!is_logged) {
     for (std::size_t index = 0; const FeedId feed : context_.run->feeds.into(module_)) {
@@ -178,8 +176,7 @@ void Runner::compute(Tick stop, BlockPtr logged) {
 }
 
 void Runner::computed(Tick stop) {
-  if (tick_ < context_.progress.end) finished_ = context_.clock.read(context_.now);
-  for (; tick_ < stop; ++tick_) lateness_us_[tick_ % kBlockTicks] = lateness_us(context_, tick_);
+  timekeeper_.finished(std::exchange(tick_, stop), stop);
   const Tick forget = std::min(context_.progress.saved - kFeedHistory, stop);
   for_each_source([&](Raster& source, const Raster& fresh) {
     source.extend(fresh, stop);
@@ -212,9 +209,7 @@ void Runner::take_block() {
     return start_over();
   }
   if (is_new) {
-    block.lateness_us = lateness_us_;
-    block.clock = finished_.clock;
-    block.finished = finished_.time;
+    timekeeper_.stamp(block);
     tail.extend(stepper_->block);
   }
   if (stepper_->checkpoint) tail.add(stepper_->checkpoint);

@@ -3,6 +3,7 @@
 #include "links/inlets.h"
 #include "links/outlets.h"
 #include "node/stepper.h"
+#include "node/timekeeper.h"
 #include "store/module_log.h"
 
 namespace myelin {
@@ -59,8 +60,7 @@ class Runner {
 
   FeedSource projected_;
   std::vector<FeedSource> actuators_;
-  std::vector<std::int32_t> lateness_us_;  // of the open block
-  msg::ClockReading finished_;
+  Timekeeper timekeeper_{context_};
   Bytes checkpoint_room_;
   std::shared_ptr<std::string> error_ = std::make_shared<std::string>();  // of the last job
   Lifeline lifeline_;

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "protocol/holdups.h"
 #include "protocol/state.h"
 
 namespace myelin {
@@ -46,8 +47,9 @@ struct Block {
   std::vector<std::int32_t> lateness_us;
   std::uint64_t clock = 0;
   Nanos finished = 0;  // on that clock
+  Holdups holdups;
   MYELIN_FIELDS(module, from, previous, digest, record, unrecorded, intake, spikes, link_spikes,
-                synaptic_events, lateness_us, clock, finished)
+                synaptic_events, lateness_us, clock, finished, holdups)
 
   Tick to() const { return from + kBlockTicks; }
   std::size_t bytes() const;

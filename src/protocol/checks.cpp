@@ -51,7 +51,8 @@ void check(const Setup& setup, const entry::Seal& seal) {
 void check(const Setup& setup, const entry::Save& save) {
   MYELIN_WELL_FORMED(save.from < save.to && is_time(save.finished));
   MYELIN_WELL_FORMED(save.digests.size() == setup.model.modules.size());
-  for (const NodeUsage& usage : save.usage) MYELIN_WELL_FORMED(is_node(setup, usage.node));
+  for (const NodeUsage& usage : save.usage)
+    MYELIN_WELL_FORMED(is_node(setup, usage.node) && is_time(usage.round_trip));
 }
 
 void check(const Setup& setup, const entry::Place& place) {
@@ -105,6 +106,10 @@ void check(const Blueprint& run, const msg::CopyReport& copy) {
     MYELIN_WELL_FORMED(is_tick(block.from) && block.from < block.to && block.to - block.from <= kBlockTicks);
     MYELIN_WELL_FORMED(is_time(block.finished));
     MYELIN_WELL_FORMED(std::ssize(block.lateness_us) == (run.options.paced ? block.to - block.from : 0));
+    MYELIN_WELL_FORMED(block.holdups.fits(block.lateness_us.size()) && is_node(run, block.holdups.node));
+    for (const FeedId feed : block.holdups.waited_for)
+      MYELIN_WELL_FORMED(feed == kNoFeed ||
+                         (feed < run.feeds.size() && run.feeds[feed].kind != Feed::Kind::kActuator));
   }
 }
 
@@ -180,7 +185,7 @@ void check_members(const Setup& setup, const std::vector<NodeId>& members) {
 
 void check_logged(const Setup& setup, const BlockPtr& block) {
   MYELIN_WELL_FORMED(block && is_module(setup, block->module) && is_block_start(setup, block->from));
-  MYELIN_WELL_FORMED(is_time(block->finished));
+  MYELIN_WELL_FORMED(is_time(block->finished) && block->holdups.fits(kBlockTicks));
   for (const std::size_t ticks : {block->spikes.size(), block->link_spikes.size(),
                                   block->synaptic_events.size(), block->lateness_us.size()})
     MYELIN_WELL_FORMED(ticks == kBlockTicks);

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "protocol/holdups.h"
 #include "protocol/state.h"
 
 namespace myelin {
@@ -30,7 +31,8 @@ struct NodeUsage {
   std::uint64_t incarnation = 0;
   Usage usage;
   std::int64_t peak_memory = 0;  // in bytes
-  MYELIN_FIELDS(node, incarnation, usage, peak_memory)
+  Nanos round_trip = 0;          // to the node that tells it the time: the quickest of late, or 0
+  MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip)
 
   Usage since(const NodeUsage& before) const {
     return before.incarnation == incarnation ? usage - before.usage : usage;
@@ -82,7 +84,9 @@ struct Save {
   std::vector<NodeUsage> usage;           // now and then, and at the end
   std::vector<Digest> digests;            // by module, of the last block
   std::vector<Absence> absent;            // in the placement's order
-  MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent)
+  std::vector<Blame> blames;              // for its late ticks
+  std::vector<LateLoop> loops;
+  MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent, blames, loops)
 };
 
 // Readers could have the ticks before `to` at that time.

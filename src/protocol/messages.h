@@ -19,7 +19,8 @@ struct BlockSummary {
   Activity activity;
   std::vector<std::int32_t> lateness_us;
   Nanos finished = 0;  // 0 if under an earlier clock
-  MYELIN_FIELDS(from, to, digest, activity, lateness_us, finished)
+  Holdups holdups;
+  MYELIN_FIELDS(from, to, digest, activity, lateness_us, finished, holdups)
 };
 
 // How one holder stands with one module.

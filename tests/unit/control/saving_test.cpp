@@ -32,7 +32,8 @@ class SavingTest : public ::testing::Test, protected testing::LoneNode {
       for (const auto& [module, copy] : by_module) report.copies.push_back(copy);
       census.receive(node, report);
     }
-    return next_save(context, context.progress, census);
+    Inquest inquest(*context.run);
+    return next_save(context, context.progress, census, inquest);
   }
   Tick mark() {
     const Entry entry = next();

@@ -1,0 +1,91 @@
+#include "client/overrun_causes.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace myelin {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Kind = Culprit::Kind;
+
+constexpr std::size_t kListed = 10;
+
+template <class Key>
+Json most_ticks(const std::map<Key, std::int64_t>& ticks, const auto& describe) {
+  std::vector<std::pair<Key, std::int64_t>> ranked(ticks.begin(), ticks.end());
+  std::ranges::stable_sort(ranked, std::greater(), [](const auto& item) { return item.second; });
+  ranked.resize(std::min(ranked.size(), kListed));
+  Json list = Json::array();
+  for (const auto& [key, count] : ranked) {
+    list.push_back({{"late_ticks", count}});
+    list.back().update(describe(key));
+  }
+  return list;
+}
+
+}  // namespace
+
+OverrunCauses::OverrunCauses(const Setup& setup)
+    : setup_(setup), wiring_(setup.model), feeds_(setup.model, wiring_) {}
+
+void OverrunCauses::add(const Entry& entry) {
+  const auto* save = std::get_if<entry::Save>(&entry);
+  if (save == nullptr) return;
+  for (const auto& [culprit, ticks] : save->blames) {
+    const std::size_t count = culprit.kind == Kind::kFeed ? feeds_.size() : setup_.model.modules.size();
+    MYELIN_WELL_FORMED(culprit.kind <= Kind::kGap && culprit.index < count &&
+                       culprit.node < setup_.nodes.size());
+    blamed_[culprit] += ticks;
+  }
+  for (const auto& [links, ticks] : save->loops) {
+    MYELIN_WELL_FORMED(!links.empty() && std::ranges::max(links) < wiring_.links.size());
+    loops_[links] += ticks;
+  }
+  for (const NodeUsage& usage : save->usage) {
+    if (usage.round_trip > 0) round_trips_.add(usage.round_trip);
+  }
+}
+
+void OverrunCauses::describe(Json& report) const {
+  const auto each = [&](const auto& key) { return describe(key); };
+  report["round_trip_ms"] = round_trips_.summary();
+  report["overrun_causes"] = most_ticks(blamed_, each);
+  report["late_loops"] = most_ticks(loops_, each);
+}
+
+Json OverrunCauses::describe(const Culprit& culprit) const {
+  const std::string& node = setup_.nodes[culprit.node].name;
+  switch (culprit.kind) {
+    case Kind::kCompute:
+      return {{"cause", "slow_module"}, {"module", name(culprit.index)}, {"node", node}};
+    case Kind::kStall:
+      return {{"cause", "stalled_node"}, {"node", node}};
+    case Kind::kGap:
+      return {{"cause", "stopped_module"}, {"module", name(culprit.index)}};
+    case Kind::kUnknown:
+      return {{"cause", "unknown"}};
+    case Kind::kFeed:
+      break;
+  }
+  const Feed& feed = feeds_[culprit.index];
+  if (feed.kind == Feed::Kind::kLink)
+    return {{"cause", "slow_link"}, {"from", name(feed.source)}, {"to", name(feed.target)}};
+  MYELIN_WELL_FORMED(feed.kind == Feed::Kind::kSensor);
+  return {{"cause", "slow_input_log"},
+          {"sensor", setup_.model.sensors[feed.index].name},
+          {"to", name(feed.target)}};
+}
+
+Json OverrunCauses::describe(const std::vector<LinkId>& loop) const {
+  Json modules = Json::array();
+  Tick reach = 0;
+  for (const LinkId link : loop) {
+    modules.push_back(name(wiring_.links[link].source));
+    reach += wiring_.links[link].reach;
+  }
+  return {{"modules", std::move(modules)}, {"reach_ms", reach}};
+}
+
+}  // namespace myelin

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "client/histogram.h"
+#include "protocol/entries.h"
+
+namespace myelin {
+
+// Adds up what the input log says of the causes of late ticks, and of the network that they crossed.
+class OverrunCauses {
+ public:
+  explicit OverrunCauses(const Setup& setup);
+
+  // Throws DecodeError.
+  void add(const Entry& entry);
+  // Adds "round_trip_ms", "overrun_causes" and "late_loops".
+  void describe(nlohmann::ordered_json& report) const;
+
+ private:
+  nlohmann::ordered_json describe(const Culprit& culprit) const;
+  nlohmann::ordered_json describe(const std::vector<LinkId>& loop) const;
+  const std::string& name(ModuleId module) const { return setup_.model.modules[module].name; }
+
+  const Setup& setup_;
+  Wiring wiring_;
+  Feeds feeds_;
+  std::map<Culprit, std::int64_t> blamed_;
+  std::map<std::vector<LinkId>, std::int64_t> loops_;
+  Histogram round_trips_;
+};
+
+}  // namespace myelin
