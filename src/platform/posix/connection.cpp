@@ -9,6 +9,7 @@ namespace {
 
 constexpr auto kOpeningTime = std::chrono::seconds(5);
 constexpr int kMessagesPerSlice = 64;
+constexpr std::size_t kSmallReadBytes = 4 << 10;
 
 }  // namespace
 
@@ -62,12 +63,16 @@ void Connection::abandon() {
 }
 
 void Connection::read() {
+  // A node may have hundreds of connections, of which few carry much.
+  const std::size_t room = last_read_bytes_ < kSmallReadBytes ? kSmallReadBytes : kSliceBytes;
+  if (received_.size() != room) received_ = Bytes(room);
   socket_.async_read_some(
       asio::buffer(received_), [self = shared_from_this()](std::error_code error, std::size_t size) {
         if (error) {
           self->close(error == asio::error::eof ? "closed by the other side" : error.message());
           return;
         }
+        self->last_read_bytes_ = size;
         self->tls_.feed(ByteView(self->received_).first(size));
         self->secured_ ? self->digest() : self->shake_hands();
       });

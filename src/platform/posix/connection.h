@@ -75,7 +75,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool secured_ = false;
   bool greeted_ = false;
   bool awaiting_room_ = false;
-  std::array<std::uint8_t, kSliceBytes> received_;
+  Bytes received_;
+  std::size_t last_read_bytes_ = 0;
 };
 
 }  // namespace myelin::posix

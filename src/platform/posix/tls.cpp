@@ -29,6 +29,7 @@ TlsContext::TlsContext(ByteView secret) : context_(SSL_CTX_new(TLS_method()), SS
   MYELIN_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   MYELIN_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   SSL_CTX_set_app_data(context, this);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_psk_client_callback(context, [](SSL* ssl, const char*, char* identity, unsigned identity_room,
