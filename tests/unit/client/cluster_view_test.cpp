@@ -89,6 +89,19 @@ TEST_F(View, ALargeSetupIsNotQueuedBehindItself) {
   EXPECT_THAT(opens_a_while_later(), ElementsAre(0));
 }
 
+TEST_F(View, ALargeSetupGetsTimeToBeStored) {
+  myelin::Setup large = small_setup();
+  large.model.projections.emplace_back().list.packed.resize(2'500'000);
+  Client sender(host, std::make_shared<myelin::Setup>(large));
+  sender.commands().open(true);
+  for (const std::size_t opens : {1, 0, 1}) {
+    host.time += 2 * kSecond;
+    sender.receive(0, encode_envelope({large.id, status(Role::kStranger)}));
+    sender.poll();
+    EXPECT_EQ(receivers<msg::Open>().size(), opens);
+  }
+}
+
 TEST_F(View, StopIsRepeatedUntilTheRunIsOver) {
   announce(0);
   client.commands().stop();
