@@ -39,3 +39,35 @@ Queues are used below a tuft of 1.5. That loses on the first row and wins on the
 queued but took 2.1 GB, against 0.2, so queues stop at a fan-out of 256. That case is still seven times `region` for each event.
 
 Queues are rebuilt from the remembered spikes on loading. Saving them would have made checkpoints depend on the thread count.
+
+## Building stored synapses
+
+The first builder kept a counter for every tuft, and put each synapse straight in its place. For `fixed_indegree` that is two cache misses a synapse. Now a few
+sources are sorted at a time, in cache (9ef86a8). `fixed_indegree` gets there by drawing a source in two steps, its bin and then its place in the bin, so that
+nothing but the target has to be remembered between them.
+
+Seconds to start 200 million synapses, three alternating runs on a very busy machine:
+
+| | before | after | after, on 4 threads |
+|---|---|---|---|
+| `fixed_indegree`, `myelin run` | 3.2 to 4.2 | 1.0 to 1.5 | 0.5 to 0.6 |
+| `probability`, `myelin run` | 3.1 to 4.6 | 1.5 to 2.8 | 0.8 to 1.1 |
+| `fixed_indegree` with delays 1–20, the engine alone | 12.7 to 13.5 | 1.3 to 1.4 | |
+| `all_to_all`, the engine alone | 3.3 to 4.2 | 1.3 to 2.0 | |
+
+With 2 billion on 4 threads, one run each, `fixed_indegree` went from 23.6 to 7.5 and `probability` from 13.0 to 7.1. `probability` still draws its gaps twice.
+Following the strip along its ascending targets, instead of dividing, gained nothing that could be measured (2.0 to 2.4 against 1.5 to 2.8), and was not kept.
+
+## Long lists
+
+A file of 10 million rows took 7.2 to 8.9 s and 918 MB through `myelin run`, and 0.8 s in the engine. More than half of the processor time was the kernel's, supplying
+pages for copies of the 130 MB setup. The command made three for each node, and sent it again each second while the node was still storing it.
+
+A row is now 8 bytes, sorted by source. The message is encoded once, and its retry waits longer the larger it is. Pieces of the file are parsed on several threads,
+and a piece that fails is parsed again in order, to name the right line. That gives 2.3 to 2.6 s and 430 MB. `check` fell from 1.7 to 2.9 s to 0.9, but rose from 159 MB to 230
+for the sort. Huge pages for `malloc` changed nothing (2.0 to 2.8 s). 100 million rows, refused before, take 29 s and 3.9 GB, still half of it in the kernel.
+
+A queued list took 6 bytes a synapse, and 8 for each source in each band. Now up to 256 sources share those 8, and in a long list the weight is a float of 19 bits,
+which leaves 5 for the wait and keeps the stated 8e-6. Short lists keep 24 bits, so that small models export the weights that were typed. With lognormal weights and
+70,000 targets, lists of 10 to 1,000 rows a source take 5.1 to 6.0 bytes. Over 32 delays, or with fewer rows for each source and strip, it is more. Every node also
+keeps the model's 8 bytes a row, because it must be able to build any module and to pass the setup on.
