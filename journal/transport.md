@@ -82,3 +82,31 @@ through the whole tick would avoid those wake-ups, at 8 ms of CPU a tick. So spl
 A second thread for bulk traffic would need locks and a hand-over for every message. Instead a connection handles 64 KiB
 and then lets the loop run. While a node sent 16 MB messages without pause, its 1 ms timer was late by 127 µs at the
 median, 473 µs at p99 and 3.5 ms at worst, against 44, 141 and 201 µs when idle.
+
+## Since then
+
+Frames left TCP: see [datagrams](datagrams.md). These figures are from a machine with a load average of 40 to 60.
+
+**Handshakes** ran on the node's thread. While 20 callers at a time connected, its 1 ms timer was late by 17.4 ms at the
+median. With the arithmetic on a thread of its own it is 52 µs, against 45 µs with no callers (one run each).
+
+**Resending.** A socket filter dropped 3% of packets each way, and a message was echoed each millisecond. Three runs each:
+
+| least wait | round trip at p99, ms | at p99.9 | TCP packets, with a second series at 8 ms |
+|---|---|---|---|
+| 20 ms | 20 to 25 | 29 to 35 | 12,300 |
+| 20 ms, and no doubling for thin streams | 18 to 54 | 28 to 83 | 12,000 to 12,400 |
+| **8 ms, and no doubling** | 4 to 11 | 14 to 17 | 14,100 to 14,700 |
+
+The thin-stream option alone showed no gain. The shorter wait also shortens delayed acknowledgements, hence the extra packets.
+It is the least that a kernel with a 250 Hz clock takes, and still outlasts the lead.
+
+**Readers** were not paced. Over a link shaped to 400 Mbit/s with an MTU of 1,500, a node sent a client 4 MB every 400 ms, and a
+peer a datagram each millisecond. The datagrams took 12.1, 4.1 and 6.0 ms at p99, and with the client paced to 25 MB/s, 1.1, 1.6 and
+0.6 ms. The limit is for each connection, so many at once can still fill a link.
+
+**Where the node's thread spends its time**, for `tight --neurons 2000` on 10 nodes with `--link-delay 0.5+0.2`: 32% in protocol
+code, 13% in `sendmmsg` (which on loopback includes the delivery and the wake-up), 12% in the C library, 11% in OpenSSL, 7% in
+`epoll_wait`, 7% in Asio and the transport, 5% in TCP's calls, and 3% each in timers, waking compute threads and `recvmmsg`.
+The link delay was drawn for each peer, so each packet had its own timer and system call. Drawn once for a turn, 3,000 ticks
+take 37,000 calls of `sendmmsg` instead of 136,000. Asio's second look at a socket costs about 1%, so it still has the loop.

@@ -133,6 +133,17 @@ TEST_F(Datagrams, GoOverTheConnectionWhilePacketsDoNotGetThrough) {
   EXPECT_EQ(sender.losses_of(1), 0);
 }
 
+TEST_F(Datagrams, ANodeWhoseUdpPortIsTakenUsesItsConnections) {
+  const Tap squatter(nodes[1].port);
+  start_receiver();
+  for (int count = 0; count < 100; ++count) {
+    sender.send(1, text("forth"), Channel::kDatagram);
+    receiver->send(0, text("back"), Channel::kDatagram);
+  }
+  EXPECT_EQ(receiver->await(0, 100).size(), 100);
+  EXPECT_EQ(sender.await(1, 101).size(), 101);
+}
+
 TEST_F(Datagrams, OneThatFitsNoPacketGoesOverTheConnection) {
   start_receiver();
   settle();

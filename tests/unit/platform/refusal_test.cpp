@@ -126,6 +126,13 @@ TEST_F(Refusal, OversizedLength) {
   EXPECT_TRUE(node.loses(kFirstClient));
 }
 
+TEST_F(Refusal, NoticeFromAClient) {
+  KeyHolder caller(options(kNoNode));
+  caller.write(encode(Greeting{.to = 0}));
+  caller.write(1U << 31U | 2U, {0x91, 0});
+  EXPECT_TRUE(node.loses(kFirstClient));
+}
+
 TEST_F(Refusal, DamagedRecord) {
   KeyHolder caller(options(kNoNode));
   caller.write(encode(Greeting{.to = 0}));
