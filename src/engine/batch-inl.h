@@ -19,8 +19,8 @@ inline constexpr std::size_t kAhead = 96;      // how far past its end a batch m
 inline constexpr std::size_t kRowsAhead = 32;  // between fetching memory and using it
 
 struct Batch {
-  alignas(64) std::uint32_t words[kBatch + kPiece + kAhead + 2 * kLanes];  // random, or what is listed
-  alignas(64) std::uint16_t targets[kBatch + kPiece + 2 * kLanes];         // if they are stored
+  alignas(64) std::uint32_t words[kBatch + kPiece + kAhead + kLanes];  // random, or what is listed
+  alignas(64) std::uint32_t targets[kBatch + kPiece + kAhead + kLanes];
 };
 
 // A supply of synapses, by the index of their row. write() may write up to 15 more than `count`.
@@ -90,7 +90,7 @@ class StoredSupply : public RedrawnSupply {
                        std::size_t at) const {
     const std::uint64_t start = place_of(index) + first;
     for (std::uint64_t place = start; place < start + count; place += kWidth, at += kWidth) {
-      std::memcpy(batch.targets + at, targets_ + place, kWidth * sizeof *targets_);
+      hn::StoreU(widened(targets_ + place), kWord, batch.targets + at);
       if (!listed_) continue;
       Words listed =
           hn::ShiftLeft<16>(widened(&stored_.weight_high[place])) | widened(&stored_.weight_low[place]);

@@ -29,25 +29,14 @@ using Kind = Weights::Kind;
 #define MYELIN_X86(name) _mm_##name
 #endif
 
-// choose(), which leaves the words as they are. In each four, the middle two choices are swapped.
+// choose(), which leaves the words as they are. The choice of lane n is in lane lane_of_choice(n).
 HWY_INLINE Words choices(Words words, Words count) {
   const auto even = hn::BitCast(kFloat, hn::MulEven(words, count));
   const auto odd = hn::BitCast(kFloat, hn::MulEven(Words{MYELIN_X86(srli_epi64)(words.raw, 32)}, count));
   return hn::BitCast(kWord, Floats{MYELIN_X86(shuffle_ps)(even.raw, odd.raw, _MM_SHUFFLE(3, 1, 3, 1))});
 }
 
-// Two vectors of numbers below 2^16, by turns four from each.
-HWY_INLINE void store_narrowed(Words a, Words b, std::uint16_t* to) {
-  const hn::RepartitionToNarrow<decltype(kWord)> halves;
-  hn::Store(hn::Vec<decltype(halves)>{MYELIN_X86(packus_epi32)(a.raw, b.raw)}, halves, to);
-}
-
-// Where those two leave what came from a lane, counting on through the second vector. It takes instructions
-// to put them in order, and none to read them as they are.
-constexpr std::size_t place_of_choice(std::size_t lane) { return lane ^ ((lane ^ lane >> 1U) & 1U) * 3; }
-constexpr std::size_t place_of_narrowed(std::size_t lane) {
-  return lane % kWidth / 4 * 8 + lane / kWidth * 4 + lane % 4;
-}
+constexpr std::size_t lane_of_choice(std::size_t lane) { return lane ^ ((lane ^ lane >> 1U) & 1U) * 3; }
 
 // Bell::at().
 class Bells {
@@ -85,15 +74,7 @@ inline Words choices(Words words, Words count) {
   return each_lane(words, [&](std::uint32_t word) { return choose(word, hn::GetLane(count)); });
 }
 
-inline void store_narrowed(Words a, Words b, std::uint16_t* to) {
-  std::array<std::uint32_t, 2 * kWidth> lanes;
-  hn::StoreU(a, kWord, lanes.data());
-  hn::StoreU(b, kWord, lanes.data() + kWidth);
-  std::ranges::copy(lanes, to);
-}
-
-constexpr std::size_t place_of_choice(std::size_t lane) { return lane; }
-constexpr std::size_t place_of_narrowed(std::size_t lane) { return lane; }
+constexpr std::size_t lane_of_choice(std::size_t lane) { return lane; }
 
 class Bells {
  public:

@@ -44,27 +44,26 @@ class Adder {
 };
 
 // Decoding keeps the vector units busy and adding the others, so one loop does both, on different synapses.
-template <Targets kTargets, Kind kKind>
+template <bool kStored, Kind kKind>
 HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t size, const StripSums& to) {
-  const std::size_t fetches = size / kGroup * (kGroup / kLanes);
-  const std::span<const char> upcoming = to.upcoming.take(fetches * kCacheLine);
+  const std::span<const char> upcoming = to.upcoming.take(size / kGroup * kCacheLine);
   const char* fetched = upcoming.data();
-  const std::size_t fetch_step = upcoming.size() / std::max<std::size_t>(fetches, 1);
-  Decoder<kTargets, kKind> decoder(tufts, batch);
+  const std::size_t fetch_step = upcoming.size() / std::max<std::size_t>(size / kGroup, 1);
+  Decoder<kStored, kKind> decoder(tufts, batch);
   Adder::Carried carried;
   Adder add(to, carried);
   constexpr std::size_t kFinished = 64;  // how far ahead of the adds
   constexpr std::size_t kDecoded = WeightDraw<kKind>::kTakesTwoSteps ? kAhead : kFinished;
-  std::array<typename Decoder<kTargets, kKind>::Group, std::bit_ceil(kAhead / kGroup + 1)> ring;
-  const auto group_at = [&](std::size_t first) -> auto& { return ring[first / kGroup % ring.size()]; };
+  std::array<DecodedGroup, std::bit_ceil(kAhead / kGroup + 1)> ring;
+  const auto group_at = [&](std::size_t first) -> DecodedGroup& {
+    return ring[first / kGroup % ring.size()];
+  };
   for (std::size_t first = 0; first < kDecoded; first += kGroup) decoder.decode(first, group_at(first));
   for (std::size_t first = 0; first < kFinished; first += kGroup) decoder.finish(group_at(first));
   std::size_t first = 0;
   for (; first + kGroup <= size; first += kGroup) {
-    if (fetch_step != 0)
-#pragma GCC unroll 2
-      for (std::size_t fetch = 0; fetch < kGroup / kLanes; ++fetch, fetched += fetch_step)
-        __builtin_prefetch(fetched, 0, 2);
+    __builtin_prefetch(fetched, 0, 2);
+    fetched += fetch_step;
     decoder.decode(first + kDecoded, group_at(first + kDecoded));
     decoder.finish(group_at(first + kFinished));
     decoder.for_each_event(first, group_at(first), add);
@@ -73,12 +72,12 @@ HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t 
   add.finish(to);
 }
 
-template <Targets kTargets, Kind kKind>
+template <bool kStored, Kind kKind>
 HWY_NOINLINE void queue_batch(const Tufts& tufts, const Batch& batch, std::size_t size,
                               std::vector<Event>* queues, std::uint32_t now) {
-  Decoder<kTargets, kKind> decoder(tufts, batch);
+  Decoder<kStored, kKind> decoder(tufts, batch);
   const std::uint32_t waits = tufts.bundle.waits;
-  typename Decoder<kTargets, kKind>::Group group;
+  DecodedGroup group;
   for (std::size_t first = 0; first < size; first += kGroup) {
     decoder.decode(first, group);
     decoder.finish(group);
@@ -92,30 +91,27 @@ HWY_NOINLINE void queue_batch(const Tufts& tufts, const Batch& batch, std::size_
 }
 
 // In the order of Kind.
-template <Targets kTargets>
-constexpr std::array kSumBatch = {
-    sum_batch<kTargets, Kind::kConstant>,  sum_batch<kTargets, Kind::kUniform>,
-    sum_batch<kTargets, Kind::kBell>,      sum_batch<kTargets, Kind::kNormal>,
-    sum_batch<kTargets, Kind::kLognormal>, sum_batch<Targets::kStored, Kind::kListed>};
-template <Targets kTargets>
+template <bool kStored>
+constexpr std::array kSumBatch = {sum_batch<kStored, Kind::kConstant>,  sum_batch<kStored, Kind::kUniform>,
+                                  sum_batch<kStored, Kind::kBell>,      sum_batch<kStored, Kind::kNormal>,
+                                  sum_batch<kStored, Kind::kLognormal>, sum_batch<true, Kind::kListed>};
+template <bool kStored>
 constexpr std::array kQueueBatch = {
-    queue_batch<kTargets, Kind::kConstant>,  queue_batch<kTargets, Kind::kUniform>,
-    queue_batch<kTargets, Kind::kBell>,      queue_batch<kTargets, Kind::kNormal>,
-    queue_batch<kTargets, Kind::kLognormal>, queue_batch<Targets::kStored, Kind::kListed>};
+    queue_batch<kStored, Kind::kConstant>,  queue_batch<kStored, Kind::kUniform>,
+    queue_batch<kStored, Kind::kBell>,      queue_batch<kStored, Kind::kNormal>,
+    queue_batch<kStored, Kind::kLognormal>, queue_batch<true, Kind::kListed>};
 
 std::uint64_t sum(const Tufts& tufts, const StripSums& to) {
-  const Bundle& bundle = tufts.bundle;
-  const auto& kernels = bundle.is_stored()                ? kSumBatch<Targets::kStored>
-                        : bundle.strip_width <= 1U << 16U ? kSumBatch<Targets::kNarrow>
-                                                          : kSumBatch<Targets::kWide>;
-  const auto kernel = kernels[static_cast<std::size_t>(bundle.weights.kind)];
+  const bool stored = tufts.bundle.is_stored();
+  const auto kernel =
+      (stored ? kSumBatch<true> : kSumBatch<false>)[static_cast<std::size_t>(tufts.bundle.weights.kind)];
   return for_each_batch(tufts, [&](const Batch& batch, std::size_t size) { kernel(tufts, batch, size, to); });
 }
 
 void queue(const Tufts& tufts, std::vector<Event>* queues, std::uint32_t now) {
-  const auto& kernels =
-      tufts.bundle.is_stored() ? kQueueBatch<Targets::kStored> : kQueueBatch<Targets::kWide>;
-  const auto kernel = kernels[static_cast<std::size_t>(tufts.bundle.weights.kind)];
+  const bool stored = tufts.bundle.is_stored();
+  const auto kernel =
+      (stored ? kQueueBatch<true> : kQueueBatch<false>)[static_cast<std::size_t>(tufts.bundle.weights.kind)];
   for_each_batch(tufts,
                  [&](const Batch& batch, std::size_t size) { kernel(tufts, batch, size, queues, now); });
 }
