@@ -33,7 +33,10 @@ class Decoder {
   HWY_INLINE void decode(std::size_t first, DecodedGroup& group) const {
 #pragma GCC unroll 16
     for (std::size_t lane = 0; lane < kGroup; lane += kWidth) {
-      const Words words = hn::Load(kWord, batch_.words + first + lane);
+      Words words = hn::Load(kWord, batch_.words + first + lane);
+#if HWY_TARGET <= HWY_AVX3
+      asm("" : "+v"(words.raw));  // or each use would load them again, and loads are scarce here
+#endif
       if constexpr (!kStored) hn::Store(choices(words, hn::Set(kWord, width_)), kWord, group.targets + lane);
       if constexpr (kKind != Kind::kConstant) hn::Store(draw_(words), kWord, group.weights + lane);
     }

@@ -47,8 +47,6 @@ class Adder {
 template <bool kStored, Kind kKind>
 HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t size, const StripSums& to) {
   const std::span<const char> upcoming = to.upcoming.take(size / kGroup * kCacheLine);
-  const char* fetched = upcoming.data();
-  const std::size_t fetch_step = upcoming.size() / std::max<std::size_t>(size / kGroup, 1);
   Decoder<kStored, kKind> decoder(tufts, batch);
   Adder::Carried carried;
   Adder add(to, carried);
@@ -61,13 +59,17 @@ HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t 
   for (std::size_t first = 0; first < kDecoded; first += kGroup) decoder.decode(first, group_at(first));
   for (std::size_t first = 0; first < kFinished; first += kGroup) decoder.finish(group_at(first));
   std::size_t first = 0;
-  for (; first + kGroup <= size; first += kGroup) {
-    __builtin_prefetch(fetched, 0, 2);
-    fetched += fetch_step;
+  const auto add_group = [&]() MYELIN_INLINE {
     decoder.decode(first + kDecoded, group_at(first + kDecoded));
     decoder.finish(group_at(first + kFinished));
     decoder.for_each_event(first, group_at(first), add);
+    first += kGroup;
+  };
+  for (std::size_t byte = 0; byte < upcoming.size(); byte += kCacheLine) {
+    __builtin_prefetch(&upcoming[byte], 0, 2);
+    add_group();
   }
+  while (first + kGroup <= size) add_group();
   for (std::size_t lane = 0; first + lane < size; ++lane) add(decoder.event(first, group_at(first), lane));
   add.finish(to);
 }
