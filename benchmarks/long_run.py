@@ -104,7 +104,11 @@ class LongRun:
         self.stop()
         ticks = json.loads(self.myelin.output("status", self.folder, "--json"))["saved_ticks"]
         self.process = self.launch("resume", self.folder)
-        self.time_recovery("resume", time.perf_counter(), ticks)
+        began = time.perf_counter()
+        self.wait_for(lambda status: status["phase"] == "running")
+        print(f"  resume: running in {time.perf_counter() - began:.2f} s")
+        # A rover in lock-step first drives its whole way again.
+        self.time_recovery("resume", began, ticks)
 
     def stop(self) -> None:
         self.process.terminate()

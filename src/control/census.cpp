@@ -10,9 +10,8 @@ namespace {
 constexpr Nanos kSilence = 750 * kMillisecond;
 constexpr Nanos kMissed = 400 * kMillisecond;
 constexpr Nanos kTimeToAppear = 2 * kSecond;
-constexpr Tick kLagTicks = 750;
-constexpr Tick kOnTimeTicks = 250;
 constexpr Nanos kSlowTime = 10 * kSecond;
+constexpr std::size_t kNodesForEachSlowOne = 20;
 
 }  // namespace
 
@@ -29,6 +28,9 @@ bool Census::receive(NodeId node, msg::Report report, bool relayed) {
     // A relay that was paused may pass on the last words of a node that has since died, or lost its disk.
     if (relayed && !(same_process && up(node))) return false;
   }
+  // While more nodes keep appearing, the setup is still on its way to the others.
+  if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
+  if (const auto due = due_tick()) entry.pace.see(report, *due);
   report.usage.node = node;
   entry.report = std::move(report);
   entry.heard = context_.now;
@@ -52,37 +54,70 @@ bool Census::up(NodeId node) const {
   return nodes_[node].report && context_.now < nodes_[node].heard + kSilence;
 }
 
-bool Census::missed(NodeId node) const { return context_.now >= nodes_[node].heard + kMissed; }
+bool Census::missed(NodeId node) const {
+  // Those of a new run get it from the command, and find their own way here.
+  const bool founding = preparing() && context_.progress.saved == context_.run->options.first_tick;
+  return context_.now >= nodes_[node].heard + (founding && !nodes_[node].report ? kTimeToAppear : kMissed);
+}
+
+std::optional<Tick> Census::due_tick() const {
+  if (!context_.run->options.paced || !context_.running()) return std::nullopt;
+  return std::min((context_.run_time() - context_.progress.origin) / kTickLength, context_.progress.end);
+}
+
+// Building modules and making connections can keep a node from answering, and no tick is waiting yet.
+bool Census::silent(NodeId node) const {
+  const Entry& entry = nodes_[node];
+  if (!entry.report) return context_.now >= patient_until_;
+  return context_.now >= entry.heard + kSilence + (preparing() ? kTimeToAppear : 0);
+}
 
 // Behind a twin that keeps time. When both are late, the run is overloaded and moving work would not help.
-bool Census::lags(const msg::Report& report) const {
-  if (!context_.run->options.paced || !context_.running()) return false;
-  const Tick due =
-      std::min((context_.run_time() - context_.progress.origin) / kTickLength, context_.progress.end);
-  return std::ranges::any_of(report.copies, [&](const msg::CopyReport& copy) {
+bool Census::lags_its_twin(NodeId node, Tick due) const {
+  return std::ranges::any_of(report(node)->copies, [&](const msg::CopyReport& copy) {
     const CopyStatus& own = copy.status;
     const auto& holders = context_.placement.holders[own.module];
-    const NodeId node = report.usage.node;
     if (holders[0].node != node && holders[1].node != node) return false;
     // A copy that is catching up, or waits for others, is not to blame.
-    const bool computes_slowly = own.live && own.waiting_for == kNoFeed && own.computed + kLagTicks < due;
-    const bool writes_slowly = own.durable > own.base && own.durable + kLagTicks < own.held;
+    const bool computes_slowly = own.live && own.waiting_for == kNoFeed &&
+                                 own.computed + PaceWatch::kLagTicks < due && nodes_[node].pace.slow();
+    const bool writes_slowly = own.durable > own.base && own.durable + PaceWatch::kLagTicks < own.held;
     const CopyStatus* twin = status(own.module, holders[holders[0].node == node ? 1 : 0].node);
-    return (computes_slowly || writes_slowly) && twin != nullptr && twin->durable + kOnTimeTicks > due;
+    return (computes_slowly || writes_slowly) && twin != nullptr &&
+           twin->durable + PaceWatch::kOnTimeTicks > due;
   });
 }
 
+void Census::find_slow_nodes(Tick due) {
+  std::vector<NodeId> lagging;
+  std::vector<NodeId> awaited;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (!up(node)) continue;
+    if (lags_its_twin(node, due)) lagging.push_back(node);
+    if (nodes_[node].pace.slow() && nodes_[node].pace.holds_others_up()) awaited.push_back(node);
+  }
+  // With one computing copy everyone is as late as the slowest, which is the only one that never waits.
+  if (context_.run->options.copies == 1 && awaited.size() == 1) lagging.push_back(awaited.front());
+  // More slow nodes than this mean too much work, of which moving modules only makes more.
+  const auto most = static_cast<std::ptrdiff_t>(1 + nodes_.size() / kNodesForEachSlowOne);
+  const auto is_slow = [&](const Entry& entry) { return context_.now < entry.slow_until; };
+  for (const NodeId node : lagging) {
+    if (is_slow(nodes_[node]) || std::ranges::count_if(nodes_, is_slow) < most)
+      nodes_[node].slow_until = context_.now + kSlowTime;
+  }
+}
+
 void Census::review() {
+  if (const auto due = due_tick()) find_slow_nodes(*due);
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     Entry& entry = nodes_[node];
-    if (up(node) && lags(*entry.report)) entry.slow_until = context_.now + kSlowTime;
     std::string trouble;
-    if (entry.report ? !up(node) : context_.now >= patient_until_) {
+    if (silent(node)) {
       trouble = "silent";
     } else if (entry.report && !entry.report->trouble.empty()) {
       trouble = entry.report->trouble;
     } else if (context_.now < entry.slow_until) {
-      trouble = "too slow";
+      trouble = kTooSlow;
     }
     if (trouble.empty() != entry.trouble.empty()) entry.since = context_.now;
     entry.trouble = std::move(trouble);

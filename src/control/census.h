@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/pace_watch.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -28,6 +29,7 @@ class Census {
   bool missed(NodeId node) const;
   // Empty unless the node's work should go elsewhere.
   const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
+  bool only_slow(NodeId node) const { return trouble(node) == kTooSlow; }
   // For how long that has been so, or not so.
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
@@ -38,12 +40,19 @@ class Census {
   struct Entry {
     std::optional<msg::Report> report;
     Nanos heard = 0;
+    PaceWatch pace;
     Nanos slow_until = INT64_MIN;
     std::string trouble;
     Nanos since = 0;
   };
 
-  bool lags(const msg::Report& report) const;
+  static constexpr const char* kTooSlow = "too slow";
+
+  bool preparing() const { return context_.progress.phase == Phase::kPreparing; }
+  std::optional<Tick> due_tick() const;
+  bool silent(NodeId node) const;
+  bool lags_its_twin(NodeId node, Tick due) const;
+  void find_slow_nodes(Tick due);
 
   RunContext& context_;
   Nanos patient_until_;  // with nodes that have yet to be heard

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/notes.h"
 #include "control/repair.h"
 #include "control/saving.h"
 
@@ -10,7 +11,6 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kReviewGap = 25 * kMillisecond;
-constexpr Nanos kNotingTime = 200 * kMillisecond;
 constexpr Nanos kUsageGap = kSecond;
 // Time for every node to report to a leader that was missing, or was itself paused.
 constexpr Nanos kSettleTime = 300 * kMillisecond;
@@ -33,9 +33,7 @@ Coordinator::Coordinator(RunContext& context, const Ledger& ledger, ReplicatedLo
       ledger_(ledger),
       log_(log),
       census_(context),
-      herald_(context, ledger, log, census_),
-      noted_(context.run->nodes.size()),
-      noted_members_(log.members()) {}
+      herald_(context, ledger, log, census_) {}
 
 void Coordinator::receive(NodeId from, msg::Reports& reports) {
   const msg::Report& own = reports.reports.front();
@@ -63,6 +61,8 @@ void Coordinator::applied(const Entry& entry) {
       prepare != nullptr && prepare->clock == proposed_clock_) {
     context_.clock.observe({prepare->clock, context_.now}, context_.now, context_.now);
   }
+  if (is_any_of<entry::Prepare>(entry)) usage_at_ = 0;
+  if (is_any_of<entry::Note>(entry) && notes_under_way_ > 0) --notes_under_way_;
   if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note>(entry)) {
     if (ledger_.progress().over()) herald_.announce();
     return;
@@ -73,7 +73,7 @@ void Coordinator::applied(const Entry& entry) {
   if (const auto* save = std::get_if<entry::Save>(&entry);
       save != nullptr && leads() && context_.has_clock()) {
     Nanos transit = 0;
-    for (NodeId node = 0; node < noted_.size(); ++node) {
+    for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
       if (census_.healthy(node)) transit = std::max(transit, census_.report(node)->transit);
     }
     published_ = {save->to, context_.run_time() + transit};
@@ -87,6 +87,7 @@ void Coordinator::poll() {
     deciding_ = ending_ = false;
     reported_ = true;
     if (context_.led_since == kNever) herald_.announce();
+    notes_under_way_ = 0;
     resume_.reset();
   }
   const bool review_due = context_.reached(review_at_);
@@ -97,7 +98,6 @@ void Coordinator::poll() {
   herald_.poll();
   if (!leads()) {
     published_.reset();
-    if (review_due) assume_noted();
     return;
   }
   if (published_) log_.propose(encode_entry(*std::exchange(published_, std::nullopt)));
@@ -130,7 +130,7 @@ Entry Coordinator::next_phase() {
   if (stop_clock_ == progress.clock && !progress.over()) return entry::Stop{};
   if (progress.phase == Phase::kFailed) return {};
 
-  for (NodeId node = 0; node < noted_.size(); ++node) {
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
     const msg::Report* report = census_.report(node);
     if (census_.up(node) && !report->failure.empty() && report->reading.clock == progress.clock) {
       return entry::Fail{report->failure};
@@ -170,7 +170,7 @@ Entry Coordinator::next_saved_mark() {
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr && (save->to == progress.end || context_.now >= usage_at_)) {
     usage_at_ = context_.now + kUsageGap;
-    for (NodeId node = 0; node < noted_.size(); ++node) {
+    for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
       if (census_.up(node)) save->usage.push_back(census_.report(node)->usage);
     }
   }
@@ -180,7 +180,12 @@ Entry Coordinator::next_saved_mark() {
 void Coordinator::review() {
   // A finished run is still repaired: its record must outlive further losses too.
   if (ledger_.progress().phase == Phase::kFailed || context_.now - kSettleTime < context_.led_since) return;
-  note_changes();
+  if (notes_under_way_ == 0) {
+    for (entry::Note& note : next_notes(*context_.run, ledger_, census_, log_.members())) {
+      ++notes_under_way_;
+      log_.propose(encode_entry(std::move(note)));
+    }
+  }
   const std::string loss = find_loss(context_, census_);
   loss_since_ = loss.empty() ? kNever : std::min(loss_since_, context_.now);
   if (context_.now - kLossTime > loss_since_) return decide(entry::Fail{loss});
@@ -189,36 +194,6 @@ void Coordinator::review() {
   if (change && log_.replace_member(change->out, change->in)) return;
   if (entry::Place place = repair_placement(context_, census_); !place.moves.empty())
     decide(std::move(place));
-}
-
-void Coordinator::note(std::string text) {
-  log_.propose(encode_entry(entry::Note{ledger_.progress().saved, std::move(text)}));
-}
-
-// The leader sees what this member sees. So that a take-over repeats no note, what is not new counts as
-// noted.
-void Coordinator::assume_noted() {
-  for (NodeId node = 0; node < noted_.size(); ++node) {
-    if (census_.unchanged_for(node) > kNotingTime) noted_[node] = !census_.trouble(node).empty();
-  }
-  if (noted_members_ == log_.members()) members_noted_at_ = context_.now;
-  if (context_.now > members_noted_at_ + kNotingTime) noted_members_ = log_.members();
-}
-
-void Coordinator::note_changes() {
-  const std::vector<NodeSpec>& nodes = context_.run->nodes;
-  for (const NodeId member : log_.members()) {
-    if (std::ranges::find(noted_members_, member) == noted_members_.end())
-      note(nodes[member].name + " joins the input log");
-  }
-  noted_members_ = log_.members();
-  members_noted_at_ = context_.now;
-  for (NodeId node = 0; node < noted_.size(); ++node) {
-    const std::string& trouble = census_.trouble(node);
-    if (noted_[node] == !trouble.empty()) continue;
-    noted_[node] = !trouble.empty();
-    note(nodes[node].name + (trouble.empty() ? " is back" : " failed: " + trouble));
-  }
 }
 
 void Coordinator::describe(const msg::StatusRequest& request, msg::Status& status) const {

@@ -32,9 +32,6 @@ class Coordinator {
   Entry next_phase();
   Entry next_saved_mark();
   void review();
-  void note(std::string text);
-  void assume_noted();
-  void note_changes();
 
   RunContext& context_;
   const Ledger& ledger_;
@@ -56,9 +53,7 @@ class Coordinator {
   Nanos review_at_ = 0;
   Nanos usage_at_ = 0;
   Nanos loss_since_ = kNever;
-  std::vector<bool> noted_;  // by node: its trouble is in the log
-  std::vector<NodeId> noted_members_;
-  Nanos members_noted_at_ = 0;
+  std::size_t notes_under_way_ = 0;
 };
 
 }  // namespace myelin

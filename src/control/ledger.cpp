@@ -17,7 +17,10 @@ struct Snapshot {
   std::vector<NodeUsage> usage;
   Nanos timed_until = 0;
   std::vector<Ledger::Witnesses> witnesses;
-  MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, witnesses)
+  std::vector<NodeStanding> standings;
+  std::vector<NodeId> noted_members;
+  MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, witnesses, standings,
+                noted_members)
 };
 
 void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
@@ -48,7 +51,9 @@ Ledger::Ledger(const Setup& setup)
       samples_(setup.model.sensors.size(), {Raster(setup.options.first_tick)}),
       outcomes_(setup.model.sensors.size()),
       usage_(setup.nodes.size()),
-      witnesses_(setup.model.modules.size()) {}
+      witnesses_(setup.model.modules.size()),
+      standings_(setup.nodes.size()),
+      noted_members_(setup.plan.members) {}
 
 msg::Source Ledger::digests_for(ModuleId module, NodeId holder) const {
   msg::Source source{.module = module};
@@ -81,6 +86,7 @@ void Ledger::take(const entry::Prepare& prepare) {
   progress_.clock = prepare.clock;
   progress_.end = std::max(prepare.end, progress_.saved);
   progress_.hold = progress_.saved;
+  for (NodeStanding& standing : standings_) standing.incarnation = 0;
   // Sealed ticks are played first, so that live input begins where the log ends.
   if (setup_.options.paced && !progress_.sealed.empty()) {
     progress_.hold = std::clamp(std::ranges::min(progress_.sealed), progress_.saved, progress_.end);
@@ -144,6 +150,7 @@ void Ledger::take(const entry::Save& save) {
     NodeUsage& before = usage_[usage.node];
     totals.usage += usage.since(before);
     before = usage;
+    if (standings_[usage.node].incarnation == 0) standings_[usage.node].incarnation = usage.incarnation;
   }
   for (FeedSource& source : samples_)
     source.ticks.drop_before(std::min(save.to - kFeedHistory, source.ticks.to()));
@@ -164,8 +171,14 @@ void Ledger::take(const entry::Fail& fail) {
   progress_.failure = fail.cause;
 }
 
+void Ledger::take(const entry::Note& note) {
+  if (note.standing) standings_[note.standing->node] = *note.standing;
+  if (!note.members.empty()) noted_members_ = note.members;
+}
+
 Bytes Ledger::snapshot() const {
-  Snapshot snapshot{progress_, placement_, {}, outcomes_, usage_, timed_until_, witnesses_};
+  Snapshot snapshot{progress_,    placement_, {},         outcomes_,     usage_,
+                    timed_until_, witnesses_, standings_, noted_members_};
   for (const FeedSource& source : samples_) {
     snapshot.samples.push_back({0, source.ticks.from(), source.ticks.to(), encode_values(source.ticks)});
   }
@@ -186,6 +199,9 @@ void Ledger::restore(ByteView bytes) {
   usage_ = std::move(snapshot.usage);
   timed_until_ = snapshot.timed_until;
   witnesses_ = std::move(snapshot.witnesses);
+  standings_ = std::move(snapshot.standings);
+  standings_.resize(setup_.nodes.size());
+  noted_members_ = std::move(snapshot.noted_members);
 }
 
 }  // namespace myelin

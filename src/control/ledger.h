@@ -27,6 +27,10 @@ class Ledger {
   // For a sealed tick, at most kMaxTicksBehind before the seal.
   std::uint32_t outcome(std::uint32_t sensor, Tick tick) const { return outcomes_[sensor][slot(tick)]; }
 
+  // As far as the notes have told.
+  const NodeStanding& standing(NodeId node) const { return standings_[node]; }
+  const std::vector<NodeId>& noted_members() const { return noted_members_; }
+
   // By holder, the last saved mark for which its copy was compared.
   using Witnesses = std::map<NodeId, SavedDigest>;
   const Witnesses& witnesses(ModuleId module) const { return witnesses_[module]; }
@@ -44,6 +48,7 @@ class Ledger {
   void take(const entry::Place& place);
   void take(const entry::Stop& stop);
   void take(const entry::Fail& fail);
+  void take(const entry::Note& note);
   void take(const auto& /*for_readers*/) {}
 
   const Setup& setup_;
@@ -54,6 +59,8 @@ class Ledger {
   std::vector<NodeUsage> usage_;  // by node: the last that was added to the totals
   Nanos timed_until_ = 0;         // Totals::wall covers the present clock up to here
   std::vector<Witnesses> witnesses_;
+  std::vector<NodeStanding> standings_;
+  std::vector<NodeId> noted_members_;
 };
 
 }  // namespace myelin

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace myelin {
@@ -22,10 +23,13 @@ class Mender {
  public:
   Mender(const RunContext& context, const Census& census)
       : context_(context), run_(*context.run), census_(census), load_(run_.nodes.size()) {
+    in_slot_.fill(std::vector<bool>(load_.size()));
     for (ModuleId module = 0; module < run_.model.modules.size(); ++module) {
       for (const Holder& holder : context.placement.holders[module]) {
         load_[holder.node] += work(module, holder.computes);
       }
+      for (const std::size_t slot : {0, 1})
+        in_slot_[slot][context.placement.holders[module][slot].node] = true;
     }
   }
 
@@ -40,8 +44,11 @@ class Mender {
     if (!has_source) return context_.placement.holders[module];
 
     // The standby has the state already, so it computes.
-    if (run_.options.copies == 1 && failed(nodes_[0]) && census_.healthy(nodes_[1]))
+    if (run_.options.copies == 1 && failed(nodes_[0]) && census_.healthy(nodes_[1]) &&
+        relieves(nodes_[1], 0)) {
       std::swap(nodes_[0], nodes_[1]);
+      load_[nodes_[0]] += work(module, true);
+    }
     for (const std::size_t slot : {0, 1}) {
       if (failed(nodes_[slot])) fill(slot, substitute(slot));
     }
@@ -87,26 +94,35 @@ class Mender {
            status->gap_from >= status->gap_to;
   }
 
+  double load_with_module(NodeId node, std::size_t slot) const {
+    return (load_[node] + work(module_, computes(slot))) / run_.nodes[node].threads;
+  }
+  // A slow copy is better than one that makes another node's modules slow too.
+  bool relieves(NodeId node, std::size_t slot) const {
+    return !census_.only_slow(nodes_[slot]) || !computes(slot) || load_with_module(node, slot) <= kFullLoad;
+  }
+
   NodeId substitute(std::size_t slot) {
     const auto cost = [&](NodeId node) {
       const NodeSpec& spec = run_.nodes[node];
       const bool holds = std::ranges::find(nodes_, node) != nodes_.end();
       const bool same_zone = !spec.zone.empty() && spec.zone == twin_of(slot).zone;
-      const double load = (load_[node] + work(module_, computes(slot))) / spec.threads;
-      // On its own side, the placement stays a mirror.
-      const bool crosses = std::ranges::any_of(
-          context_.placement.holders, [&](const auto& holders) { return holders[1 - slot].node == node; });
+      const double load = load_with_module(node, slot);
+      // On its own side the placement stays a mirror, and the side that keeps time gets no more work.
+      const bool crosses = in_slot_[1 - slot][node];
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
-      return std::tuple(!holds, same_zone, load > kFullLoad, crosses && run_.options.copies == 2, is_member,
-                        load);
+      return std::tuple(!holds, same_zone, load > 1, crosses && run_.options.copies == 2, load > kFullLoad,
+                        is_member, load);
     };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
-      if (census_.healthy(node) && apart(node, slot) && (best == kNoNode || cost(node) < cost(best)))
-        best = node;
+      if (!census_.healthy(node) || !apart(node, slot) || !relieves(node, slot)) continue;
+      if (best == kNoNode || cost(node) < cost(best)) best = node;
     }
-    if (best != kNoNode) load_[best] += work(module_, computes(slot));
+    if (best == kNoNode) return best;
+    load_[best] += work(module_, computes(slot));
+    in_slot_[slot][best] = true;
     return best;
   }
 
@@ -121,6 +137,7 @@ class Mender {
   const Blueprint& run_;
   const Census& census_;
   std::vector<double> load_;
+  std::array<std::vector<bool>, 2> in_slot_;  // by node: it is some module's first, or second, holder
   ModuleId module_ = 0;
   std::vector<NodeId> nodes_;
 };

@@ -1,5 +1,6 @@
 #include "control/stored_run.h"
 
+#include <array>
 #include <mutex>
 
 #include "consensus/replicated_log.h"
@@ -13,21 +14,26 @@
 namespace myelin {
 
 struct StoredRun::State {
-  // Module logs are large, and many commands need none of them.
+  // Module logs are large. Many commands need none of them, and readers only the ticks after the last chunk.
+  enum Extent : std::uint8_t { kNewestRecord, kEverything };
   struct Disk {
     Files* files = nullptr;
-    std::once_flag recovered;
-    RecoveredLog log;
+    std::array<std::once_flag, 2> recovered;  // by extent
+    std::array<RecoveredLog, 2> logs;
   };
 
-  const RecoveredLog& module_log(std::size_t index) {
+  Tick last_chunk() const { return round_down(outcome.progress.saved - 1, kChunkTicks); }
+
+  const RecoveredLog& module_log(std::size_t index, Extent extent) {
     Disk& disk = disks.at(index);
-    std::call_once(disk.recovered, [&] { disk.log = recover_log(*disk.files, *setup); });
-    return disk.log;
+    const auto record_from = extent == kEverything ? std::nullopt : std::optional(last_chunk());
+    std::call_once(disk.recovered[extent],
+                   [&] { disk.logs[extent] = recover_log(*disk.files, *setup, record_from); });
+    return disk.logs[extent];
   }
 
-  const Tail* tail(std::size_t disk, ModuleId module) {
-    const auto& tails = module_log(disk).tails;
+  const Tail* tail(std::size_t disk, ModuleId module, Extent extent) {
+    const auto& tails = module_log(disk, extent).tails;
     const auto found = tails.find(module);
     return found == tails.end() ? nullptr : &found->second;
   }
@@ -100,7 +106,8 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   if (!answer.items.empty()) return answer;
 
   if (stream != kLogStream) {
-    if (const Tail* tail = state_->tail(disk, stream))
+    const auto extent = from >= state_->last_chunk() ? State::kNewestRecord : State::kEverything;
+    if (const Tail* tail = state_->tail(disk, stream, extent))
       answer.items = tail->items(from, std::min(answer.limit, state_->confirmed(*tail, stream)));
     return answer;
   }
@@ -114,7 +121,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
 }
 
 StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const {
-  const Tail* tail = state_->tail(disk, module);
+  const Tail* tail = state_->tail(disk, module, State::kEverything);
   if (tail == nullptr) return {};
   // One that ends before the saved mark is given as far as it goes.
   if (tail->end() >= progress().saved &&
@@ -131,7 +138,7 @@ StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const
 std::vector<std::string> StoredRun::problems() const {
   std::vector<std::string> problems = state_->input_log.problems;
   for (std::size_t disk = 0; disk < state_->disks.size(); ++disk) {
-    const auto& found = state_->module_log(disk).problems;
+    const auto& found = state_->module_log(disk, State::kEverything).problems;
     problems.insert(problems.end(), found.begin(), found.end());
   }
   return problems;

@@ -11,8 +11,6 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kFetchAgain = 100 * kMillisecond;
-constexpr std::size_t kMaxBacklog = 1 << 20;
-constexpr Nanos kBacklogWait = 2 * kMillisecond;
 // A report is repeated until the saved mark moves, so it names only the next blocks.
 constexpr std::size_t kPacedSummaries = 16;
 constexpr std::size_t kUnpacedSummaries = 128;
@@ -30,6 +28,7 @@ Copy::Copy(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets
       outlets_(outlets),
       module_(module),
       archivist_(context, module, tail().start()),
+      shipper_(context),
       confirmed_{tail().start()},
       heard_(context.run->options.first_tick) {}
 
@@ -88,7 +87,7 @@ void Copy::poll(Tick paced_limit) {
   keep_record();
   if (runner_) runner_->poll(paced_limit);
   if (follows()) fetch();
-  if (!fetches_.empty() && !wrong_) ship();
+  if (!wrong_) shipper_.poll(tail(), confirmed_.tick);
 }
 
 void Copy::keep_record() {
@@ -105,6 +104,9 @@ void Copy::keep_record() {
   }
   tail().prune(context_.progress.saved - kLongestReach, archivist_.archived());
   if (archivist_.checked() == archivist_.archived() || !held()) return;
+  // Old chunks come from the same twin over the same connection, and saving waits only for the tail.
+  if (source_ != kNoNode && context_.running() && tail().end() + kLongestReach < context_.progress.saved)
+    return;
   std::vector<NodeId> holders;
   for (const Holder& holder : context_.placement.holders[module_]) holders.push_back(holder.node);
   archivist_.poll(holders);
@@ -121,22 +123,6 @@ void Copy::fetch() {
   context_.wake_at(fetch_at_ = context_.now + kFetchAgain);
   context_.send(source_, msg::Fetch{module_, usable() ? tail().end() : -1, tail().checkpoints().back()->tick},
                 Channel::kBulk);
-}
-
-void Copy::receive(NodeId from, const msg::Fetch& fetch) { fetches_[from] = fetch; }
-
-void Copy::ship() {
-  std::erase_if(fetches_, [&](const auto& waiting) {
-    const auto& [node, fetch] = waiting;
-    if (fetch.from >= tail().end() || (fetch.from < tail().start() && !usable())) return false;
-    if (context_.host.backlog(node, Channel::kBulk) > kMaxBacklog) {
-      context_.wake_at(context_.now + kBacklogWait);
-      return false;
-    }
-    auto shipment = pack_shipment(tail(), fetch, context_.progress.saved, confirmed_.tick);
-    if (shipment) context_.send(node, std::move(*shipment), Channel::kBulk);
-    return shipment.has_value();
-  });
 }
 
 void Copy::receive(NodeId from, const msg::Shipment& shipment) {

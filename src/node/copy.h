@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/runner.h"
+#include "node/shipper.h"
 #include "store/archivist.h"
 
 namespace myelin {
@@ -11,7 +12,7 @@ class Copy {
   // The log has a tail for the module.
   Copy(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module);
 
-  void receive(NodeId from, const msg::Fetch& fetch);
+  void receive(NodeId from, const msg::Fetch& fetch) { shipper_.receive(from, fetch); }
   void receive(NodeId from, const msg::Shipment& shipment);
   void receive(NodeId from, msg::Items& items) { archivist_.receive(from, items); }
   void fetch_from(NodeId source);
@@ -47,7 +48,6 @@ class Copy {
   void confirm();
   void keep_record();
   void fetch();
-  void ship();
   BlockSummary summarize(Tick from, Tick to) const;
 
   RunContext& context_;
@@ -56,6 +56,7 @@ class Copy {
   Outlets& outlets_;
   const ModuleId module_;
   Archivist archivist_;
+  Shipper shipper_;
   std::optional<Runner> runner_;
 
   SavedDigest confirmed_;
@@ -66,7 +67,6 @@ class Copy {
 
   NodeId source_ = kNoNode;
   Nanos fetch_at_ = 0;
-  std::map<NodeId, msg::Fetch> fetches_;  // from other holders, not answered yet
 };
 
 }  // namespace myelin

@@ -10,17 +10,20 @@ constexpr Nanos kReportGap = 45 * kMillisecond;
 constexpr Nanos kLeastReportGap = 8 * kMillisecond;
 constexpr Nanos kLongBreak = 300 * kMillisecond;
 constexpr Nanos kDeafAfter = 750 * kMillisecond;
+constexpr Nanos kDeafAfterWhilePreparing = 3 * kSecond;
 // Without an answer a node turns from its relay to the members. Those further down wait longer, since the
 // fault may be above their own relay.
 constexpr Nanos kPatienceForEachRelay = 100 * kMillisecond;
+constexpr Nanos kTimeToOpen = kSecond;
 // Long enough for the leader to miss a dead relay and name another.
 constexpr Nanos kShunTime = 3 * kSecond;
 constexpr std::int64_t kReportsForMemory = 16;
 
 }  // namespace
 
-Liaison::Liaison(RunContext& context)
+Liaison::Liaison(RunContext& context, bool founding)
     : context_(context),
+      founding_(founding),
       heard_(context.now),
       reported_(context.now - kSecond),
       pressed_(reported_),
@@ -121,7 +124,10 @@ NodeId Liaison::choose_relay() {
   // A member must hear the leader whatever else fails.
   if (relay_ == kNoNode || is_shunned || std::ranges::count(context_.members, context_.self) > 0)
     return kNoNode;
-  if (context_.now < acknowledged_at_ + patience_) return relay_;
+  // At a start the relay may not have the run yet, and everyone turning to the members would slow them most.
+  const Nanos patience =
+      patience_ + (context_.progress.phase == Phase::kPreparing && founding_ ? kTimeToOpen : 0);
+  if (context_.now < acknowledged_at_ + patience) return relay_;
   shunned_ = relay_;
   shunned_until_ = context_.now + kShunTime;
   return kNoNode;
@@ -141,7 +147,9 @@ void Liaison::send(msg::Report report) {
   report.usage = usage_;
   report.placement_version = context_.placement.version;
   report.failure = context_.failure;
-  if (context_.now > heard_ + kDeafAfter) report.trouble = "it hears no leader";
+  const bool preparing = context_.progress.phase == Phase::kPreparing;
+  if (context_.now > heard_ + (preparing ? kDeafAfterWhilePreparing : kDeafAfter))
+    report.trouble = "it hears no leader";
 
   const NodeId relay = choose_relay();
   msg::Reports reports{.synced = synced_};

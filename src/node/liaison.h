@@ -11,7 +11,7 @@ namespace myelin {
 // those of the nodes that it relays for. The same round trips set the node's clock.
 class Liaison {
  public:
-  explicit Liaison(RunContext& context);
+  Liaison(RunContext& context, bool founding);
 
   // Returns what it says to this node.
   std::optional<msg::Notice> receive(NodeId from, msg::Bulletin& bulletin);
@@ -41,6 +41,7 @@ class Liaison {
   void count_usage();
 
   RunContext& context_;
+  const bool founding_;
   bool informed_ = false;
   NodeId leader_ = kNoNode;
   std::int64_t newest_entries_ = 0;  // of any bulletin

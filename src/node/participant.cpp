@@ -16,7 +16,7 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
       outlets_(context_),
       member_(context_, outlets_, founding),
       server_(context_, member_, copies_),
-      liaison_(context_),
+      liaison_(context_, founding),
       pacer_(context_) {
   const RunOptions& options = context_.run->options;
   host.impair_links({options.link_delay, options.link_jitter, options.link_loss});

@@ -11,8 +11,10 @@ namespace {
 constexpr std::size_t kMaxReady = 16'384;
 constexpr std::size_t kMaxBacklog = 4 << 20;
 constexpr Nanos kBacklogWait = 2 * kMillisecond;
-// So that a reader who is far behind cannot keep the node from its ticks.
-constexpr std::size_t kAnswersInOnePoll = 8;
+// In bytes, so that readers cannot keep the node from its ticks.
+constexpr std::size_t kCostOfOnePoll = 64 << 10;
+constexpr std::size_t kCostOfAnAnswer = 2 << 10;
+constexpr Nanos kRestForEachByte = 2;
 
 }  // namespace
 
@@ -46,29 +48,40 @@ void RecordServer::receive(Peer from, const msg::Read& read) {
 
 void RecordServer::poll() {
   const std::tuple marks(context_.progress.saved, member_.entries(), context_.progress.phase);
-  const bool moved = std::exchange(marks_, marks) != marks;
-  for (auto& [peer, reader] : readers_) {
-    if (moved) {
+  if (std::exchange(marks_, marks) != marks) {
+    for (auto& [peer, reader] : readers_) {
       std::erase_if(reader.waiting, [&, &ready = reader.ready](const auto& waiting) {
         const msg::Read read{waiting.first, waiting.second};
         if (answerable(read)) ready.push_back(read);
         return answerable(read);
       });
     }
-    for (std::size_t answered = 0; !reader.ready.empty() && !reader.on_disk; ++answered) {
-      const bool congested = context_.host.backlog(peer, Channel::kBulk) > kMaxBacklog;
-      if (congested || answered == kAnswersInOnePoll) {
-        context_.wake_at(context_.now + (congested ? kBacklogWait : 0));
-        break;
-      }
-      answer(peer, reader, reader.ready.front());
-      reader.ready.pop_front();
-    }
   }
+  const auto has_work = [](const auto& reader) {
+    return !reader.second.ready.empty() && !reader.second.on_disk;
+  };
+  if (std::ranges::none_of(readers_, has_work) || !context_.reached(rest_until_)) return;
+
+  // Every reader wants every block as soon as it is saved. They take turns, with the node's ticks in between.
+  cost_ = 0;
+  for (std::size_t passed = 0; passed < readers_.size() && cost_ < kCostOfOnePoll; ++passed) {
+    auto next = readers_.upper_bound(turn_);
+    auto& entry = next == readers_.end() ? *readers_.begin() : *next;
+    auto& [peer, reader] = entry;
+    turn_ = peer;
+    if (!has_work(entry) || context_.host.backlog(peer, Channel::kBulk) > kMaxBacklog) continue;
+    for (; has_work(entry) && cost_ < kCostOfOnePoll; reader.ready.pop_front())
+      answer(peer, reader, reader.ready.front());
+  }
+  const bool keeps_time = context_.run->options.paced && context_.running();
+  if (keeps_time) rest_until_ = context_.now + static_cast<Nanos>(cost_) * kRestForEachByte;
+  if (std::ranges::any_of(readers_, has_work))
+    context_.wake_at(cost_ == 0 ? context_.now + kBacklogWait : std::max(rest_until_, context_.now));
 }
 
 void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   msg::Items answer = empty_answer(read);
+  cost_ += kCostOfAnAnswer;
   std::optional<std::vector<Bytes>> items;
   if (read.from >= answer.limit) {
     items.emplace();
@@ -81,6 +94,7 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   }
   if (items) {
     answer.items = std::move(*items);
+    for (const Bytes& item : answer.items) cost_ += item.size();
     return context_.send(peer, std::move(answer), Channel::kBulk);
   }
 

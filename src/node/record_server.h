@@ -35,6 +35,9 @@ class RecordServer {
   std::map<ModuleId, Copy>& copies_;
   std::map<Peer, Reader> readers_;
   std::tuple<Tick, LogIndex, Phase> marks_;
+  Peer turn_ = 0;
+  std::size_t cost_ = 0;  // of this poll's answers
+  Nanos rest_until_ = INT64_MIN;
   Lifeline lifeline_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/types.h"
@@ -16,6 +17,13 @@ class Files {
   // The names in a folder, sorted. A missing folder is empty.
   virtual std::vector<std::string> list(const std::string& folder) = 0;
   virtual Bytes read(const std::string& path) = 0;
+  // Fewer than `size` bytes only at the file's end.
+  virtual Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) {
+    const Bytes whole = read(path);
+    const ByteView rest = ByteView(whole).subspan(std::min(offset, whole.size()));
+    const ByteView part = rest.first(std::min(size, rest.size()));
+    return {part.begin(), part.end()};
+  }
 
   // Creates the file and its folders if need be. Until sync() returns, a crash may lose or damage what was
   // appended since the last one.

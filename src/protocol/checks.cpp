@@ -62,6 +62,11 @@ void check(const Setup& setup, const entry::Place& place) {
   }
 }
 
+void check(const Setup& setup, const entry::Note& note) {
+  MYELIN_WELL_FORMED(!note.standing || is_node(setup, note.standing->node));
+  if (!note.members.empty()) check_members(setup, note.members);
+}
+
 void check(const Blueprint& run, const msg::Read& read) {
   MYELIN_WELL_FORMED(read.from >= 0 && (read.stream == kLogStream || is_module(run, read.stream)));
 }

@@ -2,6 +2,7 @@
 // timing and failures.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "protocol/holdups.h"
@@ -45,6 +46,13 @@ struct Absence {
   NodeId node = 0;
   MYELIN_FIELDS(module, node)
   bool operator==(const Absence&) const = default;
+};
+
+struct NodeStanding {
+  NodeId node = 0;
+  std::uint64_t incarnation = 0;  // 0: no process is known under the present clock
+  bool failed = false;
+  MYELIN_FIELDS(node, incarnation, failed)
 };
 
 namespace entry {
@@ -121,7 +129,10 @@ struct Fail {
 struct Note {
   Tick saved = 0;
   std::string text;
-  MYELIN_FIELDS(saved, text)
+  // What it says, so that no later leader says it again.
+  std::optional<NodeStanding> standing;
+  std::vector<NodeId> members;
+  MYELIN_FIELDS(saved, text, standing, members)
 };
 
 }  // namespace entry

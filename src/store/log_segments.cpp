@@ -1,7 +1,7 @@
 #include "store/log_segments.h"
 
 #include <charconv>
-#include <optional>
+#include <functional>
 
 #include "base/codec.h"
 #include "platform/record_file.h"
@@ -36,8 +36,37 @@ std::optional<Tail> chain_through(const CheckpointPtr& base, const Found& found)
   return tail;
 }
 
-void collect(const Setup& setup, const LogRecord& record, std::map<ModuleId, Found>& found) {
-  std::visit([&](const auto& logged) { check_logged(setup, logged); }, record);
+// Leaves what links the chain, and the record from that tick on.
+LogRecord strip(const LogRecord& record, Tick record_from) {
+  if (const auto* checkpoint = std::get_if<CheckpointPtr>(&record))
+    return std::make_shared<Checkpoint>(
+        Checkpoint{(*checkpoint)->module, (*checkpoint)->tick, (*checkpoint)->digest});
+  const Block& block = *std::get<BlockPtr>(record);
+  return std::make_shared<Block>(Block{block.module, block.from, block.previous, block.digest,
+                                       block.from < record_from ? Bytes() : block.record});
+}
+
+// Reads a part at a time, since a segment may have hundreds of megabytes. Returns false for damage.
+bool read_segment(Files& files, const std::string& path, RunId run,
+                  const std::function<void(ByteView)>& visit) {
+  constexpr std::size_t kPartBytes = 4 << 20;
+  const std::size_t header = file_header(FileKind::kModuleLog, run).size();
+  Bytes window;  // the header, and what follows the last whole record
+  for (std::size_t offset = 0;; offset += kPartBytes) {
+    const Bytes part = files.read_part(path, offset, kPartBytes);
+    append(window, part);
+    const ScannedFile scanned = scan_records(window, FileKind::kModuleLog, run);
+    for (const ByteView record : scanned.records) visit(record);
+    if (!scanned.whole && !scanned.torn) return false;
+    if (part.size() < kPartBytes) return true;
+    if (scanned.records.empty()) continue;
+    const ByteView last = scanned.records.back();
+    window.erase(window.begin() + static_cast<std::ptrdiff_t>(header),
+                 window.begin() + (last.data() + last.size() - window.data()));
+  }
+}
+
+void collect(const LogRecord& record, std::map<ModuleId, Found>& found) {
   if (const auto* block = std::get_if<BlockPtr>(&record)) {
     found[(*block)->module].blocks.emplace((*block)->from, *block);
     found[(*block)->module].last_written = (*block)->from;
@@ -68,9 +97,14 @@ void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_n
   files.sync(path);
 }
 
-RecoveredLog recover_log(Files& files, const Setup& setup) {
+RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from) {
   RecoveredLog log;
   std::map<ModuleId, Found> found;
+  const auto take = [&](ByteView bytes) {
+    const auto record = decode<LogRecord>(bytes);
+    std::visit([&](const auto& logged) { check_logged(setup, logged); }, record);
+    collect(only_record_from ? strip(record, *only_record_from) : record, found);
+  };
   for (const std::string& name : files.list(layout::module_log(setup.id))) {
     SegmentNumber segment = 0;
     if (std::from_chars(name.data(), name.data() + name.size(), segment).ptr != name.data() + name.size())
@@ -78,13 +112,11 @@ RecoveredLog recover_log(Files& files, const Setup& setup) {
     log.next_segment = std::max(log.next_segment, segment + 1);
     const std::string path = segment_path(setup.id, segment);
     try {
-      const Bytes bytes = files.read(path);
+      if (!read_segment(files, path, setup.id, take)) log.problems.push_back(path + " is damaged");
       log.segments.push_back(segment);
-      const ScannedFile scanned = scan_records(bytes, FileKind::kModuleLog, setup.id);
-      for (const ByteView record : scanned.records) collect(setup, decode<LogRecord>(record), found);
-      if (!scanned.whole && !scanned.torn) log.problems.push_back(path + " is damaged");
     } catch (const DecodeError&) {
       log.problems.push_back(path + " is damaged");
+      log.segments.push_back(segment);
     } catch (const DiskError& error) {
       // A running node may have pruned it since the listing.
       if (files.exists(path)) log.problems.emplace_back(error.what());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <variant>
 
 #include "platform/files.h"
@@ -26,6 +27,7 @@ struct RecoveredLog {
   std::vector<std::string> problems;  // damage that a crash does not explain
 };
 
-RecoveredLog recover_log(Files& files, const Setup& setup);
+// With `only_record_from`, the tails have nothing to compute from, and no record before that tick.
+RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from = {});
 
 }  // namespace myelin

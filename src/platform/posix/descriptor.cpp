@@ -21,13 +21,15 @@ Descriptor::Descriptor(std::filesystem::path path, int flags)
 
 Descriptor::~Descriptor() { ::close(number_); }
 
-Bytes Descriptor::read_all() {
+Bytes Descriptor::read_part(std::size_t offset, std::size_t size) {
   struct stat status{};
   if (::fstat(number_, &status) != 0) fail("read");
-  Bytes bytes(status.st_size);
+  const auto length = static_cast<std::size_t>(status.st_size);
+  Bytes bytes(std::min(size, length - std::min(offset, length)));
   std::size_t filled = 0;
   while (filled < bytes.size()) {
-    const ssize_t got = TEMP_FAILURE_RETRY(::read(number_, bytes.data() + filled, bytes.size() - filled));
+    const ssize_t got = TEMP_FAILURE_RETRY(
+        ::pread(number_, bytes.data() + filled, bytes.size() - filled, static_cast<off_t>(offset + filled)));
     if (got < 0) fail("read");
     if (got == 0) break;
     filled += got;

@@ -64,6 +64,10 @@ class PosixFiles final : public Files {
 
   Bytes read(const std::string& path) override { return Descriptor(locate(path), O_RDONLY).read_all(); }
 
+  Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) override {
+    return Descriptor(locate(path), O_RDONLY).read_part(offset, size);
+  }
+
   void append(const std::string& path, ByteView bytes) override {
     open(path, O_CREAT)->descriptor.write(bytes);
   }

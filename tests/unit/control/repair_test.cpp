@@ -13,6 +13,7 @@ constexpr Tick kSaved = 10'016;
 class RepairTest : public ::testing::Test, protected testing::LoneNode {
  protected:
   explicit RepairTest(std::uint32_t computing = 2) : LoneNode(with_copies(computing)) {
+    context.progress.phase = Phase::kRunning;
     context.progress.saved = kSaved;
     for (const auto& [module, node] : {std::pair{0, 0}, {0, 1}, {1, 1}, {1, 2}}) catch_up(module, node);
     wait(3 * kSecond);
@@ -53,6 +54,13 @@ TEST_F(RepairTest, AHiccupMovesNothing) {
   up.erase(0);
   wait(500 * kMillisecond);
   EXPECT_TRUE(repair_placement(context, census).moves.empty());
+}
+
+TEST_F(RepairTest, BeforeTheFirstTickANodeMayBeSilentForLonger) {
+  context.progress.phase = Phase::kPreparing;
+  up.erase(0);
+  EXPECT_EQ(repaired(2 * kSecond).front().node, 0);
+  EXPECT_EQ(repaired(kSecond).front().node, 3);
 }
 
 TEST_F(RepairTest, AnExHolderGoesOnlyOnceTwoOthersHaveEverything) {

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace myelin {
+
+// Tells from one node's reports whether it has itself become slow. It has not if it is late because others
+// are, or because of a burst, or if it is winning the time back.
+class PaceWatch {
+ public:
+  // `due` is the tick that the run's clock is in.
+  void see(const msg::Report& report, Tick due);
+
+  // It is far behind and still losing ground, with no more work than it used to keep time with.
+  bool slow() const { return lag_ > kLagTicks && lag_ + 2 * kBlockTicks > worst_lag_ && !bursting(); }
+  // It kept time until lately, and has hardly waited for another node since.
+  bool holds_others_up() const;
+
+  static constexpr Tick kLagTicks = 750;
+  static constexpr Tick kOnTimeTicks = 250;
+
+ private:
+  bool bursting() const;
+
+  Tick lag_ = 0;        // of its furthest live copy
+  Tick worst_lag_ = 0;  // since it was last on time
+  Tick on_time_at_ = -1;
+  Tick seen_at_ = 0;
+  int reports_ = 0;  // since then
+  int waiting_reports_ = 0;
+  double events_ = 0;  // in a block of its busiest module
+  double usual_events_ = 0;
+};
+
+}  // namespace myelin

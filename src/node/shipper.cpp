@@ -1,0 +1,60 @@
+#include "node/shipper.h"
+
+#include <utility>
+
+#include "node/shipping.h"
+
+namespace myelin {
+namespace {
+
+constexpr std::size_t kMaxBacklog = 1 << 20;
+constexpr Nanos kBacklogWait = 2 * kMillisecond;
+constexpr std::size_t kMostEncodedBetweenTicks = 256 << 10;
+
+}  // namespace
+
+void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
+  Asker& asker = askers_[from];
+  // A large shipment takes longer than the asker waits before it asks again.
+  const bool under_way = asker.encoding || context_.host.backlog(from, Channel::kBulk) > 0;
+  if (under_way && fetch.fields() == std::as_const(asker.fetch).fields()) return;
+  asker.fetch = fetch;
+  asker.waiting = true;
+}
+
+void Shipper::poll(const Tail& tail, Tick confirmed) {
+  const Tick saved = context_.progress.saved;
+  for (auto& [node, asker] : askers_) {
+    if (!asker.waiting || asker.encoding || asker.fetch.from >= tail.end()) continue;
+    const bool afresh = asker.fetch.from < tail.start();
+    if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) continue;
+    if (context_.host.backlog(node, Channel::kBulk) > kMaxBacklog) {
+      context_.wake_at(context_.now + kBacklogWait);
+    } else if (auto shipment = pack_shipment(tail, asker.fetch, saved, confirmed)) {
+      // After the ticks that are being computed now, but not after all later ones: saving may wait for it.
+      send(node, asker, std::move(*shipment), tail.end() + kBlockTicks);
+    }
+  }
+}
+
+void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, Tick rank) {
+  asker.waiting = false;
+  std::size_t bytes = 0;
+  for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
+  for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();
+  if (bytes <= kMostEncodedBetweenTicks) return context_.send(to, std::move(shipment), Channel::kBulk);
+
+  asker.encoding = true;
+  const auto message = std::make_shared<Bytes>();
+  context_.host.compute(
+      rank,
+      [message, envelope = Envelope{context_.run->id, std::move(shipment)}](Parallel& /*parallel*/) {
+        *message = encode_envelope(envelope);
+      },
+      lifeline_.guard([this, to, message, &asker] {
+        asker.encoding = false;
+        context_.send_encoded(to, std::move(*message), Channel::kBulk);
+      }));
+}
+
+}  // namespace myelin

@@ -1,0 +1,161 @@
+#include "control/notes.h"
+#include "control/repair.h"
+#include "unit/protocol/lone_node.h"
+
+namespace myelin {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+msg::Report report_of(std::uint64_t incarnation, std::int64_t serial) {
+  return {.usage = {.incarnation = incarnation}, .serial = serial};
+}
+
+class CensusTest : public ::testing::Test, protected testing::LoneNode {
+ protected:
+  CensusTest() { context.progress.phase = Phase::kRunning; }
+
+  // What a leader with this census would add to the log, after so long with those processes reporting.
+  std::vector<std::string> noted(Census& leader, Nanos time,
+                                 const std::map<NodeId, std::uint64_t>& processes) {
+    run_for(time, [&] {
+      for (const auto& [node, incarnation] : processes) leader.receive(node, report_of(incarnation, 0));
+      leader.review();
+    });
+    std::vector<std::string> texts;
+    for (const entry::Note& note : next_notes(*context.run, ledger, leader, members)) {
+      ledger.apply(note);
+      texts.push_back(note.text);
+    }
+    return texts;
+  }
+
+  Census census{context};
+  Ledger ledger{*context.run};
+  std::vector<NodeId> members = context.members;
+};
+
+TEST_F(CensusTest, ARelayCannotBringBackAnOlderReportOrProcessOrASilentNode) {
+  EXPECT_TRUE(census.receive(3, report_of(1, 5), true));
+  EXPECT_FALSE(census.receive(3, report_of(1, 4), true));
+  EXPECT_TRUE(census.receive(3, report_of(2, 1)));
+  EXPECT_FALSE(census.receive(3, report_of(1, 6), true));
+  EXPECT_TRUE(census.receive(3, report_of(2, 2), true));
+  run_for(kSecond, [] {});
+  EXPECT_FALSE(census.receive(3, report_of(2, 3), true));
+  EXPECT_FALSE(census.up(3));
+}
+
+TEST_F(CensusTest, EachEventIsNotedOnceWhoeverLeads) {
+  EXPECT_THAT(noted(census, kMillisecond, {{0, 1}, {1, 1}, {2, 1}, {3, 1}}), IsEmpty());
+  members = {0, 1, 3};
+  EXPECT_THAT(noted(census, kSecond, {{0, 1}, {1, 1}, {3, 1}}),
+              ElementsAre("n3 joins the input log", "n2 failed: silent"));
+  Census successor(context);
+  EXPECT_THAT(noted(successor, kMillisecond, {{0, 1}, {1, 1}, {3, 1}}), IsEmpty());
+  EXPECT_THAT(noted(successor, 4 * kSecond, {{0, 1}, {1, 1}, {3, 1}}), IsEmpty());
+  EXPECT_THAT(noted(successor, kMillisecond, {{2, 7}}), ElementsAre("n2 is back"));
+  EXPECT_THAT(noted(successor, kMillisecond, {{2, 8}}), ElementsAre("n2 has restarted"));
+  ledger.restore(ledger.snapshot());
+  EXPECT_THAT(noted(successor, kMillisecond, {{2, 8}}), IsEmpty());
+  ledger.apply(entry::Prepare{5, 100});
+  EXPECT_THAT(noted(successor, kMillisecond, {{2, 9}}), IsEmpty());
+}
+
+// Module 0 is on nodes 0 and 1, and module 1 on nodes 2 and 3.
+class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
+ protected:
+  struct Pace {
+    double speed = 1;
+    bool waits = false;
+    std::uint64_t events = 30'000'000;
+    double computed = 0;
+  };
+
+  explicit SlowNodeTest(std::uint32_t copies = 2, double work = 0.2) : LoneNode(two_pairs(copies, work)) {
+    context.progress = {.phase = Phase::kRunning, .clock = 1};
+    context.progress.end = 100'000;
+    context.clock.observe({1, 0}, context.now, context.now);
+    play(kSecond);
+  }
+  static myelin::Setup two_pairs(std::uint32_t copies, double work) {
+    myelin::Setup setup = testing::example_setup();
+    setup.plan.homes[1] = {2, 3};
+    setup.plan.work = {work, work};
+    setup.options.copies = copies;
+    return setup;
+  }
+
+  // The nodes that were ever too slow in that time.
+  std::set<NodeId> play(Nanos time) {
+    std::set<NodeId> slow;
+    run_for(time, [&] {
+      const auto due = static_cast<double>(context.run_time()) / kTickLength;
+      for (NodeId node = 0; Pace & pace : paces) {
+        pace.computed = std::min(pace.computed + pace.speed, due);
+        const auto tick = static_cast<Tick>(pace.computed);
+        const CopyStatus status{.module = node / 2,
+                                .computed = tick,
+                                .live = node % 2 < context.run->options.copies,
+                                .waiting_for = pace.waits ? 0 : kNoFeed,
+                                .durable = tick,
+                                .held = tick};
+        census.receive(node++, {.copies = {{status, {{.activity = {.synaptic_events = pace.events}}}}}});
+      }
+      census.review();
+      for (NodeId node = 0; node < paces.size(); ++node) {
+        if (census.only_slow(node)) slow.insert(node);
+      }
+    });
+    return slow;
+  }
+
+  Census census{context};
+  std::array<Pace, 4> paces;
+};
+
+TEST_F(SlowNodeTest, ItsModuleGoesToItsOwnSide) {
+  paces[0].speed = 0.1;
+  paces[2].speed = 0.1;
+  paces[2].waits = true;
+  EXPECT_THAT(play(kSecond), ElementsAre(0));
+  EXPECT_EQ(repair_placement(context, census).moves.at(0).holders.at(0).node, 2);
+}
+
+TEST_F(SlowNodeTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
+  paces[0].speed = 0.05;
+  paces[0].events *= 20;
+  EXPECT_THAT(play(2 * kSecond), IsEmpty());
+  paces[0].speed = 1.5;
+  EXPECT_THAT(play(200 * kMillisecond), IsEmpty());
+  paces[0].events /= 20;
+  EXPECT_THAT(play(5 * kSecond), IsEmpty());
+}
+
+struct SlowNodeAmongFullOnesTest : SlowNodeTest {
+  SlowNodeAmongFullOnesTest() : SlowNodeTest(2, 0.6) {}
+};
+
+TEST_F(SlowNodeAmongFullOnesTest, ItKeepsItsModule) {
+  paces[0].speed = 0.1;
+  EXPECT_THAT(play(kSecond), ElementsAre(0));
+  EXPECT_THAT(repair_placement(context, census).moves, IsEmpty());
+}
+
+struct SlowNodeWithOneCopyTest : SlowNodeTest {
+  SlowNodeWithOneCopyTest() : SlowNodeTest(1) {
+    for (Pace& pace : paces) pace.speed = 0.1;
+  }
+};
+
+TEST_F(SlowNodeWithOneCopyTest, TheOneThatOthersWaitForGivesWayToItsStandby) {
+  paces[2].waits = true;
+  EXPECT_THAT(play(kSecond), ElementsAre(0));
+  EXPECT_EQ(repair_placement(context, census).moves.at(0).holders.at(0), (Holder{1, true}));
+}
+
+TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllAreBusy) { EXPECT_THAT(play(3 * kSecond), IsEmpty()); }
+
+}  // namespace
+}  // namespace myelin

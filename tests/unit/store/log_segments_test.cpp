@@ -1,0 +1,51 @@
+#include "store/log_segments.h"
+
+#include "unit/protocol/lone_node.h"
+
+namespace myelin {
+namespace {
+
+class LogSegmentsTest : public ::testing::Test, protected testing::LoneNode {
+ protected:
+  // Blocks that are smaller and larger than the parts in which a segment is read.
+  LogSegmentsTest() {
+    std::vector<LogRecord> records{testing::checkpoint_at(0)};
+    for (Tick from = 0; const std::size_t size : sizes) {
+      Block block = testing::example_block(from);
+      block.unrecorded.assign(size, 7);
+      from += kBlockTicks;
+      records.emplace_back(std::make_shared<Block>(block));
+    }
+    append_to_segment(files(), context.run->id, 0, true, records);
+  }
+
+  const std::vector<std::size_t> sizes{3 << 20, 3 << 20, 9 << 20, 10, 1 << 20};
+};
+
+TEST_F(LogSegmentsTest, ALargeSegmentIsReadWhole) {
+  const RecoveredLog log = recover_log(files(), *context.run);
+  EXPECT_TRUE(log.problems.empty());
+  ASSERT_EQ(log.tails.at(0).end(), 160);
+  for (Tick from = 0; from < 160; from += kBlockTicks)
+    EXPECT_EQ(log.tails.at(0).block_at(from)->unrecorded, Bytes(sizes[from / kBlockTicks], 7));
+}
+
+TEST_F(LogSegmentsTest, DamageFarInIsFoundAndWhatIsBeforeItCounts) {
+  const std::string path = segment_path(context.run->id, 0);
+  Bytes file = files().read(path);
+  file[12 << 20] ^= 1U;
+  files().replace(path, file);
+  const RecoveredLog log = recover_log(files(), *context.run);
+  EXPECT_EQ(log.problems.size(), 1);
+  EXPECT_EQ(log.tails.at(0).end(), 64);
+}
+
+TEST_F(LogSegmentsTest, AReaderKeepsOnlyTheRecordThatItAsksFor) {
+  const Tail tail = recover_log(files(), *context.run, 64).tails.at(0);
+  EXPECT_LT(tail.bytes(), 10'000);
+  EXPECT_TRUE(tail.block_at(32)->record.empty());
+  EXPECT_EQ(tail.items(64, 96), std::vector<Bytes>{testing::example_block(64).record});
+}
+
+}  // namespace
+}  // namespace myelin
