@@ -65,6 +65,8 @@ class Member final : public ReplicatedLog {
     std::uint64_t number = 0;  // outlasts a change of ballot that loses nothing
     LogIndex inherited = 0;
     std::vector<Follower> followers;
+    Nanos poll_at = kNever;
+    Nanos lag = 0;  // how late its polls have come, on average
   };
 
   struct Request {
@@ -107,6 +109,7 @@ class Member final : public ReplicatedLog {
   void handle(NodeId from, Append& append);
   void handle(NodeId from, Status& status);
   void accept_log(bool admitted);
+  bool should_hand_over();
   Nanos poll_leader();
   Nanos feed(Follower& follower);
   Nanos poll_follower();
@@ -135,6 +138,7 @@ class Member final : public ReplicatedLog {
   std::optional<Request> granted_;  // waits for the disk
   std::optional<Campaign> campaign_;
   std::optional<Reign> reign_;
+  Nanos may_hand_over_at_ = INT64_MIN;
 
   Position reported_vote_;
   Nanos reported_at_ = 0;

@@ -10,6 +10,8 @@ namespace {
 // A little over a tick, so that in a live run new marks ride on the next entry.
 constexpr Nanos kMarkWait = kTickLength * 6 / 5;
 constexpr Nanos kCatchUpWait = 250 * kMillisecond;
+// If every member is slow, handing over does not help.
+constexpr Nanos kHandOverGap = 5 * kSecond;
 constexpr std::size_t kMostBacklog = std::size_t{256} * 1024;
 
 }  // namespace
@@ -95,18 +97,27 @@ void Member::handle(NodeId from, Status& status) {
   follower.rewound_at = follower.heartbeat_at = now_;
 }
 
+// A slow leader delays every commit, but may never be silent for long enough to be deposed.
+bool Member::should_hand_over() {
+  if (now_ < reign_->poll_at) return false;
+  reign_->lag += (std::min(now_ - reign_->poll_at, patience_ / 2) - reign_->lag) / 8;
+  if (reign_->lag < patience_ / 6 || now_ < may_hand_over_at_) return false;
+  may_hand_over_at_ = now_ + kHandOverGap;
+  return true;
+}
+
 Nanos Member::poll_leader() {
   Nanos supported_until = 0;
   for (const Follower& follower : reign_->followers) {
     supported_until = std::max(supported_until, follower.supported_at + patience_with(follower.node) * 4 / 3);
   }
-  if (now_ >= supported_until) {
+  if (now_ >= supported_until || should_hand_over()) {
     resign();
     return campaign_time();
   }
   Nanos next = supported_until;
   for (Follower& follower : reign_->followers) next = std::min(next, feed(follower));
-  return next;
+  return reign_->poll_at = next;
 }
 
 // Every suffix runs to the end of the log, so a follower switches to a new leader's log in one step.

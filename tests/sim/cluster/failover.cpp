@@ -20,13 +20,15 @@ std::function<void()> strike(Cluster& cluster, NodeId node, const std::string& f
   if (fault == "switched off") world[node].lose_power();
   if (fault == "paused") world[node].pause();
   if (fault == "slowed") world[node].speed.slowdown = 10;
+  // Its messages and timers wait for milliseconds, but seldom long enough for others to take it for dead.
+  if (fault == "sluggish") world[node].speed.turn = cluster.random().between(kMillisecond, 5 * kMillisecond);
   for (std::uint32_t other = 0; other < world.size() && fault == "cut off"; ++other) {
     world.network().cut(node, other);
     world.network().cut(other, node);
   }
   return [&cluster, &world, node] {
     world.network().mend_all();
-    world[node].speed.slowdown = 1;
+    world[node].speed = cluster.scenario().speed;
     world[node].resume();
     cluster.start(node);
   };
@@ -97,7 +99,8 @@ void Trial::measure_failover() {
   stopwatch.origin = cluster_.history().start_of(0, cluster_.progress().clock);
 
   const NodeId node = random.chance(0.4) ? cluster_.leader() : random.below(cluster_.nodes());
-  const std::string fault = random.one_of({"killed", "switched off", "paused", "cut off", "slowed"});
+  const std::string fault =
+      random.one_of({"killed", "switched off", "paused", "cut off", "slowed", "sluggish"});
   const std::string title = fmt::format("{} {}", node == cluster_.leader() ? "leader" : "node", fault);
   cluster_.note(title, node);
   const Tick from = cluster_.progress().saved;
@@ -135,8 +138,8 @@ void Trial::measure_failover() {
   const InputLog& log = cluster_.history().log();
   require(log.worst_lateness() >= lateness - kClockError, "{}: the run reports less lateness than it had",
           title);
-  require(fault == "slowed" || log.mentions(fmt::format("n{} failed", node)), "{}: the log does not say so",
-          title);
+  require(fault == "slowed" || fault == "sluggish" || log.mentions(fmt::format("n{} failed", node)),
+          "{}: the log does not say so", title);
   require(lateness <= kLatestTick, "{}: a tick was {} us late", title, lateness / kMicrosecond);
   require(gap_in_saving <= kLongestGapInSaving, "{}: nothing saved for {} ms", title,
           gap_in_saving / kMillisecond);

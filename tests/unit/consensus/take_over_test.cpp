@@ -108,6 +108,16 @@ TEST(TakeOver, SettlesOnASlowNetworkWithSlowDisks) {
   EXPECT_TRUE(cluster.commits(9000, 10 * kSecond));
 }
 
+TEST(TakeOver, IsOfferedByALeaderThatIsSlowButNeverSilent) {
+  Cluster cluster(1, 3);
+  warm_up(cluster);
+  const NodeId slow = cluster.leader();
+  cluster[slow].speed.turn = 3 * kMillisecond;
+  cluster.run_for(500 * kMillisecond);
+  EXPECT_NE(cluster.leader(), slow);
+  EXPECT_TRUE(cluster.healthy());
+}
+
 TEST(TakeOver, IsNotStartedByAChangeOfPatience) {
   Cluster cluster(1, 3);
   cluster.workload = {.patience = 200 * kMillisecond, .entry_every = kNever};
