@@ -106,4 +106,12 @@ Searches too large for `spec/check.sh`, run once to the end, with no violation:
 | 2 | 2 | yes | 2 | 13 million |
 | 3 | 2 | just committed at the start | 2 | 18 million |
 
-Two changes in a row, compaction and vouching are covered by the simulation only.
+**Vouching was left out of the model, and had a bug.** After a vouch, two voters of the new epoch may both lack the change, so the code refused to lead unless its
+log ended in a change to the right members. Spin needed 320,000 states to find a log that ends in an earlier, uncommitted attempt at the same change. A directed
+test then broke an invariant in the code, which 100,000 simulated seeds had not; with logs of equal length it would have led from the wrong entries. An epoch now
+names the ballot that committed it. With that, 5.8 million states hold, and the old rule is a planted fault.
+
+The rule for which members support a leader is about progress, not agreement, so it is checked as an invariant: a supporter can vote in the leader's ballot, or
+win it the next one without the third member. The rule that the simulation once caught is another planted fault.
+
+Two changes in a row and compaction are covered by the simulation only.

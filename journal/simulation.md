@@ -97,11 +97,49 @@ no proof: twice as many, on slightly later code, found four more faults.
 | bf46fa9 | 3 | Ticks were saved on the last report of a dead node and a substitute, and so had one living copy. | Silent nodes do not count. |
 | cecc253 | 2 | below | |
 
-Two seeds still fail, both on time and neither on a result:
+Two seeds still failed, both on time and neither on a result:
 
 - 7993: with stepped and drifting clocks, a sample was accepted 1.7 ms after its true deadline. A member can judge only by its own estimate of the clock.
 - 43040: on three nodes, a leader ten times slower made a tick 113 ms late, against a limit of 10. It stayed leader and was never far enough behind to
   be replaced. A leader that hands over when its own commits are slow would probably cure it.
+
+Both guesses were wrong or incomplete:
+
+- 43040 had nothing to do with the log, whose entries came at their usual rate. A first suspicion of the slow node came to nothing, since its twin was not
+  yet three ticks ahead, and for the next 400 ms only silence counted. Now each further 3 ms of slip earns another look, and that seed's worst tick was
+  0.3 ms early.
+- The fault that had been guessed at exists too, but ten times a turn of 10 µs could never show it. With turns of 1 to 5 ms (`sluggish`), 35 struck leaders
+  made a tick up to 12.5 ms late. A leader now hands over when its own timers come late, and the worst of the same seeds is 2.8 ms. Timing its commits was
+  not built: they are also slow when a follower's disk is, and a take-over then makes things worse.
+- In 7993 the log had no leader for 750 ms, and nothing allowed for the drift of the members' clocks meanwhile. See [sample-deadlines.md](sample-deadlines.md).
+
+## Review of the checks that their authors changed
+
+Every change to a check, limit or fault in `git log tests/sim` was read by someone who wrote none of them.
+
+| Change | As strict? | Now |
+|---|---|---|
+| Any error of a reader was excused once its clock had been stepped by a second (07a1e55) | No, and it hid a fault: a paused reader used up its patience in one round, and said that no node had a good copy | The reader is fixed, and the excuse is gone |
+| Any launch without a leader after 10 s was repeated (07a1e55) | No: it would have hidden any hang at the start | Only if a founder refused the run, or two lack a log. The first case was not known until the tighter check met it, in 2 of 3,000 seeds |
+| Old module logs could live 32,768 ticks longer if any clocks, even clients', had been stepped by a second (3e0605c) | No | Longer by the nodes' steps, in whole seconds |
+| "More than 10 s ahead" was excused after steps of a second (3e0605c) | No | After steps of 9 s |
+| Unsealed ticks were left out of the check that a lock-step run skips no sample (50d8c52) | No | The seal must also be within the sensor's delay of the saved mark |
+| The same longer life for an unpaced run's logs (40e6b4c) | Yes: it is the documented limit, and runs of 13 more chunks came with it | |
+| Segments with only a header do not count as old logs (07a1e55) | Yes. A limit of one failed in 2 of 3,000 seeds, on two or three files of 16 bytes | |
+| No disk is lost before the run first has two copies (40e6b4c); the audit waits until every process has been answered (07a1e55) | Yes: both are the stated fault model | |
+| More seeds and more accepted complaints for planted bugs (99477b6, be076dc) | Yes, since unplanted seeds must have no complaint at all. But needing up to 1,000 seeds shows that `ctest`'s 400 may miss a vote from an empty disk; Spin and a directed test cover it | |
+| Eight compute threads in a failover (99477b6) | Yes: steps began to cost time in the same commit | |
+| A loss aimed 750 ms after a member's, not 1,750 (3a38882) | Stricter: it now hits the change of members | |
+
+`tests/faults` was committed once, so what its author changed before that cannot be seen. Its excuses were held against the promises instead.
+
+| Excuse | Verdict |
+|---|---|
+| Any sample could be refused as too far ahead, too old, or behind a stalled log | Too wide. Each now needs a tick that is that far off, and a doctored history proves it. "The run ends before" stays: the history does not show where the end was at the time |
+| Nothing required any sample to be accepted while clients could not reach the leader, and none was | Now required |
+| A refused sample may get a late marker | Right: it never acts |
+| A status without a leader may be behind | Right, and in the manual |
+| Only samples 500 ms overdue must be refused | Loose, but a tighter mark would be a timing on real processes. The simulation holds it to 1 ms |
 
 ## On separate machines
 
