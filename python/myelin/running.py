@@ -27,6 +27,7 @@ class MachineOptions(TypedDict, total=False):
     cluster: FilePath
     threads: int
     copies: Literal[1, 2]
+    even: bool
     link_delay: float | str
     link_loss: float
 

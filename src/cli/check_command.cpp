@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "placement/feasibility.h"
@@ -17,7 +18,7 @@ constexpr std::size_t kMostRows = 40;
 constexpr std::size_t kMostNames = 8;
 constexpr std::size_t kLoopsShown = 5;
 // Above this share of a limit, the estimate's error decides.
-constexpr double kComfortableShare = 0.7;
+constexpr double kComfortableShare = 0.8;
 
 using Row = std::vector<std::string>;
 
@@ -77,15 +78,15 @@ void print_heaviest(const Row& header, const std::vector<double>& weights, const
 
 class Report {
  public:
-  Report(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, Fill fill,
-         Nanos one_way_delay, std::ostream& out)
+  Report(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, const PlanOptions& options,
+         RoundTrip round_trip, std::ostream& out)
       : model_(model),
         nodes_(nodes),
         copies_(copies),
-        one_way_delay_(one_way_delay),
+        round_trip_(round_trip),
         wiring_(model),
-        plan_(plan_placement(model, wiring_, nodes, copies, fill)),
-        feasibility_(assess(model, wiring_, nodes, plan_, copies, one_way_delay)),
+        plan_(plan_placement(model, wiring_, nodes, copies, options)),
+        feasibility_(assess(model, wiring_, nodes, plan_, copies, round_trip.ms)),
         out_(out) {}
 
   void sizes() const {
@@ -141,7 +142,7 @@ class Report {
       std::vector<ModuleId> modules;
       modules.reserve(loop.edges.size());
       for (const Edge& edge : loop.edges) modules.push_back(edge.from);
-      out_ << fmt::format("  {:.1f} ms  {}\n", 1 / loop.ratio(), round_trip(modules));
+      out_ << fmt::format("  {:.1f} ms  {}\n", 1 / loop.ratio(), loop_text(modules));
     }
   }
 
@@ -149,7 +150,7 @@ class Report {
     std::vector<double> shares;
     double messages = 0;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
-      shares.push_back(feasibility_.nodes[id].cores / nodes_[id].threads);
+      shares.push_back(feasibility_.nodes[id].cores * kThreadsPerCore / nodes_[id].threads);
       messages += feasibility_.nodes[id].sent_per_tick;
     }
     out_ << fmt::format("\nPlacement: {} of each module on {}, {:.1f} messages a tick in all\n",
@@ -172,19 +173,29 @@ class Report {
   void verdict() const {
     const Limit& tightest = feasibility_.limits.front();
     const std::string_view margin =
-        tightest.share() > kComfortableShare ? "feasible, with little to spare" : "feasible";
+        feasibility_.share() > kComfortableShare ? "feasible, with little to spare" : "feasible";
     out_ << fmt::format("\nReal time: {}; the limit is {}\n",
                         feasibility_.real_time() ? margin : "not feasible", subject(tightest));
-    out_ << fmt::format("  estimated for cells firing at {:g} Hz and {:g} ms between nodes, one way\n",
-                        kAssumedRateHz, static_cast<double>(one_way_delay_) / kMillisecond);
+    out_ << fmt::format("  estimated for cells firing at {:g} Hz and a round trip of {:.2f} ms, {}\n",
+                        kAssumedRateHz, round_trip_.ms, round_trip_.origin);
     for (const Limit& limit : feasibility_.limits) {
       out_ << fmt::format("  {:4.0f}%  {} needs {:.2f} of {:g} ms\n", 100 * limit.share(), subject(limit),
                           limit.needed_ms, limit.allowed_ms);
     }
+    const double pace = feasibility_.pace;
+    out_ << fmt::format(
+        "  As delays vary, a tick takes {:.2f} ms{}\n", pace,
+        pace < 1 ? fmt::format(": a hold-up of 10 ms is made good in {:.0f} ms", 10 * pace / (1 - pace))
+                 : ": the run falls ever further behind");
+    const double longest = feasibility_.longest_round_trip_ms;
+    out_ << fmt::format("  Longest round trip that this placement tolerates: {}\n",
+                        longest < 0 ? "none"
+                                    : fmt::format("{}{:.1f} ms", longest < kLongestRoundTripMs ? "" : "over ",
+                                                  std::floor(10 * longest) / 10));
   }
 
  private:
-  std::string round_trip(const std::vector<ModuleId>& loop) const {
+  std::string loop_text(const std::vector<ModuleId>& loop) const {
     return fmt::format("{} -> {}", listed(model_.modules, loop, " -> "), model_.modules[loop.front()].name);
   }
 
@@ -193,11 +204,11 @@ class Report {
       case Limit::Kind::kNode:
         return "node " + nodes_[limit.where.front()].name;
       case Limit::Kind::kMessages:
-        return "the messages of node " + nodes_[limit.where.front()].name;
+        return "the messaging of node " + nodes_[limit.where.front()].name;
       case Limit::Kind::kModule:
         return "module " + model_.modules[limit.where.front()].name;
       case Limit::Kind::kLoop:
-        return "the loop " + round_trip(limit.where);
+        return "the loop " + loop_text(limit.where);
       case Limit::Kind::kPath:
         break;
     }
@@ -207,7 +218,7 @@ class Report {
   const Model& model_;
   const std::vector<NodeSpec>& nodes_;
   unsigned copies_;
-  Nanos one_way_delay_;
+  RoundTrip round_trip_;
   Wiring wiring_;
   Plan plan_;
   Feasibility feasibility_;
@@ -216,9 +227,9 @@ class Report {
 
 }  // namespace
 
-void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, Fill fill,
-                 Nanos one_way_delay, std::ostream& out) {
-  const Report report(model, nodes, copies, fill, one_way_delay, out);
+void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies,
+                 const PlanOptions& options, RoundTrip round_trip, std::ostream& out) {
+  const Report report(model, nodes, copies, options, round_trip, out);
   report.sizes();
   report.links();
   report.loops();

@@ -7,9 +7,14 @@
 
 namespace myelin {
 
-// Sizes, links, tightest loops, placement, and whether real time is feasible. `one_way_delay` is between
+struct RoundTrip {
+  double ms = 0;
+  std::string_view origin = "as given";  // how it is known
+};
+
+// Sizes, links, tightest loops, placement, and whether real time is feasible with that round trip between
 // nodes. Throws InputError if the model cannot be placed on these nodes.
-void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, Fill fill,
-                 Nanos one_way_delay, std::ostream& out);
+void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies,
+                 const PlanOptions& options, RoundTrip round_trip, std::ostream& out);
 
 }  // namespace myelin

@@ -119,7 +119,8 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, replayed != nullptr);
   const Wiring wiring(setup.model);
-  setup.plan = plan_placement(setup.model, wiring, setup.nodes, setup.options.copies, options.machines.fill);
+  setup.plan =
+      plan_placement(setup.model, wiring, setup.nodes, setup.options.copies, plan_options(options.machines));
   const RunManifest manifest = manifest_for(setup, options, cluster, replayed);
   if (manifest.local) check_memory(setup, wiring);
 

@@ -20,6 +20,7 @@ struct MachineOptions {
   unsigned threads = 0;           // of each node; 0: the cluster file's, or a share of this machine's cores
   unsigned copies = 2;
   Fill fill = Fill::kFitted;
+  std::optional<Nanos> round_trip;  // that `check` is to assume
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
   double link_loss_percent = 0;
@@ -46,10 +47,17 @@ void add_launch_options(CLI::App& command, LaunchOptions& options);  // includes
 CLI::Option* add_threads_option(CLI::App& command, unsigned& threads);
 CLI::Option* add_ticks_option(CLI::App& command, std::optional<Tick>& ticks, const std::string& help);
 
+// What `check` alone has.
+void add_round_trip_option(CLI::App& command, MachineOptions& options);
+
+// Local nodes are planned for their link delay, and a cluster for the usual one on top of that.
+PlanOptions plan_options(const MachineOptions& options);
+
 // The compute threads that each local node gets.
 unsigned local_threads(const MachineOptions& options);
 
-// The local nodes, or those of the cluster file. Throws InputError.
+// The local nodes, or those of the cluster file. A running node is asked for its threads if nothing else
+// says. Throws InputError.
 ClusterFile choose_nodes(const MachineOptions& options);
 
 // Throws InputError past the last possible tick.

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "cli/launch.h"
 #include "launch/reserved_port.h"
+#include "launch/roll_call.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"
 
@@ -37,6 +38,14 @@ CLI::Option* add_number(CLI::App& command, const std::string& option, Target& ta
 
 Nanos parse_milliseconds(const std::string& option, std::string_view text) {
   return std::llround(parse(option, text, 0.0, kMaxMilliseconds) * kMillisecond);
+}
+
+void ask_for_threads(ClusterFile& cluster) {
+  if (cluster.key.empty() || std::ranges::count(cluster.nodes, 0, &NodeSpec::threads) == 0) return;
+  for (NodeId node = 0; const Presence& presence : call_roll(cluster)) {
+    std::uint32_t& threads = cluster.nodes[node++].threads;
+    if (threads == 0) threads = std::min(presence.threads, kMaxThreads);
+  }
 }
 
 }  // namespace
@@ -100,6 +109,23 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
              fmt::format("Number the ticks from this multiple of {}", kChunkTicks));
 }
 
+void add_round_trip_option(CLI::App& command, MachineOptions& options) {
+  const auto store = [&options](const std::string& text) {
+    options.round_trip = parse_milliseconds("--round-trip", text);
+  };
+  command
+      .add_option_function<std::string>("--round-trip", store,
+                                        "Between nodes (default: measured, if a cluster's nodes are running)")
+      ->type_name("MS");
+}
+
+PlanOptions plan_options(const MachineOptions& options) {
+  PlanOptions plan{.fill = options.fill};
+  if (options.cluster.empty()) plan.one_way_ms = 0;
+  plan.one_way_ms += static_cast<double>(options.link_delay + options.link_jitter) / kMillisecond;
+  return plan;
+}
+
 unsigned local_threads(const MachineOptions& options) {
   return options.threads != 0 ? options.threads
                               : default_threads(options.cluster.empty() ? options.nodes : 1);
@@ -114,6 +140,7 @@ ClusterFile choose_nodes(const MachineOptions& options) {
     }
   } else {
     cluster = read_cluster_file(options.cluster);
+    if (options.threads == 0) ask_for_threads(cluster);
   }
   std::set<std::uint32_t> machines;
   for (NodeSpec& node : cluster.nodes) {

@@ -13,6 +13,7 @@
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
+#include "launch/roll_call.h"
 #include "launch/supervisor.h"
 #include "model/load.h"
 #include "model/toml_field.h"
@@ -49,11 +50,23 @@ void exit_unless(bool complete) {
   if (!complete) throw CLI::RuntimeError(1);
 }
 
+RoundTrip round_trip_of(const MachineOptions& machines, const ClusterFile& cluster) {
+  const auto with_link_delay = [&](Nanos network) {
+    return static_cast<double>(network + 2 * (machines.link_delay + machines.link_jitter)) / kMillisecond;
+  };
+  if (machines.round_trip) return {with_link_delay(*machines.round_trip)};
+  if (machines.cluster.empty()) return {with_link_delay(0), "on one machine"};
+  if (const auto measured = cluster.key.empty() ? std::nullopt : measure_round_trip(cluster))
+    return {with_link_delay(*measured), "measured from here to the nodes"};
+  return {2 * plan_options(machines).one_way_ms, "assumed, since no node answers; see --round-trip"};
+}
+
 void check(Arguments& arguments) {
   const MachineOptions& machines = arguments.options.machines;
   const Model model = load_model(arguments.subject);
-  print_check(model, choose_nodes(machines).nodes, machines.copies, machines.fill,
-              machines.link_delay + machines.link_jitter, std::cout);
+  const ClusterFile cluster = choose_nodes(machines);
+  print_check(model, cluster.nodes, machines.copies, plan_options(machines), round_trip_of(machines, cluster),
+              std::cout);
 }
 
 void run(Arguments& arguments) {
@@ -149,7 +162,10 @@ void stop(Arguments& arguments) {
 void add_check_command(CLI::App& app) {
   add_command(
       app, "check", "MODEL", "Validate a model, and say whether it can run in real time",
-      [](CLI::App& command, LaunchOptions& options) { add_machine_options(command, options.machines); },
+      [](CLI::App& command, LaunchOptions& options) {
+        add_machine_options(command, options.machines);
+        add_round_trip_option(command, options.machines);
+      },
       check);
 }
 

@@ -87,7 +87,10 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
     host_options.compute_threads =
         default_threads(std::ranges::count(cluster.nodes, self->machine, &NodeSpec::machine));
   }
-  NodeIdentity identity{.id = host_options.self, .pid = getpid(), .data = host_options.data};
+  NodeIdentity identity{.id = host_options.self,
+                        .pid = getpid(),
+                        .data = host_options.data,
+                        .threads = host_options.compute_threads};
   for (const NodeSpec& node : cluster.nodes) {
     host_options.nodes.push_back({node.host, node.port});
     identity.names.push_back(node.name);

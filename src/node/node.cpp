@@ -137,7 +137,10 @@ class NodeActor final : public Node {
   }
 
   void describe(Peer to, RunId run, const msg::StatusRequest& request) {
-    msg::Status status{.pid = identity_.pid, .data = identity_.data, .request_sent = request.sent};
+    msg::Status status{.pid = identity_.pid,
+                       .data = identity_.data,
+                       .request_sent = request.sent,
+                       .threads = identity_.threads};
     if (participant_ && participant_->id() == run) {
       participant_->describe(request, status);
     } else if (!joining_ && participant_) {

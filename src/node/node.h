@@ -14,7 +14,8 @@ struct NodeIdentity {
   NodeId id = 0;
   std::vector<std::string> names;  // of all nodes: a run that was set up for others is refused
   std::int64_t pid = 0;
-  std::string data;  // the data folder, for `status`
+  std::string data;           // the data folder, for `status`
+  std::uint32_t threads = 0;  // for placement
 };
 
 class Node : public Actor {

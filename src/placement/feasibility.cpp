@@ -1,7 +1,7 @@
 #include "placement/feasibility.h"
 
+#include "placement/pace.h"
 #include "placement/pairing.h"
-#include "placement/timing.h"
 
 namespace myelin {
 namespace {
@@ -64,8 +64,8 @@ Limit tightest_path(const Problem& problem, const Timing& timing) {
   return limit_of(Limit::Kind::kPath, cycle, timing);
 }
 
-std::vector<Limit> limits_of(const Layout& layout, double one_way_ms) {
-  const Timing timing(layout, one_way_ms);
+Feasibility judge(const Layout& layout, double round_trip_ms) {
+  const Timing timing(layout, round_trip_ms / 2);
   const std::size_t nodes = layout.problem().nodes.size();
   std::vector<Limit> limits = {
       slowest_module(timing),
@@ -75,7 +75,23 @@ std::vector<Limit> limits_of(const Layout& layout, double one_way_ms) {
       tightest_path(layout.problem(), timing)};
   std::erase_if(limits, [](const Limit& limit) { return limit.where.empty(); });
   std::ranges::stable_sort(limits, std::greater(), &Limit::share);
-  return limits;
+  return {.limits = std::move(limits), .pace = pace_of(timing).share};
+}
+
+double longest_round_trip_ms(const Layout& layout) {
+  constexpr double kResolutionMs = 0.02;
+  if (!judge(layout, 0).real_time()) return -1;
+  double kept = 0;
+  double missed = 4;
+  for (; judge(layout, missed).real_time(); missed = std::min(2 * missed, kLongestRoundTripMs)) {
+    kept = missed;
+    if (kept == kLongestRoundTripMs) return kept;
+  }
+  while (missed - kept > kResolutionMs) {
+    const double middle = (kept + missed) / 2;
+    (judge(layout, middle).real_time() ? kept : missed) = middle;
+  }
+  return kept;
 }
 
 }  // namespace
@@ -101,10 +117,12 @@ std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const
 }
 
 Feasibility assess(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                   const Plan& plan, unsigned copies, Nanos one_way_delay) {
+                   const Plan& plan, unsigned copies, double round_trip_ms) {
   const Layout layout = layout_of({model, wiring, nodes, plan.work, copies}, plan);
-  return {node_loads(model, wiring, nodes, plan, copies),
-          limits_of(layout, static_cast<double>(one_way_delay) / kMillisecond)};
+  Feasibility result = judge(layout, round_trip_ms);
+  result.nodes = node_loads(model, wiring, nodes, plan, copies);
+  result.longest_round_trip_ms = longest_round_trip_ms(layout);
+  return result;
 }
 
 }  // namespace myelin

@@ -29,16 +29,24 @@ struct Limit {
   double share() const { return needed_ms / allowed_ms; }
 };
 
+// Longer round trips are not told apart.
+inline constexpr double kLongestRoundTripMs = 1000;
+
 struct Feasibility {
   std::vector<NodeLoad> nodes;
   std::vector<Limit> limits;  // the tightest of each kind that the model has, the tightest of all first
-  bool real_time() const { return limits.front().share() <= 1; }
+  // The ms that a tick would take, unpaced, given that delays vary. It is above the share of every loop.
+  double pace = 0;
+  // Between nodes, with which this placement would still keep time. Negative if none is short enough.
+  double longest_round_trip_ms = 0;
+  double share() const { return std::max(pace, limits.front().share()); }
+  bool real_time() const { return share() <= 1; }
 };
 
 std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
                                  const Plan& plan, unsigned copies);
 
 Feasibility assess(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                   const Plan& plan, unsigned copies, Nanos one_way_delay);
+                   const Plan& plan, unsigned copies, double round_trip_ms);
 
 }  // namespace myelin

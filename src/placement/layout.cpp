@@ -46,7 +46,7 @@ Layout::Layout(const Problem& problem, std::vector<Pair> homes, const std::vecto
   overload_ = std::max(1.0, fair_work_per_thread_ * kThreadsPerCore);
   const double modules_each =
       static_cast<double>(homes_.size() * problem.copies) / static_cast<double>(in_use.size());
-  const bool lumpy = problem.fill == Fill::kFitted && modules_each <= kFewModules;
+  const bool lumpy = problem.options.fill == Fill::kFitted && modules_each <= kFewModules;
   tolerated_ = kImbalanceTolerated + (lumpy ? std::max(1.0, kFewModules - modules_each) / modules_each : 0);
   for (const NodeId node : in_use) cost_ += work_price(node);
   count_all(1);
@@ -119,7 +119,7 @@ void Layout::count_link(LinkId id, int sign) {
     if (from == to) continue;
     // As in Timing::hop.
     const double queue_price = price * (kMessageMs / 2);
-    cost_ += price * (kPlannedOneWayMs + kWakeMs) + queue_price * (traffic(from) + traffic(to));
+    cost_ += price * (problem_.options.one_way_ms + kWakeMs) + queue_price * (traffic(from) + traffic(to));
     queue_price_[from] += queue_price;
     queue_price_[to] += queue_price;
 
@@ -157,9 +157,9 @@ double Layout::work_price(NodeId node) const {
   const double off = work_[node] / (threads * fair_work_per_thread_) - 1;
   const double excess =
       std::max(0.0, std::abs(off) - (off > 0 ? tolerated_ : std::min(tolerated_, kEmptiest)));
-  const double price = problem_.fill == Fill::kEven ? kUnevenPrice
-                       : off > 0                    ? kOverloadPrice
-                                                    : kUnderloadPrice;
+  const double price = problem_.options.fill == Fill::kEven ? kUnevenPrice
+                       : off > 0                            ? kOverloadPrice
+                                                            : kUnderloadPrice;
   const double full = load(node) / overload_;
   const double cube = full * full * full;
   return (kSlightImbalancePrice * off * off + price * excess * excess) * threads / mean_threads_ +

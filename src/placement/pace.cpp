@@ -45,7 +45,8 @@ std::vector<double> walks(std::size_t vertices, const std::vector<Stride>& strid
   std::vector<double> shorter(vertices, 1);
   std::vector<double> longer(vertices);
   for (int hop = 0; hop < kWalkHops; ++hop) {
-    std::ranges::fill(longer, 0);
+    // Some of the shorter walks stay in, or the weight would swing to and fro in a loop of two.
+    for (std::size_t vertex = 0; vertex < vertices; ++vertex) longer[vertex] = shorter[vertex] / 2;
     for (const Stride& stride : strides) longer[stride.*open] += stride.weight * shorter[stride.*inner];
     const double scale = 1 / std::ranges::max(longer);
     for (std::size_t vertex = 0; vertex < vertices; ++vertex) shorter[vertex] = longer[vertex] * scale;

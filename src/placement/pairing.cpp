@@ -85,6 +85,24 @@ std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const Separation& 
   return Matcher(nodes, separation).match();
 }
 
+std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vector<Pair>& pins,
+                                 const Separation& separation) {
+  if (nodes_in(pairs).size() != 2 * pairs.size()) return pairs;
+  std::vector<Pair> moved = pairs;
+  const auto pair_of = [&](NodeId node) {
+    return std::ranges::find_if(moved, [&](const Pair& pair) { return pair[0] == node || pair[1] == node; });
+  };
+  for (const auto& [first, second] : pins) {
+    const auto pair = pair_of(first);
+    if (pair == moved.end()) continue;
+    if ((*pair)[1] == first) std::swap((*pair)[0], (*pair)[1]);
+    if (const auto other = pair_of(second); other != moved.end())
+      std::swap((*pair)[1], (*other)[(*other)[0] == second ? 0 : 1]);
+  }
+  const auto apart = [&](const Pair& pair) { return separation.apart(pair[0], pair[1]); };
+  return std::ranges::all_of(moved, apart) ? moved : pairs;
+}
+
 std::vector<NodeId> nodes_in(const std::vector<Pair>& pairs) {
   std::set<NodeId> nodes;
   for (const Pair& pair : pairs) nodes.insert(pair.begin(), pair.end());

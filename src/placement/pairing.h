@@ -20,6 +20,11 @@ class Separation {
 // three if it can, so that all three can be filled.
 std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const Separation& separation);
 
+// The same nodes, with those that `pins` name moved to the sides and partners that it asks for. If that
+// would pair nodes that are not apart, `pairs` as they are.
+std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vector<Pair>& pins,
+                                 const Separation& separation);
+
 // Ascending.
 std::vector<NodeId> nodes_in(const std::vector<Pair>& pairs);
 

@@ -50,9 +50,10 @@ class Planner {
   }
 
   std::vector<Pair> homes() const {
-    std::vector<Pair> pairs = without_odd_node(pair_up(problem_.nodes, separation_));
+    std::vector<Pair> pairs =
+        pair_as_pinned(without_odd_node(pair_up(problem_.nodes, separation_)), pins_, separation_);
     std::optional<Draft> best = draft_on(pairs);
-    while (problem_.fill == Fill::kFitted && !pinned() && pairs.size() > 1) {
+    while (problem_.options.fill == Fill::kFitted && !pinned() && pairs.size() > 1) {
       pairs.resize(fewer_than(pairs.size()));
       const double load = load_on(nodes_in(pairs));
       const bool chatty = mean_messages(best->layout) > kMessageBudget && load <= kLightLoad;
@@ -86,7 +87,7 @@ class Planner {
   };
 
   static double strain_of(const Layout& layout) {
-    const Timing timing(layout, kPlannedOneWayMs);
+    const Timing timing(layout, layout.problem().options.one_way_ms);
     double most = pace_of(timing).share;
     for (const NodeId node : nodes_in(layout.homes())) most = std::max(most, timing.messages_ms(node));
     return most;
@@ -109,8 +110,12 @@ class Planner {
     const auto alike = [&](const Pair& pair) {
       return problem_.nodes[pair[0]].threads == problem_.nodes[pair[1]].threads;
     };
-    return problem_.copies == 2 && !pinned() && nodes_in(pairs).size() == 2 * pairs.size() &&
-           std::ranges::all_of(pairs, alike);
+    const auto kept = [&](const Pair& pins) {
+      const auto pair = std::ranges::find(pairs, pins[0], [](const Pair& nodes) { return nodes[0]; });
+      return pins[0] == kNoNode || (pair != pairs.end() && (pins[1] == kNoNode || pins[1] == (*pair)[1]));
+    };
+    return problem_.copies == 2 && std::ranges::all_of(pins_, kept) &&
+           nodes_in(pairs).size() == 2 * pairs.size() && std::ranges::all_of(pairs, alike);
   }
 
   // Among many nodes, an odd one is worth more as a spare than the mirror that it would break.
@@ -218,7 +223,7 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Lay
 }  // namespace
 
 Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                    unsigned copies, Fill fill) {
+                    unsigned copies, const PlanOptions& options) {
   MYELIN_CHECK(copies == 1 || copies == 2);
   std::set<std::uint32_t> machines;
   for (const NodeSpec& node : nodes) {
@@ -232,7 +237,7 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<
   Plan plan;
   for (ModuleId module = 0; module < model.modules.size(); ++module)
     plan.work.push_back(estimated_cores(model, wiring, module));
-  const Problem problem{model, wiring, nodes, plan.work, copies, fill};
+  const Problem problem{model, wiring, nodes, plan.work, copies, options};
   const Planner planner(problem);
   const std::vector<Pair> homes = planner.homes();
   for (const Pair& pair : copies == 1 ? planner.spread_second_holders(homes) : homes) {

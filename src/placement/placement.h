@@ -36,8 +36,14 @@ enum class Fill : std::uint8_t {
   kEven,    // every node gets its share of the work
 };
 
+struct PlanOptions {
+  Fill fill = Fill::kFitted;
+  // Between nodes. A cluster's is not measured for this, so that the same model and nodes give the same plan.
+  double one_way_ms = 1.1;
+};
+
 // Throws InputError with fewer than three machines.
 Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                    unsigned copies, Fill fill = Fill::kFitted);
+                    unsigned copies, const PlanOptions& options = {});
 
 }  // namespace myelin

@@ -10,8 +10,6 @@ namespace myelin {
 // A first and a second holder.
 using Pair = std::array<NodeId, 2>;
 
-// Plans are made for this network, so that they depend on the model and the nodes alone.
-inline constexpr double kPlannedOneWayMs = 1.1;
 inline constexpr double kWakeMs = 0.25;     // of a node's own thread, and then of its compute threads
 inline constexpr double kMessageMs = 0.05;  // to send one, or to receive one
 
@@ -22,7 +20,7 @@ struct Problem {
   const std::vector<NodeSpec>& nodes;
   const std::vector<double>& work;
   unsigned copies = 2;
-  Fill fill = Fill::kFitted;
+  PlanOptions options;
 };
 
 }  // namespace myelin

@@ -45,7 +45,7 @@ class Search {
       : layout_(layout),
         problem_(layout.problem()),
         freedom_(freedom),
-        timing_(layout, kPlannedOneWayMs),
+        timing_(layout, layout.problem().options.one_way_ms),
         share_(pace_of(timing_).share) {}
 
   // Prices each link and module by its part in the pace, which is quick but overlooks how they interact.

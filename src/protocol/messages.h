@@ -292,7 +292,7 @@ struct StatusRequest {
 // From any node, as far as it knows.
 struct Status {
   enum class Role : std::uint8_t {
-    kStranger,  // it does not have this run, or is still opening it: only pid and data are filled in
+    kStranger,  // it does not have this run, or is still opening it: only pid, data and threads are filled in
     kArchive,   // it has gone on to another run, and serves Read from its disk
     kWorker,
     kLeader,
@@ -308,7 +308,9 @@ struct Status {
   NodeId leader = kNoNode;
   bool halted = false;  // leader only: every node has restarted, so the run has no clock until a Resume
   std::vector<NodeHealth> health;  // leader only, by node
-  MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health)
+  std::uint32_t threads = 0;       // for computing
+  MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
+                threads)
 };
 
 }  // namespace msg

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import signal
 
 import pytest
@@ -27,6 +28,16 @@ def start_run(myelin, cluster, model):
 def assert_equals_local_replay(myelin):
     myelin("replay", "run", "--out", "again")
     assert myelin.digest("again") == myelin.digest("run")
+
+
+def test_check_asks_running_nodes_for_their_threads_and_the_round_trip(myelin, model):
+    cluster = Cluster(myelin)
+    bare = myelin.write((myelin.folder / cluster.file).read_text().replace("threads = 1\n", ""), "bare.toml")
+    assert "2.20 ms, assumed" in myelin("check", model, "--cluster", bare).stdout
+    myelin.start("node", "--cluster", bare, "--name", "n1", "--data", "data1", "--threads", 37).wait_for("listens")
+    text = myelin("check", model, "--cluster", bare).stdout
+    assert re.search(r"\n  n1 +37 ", text) and "measured from here to the nodes" in text
+    assert "90.00 ms, as given" in myelin("check", model, "--cluster", bare, "--round-trip", 90).stdout
 
 
 def test_one_run_after_another(myelin, model):

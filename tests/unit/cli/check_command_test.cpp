@@ -11,9 +11,9 @@ namespace {
 
 using testing::HasSubstr;
 
-std::string check_of(const Model& model, std::uint32_t nodes, Nanos one_way_delay = 0) {
+std::string check_of(const Model& model, std::uint32_t nodes, double round_trip_ms = 0) {
   std::ostringstream out;
-  print_check(model, equal_nodes(nodes), 2, Fill::kFitted, one_way_delay, out);
+  print_check(model, equal_nodes(nodes), 2, {Fill::kEven}, {round_trip_ms}, out);
   return out.str();
 }
 
@@ -22,15 +22,18 @@ TEST(Check, DescribesALoneModule) {
   EXPECT_THAT(text, HasSubstr("1 module, 12,345 neurons, 0 synapses"));
   EXPECT_THAT(text, HasSubstr("Tightest loops: none"));
   EXPECT_THAT(text, HasSubstr("Real time: feasible"));
+  EXPECT_THAT(text, HasSubstr("this placement tolerates: over 1000"));
 }
 
 TEST(Check, NamesTheLoopThatTheNetworkIsTooSlowFor) {
   Model model = equal_modules(2);
   connect(model, 0, 1, 2);
   connect(model, 1, 0, 3);
-  const std::string text = check_of(model, 4, 3 * kMillisecond);
+  const std::string text = check_of(model, 4, 6);
   EXPECT_THAT(text, HasSubstr("2.5 ms  m0 -> m1 -> m0"));
   EXPECT_THAT(text, HasSubstr("Real time: not feasible; the limit is the loop m0 -> m1 -> m0"));
+  EXPECT_THAT(text, HasSubstr("falls ever further behind"));
+  EXPECT_THAT(text, HasSubstr("this placement tolerates: 4.2 ms"));
 }
 
 TEST(Check, StaysShortForALargeModel) {

@@ -63,20 +63,48 @@ Feasibility assess_apart(Model model, double one_way_ms) {
   model.modules[1].nodes = {"n1", "n2"};
   const Wiring wiring(model);
   const std::vector<NodeSpec> nodes = equal_nodes(3);
-  return assess(model, wiring, nodes, plan_placement(model, wiring, nodes, 1), 1,
-                static_cast<Nanos>(one_way_ms * kMillisecond));
+  return assess(model, wiring, nodes, plan_placement(model, wiring, nodes, 1), 1, 2 * one_way_ms);
 }
 
 TEST(Feasibility, ALoopLosesItsBatchingFromItsReach) {
   Model model = equal_modules(2, 100);
   connect(model, 0, 1, 4);
   connect(model, 1, 0, 2);
-  EXPECT_TRUE(assess_apart(model, 2.3).real_time());
+  EXPECT_TRUE(assess_apart(model, 2.2).real_time());
   const Feasibility slow = assess_apart(model, 2.6);
   EXPECT_FALSE(slow.real_time());
   EXPECT_EQ(slow.limits[0].kind, Limit::Kind::kLoop);
   EXPECT_THAT(slow.limits[0].where, ElementsAre(0, 1));
   EXPECT_EQ(slow.limits[0].allowed_ms, 5.5);
+}
+
+TEST(Feasibility, TheLongestRoundTripIsWhereTheVerdictTurns) {
+  Model model = equal_modules(2, 100);
+  connect(model, 0, 1, 3);
+  connect(model, 1, 0, 3);
+  const double one_way_ms = assess_apart(model, 0).longest_round_trip_ms / 2;
+  EXPECT_NEAR(one_way_ms, 2.6, 0.1);  // the reach, less waking and the queues
+  EXPECT_TRUE(assess_apart(model, one_way_ms).real_time());
+  EXPECT_FALSE(assess_apart(model, one_way_ms + 0.02).real_time());
+}
+
+// The hub and each leaf form a loop of the same share.
+TEST(Feasibility, ManyTightLoopsAreSlowerThanOne) {
+  const auto pace_with = [](ModuleId leaves) {
+    Model model = equal_modules(1 + leaves, 100);
+    for (ModuleId leaf = 1; leaf <= leaves; ++leaf) {
+      connect(model, 0, leaf, 3);
+      connect(model, leaf, 0, 3);
+      model.modules[leaf].nodes = {"n1", "n2"};
+    }
+    const Feasibility result = assess_apart(model, 2);
+    return std::pair(result.pace, result.limits[0].share());
+  };
+  const auto [one, one_loop] = pace_with(1);
+  const auto [many, many_loops] = pace_with(8);
+  EXPECT_NEAR(one_loop, many_loops, 0.01);
+  EXPECT_NEAR(one, one_loop, 0.02);
+  EXPECT_GT(many, one + 0.07);
 }
 
 TEST(Feasibility, ALinkWithoutALoopHasOnlyTheLeadToSpare) {
@@ -106,6 +134,7 @@ TEST(Feasibility, NamesAModuleTooHeavyForItsNode) {
   const Feasibility heavy = assess_apart(model, 0);
   EXPECT_FALSE(heavy.real_time());
   EXPECT_EQ(heavy.limits[0].kind, Limit::Kind::kModule);
+  EXPECT_LT(heavy.longest_round_trip_ms, 0);
   EXPECT_THAT(heavy.limits[0].where, ElementsAre(1));
 }
 

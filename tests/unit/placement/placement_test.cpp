@@ -19,7 +19,7 @@ using testing::ThrowsMessage;
 
 Plan plan_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2,
              Fill fill = Fill::kFitted) {
-  return plan_placement(model, Wiring(model), nodes, copies, fill);
+  return plan_placement(model, Wiring(model), nodes, copies, {fill});
 }
 
 std::vector<NodeLoad> loads_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2,
@@ -231,6 +231,27 @@ TEST(Placement, FollowsPins) {
   }
 }
 
+TEST(Placement, KeepsTheMirrorIfPinsAllow) {
+  Model model = busy_brain();
+  model.modules[3].nodes = {"n5", "n0"};
+  model.modules[4].nodes = {"n3"};
+  std::array<std::set<NodeId>, 2> sides;
+  for (const Homes& homes : plan_of(model, equal_nodes(8)).homes) {
+    for (const unsigned side : {0, 1}) sides[side].insert(homes[side]);
+  }
+  EXPECT_THAT(sides, Each(SizeIs(4)));
+  for (const NodeId node : sides[0]) EXPECT_FALSE(sides[1].contains(node)) << node;
+}
+
+TEST(Placement, FollowsPinsThatNoMirrorFits) {
+  Model model = busy_brain();
+  model.modules[3].nodes = {"n0", "n1"};
+  model.modules[4].nodes = {"n1", "n2"};
+  const Plan plan = plan_of(model, equal_nodes(8));
+  EXPECT_THAT(plan.homes[3], ElementsAre(0, 1));
+  EXPECT_THAT(plan.homes[4], ElementsAre(1, 2));
+}
+
 TEST(Placement, RefusesPinsThatCannotHold) {
   Model model = equal_modules(1);
   model.modules[0].nodes = {"n0", "n3"};
@@ -247,6 +268,14 @@ TEST(Members, ShareNoModuleIfTheyNeedNot) {
   model.modules[0].nodes = {"n0", "n1"};
   model.modules[1].nodes = {"n2", "n3"};
   EXPECT_THAT(plan_of(model, equal_nodes(5)).members, testing::UnorderedElementsAre(0, 2, 4));
+}
+
+TEST(Members, AreOnTheLeastLoadedNodes) {
+  const Model model = modules_of({900'000, 100'000, 800'000, 200'000, 300'000});
+  const Plan plan = plan_of(model, equal_nodes(10), 2, Fill::kEven);
+  for (const NodeId member : plan.members) {
+    for (const ModuleId heavy : {0, 2}) EXPECT_THAT(plan.homes[heavy], Each(testing::Ne(member)));
+  }
 }
 
 TEST(Members, SpreadOverZones) {
