@@ -40,7 +40,10 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
 void Stepper::build(Parallel& parallel) {
   engine_.reset();
   engine_ = Engine::build(run_->model, run_->wiring, module_, {run_->options.first_tick, threads_}, parallel);
-  checkpoint_bytes_ = engine_->save({}).size();
+  // Loading touches all of the state's memory, which the first tick would otherwise wait for.
+  const Bytes state = engine_->save({});
+  engine_->load(state);
+  checkpoint_bytes_ = state.size();
 }
 
 void Stepper::load(const Checkpoint& from, Parallel& parallel) {
