@@ -142,7 +142,7 @@ HWY_NOINLINE std::size_t fill_batch(const Tufts& tufts, Cursor& cursor, Batch& b
   while (filled < kBatch && index < rows) {
     const std::uint32_t size = supply.size(index);
     if (kShort != 0 && HWY_LIKELY(size <= kShort)) {
-      supply.template write_start<kShort>(index, batch, filled);
+      if constexpr (kShort != 0) supply.template write_start<kShort>(index, batch, filled);
       filled += size;
     } else if (HWY_LIKELY(size <= kPiece)) {
       supply.write(index, 0, std::max(size, usual), batch, filled);

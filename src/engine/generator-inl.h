@@ -55,10 +55,8 @@ class Generator {
   HWY_INLINE void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
     static_assert(kCount <= kLongestStart);
 #pragma GCC unroll 8
-    for (std::uint32_t first = 0; first < kCount; first += kWidth) {
-      const Words drawn = rounds(starts_[first / kWidth] ^ only<1>(sequence));
-      std::memcpy(words + first, &drawn, std::min(kCount, kWidth) * sizeof *words);
-    }
+    for (std::uint32_t first = 0; first < kCount; first += kWidth)
+      store_first<kCount>(kWord, rounds(starts_[first / kWidth] ^ only<1>(sequence)), words + first);
   }
 
  private:
@@ -67,6 +65,15 @@ class Generator {
     alignas(16) static constexpr Quad kMask = {kPlace == 0 ? ~0U : 0, kPlace == 1 ? ~0U : 0,
                                                kPlace == 2 ? ~0U : 0, kPlace == 3 ? ~0U : 0};
     return hn::Set(kWord, value) & hn::LoadDup128(kWord, kMask.data());
+  }
+
+  template <std::uint32_t kCount, class Tag>
+  static HWY_INLINE void store_first(Tag tag, hn::Vec<Tag> drawn, std::uint32_t* to) {
+    if constexpr (hn::MaxLanes(Tag()) > kCount) {
+      store_first<kCount>(hn::Half<Tag>(), hn::LowerHalf(drawn), to);
+    } else {
+      hn::StoreU(drawn, tag, to);
+    }
   }
 
   HWY_INLINE Words rounds(Words state) const {
