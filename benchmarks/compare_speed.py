@@ -35,17 +35,20 @@ def time_yardstick(program: Path) -> tuple[float, float]:
 
 
 def show_myelin(options: argparse.Namespace, text: str, neurons: int) -> None:
-    """The yardstick and each number of threads take turns."""
+    """The yardstick, each number of threads and each instruction set take turns."""
     times: dict[tuple[str, int], list[tuple[float, float]]] = {}
     for _ in range(options.repeats):
         if options.yardstick:
             times.setdefault(("yardstick", 1), []).append(time_yardstick(options.yardstick))
-        for threads in options.threads:
-            with timed_run(options.myelin, text, MYELIN_TICKS, threads) as run:
+        for threads, isa in [(each, "") for each in options.threads] + [(1, each) for each in options.isa]:
+            with timed_run(options.myelin, text, MYELIN_TICKS, threads, isa=isa) as run:
                 figures = run.per_simulated_second("wall_s"), run.per_simulated_second("spikes") / neurons
-                times.setdefault(("Myelin", threads), []).append(figures)
+                times.setdefault((isa or "Myelin", threads), []).append(figures)
     for (name, threads), runs in times.items():
         show(name, threads, [seconds for seconds, _ in runs], runs[0][1])
+        if options.yardstick and name != "yardstick":
+            ratios = [run[0] / beside[0] for run, beside in zip(runs, times["yardstick", 1], strict=True)]
+            print(f"  {statistics.median(ratios):.2f} of the yardstick ({min(ratios):.2f}-{max(ratios):.2f})")
 
 
 def show_nest(model: ModelFile, threads: int, repeats: int) -> None:
@@ -72,6 +75,9 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, choices=range(1, 101), metavar="N")
     for name, default in [("threads", [1, 4]), ("nest", [4, 32]), ("brian", [1, 16])]:
         parser.add_argument(f"--{name}", type=int, nargs="*", default=default, metavar="THREADS")
+    parser.add_argument(
+        "--isa", nargs="*", default=[], help="values of MYELIN_ISA to time too, on one thread"
+    )
     parser.add_argument("--yardstick", type=Path, help="a program that prints its Hz, then its seconds")
     add_program_option(parser)
     options = parser.parse_args()

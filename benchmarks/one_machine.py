@@ -59,7 +59,7 @@ def region(myelin: Program, options: argparse.Namespace) -> None:
 def lab(myelin: Program, options: argparse.Namespace) -> None:
     cores = sorted(os.sched_getaffinity(0))
     for nodes in options.nodes:
-        threads = max(1, len(cores) // nodes)
+        threads = -(-len(cores) // nodes)
         with timed_run(myelin, workload("lab"), 5000, threads, nodes) as run:
             show(f"lab, {nodes} nodes of {threads} threads", run)
             on_two_cores = ["taskset", "-c", ",".join(map(str, cores[:2]))]
