@@ -1,4 +1,4 @@
-"""A cluster whose every connection passes through this process, which can hold up either direction."""
+"""A cluster whose connections and packets pass through this process, which can hold up either direction."""
 
 import contextlib
 import socket
@@ -29,6 +29,9 @@ class RelayedCluster(Cluster):
                 self.passable[index, party].set()
                 self.doors.append(socket.create_server(self.addresses[index]))
                 in_background(self.admit, self.doors[-1], party, index, listening[index])
+                self.doors.append(socket.socket(type=socket.SOCK_DGRAM))
+                self.doors[-1].bind(self.addresses[index])
+                in_background(forward_packets, self.doors[-1], listening[index], self.passable[party, index])
         self.addresses = listening
 
     def start(self, *indices):
@@ -63,7 +66,8 @@ class RelayedCluster(Cluster):
     def close(self):
         self.heal()
         for door in self.doors:
-            door.shutdown(socket.SHUT_RDWR)
+            with contextlib.suppress(OSError):  # a UDP socket complains, but wakes its reader
+                door.shutdown(socket.SHUT_RDWR)
             door.close()
 
 
@@ -71,6 +75,13 @@ def in_background(function, *arguments):
     thread = threading.Thread(target=function, args=arguments, daemon=True)
     thread.start()
     return thread
+
+
+def forward_packets(door, address, passable):
+    with contextlib.suppress(OSError):
+        while packet := door.recv(1 << 16):
+            passable.wait()
+            door.sendto(packet, address)
 
 
 def forward(source, sink, passable):
