@@ -13,6 +13,7 @@ constexpr Nanos kFirstAskGap = 3 * kMillisecond;
 constexpr Nanos kStarvedAskGap = 20 * kMillisecond;
 constexpr Nanos kAskGap = 100 * kMillisecond;
 constexpr Nanos kSweepGap = 20 * kMillisecond;
+constexpr Tick kStaleTicks = 32;
 
 }  // namespace
 
@@ -67,10 +68,10 @@ void Inlets::take(NodeId from, const Frame& frame) {
   if (supplier == inlet.suppliers.end()) return wants_[from].wants.push_back({frame.feed, msg::kCancel});
 
   const Tick mark = inlet.known.to();
-  if (frame.from > mark) {
-    if (context_.now >= supplier->asked + kFirstAskGap) ask(frame.feed, *supplier);
-    return;
-  }
+  // A supplier that trails another is told to skip ahead, which keeps it quiet until it gets there.
+  const bool astray = frame.from > mark || frame.to + kStaleTicks < mark;
+  if (astray && context_.now >= supplier->asked + kFirstAskGap) ask(frame.feed, *supplier);
+  if (frame.from > mark) return;
   supplier->contact = context_.now;
   supplier->delivered = frame.to;
   if (frame.to <= mark) return;
@@ -98,26 +99,24 @@ void Inlets::starved(FeedId feed, Tick tick, Nanos since) {
 
 void Inlets::ask(FeedId feed, Supplier& supplier) {
   supplier.asked = supplier.contact = context_.now;
-  wants_[supplier.node].wants.push_back({feed, inlets_[feed].known.to(), supplier.lazy});
+  wants_[supplier.node].wants.push_back({feed, inlets_[feed].known.to()});
 }
 
-bool Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const {
+void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const {
   const Feed& feed = context_.run->feeds[id];
   if (feed.kind == Feed::Kind::kSensor) {
     nodes = context_.members;
-    return false;
+    return;
   }
   nodes.clear();
   for (const Holder& holder : context_.placement.holders[feed.source]) {
     if (holder.computes) nodes.push_back(holder.node);
   }
-  if (nodes.size() < 2) return false;
+  if (nodes.size() < 2) return;
   // First holders hear first holders and second hear second, so one machine's loss stalls one side only.
   const bool second = context_.placement.holders[feed.target].front().node != context_.self;
   if (nodes[0] != context_.self && (second || nodes[1] == context_.self)) std::swap(nodes[0], nodes[1]);
-  const Hedging::Level level = hedging_.level(nodes[0]);
-  if (level == Hedging::Level::kNone) nodes.resize(1);
-  return level == Hedging::Level::kLazy;
+  if (!hedging_.suspects(nodes[0])) nodes.resize(1);
 }
 
 void Inlets::sweep() {
@@ -127,13 +126,11 @@ void Inlets::sweep() {
   std::vector<Supplier> suppliers;
   for (const FeedId feed : open_) {
     Inlet& inlet = inlets_[feed];
-    const bool others_lazy = choose_suppliers(feed, nodes);
+    choose_suppliers(feed, nodes);
     suppliers.clear();
     for (const NodeId node : nodes) {
       const auto before = std::ranges::find(inlet.suppliers, node, &Supplier::node);
-      const bool lazy = others_lazy && !suppliers.empty();
-      const bool as_before = before != inlet.suppliers.end() && before->lazy == lazy;
-      suppliers.push_back(as_before ? *before : Supplier{node, inlet.known.to(), lazy});
+      suppliers.push_back(before != inlet.suppliers.end() ? *before : Supplier{node, inlet.known.to()});
     }
     for (const Supplier& before : inlet.suppliers) {
       if (std::ranges::find(nodes, before.node) == nodes.end())
@@ -150,7 +147,6 @@ void Inlets::sweep() {
 void Inlets::poll() {
   const bool moved = placement_version_ != context_.placement.version;
   placement_version_ = context_.placement.version;
-  if (moved) hedging_.follow_placement();
   if (hedging_.take_risen() || moved || context_.now >= sweep_at_) sweep();
   context_.wake_at(sweep_at_);
   for (auto& [node, subscribe] : wants_) context_.send(node, std::move(subscribe), Channel::kDatagram);

@@ -31,7 +31,6 @@ class Inlets {
   struct Supplier {
     NodeId node;
     Tick delivered = 0;
-    bool lazy = false;
     Nanos contact = INT64_MIN;  // when it was last asked, or sent a frame that fitted
     Nanos asked = INT64_MIN;
   };
@@ -45,8 +44,7 @@ class Inlets {
   void greet_other_copies(FeedId id);
   void ask(FeedId feed, Supplier& supplier);
   void sweep();
-  // Returns whether all but the first are lazy.
-  bool choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const;
+  void choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const;
 
   RunContext& context_;
   std::vector<Inlet> inlets_;  // by feed

@@ -35,9 +35,7 @@ void Outlets::receive(Peer from, const msg::Subscribe& subscribe) {
     if (want.from == msg::kCancel) continue;
     const FeedSource* source = sources_[want.feed];
     const Tick newest = std::max(context_.progress.saved, source == nullptr ? 0 : source->ticks.to());
-    const Feed& feed = context_.run->feeds[want.feed];
-    subscriptions.push_back({want.feed, want.from == msg::kFromNow ? newest : want.from,
-                             want.lazy ? kLazyBatch : feed.batch, want.lazy ? kLazyBatch : feed.calm_batch});
+    subscriptions.push_back({want.feed, want.from == msg::kFromNow ? newest : want.from});
   }
   touch();
 }
@@ -90,16 +88,16 @@ Nanos Outlets::send_time(Peer peer, Subscriber& subscriber, Tick paced_limit) {
   Nanos at = kNever;
   bool more_coming = false;
   for (Subscription& subscription : subscriber.subscriptions) {
-    const bool is_link = context_.run->feeds[subscription.feed].kind == Feed::Kind::kLink;
+    const Feed& feed = context_.run->feeds[subscription.feed];
     const FeedSource* source = sources_[subscription.feed];
     const Tick ticks = unsent(peer, subscription);
     if (source == nullptr) continue;
     const bool behind = source->ticks.to() + kBehind <= paced_limit;
-    const Tick batch = behind ? subscription.batch : subscription.calm_batch;
+    const Tick batch = behind ? feed.batch : feed.calm_batch;
     more_coming |= ticks < batch && source->computing_to >= subscription.next + batch;
     if (ticks < batch) continue;
     // Catching up must not take more messages a second than keeping time could, or it never ends.
-    const bool rationed = paced && behind && is_link;
+    const bool rationed = paced && behind && feed.kind == Feed::Kind::kLink;
     at = std::min(at, rationed ? subscriber.sent_at + std::max<Tick>(batch / 2, 1) * kRation : context_.now);
   }
   if (at == kNever) return at;
@@ -115,7 +113,7 @@ msg::Frames Outlets::gather(Peer peer, Subscriber& subscriber) {
   msg::Frames message;
   std::size_t bytes = 0;
   for (Subscription& subscription : subscriber.subscriptions) {
-    const Tick batch = subscription.batch;
+    const Tick batch = context_.run->feeds[subscription.feed].batch;
     while (bytes < kFullMessage && unsent(peer, subscription) >= (own ? batch : batch / 2 + 1)) {
       const Frame& frame = message.frames.emplace_back(cut(subscription));
       bytes += frame.data.size() + sizeof frame;

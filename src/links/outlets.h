@@ -34,8 +34,6 @@ class Outlets {
   struct Subscription {
     FeedId feed;
     Tick next;
-    Tick batch;
-    Tick calm_batch;
   };
   struct Subscriber {
     std::vector<Subscription> subscriptions;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "node/precedence.h"
 #include "store/node_files.h"
 
 namespace myelin {
@@ -97,6 +98,7 @@ void Participant::disconnected(Peer peer) {
 void Participant::follow_placement() {
   if (!liaison_.informed() || placement_version_ == context_.placement.version) return;
   placement_version_ = context_.placement.version;
+  first_copies_ = first_copies(context_);
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (context_.placement.find(module, context_.self) == nullptr || copies_.contains(module)) continue;
     log_.put(module, Tail::at_first_tick(module, context_.run->options.first_tick));
@@ -133,24 +135,35 @@ void Participant::poll_parts() {
   inlets_.receive(context_.self, outlets_.take_own());
   follow_placement();
   const Tick limit = pacer_.limit();
-  if (liaison_.informed()) {
-    for (auto next = copies_.begin(); next != copies_.end();) {
-      auto& [module, copy] = *next;
-      copy.poll(limit);
-      if (!copy.spent()) {
-        ++next;
-        continue;
-      }
-      log_.drop(module);
-      next = copies_.erase(next);
-    }
-  }
+  if (liaison_.informed()) poll_copies(limit);
   outlets_.poll(limit);
   inlets_.poll();
   log_.poll();
   server_.poll();
   if (report_due) report();
   if (progress().over() && liaison_.informed()) store_outcome();
+}
+
+// While a copy that goes first is computing a late tick, the others begin none, unless they trail it by far.
+void Participant::poll_copies(Tick limit) {
+  constexpr Tick kMostTrailing = 1024;
+  const RunOptions& options = context_.run->options;
+  Tick computing = kMaxTick;
+  for (auto& [module, copy] : copies_) {
+    if (!first_copies_[module]) continue;
+    copy.poll(limit);
+    computing = std::min(computing, copy.computing());
+  }
+  const bool late = options.paced && context_.running() && computing < progress().end &&
+                    context_.run_time() > progress().start_of(computing);
+  for (auto& [module, copy] : copies_) {
+    if (!first_copies_[module]) copy.poll(late ? std::min(limit, computing - kMostTrailing) : limit);
+  }
+  std::erase_if(copies_, [&](const auto& entry) {
+    const bool spent = entry.second.spent();
+    if (spent) log_.drop(entry.first);
+    return spent;
+  });
 }
 
 // A copy that is behind the saved mark, or is not meant to stay, holds nothing up.

@@ -100,8 +100,11 @@ void Runner::poll(Tick limit) {
     return;
   }
   const Tick end = tick_ < context_.progress.end ? std::min(context_.progress.end, block_end) : block_end;
-  const Tick stop = std::min({known_until(), limit, end, round_down(tick_, stride_) + stride_});
-  if (stop > tick_) compute(stop, nullptr);
+  const Tick possible = std::min(known_until(), limit) - tick_;
+  // With many ticks in hand nobody is waiting for the first of them, and longer jobs cost less.
+  constexpr Tick kLongestJob = 8;
+  const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(possible / 3, kLongestJob));
+  if (possible > 0) compute(std::min(tick_ + std::min(ticks, possible), end), nullptr);
 }
 
 void Runner::listen() {

@@ -28,6 +28,7 @@ class Runner {
 
   Tick tick() const { return tick_; }  // the next to compute, or -1
   bool live() const { return tick_ >= log_.tail(module_).end(); }
+  bool busy() const { return busy_; }
   FeedId waiting_for() const { return waiting_for_; }
 
  private:

@@ -9,7 +9,6 @@ namespace myelin {
 using FeedId = std::uint32_t;  // links, then sensors, then actuators
 inline constexpr FeedId kNoFeed = UINT32_MAX;
 inline constexpr Tick kMaxFrameTicks = 1024;
-inline constexpr Tick kLazyBatch = 16;
 
 // A feed's data for ticks [from, to), and the promise that there is no other. Empty, it is a null message.
 struct Frame {

@@ -58,8 +58,7 @@ inline constexpr Tick kCancel = -2;
 struct Want {
   FeedId feed = 0;
   Tick from = 0;  // or kFromNow, or kCancel. Ticks well behind the saved mark are skipped: read the record.
-  bool lazy = false;  // kLazyBatch ticks at a time will do
-  MYELIN_FIELDS(feed, from, lazy)
+  MYELIN_FIELDS(feed, from)
 };
 
 // A subscription stands until it is cancelled, or the sender restarts or stops computing the feed.
