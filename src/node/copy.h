@@ -20,10 +20,8 @@ class Copy {
   void hear(const msg::Source& source);
   void poll(Tick paced_limit);
 
-  // The tick that it is computing at this moment, if that is a new one. Otherwise kMaxTick.
-  Tick computing() const {
-    return runner_ && runner_->busy() && runner_->live() ? runner_->tick() : kMaxTick;
-  }
+  // The tick that it is computing, if it is swamped. Otherwise kMaxTick.
+  Tick swamped_at() const { return runner_ && runner_->swamped() ? runner_->tick() : kMaxTick; }
 
   bool held() const { return context_.placement.find(module_, context_.self) != nullptr; }
   // It is no longer a holder, and has nothing that anyone could need.

@@ -152,7 +152,7 @@ void Participant::poll_copies(Tick limit) {
   for (auto& [module, copy] : copies_) {
     if (!first_copies_[module]) continue;
     copy.poll(limit);
-    computing = std::min(computing, copy.computing());
+    computing = std::min(computing, copy.swamped_at());
   }
   const bool late = options.paced && context_.running() && computing < progress().end &&
                     context_.run_time() > progress().start_of(computing);

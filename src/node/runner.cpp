@@ -102,8 +102,9 @@ void Runner::poll(Tick limit) {
   const Tick end = tick_ < context_.progress.end ? std::min(context_.progress.end, block_end) : block_end;
   const Tick possible = std::min(known_until(), limit) - tick_;
   // With many ticks in hand nobody is waiting for the first of them, and longer jobs cost less.
-  constexpr Tick kLongestJob = 8;
-  const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(possible / 3, kLongestJob));
+  constexpr Nanos kLongestJob = 2 * kMillisecond;
+  const Tick affordable = kLongestJob / std::max(timekeeper_.tick_cost(), kMicrosecond);
+  const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(possible / 3, affordable));
   if (possible > 0) compute(std::min(tick_ + std::min(ticks, possible), end), nullptr);
 }
 

@@ -22,6 +22,7 @@ Timekeeper::Timekeeper(const RunContext& context)
                std::vector<std::int32_t>(kBlockTicks)} {}
 
 void Timekeeper::finished(Tick from, Tick to) {
+  tick_cost_ += ((context_.now - began_) / (to - from) - tick_cost_) / 4;
   if (from < context_.progress.end) finished_ = context_.clock.read(context_.now);
   for (Tick tick = from; tick < to; ++tick) {
     const auto slot = static_cast<std::size_t>(tick % kBlockTicks);
