@@ -124,6 +124,14 @@ void Census::review() {
   }
 }
 
+bool Census::swamped() const {
+  const auto lately_troubled = [&](const Entry& entry) {
+    return !entry.trouble.empty() && context_.now < entry.since + kSlowTime;
+  };
+  const std::size_t troubled = std::ranges::count_if(nodes_, lately_troubled);
+  return preparing() && troubled > std::max<std::size_t>(2, nodes_.size() / kNodesForEachSlowOne);
+}
+
 std::vector<NodeHealth> Census::health() const {
   std::vector<NodeHealth> all(nodes_.size());
   for (NodeId node = 0; node < nodes_.size(); ++node) {

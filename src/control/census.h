@@ -34,6 +34,9 @@ class Census {
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
 
+  // Before the first tick, so many nodes have just got into trouble that they are more likely busy than gone.
+  bool swamped() const;
+
   std::vector<NodeHealth> health() const;
 
  private:

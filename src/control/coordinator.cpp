@@ -189,6 +189,7 @@ void Coordinator::review() {
   const std::string loss = find_loss(context_, census_);
   loss_since_ = loss.empty() ? kNever : std::min(loss_since_, context_.now);
   if (context_.now - kLossTime > loss_since_) return decide(entry::Fail{loss});
+  if (census_.swamped()) return;
   // Members first: with only two, every commit waits for the slower disk.
   const auto change = repair_members(context_, census_);
   if (change && log_.replace_member(change->out, change->in)) return;

@@ -63,6 +63,15 @@ TEST_F(RepairTest, BeforeTheFirstTickANodeMayBeSilentForLonger) {
   EXPECT_EQ(repaired(kSecond).front().node, 3);
 }
 
+TEST_F(RepairTest, ManyNodesThatFallSilentAtTheStartAreWaitedForAWhile) {
+  context.progress.phase = Phase::kPreparing;
+  up = {3};
+  wait(4 * kSecond);
+  EXPECT_TRUE(census.swamped());
+  wait(10 * kSecond);
+  EXPECT_FALSE(census.swamped());
+}
+
 TEST_F(RepairTest, AnExHolderGoesOnlyOnceTwoOthersHaveEverything) {
   up.erase(0);
   const Holders handing_over{{3, true}, {1, true}, {0, false}};
