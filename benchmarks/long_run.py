@@ -83,7 +83,8 @@ class LongRun:
             for part in ("record/[0-9]*", "record/inputs", "module-log", "input-log")
         )
         print(
-            f"{status['saved_ticks']:9} ticks: nodes {memory} MB, command {resident_mb(self.process.pid):.1f} MB;"
+            f"{status['saved_ticks']:9} ticks: nodes {memory} MB,"
+            f" command {resident_mb(self.process.pid):.1f} MB;"
             f" disks: record {record:.0f} MB, inputs {inputs:.0f} MB, both logs {sum(logs):.1f} MB",
             flush=True,
         )
