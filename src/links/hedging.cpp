@@ -10,11 +10,10 @@ constexpr Nanos kPatience = 3 * kMillisecond;
 constexpr Nanos kUnpacedPatience = 32 * kMillisecond;
 // A slow sender is never silent for long, so a module with half its lead gone waits only this.
 constexpr Nanos kLatePatience = 500 * kMicrosecond;
-// A run this late is overloaded, perhaps by its messages. After a suspicion that came to nothing, only a
-// longer wait counts for a while.
+// A run this late is overloaded, perhaps by its messages. Once a quarter of the peers are under suspicion,
+// only a longer wait counts.
 constexpr Nanos kOverloaded = 50 * kMillisecond;
-constexpr Nanos kRespite = 400 * kMillisecond;
-constexpr Nanos kRespitePatience = 7 * kMillisecond;
+constexpr Nanos kOverloadedPatience = 7 * kMillisecond;
 
 constexpr Tick kMargin = 3;
 constexpr Tick kUnpacedMargin = 32;
@@ -26,6 +25,16 @@ constexpr Nanos kProvenTime = 50 * kMillisecond;
 
 Hedging::Hedging(RunContext& context) : context_(context), suspicions_(context.run->nodes.size()) {}
 
+bool Hedging::suspects_many() const {
+  int peers = 0;
+  int suspected = 0;
+  for (const Suspicion& suspicion : suspicions_) {
+    peers += context_.now < suspicion.heard + kProvenTime ? 1 : 0;
+    suspected += context_.now < suspicion.until ? 1 : 0;
+  }
+  return 4 * (suspected + 1) > peers;
+}
+
 Nanos Hedging::patient_until(const Suspicion& suspicion, Tick tick, Nanos since) const {
   const RunOptions& options = context_.run->options;
   const Nanos silent_since = std::max(since, suspicion.heard);
@@ -34,27 +43,25 @@ Nanos Hedging::patient_until(const Suspicion& suspicion, Tick tick, Nanos since)
     return std::min(silent_since + kUnpacedPatience, since + 2 * kUnpacedPatience);
 
   const Nanos overdue = context_.run_time() - context_.progress.start_of(tick);
-  if (overdue > kOverloaded && !suspicion.borne_out && context_.now < suspicion.until + kRespite)
-    return since + kRespitePatience;
+  if (overdue > kOverloaded && suspects_many()) return since + kOverloadedPatience;
   const Nanos half_lead_gone = context_.now - overdue - options.lead / 2;
   return std::min(silent_since + kPatience, std::max(since + kLatePatience, half_lead_gone));
 }
 
+void Hedging::disconnected(NodeId node) { suspect(node, kProvenTime); }
+
 void Hedging::starved(NodeId preferred, Tick tick, Nanos since) {
-  if (context_.reached(patient_until(suspicions_[preferred], tick, since))) suspect(preferred, false);
+  if (context_.reached(patient_until(suspicions_[preferred], tick, since)))
+    suspect(preferred, kSuspicionTime);
 }
 
 void Hedging::overtaken(NodeId preferred, Tick ticks) {
-  if (ticks > (context_.run->options.paced ? kMargin : kUnpacedMargin)) suspect(preferred, true);
+  if (ticks > (context_.run->options.paced ? kMargin : kUnpacedMargin)) suspect(preferred, kProvenTime);
 }
 
-void Hedging::suspect(NodeId node, bool with_proof) {
-  Suspicion& suspicion = suspicions_[node];
-  const Nanos until = context_.now + (with_proof ? kProvenTime : kSuspicionTime);
-  if (until < suspicion.until) return;
+void Hedging::suspect(NodeId node, Nanos duration) {
   risen_ |= !suspects(node);
-  suspicion.until = until;
-  suspicion.borne_out = with_proof;
+  suspicions_[node].until = std::max(suspicions_[node].until, context_.now + duration);
 }
 
 }  // namespace myelin

@@ -19,7 +19,7 @@ class Hedging {
   bool take_risen() { return std::exchange(risen_, false); }
 
   void heard(NodeId node) { suspicions_[node].heard = context_.now; }
-  void disconnected(NodeId node) { suspect(node, true); }
+  void disconnected(NodeId node);
   // A module has waited for `tick` since the local time `since`.
   void starved(NodeId preferred, Tick tick, Nanos since);
   // Another copy has delivered this many ticks more than the preferred one, beyond a batch.
@@ -29,11 +29,11 @@ class Hedging {
   struct Suspicion {
     Nanos until = INT64_MIN;
     Nanos heard = INT64_MIN;  // the node's last frame
-    bool borne_out = true;    // the other copies were ahead last time
   };
 
+  bool suspects_many() const;
   Nanos patient_until(const Suspicion& suspicion, Tick tick, Nanos since) const;
-  void suspect(NodeId node, bool with_proof);
+  void suspect(NodeId node, Nanos duration);
 
   RunContext& context_;
   std::vector<Suspicion> suspicions_;  // by node

@@ -20,9 +20,6 @@ class Copy {
   void hear(const msg::Source& source);
   void poll(Tick paced_limit);
 
-  // The tick that it is computing, if it is swamped. Otherwise kMaxTick.
-  Tick swamped_at() const { return runner_ && runner_->swamped() ? runner_->tick() : kMaxTick; }
-
   bool held() const { return context_.placement.find(module_, context_.self) != nullptr; }
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const { return !held() && tail().end() < context_.progress.saved && all_archived(); }

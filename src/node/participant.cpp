@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/overloaded.h"
-#include "node/precedence.h"
 #include "store/node_files.h"
 
 namespace myelin {
@@ -98,7 +97,6 @@ void Participant::disconnected(Peer peer) {
 void Participant::follow_placement() {
   if (!liaison_.informed() || placement_version_ == context_.placement.version) return;
   placement_version_ = context_.placement.version;
-  first_copies_ = first_copies(context_);
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (context_.placement.find(module, context_.self) == nullptr || copies_.contains(module)) continue;
     log_.put(module, Tail::at_first_tick(module, context_.run->options.first_tick));
@@ -144,21 +142,8 @@ void Participant::poll_parts() {
   if (progress().over() && liaison_.informed()) store_outcome();
 }
 
-// While a copy that goes first is computing a late tick, the others begin none, unless they trail it by far.
 void Participant::poll_copies(Tick limit) {
-  constexpr Tick kMostTrailing = 1024;
-  const RunOptions& options = context_.run->options;
-  Tick computing = kMaxTick;
-  for (auto& [module, copy] : copies_) {
-    if (!first_copies_[module]) continue;
-    copy.poll(limit);
-    computing = std::min(computing, copy.swamped_at());
-  }
-  const bool late = options.paced && context_.running() && computing < progress().end &&
-                    context_.run_time() > progress().start_of(computing);
-  for (auto& [module, copy] : copies_) {
-    if (!first_copies_[module]) copy.poll(late ? std::min(limit, computing - kMostTrailing) : limit);
-  }
+  for (auto& [module, copy] : copies_) copy.poll(limit);
   std::erase_if(copies_, [&](const auto& entry) {
     const bool spent = entry.second.spent();
     if (spent) log_.drop(entry.first);

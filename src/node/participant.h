@@ -51,7 +51,6 @@ class Participant {
   Pacer pacer_;
 
   std::int64_t placement_version_ = -1;
-  std::vector<bool> first_copies_;  // by module, in that placement
   OutcomeVersion stored_outcome_{-1, 0};
   Tick ledger_saved_ = 0;
   unsigned outcome_writes_ = 0;  // under way

@@ -28,8 +28,6 @@ class Runner {
 
   Tick tick() const { return tick_; }  // the next to compute, or -1
   bool live() const { return tick_ >= log_.tail(module_).end(); }
-  // It is computing new ticks, which take far longer than real time.
-  bool swamped() const { return busy_ && live() && timekeeper_.tick_cost() > 3 * kTickLength / 2; }
   FeedId waiting_for() const { return waiting_for_; }
 
  private:
