@@ -62,43 +62,56 @@ Bundle outline(const Projection& projection, double synapses, const Layout& layo
 
 }  // namespace
 
-void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> rows) {
+std::size_t LocatedRows::words(const Bundle& bundle) const {
+  return (gathered_.size() - 1) / bundle.tufts.strips_in_word() + 1;
+}
+
+void LocatedRows::make_room(const Bundle& bundle, std::size_t rows, std::uint32_t strip) {
+  const std::uint32_t first = round_down(strip, kStripsAtOnce);
+  gathered_ = {first, std::min(first + kStripsAtOnce, bundle.strips)};
+  sizes_.resize(std::max(sizes_.size(), words(bundle) * rows));
+  if (!bundle.is_stored()) return;
+  entries_.resize(sizes_.size());
+  first_.resize(std::max(first_.size(), rows));
+}
+
+void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> rows, NeuronRange part) {
   const TuftTable::Words table = bundle.tufts.words_from(gathered_.first);
   const std::uint32_t step = bundle.tufts.strips_in_word();
-  const std::size_t words = (gathered_.size() + step - 1) / step;
-  const auto fill = [&](std::vector<std::uint64_t>& column, const auto& word_at) {
-    if (column.size() < words * rows.size()) column.resize(words * rows.size());
-    std::uint64_t* const out = column.data();
-    for (std::size_t first = 0; first < rows.size(); first += kRowsAtOnce) {
-      const std::size_t last = std::min(first + kRowsAtOnce, rows.size());
-      table.prefetch(rows.subspan(first, last - first), words * step);
-      for (std::size_t word = 0; word < words; ++word) {
-        for (std::size_t at = first; at < last; ++at)
-          out[word * rows.size() + at] = word_at(rows[at], word * step);
-      }
+  const std::size_t words = this->words(bundle);
+  for (std::size_t first = part.first; first < part.last; first += kRowsAtOnce) {
+    const auto some = rows.subspan(first, std::min(kRowsAtOnce, part.last - first));
+    table.prefetch(some, words * step);
+    for (std::size_t word = 0; word < words; ++word) {
+      const std::size_t place = word * rows.size() + first;
+      std::ranges::transform(some, &sizes_[place],
+                             [=](std::uint32_t row) { return table.sizes(row, word * step); });
+      if (!bundle.is_stored()) continue;
+      std::ranges::transform(some, &entries_[place],
+                             [=](std::uint32_t row) { return table.entries(row, word * step); });
     }
-  };
-  fill(sizes_, [table](std::uint32_t row, std::size_t strips_on) { return table.sizes(row, strips_on); });
+  }
   if (!bundle.is_stored()) return;
-  fill(entries_, [table](std::uint32_t row, std::size_t strips_on) { return table.entries(row, strips_on); });
   const Divider source_of(bundle.rows_per_source);
-  first_.resize(rows.size());
-  std::ranges::transform(rows, first_.data(), [&](std::uint32_t row) {
-    return bundle.stored.first[source_of(row) >> bundle.stored.run_bits];
-  });
+  std::ranges::transform(
+      rows.subspan(part.first, part.size()), first_.data() + part.first,
+      [&](std::uint32_t row) { return bundle.stored.first[source_of(row) >> bundle.stored.run_bits]; });
+}
+
+LocatedTufts LocatedRows::tufts(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const {
+  const std::uint32_t step = bundle.tufts.strips_in_word();
+  const std::size_t start = (strip - gathered_.first) / step * rows;
+  return {bundle.tufts.reader((strip - gathered_.first) % step), sizes_.data() + start,
+          bundle.is_stored() ? entries_.data() + start : nullptr, first_.data()};
 }
 
 LocatedTufts LocatedRows::locate(const Bundle& bundle, std::span<const std::uint32_t> rows,
                                  std::uint32_t strip) {
-  if (strip - gathered_.first >= gathered_.size()) {
-    const std::uint32_t first = round_down(strip, kStripsAtOnce);
-    gathered_ = {first, std::min(first + kStripsAtOnce, bundle.strips)};
-    gather(bundle, rows);
+  if (!has(strip)) {
+    make_room(bundle, rows.size(), strip);
+    gather(bundle, rows, {0, static_cast<std::uint32_t>(rows.size())});
   }
-  const std::uint32_t step = bundle.tufts.strips_in_word();
-  const std::size_t start = (strip - gathered_.first) / step * rows.size();
-  return {bundle.tufts.reader((strip - gathered_.first) % step), sizes_.data() + start,
-          bundle.is_stored() ? entries_.data() + start : nullptr, first_.data()};
+  return tufts(bundle, rows.size(), strip);
 }
 
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,

@@ -111,8 +111,15 @@ class LocatedRows {
   // Good until the next call.
   LocatedTufts locate(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint32_t strip);
 
+  // The steps of locate(), for threads that share the work. The first chooses some strips, `strip` among
+  // them, and the second is safe to call for other parts of the rows at once.
+  void make_room(const Bundle& bundle, std::size_t rows, std::uint32_t strip);
+  void gather(const Bundle& bundle, std::span<const std::uint32_t> rows, NeuronRange part);
+  bool has(std::uint32_t strip) const { return strip - gathered_.first < gathered_.size(); }
+  LocatedTufts tufts(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const;
+
  private:
-  void gather(const Bundle& bundle, std::span<const std::uint32_t> rows);
+  std::size_t words(const Bundle& bundle) const;
 
   NeuronRange gathered_;              // strips
   std::vector<std::uint64_t> sizes_;  // by word and row

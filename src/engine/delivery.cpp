@@ -7,6 +7,8 @@
 namespace myelin::engine {
 namespace {
 
+constexpr std::size_t kRowsWorthSharing = 8192;  // fewer take less time than waking the threads once more
+
 // Whether the largest weight stays within its bits when it is counted in the channel's unit.
 bool fits(const Bundle& bundle, const Channel& channel) {
   return std::bit_width(bundle.weights.largest) + channel.shift_of(bundle) <= kSummedWeightBits;
@@ -83,6 +85,18 @@ void Delivery::begin_tick(Tick tick) {
       if (route.advance_to(tick)) channel.busy.push_back(&route);
     }
   }
+}
+
+void Delivery::locate_together(std::size_t tasks, Parallel& parallel) {
+  const auto for_each_busy = [this](const auto& visit) {
+    for (const Channel& channel : channels_) std::ranges::for_each(channel.busy, visit);
+  };
+  std::size_t rows = 0;
+  for_each_busy([&](const Route* route) { rows += route->due().size(); });
+  if (tasks == 1 || rows < kRowsWorthSharing) return;
+  for_each_busy([](Route* route) { route->share_locating(); });
+  parallel.for_each(
+      tasks, [&](std::size_t task) { for_each_busy([&](Route* route) { route->locate(task, tasks); }); });
 }
 
 void Delivery::restore(Tick tick, Workspace& workspace) {

@@ -26,7 +26,7 @@ struct Channel {
   int exponent = 0;
   std::uint32_t window_blocks = 1;  // the widest strip of any route
   std::vector<Route> routes;
-  std::vector<const Route*> busy;  // in this tick
+  std::vector<Route*> busy;  // in this tick
 
   // From a bundle's unit to this one.
   int shift_of(const Bundle& bundle) const { return bundle.weights.exponent - exponent; }
@@ -60,6 +60,8 @@ class Delivery {
 
   // Finds the rows that are due.
   void begin_tick(Tick tick);
+  // Every task needs what the tables say of all due rows. If those are many, the tasks look them up together.
+  void locate_together(std::size_t tasks, Parallel& parallel);
   // Whether any workspace can deliver to any block: no strip spans blocks, and nothing is queued.
   bool blocks_stand_alone() const { return blocks_stand_alone_; }
   // Otherwise for each of the workspace's blocks in order. Returns the number of synaptic events.

@@ -151,6 +151,7 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
   const FloatMode mode;
   take_in(intake);
   delivery_.begin_tick(tick_);
+  delivery_.locate_together(tasks_.size(), parallel);
   for (Task& task : tasks_) task.next_block = task.delivery.blocks.first;
   for_each_task(parallel, [this](std::size_t task) { run(task); });
   gather_spikes(output.fired);

@@ -30,6 +30,7 @@ Route::Route(const Bundle& bundle, const History& history, Tick lag, std::size_t
 
 bool Route::advance_to(Tick tick) {
   tick_ = tick;
+  shared_.forget();
   const std::vector<NeuronId>& spikes = history_->at(tick - lag_ - bundle_->min_delay);
   const NeuronId* first = first_from(spikes, bundle_->sources.first);
   const NeuronId* last = first_from(spikes, bundle_->sources.last);
@@ -69,7 +70,19 @@ void Route::advance_sizes(std::size_t finished) {
   }
 }
 
+void Route::share_locating() {
+  if (rows_in_word_ == 0) shared_.make_room(*bundle_, due_.size(), 0);
+}
+
+void Route::locate(std::size_t part, std::size_t parts) {
+  const auto edge = [&](std::size_t index) {
+    return static_cast<std::uint32_t>(due_.size() * index / parts);
+  };
+  if (rows_in_word_ == 0) shared_.gather(*bundle_, due_, {edge(part), edge(part + 1)});
+}
+
 std::optional<LocatedTufts> Route::kept_tufts(std::uint32_t strip) const {
+  if (shared_.has(strip)) return shared_.tufts(*bundle_, due_.size(), strip);
   if (rows_in_word_ == 0) return std::nullopt;
   return LocatedTufts{bundle_->tufts.reader(strip), sizes_.data()};
 }

@@ -24,7 +24,12 @@ class Route {
 
   Tick tick() const { return tick_; }
   std::span<const std::uint32_t> due() const { return due_; }
-  // What the table says of the due rows, if the route keeps that from tick to tick.
+
+  // After advance_to(), threads can look the due rows up together, and not each for itself: this once, and
+  // then locate() for every part.
+  void share_locating();
+  void locate(std::size_t part, std::size_t parts);
+  // What the table says of the due rows, if that was shared or is kept from tick to tick.
   std::optional<LocatedTufts> kept_tufts(std::uint32_t strip) const;
 
  private:
@@ -42,6 +47,7 @@ class Route {
   // cache miss in all but the first.
   std::uint32_t rows_in_word_;  // or 0 if none is kept
   std::vector<std::uint64_t> sizes_;
+  LocatedRows shared_;
 };
 
 // One thread's work on a route. `shift` is from the bundle's unit to that of the sums.

@@ -140,6 +140,29 @@ INSTANTIATE_TEST_SUITE_P(RandomModels, SameBits,
                                          Case{6, 40'000, 0}, Case{7, 70'000, 0}),
                          [](const auto& test) { return fmt::format("{}Neurons", test.param.largest); });
 
+// In a burst, tasks look the due rows up together. Here those are 10,000 or more in every tick.
+TEST(Tasks, GiveTheSameBitsInABurst) {
+  const std::string delays = "{uniform = [1, 3]}";
+  const Model model =
+      seeded(module("m") + population("s", 4001, "SpikeSourcePoisson", "rate = 400") +
+             population("t", 270'000, "IF_curr_exp") +
+             projection("m.s", "m.t", "{fixed_outdegree = 1600}", "{normal = [0.1, 0.01]}", delays) +
+             projection("m.s", "m.t[5:99000]", "{fixed_indegree = 20}", -0.1, delays) +
+             projection("m.s", "m.t[0:9000]", "{fixed_outdegree = 2}", 0.1, delays) +
+             projection("m.s[0:3]", "m.t", "{fixed_outdegree = 9}", 0.1, 1));
+  Serial serial;
+  Threads threads;
+  Lockstep alone(model, {0, 1}, serial, serial);
+  Lockstep together(model, {0, 6}, serial, threads);
+  for (Tick tick = 0; tick < 10; ++tick) {
+    alone.step();
+    together.step();
+    ASSERT_EQ(together.outputs()[0].synaptic_events, alone.outputs()[0].synaptic_events);
+    ASSERT_EQ(together.digests(), alone.digests());
+  }
+  EXPECT_GT(alone.outputs()[0].synaptic_events, 2'000'000U);
+}
+
 // Few synapses in each row widen the strips to a quarter, half or all of the module, and routes then keep
 // the table's words from tick to tick. Every synapse here makes its target fire.
 TEST(SparseRows, ArriveAsInTheReferenceAlsoAfterACheckpoint) {

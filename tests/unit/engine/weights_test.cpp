@@ -11,8 +11,8 @@ namespace {
 // What one half of the word adds to the bell, for each of its values, in order.
 std::vector<std::int32_t> halves(Bell bell, std::size_t half) {
   bell.pair_factors[1 - half] = 0;
-  std::vector<std::int32_t> sums;
-  for (std::uint32_t bits = 0; bits < 65'536; ++bits) sums.push_back(bell.at(bits << (16 * half)));
+  std::vector<std::int32_t> sums(65'536);
+  for (std::uint32_t bits = 0; bits < sums.size(); ++bits) sums[bits] = bell.at(bits << (16 * half));
   std::ranges::sort(sums);
   return sums;
 }
