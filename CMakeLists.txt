@@ -72,6 +72,8 @@ myelin_library(cli launch rover view CLI11::CLI11)
 target_include_directories(cli SYSTEM PRIVATE ${hdf5_INCLUDE_DIRS})
 target_link_libraries(cli PRIVATE ${hdf5_archive} -l:libsz.a -l:libaec.a z)
 target_compile_definitions(engine PRIVATE HWY_WANT_AVX3_DL HWY_DISABLED_TARGETS=HWY_SSSE3)
+# Otherwise Asio picks its allocator by what was included before it, and one file frees another's blocks wrongly.
+target_compile_definitions(platform PRIVATE ASIO_DISABLE_STD_ALIGNED_ALLOC)
 target_compile_definitions(base PUBLIC MSGPACK_NO_BOOST MYELIN_VERSION="${PROJECT_VERSION}")
 
 add_executable(myelin src/cli/main.cpp)
