@@ -11,6 +11,7 @@ constexpr Nanos kSilence = 750 * kMillisecond;
 constexpr Nanos kMissed = 400 * kMillisecond;
 constexpr Nanos kTimeToAppear = 2 * kSecond;
 constexpr Nanos kSlowTime = 10 * kSecond;
+constexpr Nanos kLongestSlowTime = 600 * kSecond;
 constexpr std::size_t kNodesForEachSlowOne = 20;
 
 }  // namespace
@@ -30,7 +31,7 @@ bool Census::receive(NodeId node, msg::Report report, bool relayed) {
   }
   // While more nodes keep appearing, the setup is still on its way to the others.
   if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
-  if (const auto due = due_tick()) entry.pace.see(report, *due);
+  if (const auto due = due_tick()) watch(node, report, *due);
   report.usage.node = node;
   entry.report = std::move(report);
   entry.heard = context_.now;
@@ -72,28 +73,32 @@ bool Census::silent(NodeId node) const {
   return context_.now >= entry.heard + kSilence + (preparing() ? kTimeToAppear : 0);
 }
 
-// Behind a twin that keeps time. When both are late, the run is overloaded and moving work would not help.
-bool Census::lags_its_twin(NodeId node, Tick due) const {
-  return std::ranges::any_of(report(node)->copies, [&](const msg::CopyReport& copy) {
-    const CopyStatus& own = copy.status;
+void Census::watch(NodeId node, const msg::Report& report, Tick due) {
+  Entry& entry = nodes_[node];
+  entry.pace.see(report, due);
+  std::map<ModuleId, LagWatch> watched;
+  for (const auto& [own, blocks] : report.copies) {
     const auto& holders = context_.placement.holders[own.module];
-    if (holders[0].node != node && holders[1].node != node) return false;
-    // A copy that is catching up, or waits for others, is not to blame.
-    const bool computes_slowly = own.live && own.waiting_for == kNoFeed &&
-                                 own.computed + PaceWatch::kLagTicks < due && nodes_[node].pace.slow();
-    const bool writes_slowly = own.durable > own.base && own.durable + PaceWatch::kLagTicks < own.held;
-    const CopyStatus* twin = status(own.module, holders[holders[0].node == node ? 1 : 0].node);
-    return (computes_slowly || writes_slowly) && twin != nullptr &&
-           twin->durable + PaceWatch::kOnTimeTicks > due;
-  });
+    if (holders[0].node != node && holders[1].node != node) continue;
+    LagWatch& lag = watched[own.module] = entry.lags[own.module];
+    lag.see(own, status(own.module, holders[holders[0].node == node ? 1 : 0].node), due);
+  }
+  entry.lags = std::move(watched);
+
+  if (!entry.report || entry.report->usage.incarnation != report.usage.incarnation) return;
+  constexpr double kAveragedTime = 2 * kSecond;
+  const auto elapsed = static_cast<double>(context_.now - entry.heard);
+  const auto used = static_cast<double>((report.usage.usage - entry.report->usage.usage).cpu);
+  entry.cores += (used - entry.cores * elapsed) / std::max(kAveragedTime, elapsed);
 }
 
-void Census::find_slow_nodes(Tick due) {
+void Census::find_slow_nodes() {
   std::vector<NodeId> lagging;
   std::vector<NodeId> awaited;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (!up(node)) continue;
-    if (lags_its_twin(node, due)) lagging.push_back(node);
+    if (std::ranges::any_of(nodes_[node].lags, &LagWatch::lags, &std::pair<const ModuleId, LagWatch>::second))
+      lagging.push_back(node);
     if (nodes_[node].pace.slow() && nodes_[node].pace.holds_others_up()) awaited.push_back(node);
   }
   // With one computing copy everyone is as late as the slowest, which is the only one that never waits.
@@ -102,13 +107,16 @@ void Census::find_slow_nodes(Tick due) {
   const auto most = static_cast<std::ptrdiff_t>(1 + nodes_.size() / kNodesForEachSlowOne);
   const auto is_slow = [&](const Entry& entry) { return context_.now < entry.slow_until; };
   for (const NodeId node : lagging) {
-    if (is_slow(nodes_[node]) || std::ranges::count_if(nodes_, is_slow) < most)
-      nodes_[node].slow_until = context_.now + kSlowTime;
+    Entry& entry = nodes_[node];
+    if (!is_slow(entry) && std::ranges::count_if(nodes_, is_slow) >= most) continue;
+    // A machine that is slow again and again gets its modules back ever more rarely.
+    if (!is_slow(entry)) entry.slow_for = std::clamp(3 * entry.slow_for, kSlowTime, kLongestSlowTime);
+    entry.slow_until = context_.now + entry.slow_for;
   }
 }
 
 void Census::review() {
-  if (const auto due = due_tick()) find_slow_nodes(*due);
+  if (due_tick()) find_slow_nodes();
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     Entry& entry = nodes_[node];
     std::string trouble;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "control/lag_watch.h"
 #include "control/pace_watch.h"
 #include "protocol/run_context.h"
 
@@ -33,6 +36,8 @@ class Census {
   // For how long that has been so, or not so.
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
+  // How many its process has lately kept busy. 0 in an unpaced run.
+  double cores_used(NodeId node) const { return nodes_[node].cores; }
 
   // Before the first tick, so many nodes have just got into trouble that they are more likely busy than gone.
   bool swamped() const;
@@ -44,6 +49,9 @@ class Census {
     std::optional<msg::Report> report;
     Nanos heard = 0;
     PaceWatch pace;
+    std::map<ModuleId, LagWatch> lags;
+    double cores = 0;
+    Nanos slow_for = 0;
     Nanos slow_until = INT64_MIN;
     std::string trouble;
     Nanos since = 0;
@@ -54,8 +62,8 @@ class Census {
   bool preparing() const { return context_.progress.phase == Phase::kPreparing; }
   std::optional<Tick> due_tick() const;
   bool silent(NodeId node) const;
-  bool lags_its_twin(NodeId node, Tick due) const;
-  void find_slow_nodes(Tick due);
+  void watch(NodeId node, const msg::Report& report, Tick due);
+  void find_slow_nodes();
 
   RunContext& context_;
   Nanos patient_until_;  // with nodes that have yet to be heard

@@ -16,10 +16,9 @@ class PaceWatch {
   // It kept time until lately, and has hardly waited for another node since.
   bool holds_others_up() const;
 
-  static constexpr Tick kLagTicks = 750;
-  static constexpr Tick kOnTimeTicks = 250;
-
  private:
+  static constexpr Tick kLagTicks = 750;
+
   bool bursting() const;
 
   Tick lag_ = 0;        // of its furthest live copy

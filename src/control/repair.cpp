@@ -12,6 +12,7 @@ namespace {
 // A node that comes and goes should not drag modules to and fro.
 constexpr Nanos kSteadyTime = 2 * kSecond;
 constexpr double kFullLoad = 0.8;
+constexpr double kLeastMeasuredLoad = 0.5;
 // A third holder trails the two that move the saved mark.
 constexpr Tick kCloseEnough = 4 * kBlockTicks;
 
@@ -23,13 +24,22 @@ class Mender {
  public:
   Mender(const RunContext& context, const Census& census)
       : context_(context), run_(*context.run), census_(census), load_(run_.nodes.size()) {
-    in_slot_.fill(std::vector<bool>(load_.size()));
+    alone_.resize(load_.size());
     for (ModuleId module = 0; module < run_.model.modules.size(); ++module) {
       for (const Holder& holder : context.placement.holders[module]) {
         load_[holder.node] += work(module, holder.computes);
       }
-      for (const std::size_t slot : {0, 1})
-        in_slot_[slot][context.placement.holders[module][slot].node] = true;
+      const auto& holders = context.placement.holders[module];
+      for (const std::size_t slot : {0, 1}) {
+        const CopyStatus* twin = census.status(module, holders[1 - slot].node);
+        if (computes(1) && (twin == nullptr || !twin->live || failed(holders[1 - slot].node)))
+          alone_[holders[slot].node] = true;
+      }
+    }
+    // Machines differ in speed, and from minute to minute, so what they use says more than the plan does.
+    for (NodeId node = 0; node < load_.size(); ++node) {
+      const bool measured = load_[node] > kLeastMeasuredLoad && census.cores_used(node) > 0;
+      effort_.push_back(measured ? census.cores_used(node) / load_[node] : 1);
     }
   }
 
@@ -108,12 +118,10 @@ class Mender {
       const bool holds = std::ranges::find(nodes_, node) != nodes_.end();
       const bool same_zone = !spec.zone.empty() && spec.zone == twin_of(slot).zone;
       const double load = load_with_module(node, slot);
-      // On its own side the placement stays a mirror, and the side that keeps time gets no more work.
-      const bool crosses = in_slot_[1 - slot][node];
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
-      return std::tuple(!holds, same_zone, load > 1, crosses && run_.options.copies == 2, load > kFullLoad,
-                        is_member, load);
+      return std::tuple(!holds, same_zone, load > 1, bool{alone_[node]}, load > kFullLoad, is_member,
+                        load * effort_[node]);
     };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
@@ -122,7 +130,6 @@ class Mender {
     }
     if (best == kNoNode) return best;
     load_[best] += work(module_, computes(slot));
-    in_slot_[slot][best] = true;
     return best;
   }
 
@@ -137,7 +144,8 @@ class Mender {
   const Blueprint& run_;
   const Census& census_;
   std::vector<double> load_;
-  std::array<std::vector<bool>, 2> in_slot_;  // by node: it is some module's first, or second, holder
+  std::vector<double> effort_;  // by node: the cores that it uses for each that was planned
+  std::vector<bool> alone_;     // by node: it has the only computing copy of some module
   ModuleId module_ = 0;
   std::vector<NodeId> nodes_;
 };

@@ -10,9 +10,10 @@ constexpr Nanos kPatience = 3 * kMillisecond;
 constexpr Nanos kUnpacedPatience = 32 * kMillisecond;
 // A slow sender is never silent for long, so a module with half its lead gone waits only this.
 constexpr Nanos kLatePatience = 500 * kMicrosecond;
-// A run this late is overloaded, perhaps by its messages. Once a quarter of the peers are under suspicion,
+// A run this late is overloaded, perhaps by its messages. Once a few of the peers are under suspicion,
 // only a longer wait counts.
 constexpr Nanos kOverloaded = 50 * kMillisecond;
+constexpr int kMostSuspected = 3;
 constexpr Nanos kOverloadedPatience = 7 * kMillisecond;
 
 constexpr Tick kMargin = 3;
@@ -32,7 +33,7 @@ bool Hedging::suspects_many() const {
     peers += context_.now < suspicion.heard + kProvenTime ? 1 : 0;
     suspected += context_.now < suspicion.until ? 1 : 0;
   }
-  return 4 * (suspected + 1) > peers;
+  return suspected >= std::min(peers / 4, kMostSuspected);
 }
 
 Nanos Hedging::patient_until(const Suspicion& suspicion, Tick tick, Nanos since) const {

@@ -17,6 +17,7 @@ constexpr std::size_t kUnpacedSummaries = 128;
 // While it stands still, such as after a failure, long reports would only keep the members from sealing.
 constexpr std::size_t kStalledSummaries = 2;
 constexpr Nanos kStall = 100 * kMillisecond;
+constexpr Tick kMostRecomputed = 512;
 constexpr std::size_t kMaxExpected = 64;
 
 }  // namespace
@@ -71,9 +72,11 @@ void Copy::confirm() {
   }
 }
 
-// A copy that keeps up by itself takes nothing from its twin, so that their digests are independent.
+// A copy that keeps up by itself takes nothing from its twin, so that their digests are independent. One that
+// trails takes the twin's blocks, so that the record does not wait for it.
 bool Copy::follows() const {
-  return held() && (behind() || (!context_.progress.over() && (!runner_ || !runner_->live())));
+  return held() &&
+         (behind() || (!context_.progress.over() && (!runner_ || !runner_->live() || runner_->trails())));
 }
 
 void Copy::poll(Tick paced_limit) {
@@ -110,6 +113,15 @@ void Copy::keep_record() {
   std::vector<NodeId> holders;
   for (const Holder& holder : context_.placement.holders[module_]) holders.push_back(holder.node);
   archivist_.poll(holders);
+}
+
+void Copy::receive(NodeId from, const msg::Fetch& fetch) {
+  shipper_.receive(from, fetch);
+  // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
+  const Holder* asker = context_.placement.find(module_, from);
+  const bool stale = tail().checkpoints().back()->tick + kMostRecomputed < tail().end();
+  if (stale && asker != nullptr && asker->computes && runner_ && runner_->live())
+    runner_->ask_for_checkpoint();
 }
 
 void Copy::fetch_from(NodeId source) {

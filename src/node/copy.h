@@ -12,7 +12,7 @@ class Copy {
   // The log has a tail for the module.
   Copy(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module);
 
-  void receive(NodeId from, const msg::Fetch& fetch) { shipper_.receive(from, fetch); }
+  void receive(NodeId from, const msg::Fetch& fetch);
   void receive(NodeId from, const msg::Shipment& shipment);
   void receive(NodeId from, msg::Items& items) { archivist_.receive(from, items); }
   void fetch_from(NodeId source);

@@ -83,6 +83,7 @@ void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, st
 void Runner::poll(Tick limit) {
   if (busy_ || context_.progress.over()) return;
   const Tail& tail = log_.tail(module_);
+  in_hand_ = 0;
   listen();
   // Neither its own log nor the senders can carry a tail this old forward. Its twin will replace it.
   if (listening_from_ < 0) return;
@@ -100,12 +101,12 @@ void Runner::poll(Tick limit) {
     return;
   }
   const Tick end = tick_ < context_.progress.end ? std::min(context_.progress.end, block_end) : block_end;
-  const Tick possible = std::min(known_until(), limit) - tick_;
+  in_hand_ = std::min(known_until(), limit) - tick_;
   // With many ticks in hand nobody is waiting for the first of them, and longer jobs cost less.
   constexpr Nanos kLongestJob = 2 * kMillisecond;
   const Tick affordable = kLongestJob / std::max(timekeeper_.tick_cost(), kMicrosecond);
-  const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(possible / 3, affordable));
-  if (possible > 0) compute(std::min(tick_ + std::min(ticks, possible), end), nullptr);
+  const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(in_hand_ / 3, affordable));
+  if (in_hand_ > 0) compute(std::min(tick_ + std::min(ticks, in_hand_), end), nullptr);
 }
 
 void Runner::listen() {
@@ -194,6 +195,7 @@ void Runner::computed(Tick stop) {
 // Touching fresh memory can take 20 times as long as copying the state into it, and both copies of a module
 // would stall at the same tick. The archive's thread does it, since no tick waits for that one.
 void Runner::make_checkpoint_room() {
+  if (std::exchange(checkpoint_wanted_, false) && !stepper_->checkpoint) stepper_->add_checkpoint();
   const std::size_t bytes = stepper_->upcoming_checkpoint_bytes();
   if (bytes == 0) return;
   lifeline_.on_disk(

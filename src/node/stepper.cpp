@@ -56,6 +56,7 @@ void Stepper::load(const Checkpoint& from, Parallel& parallel) {
 
 void Stepper::open_block() {
   open_ = {.module = module_, .from = tick(), .previous = digest_};
+  makes_checkpoint_ = checkpoint_due(module_, open_.to());
   open_.spikes.reserve(kBlockTicks);
   open_.link_spikes.reserve(kBlockTicks);
   open_.synaptic_events.reserve(kBlockTicks);
@@ -137,7 +138,7 @@ void Stepper::close_block(Parallel& parallel) {
   open_.record = encode_record_block(record_);
   open_.record.shrink_to_fit();
   block = std::make_shared<Block>(std::move(open_));
-  if (checkpoint_due(module_, tick())) {
+  if (makes_checkpoint_) {
     checkpoint = std::make_shared<Checkpoint>(
         Checkpoint{module_, tick(), digest_, engine_->save(std::move(checkpoint_room))});
     checkpoint_bytes_ = checkpoint->state.size();
@@ -146,7 +147,7 @@ void Stepper::close_block(Parallel& parallel) {
 }
 
 std::size_t Stepper::upcoming_checkpoint_bytes() const {
-  return checkpoint_due(module_, open_.to()) ? checkpoint_bytes_ + checkpoint_bytes_ / 8 : 0;
+  return makes_checkpoint_ ? checkpoint_bytes_ + checkpoint_bytes_ / 8 : 0;
 }
 
 void Stepper::recall(const std::vector<BlockPtr>& blocks) {

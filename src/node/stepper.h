@@ -24,6 +24,8 @@ class Stepper {
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
   void recall(const std::vector<BlockPtr>& blocks);
 
+  // Makes the open block end with a checkpoint, whether or not one is due.
+  void add_checkpoint() { makes_checkpoint_ = true; }
   // If the open block ends with a checkpoint, about how many bytes that will take. Otherwise 0.
   std::size_t upcoming_checkpoint_bytes() const;
   Bytes checkpoint_room;  // memory for it, if any has been made ready
@@ -59,6 +61,7 @@ class Stepper {
   Raster unrecorded_;
   RecordBlock record_;
   Block open_;
+  bool makes_checkpoint_ = false;
 };
 
 }  // namespace myelin

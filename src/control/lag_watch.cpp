@@ -1,0 +1,30 @@
+#include "control/lag_watch.h"
+
+#include <algorithm>
+
+namespace myelin {
+namespace {
+
+constexpr Tick kSavedInTime = 250;
+// Saving must go on within 2 s, and a new holder needs some of that.
+constexpr Tick kSavingPatience = 500;
+// A copy that computes late takes its twin's blocks, so saving does not wait for it. This is also how long a
+// new holder has to catch up.
+constexpr Tick kComputingPatience = 2500;
+
+}  // namespace
+
+void LagWatch::see(const CopyStatus& own, const CopyStatus* twin, Tick due) {
+  if (seen_at_ < 0) saves_until_ = due + kComputingPatience;
+  const Tick elapsed = seen_at_ < 0 ? 0 : std::clamp<Tick>(due - seen_at_, 0, kSavedInTime);
+  seen_at_ = due;
+  const bool excused = twin == nullptr || twin->durable + kSavedInTime <= due;
+  if (excused || own.durable + kSavedInTime > due)
+    saves_until_ = std::max(saves_until_, due + kSavingPatience);
+  const bool computes_late = !excused && own.computed >= 0 && own.computed + 2 * kBlockTicks < due;
+  debt_ = std::clamp<Tick>(debt_ + (computes_late ? elapsed : -elapsed), 0, kComputingPatience);
+}
+
+bool LagWatch::lags() const { return seen_at_ > saves_until_ || debt_ == kComputingPatience; }
+
+}  // namespace myelin

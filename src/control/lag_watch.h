@@ -1,0 +1,21 @@
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace myelin {
+
+// Tells from the reports on one copy of a module whether it keeps falling behind a twin that keeps time. When
+// both are late, the run is overloaded and moving work would not help.
+class LagWatch {
+ public:
+  // `due` is the tick that the run's clock is in. `twin` is null if its node is down.
+  void see(const CopyStatus& own, const CopyStatus* twin, Tick due);
+  bool lags() const;
+
+ private:
+  Tick seen_at_ = -1;
+  Tick saves_until_ = 0;  // the time by which it must next have kept up with saving
+  Tick debt_ = 0;         // the time for which it computed late, less the time for which it did not
+};
+
+}  // namespace myelin
