@@ -33,6 +33,7 @@ class Census {
   // Empty unless the node's work should go elsewhere.
   const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
   bool only_slow(NodeId node) const { return trouble(node) == kTooSlow; }
+  bool ever_slow(NodeId node) const { return nodes_[node].slow_for > 0; }
   // For how long that has been so, or not so.
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }

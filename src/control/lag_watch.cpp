@@ -21,8 +21,8 @@ void LagWatch::see(const CopyStatus& own, const CopyStatus* twin, Tick due) {
   const bool excused = twin == nullptr || twin->durable + kSavedInTime <= due;
   if (excused || own.durable + kSavedInTime > due)
     saves_until_ = std::max(saves_until_, due + kSavingPatience);
-  const bool computes_late = !excused && own.computed >= 0 && own.computed + 2 * kBlockTicks < due;
-  debt_ = std::clamp<Tick>(debt_ + (computes_late ? elapsed : -elapsed), 0, kComputingPatience);
+  const bool computes_late = !excused && own.computed >= 0 && own.computed + kBlockTicks < due;
+  debt_ = std::clamp<Tick>(debt_ + (computes_late ? elapsed : -elapsed / 2), 0, kComputingPatience);
 }
 
 bool LagWatch::lags() const { return seen_at_ > saves_until_ || debt_ == kComputingPatience; }

@@ -23,23 +23,21 @@ bool has_state(const CopyStatus* status, Tick saved) {
 class Mender {
  public:
   Mender(const RunContext& context, const Census& census)
-      : context_(context), run_(*context.run), census_(census), load_(run_.nodes.size()) {
-    alone_.resize(load_.size());
+      : context_(context),
+        run_(*context.run),
+        census_(census),
+        load_(run_.nodes.size()),
+        home_load_(load_.size()),
+        alone_(load_.size()) {
     for (ModuleId module = 0; module < run_.model.modules.size(); ++module) {
-      for (const Holder& holder : context.placement.holders[module]) {
-        load_[holder.node] += work(module, holder.computes);
-      }
       const auto& holders = context.placement.holders[module];
+      for (const Holder& holder : holders) load_[holder.node] += work(module, holder.computes);
       for (const std::size_t slot : {0, 1}) {
+        home_load_[run_.plan.homes[module][slot]] += work(module, computes(slot));
         const CopyStatus* twin = census.status(module, holders[1 - slot].node);
         if (computes(1) && (twin == nullptr || !twin->live || failed(holders[1 - slot].node)))
           alone_[holders[slot].node] = true;
       }
-    }
-    // Machines differ in speed, and from minute to minute, so what they use says more than the plan does.
-    for (NodeId node = 0; node < load_.size(); ++node) {
-      const bool measured = load_[node] > kLeastMeasuredLoad && census.cores_used(node) > 0;
-      effort_.push_back(measured ? census.cores_used(node) / load_[node] : 1);
     }
   }
 
@@ -107,6 +105,11 @@ class Mender {
   double load_with_module(NodeId node, std::size_t slot) const {
     return (load_[node] + work(module_, computes(slot))) / run_.nodes[node].threads;
   }
+  // The cores that it uses for each that was planned. Machines differ, and from minute to minute.
+  double effort(NodeId node) const {
+    const bool measured = home_load_[node] > kLeastMeasuredLoad && census_.cores_used(node) > 0;
+    return measured ? census_.cores_used(node) / home_load_[node] : 1;
+  }
   // A slow copy is better than one that makes another node's modules slow too.
   bool relieves(NodeId node, std::size_t slot) const {
     return !census_.only_slow(nodes_[slot]) || !computes(slot) || load_with_module(node, slot) <= kFullLoad;
@@ -120,8 +123,8 @@ class Mender {
       const double load = load_with_module(node, slot);
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
-      return std::tuple(!holds, same_zone, load > 1, bool{alone_[node]}, load > kFullLoad, is_member,
-                        load * effort_[node]);
+      return std::tuple(!holds, same_zone, load > 1, alone_[node] || census_.ever_slow(node),
+                        load > kFullLoad, is_member, load * effort(node));
     };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
@@ -144,8 +147,8 @@ class Mender {
   const Blueprint& run_;
   const Census& census_;
   std::vector<double> load_;
-  std::vector<double> effort_;  // by node: the cores that it uses for each that was planned
-  std::vector<bool> alone_;     // by node: it has the only computing copy of some module
+  std::vector<double> home_load_;
+  std::vector<bool> alone_;  // by node: it has the only computing copy of some module
   ModuleId module_ = 0;
   std::vector<NodeId> nodes_;
 };

@@ -69,6 +69,7 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
   struct Pace {
     double speed = 1;
     bool waits = false;
+    bool follows = false;  // takes its twin's blocks
     std::uint64_t events = 30'000'000;
     double computed = 0;
   };
@@ -77,7 +78,7 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
     context.progress = {.phase = Phase::kRunning, .clock = 1};
     context.progress.end = 100'000;
     context.clock.observe({1, 0}, context.now, context.now);
-    play(kSecond);
+    play(3 * kSecond);
   }
   static myelin::Setup two_pairs(std::uint32_t copies, double work) {
     myelin::Setup setup = testing::example_setup();
@@ -95,12 +96,13 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
       for (NodeId node = 0; Pace & pace : paces) {
         pace.computed = std::min(pace.computed + pace.speed, due);
         const auto tick = static_cast<Tick>(pace.computed);
+        const auto held = pace.follows ? static_cast<Tick>(paces[node ^ 1U].computed) : tick;
         const CopyStatus status{.module = node / 2,
                                 .computed = tick,
                                 .live = node % 2 < context.run->options.copies,
                                 .waiting_for = pace.waits ? 0 : kNoFeed,
-                                .durable = tick,
-                                .held = tick};
+                                .durable = held,
+                                .held = held};
         census.receive(node++, {.copies = {{status, {{.activity = {.synaptic_events = pace.events}}}}}});
       }
       census.review();
@@ -115,22 +117,49 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
   std::array<Pace, 4> paces;
 };
 
-TEST_F(SlowNodeTest, ItsModuleGoesToItsOwnSide) {
+TEST_F(SlowNodeTest, OneThatHoldsUpSavingIsReplacedWithinASecond) {
   paces[0].speed = 0.1;
-  paces[2].speed = 0.1;
-  paces[2].waits = true;
   EXPECT_THAT(play(kSecond), ElementsAre(0));
-  EXPECT_EQ(repair_placement(context, census).moves.at(0).holders.at(0).node, 2);
+  EXPECT_GE(repair_placement(context, census).moves.at(0).holders.at(0).node, 2);
+}
+
+TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
+  paces[0].speed = 0.1;
+  paces[0].follows = true;
+  EXPECT_THAT(play(2 * kSecond), IsEmpty());
+  EXPECT_THAT(play(kSecond), ElementsAre(0));
 }
 
 TEST_F(SlowNodeTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
+  paces[0].follows = true;
   paces[0].speed = 0.05;
-  paces[0].events *= 20;
-  EXPECT_THAT(play(2 * kSecond), IsEmpty());
-  paces[0].speed = 1.5;
-  EXPECT_THAT(play(200 * kMillisecond), IsEmpty());
-  paces[0].events /= 20;
+  paces[1].speed = 0.1;
   EXPECT_THAT(play(5 * kSecond), IsEmpty());
+  paces[0].speed = 2;
+  paces[1].speed = 2.2;
+  EXPECT_THAT(play(10 * kSecond), IsEmpty());
+}
+
+TEST_F(SlowNodeTest, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
+  LagWatch watch;
+  const CopyStatus own{.computed = -1, .durable = 1024, .held = 8000};
+  for (Tick due = 8000; due < 10'000; due += kBlockTicks) {
+    const CopyStatus twin{.durable = due};
+    watch.see(own, &twin, due);
+    EXPECT_FALSE(watch.lags());
+  }
+}
+
+TEST_F(SlowNodeTest, OneThatIsSlowAgainIsPassedOverForLonger) {
+  const auto recovers_within = [&](Nanos time) {
+    paces[0].speed = 0.1;
+    play(kSecond);
+    paces[0].speed = 1000;
+    play(time);
+    return census.healthy(0);
+  };
+  EXPECT_TRUE(recovers_within(12 * kSecond));
+  EXPECT_FALSE(recovers_within(12 * kSecond));
 }
 
 struct SlowNodeAmongFullOnesTest : SlowNodeTest {
