@@ -123,9 +123,12 @@ void Connection::on_tick(Tick from, std::function<bool(Tick)> handle) {
         if (clock == 0) clock = progress.clock;
         if (!time || progress.clock != clock || tick >= progress.end) return kNever;
         if (*time < progress.start_of(tick)) return now + progress.start_of(tick) - *time;
-        if (!handle(tick)) return kNever;
-        ++tick;
-        return now;
+        // After a stall the ticks that are due go together, or it would take long to be on time again.
+        constexpr Tick kMostAtOnce = 256;
+        const Tick first = tick;
+        const Tick stop = std::min(progress.end, first + kMostAtOnce);
+        while (tick < stop && progress.start_of(tick) <= *time && handle(tick)) ++tick;
+        return tick > first ? now : kNever;
       });
 }
 
