@@ -32,6 +32,10 @@ class MachineOptions(TypedDict, total=False):
     link_loss: float
 
 
+class CheckOptions(MachineOptions, total=False):
+    round_trip: float
+
+
 class RunOptions(MachineOptions, total=False):
     pace: bool
     lead: float
@@ -100,7 +104,7 @@ class Job:
         return status
 
 
-def check(model: Model | FilePath, **options: Unpack[MachineOptions]) -> str:
+def check(model: Model | FilePath, **options: Unpack[CheckOptions]) -> str:
     """What `myelin check` prints. Raises InputError for a bad model."""
     with model_file(model) as file:
         command = [str(PROGRAM), "check", str(file), *_flags(options)]
@@ -155,8 +159,8 @@ def _flags(options: Mapping[str, object]) -> list[str]:
     for name, value in options.items():
         if value is None:
             continue
-        if name == "rover":
-            flags += ["--rover"] if value else []
+        if name in ("rover", "even"):
+            flags += [f"--{name}"] if value else []
         elif name == "pace" and isinstance(value, bool):
             flags += ["--pace", "on" if value else "off"]
         else:

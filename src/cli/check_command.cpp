@@ -150,7 +150,7 @@ class Report {
     std::vector<double> shares;
     double messages = 0;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
-      shares.push_back(feasibility_.nodes[id].cores * kThreadsPerCore / nodes_[id].threads);
+      shares.push_back(feasibility_.nodes[id].cores * kThreadsPerCore / nodes_[id].power());
       messages += feasibility_.nodes[id].sent_per_tick;
     }
     out_ << fmt::format("\nPlacement: {} of each module on {}, {:.1f} messages a tick in all\n",
@@ -160,13 +160,15 @@ class Report {
       const NodeLoad& load = feasibility_.nodes[id];
       return {nodes_[id].name,
               fmt::to_string(nodes_[id].threads),
+              fmt::format("{:.2f}", nodes_[id].speed),
               fmt::format("{:.0f}%", 100 * shares[id]),
               megabytes(load.bytes),
               fmt::to_string(load.peers),
               fmt::format("{:.1f}", load.sent_per_tick),
               listed(model_.modules, load.computes, ", ")};
     };
-    print_heaviest({"node", "threads", "load", "memory", "peers", "messages", "computes"}, shares, row, out_);
+    print_heaviest({"node", "threads", "speed", "load", "memory", "peers", "messages", "computes"}, shares,
+                   row, out_);
     out_ << fmt::format("  input log on {}\n", listed(nodes_, plan_.members, ", "));
   }
 

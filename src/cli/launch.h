@@ -56,8 +56,8 @@ PlanOptions plan_options(const MachineOptions& options);
 // The compute threads that each local node gets.
 unsigned local_threads(const MachineOptions& options);
 
-// The local nodes, or those of the cluster file. A running node is asked for its threads if nothing else
-// says. Throws InputError.
+// The local nodes, or those of the cluster file. Running nodes are asked for their threads and speed. Throws
+// InputError.
 ClusterFile choose_nodes(const MachineOptions& options);
 
 // Throws InputError past the last possible tick.

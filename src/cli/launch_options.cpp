@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "cli/launch.h"
 #include "launch/reserved_port.h"
-#include "launch/roll_call.h"
+#include "launch/survey.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"
 
@@ -38,14 +38,6 @@ CLI::Option* add_number(CLI::App& command, const std::string& option, Target& ta
 
 Nanos parse_milliseconds(const std::string& option, std::string_view text) {
   return std::llround(parse(option, text, 0.0, kMaxMilliseconds) * kMillisecond);
-}
-
-void ask_for_threads(ClusterFile& cluster) {
-  if (cluster.key.empty() || std::ranges::count(cluster.nodes, 0, &NodeSpec::threads) == 0) return;
-  for (NodeId node = 0; const Presence& presence : call_roll(cluster)) {
-    std::uint32_t& threads = cluster.nodes[node++].threads;
-    if (threads == 0) threads = std::min(presence.threads, kMaxThreads);
-  }
 }
 
 }  // namespace
@@ -140,7 +132,7 @@ ClusterFile choose_nodes(const MachineOptions& options) {
     }
   } else {
     cluster = read_cluster_file(options.cluster);
-    if (options.threads == 0) ask_for_threads(cluster);
+    if (!cluster.key.empty()) take_survey(call_roll(cluster, true), cluster.nodes);
   }
   std::set<std::uint32_t> machines;
   for (NodeSpec& node : cluster.nodes) {

@@ -16,15 +16,23 @@ constexpr std::size_t kMostPinged = 8;
 
 class Caller final : public Actor {
  public:
-  Caller(PosixHost& host, std::size_t nodes) : roll(nodes), host_(host), deadline_(host.now() + kPatience) {
+  Caller(PosixHost& host, std::size_t nodes, bool with_speeds)
+      : roll(nodes),
+        host_(host),
+        with_speeds_(with_speeds),
+        deadline_(host.now() + (with_speeds ? kPatience / 2 : kPatience)) {
     for (NodeId node = 0; node < nodes; ++node) awaited_.insert(node);
   }
 
   void receive(Peer from, ByteView message) override {
     const Envelope envelope = decode_envelope(message);
     if (const auto* status = std::get_if<msg::Status>(&envelope.message)) {
-      roll[from] = {.up = true, .pid = status->pid, .data = status->data, .threads = status->threads};
-      awaited_.erase(from);
+      roll[from] = {.up = true,
+                    .pid = status->pid,
+                    .data = status->data,
+                    .threads = status->threads,
+                    .speed = status->speed};
+      if (!with_speeds_ || !status->probing) awaited_.erase(from);
     }
   }
 
@@ -35,7 +43,7 @@ class Caller final : public Actor {
     if (awaited_.empty() || now >= deadline_) host_.stop();
     if (now < next_call_) return next_call_;
     // No run has the id 0, so every node answers as a stranger.
-    const Bytes call = encode_envelope({0, msg::StatusRequest{}});
+    const Bytes call = encode_envelope({0, msg::StatusRequest{.with_speed = with_speeds_}});
     for (const NodeId node : std::set(awaited_)) host_.send(node, Channel::kUrgent, call);
     return next_call_ = now + kRepeat;
   }
@@ -44,6 +52,7 @@ class Caller final : public Actor {
 
  private:
   PosixHost& host_;
+  bool with_speeds_;
   Nanos deadline_;
   Nanos next_call_ = 0;
   std::set<NodeId> awaited_;
@@ -115,9 +124,9 @@ std::optional<Nanos> measure_round_trip(const ClusterFile& cluster) {
   return pinger.round_trips[pinger.round_trips.size() / 2];
 }
 
-std::vector<Presence> call_roll(const ClusterFile& cluster) {
+std::vector<Presence> call_roll(const ClusterFile& cluster, bool with_speeds) {
   const std::unique_ptr<PosixHost> host = open_host(cluster);
-  Caller caller(*host, cluster.nodes.size());
+  Caller caller(*host, cluster.nodes.size(), with_speeds);
   host->run(caller);
   for (NodeId node = 0; node < caller.roll.size(); ++node) {
     if (caller.roll[node].up) continue;

@@ -8,6 +8,7 @@
 #include "consensus/replicated_log.h"
 #include "node/participant.h"
 #include "node/past_runs.h"
+#include "node/speed_probe.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
 #include "store/node_files.h"
@@ -137,16 +138,33 @@ class NodeActor final : public Node {
   }
 
   void describe(Peer to, RunId run, const msg::StatusRequest& request) {
+    if (request.with_speed) probe();
     msg::Status status{.pid = identity_.pid,
                        .data = identity_.data,
                        .request_sent = request.sent,
-                       .threads = identity_.threads};
+                       .threads = identity_.threads,
+                       .speed = speed_,
+                       .probing = probe_at_ == kNever};
     if (participant_ && participant_->id() == run) {
       participant_->describe(request, status);
     } else if (!joining_ && participant_) {
       return past_.describe(to, run, std::move(status));
     }
     send(to, run, std::move(status));
+  }
+
+  void probe() {
+    constexpr Nanos kFresh = 10 * kSecond;
+    if (host_.now() < probe_at_ || joining_ || (participant_ && participant_->in_progress())) return;
+    probe_at_ = kNever;
+    const auto speed = std::make_shared<float>();
+    host_.compute(
+        0,
+        [speed, threads = identity_.threads](Parallel& parallel) { *speed = probe_speed(threads, parallel); },
+        lifeline_.guard([this, speed] {
+          speed_ = *speed;
+          probe_at_ = host_.now() + kFresh;
+        }));
   }
 
   void request_setup(NodeId from, RunId run) {
@@ -180,6 +198,8 @@ class NodeActor final : public Node {
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
   bool sending_setup_ = false;
+  float speed_ = 0;
+  Nanos probe_at_ = INT64_MIN;  // kNever while a probe is under way
   Lifeline lifeline_;
 };
 

@@ -17,7 +17,7 @@ constexpr double kEmptiest = 0.55;
 constexpr double kSlightImbalancePrice = 5;
 constexpr double kOverloadPrice = 250;
 constexpr double kUnderloadPrice = 120;
-constexpr double kUnevenPrice = 3000;  // of either, where the user has asked for even work
+constexpr double kUnevenPrice = 20000;  // of either, where the user has asked for even work
 // Times the sixth power of a node's load: what is not used is there for bursts, and for a failed node's
 // modules.
 constexpr double kFullLoadPrice = 300;
@@ -39,7 +39,7 @@ Layout::Layout(const Problem& problem, std::vector<Pair> homes, const std::vecto
       queue_price_(problem.nodes.size()),
       residents_(problem.nodes.size()) {
   double threads = 0;
-  for (const NodeId node : in_use) threads += problem.nodes[node].threads;
+  for (const NodeId node : in_use) threads += fair_threads(node);
   mean_threads_ = threads / static_cast<double>(in_use.size());
   fair_work_per_thread_ =
       std::accumulate(problem.work.begin(), problem.work.end(), 0.0) * problem.copies / threads;
@@ -118,7 +118,7 @@ void Layout::count_link(LinkId id, int sign) {
     const NodeId to = homes_[link.target][copy];
     if (from == to) continue;
     // As in Timing::hop.
-    const double queue_price = price * (kMessageMs / 2);
+    const double queue_price = price * (kQueueMs / 2);
     cost_ += price * (problem_.options.one_way_ms + kWakeMs) + queue_price * (traffic(from) + traffic(to));
     queue_price_[from] += queue_price;
     queue_price_[to] += queue_price;
@@ -152,8 +152,12 @@ void Layout::add_traffic(NodeId node, std::int64_t change) {
       traffic_price(traffic(node)) - traffic_price(before) + queue_price_[node] * (traffic(node) - before);
 }
 
+double Layout::fair_threads(NodeId node) const {
+  return problem_.options.fill == Fill::kEven ? problem_.nodes[node].threads : problem_.nodes[node].power();
+}
+
 double Layout::work_price(NodeId node) const {
-  const double threads = problem_.nodes[node].threads;
+  const double threads = fair_threads(node);
   const double off = work_[node] / (threads * fair_work_per_thread_) - 1;
   const double excess =
       std::max(0.0, std::abs(off) - (off > 0 ? tolerated_ : std::min(tolerated_, kEmptiest)));

@@ -30,7 +30,7 @@ class Layout {
   const std::vector<ModuleId>& residents(NodeId node) const { return residents_[node]; }
   double work(NodeId node) const { return work_[node]; }
   // The share of its threads' time that this takes.
-  double load(NodeId node) const { return work_[node] * kThreadsPerCore / problem_.nodes[node].threads; }
+  double load(NodeId node) const { return work_[node] * kThreadsPerCore / problem_.nodes[node].power(); }
   // Messages a tick, in and out.
   double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
   double sent_per_tick(NodeId node) const;
@@ -57,6 +57,7 @@ class Layout {
   void count_link(LinkId id, int sign);
   Channel& open_channel(NodeId from, NodeId to);
   void add_traffic(NodeId node, std::int64_t change);
+  double fair_threads(NodeId node) const;  // by which a node gets its share
   double work_price(NodeId node) const;
 
   Problem problem_;

@@ -6,7 +6,7 @@ namespace myelin {
 namespace {
 
 // A walk with this much less to spare weighs e times as much.
-constexpr double kJitterMs = 0.3;
+constexpr double kJitterMs = 0.4;
 constexpr double kLeastExcess = -10;
 // Longer walks would all end in the one tightest place, and leave the rest of a large model unseen.
 constexpr int kWalkHops = 10;

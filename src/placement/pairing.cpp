@@ -1,10 +1,19 @@
 #include "placement/pairing.h"
 
+#include <cmath>
 #include <numeric>
 #include <set>
 
 namespace myelin {
 namespace {
+
+// First holders talk among themselves, so they should share a zone, and be the faster ones.
+Pair in_order(const std::vector<NodeSpec>& nodes, Pair pair) {
+  const auto rank = [&](NodeId node) {
+    return std::pair(std::string_view(nodes[node].zone), -nodes[node].speed);
+  };
+  return rank(pair[1]) < rank(pair[0]) ? Pair{pair[1], pair[0]} : pair;
+}
 
 class Matcher {
  public:
@@ -17,19 +26,17 @@ class Matcher {
   std::vector<Pair> match() {
     std::vector<NodeId> left_over;
     while (!single_.empty()) {
-      const NodeId node =
-          std::ranges::max(single_, {}, [&](NodeId id) { return std::pair(threads(id), rivals_[id]); });
+      const NodeId node = std::ranges::max(
+          single_, {}, [&](NodeId id) { return std::tuple(threads(id), rivals_[id], nodes_[id].speed); });
       take(node);
       const auto partner = std::ranges::max_element(single_, {}, [&](NodeId id) {
-        return std::tuple(separation_.apart(node, id), threads(id), rivals_[id]);
+        return std::tuple(separation_.apart(node, id), threads(id), rivals_[id], nodes_[id].speed);
       });
       if (partner == single_.end() || !separation_.apart(node, *partner)) {
         left_over.push_back(node);
         continue;
       }
-      // First holders talk among themselves, so they should share a zone.
-      pairs_.push_back(nodes_[*partner].zone < nodes_[node].zone ? Pair{*partner, node}
-                                                                 : Pair{node, *partner});
+      pairs_.push_back(in_order(nodes_, {node, *partner}));
       take(*partner);
     }
     const std::size_t matched = pairs_.size();
@@ -83,6 +90,33 @@ bool Separation::apart(NodeId first, NodeId second) const {
 
 std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const Separation& separation) {
   return Matcher(nodes, separation).match();
+}
+
+void mix_speeds(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes, const Separation& separation) {
+  constexpr int kMostRounds = 8;
+  // Least when both pairs are equally fast.
+  const auto spread = [&](const Pair& one, const Pair& two) {
+    return std::abs(nodes[one[0]].speed + nodes[one[1]].speed - nodes[two[0]].speed - nodes[two[1]].speed);
+  };
+  const auto trade = [&](Pair& one, Pair& two, unsigned side) {
+    const Pair first{one[0], two[side]};
+    const Pair second{two[1 - side], one[1]};
+    if (nodes[one[1]].threads != nodes[two[side]].threads ||
+        spread(first, second) > spread(one, two) - 0.01F || !separation.apart(first[0], first[1]) ||
+        !separation.apart(second[0], second[1]))
+      return false;
+    one = in_order(nodes, first);
+    two = in_order(nodes, second);
+    return true;
+  };
+  bool traded = true;
+  for (int round = 0; traded && round < kMostRounds; ++round) {
+    traded = false;
+    for (std::size_t one = 0; one < pairs.size(); ++one) {
+      for (std::size_t two = 0; two < one; ++two)
+        traded |= trade(pairs[one], pairs[two], 0) || trade(pairs[one], pairs[two], 1);
+    }
+  }
 }
 
 std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vector<Pair>& pins,

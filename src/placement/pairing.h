@@ -20,6 +20,10 @@ class Separation {
 // three if it can, so that all three can be filled.
 std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const Separation& separation);
 
+// Trades partners among pairs that share no node, so that the slowest nodes mirror the fastest: a module is
+// as quick as its quicker copy.
+void mix_speeds(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes, const Separation& separation);
+
 // The same nodes, with those that `pins` name moved to the sides and partners that it asks for. If that
 // would pair nodes that are not apart, `pairs` as they are.
 std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vector<Pair>& pins,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <memory>
 #include <numeric>
 #include <optional>
 #include <set>
@@ -17,6 +18,7 @@ namespace myelin {
 namespace {
 
 constexpr std::size_t kMembers = 3;
+constexpr float kSlowMember = 0.85;
 // When nodes send more than this in a tick, on average, fewer and fuller ones are tried ...
 constexpr double kMessageBudget = 5;
 // ... as long as the work takes no more than this share of their threads, and the model stays easy for them.
@@ -82,6 +84,7 @@ class Planner {
 
  private:
   struct Draft {
+    std::unique_ptr<std::vector<NodeSpec>> nodes;  // that the layout refers to
     Layout layout;
     std::vector<NodeId> mirror;  // by node, if the layout is of one side, which is to be copied to the other
   };
@@ -128,16 +131,21 @@ class Planner {
   }
 
   Draft draft_on(std::vector<Pair> pairs) const {
-    Problem problem = problem_;
+    auto nodes = std::make_unique<std::vector<NodeSpec>>(problem_.nodes);
+    Problem problem{problem_.model, problem_.wiring, *nodes,
+                    problem_.work,  problem_.copies, problem_.options};
     Freedom freedom{separation_, nodes_in(pairs), pins_};
     std::vector<NodeId> mirror;
     if (can_mirror(pairs)) {
+      if (!pinned()) mix_speeds(pairs, problem_.nodes, separation_);
       problem.copies = 1;
       mirror.resize(problem.nodes.size());
       freedom.in_use.clear();
       for (const Pair& pair : pairs) {
         freedom.in_use.push_back(pair[0]);
         mirror[pair[0]] = pair[1];
+        // The faster sets the pace, but the slower must keep up.
+        (*nodes)[pair[0]].speed = std::midpoint(problem_.nodes[pair[0]].speed, problem_.nodes[pair[1]].speed);
       }
     } else if (problem.copies == 1) {
       for (std::size_t index = pairs.size(); index-- > 0;)
@@ -148,7 +156,7 @@ class Planner {
     Layout by_links(problem, with_pins(fit_by_links(problem, even)), freedom.in_use);
     Layout& layout = by_links.cost() < by_work.cost() ? by_links : by_work;
     improve(layout, freedom);
-    return {std::move(layout), std::move(mirror)};
+    return {std::move(nodes), std::move(layout), std::move(mirror)};
   }
 
   std::vector<Pair> with_pins(std::vector<Pair> homes) const {
@@ -187,7 +195,7 @@ class Planner {
 
   double load_on(const std::vector<NodeId>& nodes) const {
     double threads = 0;
-    for (const NodeId node : nodes) threads += problem_.nodes[node].threads;
+    for (const NodeId node : nodes) threads += problem_.nodes[node].power();
     return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0) * problem_.copies *
            kThreadsPerCore / threads;
   }
@@ -207,8 +215,8 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Lay
   std::multiset<std::string> zones;
   while (members.size() < kMembers) {
     const NodeId member = std::ranges::min(candidates, {}, [&](NodeId node) {
-      return std::tuple(zones.count(nodes[node].zone), twins.contains(node), layout.load(node),
-                        layout.traffic(node));
+      return std::tuple(zones.count(nodes[node].zone), twins.contains(node), nodes[node].speed < kSlowMember,
+                        layout.load(node), layout.traffic(node));
     });
     members.push_back(member);
     for (const Pair& homes : layout.homes()) {

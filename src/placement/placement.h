@@ -9,6 +9,8 @@
 namespace myelin {
 
 inline constexpr unsigned kMaxThreads = 1024;
+inline constexpr float kLeastSpeed = 0.5;
+inline constexpr float kMostSpeed = 1.5;
 
 struct NodeSpec {
   std::string name;
@@ -17,7 +19,11 @@ struct NodeSpec {
   std::uint32_t threads = 1;
   std::string zone;
   std::uint32_t machine = 0;  // nodes with the same number fail together
+  float speed =
+      1;  // of a thread, against the cluster's usual one. Only placement needs it, so it is not stored
   MYELIN_FIELDS(name, host, port, threads, zone, machine)
+
+  double power() const { return threads * double{speed}; }
 };
 
 // A module's two holders, on different machines. With one computing copy, the first computes. With two,
@@ -38,8 +44,8 @@ enum class Fill : std::uint8_t {
 
 struct PlanOptions {
   Fill fill = Fill::kFitted;
-  // Between nodes. A cluster's is not measured for this, so that the same model and nodes give the same plan.
-  double one_way_ms = 1.1;
+  // Between nodes. A cluster's is taken to be usual.
+  double one_way_ms = 0.8;
 };
 
 // Throws InputError with fewer than three machines.

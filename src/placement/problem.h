@@ -11,7 +11,9 @@ namespace myelin {
 using Pair = std::array<NodeId, 2>;
 
 inline constexpr double kWakeMs = 0.25;     // of a node's own thread, and then of its compute threads
-inline constexpr double kMessageMs = 0.05;  // to send one, or to receive one
+inline constexpr double kMessageMs = 0.02;  // to send one, or to receive one
+// What a hop waits for each message a tick at its ends, which wake the same thread. Fitted to a cluster.
+inline constexpr double kQueueMs = 0.035;
 
 // Whatever it refers to must outlive it.
 struct Problem {

@@ -24,11 +24,13 @@ double Timing::alone_ms(std::uint32_t vertex) const {
   const Problem& problem = layout_.problem();
   const ModuleId module = module_of(vertex);
   return std::max(alone_ms_[module],
-                  problem.work[module] * kThreadsPerCore / problem.nodes[node_of(vertex)].threads);
+                  problem.work[module] * kThreadsPerCore / problem.nodes[node_of(vertex)].power());
 }
 
 double Timing::step_ms(std::uint32_t vertex) const {
-  return std::max(alone_ms_[module_of(vertex)], layout_.load(node_of(vertex)));
+  const ModuleId module = module_of(vertex);
+  const Pair& homes = layout_.homes()[module];
+  return std::max(alone_ms_[module], std::min(layout_.load(homes[0]), layout_.load(homes[copies_ - 1])));
 }
 
 Edge Timing::hop(const Link& link, unsigned copy) const {
@@ -36,9 +38,9 @@ Edge Timing::hop(const Link& link, unsigned copy) const {
   const std::uint32_t to = vertex_of(link.target, copy);
   const double held = mean_wait(link);
   Edge edge{from, to, (1 + held) * step_ms(from), static_cast<double>(link.reach) - held};
-  // At each end, a message waits for half of that tick's others.
   if (node_of(from) != node_of(to))
-    edge.cost += transit_ms() + (messages_ms(node_of(from)) + messages_ms(node_of(to))) / 2;
+    edge.cost +=
+        transit_ms() + (layout_.traffic(node_of(from)) + layout_.traffic(node_of(to))) / 2 * kQueueMs;
   return edge;
 }
 

@@ -25,7 +25,8 @@ class Timing {
 
   // A tick of a module that had its node to itself.
   double alone_ms(std::uint32_t vertex) const;
-  // And of one that shares it: a node's modules compute the same tick at about the same time.
+  // And of one that shares it: a node's modules compute the same tick at about the same time. The quicker
+  // copy counts, since receivers turn to it.
   double step_ms(std::uint32_t vertex) const;
   // A tick's messages, all of which one thread handles.
   double messages_ms(NodeId node) const { return layout_.traffic(node) * kMessageMs; }

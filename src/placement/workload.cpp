@@ -10,10 +10,10 @@ namespace {
 // Nanoseconds of one Zen 3 core with AVX2, fitted to `benchmarks/one_machine.py models`.
 constexpr double kTickNs = 5000;
 constexpr double kLinkTickNs = 200;
-constexpr double kEventNs = 0.75;
+constexpr double kEventNs = 0.55;
 constexpr double kStoredEventNs = 1.3;
 constexpr double kTuftNs = 5;
-constexpr double kPoissonDrawNs = 0.9;
+constexpr double kPoissonDrawNs = 0.7;
 constexpr std::array<double, 7> kUpdateNs = {0.35, 0.35, 3.6, 18, 0.8, 0.5, 0.1};  // by Cell
 
 constexpr double kNeuronBytes = 30;

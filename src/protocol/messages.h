@@ -285,13 +285,14 @@ struct StatusRequest {
   Nanos sent = 0;
   std::int64_t placement_version = -1;
   bool with_health = false;
-  MYELIN_FIELDS(sent, placement_version, with_health)
+  bool with_speed = false;  // a node that is in no run then measures it, for a later answer
+  MYELIN_FIELDS(sent, placement_version, with_health, with_speed)
 };
 
 // From any node, as far as it knows.
 struct Status {
   enum class Role : std::uint8_t {
-    kStranger,  // it does not have this run, or is still opening it: only pid, data and threads are filled in
+    kStranger,  // it does not have this run, or is still opening it: it tells only of its process
     kArchive,   // it has gone on to another run, and serves Read from its disk
     kWorker,
     kLeader,
@@ -308,8 +309,10 @@ struct Status {
   bool halted = false;  // leader only: every node has restarted, so the run has no clock until a Resume
   std::vector<NodeHealth> health;  // leader only, by node
   std::uint32_t threads = 0;       // for computing
+  float speed = 0;                 // as probe_speed last found it, or 0
+  bool probing = false;
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
-                threads)
+                threads, speed, probing)
 };
 
 }  // namespace msg

@@ -49,6 +49,8 @@ def test_a_saved_model_gives_the_same_synapses_and_spikes(cli):
         for column in ("source", "target", "weight", "delay"):
             assert getattr(synapses, column).tolist() == [np.float32(row[column]) for row in rows]
     assert myelin.check(model, nodes=4) == cli("check", "brain.toml", "--nodes", 4).stdout
+    far = cli("check", "brain.toml", "--even", "--round-trip", 3).stdout
+    assert myelin.check(model, even=True, round_trip=3) == far
 
 
 def test_a_stopped_run_resumes_to_the_same_record(cli):

@@ -33,10 +33,10 @@ def assert_equals_local_replay(myelin):
 def test_check_asks_running_nodes_for_their_threads_and_the_round_trip(myelin, model):
     cluster = Cluster(myelin)
     bare = myelin.write((myelin.folder / cluster.file).read_text().replace("threads = 1\n", ""), "bare.toml")
-    assert "2.20 ms, assumed" in myelin("check", model, "--cluster", bare).stdout
-    myelin.start("node", "--cluster", bare, "--name", "n1", "--data", "data1", "--threads", 37).wait_for("listens")
+    assert "1.60 ms, assumed" in myelin("check", model, "--cluster", bare).stdout
+    myelin.start("node", "--cluster", bare, "--name", "n1", "--data", "data1", "--threads", 13).wait_for("listens")
     text = myelin("check", model, "--cluster", bare).stdout
-    assert re.search(r"\n  n1 +37 ", text) and "measured from here to the nodes" in text
+    assert re.search(r"\n  n1 +13 ", text) and "measured from here to the nodes" in text
     assert "90.00 ms, as given" in myelin("check", model, "--cluster", bare, "--round-trip", 90).stdout
 
 

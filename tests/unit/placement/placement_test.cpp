@@ -286,6 +286,27 @@ TEST(Members, SpreadOverZones) {
   EXPECT_EQ(zones.size(), 3);
 }
 
+TEST(Placement, MirrorsSlowNodesWithFastOnesAndSparesTheSlowest) {
+  std::vector<NodeSpec> nodes = equal_nodes(13);
+  for (NodeId node = 0; node < 13; ++node)
+    nodes[node].speed = 0.7F + 0.05F * static_cast<float>(node * 5 % 13);
+  const Plan plan = plan_of(equal_modules(12), nodes);
+  for (const Homes& homes : plan.homes) {
+    EXPECT_NEAR(nodes[homes[0]].speed + nodes[homes[1]].speed, 0.75 + 1.3, 0.06);
+    EXPECT_GT(nodes[homes[0]].speed, nodes[homes[1]].speed);
+    EXPECT_NE(homes[1], 0);
+  }
+  for (const NodeId member : plan.members) EXPECT_GT(nodes[member].speed, 0.84);
+}
+
+TEST(Placement, GivesTheOddModuleToTheFastPair) {
+  for (NodeId fast = 0; fast < 8; ++fast) {
+    std::vector<NodeSpec> nodes = equal_nodes(8);
+    nodes[fast].speed = 1.4;
+    EXPECT_THAT(loads_of(equal_modules(9, 2'000'000), nodes)[fast].computes, SizeIs(3));
+  }
+}
+
 TEST(Pairing, LeavesNobodyOutWhenAZoneHasHalfTheNodes) {
   std::vector<NodeSpec> nodes = equal_nodes(8);
   for (NodeId node = 0; node < 8; ++node) nodes[node].zone = std::string(1, "aabbcccc"[node]);

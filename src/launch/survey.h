@@ -1,0 +1,11 @@
+// What placement learns from a cluster's running nodes.
+#pragma once
+
+#include "launch/roll_call.h"
+
+namespace myelin {
+
+// Gives each node its speed and, if it has none yet, its threads. One that did not say is taken to be usual.
+void take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes);
+
+}  // namespace myelin
