@@ -100,7 +100,6 @@ And batches that are no power of two let a job run past its block's end, which t
 
 ## Not tried
 
-- Placement that minimizes the tightest loop *between machines* directly. It now prices each cut link alone.
 - Delivering a module's own and long-delay spikes before the tight links arrive, which would take most of the compute out of the loop.
 - Taking the missed intake from the receiver's own twin, which is one peer, instead of from all senders' twins.
 - One frame for each sender and node, instead of for each link. With 16 small modules on a node, frames take about half of its thread's time.

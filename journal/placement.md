@@ -66,6 +66,53 @@ repeated Bellman-Ford. Making the wall clock one more vertex turns slow chains a
 - That work is neurons plus synaptic events. A projection with 50 synapses a source and delays of 1 to 255 took 21 ms a tick in the first engine, against
   0.24 estimated, because every delay and strip of targets is looked up even when empty. Those look-ups are now a term of their own, in time and in memory.
 
+## Second round: loops between machines
+
+On 40 machines the full `lab` ran late with its cores idle: a loop keeps time only if its reaches exceed its hops' costs, and the search
+priced each cut link alone. The figures below are *computed from plans*, as means over seeds 1 to 10 (1 to 6 for the polish), for a hop of
+1.1 ms in transit, 0.25 ms of waking, 0.05 ms for each queued message, and the step. "Loop" is the greatest cycle ratio. "Replay" is the ms a tick
+takes in a throwaway max-plus simulation with true batches and exponential jitter of 0.4 ms on each hop, which the search does not see.
+
+| option | full `lab`, 40 × 7 threads: loop / replay | 20,000 neurons, 20 × 3 | planning, `lab` / ten brains |
+|---|---|---|---|
+| cut links priced alone | 0.807 / 0.997 | 0.676 / 0.845 | 0.2 / 0.8 s |
+| a pool of tight loops, each priced exactly (69f41cf) | 4% worse / 1% better | 2% worse / 7% better | 2.5 / 7.6 s |
+| links priced by the gradient of the pace, 30% renewed each time | 0.843 / 0.998 | 0.693 / 0.813 | 0.3 s |
+| the same, 3% renewed | 0.832 / 0.980 | 0.652 / 0.771 | 0.3 s |
+| then 15,000 steps judged by the pace itself, three modules a node allowed | 0.777 / 0.954 | 0.610 / 0.753 | 1.2 s |
+| **chosen** (550eb43): 2% renewed, 8,000 such steps, full nodes dear | 0.798 / 0.973 | 0.620 / 0.760 | 0.3 / 0.4 s |
+
+The pool was run with slower threads assumed, so it is given against the first row under the same assumption. Times are wall times on a crowded
+machine, except the last row's, which are CPU times. Ten brains went from 0.726 / 0.899 to 0.708 / 0.814, with 7 of 140 loops of 2 ms cut instead of 64.
+A node there has up to 22 peers against 9 in one brain: its long links alone add 8 to 10, each with a twelfth of a message. Its traffic is 13.3 against 10.6.
+
+**The pace.** The greatest cycle ratio is nearly flat: with 60 links of reach 3 or 4 some loop is always cut throughout, so a search sees no slope.
+The pace gives each edge the weight exp((cost − pace × reach) / jitter), and is the value at which long walks neither grow nor fade.
+It counts the loops that are nearly critical, tends to the cycle ratio as the jitter goes to 0, and its Perron vectors give every link's price at once.
+Walks of ten hops are used, since converged vectors would see only the worst of ten brains.
+
+**Why the gradient is not enough.** A loop that has been put on one node has almost no gradient, so the next step cuts it again. Slow averaging helps, and
+exact steps help more, but each costs a pass over all links, so large models get none.
+
+**What placement cannot do.** The 2 ms loops of `lab` are stars of 3 or 4 modules, and at full size a star overfills a machine. So the gain there is 2.5%, where
+0.1 ms off each hop is 3%. Three modules on some machines gave 2% more, and would slow a burst by 45%, so load is priced by its sixth power. What put the
+cluster on time was cheaper messages, a faster engine, and asking the twin on demand. Full `tight` ran at 1.30 s a second evenly on 40 machines and at 1.33 on
+the 28 that the search chose: fewer machines save 45% of the messages and no time.
+
+**Calibration.** With datagrams the cluster had a round trip of 1.5 ms, a step of 0.40 ms, and transit of 0.9, 1.4 and 2.4 ms at p50, p90 and p99, which is a tail of about 0.4 ms.
+The constants were then set to those, and the queueing term by hand. They give a pace of 0.73 for `lab`, which was on time, and 1.16 for `tight`, which ran at 1.30. That is two points, both
+used in the fitting. A sweep of `--link-delay` on one machine was void: it had twice as many running threads as cores.
+
+**Speeds.** The machines took 0.4 to 1.4 s for the same second of a region, and with three modules on a node the run was late whenever both twins were slow. Nodes now probe the engine,
+and slow ones mirror fast ones. A pair is planned by its mean speed, because a slow twin that cannot keep up at all would be replaced. I have tested this on made-up speeds only.
+
+Wrong guesses in this round:
+
+- That maximising the slack of the tightest loops would rescue the full `lab`.
+- That exact prices for a pool of loops would beat a gradient. The pool misses how a node's messages slow all its hops, and added 9% more of them.
+- That a price for each peer would keep brains apart at no cost. At 1 message a peer it slowed `lab` by 1% and emptied nodes, so it is 0.4.
+- That plain power iteration would do. In a loop of two it swings for ever, and `check` gave 1.43 ms a tick for a loop of 1.35.
+
 ## Still open
 
 Memory estimates are within 30% of the first engine's peak on 200,000-neuron test models, except for bare sources and the sparsest projection, where they are two to three times too high. Time was later
