@@ -34,7 +34,9 @@ def test_check_asks_running_nodes_for_their_threads_and_the_round_trip(myelin, m
     cluster = Cluster(myelin)
     bare = myelin.write((myelin.folder / cluster.file).read_text().replace("threads = 1\n", ""), "bare.toml")
     assert "1.60 ms, assumed" in myelin("check", model, "--cluster", bare).stdout
-    myelin.start("node", "--cluster", bare, "--name", "n1", "--data", "data1", "--threads", 13).wait_for("listens")
+    myelin.start("node", "--cluster", bare, "--name", "n1", "--data", "data1", "--threads", 13).wait_for(
+        "listens"
+    )
     text = myelin("check", model, "--cluster", bare).stdout
     assert re.search(r"\n  n1 +13 ", text) and "measured from here to the nodes" in text
     assert "90.00 ms, as given" in myelin("check", model, "--cluster", bare, "--round-trip", 90).stdout

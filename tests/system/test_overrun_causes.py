@@ -1,4 +1,4 @@
-"""`report` must name what was planted to make ticks late. Each plant is far greater than a busy machine's noise."""
+"""`report` must name what was planted to make ticks late. Each is far greater than a machine's noise."""
 
 import os
 import signal
