@@ -62,6 +62,10 @@ On a busy machine a core could be 2.8 times slower
 than its neighbour, and the step waited for it. Letting a finished task take over others' blocks (ce219e6; dfc9293 has fixed shares) changed the
 median step in six pairs of runs from 606, 599, 628, 415, 465 and 481 µs to 455, 404, 384, 414, 318 and 301.
 
+The same holds less in a burst, where every thread gathered the table entries of all 55,000 due rows. That was 6% of one thread's time, and did
+not shrink with more of them. From 8,192 rows on, the tasks now gather them together first (eeb08eb). On Zen 3 a burst's tick on six threads went
+from 5.24 ms (4.80 to 5.65) to 4.32 (4.28 to 4.45), and on three from 8.6 to 8.3. On four, the runs' spread hid any change.
+
 ## Wrong guesses
 
 - That the vector work would hide behind the adds, whatever it was. The first weight formula was one chain of 70 cycles, and cost about as much as they did.

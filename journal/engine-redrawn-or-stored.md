@@ -71,3 +71,21 @@ A queued list took 6 bytes a synapse, and 8 for each source in each band. Now up
 which leaves 5 for the wait and keeps the stated 8e-6. Short lists keep 24 bits, so that small models export the weights that were typed. With lognormal weights and
 70,000 targets, lists of 10 to 1,000 rows a source take 5.1 to 6.0 bytes. Over 32 delays, or with fewer rows for each source and strip, it is more. Every node also
 keeps the model's 8 bytes a row, because it must be able to build any module and to pass the setup on.
+
+## Sparse rows again
+
+Once a tiny tuft took no inner loop, rows beat queues more often. And only stored targets need strips of at most 65,536. In ns for each event, with
+the neurons' time, in the fastest quarter of the turns:
+
+| out-degree, delays | before (3e38cc3) | queues | rows, strips of 50,000 | widened until a tuft has 1.5 | one strip |
+|---|---|---|---|---|---|
+| 100, 1–20 | 5.9 | 5.4 | 3.5 | 2.9 | 2.8 |
+| 40, 1–20 | 8.5 | 7.9 | 8.3 | 6.8 | 6.8 |
+| 10, 1–20 | 19.3 | 17.7 | 27.5 | 22.0 | 22.2 |
+| 100, 1–255 | 8.7 | 8.4 | 27.9 | 18.6 | 18.4 |
+| 1,000, 1–100 | 2.4 | | 1.7 | 1.7 | 1.6 |
+| 1,000, 1–255 | 4.9 | | 3.1 | 2.5 | 2.4 |
+
+Threads that share a strip each sum all of it, so strips widen no further than to 1.5, and queues take what stays below. With 255 delays, 44% of
+the time was then a cache miss in the table for each of 240,000 rows in a tick. Eight bytes of it serve a spike for several ticks, and keeping them
+(6fd3571) took that case to 1.76 ns, and 100 delays to 1.41. That step is serial, which was not measured on several threads.

@@ -24,3 +24,10 @@ It has to come from what is left of the word that picked the target, in a few in
 The cubic failed the Kolmogorov test on 4 million lognormal weights whose deviation is three times their mean. It also needs four look-ups in tables of 32,
 which are seven instructions each on AVX2. The levels came from a random search for zero fourth and sixth cumulants. Their tail is 0.97 of a normal's at 4
 standard deviations, and 0.68 at 5. Lognormal weights are a power of two of the same variable, and pass that test.
+
+## Without floats
+
+Scaling that variable took six more instructions: convert, multiply, add, clip, subtract and shift. The sum's six factors are free, so start-up now
+searches for ones that give the wanted deviation to 1e-5, and a weight is the sum plus its mean. That needs a deviation between about a fiftieth and a
+sixth of the mean, and other normal weights still take the float way. A test convolves the factors for 60 deviations exactly, and finds each within 1.5e-4 of the
+normal distribution function. The gain is in [the inner loops](engine-inner-loops.md).
