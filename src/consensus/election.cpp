@@ -75,7 +75,9 @@ void Member::handle(NodeId from, Promise& promise) {
 }
 
 void Member::handle(NodeId from, Resign& /*resign*/) {
-  if (from == leader_) quiet_since_ = now_ - patience_with(from);
+  if (from != leader_) return;
+  quiet_since_ = now_ - patience_with(from);
+  attempts_ = 0;  // a promise to the one that has given up is no reason to back off
 }
 
 Nanos Member::poll_election() {
