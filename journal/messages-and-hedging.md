@@ -98,9 +98,8 @@ collapsed; my guess is that the rule for slow nodes moved modules onto nodes tha
 Three further runs were void: a failed build left an old binary in place, which showed because all three variants gave the same figures.
 And batches that are no power of two let a job run past its block's end, which the always-on check turned into a crash of every node.
 
-## Not tried
+## What came of it
 
-- Delivering a module's own and long-delay spikes before the tight links arrive, which would take most of the compute out of the loop.
-- Taking the missed intake from the receiver's own twin, which is one peer, instead of from all senders' twins.
-- One frame for each sender and node, instead of for each link. With 16 small modules on a node, frames take about half of its thread's time.
-- UDP, and a lossy network.
+Much of step 5's explanation was wrong, and step 3's policy did not last: see [the slowest ticks](slowest-ticks.md), [datagrams](datagrams.md) and
+[placement](placement.md). Never tried: taking the missed intake from the receiver's own twin, which is one peer, and one frame for each sender and node
+instead of for each link.

@@ -1,0 +1,89 @@
+# The slowest ticks, and what kept the full lab late
+
+## The problem
+
+On 40 machines of 8 virtual cores the full `lab` ran at 1.01 s a simulated second with 97% of its ticks late and most cores idle. I had blamed the
+2 ms loops and the cost of messages ([messages and hedging](messages-and-hedging.md)). Both were guesses from totals.
+
+## How it was measured
+
+A throwaway patch stamped each job (asked for, begun, ended, handed back) and each frame (sent, received) with the run's clock, on every node.
+A script followed the latest ticks back through whatever each had waited for. `report` now does the same from stored data
+([overrun causes](overrun-causes.md)). Figures are single runs on shared virtual machines, with two copies and the rover.
+
+A bare UDP ping between six of the machines came first:
+
+| packets a ms, each way | other load | round trip p50 / p90 / p99, ms | a send, µs |
+|---|---|---|---|
+| 0.4 | none | 2.0 to 2.4 / 2.4 to 3.2 / 2.9 to 3.8 | 26 to 52 |
+| 2 | none | 1.3 to 1.5 / 1.6 to 2.0 / 1.9 to 3.2 | 14 to 19 |
+| 16 | none | 1.3 to 1.5 / 1.6 to 1.8 / 2.2 to 3.4 | 4 to 5 |
+| 6 | 5 cores spinning | 1.2 to 1.4 / 1.5 to 1.7 / 3.0 to 4.5 | 6 to 13 |
+| 6 | all 8 spinning | 1.1 to 1.3 / 5.4 to 7.4 / 14 to 17 | 31 to 48 |
+
+So the "2.2 ms" was an idle network's, and a datagram is far cheaper than the 0.1 ms that I had charged for a message. And a machine whose cores
+are all busy has a bad network, whatever the priorities: `nice` and `SCHED_IDLE` changed nothing.
+
+## Finding 1: checkpoints
+
+Six machines with two full modules each had steps of 0.42 ms, and a few of 6 to 16 ms. All of those ended at ticks 2,368, 3,552, 4,096 and 4,736: the modules'
+checkpoints. Copying 2.4 MB takes 0.5 ms, but touching 600 fresh pages in a virtual machine takes the rest. Both copies checkpoint at the same tick, and
+with 40 modules one does every 100 ms, so the whole brain was stopped for a tenth of the time. The memory is now touched a block earlier on another thread.
+The first tick had the same fault, 7 to 12 ms, until the state was touched at building.
+
+| six machines, 6,000 ticks | late | worst, ms |
+|---|---|---|
+| before | 1.45% | 18.3 |
+| checkpoints' memory touched early | 0.27% | 4.6 |
+
+In the runs where I looked, what remained was the first tick's stall. Pinning threads changed nothing. Spinning for 200 µs between steps, not 30, used 25% more CPU
+and put the slowest machine's side behind.
+
+## Finding 2: machines differ threefold, and change
+
+`region` on one thread took from 0.40 to 1.75 s a second on these machines, and the slow ones changed over minutes. On the slowest a step took 0.75 ms
+at the median and a frame 1.7 ms to arrive. A mirror side goes at the pace of its slowest machine, and with 20 machines each side has one. So "leave the faster side
+alone" was wrong at this size, though right at 20,000 neurons over TCP.
+
+| who is heard | 36 machines, 8 s: late | messages a tick | 40 machines, 10 s: late | worst, ms | messages a tick |
+|---|---|---|---|---|---|
+| own side; the other lazily, or after 32 ms | 56% | 211 | 1.09% | 6.4 | 202 |
+| both copies, always | 35%, 99.8% | 362, 428 | | | |
+| the twin on demand, with a 400 ms respite if that brings nothing | 1.2%, and 64 to 99.7% in four more | 186 to 260 | 0.01% | 0.0 | 185 |
+| **the twin on demand, for as long as the lead is at stake** | 20% | 235 | 0, 0, 0, 0 | -0.3 to -4.7 | 177 to 187 |
+
+Always hearing both drowned the slowest machines. The 36-machine runs were lost to one pair of twins that had three modules and were both slow; placement now
+[probes speeds](placement.md) and pairs slow with fast. The lazy policy is in 0d61c74 and was removed in 30f8ace.
+
+## Finding 3: a failure set off a cascade
+
+The first run with faults at full size had 16% of its ticks late, by up to 359 ms, and twenty verdicts of "too slow".
+
+- A substitute that had received its tail but not yet written it looked like a slow disk. Its modules went to the next node, and so on.
+- A substitute recomputed up to 4,096 ticks at full speed beside its own modules, and made those late.
+- A machine that really was slow held up saving for 750 ms, lost its modules, got them back after 10 s, and did it again.
+
+Now the twin makes a fresh checkpoint on request, a copy that trails stores its twin's blocks so that saving never waits for it, a verdict needs a lag that
+lasts, and repeated verdicts last longer. The same five faults then made 0.23% of ticks late, by up to 23 ms, nearly all when one machine was given two
+extra modules because its measured load had not yet risen. The price is that a trailing copy is no second opinion on the blocks that it takes.
+
+## The burst: half the copies first (lost)
+
+A burst is compute: the median machine needs 650 ms for its two modules' 130 ticks. Since a tick is finished when either copy has it, I had each twin put a
+different module first, and leave the other to catch up. On paper that halves the lateness.
+
+| variant | worst lateness, ms | record readable at p99.9, ms |
+|---|---|---|
+| even shares | 771, 815, 892, 903, 973 | 373 to 565 |
+| first copies go first whenever late (30f8ace) | 852, 1,270, 1,720 | 889 to 987 |
+| only while swamped, with jobs of at most 2 ms (3940fc5) | 962, 990, 1,269 | 873 to 1,210 |
+
+A module alone on six threads took 5 to 7 ms a tick, the same as two side by side: in a burst the engine gained only 2.7 times from six threads, and the slowest
+thread sets a step's time. And the second copies' burst then competed with the first ones' catching up. It also made an overloaded run worse, since every
+link was then heard twice. It is removed.
+
+## Not built
+
+Delivering a module's own and long-delay spikes before its tight links arrive. The traces of `tight` put a hop at 1.6 ms of transit (the slowest of 15 peers),
+0.95 of computing and 0.4 of waking and waiting. This could save about 0.7 of those 3 ms, which would leave `tight` near real time but with nothing in hand,
+and the sums that are now scratch space in the first-level cache would have to outlive a step.
