@@ -184,6 +184,16 @@ TEST_F(SlowNodeWithOneCopyTest, TheOneThatOthersWaitForGivesWayToItsStandby) {
   EXPECT_EQ(repair_placement(context, census).moves.at(0).holders.at(0), (Holder{1, true}));
 }
 
+TEST_F(SlowNodeWithOneCopyTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
+  paces[2].waits = true;
+  paces[0].events *= 20;
+  EXPECT_THAT(play(2 * kSecond), IsEmpty());
+  for (Pace& pace : paces) pace.speed = 1.5;
+  EXPECT_THAT(play(200 * kMillisecond), IsEmpty());
+  paces[0].events /= 20;
+  EXPECT_THAT(play(5 * kSecond), IsEmpty());
+}
+
 TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllAreBusy) { EXPECT_THAT(play(3 * kSecond), IsEmpty()); }
 
 }  // namespace
