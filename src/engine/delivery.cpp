@@ -7,7 +7,8 @@
 namespace myelin::engine {
 namespace {
 
-constexpr std::size_t kRowsWorthSharing = 8192;  // fewer take less time than waking the threads once more
+constexpr std::size_t kRowsWorthSharing = 1024;  // fewer take less time than another loop
+constexpr std::size_t kRowsLikeARoute = 32;      // what it costs to begin on one
 
 // Whether the largest weight stays within its bits when it is counted in the channel's unit.
 bool fits(const Bundle& bundle, const Channel& channel) {
@@ -92,11 +93,25 @@ void Delivery::locate_together(std::size_t tasks, Parallel& parallel) {
     for (const Channel& channel : channels_) std::ranges::for_each(channel.busy, visit);
   };
   std::size_t rows = 0;
-  for_each_busy([&](const Route* route) { rows += route->due().size(); });
+  for_each_busy([&](const Route* route) { rows += route->rows_to_locate(); });
   if (tasks == 1 || rows < kRowsWorthSharing) return;
-  for_each_busy([](Route* route) { route->share_locating(); });
-  parallel.for_each(
-      tasks, [&](std::size_t task) { for_each_busy([&](Route* route) { route->locate(task, tasks); }); });
+  std::size_t work = rows;
+  for_each_busy([&](Route* route) {
+    route->share_locating();
+    work += kRowsLikeARoute;
+  });
+  // The routes' rows are laid end to end, so that a small route costs only one task its cache misses.
+  parallel.for_each(tasks, [&](std::size_t task) {
+    std::size_t before = 0;
+    for_each_busy([&](Route* route) {
+      const std::size_t due = route->rows_to_locate();
+      const auto edge = [&](std::size_t part) {
+        return static_cast<std::uint32_t>(std::clamp(work * part / tasks, before, before + due) - before);
+      };
+      route->locate({edge(task), edge(task + 1)});
+      before += due + kRowsLikeARoute;
+    });
+  });
 }
 
 void Delivery::restore(Tick tick, Workspace& workspace) {

@@ -74,11 +74,8 @@ void Route::share_locating() {
   if (rows_in_word_ == 0) shared_.make_room(*bundle_, due_.size(), 0);
 }
 
-void Route::locate(std::size_t part, std::size_t parts) {
-  const auto edge = [&](std::size_t index) {
-    return static_cast<std::uint32_t>(due_.size() * index / parts);
-  };
-  if (rows_in_word_ == 0) shared_.gather(*bundle_, due_, {edge(part), edge(part + 1)});
+void Route::locate(NeuronRange part) {
+  if (!is_empty(part)) shared_.gather(*bundle_, due_, part);
 }
 
 std::optional<LocatedTufts> Route::kept_tufts(std::uint32_t strip) const {

@@ -26,9 +26,10 @@ class Route {
   std::span<const std::uint32_t> due() const { return due_; }
 
   // After advance_to(), threads can look the due rows up together, and not each for itself: this once, and
-  // then locate() for every part.
+  // then locate() for every part of those rows.
+  std::size_t rows_to_locate() const { return rows_in_word_ == 0 ? due_.size() : 0; }
   void share_locating();
-  void locate(std::size_t part, std::size_t parts);
+  void locate(NeuronRange part);
   // What the table says of the due rows, if that was shared or is kept from tick to tick.
   std::optional<LocatedTufts> kept_tufts(std::uint32_t strip) const;
 

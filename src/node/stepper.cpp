@@ -82,7 +82,10 @@ void Stepper::run(Tick stop, Parallel& parallel) {
   MYELIN_CHECK(stop <= open_.to());
   projected.reset(tick());
   for (Raster& actuator : actuators) actuator.reset(tick());
-  while (tick() < stop) step(parallel);
+  while (tick() < stop) {
+    parallel.expect_more(tick() + 1 < stop || stop == open_.to());
+    step(parallel);
+  }
   if (stop == open_.to()) close_block(parallel);
 }
 
@@ -124,12 +127,14 @@ void Stepper::step(Parallel& parallel) {
 }
 
 void Stepper::close_block(Parallel& parallel) {
+  // First, while the last step's helpers are awake.
+  parallel.expect_more(false);
+  const std::vector<Digest> state{engine_->digest(parallel)};
   record_.spikes = encode_spikes(recorded_, size_);
   open_.unrecorded = encode_spikes(unrecorded_, size_);
   for (std::size_t index = 0; const FeedId feed : run_->feeds.into(module_)) {
     open_.intake.push_back(run_->feeds[feed].encode(intake_[index++]));
   }
-  const std::vector<Digest> state{engine_->digest(parallel)};
   for (const ByteView part : {bytes_of(state), bytes_of(record_.spikes), bytes_of(open_.unrecorded),
                               bytes_of(record_.probes), bytes_of(record_.actuators)}) {
     digest_ = hash(part, digest_);

@@ -9,6 +9,9 @@ namespace {
 constexpr Nanos kWorkWorthAWake = 100 * kMicrosecond;
 // Small jobs are announced together, unless that would keep the first waiting for longer than this.
 constexpr Nanos kLongestUnannounced = 300 * kMicrosecond;
+// The threads of a loop end up to one index apart. This outlasts a usual one, so that the early threads are
+// still awake for the next loop, and the owner when the last index ends.
+constexpr std::chrono::microseconds kSpinForNextLoop{120};
 
 }  // namespace
 
@@ -41,18 +44,18 @@ void ComputePool::Worker::for_each(std::size_t count, const std::function<void(s
   }
   loop.open(count, body);
   pool.announce_loop(count - 1);
-  loop.finish(id);
+  loop.finish(id, kSpinForNextLoop);
 }
 
 void ComputePool::serve(Worker& self) {
-  bool loops_are_near = false;  // one loop is usually followed by another, which is worth a short spin
+  std::chrono::nanoseconds patience{};
   while (!stopping_) {
     if (waiting_jobs_ > 0) run_jobs(self);
     const std::uint64_t loops_seen = loops_opened_;
-    loops_are_near |= help_others(self);
+    patience = std::max(patience, help_others(self));
     const auto news = [&] { return waiting_jobs_ > 0 || loops_opened_ != loops_seen; };
-    if (std::exchange(loops_are_near, false) && spin_until(news)) continue;
-    loops_are_near = sleep(self, loops_seen);
+    if (spin_until(news, std::exchange(patience, {}))) continue;
+    if (sleep(self, loops_seen)) patience = kShortSpin;
   }
 }
 
@@ -83,12 +86,16 @@ void ComputePool::run_jobs(Worker& self) {
   }
 }
 
-bool ComputePool::help_others(const Worker& self) {
-  bool helped = false;
+// Returns how long it is worth waiting for another loop.
+std::chrono::nanoseconds ComputePool::help_others(const Worker& self) {
+  std::chrono::nanoseconds patience{};
   for (std::size_t offset = 1; offset < workers_.size(); ++offset) {
-    helped |= workers_[(self.id + offset) % workers_.size()].loop.help(self.id, waiting_jobs_);
+    Worker& other = workers_[(self.id + offset) % workers_.size()];
+    if (!other.loop.help(self.id, waiting_jobs_)) continue;
+    const bool more = other.more_loops.load(std::memory_order_relaxed);
+    patience = std::max<std::chrono::nanoseconds>(patience, more ? kSpinForNextLoop : kShortSpin);
   }
-  return helped;
+  return patience;
 }
 
 // Returns at once if there is news. True if the news is a loop.

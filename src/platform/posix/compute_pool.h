@@ -35,10 +35,12 @@ class ComputePool {
     Worker(ComputePool& owner, std::size_t index, std::size_t threads)
         : pool(owner), id(index), loop(threads) {}
     void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override;
+    void expect_more(bool more) override { more_loops.store(more, std::memory_order_relaxed); }
 
     ComputePool& pool;
     std::size_t id;
     ForkJoin loop;
+    std::atomic<bool> more_loops = false;
     std::condition_variable alarm;
     bool asleep = false;
     bool woken_for_loop = false;
@@ -49,7 +51,7 @@ class ComputePool {
 
   void serve(Worker& self);
   void run_jobs(Worker& self);
-  bool help_others(const Worker& self);
+  std::chrono::nanoseconds help_others(const Worker& self);
   bool sleep(Worker& self, std::uint64_t loops_seen);
   void announce_loop(std::size_t helpers);
   void wake_for_jobs(Lock lock);

@@ -33,10 +33,10 @@ bool ForkJoin::work(std::size_t thread, const Stay& stay) {
   return worked;
 }
 
-void ForkJoin::finish(std::size_t thread) {
+void ForkJoin::finish(std::size_t thread, std::chrono::nanoseconds patience) {
   work(thread, [] { return true; });
   state_ &= ~kOpen;
-  if (!spin_until([this] { return state_ == 0; })) {
+  if (!spin_until([this] { return state_ == 0; }, patience)) {
     for (unsigned helpers = state_; helpers != 0; helpers = state_) state_.wait(helpers);
   }
   body_ = nullptr;

@@ -10,11 +10,13 @@ namespace myelin::posix {
 
 inline constexpr std::size_t kCacheLine = 64;
 
-// Busy-waits for `ready`, for less time than it takes to sleep and be woken. False if it never came.
+// Less than it takes to sleep and be woken.
+inline constexpr std::chrono::microseconds kShortSpin{30};
+
+// Busy-waits for `ready`. False if it never came.
 template <class Ready>
-bool spin_until(const Ready& ready) {
-  constexpr auto kSpinTime = std::chrono::microseconds(30);
-  const auto end = std::chrono::steady_clock::now() + kSpinTime;
+bool spin_until(const Ready& ready, std::chrono::nanoseconds patience) {
+  const auto end = std::chrono::steady_clock::now() + patience;
   while (!ready()) {
     if (std::chrono::steady_clock::now() >= end) return false;
 #if defined(__x86_64__)
@@ -34,9 +36,10 @@ class ForkJoin {
 
   explicit ForkJoin(std::size_t threads) : shares_(threads) {}
 
-  // The owner calls these two in turn. finish() returns when every index is done, or rethrows.
+  // The owner calls these two in turn. finish() returns when every index is done, or rethrows. It
+  // spins for `patience` before it sleeps.
   void open(std::size_t count, const Body& body);
-  void finish(std::size_t thread);
+  void finish(std::size_t thread, std::chrono::nanoseconds patience);
   // Whether a body is running. For the owner and for bodies only.
   bool active() const { return body_ != nullptr; }
 
