@@ -1,64 +1,14 @@
 // Creating a run and seeing it to its end: what `run`, `replay` and `demo` share.
 #pragma once
 
-#include <CLI/App.hpp>
-#include <filesystem>
-#include <optional>
-#include <string>
+#include <string_view>
 
+#include "cli/launch_options.h"
 #include "client/run_folder.h"
-#include "launch/cluster_file.h"
 
 namespace myelin {
 
 inline constexpr const char* kModelCopy = "model.toml";  // in the run's folder
-
-// Where a model runs.
-struct MachineOptions {
-  unsigned nodes = 3;             // local processes, unless there is a cluster file
-  std::filesystem::path cluster;  // the cluster file
-  unsigned threads = 0;           // of each node; 0: the cluster file's, or a share of this machine's cores
-  unsigned copies = 2;
-  Fill fill = Fill::kFitted;
-  std::optional<Nanos> round_trip;  // that `check` is to assume
-  Nanos link_delay = 0;
-  Nanos link_jitter = 0;
-  double link_loss_percent = 0;
-};
-
-struct LaunchOptions {
-  MachineOptions machines;
-  std::filesystem::path out;  // the run's folder
-  std::optional<Tick> ticks;  // counted from first_tick; launch() needs it
-  Tick first_tick = 0;
-  std::optional<bool> paced;  // by default it is
-  Nanos lead = 8 * kMillisecond;
-  std::optional<std::uint64_t> seed;  // replaces the model's
-  bool rover = false;                 // keeps `myelin rover RUN` running beside the nodes
-  bool view = false;                  // serves the view for as long as the command runs
-};
-
-// Both bind to `options`, which must outlive the parse. Neither makes an option required: for that, call
-// command.get_option("--out")->required().
-void add_machine_options(CLI::App& command, MachineOptions& options);
-void add_launch_options(CLI::App& command, LaunchOptions& options);  // includes the machine options
-
-// Single ones, for commands without the others.
-CLI::Option* add_threads_option(CLI::App& command, unsigned& threads);
-CLI::Option* add_ticks_option(CLI::App& command, std::optional<Tick>& ticks, const std::string& help);
-
-// What `check` alone has.
-void add_round_trip_option(CLI::App& command, MachineOptions& options);
-
-// Local nodes are planned for their link delay, and a cluster for the usual one on top of that.
-PlanOptions plan_options(const MachineOptions& options);
-
-// The compute threads that each local node gets.
-unsigned local_threads(const MachineOptions& options);
-
-// The local nodes, or those of the cluster file. Running nodes are asked for their threads and speed. Throws
-// InputError.
-ClusterFile choose_nodes(const MachineOptions& options);
 
 // Throws InputError past the last possible tick.
 Tick end_after(Tick first_tick, Tick ticks);

@@ -1,3 +1,5 @@
+#include "cli/launch_options.h"
+
 #include <fmt/format.h>
 
 #include <CLI/Config.hpp>
@@ -6,7 +8,6 @@
 #include <cmath>
 
 #include "base/errors.h"
-#include "cli/launch.h"
 #include "launch/reserved_port.h"
 #include "launch/survey.h"
 #include "launch/this_machine.h"

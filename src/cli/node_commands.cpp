@@ -5,7 +5,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
-#include "cli/launch.h"
+#include "cli/launch_options.h"
 #include "client/run_folder.h"
 #include "launch/feeder.h"
 #include "launch/node_process.h"

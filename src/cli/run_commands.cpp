@@ -7,7 +7,7 @@
 #include <iostream>
 
 #include "base/errors.h"
-#include "cli/check_command.h"
+#include "cli/check_report.h"
 #include "cli/launch.h"
 #include "engine/engine.h"
 #include "launch/feeder.h"

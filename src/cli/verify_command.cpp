@@ -41,8 +41,11 @@ Problems check_state(const Setup& setup, const StoredDisks& disks, ModuleId modu
     const NodeSpec& node = setup.nodes[holder.node];
     try {
       const auto disk = disks.disk_of(holder.node);
-      disk&& holds_state(setup, run, *disk, module, rebuild) ? void(machines.insert(node.machine))
-                                                             : lacking.push_back(node.name);
+      if (disk && holds_state(setup, run, *disk, module, rebuild)) {
+        machines.insert(node.machine);
+      } else {
+        lacking.push_back(node.name);
+      }
     } catch (const RunError& error) {
       problems.push_back(fmt::format("{}: on {}, {}", subject, node.name, error.what()));
     }

@@ -17,10 +17,6 @@ class Participant {
   Nanos poll();
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
   // So that the run can be read after the node has left it.
-  void hear_own_ledger();
-  // The entries, and a sum of how far the copies are confirmed.
-  using OutcomeVersion = std::pair<std::int64_t, std::uint64_t>;
-  OutcomeVersion outcome_version() const;
   void store_outcome();
 
   RunId id() const { return context_.run->id; }
@@ -30,8 +26,12 @@ class Participant {
   bool settled() const;
 
  private:
+  // The entries, and a sum of how far the copies are confirmed.
+  using OutcomeVersion = std::pair<std::int64_t, std::uint64_t>;
+
   void from_node(NodeId from, Message& message);
   void hear(NodeId from, msg::Bulletin& bulletin);
+  void hear_own_ledger();
   Copy* copy_of(ModuleId module);
   Copy& open_copy(ModuleId module);
   void follow_placement();
@@ -39,6 +39,7 @@ class Participant {
   void poll_copies(Tick limit);
   Tick synced() const;
   void report();
+  OutcomeVersion outcome_version() const;
 
   RunContext context_;
   ModuleLog log_;

@@ -19,8 +19,8 @@ struct NodeSpec {
   std::uint32_t threads = 1;
   std::string zone;
   std::uint32_t machine = 0;  // nodes with the same number fail together
-  float speed =
-      1;  // of a thread, against the cluster's usual one. Only placement needs it, so it is not stored
+  // Of a thread, against the cluster's usual one. Only placement needs it, so it is not stored.
+  float speed = 1;
   MYELIN_FIELDS(name, host, port, threads, zone, machine)
 
   double power() const { return threads * double{speed}; }

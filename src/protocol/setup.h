@@ -16,7 +16,7 @@ inline constexpr Nanos kMaxOptionTime = kSecond;  // of the lead, the link delay
 inline constexpr double kMaxLinkLoss = 0.5;
 
 enum class SensorMode : std::uint8_t {
-  kLive,      // a tick is sealed at its deadline, or at once in an unpaced run
+  kLive,      // a tick is sealed with its sample or after its deadline; unpaced, at once
   kLockstep,  // unpaced: the run waits for a sample for every tick
   kReplay,    // unpaced: the run waits to be told what another run logged for every tick
 };

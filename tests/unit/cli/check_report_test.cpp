@@ -1,4 +1,4 @@
-#include "cli/check_command.h"
+#include "cli/check_report.h"
 
 #include <gmock/gmock.h>
 
