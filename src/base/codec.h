@@ -43,8 +43,13 @@ struct Sink {
   }
 };
 
-template <class T>
-void write(msgpack::packer<Sink>& out, const T& value) {
+struct Counter {
+  std::size_t bytes = 0;
+  void write(const char* /*data*/, std::size_t size) { bytes += size; }
+};
+
+template <class Stream, class T>
+void write(msgpack::packer<Stream>& out, const T& value) {
   if constexpr (Struct<T>) {
     write(out, value.fields());
   } else if constexpr (kIs<T, std::tuple> || kIs<T, std::pair>) {
@@ -137,6 +142,14 @@ Bytes encode(const T& value) {
   msgpack::packer<codec::Sink> out(sink);
   codec::write(out, value);
   return bytes;
+}
+
+template <class T>
+std::size_t encoded_size(const T& value) {
+  codec::Counter counter;
+  msgpack::packer<codec::Counter> out(counter);
+  codec::write(out, value);
+  return counter.bytes;
 }
 
 // Throws DecodeError.

@@ -116,6 +116,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   const ClusterFile cluster = choose_nodes(options.machines);
   Setup setup{
       .id = random_id(), .numerics = kNumericsVersion, .model = std::move(model), .nodes = cluster.nodes};
+  check_packed_size(setup);
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, replayed != nullptr);
   const Wiring wiring(setup.model);

@@ -63,10 +63,11 @@ RoundTrip round_trip_of(const MachineOptions& machines, const ClusterFile& clust
 
 void check(Arguments& arguments) {
   const MachineOptions& machines = arguments.options.machines;
-  const Model model = load_model(arguments.subject);
+  const Setup setup{.model = load_model(arguments.subject)};
+  check_packed_size(setup);
   const ClusterFile cluster = choose_nodes(machines);
-  print_check(model, cluster.nodes, machines.copies, plan_options(machines), round_trip_of(machines, cluster),
-              std::cout);
+  print_check(setup.model, cluster.nodes, machines.copies, plan_options(machines),
+              round_trip_of(machines, cluster), std::cout);
 }
 
 void run(Arguments& arguments) {

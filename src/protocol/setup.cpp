@@ -12,7 +12,7 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kEnvelopeBytes = 1024;
+constexpr std::size_t kEnvelopeBytes = 1024;  // the file's framing and the message's
 
 void check_options(const RunOptions& options, std::size_t sensors) {
   MYELIN_WELL_FORMED(options.first_tick >= 0 && options.first_tick % kChunkTicks == 0);
@@ -44,11 +44,15 @@ void check_fit(const Setup& setup) {
 
 }  // namespace
 
+void check_packed_size(const Setup& setup) {
+  if (encoded_size(setup) > kMaxMessageBytes - kEnvelopeBytes)
+    throw InputError("the model takes over 1 GiB once packed: it needs fewer listed synapses or values");
+}
+
 Bytes setup_file(const Setup& setup) {
+  check_packed_size(setup);
   Bytes file = file_header(FileKind::kSetup, 0);
   append_record(file, encode(setup), 0);
-  if (file.size() > kMaxMessageBytes - kEnvelopeBytes)
-    throw InputError("the model takes over 1 GiB once packed: it needs fewer listed synapses or values");
   return file;
 }
 

@@ -51,7 +51,9 @@ struct Setup {
   MYELIN_FIELDS(id, numerics, model, nodes, plan, options)
 };
 
-// A setup as a file's bytes.
+// Throws InputError if it does not fit in a message.
+void check_packed_size(const Setup& setup);
+// A setup as a file's bytes, after that check.
 Bytes setup_file(const Setup& setup);
 // Throws DecodeError, also for a setup whose parts do not fit together.
 Setup read_setup_file(ByteView file);

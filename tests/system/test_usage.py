@@ -4,7 +4,7 @@ import stat
 
 import pytest
 from cluster import Cluster
-from models import cells, module, noisy_ring, projection
+from models import cells, module, noisy_ring, projection, table
 
 PLAIN = module("only", cells("cells", 10, "IF_curr_exp", i_offset=1.0))
 
@@ -61,6 +61,20 @@ def test_bad_model_names_file_and_line(myelin, tmp_path, command):
 def test_model_too_big_for_memory(myelin, tmp_path):
     text = "".join(module(f"m{index}", cells("cells", 2**24, "IF_curr_exp")) for index in range(2000))
     assert "memory" in myelin("run", myelin.write(text), "--out", "run", "--ticks", 9, status=2).stderr
+    assert not (tmp_path / "run").exists()
+
+
+@pytest.mark.parametrize("command", ["check", "run"])
+def test_model_too_big_to_send(myelin, tmp_path, command):
+    """A source with one listed synapse takes 16 bytes, so these are 1 GiB and a little."""
+    rows = 2**20
+    (tmp_path / "s.csv").write_text(
+        "source,target,weight,delay\n" + "".join(f"{n},0,1,1\n" for n in range(rows))
+    )
+    from_file = table("projection", {"from": "only", "to": "only", "connect": {"file": "s.csv"}})
+    text = module("only", cells("cells", rows, "IF_curr_exp")) + 64 * from_file
+    options = ["--out", "run", "--ticks", 9] if command == "run" else []
+    assert "over 1 GiB" in myelin(command, myelin.write(text), *options, status=2).stderr
     assert not (tmp_path / "run").exists()
 
 
