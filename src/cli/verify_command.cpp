@@ -24,7 +24,8 @@ using Problems = std::vector<std::string>;
 
 // Whether that disk alone has the module's state at the saved mark. Throws RunError.
 bool holds_state(const Setup& setup, const StoredRun& run, std::size_t disk, ModuleId module, bool rebuild) {
-  const StoredRun::Recovery recovery = run.recovery(disk, module);
+  const StoredRun::Recovery recovery =
+      run.recovery(disk, module, rebuild ? StoredRun::kEverything : StoredRun::kNewestRecord);
   if (!recovery.checkpoint) return false;
   const Tick logged = recovery.blocks.empty() ? recovery.checkpoint->tick : recovery.blocks.back()->to();
   return (rebuild ? rebuild_module(setup, module, recovery) : logged) >= run.progress().saved;

@@ -14,8 +14,6 @@
 namespace myelin {
 
 struct StoredRun::State {
-  // Module logs are large. Many commands need none of them, and readers only the ticks after the last chunk.
-  enum Extent : std::uint8_t { kNewestRecord, kEverything };
   struct Disk {
     Files* files = nullptr;
     std::array<std::once_flag, 2> recovered;  // by extent
@@ -106,8 +104,9 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   if (!answer.items.empty()) return answer;
 
   if (stream != kLogStream) {
-    const auto extent = from >= state_->last_chunk() ? State::kNewestRecord : State::kEverything;
-    if (const Tail* tail = state_->tail(disk, stream, extent))
+    const Tail* tail = state_->tail(disk, stream, kNewestRecord);
+    if (tail != nullptr && from < state_->last_chunk()) tail = state_->tail(disk, stream, kEverything);
+    if (tail != nullptr)
       answer.items = tail->items(from, std::min(answer.limit, state_->confirmed(*tail, stream)));
     return answer;
   }
@@ -120,8 +119,8 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   return answer;
 }
 
-StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const {
-  const Tail* tail = state_->tail(disk, module, State::kEverything);
+StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module, Extent extent) const {
+  const Tail* tail = state_->tail(disk, module, extent);
   if (tail == nullptr) return {};
   // One that ends before the saved mark is given as far as it goes.
   if (tail->end() >= progress().saved &&
@@ -138,7 +137,7 @@ StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const
 std::vector<std::string> StoredRun::problems() const {
   std::vector<std::string> problems = state_->input_log.problems;
   for (std::size_t disk = 0; disk < state_->disks.size(); ++disk) {
-    const auto& found = state_->module_log(disk, State::kEverything).problems;
+    const auto& found = state_->module_log(disk, kNewestRecord).problems;
     problems.insert(problems.end(), found.begin(), found.end());
   }
   return problems;

@@ -21,13 +21,17 @@ class StoredRun {
   // What a node with that disk would answer, without waiting. May be called from several threads.
   msg::Items read(std::size_t disk, const msg::Read& request) const;
 
+  // Module logs are large. Many commands need none of them, and most others only what links their blocks and
+  // the record after the last chunk.
+  enum Extent : std::uint8_t { kNewestRecord, kEverything };
+
   // The newest checkpoint at or before the saved mark, and the blocks from there on. Without a checkpoint,
-  // that disk cannot rebuild the module's state.
+  // that disk cannot rebuild the module's state. With kNewestRecord they show only how far it could.
   struct Recovery {
     CheckpointPtr checkpoint;
     std::vector<BlockPtr> blocks;
   };
-  Recovery recovery(std::size_t disk, ModuleId module) const;
+  Recovery recovery(std::size_t disk, ModuleId module, Extent extent = kEverything) const;
 
   // Damage in the logs. Damage in a chunk shows as a read without items.
   std::vector<std::string> problems() const;

@@ -140,7 +140,7 @@ INSTANTIATE_TEST_SUITE_P(RandomModels, SameBits,
                                          Case{6, 40'000, 0}, Case{7, 70'000, 0}),
                          [](const auto& test) { return fmt::format("{}Neurons", test.param.largest); });
 
-// In a burst, tasks look the due rows up together. Here those are 10,000 or more in every tick.
+// Tasks look the due rows up together if they are many. Here those are 10,000 or more in every tick.
 TEST(Tasks, GiveTheSameBitsInABurst) {
   const std::string delays = "{uniform = [1, 3]}";
   const Model model =
