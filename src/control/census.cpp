@@ -108,15 +108,34 @@ void Census::find_slow_nodes() {
   const auto is_slow = [&](const Entry& entry) { return context_.now < entry.slow_until; };
   for (const NodeId node : lagging) {
     Entry& entry = nodes_[node];
-    if (!is_slow(entry) && std::ranges::count_if(nodes_, is_slow) >= most) continue;
-    // A machine that is slow again and again gets its modules back ever more rarely.
-    if (!is_slow(entry)) entry.slow_for = std::clamp(3 * entry.slow_for, kSlowTime, kLongestSlowTime);
-    entry.slow_until = context_.now + entry.slow_for;
+    if (is_slow(entry) || std::ranges::count_if(nodes_, is_slow) < most) count_as_slow(entry);
   }
+}
+
+// A machine that is slow again and again gets its modules back ever more rarely.
+void Census::count_as_slow(Entry& entry) const {
+  if (context_.now >= entry.slow_until)
+    entry.slow_for = std::clamp(3 * entry.slow_for, kSlowTime, kLongestSlowTime);
+  entry.slow_until = context_.now + entry.slow_for;
 }
 
 void Census::review() {
   if (due_tick()) find_slow_nodes();
+  name_troubles();
+}
+
+void Census::review_as_noted(const Ledger& ledger) {
+  for (NodeId node = 0; Entry & entry : nodes_) {
+    if (!ledger.standing(node++).slow) {
+      entry.slow_until = INT64_MIN;
+    } else if (entry.slow_until == INT64_MIN) {
+      count_as_slow(entry);
+    }
+  }
+  name_troubles();
+}
+
+void Census::name_troubles() {
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     Entry& entry = nodes_[node];
     std::string trouble;

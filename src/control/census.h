@@ -3,6 +3,7 @@
 #include <map>
 
 #include "control/lag_watch.h"
+#include "control/ledger.h"
 #include "control/pace_watch.h"
 #include "protocol/run_context.h"
 
@@ -18,6 +19,9 @@ class Census {
   bool receive(NodeId node, msg::Report report, bool relayed = false);
   // Looks for nodes that have fallen silent or behind.
   void review();
+  // The same for a member that does not lead. It takes the leader's word on who is too slow, or each
+  // take-over would blame another node and move modules again.
+  void review_as_noted(const Ledger& ledger);
 
   // Null until the node is heard.
   const msg::Report* report(NodeId node) const {
@@ -65,6 +69,8 @@ class Census {
   bool silent(NodeId node) const;
   void watch(NodeId node, const msg::Report& report, Tick due);
   void find_slow_nodes();
+  void count_as_slow(Entry& entry) const;
+  void name_troubles();
 
   RunContext& context_;
   Nanos patient_until_;  // with nodes that have yet to be heard

@@ -93,7 +93,7 @@ void Coordinator::poll() {
   const bool review_due = context_.reached(review_at_);
   if (review_due) {
     context_.wake_at(review_at_ = context_.now + kReviewGap);
-    census_.review();
+    leads() ? census_.review() : census_.review_as_noted(ledger_);
   }
   herald_.poll();
   if (!leads()) {

@@ -13,7 +13,8 @@ std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, co
   for (NodeId node = 0; node < setup.nodes.size(); ++node) {
     const NodeStanding& noted = ledger.standing(node);
     const auto note = [&](const std::string& what, std::uint64_t incarnation, bool failed) {
-      notes.push_back({saved, setup.nodes[node].name + what, NodeStanding{node, incarnation, failed}});
+      notes.push_back({saved, setup.nodes[node].name + what,
+                       NodeStanding{node, incarnation, failed, census.only_slow(node)}});
     };
     if (!noted.failed && !census.trouble(node).empty())
       note(" failed: " + census.trouble(node), noted.incarnation, true);

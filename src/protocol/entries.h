@@ -52,7 +52,8 @@ struct NodeStanding {
   NodeId node = 0;
   std::uint64_t incarnation = 0;  // 0: no process is known under the present clock
   bool failed = false;
-  MYELIN_FIELDS(node, incarnation, failed)
+  bool slow = false;  // that is why
+  MYELIN_FIELDS(node, incarnation, failed, slow)
 };
 
 namespace entry {

@@ -162,6 +162,14 @@ TEST_F(SlowNodeTest, OneThatIsSlowAgainIsPassedOverForLonger) {
   EXPECT_FALSE(recovers_within(12 * kSecond));
 }
 
+TEST_F(SlowNodeTest, TheNextLeaderKeepsTheVerdictAndBlamesNoOther) {
+  Ledger ledger(*context.run);
+  ledger.apply(entry::Note{0, "n2 failed: too slow", NodeStanding{2, 0, true, true}});
+  census.review_as_noted(ledger);
+  paces[0].speed = 0.1;
+  EXPECT_THAT(play(5 * kSecond), ElementsAre(2));
+}
+
 struct SlowNodeAmongFullOnesTest : SlowNodeTest {
   SlowNodeAmongFullOnesTest() : SlowNodeTest(2, 0.6) {}
 };
