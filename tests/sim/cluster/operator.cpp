@@ -100,6 +100,7 @@ Nanos Operator::act(Client& client, Nanos now) {
     client.commands().open(founding_);
     led_at_ = true_now;
   }
+  for (const NodeView& node : view.nodes()) was_refused_ |= node.opened && !node.opened->refusal.empty();
   if (view.leader() != kNoNode) {
     led_at_ = true_now;
     members_ = view.members();

@@ -17,6 +17,8 @@ class Operator final : public User {
   bool sees_redundancy() const;
   // Before that, a member may not have a log yet, so the loss of another would be the second.
   bool has_seen_redundancy() const { return was_redundant_; }
+  // A node has refused the run, at which `myelin run` gives up.
+  bool was_refused() const { return was_refused_; }
   // Forgets what it has said so far.
   void doubt() {
     redundant_since_ = kNever;
@@ -38,6 +40,7 @@ class Operator final : public User {
   Tick doubted_ = 0;  // later ticks are saved with the machines as they are now
   bool opened_ = false;
   bool was_redundant_ = false;
+  bool was_refused_ = false;
   bool interrupting_ = false;
   std::optional<std::uint64_t> resumed_after_;  // a clock
   std::uint64_t restarted_after_ = 0;

@@ -111,15 +111,16 @@ void Trial::repeat_failed_launch() {
   if (world().run_until([&] { return cluster_.progress().clock != 0; }, kLongestStall)) return;
   const Setup& setup = cluster_.setup();
   const consensus::LogFile log(layout::input_log(setup.id), setup.id);
-  bool refused = false;
+  bool unstored = false;
   int blank = 0;
   for (const NodeId node : setup.plan.members) {
     Files& files = world()[node].files();
     const auto state = log.load(files).state;
-    refused |= read_current_run(files) != setup.id;
+    unstored |= read_current_run(files) != setup.id;
     blank += !state || state->standing == consensus::Standing::kBlank ? 1 : 0;
   }
-  require(refused || blank >= 2, "every founder has the run and two have a log, but none leads");
+  require((unstored && operator_.was_refused()) || blank >= 2,
+          "no founder has refused the run and two have a log, but none leads");
   cluster_.note("launch failed, and was repeated");
   operator_.machine().kill();
   for (NodeId node = 0; node < cluster_.nodes(); ++node) {
