@@ -17,7 +17,13 @@ from pathlib import Path
 import witness
 from clients import Clients, add_common_arguments, rows
 from history import Session, read_history, tick_of
-from samples import check_answers, check_deadlines, check_log_invents_nothing, read_samples
+from samples import (
+    check_answers,
+    check_deadlines,
+    check_log_invents_nothing,
+    check_samples_are_answered,
+    read_samples,
+)
 
 MOST_COMPLAINTS = 5  # of each check
 NO_END = 2**42
@@ -30,6 +36,7 @@ class Evidence:
     report: dict
     record: dict[str, list[str]]  # rows by table
     replay: dict[str, list[str]]
+    replay_report: dict
 
     @property
     def end(self):
@@ -69,7 +76,9 @@ def gather(clients, history):
     with tempfile.TemporaryDirectory(dir=history) as folder:
         again = Clients(clients.program, Path(folder) / "replay")
         output(clients.myelin("replay", "--out", again.run, "--copies", 1))
-        return Evidence(read_history(history), status, report, read_record(clients), read_record(again))
+        records = read_record(clients), read_record(again)
+        replay_report = json.loads(output(again.myelin("report", "--json")))
+        return Evidence(read_history(history), status, report, *records, replay_report)
 
 
 def first_difference(what, got, expected):
@@ -172,6 +181,27 @@ def check_overruns(evidence):
                 yield f"{session}: {status['overrun_ticks']} overruns later became {listed}"
 
 
+def check_totals(evidence):
+    """No tick is counted twice or not at all, whoever computed it and however often."""
+    logged = Counter(f"inputs_{status}" for status, _ in evidence.inputs().values())
+    expected = {name: evidence.replay_report[name] for name in ["spikes", "link_spikes", "synaptic_events"]}
+    for name, count in (expected | logged | {"ticks": evidence.end}).items():
+        if evidence.report[name] != count:
+            yield f"the report has {evidence.report[name]} {name}, but should have {count}"
+
+
+def check_placement(evidence):
+    """A node that has failed keeps its place until another has it."""
+    for session in evidence.of("status"):
+        nodes = (session.status() or {"nodes": []})["nodes"]
+        roles = Counter(role for node in nodes for role in node["roles"])
+        if roles["input_leader"] and (roles["input_leader"], roles["input_log"]) != (1, 3):
+            yield f"{session}: the roles are {dict(roles)}"
+        for module, holders in Counter(module for node in nodes for module in node["modules"]).items():
+            if holders < 2:
+                yield f"{session}: {module} has one holder"
+
+
 def check_clients_carry_on(evidence):
     """A client may give up when no node answers, and may be killed. It may not fail otherwise, or crash."""
     for session in evidence.sessions:
@@ -188,8 +218,11 @@ CHECKS = [
     check_followed_inputs,
     check_saved_mark,
     check_overruns,
+    check_totals,
+    check_placement,
     check_clients_carry_on,
     check_answers,
+    check_samples_are_answered,
     check_deadlines,
     check_log_invents_nothing,
 ]
@@ -203,7 +236,9 @@ def violations(evidence):
 
 def extent(evidence):
     """How much there was to check."""
-    counts = Counter(f"samples {sample.outcome}" for sample in read_samples(evidence))
+    samples = read_samples(evidence)
+    counts = Counter(f"samples {sample.outcome}" for sample in samples)
+    counts.update(f"tardy samples {sample.outcome}" for sample in samples if sample.kind == "tardy")
     for session in evidence.of("reader", "actuator"):
         counts[f"rows of {session.client}"] += len(session.lines)
     counts["statuses"] = sum(session.status() is not None for session in evidence.of("status"))

@@ -6,6 +6,7 @@ import shlex
 from pathlib import Path
 
 import pytest
+import witness
 from cluster import Cluster
 from harness import REPOSITORY, Myelin
 from relay import RelayedCluster
@@ -27,7 +28,7 @@ def launch(tmp_path):
 
     with contextlib.ExitStack() as stack:
 
-        def start(where, nodes, copies, whole_brain=False):
+        def start(where, nodes, copies, whole_brain=False, network=()):
             cluster, options = None, ["--nodes", nodes, "--threads", 1]
             if where != "local":
                 cluster = (RelayedCluster if where == "relayed" else Cluster)(myelin, nodes)
@@ -37,7 +38,9 @@ def launch(tmp_path):
             stack.callback(myelin.end_all)
             if cluster:
                 cluster.start()
-            rig = Rig(myelin, program, cluster, [*options, "--copies", copies], whole_brain)
+            names = [f"n{index}" if cluster else f"node{index}" for index in range(nodes)]
+            model = witness.model(names, whole_brain=whole_brain)
+            rig = Rig(myelin, program, cluster, [*options, "--copies", copies, *network], model)
             stack.callback(rig.recorder.abort)
             return rig
 

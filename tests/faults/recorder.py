@@ -31,9 +31,11 @@ class Recorder:
         for role, names in [("sensor", sensors), ("actuator", None)]:
             for name in clients.names(role) if names is None else names:
                 commands[f"{role}:{name}"] = clients.own(f"--{role}={name}")
-        self.threads = [threading.Thread(target=self.keep_client, args=each) for each in commands.items()]
-        self.threads.append(threading.Thread(target=self.watch_status))
-        for thread in self.threads:
+        self.threads = {
+            each[0]: threading.Thread(target=self.keep_client, args=each) for each in commands.items()
+        }
+        self.threads["status"] = threading.Thread(target=self.watch_status)
+        for thread in self.threads.values():
             thread.start()
 
     def session(self, client, command, first_tick=None):
@@ -61,11 +63,19 @@ class Recorder:
         last_round = False
         while not (last_round or self.aborted):
             last_round = self.closing.is_set()
+            if last_round and client == "reader:inputs":
+                self.outlast_sensors()
             for lines in self.session(client, command, self.newest_tick.get(client)):
                 if in_order:
                     self.newest_tick[client] = tick_of(lines[-1])
             while not self.closing.wait(STATUS_GAP_S) and self.phase() in (*OVER, "halted"):
                 pass
+
+    def outlast_sensors(self):
+        """A sample that arrives after the run's end still gets its late marker."""
+        for client, thread in self.threads.items():
+            if client.startswith("sensor"):
+                thread.join()
 
     def watch_status(self):
         last_round = False
@@ -82,7 +92,7 @@ class Recorder:
     def close(self):
         """For a run that is over: every client reads on to its end."""
         self.closing.set()
-        for thread in self.threads:
+        for thread in self.threads.values():
             thread.join()
 
     def abort(self):

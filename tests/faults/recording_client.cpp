@@ -33,6 +33,7 @@ class UnrulySensor {
 
  private:
   static constexpr Tick kEarly = 300;
+  static constexpr Tick kTardy = 3;  // too little to judge by on a busy machine, so these are only counted
   static constexpr Tick kOverdue = 500;
   static constexpr Tick kFarAhead = 1'000'000;
 
@@ -57,6 +58,8 @@ class UnrulySensor {
     if (timing < 3) return;
     if (timing < 6)
       return void(plan_.emplace(tick + spec_.deadline + kOverdue, Planned{"overdue", tick, values}));
+    if (timing == 99)
+      return void(plan_.emplace(tick + spec_.deadline + kTardy, Planned{"tardy", tick, values}));
     const Tick when = timing < 12 ? tick + spec_.deadline - 1 : timing < 40 ? tick - below(kEarly) : tick;
     plan_.emplace(when, Planned{"plain", tick, values});
 

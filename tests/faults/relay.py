@@ -1,4 +1,4 @@
-"""A cluster whose connections and packets pass through this process, which can hold up either direction."""
+"""A cluster whose connections and packets pass through relays, which can hold up either direction."""
 
 import contextlib
 import socket
@@ -6,6 +6,7 @@ import threading
 from collections import defaultdict
 
 from cluster import Cluster
+from packet_relay import PacketRelay
 
 CLIENTS = "clients"
 
@@ -17,7 +18,7 @@ class RelayedCluster(Cluster):
         super().__init__(myelin, size)
         self.passable = defaultdict(threading.Event)  # by sender and receiver
         self.doors = []
-        listening = self.addresses
+        listening, self.routes = self.addresses, {}
         for offset, party in enumerate([CLIENTS, *range(size)], start=1):
             self.addresses = [
                 (host, port if index == party else port + offset)
@@ -29,10 +30,9 @@ class RelayedCluster(Cluster):
                 self.passable[index, party].set()
                 self.doors.append(socket.create_server(self.addresses[index]))
                 in_background(self.admit, self.doors[-1], party, index, listening[index])
-                self.doors.append(socket.socket(type=socket.SOCK_DGRAM))
-                self.doors[-1].bind(self.addresses[index])
-                in_background(forward_packets, self.doors[-1], listening[index], self.passable[party, index])
+                self.routes[party, index] = self.addresses[index], listening[index]
         self.addresses = listening
+        self.packets = PacketRelay(list(self.routes.values()))
 
     def start(self, *indices):
         for_clients = self.file
@@ -58,16 +58,20 @@ class RelayedCluster(Cluster):
         for (sender, receiver), passable in self.passable.items():
             if sender in senders and receiver in receivers:
                 passable.clear()
+        self.packets.order(
+            held=[at for at, ends in enumerate(self.routes) if not self.passable[ends].is_set()]
+        )
 
     def heal(self):
         for passable in self.passable.values():
             passable.set()
+        self.packets.order(held=[])
 
     def close(self):
         self.heal()
+        self.packets.close()
         for door in self.doors:
-            with contextlib.suppress(OSError):  # a UDP socket complains, but wakes its reader
-                door.shutdown(socket.SHUT_RDWR)
+            door.shutdown(socket.SHUT_RDWR)
             door.close()
 
 
@@ -75,13 +79,6 @@ def in_background(function, *arguments):
     thread = threading.Thread(target=function, args=arguments, daemon=True)
     thread.start()
     return thread
-
-
-def forward_packets(door, address, passable):
-    with contextlib.suppress(OSError):
-        while packet := door.recv(1 << 16):
-            passable.wait()
-            door.sendto(packet, address)
 
 
 def forward(source, sink, passable):

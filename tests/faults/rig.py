@@ -19,13 +19,12 @@ PAUSE_S = 5
 class Rig:
     """Nodes are known by their place in the cluster file. Without a cluster, `run` starts its own."""
 
-    def __init__(self, myelin, program, cluster, options, whole_brain):
+    def __init__(self, myelin, program, cluster, options, model):
         self.myelin = myelin
         self.cluster = cluster
         self.clients = Clients(program, myelin.folder / "run")
         self.history = myelin.folder / "history"
-        model = myelin.write(witness.model(whole_brain=whole_brain))
-        self.command = myelin.start("run", model, "--out", "run", "--ticks", ENDLESS, *options)
+        self.command = myelin.start("run", myelin.write(model), "--out", "run", "--ticks", ENDLESS, *options)
         self.first_status = myelin.wait_for_saved("run", 1)
         self.recorder = Recorder(self.clients, self.history)
 
@@ -107,9 +106,9 @@ class Rig:
         return self.cluster.nodes[index].pid if self.cluster else self.status()["nodes"][index]["pid"]
 
     @contextlib.contextmanager
-    def paused(self, *pids):
-        """For as long as the block takes, and at least PAUSE_S."""
-        until = time.monotonic() + PAUSE_S
+    def paused(self, *pids, at_least_s=PAUSE_S):
+        """For as long as the block takes."""
+        until = time.monotonic() + at_least_s
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         yield

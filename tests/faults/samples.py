@@ -5,6 +5,7 @@ from dataclasses import dataclass
 # Half of each limit, since the member that refuses may know of fewer seals than the sender.
 FAR_AHEAD = {"more than 10 s ahead": 5000, "stalled for over a minute": 32_768}
 REMEMBERED_TICKS = 65_536
+OVERTAKEN_TICKS = 3000
 
 
 @dataclass
@@ -12,9 +13,10 @@ class Sample:
     sensor: str
     tick: int
     values: str
-    kind: str  # plain, overdue (by the sender's reading of the run's clock) or bad
+    kind: str  # plain, tardy or overdue (by the sender's reading of the run's clock) or bad
     clock: str
     known_sealed: int  # when it was sent, the newest tick for which its sender had an answer
+    last_sealed: int = -1  # the same when its sender ended
     outcome: str = "unanswered"
     reason: str = ""
     same_clock: bool = False  # no resume came between sending and the answer
@@ -44,6 +46,8 @@ def read_samples(evidence):
             sample.outcome, sample.reason, sample.same_clock = what, rest, clock == sample.clock
             if what in ("accepted", "late"):
                 sealed[sensor] = max(sealed.get(sensor, -1), sample.tick)
+        for sample in by_number.values():
+            sample.last_sealed = sealed.get(sensor, -1)
         samples += by_number.values()
     return samples
 
@@ -77,6 +81,14 @@ def check_answers(evidence):
         logged = inputs.get(sample.slot, (None, None))
         if not agrees(sample, *logged, evidence.end):
             yield f"{sample}, but it had {sample.values} and the log has {logged}"
+
+
+def check_samples_are_answered(evidence):
+    """A sender's end may cut answers off, but not those for samples from long before its last answer."""
+    for sample in read_samples(evidence):
+        overtaken = sample.last_sealed - max(sample.tick, sample.known_sealed)
+        if sample.outcome == "unanswered" and overtaken > OVERTAKEN_TICKS:
+            yield f"{sample}, though its sender had answers for {overtaken} later ticks"
 
 
 def check_deadlines(evidence):

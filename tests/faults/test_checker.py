@@ -123,6 +123,35 @@ def an_overrun_is_forgotten(evidence):
     evidence.record["overruns"] = [row for row in evidence.record["overruns"] if tick_of(row) != first]
 
 
+@caught_by(checker.check_totals)
+def a_recomputed_spike_is_counted_again(evidence):
+    evidence.report["spikes"] += 1
+
+
+@caught_by(checker.check_totals)
+def a_late_sample_is_not_counted(evidence):
+    evidence.report["inputs_late"] -= 1
+
+
+@caught_by(checker.check_placement)
+def a_failed_holder_is_dropped_without_a_successor(evidence):
+    session = last_led_status(evidence)
+    restate(session, nodes=[node | {"modules": [node["name"]]} for node in session.status()["nodes"]])
+
+
+@caught_by(checker.check_placement)
+def every_member_leads(evidence):
+    session = last_led_status(evidence)
+    roles = {"roles": ["input_log", "input_leader"]}
+    restate(session, nodes=[node | roles for node in session.status()["nodes"]])
+
+
+@caught_by(checker.check_samples_are_answered)
+def a_sample_is_never_answered(evidence):
+    lines = longest(evidence, "sensor:bits").lines
+    lines.remove(next(line for line in lines if line.endswith(",accepted,")))
+
+
 @caught_by(checker.check_clients_carry_on)
 def a_reader_gives_up(evidence):
     longest(evidence, "reader:probes").exit_status = 1

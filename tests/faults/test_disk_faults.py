@@ -9,6 +9,7 @@ import pytest
 from rig import flip_a_bit
 
 CHUNK_TICKS = 4096
+TOP_OF_FIRST_LENGTH = 19  # a byte of every stored file
 
 
 def files_in(folder, pattern="**/*"):
@@ -34,6 +35,14 @@ def damaged(data, _backup):
 def damaged_with_its_setup(data, _backup):
     for path in files_in(data):
         flip_a_bit(path)
+
+
+def with_wrong_lengths(data, _backup):
+    """Each log's first record then seems to reach past the end of its file, as a torn write does."""
+    for path in files_in(data, "*/*-log/*"):
+        if len(content := bytearray(path.read_bytes())) > TOP_OF_FIRST_LENGTH:
+            content[TOP_OF_FIRST_LENGTH] ^= 4
+            path.write_bytes(content)
 
 
 def cut_short(data, _backup):
@@ -94,7 +103,7 @@ def test_an_old_disk_does_not_vote_while_the_only_newer_one_is_away(launch, tmp_
     rig.finish()
 
 
-@pytest.mark.parametrize(("spoil", "copies"), [(old, 2), (damaged, 1)])
+@pytest.mark.parametrize(("spoil", "copies"), [(old, 2), (damaged, 1), (with_wrong_lengths, 2)])
 def test_every_machine_crashes_and_the_leader_returns_with_a_bad_disk(launch, tmp_path, spoil, copies):
     rig = launch("local", 3, copies)
     rig.until_burst()

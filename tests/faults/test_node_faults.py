@@ -2,12 +2,13 @@
 
 import os
 import random
+import shutil
 import signal
 import time
 
 import pytest
 from history import tick_of
-from rig import PAUSE_S
+from rig import PAUSE_S, indices
 
 both_copy_counts = pytest.mark.parametrize("copies", [1, 2])
 
@@ -45,6 +46,35 @@ def test_slow_leader_and_then_slow_outsider(launch, copies):
     rig = launch("cluster", 4, copies)
     for role in ["leader", "outsider"]:
         rig.slow_down(rig.node(role))
+    rig.finish()
+
+
+def test_everything_crashes_while_a_copy_trails_and_its_twin_is_lost(launch):
+    """What a trailing copy has saved is partly its own work, and partly its twin's blocks and checkpoints."""
+    rig = launch("local", 4, 2, whole_brain=True)
+    slow, twin = rig.holders("hidden")[:2]
+    rig.until_burst(not_before=2000)
+    rig.slow_down(slow, 1.5)
+    rig.crash_everything()
+    assert "rebuilt from each holder's disk" in rig.myelin("verify", "run", "--rebuild").stdout
+    shutil.rmtree(rig.data(twin))
+    rig.resume()
+    rig.finish()
+
+
+@pytest.mark.parametrize(("fault", "copies"), [("kill", 1), ("pause", 2)])
+def test_relays_fail_on_a_lossy_network(launch, fault, copies):
+    """Of 12 nodes, three report through one of the six others outside the log. Nothing tells which."""
+    rig = launch("cluster", 12, copies, network=["--link-loss", 5, "--link-delay", "0.2+1"])
+    for victim in sorted(set(range(12)) - indices(rig.status(), "input_log")):
+        if fault == "kill":
+            rig.cluster.kill(victim)
+            rig.until_saving(100)
+            rig.cluster.start(victim)
+        else:
+            with rig.paused(rig.pid(victim), at_least_s=1):
+                rig.until_saving(100)
+        rig.until_saving(100)
     rig.finish()
 
 

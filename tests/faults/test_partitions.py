@@ -3,10 +3,16 @@
 import time
 
 import pytest
+from harness import wait_until
 from relay import CLIENTS
-from rig import PAUSE_S
+from rig import PAUSE_S, indices
 
 EVERYONE = {0, 1, 2, 3, CLIENTS}
+
+
+def until_frames_go_by_udp(rig):
+    goal = rig.cluster.packets.order() + 500
+    wait_until(lambda: rig.cluster.packets.order() > goal, "frames go by UDP")
 
 
 @pytest.mark.parametrize(
@@ -17,6 +23,7 @@ def test_one_node_is_cut_off_from_the_others_but_not_from_clients(launch, role, 
     rig = launch("relayed", 4, copies)
     victim = rig.node(role)
     others = EVERYONE - {victim, CLIENTS}
+    until_frames_go_by_udp(rig)
     rig.until_burst()
     if direction != "in":
         rig.cluster.cut({victim}, others)
@@ -27,11 +34,17 @@ def test_one_node_is_cut_off_from_the_others_but_not_from_clients(launch, role, 
     rig.finish()
 
 
-def test_clients_cannot_reach_the_leader(launch):
+@pytest.mark.parametrize("followers_too", [0, 1])
+def test_clients_cannot_reach_the_leader(launch, followers_too):
     rig = launch("relayed", 4, 2)
-    leader = rig.node("leader")
+    leader, status = rig.node("leader"), rig.status()
+    held = [set(node["modules"]) for node in status["nodes"]]
+    # Readers need one holder of every module.
+    followers = [index for index in indices(status, "input_log") if not held[index] & held[leader]]
+    unreachable = {leader, *followers[:followers_too]}
+    assert len(unreachable) == 1 + followers_too
     rig.until_burst()
-    rig.cluster.cut({CLIENTS}, {leader})
+    rig.cluster.cut({CLIENTS}, unreachable)
     rig.until_saving(500)
     # Samples are sent at most 300 ticks early, so the leader can have these only from the other members.
     unheard = range(rig.newest(), rig.newest() + 1500)
@@ -55,4 +68,23 @@ def test_two_halves_and_then_a_ring_of_one_way_cuts(launch, copies):
         rig.cluster.cut({index}, {(index + 1) % 4})
     time.sleep(PAUSE_S)
     rig.cluster.heal()
+    rig.finish()
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_packets_are_garbled_and_then_none_arrive(launch, copies):
+    rig = launch("relayed", 4, copies)
+    rig.cluster.packets.order(fate="garbled")
+    until_frames_go_by_udp(rig)
+    victim = rig.node("leader")
+    rig.until_burst()
+    rig.cluster.kill(victim)
+    rig.until_saving()
+    rig.cluster.start(victim)  # which then gets packets that were meant for its former process
+    rig.until_whole()
+    rig.until_burst()
+    rig.cluster.packets.order(fate="lost")
+    rig.until_saving(1500)
+    rig.cluster.packets.order(fate="intact")
+    until_frames_go_by_udp(rig)
     rig.finish()

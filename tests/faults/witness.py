@@ -10,6 +10,7 @@ counting alone. That checks delays and exactly-once delivery without trusting th
 """
 
 import argparse
+import itertools
 import re
 import subprocess
 import sys
@@ -27,12 +28,14 @@ TALLY = {"entry": (1, 255), "hidden": (4, 1), "exit": (16, 3)}
 RECORDED = ["entry", "exit"]
 
 
-def circuit():
-    text = ""
+def circuit(nodes):
+    """Each module is pinned to the next two nodes. Left alone they share one, and no spike has to travel."""
+    text, holders = "", itertools.cycle(nodes)
     for name in [*TALLY, "tally"]:
         text += f"""
 [[module]]
 name = "{name}"
+nodes = ["{next(holders)}", "{next(holders)}"]
 [[module.population]]
 name = "cells"
 size = {CHANNELS}
@@ -74,7 +77,7 @@ variable = "v"
 """
 
 
-def model(neurons=1000, seed=1, whole_brain=False):
+def model(nodes, neurons=1000, seed=1, whole_brain=False):
     script = Path(__file__).resolve().parents[2] / "benchmarks" / "make_model.py"
     command = [sys.executable, script, "burst", f"--neurons={neurons}", f"--seed={seed}"]
     tables = []
@@ -84,7 +87,7 @@ def model(neurons=1000, seed=1, whole_brain=False):
     window = f"start = {BURST_FIRST}\nstop = {BURST_FIRST + BURST_TICKS}\nevery = {BURST_EVERY}"
     text, bursts = re.subn(r"start = \d+\nstop = \d+\nevery = \d+", window, "\n".join(tables))
     assert bursts >= len(FEW_MODULES)
-    return text.replace('name = "inh"', 'name = "inh"\nrecord = false') + circuit()
+    return text.replace('name = "inh"', 'name = "inh"\nrecord = false') + circuit(nodes)
 
 
 class Prediction:
@@ -121,6 +124,7 @@ class Prediction:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("nodes", nargs="+", metavar="NODE", help="the names of at least three nodes")
     parser.add_argument("--neurons", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--whole-brain", action="store_true", help=f"all 40 modules, not {len(FEW_MODULES)}")
