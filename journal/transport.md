@@ -71,7 +71,7 @@ itself: one thread is always being woken while a job waits, in case the running 
 ## Parallel loops
 
 Each thread has a fixed share of the indices and then takes from the others, so the caller never waits for a thread that has
-not started. A helper leaves between two indices if a job is waiting. It spins for 30 µs after a loop, and otherwise sleeps.
+not started. A helper leaves between two indices if a job is waiting. It spins for 30 µs after a loop, or [longer](engine-threads.md) if another will follow, and otherwise sleeps.
 
 The aim was 1 µs for a fork and join. An empty loop on 8 spinning threads takes 5.6 µs. What matters more is that the
 helpers are asleep at the start of a tick: 800 µs of work in 8 pieces takes 380 µs, not 100, and 1,440 µs of CPU. Spinning
