@@ -63,7 +63,7 @@ that floor. The cores were idle for 12 to 14%, and the nodes' own threads took 4
 | in `SCHED_IDLE` | 2.65, 2.59, 2.69 | the same |
 | pinned and in `SCHED_IDLE` | 2.50, 2.54, 2.60 | the same |
 
-Every job goes through its node's thread, and it helps if that does not wait for a core. The default leaves it one. A low priority gains 4 to 6% on
+Every job goes through its node's thread, and it helps if that does not wait for a core. The default leaves it one. A low priority gains up to 6% on
 that, within the default's own range, and would let any other program on the machine make a paced run late.
 
 Not built: cells that respond a tick later need only spikes from two ticks back, so a block could take two ticks at one visit. That would halve the

@@ -115,6 +115,7 @@ TEST(ComputePool, RivalLoopsRunEachIndexOnce) {
       pool.submit([](Parallel& parallel) {
         for (std::size_t round = 0; round < 2000; ++round) {
           std::vector<int> calls(round % 50);
+          parallel.expect_more(round % 3 == 0);
           parallel.for_each(calls.size(), [&](std::size_t index) { ++calls[index]; });
           ASSERT_THAT(calls, testing::Each(1));
         }
