@@ -6,8 +6,8 @@ cd "$(dirname "$0")/.."
 jobs=${JOBS:-$(nproc)}
 build=$(realpath -m "$2")
 case $1 in
-  address) sanitizers=address,undefined ;;
-  thread) sanitizers=thread ;;
+  address) sanitizers=address,undefined slowdown=2 ;;
+  thread) sanitizers=thread slowdown=5 ;;
 esac
 [[ -f $build/build.ninja ]] || cmake -S . -B "$build" -G Ninja -DMYELIN_SANITIZE="$sanitizers"
 cmake --build "$build" --parallel "$jobs"
@@ -20,8 +20,8 @@ export {ASAN,UBSAN,TSAN}_OPTIONS="log_path=$reports/report:print_stacktrace=1"
 
 status=0
 ctest --test-dir "$build" --parallel "$jobs" --timeout 3000 --output-on-failure || status=1
-MYELIN=$build/myelin env --default-signal=INT,HUP .venv/bin/pytest --numprocesses $(((jobs + 7) / 8)) \
-  tests/system tests/faults || status=1
+MYELIN=$build/myelin MYELIN_SLOWDOWN=$slowdown env --default-signal=INT,HUP \
+  .venv/bin/pytest --numprocesses $(((jobs + 7) / 8)) --timeout $((600 * slowdown)) tests/system tests/faults || status=1
 if [[ -n $(ls "$reports") ]]; then
   tail --verbose --lines +1 "$reports"/*
   status=1

@@ -20,9 +20,13 @@ set(open_log _ZN6myelin13ReplicatedLog4openERNS_4HostERNS_7LogUserENS_10LogOptio
 target_compile_definitions(myelin_sim PRIVATE BUILD_ENGINE_SYMBOL="${build_engine}" OPEN_LOG_SYMBOL="${open_log}")
 target_link_options(myelin_sim PRIVATE LINKER:--wrap=${build_engine},--wrap=${open_log})
 
+set(seeds_in_shard 50)
+if(MYELIN_SANITIZE STREQUAL thread)
+  set(seeds_in_shard 5)  # A seed runs on one thread, so more of them would show it nothing.
+endif()
 foreach(shard RANGE 7)
-  math(EXPR first "${shard} * 50")
-  math(EXPR last "${first} + 49")
+  math(EXPR first "${shard} * ${seeds_in_shard}")
+  math(EXPR last "${first} + ${seeds_in_shard} - 1")
   add_test(NAME sim.seeds_${first}_to_${last} COMMAND myelin_sim --seeds ${first}..${last})
 endforeach()
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)

@@ -12,7 +12,8 @@ import uuid
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-PATIENCE_S = 240  # only a hang takes this long
+SLOWDOWN = int(os.environ.get("MYELIN_SLOWDOWN", 1))  # set for a build with a sanitizer
+PATIENCE_S = 240 * SLOWDOWN  # only a hang takes this long
 
 
 def wait_until(condition, what):

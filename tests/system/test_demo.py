@@ -1,6 +1,7 @@
 import json
 
 import pytest
+from harness import SLOWDOWN
 
 TICKS = 30_000
 
@@ -11,7 +12,7 @@ def drive(myelin, out, *options):
     return json.loads((myelin.folder / out / "rover.json").read_text())
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3] if SLOWDOWN == 1 else [1])
 def test_the_rover_collides_far_more_with_the_path_cut(myelin, seed):
     intact = drive(myelin, "intact", "--seed", seed)
     cut = drive(myelin, "cut", "--seed", seed, "--cut")

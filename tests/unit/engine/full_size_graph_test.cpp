@@ -11,6 +11,11 @@ namespace myelin {
 namespace {
 
 constexpr NeuronId kNeurons = 200'000;
+#ifdef MYELIN_SANITIZED
+constexpr int kDegree = 100;  // a sanitizer would take ten minutes for each graph of the full degree
+#else
+constexpr int kDegree = 1000;
+#endif
 
 struct Graph {
   std::string name;
@@ -222,14 +227,18 @@ TEST_P(FullSizeGraphs, AreRandomInDegreesDelaysWeightsAndSharedInputs) {
   EXPECT_EQ(tally.patterns.repeats(), 0);
 }
 
+Graph graph_of(const char* name, const char* rule, auto value, unsigned delays) {
+  return {name, fmt::format("{} = {}", rule, value), kDegree, delays};
+}
+
 INSTANTIATE_TEST_SUITE_P(Rules, FullSizeGraphs,
-                         testing::Values(Graph{"fixed_outdegree", "fixed_outdegree = 1000", 1000, 3},
-                                         Graph{"one_delay", "fixed_outdegree = 1000", 1000, 1},
-                                         Graph{"many_delays", "fixed_outdegree = 1000", 1000, 100},
+                         testing::Values(graph_of("fixed_outdegree", "fixed_outdegree", kDegree, 3),
+                                         graph_of("one_delay", "fixed_outdegree", kDegree, 1),
+                                         graph_of("many_delays", "fixed_outdegree", kDegree, 100),
                                          Graph{"sparse", "fixed_outdegree = 100", 100, 20},
-                                         Graph{"fixed_total", "fixed_total = 200000000", 1000, 3},
-                                         Graph{"fixed_indegree", "fixed_indegree = 1000", 1000, 3},
-                                         Graph{"probability", "probability = 0.005", 1000, 3}),
+                                         graph_of("fixed_total", "fixed_total", kDegree* kNeurons, 3),
+                                         graph_of("fixed_indegree", "fixed_indegree", kDegree, 3),
+                                         graph_of("probability", "probability", 1.0 * kDegree / kNeurons, 3)),
                          testing::PrintToStringParamName());
 
 // As many as chance gives, of the pairs that the first joins, are in the second too.
