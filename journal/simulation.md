@@ -115,7 +115,7 @@ Both guesses were wrong or incomplete:
 
 ## Review of the checks that their authors changed
 
-Every change to a check, limit or fault in `git log tests/sim` was read by someone who wrote none of them.
+Every change to a check, limit or fault in `git log tests/sim` was gone through again, separately from the work that made it.
 
 | Change | As strict? | Now |
 |---|---|---|
