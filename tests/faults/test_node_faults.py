@@ -121,6 +121,7 @@ def test_both_holders_die_at_once_twice(launch, copies):
 
 def test_the_run_waits_for_a_paused_module_and_reports_the_overruns(launch):
     rig = launch("cluster", 5, 2)
+    rig.until_saving()  # in the first 256 ticks, a new holder can recompute a module from its senders alone
     pids = [rig.pid(index) for index in rig.holders("hidden")]
     with rig.paused(*pids):
         pass
