@@ -116,12 +116,12 @@ class Rig:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
 
-    def slow_down(self, index, seconds=PAUSE_S):
-        """Lets it run for a tenth of the time."""
+    def slow_down(self, index, seconds=PAUSE_S, period_s=0.05):
+        """Lets it run for 5 ms in each period."""
         pid = self.pid(index)
-        for _ in range(round(seconds / 0.05)):
+        for _ in range(round(seconds / period_s)):
             os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.045)
+            time.sleep(period_s - 0.005)
             os.kill(pid, signal.SIGCONT)
             time.sleep(0.005)
 

@@ -51,10 +51,10 @@ def test_slow_leader_and_then_slow_outsider(launch, copies):
 
 def test_everything_crashes_while_a_copy_trails_and_its_twin_is_lost(launch):
     """What a trailing copy has saved is partly its own work, and partly its twin's blocks and checkpoints."""
-    rig = launch("local", 4, 2, whole_brain=True)
+    rig = launch("local", 4, 2)
     slow, twin = rig.holders("hidden")[:2]
     rig.until_burst(not_before=2000)
-    rig.slow_down(slow, 1.5)
+    rig.slow_down(slow, 1.5, period_s=0.15)
     rig.crash_everything()
     assert "rebuilt from each holder's disk" in rig.myelin("verify", "run", "--rebuild").stdout
     shutil.rmtree(rig.data(twin))
