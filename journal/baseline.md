@@ -19,3 +19,37 @@ Unpaced with one copy, in seconds a simulated second, in turn on 32 Zen 3 cores 
 |---|---|---|---|
 | `50d8c52` | 1.79, 1.64, 1.68 | 0.85, 0.57, 0.81 | 3.86, 3.95, 4.50 |
 | `9839496` | 1.17, 1.21, 1.23 | 0.39, 0.40, 0.54 | 2.73, 2.84, 4.81 |
+
+## The final comparison
+
+`50d8c52` and `da58579` in turn on 32 virtual Zen 3 cores, with seeds 1, 2 and 3. Each used its own `benchmarks/run.py`, and in all 36 runs the
+copies, the live readers and a replay agreed. The two commits' records differ, since the numerics changed in between. The host took cores away
+mostly in the second pair.
+
+Unpaced, with `--neurons 200000 --pace off --copies 1`:
+
+| Workload | Commit | Seconds a simulated second | Core-seconds |
+|---|---|---|---|
+| `region --threads 1 --ticks 3000` | `50d8c52` | 1.65, 1.89, 1.67 | 1.81, 2.12, 1.87 |
+| | `da58579` | 1.02, 1.06, 1.08 | 1.15, 1.27, 1.25 |
+| `region --threads 4 --ticks 3000` | `50d8c52` | 0.639, 0.834, 0.882 | 2.24, 2.98, 3.00 |
+| | `da58579` | 0.305, 0.488, 0.336 | 1.31, 2.03, 1.46 |
+| `lab --nodes 3 --threads 9 --ticks 2000` | `50d8c52` | 4.20, 5.40, 4.43 | 117, 137, 122 |
+| | `da58579` | 2.73, 3.18, 2.91 | 76, 88, 80 |
+
+Paced, with `--neurons 2000 --rover`, two copies and four readers:
+
+- `lab --nodes 5 --threads 2 --link-delay 0.3+0.2 --ticks 15000`
+- `tight --nodes 10 --link-delay 0.5+0.2 --ticks 30000`
+- `burst --nodes 10 --threads 2 --link-delay 0.5+0.2 --ticks 10000`
+
+| | Commit | Overruns | Worst lateness, ms | Publish lag at p99.9, ms | Samples accepted, % | Messages a tick | Core-seconds |
+|---|---|---|---|---|---|---|---|
+| `lab` | `50d8c52` | 0, 0, 0 | -6.5, -6.6, -6.7 | 40, 46, 39 | 100, 100, 100 | 18.1, 14.7, 18.4 | 5.9, 6.7, 6.1 |
+| | `da58579` | 78, 0, 0 | 12.1, -3.2, -6.3 | 55, 38, 37 | 100, 100, 100 | 13.7, 15.3, 13.0 | 4.0, 4.6, 4.5 |
+| `tight` | `50d8c52` | 28, 42, 64 | 9.1, 9.8, 22.7 | 42, 44, 43 | 100, 100, 99.997 | 46.8, 46.8, 47.1 | 8.7, 9.3, 9.2 |
+| | `da58579` | 0, 0, 0 | -1.0, -5.5, -4.5 | 39, 41, 39 | 100, 100, 100 | 25.4, 25.7, 25.4 | 5.5, 5.8, 5.7 |
+| `burst` | `50d8c52` | 280, 317, 278 | 90, 94, 88 | 77, 78, 71 | 100, 100, 99.93 | 34.6, 36.3, 35.5 | 7.5, 9.2, 8.9 |
+| | `da58579` | 164, 162, 142 | 40, 38, 27 | 58, 55, 53 | 100, 100, 99.99 | 25.9, 24.7, 26.0 | 6.4, 5.7, 5.8 |
+
+The newer commit was worse in one run: `lab` with seed 1 had 0.52% of its ticks late. That run's folder was not kept, so its cause is unknown.
