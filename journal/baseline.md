@@ -53,3 +53,4 @@ Paced, with `--neurons 2000 --rover`, two copies and four readers:
 | | `da58579` | 164, 162, 142 | 40, 38, 27 | 58, 55, 53 | 100, 100, 99.99 | 25.9, 24.7, 26.0 | 6.4, 5.7, 5.8 |
 
 The newer commit was worse in one run: `lab` with seed 1 had 0.52% of its ticks late. That run's folder was not kept, so its cause is unknown.
+Six more runs of that seed, made to catch the cause, had no late tick: their worst lateness was -4.8, -4.6, -4.5, -5.8, -4.8 and -5.3 ms.
