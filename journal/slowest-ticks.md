@@ -82,6 +82,39 @@ A module alone on six threads took 5 to 7 ms a tick, the same as two side by sid
 thread sets a step's time. And the second copies' burst then competed with the first ones' catching up. It also made an overloaded run worse, since every
 link was then heard twice. It is removed.
 
+## Every other run at full size
+
+Before the speed probe and the last changes to the threads; 40 machines and 6 threads unless stated; none replayed.
+
+| run | late | worst, ms | note |
+|---|---|---|---|
+| `lab`, 60 s, 5 threads, four readers on the rover's machine | 0.043% | 1.3 | 0.09% of samples refused; readable in 76 ms |
+| the same without readers | 0.008% | 0.5 | 1 refused |
+| 30 s, 7 threads, readers | 0.003% | 0.1 | readable in 62 ms |
+| 32 machines, 20 s | 0 | -0.3 | |
+| 28 machines, 20 s | 4.4% | 10 | |
+| 24 machines, 7 threads, with first copies going first | 88% | 4,070 | |
+| 20 machines, 7 threads | 99% | 1,487 | |
+| 0.1% loss, 60 s, readers | 0.13% | 9.6 | one spell, while a slow machine was replaced |
+| `tight`, 3 s, nine runs | 99% | 553 to 1,748 | 318 to 858 messages a tick; hearing twins more made it worse |
+
+At da58579, on 39 fresh machines, came the runs of [the manual](../docs/performance.md#separate-machines). Readers had their own machine by then: beside
+them, the rover had lost 0.43% of its samples in the run with faults. The 5-minute run had no late tick, but its record was 279 ms old at p99.9. I did not trace
+that; the log shows one machine replaced twice as too slow, and the shorter runs without such an event had 55 to 126 ms.
+
+## Ten brains
+
+| where | late | worst, ms | busiest node: messages a tick | largest node, MB |
+|---|---|---|---|---|
+| one brain, 20 processes on 4 machines | 0 | -0.5 | 10.5 | 34 |
+| ten, 200 processes on 39 machines | 99.9% | 9,352 | 25.3 | 309 |
+| ten, 200 machines of 4 cores (26 of them larger ones, held to 4) | 3.7% | 19 | 12.0 | 62 |
+| one, on 20 of those | 1.9% | 21 | 9.5 | 39 |
+
+Five nodes behind one tunnel doubled the round trip, so the second row says little about 200 machines. Why a node needs 309 MB when the whole run is late, I
+did not find. In the last two rows the late spells begin 2,000 ticks apart (405, 2,415, 4,408, 6,415 and so on). A bare ping between idle machines stalled for 7 to 14 ms at
+2.67, 4.67, 6.67 and 8.67 s, on several pairs at once, which no second copy can hide. With 41 machines in the network there was no such period.
+
 ## Not built
 
 Delivering a module's own and long-delay spikes before its tight links arrive. The traces of `tight` put a hop at 1.6 ms of transit (the slowest of 15 peers),
