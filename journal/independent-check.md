@@ -56,3 +56,50 @@ and `resume` refused it. With two old and one empty, another run finished and pa
 
 ## Results
 
+### On one machine
+
+It was shared with builds and other tests, at a load of 30 to 110 on 32 cores.
+
+| commit | `tests/faults` | fresh seeds of `myelin_sim` |
+|---|---|---|
+| e22bb27, the tests as they were | 64 of 66: findings 1 and 3 | 0 of 3,000 failed |
+| 13caaae, with the new tests | 73 of 73 | |
+| 3e34108 | 72 of 73: finding 4 | 0 of the same 3,000 |
+| 4447c7b | 73 of 73 | 0 of 4,000; 0 of 400 in `failover`; 0 of 100 in `noise` |
+| **8c74b58** | **73 of 73** | **0 of 5,000** |
+
+The seven new tests take 11% of the suite's time. The first versions of two cost minutes when the machine was crowded: one shared the
+tests' threads for its packets, and one used all 40 modules to make a copy trail.
+
+### On separate machines, at 8c74b58
+
+Twelve virtual machines of 8 cores, a round trip of 1.9 ms, and a thirteenth for the commands and the recorder. Two runs went side by
+side, with one and two computing copies, each with two compute threads a node. The model was all 40 modules at 1,000 neurons, with the
+witness, and a burst every 1.5 s. Both met these faults, in this order:
+
+1. A member of the input log came back with an old disk, and then another with an empty one.
+2. The nodes were split in halves, and then cut one way twice, for 4 s each.
+3. Leaders were paused for 5 s and slowed tenfold (two or three nodes in each run, as the lead moved), and a whole machine was paused.
+4. With 2% each of loss, repeats and reordering, four machines lost power in turn.
+5. All twelve lost power, and their unsynced writes. Then again, with disks held to 200 operations a second, and the command killed.
+6. One machine was destroyed, and replaced a minute later. Another lost power.
+
+| | one copy | two copies |
+|---|---|---|
+| ticks | 251,584 | 275,392 |
+| spikes | 116 million | 127 million |
+| answers: accepted, late, refused | 457,003; 51,326; 28,752 | 503,431; 52,182; 31,208 |
+| **checks passed** | **14 of 14, and `verify`** | **14 of 14, and `verify`** |
+| samples 3 ms overdue that were accepted, without a `resume` between sending and the answer | 0 of 5,187 | 0 of 5,762 |
+| waits of over 1.2 s for a saved tick | the partitions (4.1 to 4.3 s), two nodes paused at once (5.0 s), the two blackouts (3.0, 3.6 s) | the partitions (4.1 to 4.3 s), the two blackouts (3.5, 3.6 s) |
+| late ticks; the latest | 72%; 28 s | 14%; 7.6 s |
+
+Two things broke no promise, but are worth knowing:
+
+- With one copy, lost time hardly came back: the run was 4.7 s late after the first partition, and still 4.7 s late 12 s on. `report`
+  blames slow links and the 2 ms loops, which a round trip of 1.9 ms leaves next to no room. With two copies it was within 1.5 s again after 5 s.
+- After the blackout on slow disks, two nodes warned that a segment of the module log was damaged. That was probably a write that had
+  its length but not its content. Both recovered, but a power cut can thus raise a warning about a sound disk.
+
+Not tried on separate machines: modules of full size, a small MTU, stepped clocks, and full disks. Which node was the relay is not known there,
+so only the faults of all machines are sure to have struck it.
