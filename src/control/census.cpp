@@ -31,10 +31,10 @@ bool Census::receive(NodeId node, msg::Report report, bool relayed) {
   }
   // While more nodes keep appearing, the setup is still on its way to the others.
   if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
-  if (const auto due = due_tick()) watch(node, report, *due);
   report.usage.node = node;
   entry.report = std::move(report);
   entry.heard = context_.now;
+  if (const auto due = due_tick()) watch(node, *entry.report, *due);
   return true;
 }
 
@@ -49,6 +49,11 @@ const msg::CopyReport* Census::copy(ModuleId module, NodeId node) const {
 const CopyStatus* Census::status(ModuleId module, NodeId node) const {
   const msg::CopyReport* found = up(node) ? copy(module, node) : nullptr;
   return found == nullptr ? nullptr : &found->status;
+}
+
+bool Census::has_saved_state(ModuleId module, NodeId node) const {
+  const CopyStatus* found = status(module, node);
+  return found != nullptr && found->base <= context_.progress.saved && found->held >= context_.progress.saved;
 }
 
 bool Census::up(NodeId node) const {
@@ -75,21 +80,21 @@ bool Census::silent(NodeId node) const {
 
 void Census::watch(NodeId node, const msg::Report& report, Tick due) {
   Entry& entry = nodes_[node];
-  entry.pace.see(report, due);
-  std::map<ModuleId, LagWatch> watched;
+  entry.cores.see(report.usage, context_.now);
+  if (context_.run->options.copies == 1) entry.pace.see(report, due);
   for (const auto& [own, blocks] : report.copies) {
-    const auto& holders = context_.placement.holders[own.module];
-    if (holders[0].node != node && holders[1].node != node) continue;
-    LagWatch& lag = watched[own.module] = entry.lags[own.module];
-    lag.see(own, status(own.module, holders[holders[0].node == node ? 1 : 0].node), due);
+    const NodeId twin = twin_of(own.module, node);
+    if (twin != kNoNode) entry.lags[own.module].see(own, status(own.module, twin), due);
   }
-  entry.lags = std::move(watched);
+  std::erase_if(entry.lags, [&](const auto& watched) {
+    return copy(watched.first, node) == nullptr || twin_of(watched.first, node) == kNoNode;
+  });
+}
 
-  if (!entry.report || entry.report->usage.incarnation != report.usage.incarnation) return;
-  constexpr double kAveragedTime = 2 * kSecond;
-  const auto elapsed = static_cast<double>(context_.now - entry.heard);
-  const auto used = static_cast<double>((report.usage.usage - entry.report->usage.usage).cpu);
-  entry.cores += (used - entry.cores * elapsed) / std::max(kAveragedTime, elapsed);
+NodeId Census::twin_of(ModuleId module, NodeId node) const {
+  const std::vector<Holder>& holders = context_.placement.holders[module];
+  if (holders[0].node == node) return holders[1].node;
+  return holders[1].node == node ? holders[0].node : kNoNode;
 }
 
 void Census::find_slow_nodes() {
@@ -102,7 +107,7 @@ void Census::find_slow_nodes() {
     if (nodes_[node].pace.slow() && nodes_[node].pace.holds_others_up()) awaited.push_back(node);
   }
   // With one computing copy everyone is as late as the slowest, which is the only one that never waits.
-  if (context_.run->options.copies == 1 && awaited.size() == 1) lagging.push_back(awaited.front());
+  if (awaited.size() == 1) lagging.push_back(awaited.front());
   // More slow nodes than this mean too much work, of which moving modules only makes more.
   const auto most = static_cast<std::ptrdiff_t>(1 + nodes_.size() / kNodesForEachSlowOne);
   const auto is_slow = [&](const Entry& entry) { return context_.now < entry.slow_until; };

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "control/core_meter.h"
 #include "control/lag_watch.h"
 #include "control/ledger.h"
 #include "control/pace_watch.h"
@@ -30,6 +31,8 @@ class Census {
   const msg::CopyReport* copy(ModuleId module, NodeId node) const;
   // That copy's status, if the node is up.
   const CopyStatus* status(ModuleId module, NodeId node) const;
+  // Whether that copy is up and can give the module's state at the saved mark.
+  bool has_saved_state(ModuleId module, NodeId node) const;
 
   bool up(NodeId node) const;
   // Unheard for so long that its relays may have failed, but maybe not yet for long enough to count as down.
@@ -42,7 +45,7 @@ class Census {
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
   // How many its process has lately kept busy. 0 in an unpaced run.
-  double cores_used(NodeId node) const { return nodes_[node].cores; }
+  double cores_used(NodeId node) const { return nodes_[node].cores.average(); }
 
   // Before the first tick, so many nodes have just got into trouble that they are more likely busy than gone.
   bool swamped() const;
@@ -53,9 +56,9 @@ class Census {
   struct Entry {
     std::optional<msg::Report> report;
     Nanos heard = 0;
-    PaceWatch pace;
+    PaceWatch pace;  // with one computing copy only
     std::map<ModuleId, LagWatch> lags;
-    double cores = 0;
+    CoreMeter cores;
     Nanos slow_for = 0;
     Nanos slow_until = INT64_MIN;
     std::string trouble;
@@ -68,6 +71,8 @@ class Census {
   std::optional<Tick> due_tick() const;
   bool silent(NodeId node) const;
   void watch(NodeId node, const msg::Report& report, Tick due);
+  // kNoNode unless the node is one of the two holders that are meant to stay.
+  NodeId twin_of(ModuleId module, NodeId node) const;
   void find_slow_nodes();
   void count_as_slow(Entry& entry) const;
   void name_troubles();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/losses.h"
 #include "control/notes.h"
 #include "control/repair.h"
 #include "control/saving.h"

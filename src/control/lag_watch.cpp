@@ -8,14 +8,15 @@ namespace {
 constexpr Tick kSavedInTime = 250;
 // Saving must go on within 2 s, and a new holder needs some of that.
 constexpr Tick kSavingPatience = 500;
-// A copy that computes late takes its twin's blocks, so saving does not wait for it. This is also how long a
-// new holder has to catch up.
+// A new holder must first fetch and write a whole tail.
+constexpr Tick kTimeToStartSaving = 2500;
+// A copy that computes late takes its twin's blocks, so saving does not wait for it.
 constexpr Tick kComputingPatience = 2500;
 
 }  // namespace
 
 void LagWatch::see(const CopyStatus& own, const CopyStatus* twin, Tick due) {
-  if (seen_at_ < 0) saves_until_ = due + kComputingPatience;
+  if (seen_at_ < 0) saves_until_ = due + kTimeToStartSaving;
   const Tick elapsed = seen_at_ < 0 ? 0 : std::clamp<Tick>(due - seen_at_, 0, kSavedInTime);
   seen_at_ = due;
   const bool excused = twin == nullptr || twin->durable + kSavedInTime <= due;

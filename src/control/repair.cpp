@@ -1,9 +1,7 @@
 #include "control/repair.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
-#include <array>
+#include <tuple>
 #include <utility>
 
 namespace myelin {
@@ -13,12 +11,9 @@ namespace {
 constexpr Nanos kSteadyTime = 2 * kSecond;
 constexpr double kFullLoad = 0.8;
 constexpr double kLeastMeasuredLoad = 0.5;
+constexpr double kStandbyShare = 0.05;  // of a computing copy's work
 // A third holder trails the two that move the saved mark.
 constexpr Tick kCloseEnough = 4 * kBlockTicks;
-
-bool has_state(const CopyStatus* status, Tick saved) {
-  return status != nullptr && status->base <= saved && status->held >= saved;
-}
 
 class Mender {
  public:
@@ -45,10 +40,9 @@ class Mender {
     module_ = module;
     nodes_.clear();
     for (const Holder& holder : context_.placement.holders[module]) nodes_.push_back(holder.node);
-    const Tick saved = context_.progress.saved;
-    const bool has_source = saved == run_.options.first_tick || std::ranges::any_of(nodes_, [&](NodeId node) {
-                              return has_state(census_.status(module, node), saved);
-                            });
+    const bool has_source =
+        context_.progress.saved == run_.options.first_tick ||
+        std::ranges::any_of(nodes_, [&](NodeId node) { return census_.has_saved_state(module, node); });
     if (!has_source) return context_.placement.holders[module];
 
     // The standby has the state already, so it computes.
@@ -81,7 +75,7 @@ class Mender {
 
  private:
   double work(ModuleId module, bool computing) const {
-    return run_.plan.work[module] * (computing ? 1 : 0.05);
+    return run_.plan.work[module] * (computing ? 1 : kStandbyShare);
   }
   bool computes(std::size_t slot) const { return slot < run_.options.copies; }
   bool failed(NodeId node) const { return !census_.trouble(node).empty(); }
@@ -192,48 +186,18 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Cens
 }
 
 NodeId best_source(const RunContext& context, const Census& census, ModuleId module, NodeId node) {
-  const Tick saved = context.progress.saved;
   NodeId best = kNoNode;
   std::tuple<bool, bool, bool, Tick> best_merit;
   for (const Holder& holder : context.placement.holders[module]) {
     const CopyStatus* status = census.status(module, holder.node);
     if (holder.node == node || status == nullptr) continue;
-    const bool current = has_state(status, saved);
+    const bool current = census.has_saved_state(module, holder.node);
     const std::tuple merit(current, current && status->live, census.healthy(holder.node), status->held);
     if (best != kNoNode && merit <= best_merit) continue;
     best = holder.node;
     best_merit = merit;
   }
   return best;
-}
-
-std::string find_loss(const RunContext& context, const Census& census) {
-  const Tick saved = context.progress.saved;
-  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
-    Tick reached = context.run->options.first_tick;
-    const bool lost = std::ranges::all_of(context.placement.holders[module], [&](const Holder& holder) {
-      const CopyStatus* status = census.status(module, holder.node);
-      if (status != nullptr && status->base <= saved) reached = std::max(reached, status->held);
-      return status != nullptr && !has_state(status, saved);
-    });
-    if (!lost) continue;
-    return fmt::format("no good copy is left of the state of module {} in ticks {} to {}",
-                       context.run->model.modules[module].name, reached, saved - 1);
-  }
-  return {};
-}
-
-std::string find_conflict(const RunContext& context, const Census& census) {
-  for (std::size_t index = 0; const Sensor& sensor : context.run->model.sensors) {
-    const Tick sealed = context.progress.sealed[index++];
-    for (const Holder& holder : context.placement.holders[sensor.to.module]) {
-      const CopyStatus* status = census.status(sensor.to.module, holder.node);
-      if (status == nullptr || status->held - sensor.delay <= sealed) continue;
-      return fmt::format("the input log lacks ticks {} to {} of sensor {}, which {} has taken in", sealed,
-                         status->held - sensor.delay - 1, sensor.name, context.run->nodes[holder.node].name);
-    }
-  }
-  return {};
 }
 
 }  // namespace myelin

@@ -18,9 +18,4 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Cens
 // The holder from which `node` should fetch a module's blocks, or kNoNode.
 NodeId best_source(const RunContext& context, const Census& census, ModuleId module, NodeId node);
 
-// Why the run cannot go on with what its nodes hold, or empty.
-std::string find_loss(const RunContext& context, const Census& census);
-// The modules have taken in ticks that the input log does not know of: its disks are older than theirs.
-std::string find_conflict(const RunContext& context, const Census& census);
-
 }  // namespace myelin

@@ -150,6 +150,25 @@ TEST_F(SlowNodeTest, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
   }
 }
 
+TEST_F(SlowNodeTest, TheLagOfACopyThatHasGoneIsForgotten) {
+  paces[0].speed = 0.1;
+  play(kSecond);
+  context.placement.holders[0] = {{2, true}, {1, true}, {0}};
+  play(12 * kSecond);
+  EXPECT_TRUE(census.healthy(0));
+}
+
+TEST(CoreMeter, FollowsAProcessAndIsNotMisledByItsRestart) {
+  CoreMeter meter;
+  Nanos now = 0;
+  for (const std::uint64_t incarnation : {1, 2}) {
+    for (Nanos age = 0; age < 20 * kSecond; age += 50 * kMillisecond) {
+      meter.see({.incarnation = incarnation, .usage = {.cpu = 3 * age}}, now += 50 * kMillisecond);
+      ASSERT_TRUE(now < 15 * kSecond || std::abs(meter.average() - 3) < 0.01) << meter.average();
+    }
+  }
+}
+
 TEST_F(SlowNodeTest, OneThatIsSlowAgainIsPassedOverForLonger) {
   const auto recovers_within = [&](Nanos time) {
     paces[0].speed = 0.1;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/losses.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {

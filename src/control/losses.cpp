@@ -1,0 +1,38 @@
+#include "control/losses.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace myelin {
+
+std::string find_loss(const RunContext& context, const Census& census) {
+  const Tick saved = context.progress.saved;
+  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
+    Tick reached = context.run->options.first_tick;
+    const bool lost = std::ranges::all_of(context.placement.holders[module], [&](const Holder& holder) {
+      const CopyStatus* status = census.status(module, holder.node);
+      if (status != nullptr && status->base <= saved) reached = std::max(reached, status->held);
+      return status != nullptr && !census.has_saved_state(module, holder.node);
+    });
+    if (!lost) continue;
+    return fmt::format("no good copy is left of the state of module {} in ticks {} to {}",
+                       context.run->model.modules[module].name, reached, saved - 1);
+  }
+  return {};
+}
+
+std::string find_conflict(const RunContext& context, const Census& census) {
+  for (std::size_t index = 0; const Sensor& sensor : context.run->model.sensors) {
+    const Tick sealed = context.progress.sealed[index++];
+    for (const Holder& holder : context.placement.holders[sensor.to.module]) {
+      const CopyStatus* status = census.status(sensor.to.module, holder.node);
+      if (status == nullptr || status->held - sensor.delay <= sealed) continue;
+      return fmt::format("the input log lacks ticks {} to {} of sensor {}, which {} has taken in", sealed,
+                         status->held - sensor.delay - 1, sensor.name, context.run->nodes[holder.node].name);
+    }
+  }
+  return {};
+}
+
+}  // namespace myelin
