@@ -62,7 +62,10 @@ void Coordinator::applied(const Entry& entry) {
       prepare != nullptr && prepare->clock == proposed_clock_) {
     context_.clock.observe({prepare->clock, context_.now}, context_.now, context_.now);
   }
-  if (is_any_of<entry::Prepare>(entry)) usage_at_ = 0;
+  if (is_any_of<entry::Prepare>(entry)) {
+    usage_at_ = 0;
+    loss_since_ = kNever;
+  }
   if (is_any_of<entry::Note>(entry) && notes_under_way_ > 0) --notes_under_way_;
   if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note>(entry)) {
     if (ledger_.progress().over()) herald_.announce();
@@ -99,6 +102,7 @@ void Coordinator::poll() {
   herald_.poll();
   if (!leads()) {
     published_.reset();
+    loss_since_ = kNever;
     return;
   }
   if (published_) log_.propose(encode_entry(*std::exchange(published_, std::nullopt)));
