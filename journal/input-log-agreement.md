@@ -114,4 +114,11 @@ names the ballot that committed it. With that, 5.8 million states hold, and the 
 The rule for which members support a leader is about progress, not agreement, so it is checked as an invariant: a supporter can vote in the leader's ballot, or
 win it the next one without the third member. The rule that the simulation once caught is another planted fault.
 
+**Vouching had a second bug, found by reading the code against the model.** The model trusts only the new member without admission. The code
+had one standing, *copy*, for both a new member and a damaged one, and told them apart by "no vote in this epoch". But damage hides votes. A member
+whose file was damaged before a change of members learned the new epoch from the other survivor, passed for new, and became a voter at `resume`. In a
+directed test the log then overwrote committed entries. Without a change of members the same two faults stopped it, as they should. The random faults
+could not find this, since they never vouch for the stale disk; `resume` does, because it cannot know. A new member is now *intact*, like a restarted one, and
+nobody can vouch for a *copy*. The stored numbers are the same.
+
 Two changes in a row and compaction are covered by the simulation only.

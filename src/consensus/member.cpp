@@ -37,7 +37,7 @@ Member::Member(Host& host, LogUser& user, LogOptions options)
 void Member::start(LoadedLog loaded) {
   if (loaded.damaged) spdlog::warn("input log: the file of node {} is damaged", options_.self);
   if (loaded.state) log_ = std::move(*loaded.state);
-  log_.standing = std::min(log_.standing, loaded.damaged ? Standing::kCopy : Standing::kRestarted);
+  log_.standing = std::min(log_.standing, loaded.damaged ? Standing::kCopy : Standing::kIntact);
   if (options_.founding && is_member()) log_.standing = Standing::kVoter;
   promised_ = log_.ceiling;
   highest_round_ = promised_.round;
@@ -93,9 +93,7 @@ Nanos Member::poll() {
 }
 
 void Member::send(NodeId to, Body body, Channel channel) {
-  if (log_.epoch.newcomer == options_.self && disk_.synced().standing > Standing::kBlank) {
-    log_.epoch.newcomer = kNoNode;
-  }
+  if (is_newcomer() && disk_.synced().standing > Standing::kBlank) log_.epoch.newcomer = kNoNode;
   Sender sender{.epoch = log_.epoch,
                 .incarnation = incarnation_,
                 .standing = std::min(log_.standing, disk_.synced().standing),
@@ -152,7 +150,9 @@ void Member::enter(Epoch epoch) {
   const Epoch old = std::exchange(log_.epoch, std::move(epoch));
   const bool stays =
       is_member() && contains(old.members, options_.self) && log_.epoch.number == old.number + 1;
-  if (!stays) log_.standing = std::min(log_.standing, Standing::kCopy);
+  if (!stays) log_.standing = std::min(log_.standing, Standing::kIntact);
+  // What it lost belongs to an earlier time as a member.
+  if (is_newcomer() && log_.standing == Standing::kCopy) log_.standing = Standing::kIntact;
   spdlog::info("input log: node {} learns that the members are now {}", options_.self,
                fmt::join(members(), ", "));
   raise_ceiling(highest_round_);
@@ -235,12 +235,10 @@ void Member::set_patience(Nanos silence) {
 
 void Member::vouch() {
   vouched_until_ = host_.now() + kVouchLasts;
-  // A new member that has yet to be admitted has no vote to forget.
-  const bool is_new =
-      log_.standing == Standing::kBlank
-          ? log_.epoch.newcomer == options_.self
-          : log_.standing == Standing::kCopy && log_.last_vote().ballot.epoch < log_.epoch.number;
-  if (log_.standing != Standing::kRestarted && !(is_new && is_member())) return;
+  // A new member has no vote to forget.
+  const bool intact =
+      log_.standing == Standing::kIntact || (log_.standing == Standing::kBlank && is_newcomer());
+  if (!intact || !is_member()) return;
   log_.standing = Standing::kVoter;
   disk_.touch();
   campaign_.reset();

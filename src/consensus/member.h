@@ -85,6 +85,7 @@ class Member final : public ReplicatedLog {
   void apply_committed();
   bool vouched() const { return now_ < vouched_until_; }
   bool is_member() const { return contains(members(), options_.self); }
+  bool is_newcomer() const { return log_.epoch.newcomer == options_.self; }
   Nanos patience_with(NodeId node) const;
 
   // election.cpp

@@ -54,9 +54,9 @@ struct Epoch {
 
 // How far a member's memory of its votes can be relied on.
 enum class Standing : std::uint8_t {
-  kBlank,      // it has no log
-  kCopy,       // it has a log, but is new or knows that it lost something
-  kRestarted,  // it was a voter, but its disk may be old
+  kBlank,   // it has no log
+  kCopy,    // it has a log, but knows that it lost an earlier one, or part of it
+  kIntact,  // it is new or has restarted: it has forgotten nothing, unless its disk is old
   kVoter,
 };
 

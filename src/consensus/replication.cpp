@@ -45,8 +45,9 @@ void Member::handle(NodeId from, Append& append) {
 
 // The log is now that of the promised ballot's leader.
 void Member::accept_log(bool admitted) {
+  Standing earned = log_.standing == Standing::kBlank && is_newcomer() ? Standing::kIntact : Standing::kCopy;
   // In an epoch that may be over, admission says nothing about promises in the next: it lasts one ballot.
-  const Standing earned = admitted && !log_.stopped() ? Standing::kVoter : Standing::kCopy;
+  if (admitted && !log_.stopped()) earned = Standing::kVoter;
   if (earned > log_.standing) {
     log_.standing = earned;
     disk_.touch();

@@ -99,6 +99,57 @@ TEST_F(Recovery, NobodyCanVouchForADamagedOrEmptyDisk) {
   }
 }
 
+TEST_F(Recovery, ADiskThatIsDamagedBeforeAChangeOfMembersDoesNotPassForANewOne) {
+  const std::size_t before_change = machine(1).files().read(kFile).size();
+  replace_dead(2, 3);
+  ASSERT_TRUE(becomes_healthy());
+  isolate(0);
+  ASSERT_TRUE(commits(50));
+  lose_all_power();
+  rejoin(0);
+  // Node 3 is gone, and with this damage so is the last copy of those entries.
+  flip_a_bit(1, machine(1).files().read(kFile).size() - before_change + 500);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    for (const NodeId node : {0, 1}) start(node);
+    ASSERT_TRUE(run_until([&] { return log(1).members()[2] == 3; }, kSecond));
+    for (const NodeId node : {0, 1}) vouch(node);
+    EXPECT_FALSE(commits(1, kSecond));
+    EXPECT_FALSE(voting(1));
+    lose_all_power();
+  }
+}
+
+TEST(NewMember, CanBeVouchedForIfItHasTheLogButWasNeverAdmitted) {
+  Cluster young(1, 4);
+  young.found();
+  young.workload.entry_every = kNever;
+  for (const NodeId node : {0, 1}) young.network().cut(3, node);
+  ASSERT_TRUE(young.run_until([&] { return young.leader() == 0 && young.replace_member(2, 3); }, kSecond));
+  young.run_for(100 * kMillisecond);
+  for (NodeId node = 0; node < young.size(); ++node) young[node].lose_power();
+  ASSERT_EQ(end_of(young.stored({3})), young.history.size());
+
+  young.network().mend_all();
+  young.workload.entry_every = kMillisecond;
+  for (const NodeId node : {0, 3}) young.start(node);
+  EXPECT_FALSE(young.commits(1, kSecond));
+  for (const NodeId node : {0, 3}) young.vouch(node);
+  EXPECT_TRUE(young.commits(10, kSecond));
+}
+
+TEST_F(Recovery, TheOperatorCanVouchForAFormerMemberThatIsNewAgainThoughItsOldFileIsDamaged) {
+  replace_dead(2, 3);
+  ASSERT_TRUE(becomes_healthy() && commits(10));
+  flip_a_bit(2, 2000);
+  replace_dead(3, 2);
+  ASSERT_TRUE(commits(10));
+  lose_all_power();
+  for (const NodeId node : {0, 2}) start(node);
+  EXPECT_FALSE(commits(1, kSecond));
+  for (const NodeId node : {0, 2}) vouch(node);
+  EXPECT_TRUE(commits(10, kSecond));
+}
+
 TEST_F(Recovery, AFailedDiskStopsVotingUntilItHasAFreshFile) {
   machine(0).files().syncs_fail = true;
   ASSERT_TRUE(commits(3000));
