@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "base/errors.h"
 #include "base/hash.h"
@@ -29,10 +31,9 @@ ByteView raw(const T& header) {
 }
 
 template <class T>
-T take(ByteView& bytes) {
+T peek(ByteView bytes) {
   T header;
   std::memcpy(&header, bytes.data(), sizeof header);
-  bytes = bytes.subspan(sizeof header);
   return header;
 }
 
@@ -42,6 +43,12 @@ Digest checksum_of(const FileHeader& header, Digest salt) {
 
 std::uint32_t check_of(std::uint32_t size, Digest salt) {
   return static_cast<std::uint32_t>(hash(raw(size), salt));
+}
+
+// A power cut can leave a file its new length, with zeros for what was not written. Whether that explains a
+// fault in the first `size` bytes. They may end in zeros of their own, so more must follow.
+bool is_unwritten(ByteView bytes, std::size_t size) {
+  return bytes.size() > size && std::ranges::all_of(bytes.subspan(size - 1), std::logical_not());
 }
 
 }  // namespace
@@ -61,22 +68,28 @@ void append_record(Bytes& file, ByteView record, Digest salt) {
 
 ScannedFile scan_records(ByteView file, FileKind kind, Digest salt) {
   if (file.size() < sizeof(FileHeader)) return {.torn = true};
-  const auto header = take<FileHeader>(file);
-  if (header.checksum != checksum_of(header, salt) || header.kind != kind) return {};
+  const auto header = peek<FileHeader>(file);
+  if (header.checksum != checksum_of(header, salt) || header.kind != kind)
+    return {.torn = is_unwritten(file, sizeof header)};
   if (header.version != kStoreVersion) {
     throw RunError(fmt::format("the run is stored in format {}, and this release reads format {}",
                                unsigned{header.version}, kStoreVersion));
   }
   ScannedFile scanned;
-  while (!file.empty()) {
-    scanned.torn = file.size() < sizeof(RecordHeader);
-    if (scanned.torn) return scanned;
-    const auto record = take<RecordHeader>(file);
-    if (record.size_check != check_of(record.size, salt)) return scanned;
-    scanned.torn = record.size > file.size();
-    if (scanned.torn || hash(file.first(record.size), salt) != record.checksum) return scanned;
-    scanned.records.push_back(file.first(record.size));
-    file = file.subspan(record.size);
+  const auto stop = [&](bool torn) {
+    scanned.torn = torn;
+    return std::move(scanned);
+  };
+  for (ByteView rest = file.subspan(sizeof header); !rest.empty();) {
+    if (rest.size() < sizeof(RecordHeader)) return stop(true);
+    const auto record = peek<RecordHeader>(rest);
+    if (record.size_check != check_of(record.size, salt)) return stop(is_unwritten(rest, sizeof record));
+    const std::size_t size = sizeof record + record.size;
+    if (size > rest.size()) return stop(true);
+    const ByteView content = rest.subspan(sizeof record, record.size);
+    if (hash(content, salt) != record.checksum) return stop(is_unwritten(rest, size));
+    scanned.records.push_back(content);
+    rest = rest.subspan(size);
   }
   scanned.whole = true;
   return scanned;

@@ -16,7 +16,7 @@ void append_record(Bytes& file, ByteView record, Digest salt);
 struct ScannedFile {
   std::vector<ByteView> records;  // up to the first damage; they point into the file's bytes
   bool whole = false;             // nothing follows them
-  bool torn = false;              // what follows is too short for the record that it begins
+  bool torn = false;              // what follows is a write that was cut short: it ends early, or in zeros
 };
 
 // Throws RunError for an intact header of a version that this release does not know.

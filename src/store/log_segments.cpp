@@ -46,7 +46,7 @@ LogRecord strip(const LogRecord& record, Tick record_from) {
                                        block.from < record_from ? Bytes() : block.record});
 }
 
-// Reads a part at a time, since a segment may have hundreds of megabytes. Returns false for damage.
+// Reads a part at a time, since a segment may have hundreds of megabytes. False unless it is whole or torn.
 bool read_segment(Files& files, const std::string& path, RunId run,
                   const std::function<void(ByteView)>& visit) {
   constexpr std::size_t kPartBytes = 4 << 20;
@@ -112,7 +112,9 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
     log.next_segment = std::max(log.next_segment, segment + 1);
     const std::string path = segment_path(setup.id, segment);
     try {
-      if (!read_segment(files, path, setup.id, take)) log.problems.push_back(path + " is damaged");
+      // Nothing in a segment shows where its last sync ended, and unsynced pages are written in any order.
+      if (!read_segment(files, path, setup.id, take))
+        log.problems.push_back(path + " is damaged, or a power cut left a gap in its last write");
       log.segments.push_back(segment);
     } catch (const DecodeError&) {
       log.problems.push_back(path + " is damaged");

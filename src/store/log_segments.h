@@ -24,7 +24,7 @@ struct RecoveredLog {
   std::map<ModuleId, Tail> tails;
   std::vector<SegmentNumber> segments;  // those that could be read
   SegmentNumber next_segment = 0;
-  std::vector<std::string> problems;  // damage that a crash does not explain
+  std::vector<std::string> problems;  // anything wrong but a last write that was cut short
 };
 
 // With `only_record_from`, the tails have nothing to compute from, and no record before that tick.

@@ -40,6 +40,14 @@ TEST_F(LogSegmentsTest, DamageFarInIsFoundAndWhatIsBeforeItCounts) {
   EXPECT_EQ(log.tails.at(0).end(), 64);
 }
 
+TEST_F(LogSegmentsTest, ZerosAreATornWriteOnlyIfTheyLastThroughAllLaterParts) {
+  const std::string path = segment_path(context.run->id, 0);
+  files().append(path, Bytes(9 << 20, 0));
+  EXPECT_TRUE(recover_log(files(), *context.run).problems.empty());
+  files().append(path, Bytes{1});
+  EXPECT_EQ(recover_log(files(), *context.run).problems.size(), 1);
+}
+
 TEST_F(LogSegmentsTest, AReaderKeepsOnlyTheRecordThatItAsksFor) {
   const Tail tail = recover_log(files(), *context.run, 64).tails.at(0);
   EXPECT_LT(tail.bytes(), 10'000);

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "sim/world/disk.h"
 #include "store/log_segments.h"
 #include "unit/protocol/example.h"
@@ -52,6 +54,51 @@ TEST_F(RecoveryTest, ATornWriteCostsOnlyItselfAndIsNoProblem) {
     ASSERT_EQ(span(), std::tuple(0, 0, 32));
     ASSERT_TRUE(recover().problems.empty());
   }
+}
+
+TEST_F(RecoveryTest, AWriteThatHasItsLengthButNotItsContentIsNoProblem) {
+  write(0, {checkpoint_at(0), block_at(0)});
+  const std::size_t synced = disk.read(path(0)).size();
+  write(0, {block_at(32), block_at(64)});
+  const Bytes intact = disk.read(path(0));
+  // The last byte of a block is a zero of its own.
+  for (std::size_t written = synced; written < std::midpoint(synced, intact.size()) - 1; ++written) {
+    Bytes file = intact;
+    std::ranges::fill(std::span(file).subspan(written), 0);
+    disk.replace(path(0), file);
+    ASSERT_EQ(span(), std::tuple(0, 0, 32));
+    ASSERT_TRUE(recover().problems.empty()) << written;
+  }
+  disk.replace(path(1), Bytes(5000, 0));
+  EXPECT_TRUE(recover().problems.empty());
+  EXPECT_THAT(recover().segments, ElementsAre(0, 1));
+}
+
+TEST_F(RecoveryTest, ZerosHideNoDamageBeforeThemAndAreDamageIfAnythingFollows) {
+  write(0, {checkpoint_at(0), block_at(0)});
+  const std::size_t first = disk.read(path(0)).size();
+  write(0, {block_at(32)});
+  const std::size_t second = disk.read(path(0)).size();
+  write(0, {block_at(64)});
+  const Bytes intact = disk.read(path(0));
+  const auto problems = [&](const Bytes& file) {
+    disk.replace(path(0), file);
+    return recover().problems;
+  };
+  const auto reported = ElementsAre(HasSubstr("is damaged, or a power cut"));
+
+  for (std::size_t at = second; at < intact.size(); ++at) {
+    Bytes last_flipped = intact;
+    last_flipped[at] ^= 1U;
+    ASSERT_THAT(problems(last_flipped), reported) << at;
+  }
+  Bytes with_gap = intact;
+  std::ranges::fill(std::span(with_gap).subspan(first, second - first), 0);
+  EXPECT_THAT(problems(with_gap), reported);
+  Bytes flipped_and_torn = intact;
+  flipped_and_torn[std::midpoint(first, second)] ^= 1U;
+  flipped_and_torn.resize(intact.size() + 4096);
+  EXPECT_THAT(problems(flipped_and_torn), reported);
 }
 
 TEST_F(RecoveryTest, NoFlippedBitLetsItsRecordOrALaterOneThrough) {
