@@ -40,6 +40,15 @@ Each new check has a doctored history that it must catch; there are 28. The test
 | `sensor_desk_test.cpp` (3e38cc3) | Yes: the latest seal moves by the documented 3 ms; the earliest, and the answers, are unchanged | |
 | The fine integration in `conductance_test.cpp` (34e1d9e) | Yes: the mean conductance over a step is the better reference (the start's value was 0.25% too high for a 0.2 ms synapse). The 1% limit stands, with four more cases | |
 | Longer waits and fewer seeds in sanitized builds (1f6e86c) | Yes: ordinary builds are unchanged, and only the time after which a wait counts as a hang grows | |
+| Placement: the ten brains' nodes have 2 to 6 modules, not 4 (550eb43) | No. Uneven filling is meant, but the plan has 3 to 5, and nothing held `--even` to 4 | Exactly 4 with `--even`, 3 to 5 without, and no node mixes two brains |
+| Placement: 2 ms links use at most 20 nodes, not 18 (550eb43) | No, but the planner now stops at exactly 20, so the bound cannot be tighter | A new test holds the reason: those 20 must be over 5% faster than all 40 (1.32 against 1.49 ms a tick) |
+| Placement: work within 12% of each node's share is checked with `--even` only (550eb43) | No: the default had no bound left, and is up to 25% over | The default must be within 15% with 10 ms links (it reaches 13%), and at most 30% over with tight ones. `docs/placement.md` now says so |
+| Placement: the mirror is checked with `--even` only, after expecting 7 pairs of 10 for a while (44846b8, 550eb43) | No, and needlessly | As at `first-working` again |
+| Placement: a range for `batch_ticks` in place of its table (0d61c74) | No: a constant 1 would have passed | The table is back, for the present rule, beside the range |
+| Placement: a loop keeps time at 2.2 ms one way, not 2.3 (f6c06c9) | No, and needlessly: the verdict turns at 2.41 | 2.3 again |
+| Placement: that loop is allowed 5.5 ms, not 5 (550eb43) | Yes: still exact, and the documented mean wait for a batch | |
+| Placement: members share no module, in place of being the sensor's holders (9e0fc3a) | Yes, for a new rule. But it tried two copies only. With one, members were chosen before the storing holders had their places, and shared modules on each of 8 to 12 nodes | Fixed, with a test |
+| Placement: prices in the recount of a layout's cost (550eb43) | Stricter | |
 
 ## Findings
 
@@ -100,6 +109,8 @@ Two things broke no promise, but are worth knowing:
   blames slow links and the 2 ms loops, which a round trip of 1.9 ms leaves next to no room. With two copies it was within 1.5 s again after 5 s.
 - After the blackout on slow disks, two nodes warned that a segment of the module log was damaged. That was probably a write that had
   its length but not its content. Both recovered, but a power cut can thus raise a warning about a sound disk.
+  Since then, zeros that run past a bad record to the end of the file count as a torn write. A gap with good bytes after it cannot be told from damage
+  without marking syncs in the file, so that warning names both causes. This is tested on simulated disks only.
 
 Not tried on separate machines: modules of full size, a small MTU, stepped clocks, and full disks. Which node was the relay is not known there,
 so only the faults of all machines are sure to have struck it.

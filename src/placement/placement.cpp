@@ -247,10 +247,9 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<
     plan.work.push_back(estimated_cores(model, wiring, module));
   const Problem problem{model, wiring, nodes, plan.work, copies, options};
   const Planner planner(problem);
-  const std::vector<Pair> homes = planner.homes();
-  for (const Pair& pair : copies == 1 ? planner.spread_second_holders(homes) : homes) {
-    plan.homes.push_back({pair[0], pair[1]});
-  }
+  const std::vector<Pair> homes =
+      copies == 1 ? planner.spread_second_holders(planner.homes()) : planner.homes();
+  for (const Pair& pair : homes) plan.homes.push_back({pair[0], pair[1]});
   plan.members = choose_members(nodes, Layout(problem, homes, nodes_in(homes)));
   return plan;
 }

@@ -70,7 +70,7 @@ TEST(Feasibility, ALoopLosesItsBatchingFromItsReach) {
   Model model = equal_modules(2, 100);
   connect(model, 0, 1, 4);
   connect(model, 1, 0, 2);
-  EXPECT_TRUE(assess_apart(model, 2.2).real_time());
+  EXPECT_TRUE(assess_apart(model, 2.3).real_time());
   const Feasibility slow = assess_apart(model, 2.6);
   EXPECT_FALSE(slow.real_time());
   EXPECT_EQ(slow.limits[0].kind, Limit::Kind::kLoop);

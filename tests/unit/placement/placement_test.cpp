@@ -34,11 +34,24 @@ Model busy_brain(NeuronId size = 100'000) {
   return model;
 }
 
+Model with_delays(Model model, unsigned delay) {
+  for (Projection& projection : model.projections) projection.min_delay = projection.max_delay = delay;
+  return model;
+}
+
 TEST(BatchTicks, NeverHoldBackWhatTheTargetNeedsNext) {
   for (Tick reach = 1; reach <= kMaxDelay + 1; ++reach) {
     EXPECT_GE(batch_ticks(reach), 1) << reach;
     EXPECT_GE(calm_batch_ticks(reach), batch_ticks(reach)) << reach;
     EXPECT_LE(calm_batch_ticks(reach), std::min(reach, kLongestBatch)) << reach;
+  }
+}
+
+TEST(BatchTicks, AreTheReachLessFourOrThePowerOfTwoWithinHalfOfIt) {
+  for (const auto& [reach, batch] :
+       std::map<Tick, Tick>{{1, 1}, {3, 1}, {4, 2}, {6, 2}, {7, 3}, {8, 4}, {15, 11}, {20, 16}, {256, 16}}) {
+    EXPECT_EQ(batch_ticks(reach), batch) << reach;
+    EXPECT_EQ(calm_batch_ticks(reach), reach == 3 ? 2 : batch) << reach;
   }
 }
 
@@ -88,19 +101,30 @@ TEST(Placement, IsTheSameEveryTime) {
   EXPECT_EQ(plan_of(busy_brain(), equal_nodes(5)).homes, plan_of(busy_brain(), equal_nodes(5)).homes);
 }
 
+// By node: its work, over the part that its threads are of all.
+std::vector<double> shares_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies,
+                              Fill fill) {
+  const std::vector<NodeLoad> loads = loads_of(model, nodes, copies, fill);
+  double cores = 0;
+  double threads = 0;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    cores += loads[node].cores;
+    threads += nodes[node].threads;
+  }
+  std::vector<double> shares(nodes.size());
+  for (NodeId node = 0; node < nodes.size(); ++node)
+    shares[node] = loads[node].cores / nodes[node].threads / (cores / threads);
+  return shares;
+}
+
 void expect_work_to_follow_threads(const std::vector<NodeSpec>& nodes) {
+  const auto within = [](double part) { return Each(testing::DoubleNear(1, part)); };
   for (const unsigned copies : {1, 2}) {
-    const std::vector<NodeLoad> loads = loads_of(busy_brain(), nodes, copies, Fill::kEven);
-    double cores = 0;
-    double threads = 0;
-    for (NodeId node = 0; node < nodes.size(); ++node) {
-      cores += loads[node].cores;
-      threads += nodes[node].threads;
-    }
-    for (NodeId node = 0; node < nodes.size(); ++node) {
-      EXPECT_NEAR(loads[node].cores / nodes[node].threads / (cores / threads), 1, 0.12)
-          << nodes.size() << " nodes, " << copies << " copies";
-    }
+    SCOPED_TRACE(fmt::format("{} nodes, {} copies", nodes.size(), copies));
+    EXPECT_THAT(shares_of(busy_brain(), nodes, copies, Fill::kEven), within(0.12));
+    EXPECT_THAT(shares_of(with_delays(busy_brain(), 10), nodes, copies, Fill::kFitted), within(0.15));
+    // Only tight loops are worth more imbalance.
+    EXPECT_THAT(shares_of(busy_brain(), nodes, copies, Fill::kFitted), Each(testing::Le(1.3)));
   }
 }
 
@@ -130,7 +154,7 @@ TEST(Placement, MirrorsTwoSidesThatNeedNothingFromEachOther) {
     std::vector<NodeSpec> nodes = equal_nodes(count);
     for (NodeId node = 0; node < count; ++node) nodes[node].zone = node % 4 < 2 ? "east" : "west";
     std::map<NodeId, NodeId> mirror;
-    for (const Homes& homes : plan_of(busy_brain(), nodes, 2, Fill::kEven).homes) {
+    for (const Homes& homes : plan_of(busy_brain(), nodes).homes) {
       EXPECT_EQ(mirror.try_emplace(homes[0], homes[1]).first->second, homes[1]);
       EXPECT_EQ(nodes[homes[0]].zone, "east");
       EXPECT_EQ(nodes[homes[1]].zone, "west");
@@ -202,22 +226,32 @@ TEST(Placement, FindsBrainsThatAreDeclaredInterleaved) {
     for (int link = 0; link < 2; ++link) connect(model, module, random() % kModules, 16);
   }
   // Within a brain a node has 9 peers, and its long links add a twelfth of a message each.
-  const std::vector<NodeLoad> loads = loads_of(model, equal_nodes(200));
-  EXPECT_THAT(loads, Each(Field(&NodeLoad::sent_per_tick, testing::Le(10))));
-  EXPECT_THAT(loads,
-              Each(Field(&NodeLoad::computes, SizeIs(testing::AllOf(testing::Ge(2), testing::Le(6))))));
+  for (const Fill fill : {Fill::kEven, Fill::kFitted}) {
+    for (const NodeLoad& load : loads_of(model, equal_nodes(200), 2, fill)) {
+      EXPECT_LE(load.sent_per_tick, 10);
+      ASSERT_NEAR(load.computes.size(), 4, fill == Fill::kEven ? 0 : 1);
+      for (const ModuleId module : load.computes) EXPECT_EQ(module % kBrains, load.computes[0] % kBrains);
+    }
+  }
 }
 
 TEST(Placement, UsesFewerNodesForTightLinksOnlyWhileTheyHaveRoom) {
   const auto nodes_used = [](NeuronId size, unsigned delay) {
-    Model model = busy_brain(size);
-    for (Projection& projection : model.projections) projection.min_delay = projection.max_delay = delay;
-    return std::ranges::count_if(loads_of(model, equal_nodes(40)),
+    return std::ranges::count_if(loads_of(with_delays(busy_brain(size), delay), equal_nodes(40)),
                                  [](const NodeLoad& load) { return !load.computes.empty(); });
   };
   EXPECT_EQ(nodes_used(100'000, 10), 40);
   EXPECT_LE(nodes_used(100'000, 2), 20);
   EXPECT_EQ(nodes_used(16'000'000, 2), 40);
+}
+
+TEST(Placement, FewerNodesForTightLinksAreFasterThanAll) {
+  const Model model = with_delays(busy_brain(), 2);
+  const std::vector<NodeSpec> nodes = equal_nodes(40);
+  const auto share = [&](Fill fill) {
+    return assess(model, Wiring(model), nodes, plan_of(model, nodes, 2, fill), 2, 1.6).share();
+  };
+  EXPECT_LT(share(Fill::kFitted), 0.95 * share(Fill::kEven));
 }
 
 TEST(Placement, FollowsPins) {
@@ -268,6 +302,13 @@ TEST(Members, ShareNoModuleIfTheyNeedNot) {
   model.modules[0].nodes = {"n0", "n1"};
   model.modules[1].nodes = {"n2", "n3"};
   EXPECT_THAT(plan_of(model, equal_nodes(5)).members, testing::UnorderedElementsAre(0, 2, 4));
+}
+
+TEST(Members, ShareNoModuleWithTheHoldersThatOnlyStore) {
+  for (const unsigned count : {8, 9, 10, 11, 12}) {
+    const Plan plan = plan_of(equal_modules(count), equal_nodes(count), 1, Fill::kEven);
+    for (const Homes& homes : plan.homes) EXPECT_THAT(homes, testing::Not(testing::IsSubsetOf(plan.members)));
+  }
 }
 
 TEST(Members, AreOnTheLeastLoadedNodes) {
