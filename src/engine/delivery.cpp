@@ -32,8 +32,11 @@ Delivery::Delivery(const ModuleSpec& module, const Layout& layout) : layout_(lay
 }
 
 bool Delivery::has_lag(NeuronRange slots, Tick lag) const {
-  return std::ranges::any_of(
-      runs_, [&](const LagRun& run) { return run.lag == lag && !is_empty(overlap(run.slots, slots)); });
+  if (is_empty(slots)) return false;
+  // Runs adjoin, and have the two lags in turn.
+  const LagRun& first =
+      *std::ranges::partition_point(runs_, [&](const LagRun& run) { return run.slots.last <= slots.first; });
+  return first.lag == lag || slots.last > first.slots.last;
 }
 
 void Delivery::add(const Bundle& bundle, History& history, Tick reach) {
