@@ -81,7 +81,7 @@ HWY_INLINE Mask step_calm(CondExp /*cell*/, Neurons& n, const Drift& d, const Te
 template <class Terms>
 HWY_INLINE Mask step_calm(Adaptive /*cell*/, Neurons& n, const Drift& d, const Terms& term) {
   const Floats v = n.moving;
-  const Floats octaves = term(Term::kSharpness) * splat(1.44269504F);
+  const Floats octaves = term(Term::kSharpness) * splat(std::numbers::log2e_v<float>);
   const Floats widths = d.change * term(Term::kSharpness);
   const Floats growth =
       power_of_two((d.mean - term(Term::kOnset)) * octaves) *

@@ -7,6 +7,8 @@
 #define MYELIN_ENGINE_CELL_EQUATIONS_INL_H
 #endif
 
+#include <numbers>
+
 #include "engine/cells.h"
 #include "engine/simd-inl.h"
 
@@ -140,8 +142,8 @@ template <class Terms>
 HWY_INLINE Rise adaptive_rise(Floats v, Floats adaptation, const Membrane& membrane, Floats gain,
                               const Terms& term) {
   const Floats sharpness = term(Term::kSharpness);
-  const Floats upswing =
-      term(Term::kUpswing) * power_of_two((v - term(Term::kOnset)) * sharpness * splat(1.44269504F));
+  const Floats upswing = term(Term::kUpswing) * power_of_two((v - term(Term::kOnset)) * sharpness *
+                                                             splat(std::numbers::log2e_v<float>));
   const Floats step = (membrane.source - membrane.conductance * v + upswing - adaptation) * gain;
   const Floats x = (membrane.conductance - upswing * sharpness) * gain;
   // Growth feeds on itself, and comes to about -log(1 + x) / x of the Euler step.

@@ -46,6 +46,12 @@ class TermWriter {
   CellGroup& group_;
 };
 
+// The share of a decaying value that a tick leaves.
+double tick_decay(double tau) { return exp(-1 / tau); }
+
+// The mean over a tick of a value that decays from 1, over the capacitance.
+double tick_effect(double tau, double cm) { return exp_slope(-1 / tau) / cm; }
+
 // What a synaptic current of 1 nA at the start of a tick adds to `v` by its end.
 double effect_of_current(double tau_syn, double tau_m, double cm) {
   const double slower = std::max(tau_syn, tau_m);
@@ -63,14 +69,13 @@ void set_reset(const TermWriter& terms) {
 }
 
 void set_current_based(const TermWriter& terms, Cell cell) {
-  const auto decay = [](double tau) { return exp(-1 / tau); };
   set_reset(terms);
   terms.above_rest(Term::kThreshold, "v_thresh");
-  terms.set(Term::kLeak, decay, "tau_m");
-  terms.set(Term::kGain, [](double tau, double cm) { return exp_slope(-1 / tau) / cm; }, "tau_m", "cm");
+  terms.set(Term::kLeak, tick_decay, "tau_m");
+  terms.set(Term::kGain, tick_effect, "tau_m", "cm");
   if (cell == Cell::kIfCurrDelta) return;
-  terms.set(Term::kDecayE, decay, "tau_syn_E");
-  terms.set(Term::kDecayI, decay, "tau_syn_I");
+  terms.set(Term::kDecayE, tick_decay, "tau_syn_E");
+  terms.set(Term::kDecayI, tick_decay, "tau_syn_I");
   terms.set(Term::kEffectE, effect_of_current, "tau_syn_E", "tau_m", "cm");
   terms.set(Term::kEffectI, effect_of_current, "tau_syn_I", "tau_m", "cm");
 }
@@ -79,18 +84,16 @@ void set_current_based(const TermWriter& terms, Cell cell) {
 double most_calm(double tau_e, double tau_i) { return std::clamp(2 * std::min(tau_e, tau_i), 0.25, 1.0); }
 
 void set_whole_tick(const TermWriter& terms) {
-  const auto decay = [](double tau) { return exp(-1 / tau); };
-  const auto effect = [](double tau, double cm) { return exp_slope(-1 / tau) / cm; };
   const auto early = [](double tau) {
     return tau > 1e3 ? 1 / (12 * tau) : 0.5 - tau + tau / exp_slope(1 / tau);
   };
   const auto inverse = [](double value) { return 1 / value; };
   terms.set(Term::kTickLeak, inverse, "tau_m");
   terms.set(Term::kTickGain, inverse, "cm");
-  terms.set(Term::kTickDecayE, decay, "tau_syn_E");
-  terms.set(Term::kTickDecayI, decay, "tau_syn_I");
-  terms.set(Term::kTickEffectE, effect, "tau_syn_E", "cm");
-  terms.set(Term::kTickEffectI, effect, "tau_syn_I", "cm");
+  terms.set(Term::kTickDecayE, tick_decay, "tau_syn_E");
+  terms.set(Term::kTickDecayI, tick_decay, "tau_syn_I");
+  terms.set(Term::kTickEffectE, tick_effect, "tau_syn_E", "cm");
+  terms.set(Term::kTickEffectI, tick_effect, "tau_syn_I", "cm");
   terms.set(Term::kEarlyE, early, "tau_syn_E");
   terms.set(Term::kEarlyI, early, "tau_syn_I");
   terms.set(Term::kMostCalm, most_calm, "tau_syn_E", "tau_syn_I");
@@ -175,7 +178,7 @@ CellState::CellState(const ModuleSpec& module, const Layout& layout)
       values_(arrays_ * stride_) {}
 
 float CellGroup::potential(const CellState& state, std::uint32_t slot) const {
-  const float v = state.array(0)[slot];
+  const float v = state.v()[slot];
   const bool held = std::bit_cast<std::int32_t>(v) > kHeld && cell != Cell::kIzhikevich;
   return (held ? *terms[Term::kReset].at(slot) : v) + *terms[Term::kRest].at(slot);
 }

@@ -22,10 +22,12 @@ class CellState {
 
   // Above v_rest, except in Izhikevich cells.
   float* v() { return array(0); }
+  const float* v() const { return array(0); }
   // Currents or conductances, as sizes. In cells without synaptic dynamics, the input of this tick.
   float* input(bool inhibitory) { return array(inhibitory ? 2 : 1); }
   // `u` or `w`, if any of the module's cells has one.
   float* adaptation() { return array(3); }
+  const float* adaptation() const { return array(3); }
 
   std::size_t arrays() const { return arrays_; }
   float* array(std::size_t index) { return values_.data() + index * stride_; }
@@ -58,7 +60,7 @@ enum class Term : std::uint8_t {
   kOnset,      // of the exponential current: v_thresh,
   kSharpness,  // 1 / delta_T,
   kUpswing,    // and its size at v_thresh
-  // Conductance cells again, for a whole tick in one step.
+  // Conductance cells again, for a whole tick in one step. Substeps gather only the terms above these.
   kTickLeak,  // 1 / tau_m
   kTickGain,
   kTickDecayE,

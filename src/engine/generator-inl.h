@@ -34,11 +34,6 @@ class Generator {
     }
   }
 
-  // From word `first` on, which is a multiple of the width.
-  HWY_INLINE Words words(std::uint32_t first, std::uint32_t sequence) const {
-    return rounds((base_ + only<0>(first / 4)) ^ keys_[0] ^ only<1>(sequence));
-  }
-
   // Writes at least `count` words from word `first` on, and at most a vector more.
   HWY_INLINE void fill(std::uint32_t first, std::uint32_t sequence, std::uint32_t* words,
                        std::size_t count) const {
@@ -126,10 +121,6 @@ class Generator {
 class Generator {
  public:
   Generator(const Key& key, const Quad& base) : key_(key), base_(base) {}
-
-  Words words(std::uint32_t first, std::uint32_t sequence) const {
-    return hn::LoadU(kWord, quad(first, sequence).data() + first % 4);
-  }
 
   void fill(std::uint32_t first, std::uint32_t sequence, std::uint32_t* words, std::size_t count) const {
     for (std::size_t done = 0; done < count; done += 4) {

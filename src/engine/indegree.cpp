@@ -4,7 +4,6 @@
 #include "engine/indegree.h"
 
 #include <bit>
-#include <cmath>
 #include <numeric>
 
 #include "engine/store_synapses.h"
@@ -39,8 +38,7 @@ class Bins {
 
   void allocate() {
     std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
-    // A source passes this bound less than once in 10^25 times.
-    const auto largest = static_cast<std::uint64_t>(mean_degree_ + 12 * std::sqrt(mean_degree_) + 30);
+    const auto largest = static_cast<std::uint64_t>(sure_bound(mean_degree_));
     make_room(bundle_, starts_.back(), std::min(largest, starts_.back()));
   }
 

@@ -40,6 +40,39 @@ Quad aes_round(const Quad& state, const Quad& key, bool last) {
   return next;
 }
 
+// A key's first sequence, read in order.
+class RandomStream {
+ public:
+  explicit RandomStream(const Key& key) : key_(key) {}
+
+  // Never 0 or 1.
+  double uniform() { return (word() + 0.5) * 0x1p-32; }
+
+  // Marsaglia's polar method.
+  double normal() {
+    while (true) {
+      const double x = 2 * uniform() - 1;
+      const double y = 2 * uniform() - 1;
+      const double square = x * x + y * y;
+      if (square < 1) return x * std::sqrt(-2 * log(square) / square);
+    }
+  }
+
+ private:
+  std::uint32_t word() {
+    if (used_ == words_.size()) {
+      fill_random(key_, {0, refills_++, 0, 0}, words_.data(), words_.size());
+      used_ = 0;
+    }
+    return words_[used_++];
+  }
+
+  const Key& key_;
+  std::uint32_t refills_ = 0;
+  std::array<std::uint32_t, 64> words_;
+  std::size_t used_ = words_.size();
+};
+
 }  // namespace
 
 Key::Key(const Quad& key) {
@@ -64,20 +97,7 @@ Quad Key::draw(const Quad& counter) const {
   return state;
 }
 
-void RandomStream::refill() {
-  fill_random(key_, {0, refills_++, sequence_, 0}, words_.data(), words_.size());
-  used_ = 0;
-}
-
-double RandomStream::normal() {
-  // Marsaglia's polar method.
-  while (true) {
-    const double x = 2 * uniform() - 1;
-    const double y = 2 * uniform() - 1;
-    const double square = x * x + y * y;
-    if (square < 1) return x * std::sqrt(-2 * log(square) / square);
-  }
-}
+double sure_bound(double mean) { return mean + 12 * std::sqrt(mean) + 30; }
 
 double log_deviation(const Distribution& lognormal) {
   const double ratio = std::min(std::abs(lognormal.b / lognormal.a), 1e100);
@@ -87,7 +107,7 @@ double log_deviation(const Distribution& lognormal) {
 std::vector<double> draw_values(const Distribution& distribution, const Key& key, std::size_t count) {
   const auto [kind, a, b] = distribution;
   const double spread = kind == Kind::kLognormal ? log_deviation(distribution) : 0;
-  RandomStream stream(key, 0);
+  RandomStream stream(key);
   std::vector<double> values(count, a);
   for (double& value : values) {
     if (kind == Kind::kUniform) value += (b - a) * stream.uniform();

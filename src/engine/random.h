@@ -63,32 +63,8 @@ inline std::uint32_t choose(std::uint32_t& word, std::uint32_t count) {
   return static_cast<std::uint32_t>(product >> 32U);
 }
 
-// One of a key's sequences, read in order.
-class RandomStream {
- public:
-  RandomStream(const Key& key, std::uint32_t sequence) : key_(key), sequence_(sequence) {}
-
-  std::uint32_t word() {
-    if (used_ == words_.size()) refill();
-    return words_[used_++];
-  }
-  std::uint32_t below(std::uint32_t count) {
-    std::uint32_t drawn = word();
-    return choose(drawn, count);
-  }
-  // Never 0 or 1.
-  double uniform() { return (word() + 0.5) * 0x1p-32; }
-  double normal();
-
- private:
-  void refill();
-
-  const Key& key_;
-  std::uint32_t sequence_;
-  std::uint32_t refills_ = 0;
-  std::array<std::uint32_t, 64> words_;
-  std::size_t used_ = words_.size();
-};
+// A count of independent draws with this mean passes the result less than once in 10^25 times.
+double sure_bound(double mean);
 
 // The standard deviation of a lognormal variable's logarithm.
 double log_deviation(const Distribution& lognormal);

@@ -42,7 +42,7 @@ void Readout::read(const CellState& state, TickOutput& output) {
   for (const Sampled& sampled : sampled_) {
     for (std::uint32_t slot = sampled.slots.first; slot < sampled.slots.last; ++slot) {
       output.probes.push_back(sampled.potential ? sampled.group->potential(state, slot)
-                                                : state.array(3)[slot]);
+                                                : state.adaptation()[slot]);
     }
   }
 }

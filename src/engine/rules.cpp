@@ -17,10 +17,10 @@ namespace {
 // uniform choice of target and delay for every synapse.
 void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double work, Bundle& bundle,
               Parallel& parallel) {
-  // A tuft passes this bound less than once in 10^25 times, and the table checks that none does.
   const double degree = std::ranges::max(degrees);
   const double mean = degree / bundle.rows_per_source * bundle.strip_share();
-  const auto largest = static_cast<std::uint32_t>(std::min(mean + 12 * std::sqrt(mean) + 30, degree));
+  // The table checks that no tuft is larger.
+  const auto largest = static_cast<std::uint32_t>(std::min(sure_bound(mean), degree));
   bundle.tufts = TuftTable(bundle.rows(), bundle.strips, largest);
   for_each_part(degrees.size(), work, parallel, [&](NeuronRange part) {
     std::vector<std::uint32_t> sizes(bundle.tufts_per_source());

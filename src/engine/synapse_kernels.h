@@ -1,7 +1,7 @@
 // The inner loops of delivery.
 #pragma once
 
-#include "engine/bundle.h"
+#include "engine/located_rows.h"
 
 namespace myelin::engine {
 
