@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace myelin {
 namespace {
@@ -55,6 +56,18 @@ double highest(const Distribution& distribution) {
   return distribution.kind == Kind::kUniform ? distribution.b : distribution.a;
 }
 
+// The values of two parameters where `lower` comes nearest to `upper`, or goes furthest past it.
+std::pair<double, double> worst_pair(const Population& population, const std::string& lower,
+                                     const std::string& upper) {
+  if (!population.listed.contains(lower) || !population.listed.contains(upper))
+    return {highest(population.params.at(lower)), population.params.at(upper).a};
+  const std::vector<double>& lowers = population.listed.at(lower);
+  const std::vector<double>& uppers = population.listed.at(upper);
+  const NeuronId worst = std::ranges::max(std::views::iota(NeuronId{0}, population.neurons.size()), {},
+                                          [&](NeuronId neuron) { return lowers[neuron] - uppers[neuron]; });
+  return {lowers[worst], uppers[worst]};
+}
+
 }  // namespace
 
 const std::vector<CellSpec>& cell_specs() {
@@ -88,16 +101,15 @@ std::optional<std::string> distribution_fault(const Distribution& distribution, 
 }
 
 std::optional<std::string> parameter_conflict(const Population& population) {
-  const auto& params = population.params;
-  if (!params.contains("v_reset")) return std::nullopt;
+  if (!population.params.contains("v_reset")) return std::nullopt;
   // An adaptive cell may reset above v_thresh, which is how it bursts.
   const bool adaptive = population.cell == Cell::kEifCondExp;
   const std::string firing = adaptive ? "v_spike" : "v_thresh";
-  const double level = params.at(firing).a;
-  if (const double reset = highest(params.at("v_reset")); reset >= level) {
+  if (const auto [reset, level] = worst_pair(population, "v_reset", firing); reset >= level) {
     return fmt::format("v_reset ({}) must be below {} ({})", reset, firing, level);
   }
-  if (const double threshold = highest(params.at("v_thresh")); adaptive && threshold > level) {
+  if (!adaptive) return std::nullopt;
+  if (const auto [threshold, level] = worst_pair(population, "v_thresh", firing); threshold > level) {
     return fmt::format("v_thresh ({}) must not be above v_spike ({})", threshold, level);
   }
   return std::nullopt;

@@ -32,7 +32,6 @@ void check_population(const Population& population) {
     MYELIN_WELL_FORMED(given != population.params.end());
     check_distribution(given->second, param.bounds);
   }
-  MYELIN_WELL_FORMED(!parameter_conflict(population));
   for (const auto& [variable, distribution] : population.initial) {
     MYELIN_WELL_FORMED(has_variable(population.cell, variable));
     check_distribution(distribution, limits::kVoltage);
@@ -44,6 +43,7 @@ void check_population(const Population& population) {
     MYELIN_WELL_FORMED(given.at(name).kind == Distribution::Kind::kUniform);
     MYELIN_WELL_FORMED(std::ranges::all_of(values, [&](double value) { return range.hold(value); }));
   }
+  MYELIN_WELL_FORMED(!parameter_conflict(population));
   check_spike_ticks(population);
 }
 
@@ -107,6 +107,7 @@ void check_projection(const Model& model, const Projection& projection) {
   MYELIN_WELL_FORMED(projection.rule != Rule::kOneToOne || projection.from.size() == projection.to.size());
   MYELIN_WELL_FORMED(projection.rule == Rule::kFixedTotal || projection.count <= limits::kDegree);
   MYELIN_WELL_FORMED(projection.synapses() <= limits::kSynapses);
+  MYELIN_WELL_FORMED(projection.synapses() / projection.from.size() <= limits::kSynapsesOfASource);
   MYELIN_WELL_FORMED(projection.min_delay >= 1 && projection.min_delay <= projection.max_delay);
   check_distribution(projection.weight, limits::kAmplitude);
   check_list(projection);

@@ -20,11 +20,13 @@ Cell read_cell(const Field& field) {
 
 // A distribution, or { values = [...] }.
 Distribution read_neuron_values(const Field& field, limits::Bounds bounds, Population& population) {
-  if (!field.is_table() || !field.find("values")) return read_distribution(field, bounds);
+  if (field.is_array()) field.must_be("a number, or { values = [...] } with one for each neuron");
+  if (!field.is_table()) return read_distribution(field, bounds);
+  const Field list = field.choice({"uniform", "normal", "lognormal", "values"}, "distribution");
+  if (list.label() != "values") return read_distribution(field, bounds);
   const NeuronId size = population.neurons.size();
   const std::string shape = fmt::format("an array of {}, with a number for each neuron", size);
   std::vector<double>& values = population.listed[std::string(field.label())];
-  const Field list = field.choice({"values", "uniform", "normal", "lognormal"}, "distribution");
   for (const Field& value : list.called(field.label()).items(shape, size)) {
     values.push_back(value.called(field.label()).number(bounds));
   }

@@ -70,6 +70,8 @@ void read_drawn(const Field& table, Projection& projection) {
   }
   if (projection.synapses() > limits::kSynapses)
     connect.fail(past_limit(limits::kSynapses, "synapses in a projection"));
+  if (projection.synapses() / projection.from.size() > limits::kSynapsesOfASource)
+    connect.fail(past_limit(limits::kSynapsesOfASource, "synapses for each source"));
   projection.weight = read_distribution(table.at("weight"), limits::kAmplitude);
   read_delays(table.at("delay"), projection);
 }

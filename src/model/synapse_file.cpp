@@ -289,8 +289,8 @@ SynapseList read_synapse_file(std::istream& in, const std::string& name, const L
   Piece first = next_piece(in, rest);
   if (first.text.substr(0, 4).find('\0') != std::string::npos) rows.fail(kNotUtf8);
   if (first.text.starts_with("\xEF\xBB\xBF")) first.text.erase(0, 3);
-  // The header's names hold none of these, so whichever comes first separates them.
-  const std::size_t separator = first.text.find_first_of(",;\t");
+  // The header's names hold none of these, so whichever comes first after any blanks separates them.
+  const std::size_t separator = first.text.find_first_of(",;\t", first.text.find_first_not_of(" \t\r\n"));
   const char delimiter = separator == std::string::npos ? ',' : first.text[separator];
   if (!in.bad()) parse(first, delimiter, rows);
   while (in && !rows.header_read()) parse(next_piece(in, rest), delimiter, rows);

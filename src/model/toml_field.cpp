@@ -47,17 +47,18 @@ std::string_view after_key_part(std::string_view text) {
   return text;
 }
 
-// toml++ limits the nesting of values but not of keys, and recurses once for each part of one.
+// toml++ limits the nesting of values but not of keys, and recurses once for each part of one. Only the
+// = or ] after them tells the last parts of a key from a comment or text that has many dots.
 void check_key_depth(std::string_view text, const std::filesystem::path& file) {
   for (std::size_t dot = text.find('.'); dot != std::string_view::npos; dot = text.find('.', dot + 1)) {
+    std::string_view rest = text.substr(dot);
     std::size_t parts = 1;
-    for (std::string_view rest = text.substr(dot); rest.starts_with('.');
-         rest = after_key_part(rest.substr(1))) {
-      if (++parts <= limits::kKeyParts) continue;
-      throw InputError(fmt::format("{}:{}: {}", file.string(),
-                                   1 + std::ranges::count(text.substr(0, dot), '\n'),
-                                   past_limit(limits::kKeyParts, "parts in a dotted key")));
-    }
+    for (; parts <= limits::kKeyParts && rest.starts_with('.'); ++parts)
+      rest = after_key_part(rest.substr(1));
+    if (parts <= limits::kKeyParts || !(rest.starts_with('=') || rest.starts_with(']'))) continue;
+    throw InputError(fmt::format("{}:{}: {}", file.string(),
+                                 1 + std::ranges::count(text.substr(0, dot), '\n'),
+                                 past_limit(limits::kKeyParts, "parts in a dotted key")));
   }
 }
 

@@ -26,6 +26,7 @@ class Field {
   [[noreturn]] void must_be(std::string_view wanted) const;
 
   bool is_table() const { return node_->is_table(); }
+  bool is_array() const { return node_->is_array(); }
   bool is_text() const { return node_->is_string(); }
 
   bool boolean() const;

@@ -39,6 +39,11 @@ TEST(CheckDecoded, RefusesEachBrokenPromise) {
       [](Model& m) { m.projections[0].to = {0, {{0, 4}}}; },
       [](Model& m) { m.projections[0].rule = Rule::kOneToOne; },
       [](Model& m) { m.projections[0].count = UINT64_MAX; },
+      [](Model& m) {
+        m.projections[0].from.ranges = {{8, 9}};
+        m.projections[0].rule = Rule::kFixedTotal;
+        m.projections[0].count = 5'000'000'000;
+      },
       [](Model& m) { m.projections[0].min_delay = 0; },
       [](Model& m) { m.projections[0].weight.b = NAN; },
       [](Model& m) { m.projections[0].list = m.projections[1].list; },

@@ -48,6 +48,21 @@ TEST(Load, ReadsAValueForEachNeuron) {
   EXPECT_THAT(noise.params.at("rate"), FieldsAre(Kind::kUniform, 1, 9.5));
 }
 
+TEST(Load, ComparesListedResetsAndThresholdsNeuronByNeuron) {
+  const auto model_of = [](const std::string& cell, const std::string& params) {
+    return "[[module]]\nname = 'm'\n[[module.population]]\nname = 'p'\nsize = 3\ncell = '" + cell +
+           "'\nparams = {v_thresh = {values = [-50, -30, -60]}, " + params + "}";
+  };
+  const std::string adaptive = "EIF_cond_exp_isfa_ista";
+  EXPECT_NO_THROW(
+      check_decoded(parse_model(model_of("IF_curr_exp", "v_reset = {values = [-65, -45, -61]}"))));
+  EXPECT_NO_THROW(check_decoded(parse_model(model_of(adaptive, "v_spike = {values = [-40, -30, -55]}"))));
+  EXPECT_EQ(refusal_of(model_of("IF_curr_exp", "v_reset = {values = [-65, -45, -60]}")),
+            "model.toml:7: v_reset (-60) must be below v_thresh (-60)");
+  EXPECT_EQ(refusal_of(model_of(adaptive, "v_spike = {values = [-40, -31, -55]}")),
+            "model.toml:7: v_thresh (-30) must not be above v_spike (-31)");
+}
+
 TEST(Load, FillsInTheDefaultsOfPyNN) {
   using Values = std::map<std::string, double>;
   Values values = {{"cm", 1},         {"tau_m", 20},       {"v_rest", -65}, {"v_reset", -65},

@@ -53,6 +53,12 @@ TEST(Refusal, TheDeepestNestingThatParsesFitsTheStack) {
 TEST(Refusal, ManyDotsAreNoDeepKey) {
   const std::string dots = "# " + repeated(".", 100) + "\nx = [" + repeated("0.5,", 100) + "]";
   EXPECT_THAT(refusal_of(dots), HasSubstr(R"(unknown key "x")"));
+  for (const char* part : {"-.", "x.", "1. "})
+    EXPECT_EQ(refusal_of(std::string(kExample) + "# " + repeated(part, 100) + "\n"), "accepted") << part;
+}
+
+TEST(Refusal, AKeyOfOnePartTooMany) {
+  EXPECT_THAT(refusal_of(repeated("a.", limits::kKeyParts) + "a = 1"), HasSubstr("16 parts in a dotted key"));
 }
 
 TEST(Refusal, UnknownNamesGetASuggestion) {
@@ -64,6 +70,7 @@ TEST(Refusal, UnknownNamesGetASuggestion) {
       {"IF_curr_exp", "HodgkinHuxley", "the choices are IF_curr_exp, IF_curr_delta"},
       {"cm = 0.25", "tau_syn_e = 2", R"(did you mean "tau_syn_E"?)"},
       {"u = -13", "w = 0", R"(unknown Izhikevich variable "w")"},
+      {"uniform = [0.0, 0.1]", "value = [0.1]", R"(did you mean "values"?)"},
       {"lognormal", "gamma", R"(unknown distribution "gamma")"},
       {"uniform = [2, 5]", "normal = [5, 1]", R"(unknown delay distribution "normal")"},
       {"fixed_outdegree", "fixed_out_degree", R"(did you mean "fixed_outdegree"?)"},
@@ -84,6 +91,7 @@ TEST(Refusal, WrongTypesAndShapes) {
       {"false", "0", "record must be true or false, not 0"},
       {"name = \"noise\"", "name = 3", "name must be text"},
       {"{ rate = 20.0 }", "20.0", "params must be a table"},
+      {"20.0", "[1, 2, 3, 4]", "rate must be a number, or { values = [...] }"},
       {"[[probe]]", "[probe]", "[[double brackets]]"},
       {"[0.0, 0.1]", "[0.1]", "uniform must be [lo, hi], not an array of 1"},
       {"[0.0, 0.1]", "[0, 1], normal = [0, 1]", "exactly one of"},
@@ -193,6 +201,10 @@ TEST(Limits, OfOneTable) {
   expect_refused({{"size = 64", "size = 16777216", "past the limit of 16777216 neurons"}});
   EXPECT_THAT(refusal_with("[[projection]]\nfrom = 'v1'\nto = 'v1'\nconnect = 'all_to_all'"),
               HasSubstr("synapses in a projection"));
+  for (const std::string rule : {"fixed_total = 5e9", "fixed_indegree = 300"}) {
+    EXPECT_THAT(refusal_with("[[projection]]\nfrom = 'v1.exc[0:1]'\nto = 'v1'\nconnect = {" + rule + "}"),
+                HasSubstr("4000000000 synapses for each source"));
+  }
   EXPECT_THAT(refusal_with("[[probe]]\nof = 'v1.exc[0:16385]'\nvariable = 'v'"),
               HasSubstr("16384 probed values"));
   EXPECT_THAT(refusal_with("[[sensor]]\nname = 's'\nto = 'v1'\nchannels = 4096"),

@@ -36,6 +36,8 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            "\"source\",\"target\",\"weight\",\"delay\"\n\"0\",\" 19\",\"0.5\",\"2\"\n9,0,-1.25,255\n",
            "source;target;weight;delay\n0;19;0.5;2\n9;0;-1.25;255\n",
            "source\ttarget\tweight\tdelay\n0\t19\t0.5\t2\n9\t0\t-1.25\t255\n",
+           "\t\n\tsource,\ttarget,\tweight,\tdelay\n\t0,\t19,\t0.5,\t2\n\t9,\t0,\t-1.25,\t255\n",
+           "\tsource\ttarget\tweight\tdelay\n0\t0\t19\t0.5\t2\n1\t9\t0\t-1.25\t255\n",
            "# source,target,weight,delay\n0.0e+00,1.9e+01,5.0e-01,2.0e+00\n9.0,0.0,-1.25,255.0\n",
            ",source,target,weight,delay,note\n0,0,19,0.5,2,\"a, b\nc\"\n1,9,0,-1.25,255,\n",
        }) {
