@@ -21,8 +21,14 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -ffp-
 if(MYELIN_SANITIZE)
   add_compile_options(-fsanitize=${MYELIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${MYELIN_SANITIZE})
-  # As two shared libraries, these cannot both write their reports to a file.
-  string(APPEND CMAKE_EXE_LINKER_FLAGS " -static-libasan -static-libubsan")
+  if(MYELIN_SANITIZE STREQUAL thread)
+    # Clang 19's runtime is several times faster than GCC 12's. But Clang must not compile: it leaves loads
+    # and stores of over 16 bytes unchecked, which are most of the engine's.
+    string(REPLACE <CMAKE_CXX_COMPILER> clang++-19 CMAKE_CXX_LINK_EXECUTABLE "${CMAKE_CXX_LINK_EXECUTABLE}")
+  else()
+    # As two shared libraries, these cannot both write their reports to a file.
+    string(APPEND CMAKE_EXE_LINKER_FLAGS " -static-libasan -static-libubsan")
+  endif()
 endif()
 
 find_package(PkgConfig REQUIRED)
