@@ -18,10 +18,27 @@ rm -rf "$reports"
 mkdir "$reports"
 export {ASAN,UBSAN,TSAN}_OPTIONS="log_path=$reports/report:print_stacktrace=1"
 
+run_pytest() {
+  MYELIN=$build/myelin env --default-signal=INT,HUP .venv/bin/pytest --timeout $((600 * slowdown)) "$@"
+}
+
+# fault_tests_on_slow_clock DIVISOR OPTION...
+fault_tests_on_slow_clock() {
+  MYELIN_CLOCK_DIVISOR=$1 LD_PRELOAD=$build/tests/libslow_clock.so run_pytest tests/faults "${@:2}"
+}
+
 status=0
 ctest --test-dir "$build" --parallel "$jobs" --timeout 3000 --output-on-failure || status=1
-MYELIN=$build/myelin MYELIN_SLOWDOWN=$slowdown env --default-signal=INT,HUP \
-  .venv/bin/pytest --numprocesses $(((jobs + 7) / 8)) --timeout $((600 * slowdown)) tests/system tests/faults || status=1
+if [[ $1 == address ]]; then
+  MYELIN_SLOWDOWN=$slowdown run_pytest --numprocesses $(((jobs + 7) / 8)) tests/system tests/faults || status=1
+else
+  MYELIN_SLOWDOWN=$slowdown run_pytest --numprocesses $(((jobs + 3) / 4)) --dist worksteal tests/system || status=1
+  # This one test takes nearly as long as all the others, so it runs beside them.
+  fault_tests_on_slow_clock 16 -m whole_brain >"$build/whole-brain.log" &
+  fault_tests_on_slow_clock 6 -m 'not whole_brain' --numprocesses $(((jobs + 2) / 3)) --dist worksteal || status=1
+  wait $! || status=1
+  cat "$build/whole-brain.log"
+fi
 if [[ -n $(ls "$reports") ]]; then
   tail --verbose --lines +1 "$reports"/*
   status=1

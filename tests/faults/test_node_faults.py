@@ -146,7 +146,9 @@ def test_machines_are_lost_for_good_until_two_are_left(launch, copies):
     rig.finish(without=lost)
 
 
-@pytest.mark.parametrize(("copies", "whole_brain"), [(1, False), (2, False), (2, True)])
+@pytest.mark.parametrize(
+    ("copies", "whole_brain"), [(1, False), (2, False), pytest.param(2, True, marks=pytest.mark.whole_brain)]
+)
 def test_overlapping_faults(launch, copies, whole_brain):
     rig = launch("cluster", 5, copies, whole_brain)
     draw = random.Random(copies + 2 * whole_brain)
