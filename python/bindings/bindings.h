@@ -45,7 +45,6 @@ auto without_gil(const Call& call) {
 }
 
 inline Nanos to_nanos(double seconds) { return static_cast<Nanos>(seconds * kSecond); }
-inline double to_seconds(Nanos nanos) { return static_cast<double>(nanos) / kSecond; }
 
 // Hands the vector's memory to NumPy.
 template <class T>

@@ -2,6 +2,7 @@
 #include "client/connection.h"
 
 #include "bindings.h"
+#include "client/figures.h"
 
 namespace myelin::python {
 namespace {

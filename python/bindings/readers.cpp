@@ -6,6 +6,7 @@
 #include "client/run_status.h"
 #include "client/spike_reader.h"
 #include "client/value_reader.h"
+#include "client/figures.h"
 
 namespace myelin::python {
 namespace {
@@ -99,7 +100,7 @@ py::list next_inputs(const Closable<InputReader>& held) {
 
 template <auto describe>
 std::string json_of(const RunFolder& folder) {
-  return describe(folder).dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+  return json_text(describe(folder));
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "placement/feasibility.h"
 #include "rover/rover.h"
 #include "view/view_server.h"
+#include "base/text.h"
 
 namespace myelin {
 namespace {
@@ -132,7 +133,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   if (RunFolder::holds_run(options.out)) check_folder(options.out);
   Undo undo(options.out, existed);
   if (cluster.can_launch()) start_absent_nodes(cluster);
-  open_files(options.out)->replace(kModelCopy, Bytes(model_text.begin(), model_text.end()));
+  open_files(options.out)->replace(kModelCopy, bytes_of(model_text));
   const Tick end = setup.options.end;
   Supervisor supervisor(RunFolder::create(options.out, std::move(setup), manifest), Supervisor::Mode::kFound,
                         end);

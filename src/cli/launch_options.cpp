@@ -4,7 +4,6 @@
 
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
-#include <charconv>
 #include <cmath>
 
 #include "base/errors.h"
@@ -12,6 +11,7 @@
 #include "launch/survey.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"
+#include "cli/number_option.h"
 
 namespace myelin {
 namespace {
@@ -19,26 +19,14 @@ namespace {
 constexpr unsigned kMaxLocalNodes = 256;
 constexpr double kMaxMilliseconds = static_cast<double>(kMaxOptionTime) / kMillisecond;
 
-// CLI11 would read 010 as octal, and -1 as the greatest unsigned number.
-template <class Number>
-Number parse(const std::string& option, std::string_view text, Number least, Number most) {
-  Number value{};
-  const auto parsed = std::from_chars(text.begin(), text.end(), value);
-  if (parsed.ec == std::errc() && parsed.ptr == text.end() && value >= least && value <= most) return value;
-  throw InputError(fmt::format("{} must be a {} from {} to {}, not {}", option,
-                               std::is_integral_v<Number> ? "whole number" : "number", least, most,
-                               in_quotes(text)));
-}
-
-template <class Number, class Target>
-CLI::Option* add_number(CLI::App& command, const std::string& option, Target& target, Number least,
-                        Number most, const std::string& help) {
-  const auto store = [=, &target](const std::string& text) { target = parse(option, text, least, most); };
-  return command.add_option_function<std::string>(option, store, help)->type_name("N");
-}
-
 Nanos parse_milliseconds(const std::string& option, std::string_view text) {
-  return std::llround(parse(option, text, 0.0, kMaxMilliseconds) * kMillisecond);
+  return std::llround(number_within(option, text, 0.0, kMaxMilliseconds) * kMillisecond);
+}
+
+template <class Target>
+void add_milliseconds(CLI::App& command, const std::string& option, Target& target, const std::string& help) {
+  const auto store = [=, &target](const std::string& text) { target = parse_milliseconds(option, text); };
+  command.add_option_function<std::string>(option, store, help)->type_name("MS");
 }
 
 }  // namespace
@@ -88,13 +76,7 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   };
   command.add_option_function<std::string>("--pace", store_pace, "off: run as fast as possible")
       ->type_name("on|off");
-  const auto store_lead = [&options](const std::string& text) {
-    options.lead = parse_milliseconds("--lead", text);
-  };
-  command
-      .add_option_function<std::string>("--lead", store_lead,
-                                        "How far a module may be ahead of the clock (default: 8)")
-      ->type_name("MS");
+  add_milliseconds(command, "--lead", options.lead, "How far a module may be ahead of the clock (default: 8)");
   add_number(command, "--seed", options.seed, std::uint64_t{0}, UINT64_MAX, "Replaces the model's seed");
   command.add_flag("--rover", options.rover, "Connect the rover to sensor `range` and actuator `wheels`");
   command.add_flag("--view", options.view, "Show the run in the browser, at an address that is printed");
@@ -103,13 +85,7 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
 }
 
 void add_round_trip_option(CLI::App& command, MachineOptions& options) {
-  const auto store = [&options](const std::string& text) {
-    options.round_trip = parse_milliseconds("--round-trip", text);
-  };
-  command
-      .add_option_function<std::string>("--round-trip", store,
-                                        "Between nodes (default: measured, if a cluster's nodes are running)")
-      ->type_name("MS");
+  add_milliseconds(command, "--round-trip", options.round_trip, "Between nodes (default: measured, if a cluster's nodes are running)");
 }
 
 PlanOptions plan_options(const MachineOptions& options) {

@@ -9,6 +9,7 @@
 #include "client/run_folder.h"
 #include "launch/feeder.h"
 #include "launch/node_process.h"
+#include "client/key_file.h"
 
 namespace myelin {
 

@@ -3,26 +3,12 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <charconv>
-#include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "cli/number_option.h"
+#include "client/figures.h"
 
 namespace myelin {
-namespace {
-
-// CLI11's own conversion would read 010 as eight.
-void add_tick_option(CLI::App& command, const std::string& name, Tick& tick, const std::string& description) {
-  const auto parse = [&tick, name](const std::string& text) {
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), tick);
-    if (error != std::errc() || end != text.data() + text.size() || tick < 0) {
-      throw CLI::ValidationError(name, "a tick is a whole number from 0 up, not " + text);
-    }
-  };
-  command.add_option_function<std::string>(name, parse, description)->type_name("TICK");
-}
-
-}  // namespace
 
 CLI::App& add_reading_command(CLI::App& app, const std::string& name, const std::string& description,
                               std::function<void(const RunFolder&)> action) {
@@ -37,8 +23,8 @@ void add_selection_options(CLI::App& command, Selection& selection) {
   command.add_option("--module", selection.modules, "Only this module; may be repeated")
       ->type_name("NAME")
       ->allow_extra_args(false);
-  add_tick_option(command, "--from", selection.from, "The first tick");
-  add_tick_option(command, "--to", selection.to, "The tick to stop before");
+  add_number(command, "--from", selection.from, Tick{0}, kNoEnd, "The first tick")->type_name("TICK");
+  add_number(command, "--to", selection.to, Tick{0}, kNoEnd, "The tick to stop before")->type_name("TICK");
   command.add_flag("--follow", selection.follow, "Go on until the run ends");
 }
 
@@ -50,7 +36,7 @@ void check_selection(const Selection& selection, const Model& model) {
 }
 
 void print_json(const nlohmann::ordered_json& json) {
-  fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::ordered_json::error_handler_t::replace));
+  fmt::print("{}\n", json_text(json, 2));
 }
 
 }  // namespace myelin

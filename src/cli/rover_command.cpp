@@ -1,23 +1,18 @@
 #include "cli/rover_command.h"
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 
 #include "rover/drive.h"
+#include "launch/interrupts.h"
 
 namespace myelin {
-namespace {
-
-std::atomic<bool> interrupted;
-
-}  // namespace
 
 void add_rover_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("rover", "Drive the built-in rover in a run, as --rover does");
   const auto run = std::make_shared<std::filesystem::path>();
   command->add_option("RUN", *run, "The run's folder")->required();
   command->callback([run] {
-    for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = true; });
+    catch_interrupts();
     drive_rover(*run, interrupted);
   });
 }

@@ -45,7 +45,6 @@ class ClusterView {
   std::optional<Nanos> time(Nanos local) const;
   // The tick that this clock is in. Without one, as in an unpaced run, the next tick to be sealed or saved.
   Tick tick(Nanos local) const;
-  Nanos round_trip() const { return clock_.round_trip(); }
 
   // Keeps asking every node, and the leader for everyone's health.
   void survey(bool on);

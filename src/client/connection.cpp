@@ -33,8 +33,7 @@ std::optional<Receipt::Outcome> Receipt::result(Nanos timeout) const {
 }
 
 std::optional<ActuatorValue> ActuatorReader::next(Nanos timeout) {
-  session_->wait([&](Client&) { return stream_->ready() || stream_->finished(); }, timeout);
-  return session_->change([&](Client&) { return stream_->take(); });
+  return session_->take(*stream_, timeout);
 }
 
 bool ActuatorReader::finished() const {
@@ -80,21 +79,14 @@ bool Connection::wait_until_running(Nanos timeout) {
   return running;
 }
 
-Receipt Connection::offer(std::uint32_t sensor, msg::Offer offer, bool replayed) {
+Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float> values) {
+  const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
   const auto promise = std::make_shared<std::promise<std::optional<msg::Answer>>>();
   Receipt receipt;
   receipt.answer_ = promise->get_future();
   const auto keep = [promise](const std::optional<msg::Answer>& answer) { promise->set_value(answer); };
-  session_->change([&](Client& client) { client.sensor(sensor).offer(std::move(offer), keep, replayed); });
+  session_->change([&](Client& client) { client.sensor(index).offer({{tick, std::move(values)}}, keep); });
   return receipt;
-}
-
-Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float> values) {
-  return offer(index_by_name(setup().model.sensors, "sensor", sensor), {{tick, std::move(values)}}, false);
-}
-
-Receipt Connection::replay(std::uint32_t sensor, msg::Offer offer) {
-  return this->offer(sensor, std::move(offer), true);
 }
 
 ActuatorReader Connection::actuator(const std::string& name, Tick from) {

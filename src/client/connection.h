@@ -62,8 +62,6 @@ class Connection {
 
   // Never blocks. Throws InputError for an unknown sensor.
   Receipt send(const std::string& sensor, Tick tick, std::vector<float> values);
-  // For SensorMode::kReplay: what another run logged for a tick.
-  Receipt replay(std::uint32_t sensor, msg::Offer offer);
 
   // Each tick once, in order. Throws InputError for an unknown actuator.
   ActuatorReader actuator(const std::string& name, Tick from = msg::kFromNow);
@@ -84,8 +82,6 @@ class Connection {
   std::string connection_error(NodeId node);
 
  private:
-  Receipt offer(std::uint32_t sensor, msg::Offer offer, bool replayed);
-
   RunFolder folder_;
   std::shared_ptr<Session> session_;
 };

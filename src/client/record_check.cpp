@@ -57,7 +57,7 @@ Copies Checker::read_chunk(StreamId stream, std::int64_t from, std::int64_t to) 
   for (const auto& [node, reader] : readers) {
     std::vector<Digest>& hashes = copies[node];
     for (RecordStream& copy = *reader;;) {
-      session_.wait([&](Client&) { return copy.ready() || copy.finished(); });
+      session_.wait_for(copy, kNever);
       const auto piece = session_.change([&](Client&) { return copy.failed() ? std::nullopt : copy.take(); });
       if (!piece) break;
       // A piece that begins within a block repeats it.

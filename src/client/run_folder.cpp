@@ -1,15 +1,12 @@
 #include "client/run_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <array>
-#include <cstring>
-#include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/text.h"
+#include "client/figures.h"
+#include "client/key_file.h"
 
 namespace myelin {
 namespace {
@@ -20,12 +17,6 @@ using Json = nlohmann::ordered_json;
 constexpr int kFormatVersion = 1;
 constexpr const char* kManifest = "run.json";
 constexpr const char* kSetup = "setup";
-constexpr std::size_t kLeastKeyBytes = 16;
-constexpr std::size_t kMostKeyBytes = 65536;
-
-ByteView view_of(const std::string& text) {
-  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
-}
 
 std::string name_of(RunId id) { return fmt::format("{:016x}", id); }
 
@@ -78,7 +69,7 @@ void RunFolder::write_manifest(RunManifest manifest) {
                      {"key_file", manifest.key_file}, {"source", manifest.source},  {"ports", manifest.ports},
                      {"pids", manifest.pids},         {"options", manifest.options}};
   open_files(path_)->replace(kManifest,
-                             view_of(json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n"));
+                             bytes_of(json_text(json, 2) + "\n"));
   manifest_ = std::move(manifest);
 }
 
@@ -123,39 +114,6 @@ bool RunFolder::any_node_running() const {
     if (data_in_use(node_data(node))) return true;
   }
   return false;
-}
-
-Bytes read_key(const fs::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  Bytes key(kMostKeyBytes + 1);
-  stream.read(reinterpret_cast<char*>(key.data()), std::ssize(key));
-  if (!stream && !stream.eof()) {
-    throw InputError(
-        fmt::format("cannot read the key {}: {}", file.string(), std::generic_category().message(errno)));
-  }
-  key.resize(stream.gcount());
-  const bool too_long = key.size() > kMostKeyBytes;
-  while (!key.empty() && std::isspace(key.back())) key.pop_back();
-  if (too_long || key.size() < kLeastKeyBytes) {
-    throw InputError(
-        fmt::format("{}: a key has {} to {} bytes", file.string(), kLeastKeyBytes, kMostKeyBytes));
-  }
-  return key;
-}
-
-void write_new_key(const std::filesystem::path& file) {
-  std::array<std::uint8_t, 32> secret{};
-  MYELIN_CHECK(getentropy(secret.data(), secret.size()) == 0);
-  const std::string text = fmt::format("{:02x}\n", fmt::join(secret, ""));
-  const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  if (descriptor < 0)
-    throw InputError(fmt::format("cannot create {}: {}", file.string(), std::strerror(errno)));
-  const bool written =
-      write(descriptor, text.data(), text.size()) == std::ssize(text) && fsync(descriptor) == 0;
-  close(descriptor);
-  if (written) return;
-  std::filesystem::remove(file);
-  throw RunError("cannot write " + file.string());
 }
 
 }  // namespace myelin

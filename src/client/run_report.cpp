@@ -7,13 +7,12 @@
 #include "client/log_reader.h"
 #include "client/node_loads.h"
 #include "client/overrun_causes.h"
+#include "client/figures.h"
 
 namespace myelin {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-double seconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
 
 // An empty object if there is no such file.
 Json read_figures(const std::filesystem::path& file) {
@@ -89,8 +88,8 @@ Json run_report(const RunFolder& folder) {
   const Totals& totals = log.progress().totals;
   Json report = {{"ticks", log.progress().saved - setup.options.first_tick},
                  {"startup_s", read_figures(folder.path() / "startup.json")["startup_s"]},
-                 {"wall_s", seconds(totals.wall)},
-                 {"cpu_s", seconds(totals.usage.cpu)},
+                 {"wall_s", to_seconds(totals.wall)},
+                 {"cpu_s", to_seconds(totals.usage.cpu)},
                  {"spikes", totals.activity.spikes},
                  {"link_spikes", totals.activity.link_spikes},
                  {"synaptic_events", totals.activity.synaptic_events},

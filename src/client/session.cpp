@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "client/disk_host.h"
+#include "client/key_file.h"
 
 namespace myelin {
 namespace {

@@ -37,6 +37,15 @@ class Session final : Actor {
   // False if the time runs out before `done` holds.
   bool wait(const std::function<bool(Client&)>& done, Nanos timeout = kNever,
             Silence silence = Silence::kIsAnError);
+  // For a RecordStream or an ActuatorStream: whether its take() has something to give, or it has ended.
+  bool wait_for(const auto& stream, Nanos timeout, Silence silence = Silence::kIsAnError) {
+    return wait([&](Client&) { return stream.ready() || stream.finished(); }, timeout, silence);
+  }
+  // The next of such a stream. Nothing at its end, or if the time runs out. Throws RunError.
+  auto take(auto& stream, Nanos timeout, Silence silence = Silence::kIsAnError) {
+    wait_for(stream, timeout, silence);
+    return change([&](Client&) { return stream.take(); });
+  }
   // It runs after every event, and gets the local time. It returns the time by which it wants to run again:
   // the same one if it changed the client.
   using Hook = std::function<Nanos(Client&, Nanos)>;

@@ -21,7 +21,6 @@ StreamReader::StreamReader(const RunFolder& folder) : session_(std::make_shared<
   session_->wait([&](Client& client) {
     if (!client.cluster().known()) return false;
     progress_ = client.cluster().progress();
-    placement_ = client.cluster().placement();
     return true;
   });
 }
@@ -31,12 +30,11 @@ StreamReader::Handle StreamReader::open(RecordStream::Request request) {
 }
 
 bool StreamReader::wait(const Handle& stream, Nanos timeout) {
-  return session_->wait([&](Client&) { return stream->ready() || stream->finished(); }, timeout);
+  return session_->wait_for(*stream, timeout);
 }
 
 std::optional<Piece> StreamReader::next(const Handle& stream) {
-  wait(stream, kNever);
-  return session_->change([&](Client&) { return stream->take(); });
+  return session_->take(*stream, kNever);
 }
 
 }  // namespace myelin

@@ -24,9 +24,8 @@ class StreamReader {
   // Waits for the first word from the run. Throws RunError if no node of a cluster answers.
   explicit StreamReader(const RunFolder& folder);
 
-  // As they were when the reader was made.
+  // As it was when the reader was made.
   const Progress& progress() const { return progress_; }
-  const Placement& placement() const { return placement_; }
 
   using Handle = std::shared_ptr<RecordStream>;
   Handle open(RecordStream::Request request);
@@ -38,7 +37,6 @@ class StreamReader {
  private:
   std::shared_ptr<Session> session_;
   Progress progress_;
-  Placement placement_;
 };
 
 }  // namespace myelin

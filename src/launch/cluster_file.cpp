@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <regex>
 #include <sstream>
 
 #include "base/errors.h"
-#include "client/run_folder.h"
+#include "client/key_file.h"
 #include "model/toml_field.h"
 #include "model/wording.h"
+#include "base/text.h"
 
 namespace myelin {
 namespace {
@@ -84,10 +84,9 @@ NodeSpec read_node(const Field& table, const std::vector<NodeSpec>& earlier) {
 std::optional<Address> parse_address(const std::string& text) {
   const std::size_t colon = text.rfind(':');
   if (colon == std::string::npos) return {};
-  Address address{text.substr(0, colon)};
-  const char* end = text.data() + text.size();
-  const auto parsed = std::from_chars(text.data() + colon + 1, end, address.port);
-  if (parsed.ec != std::errc() || parsed.ptr != end || address.port == 0) return {};
+  const auto port = parse_number<std::uint16_t>(text.substr(colon + 1));
+  if (!port || *port == 0) return {};
+  Address address{text.substr(0, colon), *port};
 
   std::string& host = address.host;
   const bool bracketed = host.starts_with('[') && host.ends_with(']');

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "launch/cluster_file.h"
+#include "base/text.h"
 
 namespace myelin {
 
@@ -41,7 +42,7 @@ void Crew::add_nodes() {
     nodes_.emplace_back("node " + spec.name, std::move(arguments), logs_ / (spec.name + ".log"), false);
   }
   const std::string text = cluster_file_text(specs, manifest.key_file);
-  open_files(folder_.path())->replace(cluster_file, Bytes(text.begin(), text.end()));
+  open_files(folder_.path())->replace(cluster_file, bytes_of(text));
   folder_.write_manifest(std::move(manifest));
 }
 

@@ -8,7 +8,7 @@
 #include <cstring>
 
 #include "base/errors.h"
-#include "client/run_folder.h"
+#include "client/key_file.h"
 
 namespace myelin {
 namespace {

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "launch/child.h"
 #include "launch/node_process.h"
+#include "base/text.h"
 
 namespace myelin {
 namespace {
@@ -24,7 +25,7 @@ LaunchOrder read_order() {
   if (!text.starts_with(kHeading)) {
     throw InputError("this machine has myelin " MYELIN_VERSION ", and the order is not from that version");
   }
-  return decode<LaunchOrder>(Bytes(text.begin() + kHeading.size(), text.end()));
+  return decode<LaunchOrder>(bytes_of(text).subspan(kHeading.size()));
 }
 
 }  // namespace

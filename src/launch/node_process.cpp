@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "client/run_folder.h"
+#include "client/key_file.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"

@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "launch/this_machine.h"
+#include "client/figures.h"
 
 namespace myelin {
 namespace {
@@ -42,7 +43,7 @@ std::string summary(const Progress& progress, const Setup& setup) {
   const Totals& totals = progress.totals;
   std::string line =
       fmt::format("saved {} ticks in {:.2f} s: {} spikes", progress.saved - setup.options.first_tick,
-                  static_cast<double>(totals.wall) / kSecond, totals.activity.spikes);
+                  to_seconds(totals.wall), totals.activity.spikes);
   if (setup.options.paced) line += fmt::format(", {} overruns", totals.overrun_ticks);
   if (totals.inputs_accepted + totals.inputs_late > 0) {
     line += fmt::format(", {} samples accepted, {} late", totals.inputs_accepted, totals.inputs_late);

@@ -6,7 +6,7 @@
 #include <map>
 #include <thread>
 
-#include "client/run_folder.h"
+#include "client/key_file.h"
 #include "launch/interrupts.h"
 #include "launch/launch_command.h"
 #include "launch/roll_call.h"

@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "client/run_folder.h"
+#include "client/key_file.h"
 #include "protocol/messages.h"
 
 namespace myelin {

@@ -22,7 +22,7 @@ constexpr std::size_t kMostUnanswered = 10'000;  // bounds memory while the inpu
 // The rover's time with one connection and one of the run's clocks.
 class Stint {
  public:
-  Stint(const RunFolder& folder, const std::atomic<bool>& interrupted)
+  Stint(const RunFolder& folder, const std::function<bool()>& interrupted)
       : sensor_(rover_sensor(folder.setup()->model)),
         lockstep_(folder.setup()->options.sensor_modes[sensor_] == SensorMode::kLockstep),
         interrupted_(interrupted),
@@ -48,7 +48,7 @@ class Stint {
 
  private:
   bool await_contact() {
-    while (!known_ && !interrupted_) {
+    while (!known_ && !interrupted_()) {
       connection_.wait_until(&ClusterView::known, kLookInterval);
       look();
     }
@@ -61,7 +61,7 @@ class Stint {
         kWheelsActuator, [this](const ActuatorValue& value) { rover_.take(value); }, from);
     // On the connection's thread, a sample waits for one thread to wake and not for two.
     connection_.on_tick(from, [this](Tick tick) {
-      if (interrupted_ || rover_.collect_answers() >= kMostUnanswered) return false;
+      if (interrupted_() || rover_.collect_answers() >= kMostUnanswered) return false;
       rover_.send_sample(connection_, tick);
       rover_.move(tick);
       return true;
@@ -103,7 +103,7 @@ class Stint {
       rover_.write_files_in_background();
       next_write_ = now + kWriteInterval;
     }
-    return !interrupted_ && !new_clock_;
+    return !interrupted_() && !new_clock_;
   }
 
   void look() {
@@ -126,7 +126,7 @@ class Stint {
 
   std::uint32_t sensor_;
   bool lockstep_;
-  const std::atomic<bool>& interrupted_;
+  const std::function<bool()>& interrupted_;
   Rover rover_;
   Connection connection_;  // after the rover, which its thread calls
 
@@ -142,7 +142,7 @@ class Stint {
 
 }  // namespace
 
-void drive_rover(const std::filesystem::path& run, const std::atomic<bool>& interrupted) {
+void drive_rover(const std::filesystem::path& run, const std::function<bool()>& interrupted) {
   const RunFolder folder = RunFolder::open(run);
   const RunOptions& options = folder.setup()->options;
   const SensorMode mode = options.sensor_modes[rover_sensor(folder.setup()->model)];

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "platform/posix/posix_host.h"
+#include "base/text.h"
 
 namespace myelin {
 namespace {
@@ -14,10 +15,6 @@ namespace {
 constexpr const char* kFiguresFile = "rover.json";
 constexpr const char* kLatenessFile = "rover_lateness";  // percentiles cannot be added to later
 constexpr const char* kPathFile = "rover_path.csv";
-
-ByteView bytes_of(std::string_view text) {
-  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
-}
 
 // Names each number of rover.json once, for both reading and writing.
 void for_each_figure(auto& figures, auto& x, auto& y, const auto& visit) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "client/figures.h"
+
 namespace myelin {
 namespace {
 
@@ -22,7 +24,7 @@ class Metrics {
   // To the metric last declared. JSON escapes quotes, backslashes and line ends as this format does.
   void add_labelled(std::string_view label, const Json& text, std::size_t value) {
     text_ += fmt::format("myelin_{}{{{}={}}} {}\n", name_, label,
-                         text.dump(-1, ' ', false, Json::error_handler_t::replace), value);
+                         json_text(text), value);
   }
   const std::string& text() const { return text_; }
 
@@ -31,8 +33,6 @@ class Metrics {
   std::string text_;
 };
 
-double seconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
-
 void add_progress(Metrics& metrics, const Progress& progress, const Json& status) {
   const Totals& totals = progress.totals;
   metrics.add("tick", "The tick that the run's clock is in.", status["tick"].get<Tick>());
@@ -40,7 +40,7 @@ void add_progress(Metrics& metrics, const Progress& progress, const Json& status
   metrics.add("end_tick", "The tick before which the run ends.", progress.end);
   if (progress.lateness_us != kUntimed && !progress.over() && progress.saved > progress.hold) {
     metrics.add("lateness_seconds", "Of the last saved tick; negative if it was early.",
-                seconds(progress.lateness_us * kMicrosecond));
+                to_seconds(progress.lateness_us * kMicrosecond));
   }
   metrics.add("overrun_ticks_total", "Saved ticks that were finished late.", totals.overrun_ticks);
   metrics.add("spikes_total", "Spikes in saved ticks.", totals.activity.spikes);
@@ -48,7 +48,7 @@ void add_progress(Metrics& metrics, const Progress& progress, const Json& status
   metrics.add("inputs_accepted_total", "Samples that met their deadline.", totals.inputs_accepted);
   metrics.add("inputs_late_total", "Samples that missed their deadline.", totals.inputs_late);
   metrics.add("messages_total", "Network sends between nodes.", totals.usage.messages);
-  metrics.add("cpu_seconds_total", "Core-seconds of all nodes.", seconds(totals.usage.cpu));
+  metrics.add("cpu_seconds_total", "Core-seconds of all nodes.", to_seconds(totals.usage.cpu));
   metrics.add("degraded", "The number of complaints in `myelin status`.", status["degraded"].size());
   metrics.add("ranges_short_of_copies", "Ranges of saved ticks that fewer than two sound machines hold.",
               status["short_of_copies"].size());

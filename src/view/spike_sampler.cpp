@@ -1,7 +1,6 @@
 #include "view/spike_sampler.h"
 
 #include "launch/this_machine.h"
-#include "view/watcher.h"
 
 namespace myelin {
 namespace {
@@ -78,7 +77,7 @@ bool SpikeSampler::read(Session& session, Tick from, Tick to, ModuleId at_once, 
       }
     });
     for (const auto& [module, stream] : streams) {
-      while (const auto piece = take_within(session, *stream, deadline - monotonic_now())) {
+      while (const auto piece = session.take(*stream, deadline - monotonic_now(), Session::Silence::kIsEndured)) {
         keep(module, *piece);
       }
     }

@@ -4,12 +4,12 @@
 #include <httplib.h>
 #include <sys/resource.h>
 
-#include <charconv>
-
 #include "base/errors.h"
 #include "launch/cluster_file.h"
 #include "view/answers.h"
 #include "view/page_files.h"
+#include "base/text.h"
+#include "client/figures.h"
 
 namespace myelin {
 namespace {
@@ -39,19 +39,15 @@ void refuse(Response& response, int status, const std::string& cause) {
 
 // With the charset, httplib does not spend the run's cores on compressing it.
 void send(Response& response, const nlohmann::ordered_json& json) {
-  response.set_content(json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace),
-                       "application/json; charset=utf-8");
+  response.set_content(json_text(json), "application/json; charset=utf-8");
 }
 
 void send_window(Answers& answers, const Request& request, Response& response) {
-  Tick to = kMaxTick;
-  const std::string text = request.get_param_value("to");
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), to);
-  if (request.has_param("to") && (error != std::errc() || end != text.data() + text.size())) {
-    return refuse(response, 400, "`to` must be a tick");
-  }
+  const std::optional<Tick> to =
+      request.has_param("to") ? parse_number<Tick>(request.get_param_value("to")) : kMaxTick;
+  if (!to) return refuse(response, 400, "`to` must be a tick");
   try {
-    send(response, answers.window(to));
+    send(response, answers.window(*to));
   } catch (const RunError& failure) {
     refuse(response, 503, failure.what());
   }

@@ -22,11 +22,6 @@ bool answered_since(const ClusterView& cluster, Nanos asked) {
 
 }  // namespace
 
-std::optional<Piece> take_within(Session& session, RecordStream& stream, Nanos timeout) {
-  session.wait([&](Client&) { return stream.ready() || stream.finished(); }, timeout, kEndure);
-  return session.change([&](Client&) { return stream.take(); });
-}
-
 Watcher::Watcher(RunFolder folder)
     : folder_(std::move(folder)),
       session_(std::make_shared<Session>(folder_)),
@@ -86,7 +81,7 @@ bool Watcher::read_log(const Progress& progress) {
   session_->change([&](Client& client) {
     if (!log_ || log_->finished()) log_ = client.read({kLogStream, history_.next_entry(), to});
   });
-  while (const std::optional<Piece> piece = take_within(*session_, *log_, kWaitForAnswers)) {
+  while (const std::optional<Piece> piece = session_->take(*log_, kWaitForAnswers, kEndure)) {
     for (const Bytes& item : piece->items) history_.add(decode_entry(item));
   }
   return ended && history_.next_entry() < progress.entries;

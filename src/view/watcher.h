@@ -38,7 +38,4 @@ class Watcher {
   std::jthread thread_;
 };
 
-// The stream's next piece. Nothing at its end, or if the time runs out. Throws RunError.
-std::optional<Piece> take_within(Session& session, RecordStream& stream, Nanos timeout);
-
 }  // namespace myelin

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "client/connection.h"
 #include "harness.h"
+#include "client/key_file.h"
 
 namespace myelin::testing {
 namespace {

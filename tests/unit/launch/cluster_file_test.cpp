@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "base/errors.h"
-#include "client/run_folder.h"
+#include "client/key_file.h"
 
 namespace myelin {
 namespace {
