@@ -1,37 +1,14 @@
 """Decides whether a finished run's record is right, and whether its timing counts."""
 
 import csv
-import subprocess
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+from program import BenchmarkError, Program
+
 LEAST_ACCEPTED_SHARE = 0.998
 FORBIDDEN_GAP_TICKS = 20
-
-
-class BenchmarkError(Exception):
-    """A command failed, or the record is wrong."""
-
-
-@dataclass(frozen=True)
-class Program:
-    path: Path
-
-    def command(self, *arguments: object) -> list[str]:
-        return [str(self.path), *map(str, arguments)]
-
-    def output(self, *arguments: object) -> str:
-        """Runs a command to its end. If this process is interrupted, the command gets to stop its nodes."""
-        with subprocess.Popen(self.command(*arguments), stdout=subprocess.PIPE, text=True) as process:
-            try:
-                output = process.communicate()[0]
-            finally:
-                process.terminate()
-                process.wait()
-        if process.returncode != 0:
-            raise BenchmarkError(f"myelin {arguments[0]} exited with status {process.returncode}\n{output}")
-        return output
 
 
 @dataclass(frozen=True)

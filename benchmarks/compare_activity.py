@@ -15,10 +15,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from checks import Program
 from peers.activity import TICKS, Activity, activity
 from peers.model_file import ModelFile
-from timed_runs import HERE, add_program_option, workload
+from program import HERE, Program, add_program_option, workload
 
 MODELS = ["region", "brunel", "microcircuit"]
 # Student's t for a few seeds has long tails, and there are 52 figures.

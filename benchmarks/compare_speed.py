@@ -11,8 +11,8 @@ import subprocess
 from pathlib import Path
 
 from peers.model_file import ModelFile
-from run import machine
-from timed_runs import add_program_option, timed_run, workload
+from program import add_program_option, machine, workload
+from timed_runs import timed_run
 
 MYELIN_TICKS = 5000
 WARM_UP_TICKS = 200

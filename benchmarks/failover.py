@@ -6,29 +6,35 @@ Exit status: 0 if every record is right, 1 if one is wrong or a command failed, 
 """
 
 import argparse
-import contextlib
 import json
 import os
 import signal
-import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise, product
 from pathlib import Path
 from typing import Any
 
-from checks import BenchmarkError, Program, check_record, logged_coverage
-from run import HERE, Figures, count, machine, write_model
+from checks import check_record, logged_coverage
+from program import (
+    BenchmarkError,
+    Figures,
+    Process,
+    Program,
+    Start,
+    add_program_option,
+    await_folder,
+    count,
+    machine,
+    workload,
+)
 
 FAULT_S = 5
 FAULT_TICK = 5020  # within the first burst of `burst`
 STATUS_GAP_S = 0.1
-
-Process = subprocess.Popen[str]
-Start = Callable[..., Process]
 
 
 def kill(node: Process) -> None:
@@ -65,29 +71,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--victims", nargs="+", choices=["leader", "other"], default=["leader", "other"])
     parser.add_argument("--copies", nargs="+", type=int, choices=[1, 2], default=[1, 2])
     parser.add_argument("--repeats", type=count, default=1)
-    parser.add_argument("--myelin", type=Path, default=HERE.parent / "build" / "myelin", metavar="PATH")
-    parser.set_defaults(brains=1)
+    add_program_option(parser)
     options = parser.parse_args()
     if options.ticks < FAULT_TICK + 1000 or not 3 <= options.nodes <= 254:
         parser.error(f"--ticks must be at least {FAULT_TICK + 1000}, and --nodes from 3 to 254")
     return options
-
-
-@contextlib.contextmanager
-def processes(myelin: Program, log: Path) -> Iterator[Start]:
-    """Gives a function that starts a command. All of them are killed at the end."""
-    with contextlib.ExitStack() as stack:
-        errors = stack.enter_context(log.open("w"))
-
-        def start(*arguments: object) -> Process:
-            process = subprocess.Popen(
-                myelin.command(*arguments), stdout=subprocess.PIPE, stderr=errors, text=True
-            )
-            stack.enter_context(process)
-            stack.callback(process.kill)
-            return process
-
-        yield start
 
 
 def start_nodes(start: Start, cluster: Path, options: argparse.Namespace) -> list[Process]:
@@ -159,15 +147,18 @@ def await_repairs(start: Start, run: Path) -> None:
 
 
 def trial(options: argparse.Namespace, folder: Path, fault: str, victim: str, copies: int) -> Figures:
-    myelin = Program(options.myelin.resolve())
+    myelin = options.myelin
     model, run, cluster, log = (folder / name for name in ["model.toml", "run", "cluster.toml", "log"])
-    write_model(options, model)
-    with ThreadPoolExecutor() as pool, processes(myelin, log) as start:
+    model.write_text(workload(options.workload, options.neurons, seed=options.seed))
+    with (
+        ThreadPoolExecutor() as pool,
+        log.open("w") as errors,
+        myelin.background(signal.SIGKILL, errors) as start,
+    ):
         nodes = start_nodes(start, cluster, options)
         flags = [f"--ticks={options.ticks}", f"--copies={copies}", f"--link-delay={options.link_delay}"]
         runner = start("run", model, "--out", run, "--cluster", cluster, "--rover", *flags)
-        while runner.poll() is None and not (run / "run.json").exists():
-            time.sleep(0.005)
+        await_folder(runner, run)
         reader = start("digest", run, "--follow")
         arrivals = pool.submit(arrival_times, start("export", run, "actuators", "--follow"))
         mended_s = None if fault == "none" or runner.poll() else inject(myelin, run, nodes, fault, victim)

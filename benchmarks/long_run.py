@@ -20,9 +20,7 @@ from pathlib import Path
 from typing import Any
 
 import make_model
-from checks import BenchmarkError, Program
-from run import machine
-from timed_runs import add_program_option
+from program import BenchmarkError, Program, add_program_option, machine
 
 MODULES = ["retina0", "visual0", "visual1", "motor0"]
 ROWS = 10

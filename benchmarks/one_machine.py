@@ -12,9 +12,8 @@ import os
 import tempfile
 from pathlib import Path
 
-from checks import Program
-from run import machine
-from timed_runs import TimedRun, add_program_option, measure, timed_run, workload
+from program import Program, add_program_option, machine, workload
+from timed_runs import TimedRun, measure, timed_run
 
 from engine import survey
 

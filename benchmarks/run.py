@@ -5,32 +5,27 @@ Exit status: 0 if the record is right, 1 if it is wrong or a command failed, 2 f
 """
 
 import argparse
-import contextlib
 import json
-import os
-import platform
-import re
 import signal
-import subprocess
 import sys
 import tempfile
-import time
 import tomllib
 from pathlib import Path
 from typing import Any
 
-from checks import BenchmarkError, Program, check_record, logged_coverage
+from checks import check_record, logged_coverage
+from program import (
+    BenchmarkError,
+    Figures,
+    Program,
+    add_program_option,
+    await_folder,
+    count,
+    machine,
+    workload,
+)
 
-HERE = Path(__file__).resolve().parent
 RUN_OPTIONS = ["nodes", "threads", "copies", "pace", "link_delay", "link_loss", "cluster"]
-
-Figures = dict[str, object]
-
-
-def count(text: str) -> int:
-    if not text.isdecimal():
-        raise argparse.ArgumentTypeError(f"{text!r} is not a whole number")
-    return int(text)
 
 
 def parse_options() -> argparse.Namespace:
@@ -50,26 +45,14 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--link-loss", metavar="PERCENT")
     parser.add_argument("--readers", type=count, help="of the live record (default 4, unpaced 0)")
     parser.add_argument("--rover", action="store_true", help="close the loop with the built-in rover")
-    parser.add_argument("--myelin", type=Path, default=HERE.parent / "build" / "myelin", metavar="PATH")
+    add_program_option(parser)
     parser.add_argument("--json", action="store_true", help="print the figures as one JSON object")
     options = parser.parse_args()
     if options.readers is None:
         options.readers = 4 if options.pace == "on" else 0
     if options.ticks == 0 or options.brains == 0:
         parser.error("--ticks and --brains must be at least 1")
-    if not (options.myelin.is_file() and os.access(options.myelin, os.X_OK)):
-        parser.error(f"{options.myelin} is not a program: run `make build`, or give --myelin")
     return options
-
-
-def write_model(options: argparse.Namespace, model: Path) -> None:
-    sizes = [f"--{name}={getattr(options, name)}" for name in ("neurons", "brains", "seed")]
-    with model.open("w") as file:
-        status = subprocess.call(
-            [sys.executable, HERE / "make_model.py", options.workload, *sizes], stdout=file
-        )
-    if status != 0:
-        sys.exit(status)
 
 
 def run_options(options: argparse.Namespace) -> list[str]:
@@ -94,17 +77,9 @@ def nodes(options: argparse.Namespace) -> int:
 
 def run_with_readers(myelin: Program, model: Path, run: Path, options: argparse.Namespace) -> list[str]:
     """Returns the digest that each live reader saw."""
-    with contextlib.ExitStack() as stack:
-
-        def start(*arguments: object) -> subprocess.Popen[str]:
-            process = subprocess.Popen(myelin.command(*arguments), stdout=subprocess.PIPE, text=True)
-            stack.enter_context(process)
-            stack.callback(process.terminate)
-            return process
-
+    with myelin.background(signal.SIGTERM) as start:
         runner = start("run", model, "--out", run, "--ticks", options.ticks, *run_options(options))
-        while runner.poll() is None and not (run / "run.json").exists():
-            time.sleep(0.005)
+        await_folder(runner, run)
         readers = [start("digest", run, "--follow") for _ in range(0 if runner.poll() else options.readers)]
         print(runner.communicate()[0], end="", file=sys.stderr)
         if runner.returncode == 2:
@@ -115,15 +90,6 @@ def run_with_readers(myelin: Program, model: Path, run: Path, options: argparse.
         if any(reader.returncode != 0 for reader in readers):
             raise BenchmarkError("a live reader failed")
         return seen
-
-
-def machine() -> str:
-    processors = Path("/proc/cpuinfo").read_text()
-    processor = re.search(r"cpu family\s*: (\d+)\n.*\nmodel name\s*: (.*)", processors)
-    memory_gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
-    name = f"{processor[2]} (family {processor[1]})" if processor else platform.machine()
-    name += " with AVX-512" if "avx512f" in processors else " without AVX-512"
-    return f"{name}, {len(os.sched_getaffinity(0))} cores, {memory_gib:.0f} GiB"
 
 
 def percentiles(report: dict[str, Any], name: str) -> Figures:
@@ -151,9 +117,9 @@ def timing(report: dict[str, Any], options: argparse.Namespace) -> Figures:
 
 
 def benchmark(options: argparse.Namespace, folder: Path) -> Figures:
-    myelin = Program(options.myelin.resolve())
+    myelin = options.myelin
     model, run = folder / "model.toml", folder / "run"
-    write_model(options, model)
+    model.write_text(workload(options.workload, options.neurons, options.brains, options.seed))
     readers_saw = run_with_readers(myelin, model, run, options)
     report = json.loads(myelin.output("report", run, "--json"))
     if report["ticks"] != options.ticks:

@@ -1,10 +1,8 @@
 """Times commands and unpaced runs of the myelin program."""
 
-import argparse
 import json
 import os
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -13,19 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from checks import BenchmarkError, Program
-
-HERE = Path(__file__).resolve().parent
-
-
-def add_program_option(parser: argparse.ArgumentParser) -> None:
-    default = str(HERE.parent / "build" / "myelin")
-    parser.add_argument("--myelin", type=lambda path: Program(Path(path).resolve()), default=default)
-
-
-def workload(kind: str, neurons: int = 200_000) -> str:
-    command = [sys.executable, str(HERE / "make_model.py"), kind, f"--neurons={neurons}"]
-    return subprocess.check_output(command, text=True)
+from program import BenchmarkError, Program
 
 
 @dataclass(frozen=True)

@@ -5,11 +5,11 @@ from statistics import NormalDist
 
 import numpy as np
 import pytest
-from checks import Program
 from compare_activity import compare, model_text
 from models import cells, module, projection, stimulus
 from peers.activity import BIN_TICKS, correlations, irregularity
 from peers.model_file import ModelFile
+from program import Program
 
 SEEDS = range(101, 104)
 # Of the microcircuit's reference implementation, at its step of 0.1 ms.
