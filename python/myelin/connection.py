@@ -47,7 +47,7 @@ class Receipt:
 
 
 class Stream(Generic[T]):
-    """An iterator that can also be asked without waiting. It goes on where it was after Ctrl-C."""
+    """An iterator that can also be asked without waiting."""
 
     def __init__(self, attempt: Callable[[float], T | None]) -> None:
         self._attempt = attempt
@@ -65,12 +65,20 @@ class Stream(Generic[T]):
 
     def poll(self, timeout: float | None = 0.0) -> T | None:
         """The next item, or None if the time runs out or the stream is `finished`."""
-        with self._turn:
-            try:
-                return None if self.finished else in_slices(self._attempt, timeout)
-            except StopIteration:
-                self.finished = True
-                return None
+        try:
+            return None if self.finished else in_slices(self._attempt_in_turn, timeout)
+        except StopIteration:
+            self.finished = True
+            return None
+
+    def _attempt_in_turn(self, timeout: float) -> T | None:
+        """Waiting for another thread's turn to end counts against the timeout."""
+        if not self._turn.acquire(timeout=timeout):
+            return None
+        try:
+            return self._attempt(timeout)
+        finally:
+            self._turn.release()
 
 
 class Connection:

@@ -7,11 +7,12 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import myelin
 import numpy as np
 import pytest
-from harness import wait_until
+from harness import PATIENCE_S, wait_until
 from networks import exported_spikes, exported_values, feed, loop_model, spike_rows
 
 FOR_EVER = 10_000_000
@@ -144,6 +145,24 @@ def test_mistakes_are_named(run):
     for call in (receipt.result, run.tick, run.spikes, lambda: run.send("light", soon, [1, 1])):
         with pytest.raises(myelin.RunError, match="closed"):
             call()
+
+
+def test_a_poll_does_not_wait_for_a_thread_that_is_iterating():
+    entered, released = threading.Event(), threading.Event()
+
+    def attempt(_timeout):
+        entered.set()
+        return "item" if released.wait(PATIENCE_S) else None
+
+    stream = myelin.Stream(attempt)
+    with ThreadPoolExecutor() as pool:
+        iterating = pool.submit(next, stream)
+        entered.wait()
+        try:
+            assert pool.submit(stream.poll).result(PATIENCE_S / 2) is None
+        finally:
+            released.set()
+        assert iterating.result() == "item"
 
 
 def test_closing_wakes_threads_that_wait(run):
