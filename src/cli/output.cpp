@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "base/errors.h"
@@ -17,6 +18,22 @@ constexpr std::size_t kBufferBytes = std::size_t{256} << 10;
 std::string cannot_write(const fs::path& path) {
   const std::string cause = std::generic_category().message(errno);
   return fmt::format("cannot write {}: {}", path.empty() ? "to standard output" : path.string(), cause);
+}
+
+std::atomic<const char*> unfinished_file = nullptr;
+
+void remove_unfinished_file_and_end(int signal) {
+  if (const char* file = unfinished_file) ::unlink(file);
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+// A reader may be waiting for ticks, so a flag that is only polled would not end it.
+void remove_on_interrupt(const fs::path& file) {
+  unfinished_file = file.c_str();
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    if (std::signal(signal, remove_unfinished_file_and_end) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
 }
 
 }  // namespace
@@ -36,11 +53,13 @@ Output::Output(const fs::path& path) : path_(path), descriptor_(STDOUT_FILENO), 
         ::open(partial_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, static_cast<mode_t>(mode));
   }
   if (descriptor_ < 0) throw InputError(cannot_write(path));
+  if (!partial_.empty()) remove_on_interrupt(partial_);
 }
 
 Output::~Output() {
   if (!path_.empty()) ::close(descriptor_);
-  if (!partial_.empty()) ::unlink(partial_.c_str());
+  if (unfinished_file) ::unlink(partial_.c_str());
+  unfinished_file = nullptr;
 }
 
 void Output::fail() const {
@@ -66,7 +85,7 @@ void Output::finish() {
   flush();
   if (partial_.empty()) return;
   if (::fdatasync(descriptor_) != 0 || ::rename(partial_.c_str(), path_.c_str()) != 0) fail();
-  partial_.clear();
+  unfinished_file = nullptr;
 }
 
 }  // namespace myelin

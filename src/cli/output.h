@@ -11,13 +11,13 @@ namespace myelin {
 // The other end of a pipe has seen enough, as `head` does.
 struct ReaderLeft : std::exception {};
 
-// Calls throw ReaderLeft or DiskError.
+// A process has one at a time. Calls throw ReaderLeft or DiskError.
 class Output {
  public:
   // An empty path is standard output. Throws InputError.
   explicit Output(const std::filesystem::path& path);
   Output(const Output&) = delete;
-  // Without finish(), an earlier file of that name stays as it was.
+  // Without finish(), as after a signal that ends the process, an earlier file of that name stays as it was.
   ~Output();
 
   // Room for that many bytes. Pass the end of what was put there to wrote().
