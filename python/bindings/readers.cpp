@@ -1,12 +1,12 @@
 // The saved record. Each `next` gives None if its time runs out, and raises StopIteration at the end.
 #include "bindings.h"
+#include "client/figures.h"
 #include "client/log_reader.h"
 #include "client/record_digest.h"
 #include "client/run_report.h"
 #include "client/run_status.h"
 #include "client/spike_reader.h"
 #include "client/value_reader.h"
-#include "client/figures.h"
 
 namespace myelin::python {
 namespace {

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/launch.h"
+#include "cli/number_option.h"
 #include "client/connection.h"
 #include "model/load.h"
 #include "rover/demo_brain.h"
@@ -52,7 +53,7 @@ void print_summary(const std::filesystem::path& run, bool cut) {
   if (connection.setup().options.paced) {
     fmt::print("overruns    {} of {} ticks\n", progress.totals.overrun_ticks, ticks);
   }
-  const std::string folder = shell_word(run.string());
+  const std::string folder = shell_word((run.native().starts_with('-') ? "." / run : run).string());
   fmt::print(
       "\nTry next:\n  myelin demo{}\n  myelin report {}\n  myelin export {} spikes --module motor0 | head\n",
       cut ? "    # with the path from thalamus to cortex intact"
@@ -74,8 +75,10 @@ void run_demo(DemoOptions options) {
   fmt::print(stderr,
              "A brain of 40 modules with {} neurons each steers the rover{}. The run is kept in {}.\n",
              brain.neurons, brain.cut ? ", its visual path cut" : "", options.launch.out.string());
-  launch(parse_model(text, "demo.toml"), text, options.launch);
-  print_summary(options.launch.out, brain.cut);
+  const bool complete = launch(parse_model(text, "demo.toml"), text, options.launch);
+  // A run that was stopped before it began has left no folder.
+  if (RunFolder::holds_run(options.launch.out)) print_summary(options.launch.out, brain.cut);
+  exit_unless(complete);
 }
 
 }  // namespace
@@ -84,9 +87,8 @@ void add_demo_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("demo", "Run a 40-module brain that steers the built-in rover");
   const auto options = std::make_shared<DemoOptions>();
   add_launch_options(*command, options->launch);
-  command
-      ->add_option("--neurons", options->neurons, "In each module (default: what this machine's cores hold)")
-      ->check(CLI::Range(kLeastDemoNeurons, kMostDemoNeurons));
+  add_number(*command, "--neurons", options->neurons, kLeastDemoNeurons, kMostDemoNeurons,
+             "In each module (default: what this machine's cores hold)");
   command->add_flag("--cut", options->cut, "Cut the steering path between thalamus and cortex");
   command->add_flag("--print-model", options->print_model, "Print the brain's model file, and run nothing");
   command->callback([options, command] {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/errors.h"
+#include "base/text.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
@@ -14,7 +15,6 @@
 #include "placement/feasibility.h"
 #include "rover/rover.h"
 #include "view/view_server.h"
-#include "base/text.h"
 
 namespace myelin {
 namespace {
@@ -133,7 +133,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   if (RunFolder::holds_run(options.out)) check_folder(options.out);
   Undo undo(options.out, existed);
   if (cluster.can_launch()) start_absent_nodes(cluster);
-  open_files(options.out)->replace(kModelCopy, bytes_of(model_text));
+  open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   const Tick end = setup.options.end;
   Supervisor supervisor(RunFolder::create(options.out, std::move(setup), manifest), Supervisor::Mode::kFound,
                         end);
@@ -143,6 +143,10 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     fmt::print(stderr, "watch it at {}\n", view->url());
   }
   return supervisor.run([&] { undo.keep = true; });
+}
+
+void exit_unless(bool complete) {
+  if (!complete) throw CLI::RuntimeError(1);
 }
 
 }  // namespace myelin

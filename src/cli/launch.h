@@ -8,8 +8,6 @@
 
 namespace myelin {
 
-inline constexpr const char* kModelCopy = "model.toml";  // in the run's folder
-
 // Throws InputError past the last possible tick.
 Tick end_after(Tick first_tick, Tick ticks);
 
@@ -21,5 +19,9 @@ void start_absent_nodes(const ClusterFile& cluster);
 // Throws InputError before anything is created or started, and RunError if the run fails.
 bool launch(Model model, std::string_view model_text, const LaunchOptions& options,
             const RunFolder* replayed = nullptr);
+
+// Ends the command with status 1 and no more words: a script must not take a run that was stopped early for a
+// whole one.
+void exit_unless(bool complete);
 
 }  // namespace myelin

@@ -7,11 +7,11 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "cli/number_option.h"
 #include "launch/reserved_port.h"
 #include "launch/survey.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"
-#include "cli/number_option.h"
 
 namespace myelin {
 namespace {
@@ -76,7 +76,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   };
   command.add_option_function<std::string>("--pace", store_pace, "off: run as fast as possible")
       ->type_name("on|off");
-  add_milliseconds(command, "--lead", options.lead, "How far a module may be ahead of the clock (default: 8)");
+  add_milliseconds(command, "--lead", options.lead,
+                   "How far a module may be ahead of the clock (default: 8)");
   add_number(command, "--seed", options.seed, std::uint64_t{0}, UINT64_MAX, "Replaces the model's seed");
   command.add_flag("--rover", options.rover, "Connect the rover to sensor `range` and actuator `wheels`");
   command.add_flag("--view", options.view, "Show the run in the browser, at an address that is printed");
@@ -85,7 +86,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
 }
 
 void add_round_trip_option(CLI::App& command, MachineOptions& options) {
-  add_milliseconds(command, "--round-trip", options.round_trip, "Between nodes (default: measured, if a cluster's nodes are running)");
+  add_milliseconds(command, "--round-trip", options.round_trip,
+                   "Between nodes (default: measured, if a cluster's nodes are running)");
 }
 
 PlanOptions plan_options(const MachineOptions& options) {

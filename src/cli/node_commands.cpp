@@ -6,10 +6,10 @@
 #include <CLI/Formatter.hpp>
 
 #include "cli/launch_options.h"
+#include "client/key_file.h"
 #include "client/run_folder.h"
 #include "launch/feeder.h"
 #include "launch/node_process.h"
-#include "client/key_file.h"
 
 namespace myelin {
 

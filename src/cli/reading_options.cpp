@@ -35,8 +35,6 @@ void check_selection(const Selection& selection, const Model& model) {
   }
 }
 
-void print_json(const nlohmann::ordered_json& json) {
-  fmt::print("{}\n", json_text(json, 2));
-}
+void print_json(const nlohmann::ordered_json& json) { fmt::print("{}\n", json_text(json, 2)); }
 
 }  // namespace myelin

@@ -2,8 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "rover/drive.h"
 #include "launch/interrupts.h"
+#include "rover/drive.h"
 
 namespace myelin {
 

@@ -45,11 +45,6 @@ void check_numerics(const RunFolder& folder) {
                   folder.path().string(), folder.setup()->numerics, kNumericsVersion));
 }
 
-// A script must not take a run that was stopped early for a whole one.
-void exit_unless(bool complete) {
-  if (!complete) throw CLI::RuntimeError(1);
-}
-
 RoundTrip round_trip_of(const MachineOptions& machines, const ClusterFile& cluster) {
   const auto with_link_delay = [&](Nanos network) {
     return static_cast<double>(network + 2 * (machines.link_delay + machines.link_jitter)) / kMillisecond;
@@ -97,7 +92,7 @@ void replay(Arguments& arguments) {
 
   Model model = setup.model;
   for (ModuleSpec& module : model.modules) module.nodes.clear();  // these nodes may be others
-  const std::filesystem::path copy = source.path() / kModelCopy;
+  const std::filesystem::path copy = source.path() / run_file::kModel;
   exit_unless(launch(std::move(model), exists(copy) ? read_toml_text(copy) : "", options, &source));
 }
 

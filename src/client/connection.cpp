@@ -32,9 +32,7 @@ std::optional<Receipt::Outcome> Receipt::result(Nanos timeout) const {
   }
 }
 
-std::optional<ActuatorValue> ActuatorReader::next(Nanos timeout) {
-  return session_->take(*stream_, timeout);
-}
+std::optional<ActuatorValue> ActuatorReader::next(Nanos timeout) { return session_->take(*stream_, timeout); }
 
 bool ActuatorReader::finished() const {
   return session_->look([&](Client&, Nanos) { return stream_->finished(); });

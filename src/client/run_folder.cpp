@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 
 #include "base/errors.h"
 #include "base/text.h"
@@ -15,8 +16,6 @@ namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
-constexpr const char* kManifest = "run.json";
-constexpr const char* kSetup = "setup";
 
 std::string name_of(RunId id) { return fmt::format("{:016x}", id); }
 
@@ -32,7 +31,7 @@ RunClaim::RunClaim(const fs::path& folder) {
 
 bool RunFolder::holds_run(const fs::path& path) {
   std::error_code unreadable;
-  return fs::exists(path / kManifest, unreadable);
+  return fs::exists(path / run_file::kManifest, unreadable);
 }
 
 RunFolder RunFolder::create(const fs::path& path, Setup setup, RunManifest manifest) {
@@ -40,7 +39,7 @@ RunFolder RunFolder::create(const fs::path& path, Setup setup, RunManifest manif
   RunFolder folder;
   folder.path_ = fs::weakly_canonical(fs::absolute(path));
   folder.setup_ = std::make_shared<const Setup>(std::move(setup));
-  open_files(folder.path_)->replace(kSetup, setup_file(*folder.setup_));
+  open_files(folder.path_)->replace(run_file::kSetup, setup_file(*folder.setup_));
   if (manifest.local) {
     fs::remove(folder.path_ / manifest.key_file);  // of a creation that was cut short
     write_new_key(folder.path_ / manifest.key_file);
@@ -51,14 +50,16 @@ RunFolder RunFolder::create(const fs::path& path, Setup setup, RunManifest manif
 
 RunFolder RunFolder::open(const fs::path& path) {
   if (!holds_run(path)) {
-    throw InputError(fmt::format("{} is not a run's folder: it has no {}", path.string(), kManifest));
+    throw InputError(
+        fmt::format("{} is not a run's folder: it has no {}", path.string(), run_file::kManifest));
   }
   RunFolder folder;
   folder.path_ = fs::canonical(path);
   try {
-    folder.setup_ = std::make_shared<const Setup>(read_setup_file(open_files(folder.path_)->read(kSetup)));
+    folder.setup_ =
+        std::make_shared<const Setup>(read_setup_file(open_files(folder.path_)->read(run_file::kSetup)));
   } catch (const DecodeError& error) {
-    throw RunError(fmt::format("{} is damaged: {}", (path / kSetup).string(), error.what()));
+    throw RunError(fmt::format("{} is damaged: {}", (path / run_file::kSetup).string(), error.what()));
   }
   folder.reread_manifest();
   return folder;
@@ -68,15 +69,14 @@ void RunFolder::write_manifest(RunManifest manifest) {
   const Json json = {{"format", kFormatVersion},      {"id", name_of(setup_->id)},  {"local", manifest.local},
                      {"key_file", manifest.key_file}, {"source", manifest.source},  {"ports", manifest.ports},
                      {"pids", manifest.pids},         {"options", manifest.options}};
-  open_files(path_)->replace(kManifest,
-                             bytes_of(json_text(json, 2) + "\n"));
+  open_files(path_)->replace(run_file::kManifest, bytes_of(json_text(json, 2) + "\n"));
   manifest_ = std::move(manifest);
 }
 
 void RunFolder::reread_manifest() {
-  const std::string file = (path_ / kManifest).string();
+  const std::string file = (path_ / run_file::kManifest).string();
   try {
-    const Json json = Json::parse(open_files(path_)->read(kManifest));
+    const Json json = Json::parse(open_files(path_)->read(run_file::kManifest));
     if (json.at("format") != kFormatVersion) {
       throw RunError(fmt::format("{} has format {}, and this release reads format {}", file,
                                  json.at("format").dump(), kFormatVersion));
@@ -97,8 +97,9 @@ bool RunFolder::owns(const fs::path& file) const {
   std::error_code unreadable;
   const fs::path whole = fs::weakly_canonical(fs::absolute(file), unreadable);
   const fs::path within = whole.lexically_relative(path_);
-  return whole == key_file() || within == kManifest || within == kSetup ||
-         (!within.empty() && *within.begin() == "nodes");
+  const fs::path top = within.empty() ? within : *within.begin();
+  return whole == fs::weakly_canonical(key_file(), unreadable) ||
+         std::ranges::count(run_file::kWorking, top) + std::ranges::count(run_file::kDescriptive, top) > 0;
 }
 
 std::vector<Address> RunFolder::addresses() const {

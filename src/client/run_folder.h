@@ -1,10 +1,11 @@
-// A run's folder: `run.json`, `setup`, and for a local run `key` and the data folders under `nodes/`.
+// A run's folder: its manifest and setup, and for a local run the key and the nodes' data folders.
 #pragma once
 
 #include <filesystem>
 #include <map>
 #include <memory>
 
+#include "client/run_files.h"
 #include "platform/posix/posix_host.h"
 #include "protocol/setup.h"
 
@@ -54,7 +55,9 @@ class RunFolder {
   std::vector<Address> addresses() const;
   std::filesystem::path key_file() const { return path_ / manifest_.key_file; }
   // The next two are for local runs. A copy of the folder has no running nodes, whatever the original has.
-  std::filesystem::path node_data(NodeId node) const { return path_ / "nodes" / setup_->nodes[node].name; }
+  std::filesystem::path node_data(NodeId node) const {
+    return path_ / run_file::kNodes / setup_->nodes[node].name;
+  }
   bool any_node_running() const;
 
  private:

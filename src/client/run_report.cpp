@@ -4,10 +4,10 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "client/figures.h"
 #include "client/log_reader.h"
 #include "client/node_loads.h"
 #include "client/overrun_causes.h"
-#include "client/figures.h"
 
 namespace myelin {
 namespace {
@@ -87,7 +87,7 @@ Json run_report(const RunFolder& folder) {
 
   const Totals& totals = log.progress().totals;
   Json report = {{"ticks", log.progress().saved - setup.options.first_tick},
-                 {"startup_s", read_figures(folder.path() / "startup.json")["startup_s"]},
+                 {"startup_s", read_figures(folder.path() / run_file::kStartup)["startup_s"]},
                  {"wall_s", to_seconds(totals.wall)},
                  {"cpu_s", to_seconds(totals.usage.cpu)},
                  {"spikes", totals.activity.spikes},
@@ -100,7 +100,7 @@ Json run_report(const RunFolder& folder) {
                  {"inputs_late", totals.inputs_late},
                  {"lateness_ms", timing.lateness().summary()},
                  {"publish_lag_ms", timing.publish_lag().summary()}};
-  Json rover = read_figures(folder.path() / "rover.json");
+  Json rover = read_figures(folder.path() / run_file::kRoverFigures);
   if (constexpr const char* kLateness = "actuator_lateness_ms"; rover.contains(kLateness)) {
     report[kLateness] = rover[kLateness];
     rover.erase(kLateness);

@@ -12,7 +12,7 @@ StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nod
     disk_of_[node] = disks.size();
     disks.push_back(files_.emplace_back(open_files(folder.node_data(node))).get());
   }
-  if (disks.empty()) throw RunError((folder.path() / "nodes").string() + " holds no node's data");
+  if (disks.empty()) throw RunError((folder.path() / run_file::kNodes).string() + " holds no node's data");
   run_.emplace(folder.setup(), std::move(disks));
 }
 

@@ -29,12 +29,8 @@ StreamReader::Handle StreamReader::open(RecordStream::Request request) {
   return session_->change([&](Client& client) { return client.read(request); });
 }
 
-bool StreamReader::wait(const Handle& stream, Nanos timeout) {
-  return session_->wait_for(*stream, timeout);
-}
+bool StreamReader::wait(const Handle& stream, Nanos timeout) { return session_->wait_for(*stream, timeout); }
 
-std::optional<Piece> StreamReader::next(const Handle& stream) {
-  return session_->take(*stream, kNever);
-}
+std::optional<Piece> StreamReader::next(const Handle& stream) { return session_->take(*stream, kNever); }
 
 }  // namespace myelin

@@ -7,10 +7,10 @@
 #include <sstream>
 
 #include "base/errors.h"
+#include "base/text.h"
 #include "client/key_file.h"
 #include "model/toml_field.h"
 #include "model/wording.h"
-#include "base/text.h"
 
 namespace myelin {
 namespace {

@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
-#include "launch/cluster_file.h"
 #include "base/text.h"
+#include "launch/cluster_file.h"
 
 namespace myelin {
 
-Crew::Crew(RunFolder& folder) : folder_(folder), logs_(folder.path() / "logs") {
+Crew::Crew(RunFolder& folder) : folder_(folder), logs_(folder.path() / run_file::kProcessLogs) {
   std::filesystem::create_directories(logs_);
   end_orphans(logs_);
   if (folder.manifest().local) add_nodes();
@@ -22,7 +22,6 @@ Crew::Crew(RunFolder& folder) : folder_(folder), logs_(folder.path() / "logs") {
 
 // Ports are new at each start, so that a resumed copy of the folder, with its key, never meets these nodes.
 void Crew::add_nodes() {
-  const std::string cluster_file = "cluster.toml";
   std::vector<NodeSpec> specs = folder_.setup()->nodes;
   RunManifest manifest = folder_.manifest();
   manifest.ports.clear();
@@ -32,7 +31,7 @@ void Crew::add_nodes() {
     manifest.ports.push_back(spec.port);
     std::vector<std::string> arguments{"node",
                                        "--cluster",
-                                       folder_.path() / cluster_file,
+                                       folder_.path() / run_file::kCluster,
                                        "--name",
                                        spec.name,
                                        "--data",
@@ -42,7 +41,7 @@ void Crew::add_nodes() {
     nodes_.emplace_back("node " + spec.name, std::move(arguments), logs_ / (spec.name + ".log"), false);
   }
   const std::string text = cluster_file_text(specs, manifest.key_file);
-  open_files(folder_.path())->replace(cluster_file, bytes_of(text));
+  open_files(folder_.path())->replace(run_file::kCluster, bytes_of(text));
   folder_.write_manifest(std::move(manifest));
 }
 

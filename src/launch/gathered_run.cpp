@@ -22,9 +22,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kGatheredOption = "gathered";  // a key of RunManifest::options
 constexpr std::size_t kWritesAtOnce = 8;
-// By name, so that a key which a user keeps in the folder is not passed on.
-constexpr std::array kSideFiles{"model.toml", "run.log",        "startup.json",
-                                "rover.json", "rover_lateness", "rover_path.csv"};
 
 // Positions [from, to) of a stream, and the node in whose folder readers look first.
 struct Extent {
@@ -118,8 +115,9 @@ class Copier {
   std::deque<std::future<void>> writes_;
 };
 
-void copy_side_files(const fs::path& from, const fs::path& to) {
-  for (const char* name : kSideFiles) {
+// By name, so that a key which a user keeps in the folder is not passed on.
+void copy_descriptive_files(const fs::path& from, const fs::path& to) {
+  for (const char* name : run_file::kDescriptive) {
     if (!fs::exists(from / name)) continue;
     fs::copy_file(from / name, to / name);
     open_files(to)->sync(name);
@@ -166,7 +164,7 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   }
   for (const Extent& extent : extents(setup, outcome)) copier.copy(extent);
   copier.await_writes(0);
-  copy_side_files(run.path(), partial.path);
+  copy_descriptive_files(run.path(), partial.path);
 
   fs::rename(partial.path, whole);
   posix::Descriptor(whole.parent_path(), O_RDONLY | O_DIRECTORY).sync_all();

@@ -6,9 +6,9 @@
 
 #include "base/codec.h"
 #include "base/errors.h"
+#include "base/text.h"
 #include "launch/child.h"
 #include "launch/node_process.h"
-#include "base/text.h"
 
 namespace myelin {
 namespace {

@@ -7,8 +7,8 @@
 #include <fstream>
 #include <iostream>
 
-#include "launch/this_machine.h"
 #include "client/figures.h"
+#include "launch/this_machine.h"
 
 namespace myelin {
 namespace {
@@ -62,9 +62,10 @@ std::string ProgressLine::describe(const Progress& progress, Tick tick, Nanos no
     marks_.clear();
     return "building the modules";
   }
+  const Tick first = setup_.options.first_tick;
   std::string line = setup_.options.paced
                          ? fmt::format("tick {} of {}, saved {}", tick, progress.end, progress.saved)
-                         : fmt::format("saved {} of {} ticks", progress.saved, progress.end);
+                         : fmt::format("saved {} of {} ticks", progress.saved - first, progress.end - first);
   if (setup_.options.paced && progress.lateness_us != kUntimed) {
     line += fmt::format(", lateness {:+.1f} ms, {} overruns", progress.lateness_us / 1e3,
                         progress.totals.overrun_ticks);

@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-#include <nlohmann/json.hpp>
-
 #include "base/errors.h"
+#include "base/text.h"
+#include "client/figures.h"
 #include "launch/interrupts.h"
 #include "launch/settling.h"
 #include "launch/this_machine.h"
@@ -21,7 +20,6 @@ constexpr Nanos kTimeToLead = 20 * kSecond;
 constexpr Nanos kTimeToStop = 5 * kSecond;
 constexpr Nanos kClientGrace = 3 * kSecond;
 constexpr std::size_t kQuorum = 2;
-constexpr const char* kStartupFile = "startup.json";
 
 const Nanos kCommandStarted = monotonic_now();
 
@@ -41,10 +39,10 @@ Supervisor::Supervisor(RunFolder folder, Mode mode, Tick end)
       end_(end),
       crew_(folder_),
       connection_(folder_),
-      line_(setup_, folder_.path() / "run.log"),
+      line_(setup_, folder_.path() / run_file::kLog),
       began_(monotonic_now()),
       hopeful_(began_),
-      startup_pending_(!exists(folder_.path() / kStartupFile)) {}
+      startup_pending_(!exists(folder_.path() / run_file::kStartup)) {}
 
 bool Supervisor::run(std::function<void()> on_root) {
   on_root_ = std::move(on_root);
@@ -69,9 +67,10 @@ bool Supervisor::run(std::function<void()> on_root) {
   print_notes();
   crew_.end(progress.over() ? kClientGrace : 0);
 
+  const Tick ticks = progress.saved - setup_.options.first_tick;
   if (progress.phase == Phase::kFailed) {
     line_.record(progress.failure);
-    throw RunError(fmt::format("the run failed with {} ticks saved: {}", progress.saved, progress.failure));
+    throw RunError(fmt::format("the run failed with {} ticks saved: {}", ticks, progress.failure));
   }
   const bool complete = progress.saved >= end_;
   if (complete) {
@@ -80,8 +79,7 @@ bool Supervisor::run(std::function<void()> on_root) {
     line_.note("stopped before the run began");
   } else {
     line_.note(fmt::format("{} with {} ticks saved; `myelin resume` goes on from there",
-                           progress.over() ? "stopped" : "left without word from the input log",
-                           progress.saved));
+                           progress.over() ? "stopped" : "left without word from the input log", ticks));
   }
   return complete;
 }
@@ -246,8 +244,12 @@ void Supervisor::print_notes() {
 void Supervisor::record_startup() {
   startup_pending_ = false;
   const Nanos first_tick = monotonic_now() + connection_.time_until(last_.progress.hold).value_or(0);
-  const nlohmann::json figures{{"startup_s", static_cast<double>(first_tick - kCommandStarted) / kSecond}};
-  std::ofstream(folder_.path() / kStartupFile) << figures << '\n';
+  const std::string figures = json_text({{"startup_s", to_seconds(first_tick - kCommandStarted)}}) + "\n";
+  try {
+    open_files(folder_.path())->replace(run_file::kStartup, bytes_of(figures));
+  } catch (const DiskError& error) {
+    line_.note(fmt::format("`myelin report` will lack the start-up time: {}", error.what()));
+  }
 }
 
 }  // namespace myelin

@@ -6,15 +6,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/codec.h"
-#include "platform/posix/posix_host.h"
 #include "base/text.h"
+#include "client/run_files.h"
+#include "platform/posix/posix_host.h"
 
 namespace myelin {
 namespace {
-
-constexpr const char* kFiguresFile = "rover.json";
-constexpr const char* kLatenessFile = "rover_lateness";  // percentiles cannot be added to later
-constexpr const char* kPathFile = "rover_path.csv";
 
 // Names each number of rover.json once, for both reading and writing.
 void for_each_figure(auto& figures, auto& x, auto& y, const auto& visit) {
@@ -51,44 +48,46 @@ std::vector<Waypoint> read_waypoints(std::istream& rows, Tick last) {
 
 std::optional<RoverFigures> read_figures(const std::filesystem::path& run) {
   const std::unique_ptr<Files> files = open_files(run);
-  if (!files->exists(kFiguresFile)) return std::nullopt;
+  if (!files->exists(run_file::kRoverFigures)) return std::nullopt;
   RoverFigures figures;
   double x = 0;
   double y = 0;
   try {
-    const nlohmann::json json = nlohmann::json::parse(files->read(kFiguresFile));
+    const nlohmann::json json = nlohmann::json::parse(files->read(run_file::kRoverFigures));
     for_each_figure(figures, x, y, [&](const char* key, auto& value) { json.at(key).get_to(value); });
   } catch (const nlohmann::json::exception& error) {
     throw RunError(fmt::format("{} is damaged; remove it to start the rover afresh ({})",
-                               (run / kFiguresFile).string(), error.what()));
+                               (run / run_file::kRoverFigures).string(), error.what()));
   }
   figures.body.position = {x, y};
-  if (files->exists(kLatenessFile)) figures.actuator_lateness = decode<Histogram>(files->read(kLatenessFile));
+  if (files->exists(run_file::kRoverLateness))
+    figures.actuator_lateness = decode<Histogram>(files->read(run_file::kRoverLateness));
   return figures;
 }
 
 void write_figures(const std::filesystem::path& run, const RoverFigures& figures) {
   nlohmann::ordered_json json;
   if (figures.actuator_lateness.count() > 0) {
-    open_files(run)->replace(kLatenessFile, encode(figures.actuator_lateness));
+    open_files(run)->replace(run_file::kRoverLateness, encode(figures.actuator_lateness));
     json["actuator_lateness_ms"] = figures.actuator_lateness.summary();
   }
   const double x = figures.body.position.real();
   const double y = figures.body.position.imag();
   for_each_figure(figures, x, y, [&](const char* key, const auto& value) { json[key] = value; });
-  open_files(run)->replace(kFiguresFile, bytes_of(json.dump(2) + "\n"));
+  open_files(run)->replace(run_file::kRoverFigures, bytes_of(json.dump(2) + "\n"));
 }
 
 std::vector<Waypoint> read_path(const std::filesystem::path& run) {
-  std::ifstream file(run / kPathFile);
+  std::ifstream file(run / run_file::kRoverPath);
   std::string header;
-  if (!std::getline(file, header)) throw RunError(fmt::format("cannot read {}", (run / kPathFile).string()));
+  if (!std::getline(file, header))
+    throw RunError(fmt::format("cannot read {}", (run / run_file::kRoverPath).string()));
   return read_waypoints(file, INT64_MAX);
 }
 
 std::vector<Waypoint> read_path_between(const std::filesystem::path& run, Tick from, Tick to) {
   constexpr std::streamoff kCloseEnough = 4096;
-  std::ifstream file(run / kPathFile, std::ios::ate);
+  std::ifstream file(run / run_file::kRoverPath, std::ios::ate);
   const auto seek_row_after = [&](std::streamoff offset) -> std::istream& {
     file.clear();
     return file.seekg(offset).ignore(kCloseEnough, '\n');
@@ -105,7 +104,7 @@ std::vector<Waypoint> read_path_between(const std::filesystem::path& run, Tick f
 }
 
 void begin_path(const std::filesystem::path& run) {
-  open_files(run)->replace(kPathFile, bytes_of("tick,x_m,y_m,heading_rad,collisions\n"));
+  open_files(run)->replace(run_file::kRoverPath, bytes_of("tick,x_m,y_m,heading_rad,collisions\n"));
 }
 
 void extend_path(const std::filesystem::path& run, std::span<const Waypoint> waypoints) {
@@ -114,7 +113,7 @@ void extend_path(const std::filesystem::path& run, std::span<const Waypoint> way
     rows += fmt::format("{},{:.3f},{:.3f},{:.3f},{}\n", point.tick, point.position.real(),
                         point.position.imag(), point.heading, point.collisions);
   }
-  open_files(run)->append(kPathFile, bytes_of(rows));
+  open_files(run)->append(run_file::kRoverPath, bytes_of(rows));
 }
 
 }  // namespace myelin

@@ -23,8 +23,7 @@ class Metrics {
   }
   // To the metric last declared. JSON escapes quotes, backslashes and line ends as this format does.
   void add_labelled(std::string_view label, const Json& text, std::size_t value) {
-    text_ += fmt::format("myelin_{}{{{}={}}} {}\n", name_, label,
-                         json_text(text), value);
+    text_ += fmt::format("myelin_{}{{{}={}}} {}\n", name_, label, json_text(text), value);
   }
   const std::string& text() const { return text_; }
 

@@ -77,7 +77,8 @@ bool SpikeSampler::read(Session& session, Tick from, Tick to, ModuleId at_once, 
       }
     });
     for (const auto& [module, stream] : streams) {
-      while (const auto piece = session.take(*stream, deadline - monotonic_now(), Session::Silence::kIsEndured)) {
+      while (const auto piece =
+                 session.take(*stream, deadline - monotonic_now(), Session::Silence::kIsEndured)) {
         keep(module, *piece);
       }
     }

@@ -5,11 +5,11 @@
 #include <sys/resource.h>
 
 #include "base/errors.h"
+#include "base/text.h"
+#include "client/figures.h"
 #include "launch/cluster_file.h"
 #include "view/answers.h"
 #include "view/page_files.h"
-#include "base/text.h"
-#include "client/figures.h"
 
 namespace myelin {
 namespace {

@@ -1,5 +1,6 @@
 """What the reading commands give: during a run, across its end, and afterwards."""
 
+import ctypes
 import os
 import shutil
 import signal
@@ -88,12 +89,42 @@ def test_bad_requests_leave_files_alone(myelin, known, tmp_path):
         (["synapses", "--follow"], "do not apply"),
     ]:
         assert cause in myelin("export", known, *arguments, "--output", "out.csv", status=2).stderr
-    assert "own files" in myelin("export", known, "spikes", "--output", "known/setup", status=2).stderr
     assert "cannot write" in myelin("export", known, "spikes", "--output", "no/out.csv", status=2).stderr
     assert [path.read_text() for path in tmp_path.glob("out.csv*")] == ["precious"]
 
     assert myelin.export(known, "spikes", "--output", "out.csv") == ""
     assert [path.read_text().splitlines() for path in tmp_path.glob("out.csv*")] == [[HEADER, *ROWS]]
+
+
+def test_an_export_replaces_none_of_the_runs_files(myelin, tmp_path):
+    myelin("run", myelin.write(noisy_ring()), "--out", "run", "--ticks", 100, "--rover")
+    files = [*(tmp_path / "run").iterdir(), tmp_path / "run/logs/rover.log"]
+    assert {"rover.json", "model.toml", "key"} < {file.name for file in files}
+    for file in files:
+        assert "own files" in myelin("export", "run", "spikes", "--output", file, status=2).stderr
+    myelin.export("run", "spikes", "--output", "run/spikes.csv")
+
+
+@pytest.mark.parametrize("form", ["csv", "sonata"])
+def test_an_interrupted_export_leaves_only_the_earlier_file(myelin, tmp_path, form):
+    (tmp_path / "out").write_text("precious")
+    start_ring(myelin, 10_000_000)
+    export = myelin.start("export", "run", "spikes", "--follow", "--format", form, "--output", "out")
+    wait_until(lambda: any(file.stat().st_size for file in tmp_path.glob("out.*")), "it is writing")
+    export.signal(signal.SIGINT)
+    export.wait(-signal.SIGINT)
+    assert [path.read_text() for path in tmp_path.glob("out*")] == ["precious"]
+
+
+def test_the_startup_time_is_never_seen_half_written(myelin, tmp_path):
+    (tmp_path / "run").mkdir()
+    libc, in_modify = ctypes.CDLL(None), 2
+    with open(libc.inotify_init(), "rb", buffering=0) as events:
+        libc.inotify_add_watch(events.fileno(), bytes(tmp_path / "run"), in_modify)
+        myelin.run(myelin.write(KNOWN), "run", 100)
+        written_in_place = events.read(1 << 20).split(b"\0")
+    assert b"run.log" in written_in_place and b"startup.json" not in written_in_place
+    assert myelin.report("run")["startup_s"] > 0
 
 
 def test_a_closed_pipe_ends_the_export_quietly(myelin, known, tmp_path):

@@ -4,8 +4,8 @@
 
 #include "base/errors.h"
 #include "client/connection.h"
-#include "harness.h"
 #include "client/key_file.h"
+#include "harness.h"
 
 namespace myelin::testing {
 namespace {
@@ -50,6 +50,14 @@ TEST_F(Folder, NamesWhatIsWrongWithItsManifest) {
   EXPECT_THAT(open, ThrowsMessage<RunError>(HasSubstr("has format 2")));
   std::ofstream(root / "run/run.json") << "{";
   EXPECT_THAT(open, ThrowsMessage<RunError>(HasSubstr("run.json is damaged")));
+}
+
+TEST_F(Folder, OwnsAClustersKeyUnderAnyOfItsNames) {
+  write_new_key(root / "cluster.key");
+  const RunFolder folder = RunFolder::create(root / "run", small_setup(),
+                                             {.local = false, .key_file = root / "run/../cluster.key"});
+  EXPECT_TRUE(folder.owns(root / "cluster.key"));
+  EXPECT_FALSE(folder.owns(root / "spikes.csv"));
 }
 
 TEST_F(Folder, KeysHaveLimits) {
