@@ -17,9 +17,6 @@ from timed_runs import TimedRun, measure, timed_run
 
 from engine import survey
 
-# Every projecting neuron at 50 times its usual rate, in every tick of the run.
-BURST = '[[stimulus]]\nto = "cortex.out"\ncurrent = 1.4\n'
-
 
 def show(name: str, run: TimedRun) -> None:
     seconds, cores = (run.per_simulated_second(figure) for figure in ("wall_s", "cpu_s"))
@@ -46,7 +43,7 @@ def region(myelin: Program, options: argparse.Namespace) -> None:
     cases = {
         **{f"{threads} threads": (text, 3000, threads, "") for threads in (1, 2, 4, 8)},
         **{f"at most {isa}": (text, 3000, 1, isa) for isa in ("avx2-vaes", "avx2")},
-        "burst": (text + BURST, 200, 1, ""),
+        "burst": (text + survey.BURST, 200, 1, ""),
     }
     for name, (model, ticks, threads, isa) in cases.items():
         with timed_run(myelin, model, ticks, threads, isa=isa) as run:

@@ -15,6 +15,8 @@ from pathlib import Path
 
 NEURONS = 200_000
 DRAWN = "cm = {normal = [1, 0.1]}, tau_m = {normal = [20, 2]}, v_thresh = {uniform = [-52, -48]}"
+# Every projecting neuron at 50 times its usual rate, in every tick of the run.
+BURST = '[[stimulus]]\nto = "cortex.out"\ncurrent = 1.4\n'
 
 
 def projection(
@@ -85,7 +87,7 @@ def from_file(folder: Path) -> str:
 def models(folder: Path) -> dict[str, Callable[[], str]]:
     return {
         "region": lambda: workload("region"),
-        "burst": lambda: workload("region") + '[[stimulus]]\nto = "cortex.out"\ncurrent = 1.4\n',
+        "burst": lambda: workload("region") + BURST,
         "silence": lambda: workload("region").replace("rate = 4660.0", "rate = 0"),
         "40 modules of 2,000": lambda: workload("lab", "--neurons", "2000"),
         "IF_curr_exp": driven,

@@ -52,9 +52,7 @@ struct Spikes : Closable<SpikeReader> {
     Span span;
     const auto add = [&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
       span.add(tick, neurons.size());
-      batch.tick.insert(batch.tick.end(), neurons.size(), tick);
-      batch.module.insert(batch.module.end(), neurons.size(), module);
-      batch.neuron.insert(batch.neuron.end(), neurons.begin(), neurons.end());
+      batch.add(tick, module, neurons);
     };
     if (!fill(*get(), timeout, span, add)) return py::none();
     expected = span.items + span.items / 8;

@@ -22,9 +22,7 @@ bool SpikeReader::next(SpikeBatch& batch) {
   batch.module.clear();
   batch.neuron.clear();
   const bool any = visit_next([&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
-    batch.tick.insert(batch.tick.end(), neurons.size(), tick);
-    batch.module.insert(batch.module.end(), neurons.size(), module);
-    batch.neuron.insert(batch.neuron.end(), neurons.begin(), neurons.end());
+    batch.add(tick, module, neurons);
   });
   batch.start = row_.from;
   batch.stop = any ? row_.to : row_.from;

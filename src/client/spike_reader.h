@@ -12,6 +12,12 @@ struct SpikeBatch {
   std::vector<Tick> tick;
   std::vector<ModuleId> module;
   std::vector<NeuronId> neuron;
+
+  void add(Tick fired, ModuleId in, std::span<const NeuronId> neurons) {
+    tick.insert(tick.end(), neurons.size(), fired);
+    module.insert(module.end(), neurons.size(), in);
+    neuron.insert(neuron.end(), neurons.begin(), neurons.end());
+  }
 };
 
 // The recorded spikes of saved ticks, without gaps.
