@@ -191,8 +191,9 @@ def _quoting(message: str, folder: Path) -> str:
         return cause
     lines = (folder / "model.toml").read_text(encoding="utf-8").split("\n")
     at = int(place[1]) - 1
-    header = max((index for index in range(at + 1) if lines[index].startswith("[[")), default=at)
-    names = [line for line in lines[header : header + 3] if line.startswith(("[[", "name ", "from ", "to "))]
+    headers = [index for index in range(at + 1) if lines[index].startswith("[[")]
+    opening = lines[headers[-1] : headers[-1] + 3] if headers else []
+    names = [line for line in opening if line.startswith(("[[", "name ", "from ", "to "))]
     quoted = dict.fromkeys([*names, lines[at].strip()])
     return "\n    ".join([cause, *quoted])
 

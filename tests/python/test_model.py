@@ -88,6 +88,14 @@ def test_the_loader_refuses_a_bad_model_and_nothing_is_created(keys, cause):
     assert not Path("run").exists()
 
 
+def test_a_mistake_outside_every_table_is_blamed_on_none():
+    model = myelin.Model(seed=2**64)
+    model.module("m").population("cells", 4, "IF_curr_exp", params={"i_offset": [1.0, 2.0, 3.0, 4.0]})
+    with pytest.raises(myelin.InputError) as refusal:
+        myelin.check(model)
+    assert str(refusal.value).split("\n    ")[1:] == [f"seed = {2**64}"]
+
+
 def test_other_mistakes_are_named():
     model, cells = one_population()
     myelin.run(model, "run", 10, pace=False)

@@ -149,6 +149,13 @@ def test_the_generators_seed_decides_the_network():
     assert weights[0] == weights[2] != weights[1]
 
 
+def test_out_may_be_none(tmp_path):
+    sim.setup(out=None)
+    sim.Population(1, sim.IF_curr_exp())
+    assert sim.run(5) == 5
+    assert not list(tmp_path.iterdir())
+
+
 def test_runs_in_pieces_resume_one_run():
     cells, _ = random_network()
     sim.run(150)
