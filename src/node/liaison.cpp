@@ -18,6 +18,7 @@ constexpr Nanos kTimeToOpen = kSecond;
 // Long enough for the leader to miss a dead relay and name another.
 constexpr Nanos kShunTime = 3 * kSecond;
 constexpr std::int64_t kReportsForMemory = 16;
+constexpr std::size_t kMostBacklog = 64 << 10;
 
 }  // namespace
 
@@ -159,7 +160,12 @@ void Liaison::send(msg::Report report) {
   }
   for (auto& [node, gathered] : std::exchange(gathered_, {})) reports.reports.push_back(std::move(gathered));
   reports.to_relay = relay != kNoNode;
-  context_.send(reports.to_relay ? std::vector{relay} : context_.members, std::move(reports));
+  std::vector<NodeId> receivers = reports.to_relay ? std::vector{relay} : context_.members;
+  // The next report says it all again. In a queue this one would only grow old, and hold up the input log.
+  std::erase_if(receivers, [&](NodeId node) {
+    return node != context_.self && context_.host.backlog(node, Channel::kUrgent) > kMostBacklog;
+  });
+  context_.send(receivers, std::move(reports));
   context_.wake_at(context_.now + kLeastReportGap);
 }
 

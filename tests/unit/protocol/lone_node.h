@@ -39,7 +39,7 @@ class LoneNode : private Host {
   void send(Peer to, Channel /*channel*/, Bytes message) override {
     sent.emplace_back(to, decode_envelope(message).message);
   }
-  std::size_t backlog(Peer /*to*/, Channel /*channel*/) override { return 0; }
+  std::size_t backlog(Peer to, Channel /*channel*/) override { return backlogs[to]; }
   void impair_links(const LinkConditions& /*conditions*/) override {}
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
     world_[0].compute(rank, std::move(work), std::move(done));
@@ -53,6 +53,7 @@ class LoneNode : private Host {
  public:
   RunContext context;
   std::vector<std::pair<Peer, Message>> sent;
+  std::map<Peer, std::size_t> backlogs;
 };
 
 }  // namespace myelin::testing
