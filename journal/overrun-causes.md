@@ -14,7 +14,7 @@ Only the last was built. The sizes are computed, for 400 modules that are all la
 | count the feed that each late tick waited for | names the victims: a link is waited for because its sender waited too |
 | blame each tick's own compute time | misses pauses and loops, and blames nobody for the ticks after a stall |
 | log every wait, and trace in `report` | about 6 MB a second through the input log, which seals wait for, just when the run is overloaded |
-| **trace in the leader, and log the result** | a few bytes a block. A new leader lacks the past, and says `unknown` |
+| **trace in the leader, and log the result** | a few bytes a block. A new leader lacks the past ([below](#a-change-of-leader)) |
 
 ## How it works
 
@@ -30,6 +30,13 @@ in that step. A tick inherits its parent's four greatest debts, and the greatest
 - **A node measures its own stalls**, as the time by which a poll comes later than it asked for. Without that, a pause looks like slow computing, a slow link or nothing,
   depending on where it strikes.
 - **Loops** come from following the parents back through a block, and cutting out each return to a module.
+
+## A change of leader
+
+At first a new leader put all the lateness so far down to `unknown`. But an overloaded run changes its leader every few seconds: `burst` with 2,000
+neurons a module on eight busy cores had about 20 changes, and 7,599 of 7,994 late ticks `unknown`. Crediting those to the last known cause would
+name one small early stall for everything. So a `Save` now ends with the four debts of its last tick's latest module, and every module's next tick inherits those
+if the leader has no step of its own for it. In the unit test, a new leader for every block gives the same blames as one for the whole run.
 
 ## Known weaknesses
 

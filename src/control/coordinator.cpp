@@ -19,6 +19,9 @@ constexpr Nanos kSettleTime = 300 * kMillisecond;
 constexpr Nanos kStartNotice = 100 * kMillisecond;
 // A holder that is a little behind may still recompute what the others lost.
 constexpr Nanos kLossTime = 3 * kSecond;
+// Members keep a chunk of entries in memory, and a chunk is a count of them. A Save lists every late tick of
+// every module, so a large entry is made to take up more positions.
+constexpr std::size_t kBytesForEachPosition = 1024;
 
 bool is_none(const Entry& entry) { return std::holds_alternative<std::monostate>(entry); }
 
@@ -74,14 +77,17 @@ void Coordinator::applied(const Entry& entry) {
   deciding_ = ending_ = false;
   reported_ = true;
   herald_.announce();
-  if (const auto* save = std::get_if<entry::Save>(&entry);
-      save != nullptr && leads() && context_.has_clock()) {
-    Nanos transit = 0;
-    for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
-      if (census_.healthy(node)) transit = std::max(transit, census_.report(node)->transit);
-    }
-    published_ = {save->to, context_.run_time() + transit};
+  if (const auto* save = std::get_if<entry::Save>(&entry)) saved(*save);
+}
+
+void Coordinator::saved(const entry::Save& save) {
+  inquest_.inherit(save);
+  if (!leads() || !context_.has_clock()) return;
+  Nanos transit = 0;
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
+    if (census_.healthy(node)) transit = std::max(transit, census_.report(node)->transit);
   }
+  published_ = {save.to, context_.run_time() + transit};
 }
 
 void Coordinator::poll() {
@@ -115,7 +121,10 @@ void Coordinator::decide(const Entry& entry) {
   if (is_none(entry)) return;
   deciding_ = true;
   ending_ = is_any_of<entry::Prepare, entry::Stop, entry::Fail>(entry);
-  log_.propose(encode_entry(entry));
+  Bytes bytes = encode_entry(entry);
+  for (std::size_t filler = bytes.size() / kBytesForEachPosition; filler > 0; --filler)
+    log_.propose(encode_entry({}));
+  log_.propose(std::move(bytes));
 }
 
 bool Coordinator::halted() const {

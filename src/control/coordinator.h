@@ -28,6 +28,7 @@ class Coordinator {
   bool halted() const;
   bool ready_to_start() const;
 
+  void saved(const entry::Save& save);
   void decide(const Entry& entry);
   Entry next_phase();
   Entry next_saved_mark();

@@ -21,8 +21,9 @@ void Inquest::examine(const FirstCopies& copies, entry::Save& save) {
   steps_.resize(copies.size() * depth_);
   std::map<Culprit, std::uint32_t> blamed;
   std::optional<std::pair<ModuleId, Tick>> last_late;
+  ModuleId latest = 0;
   for (Tick tick = save.from; tick < save.to; ++tick) {
-    ModuleId latest = 0;
+    latest = 0;
     for (ModuleId module = 0; module < copies.size(); ++module) {
       slot(module, tick) = trace(copies, module, tick, tick - save.from);
       if (slot(module, tick).lateness_us > slot(latest, tick).lateness_us) latest = module;
@@ -33,6 +34,15 @@ void Inquest::examine(const FirstCopies& copies, entry::Save& save) {
   }
   for (const auto& [culprit, ticks] : blamed) save.blames.push_back({culprit, ticks});
   if (last_late) find_loops(last_late->first, last_late->second, save);
+  for (const Debt& debt : slot(latest, save.to - 1).debts) {
+    if (debt.us > 0) save.debts.push_back(debt);
+  }
+}
+
+void Inquest::inherit(const entry::Save& save) {
+  if (save.lateness_us.empty()) return;
+  inherited_ = {save.to - 1, save.lateness_us.back()};
+  for (const Debt& debt : save.debts) borrow(inherited_.debts, debt.culprit, debt.us);
 }
 
 const Inquest::Step* Inquest::find(ModuleId module, Tick tick) {
@@ -49,6 +59,8 @@ Inquest::Step Inquest::trace(const FirstCopies& copies, ModuleId module, Tick ti
 
   const FeedId feed = holdups.waited_for[index];
   const Step* parent = find(module, tick - 1);
+  if (parent == nullptr && tick > run_.options.first_tick && inherited_.tick == tick - 1)
+    parent = &inherited_;
   if (feed != kNoFeed && run_.feeds[feed].kind == Feed::Kind::kLink) {
     if (const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - holdups.compute_us[index])) {
       parent = sent;

@@ -18,15 +18,13 @@ class Inquest {
 
   explicit Inquest(const Blueprint& run);
 
-  // Fills in the blames and loops of one block's `save`. Blocks must come in order, but the last may come
-  // again.
+  // Fills in the blames, loops and debts of one block's `save`. Blocks must come in order, but the last may
+  // come again.
   void examine(const FirstCopies& copies, entry::Save& save);
+  // Takes over the debts of a committed one, which another leader may have traced.
+  void inherit(const entry::Save& save);
 
  private:
-  struct Debt {
-    Culprit culprit;
-    std::int64_t us = 0;
-  };
   // The greatest first.
   using Debts = std::array<Debt, 4>;
 
@@ -50,6 +48,7 @@ class Inquest {
   const Blueprint& run_;
   Tick depth_ = 0;           // the ticks that are remembered
   std::vector<Step> steps_;  // by module, then tick; empty until this member has led
+  Step inherited_;           // stands for every module in the last saved tick
 };
 
 }  // namespace myelin

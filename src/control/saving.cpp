@@ -90,6 +90,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Censu
     all.digests = block->digests;
     all.absent = block->absent;
     all.activity += block->activity;
+    all.debts = block->debts;
     all.finished = block->finished;
     all.lateness_us.insert(all.lateness_us.end(), block->lateness_us.begin(), block->lateness_us.end());
     all.overruns.insert(all.overruns.end(), block->overruns.begin(), block->overruns.end());

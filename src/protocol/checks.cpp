@@ -53,6 +53,7 @@ void check(const Setup& setup, const entry::Save& save) {
   MYELIN_WELL_FORMED(save.digests.size() == setup.model.modules.size());
   for (const NodeUsage& usage : save.usage)
     MYELIN_WELL_FORMED(is_node(setup, usage.node) && is_time(usage.round_trip));
+  for (const Debt& debt : save.debts) MYELIN_WELL_FORMED(is_time(debt.us));
 }
 
 void check(const Setup& setup, const entry::Place& place) {

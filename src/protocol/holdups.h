@@ -36,7 +36,7 @@ inline std::int32_t notable_lateness_us(const RunOptions& options) {
 // Where time was lost.
 struct Culprit {
   enum class Kind : std::uint8_t {
-    kUnknown,  // before the input log's leader took over
+    kUnknown,  // the ticks before are not known
     kCompute,  // a module's ticks took over 1 ms each
     kStall,    // a node was paused, or starved of processor time
     kFeed,     // a frame came late, though its sender had finished
@@ -47,6 +47,13 @@ struct Culprit {
   NodeId node = 0;          // of kCompute and kStall
   MYELIN_FIELDS(kind, index, node)
   auto operator<=>(const Culprit&) const = default;
+};
+
+// Time that a culprit lost, and that the run has yet to win back.
+struct Debt {
+  Culprit culprit;
+  std::int64_t us = 0;
+  MYELIN_FIELDS(culprit, us)
 };
 
 struct Blame {

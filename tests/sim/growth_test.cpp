@@ -15,6 +15,11 @@ namespace {
 constexpr std::uint32_t kModulesInBrain = 40;
 constexpr NodeId kNodesForBrain = 20;
 
+std::string module_text(ModuleId module) {
+  return fmt::format(
+      "[[module]]\nname = 'm{}'\npopulation = [{{name = 'p', size = 2, cell = 'IF_curr_exp'}}]\n", module);
+}
+
 // Wired like the lab: 15 links from each module, of which two lead to other brains if there are any.
 std::string brains_model(std::uint32_t brains) {
   Random random(brains);
@@ -22,8 +27,7 @@ std::string brains_model(std::uint32_t brains) {
   std::string text =
       "sensor = [{name = 'range', to = 'm0', channels = 2, gain = 0.1, deadline = 5, delay = 20}]\n";
   for (std::uint32_t module = 0; module < modules; ++module) {
-    text += fmt::format(
-        "[[module]]\nname = 'm{}'\npopulation = [{{name = 'p', size = 2, cell = 'IF_curr_exp'}}]\n", module);
+    text += module_text(module);
     std::set<std::uint32_t> linked{module};
     while (linked.size() <= 15) {
       const bool far = brains > 1 && linked.size() > 13;
@@ -91,12 +95,15 @@ class CountedNode final : public Actor {
 class Brains {
  public:
   explicit Brains(std::uint32_t brains, std::uint32_t fan_out = RunOptions().fan_out)
-      : setup(std::make_shared<Setup>(brains_setup(brains, fan_out))),
+      : Brains(brains_setup(brains, fan_out), {.compute = 20 * kMicrosecond, .compute_threads = 3}) {}
+
+  Brains(Setup planned, const Speed& speed)
+      : setup(std::make_shared<Setup>(std::move(planned))),
         traffic_(setup->nodes.size()),
         world(1, setup->nodes.size()) {
     world.network().wires = {.delay = 600 * kMicrosecond, .jitter = 200 * kMicrosecond};
     for (NodeId node = 0; node < traffic_.size(); ++node) {
-      world[node].speed = {.compute = 20 * kMicrosecond, .compute_threads = 3};
+      world[node].speed = speed;
       world[node].start(
           [&](Host& host) { return std::make_unique<CountedNode>(host, node, *setup, traffic_); });
     }
@@ -155,6 +162,35 @@ TEST(Growth, TheBusiestNodeOfTenBrainsHasUnderTwiceTheMessagesOfOne) {
 
 TEST(Growth, WithoutRelaysTheLeadersMessagesGrowWithTheCluster) {
   EXPECT_GT(Brains(3, UINT32_MAX).busiest().steering, 2 * Brains(1, UINT32_MAX).busiest().steering);
+}
+
+// Each Save then lists every tick of every module.
+TEST(Growth, TheInputLogOfARunThatStaysLateIsCutIntoSmallChunks) {
+  constexpr std::size_t kLargestFile = 6 << 20;
+  constexpr NodeId kNodes = 8;
+  std::string model;
+  for (ModuleId module = 0; module < 200; ++module) model += module_text(module);
+  myelin::Setup setup{.id = 1, .numerics = kNumericsVersion, .model = parse_model(model)};
+  setup.options = {.end = 6000, .copies = 1};
+  for (NodeId node = 0; node < kNodes; ++node)
+    setup.nodes.push_back({.name = fmt::format("n{}", node), .threads = 1, .machine = node});
+  for (ModuleId module = 0; module < setup.model.modules.size(); ++module)
+    setup.plan.homes.push_back({module % kNodes, (module + 1) % kNodes});
+  setup.plan.work.assign(setup.model.modules.size(), 0.05);
+  setup.plan.members = {0, 1, 2};
+
+  Brains late(std::move(setup), {.compute = 600 * kMicrosecond, .compute_threads = 1});
+  std::size_t largest = 0;
+  for (int look = 0; look < 600 && !late.view().progress().over(); ++look) {
+    late.world.run_for(100 * kMillisecond);
+    for (const auto& [path, bytes] : late.world[0].files().sizes()) {
+      if (path.find("input") != std::string::npos) largest = std::max(largest, bytes);
+    }
+  }
+  ASSERT_EQ(late.saved(), 6000);
+  EXPECT_GT(late.view().progress().totals.overrun_ticks, 5900);
+  EXPECT_GT(largest, kLargestFile / 2);
+  EXPECT_LT(largest, kLargestFile);
 }
 
 class FailedRelay : public ::testing::TestWithParam<void (Machine::*)()> {};

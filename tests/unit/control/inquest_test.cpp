@@ -47,7 +47,10 @@ class InquestTest : public ::testing::Test {
   void examine(const std::array<BlockSummary, 2>& blocks, Tick from) {
     if (from < first_examined) return;
     entry::Save save{.from = from, .to = from + kBlockTicks};
-    inquest.examine({{kBlockTicks, blocks.data()}, {kBlockTicks, &blocks[1]}}, save);
+    if (leaders_change) inquest.emplace(run).inherit(last_save);
+    inquest->examine({{kBlockTicks, blocks.data()}, {kBlockTicks, &blocks[1]}}, save);
+    save.lateness_us = {std::max(blocks[0].lateness_us.back(), blocks[1].lateness_us.back())};
+    last_save = save;
     for (const Blame& blame : save.blames) blamed[blame.culprit] += blame.ticks;
     for (const LateLoop& loop : save.loops) loops[loop.links] += loop.ticks;
   }
@@ -59,7 +62,9 @@ class InquestTest : public ::testing::Test {
   }
 
   Blueprint run{testing::example_setup()};
-  Inquest inquest{run};
+  std::optional<Inquest> inquest{run};
+  entry::Save last_save;
+  bool leaders_change = false;  // with every block
   Delay compute = during(0, 0, 0, 0, 300);
   Delay transit = during(0, 0, 0, 0, 1000);
   Delay stall = during(0, 0, 0, 0, 0);
@@ -99,6 +104,17 @@ TEST_F(InquestTest, TwoCausesAreToldApart) {
   const Culprit link{Kind::kFeed, run.feeds.into(0).front()};
   ASSERT_EQ(blamed.size(), 2);
   EXPECT_GT(blamed.at(link), 2 * blamed.at({Kind::kStall, 0, 1}));
+}
+
+TEST_F(InquestTest, ANewLeaderGoesOnFromTheSavedDebts) {
+  stall = during(1, 100, 101, 100'000, 0);
+  transit = during(0, 150, 151, 300'000, 1000);
+  play();
+  const auto by_one_leader = std::exchange(blamed, {});
+  ASSERT_EQ(by_one_leader.size(), 2);
+  leaders_change = true;
+  play();
+  EXPECT_EQ(blamed, by_one_leader);
 }
 
 TEST_F(InquestTest, FindsTheLoopThatSetsThePace) {
