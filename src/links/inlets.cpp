@@ -91,8 +91,8 @@ void Inlets::starved(FeedId feed, Tick tick, Nanos since) {
     const Nanos last = std::max(since, supplier.contact);
     if (context_.reached(last + std::clamp(2 * (last - since), kFirstAskGap, kStarvedAskGap)))
       ask(feed, supplier);
-    context_.wake_at(context_.now + kStarvedAskGap);
   }
+  context_.wake_at(context_.now + kStarvedAskGap);
   if (context_.run->feeds[feed].kind == Feed::Kind::kLink)
     hedging_.starved(inlet.suppliers.front().node, tick, since);
 }
