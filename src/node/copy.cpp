@@ -72,11 +72,8 @@ void Copy::confirm() {
   }
 }
 
-// A copy that keeps up by itself takes nothing from its twin, so that their digests are independent. One that
-// trails takes the twin's blocks, so that the record does not wait for it.
-bool Copy::follows() const {
-  return held() &&
-         (behind() || (!context_.progress.over() && (!runner_ || !runner_->live() || runner_->trails())));
+bool Copy::needs_blocks() const {
+  return held() && (behind() || (!context_.progress.over() && (!runner_ || !runner_->live())));
 }
 
 void Copy::poll(Tick paced_limit) {
@@ -89,7 +86,10 @@ void Copy::poll(Tick paced_limit) {
   confirm();
   keep_record();
   if (runner_) runner_->poll(paced_limit);
-  if (follows()) fetch();
+  // A copy that keeps up takes nothing from its twin, so that their digests are independent. One that trails
+  // takes the twin's blocks, so that the record does not wait for it.
+  late_ = runner_ && context_.run->options.paced && runner_->tick() + kBlockTicks < paced_limit;
+  if (needs_blocks() || late_) fetch();
   if (!wrong_) shipper_.poll(tail(), confirmed_.tick);
 }
 
@@ -120,7 +120,7 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
   const Holder* asker = context_.placement.find(module_, from);
   const bool stale = tail().checkpoints().back()->tick + kMostRecomputed < tail().end();
-  if (stale && asker != nullptr && asker->computes && runner_ && runner_->live())
+  if (stale && !fetch.only_if_ahead && asker != nullptr && asker->computes && runner_ && runner_->live())
     runner_->ask_for_checkpoint();
 }
 
@@ -129,20 +129,22 @@ void Copy::fetch_from(NodeId source) {
 }
 
 void Copy::fetch() {
+  if (std::exchange(fetched_from_, tail().end()) != tail().end()) fetch_at_ = 0;
   if (source_ == kNoNode || (usable() && !has_room(tail(), context_.progress.saved)) ||
       !context_.reached(fetch_at_))
     return;
   context_.wake_at(fetch_at_ = context_.now + kFetchAgain);
-  context_.send(source_, msg::Fetch{module_, usable() ? tail().end() : -1, tail().checkpoints().back()->tick},
-                Channel::kBulk);
+  context_.send(
+      source_,
+      msg::Fetch{module_, usable() ? tail().end() : -1, tail().checkpoints().back()->tick, !needs_blocks()},
+      Channel::kBulk);
 }
 
 void Copy::receive(NodeId from, const msg::Shipment& shipment) {
   context_.progress.saved = std::max(context_.progress.saved, shipment.saved);
   expect(shipment.confirmed);
-  if (!follows()) return;
+  if (!needs_blocks() && !late_) return;
   const Tick start = shipment.blocks.front()->from;
-  const Tick end_before = tail().end();
   if (shipment.afresh && (tail().end() < start || !usable())) {
     // The old tail may hold the only other copy of a chunk.
     if (heard_ < std::min(start, tail().end()) || !all_archived()) return;
@@ -159,7 +161,6 @@ void Copy::receive(NodeId from, const msg::Shipment& shipment) {
                                    nodes[from].name, tail().end());
   }
   expect(shipment.confirmed);
-  if (tail().end() != end_before) fetch_at_ = 0;
 }
 
 BlockSummary Copy::summarize(Tick from, Tick to) const {

@@ -41,7 +41,7 @@ class Copy {
   bool all_archived() const;
   bool usable() const;
   bool behind() const { return tail().end() < context_.progress.saved || !usable(); }
-  bool follows() const;
+  bool needs_blocks() const;
   bool checked() const { return wrong_ || confirmed_.tick >= context_.progress.saved; }
 
   void expect(const SavedDigest& saved);
@@ -67,6 +67,8 @@ class Copy {
 
   NodeId source_ = kNoNode;
   Nanos fetch_at_ = 0;
+  Tick fetched_from_ = -1;
+  bool late_ = false;
 };
 
 }  // namespace myelin

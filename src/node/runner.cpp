@@ -89,7 +89,6 @@ void Runner::submit(Tick rank, std::function<void(Stepper&, Job&)> work, std::fu
 void Runner::poll(Tick limit) {
   if (busy_ || context_.progress.over()) return;
   const Tail& tail = log_.tail(module_);
-  in_hand_ = 0;
   listen();
   // Neither its own log nor the senders can carry a tail this old forward. Its twin will replace it.
   if (listening_from_ < 0) return;
@@ -107,13 +106,13 @@ void Runner::poll(Tick limit) {
     return;
   }
   const Tick end = tick_ < context_.progress.end ? std::min(context_.progress.end, block_end) : block_end;
-  in_hand_ = std::min(known_until(), limit) - tick_;
+  const Tick in_hand = std::min(known_until(), limit) - tick_;
   // With many ticks in hand nobody is waiting for the first of them, and longer jobs cost less.
   constexpr Nanos kLongestJob = 2 * kMillisecond;
   const Tick affordable = kLongestJob / std::max(timekeeper_.tick_cost(), kMicrosecond);
-  const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(in_hand_ / 3, affordable));
-  const Tick stop = std::min(tick_ + std::min(ticks, in_hand_), end);
-  if (in_hand_ > 0) compute(stop, stop + kBehindToHurry <= limit);
+  const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(in_hand / 3, affordable));
+  const Tick stop = std::min(tick_ + std::min(ticks, in_hand), end);
+  if (in_hand > 0) compute(stop, stop + kBehindToHurry <= limit);
 }
 
 void Runner::listen() {

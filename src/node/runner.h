@@ -30,8 +30,6 @@ class Runner {
 
   Tick tick() const { return tick_; }  // the next to compute, or -1
   bool live() const { return tick_ >= log_.tail(module_).end(); }
-  // It is late, and its senders are far ahead: so, most likely, is its twin.
-  bool trails() const { return context_.run->options.paced && in_hand_ > 2 * kBlockTicks; }
   FeedId waiting_for() const { return waiting_for_; }
 
  private:
@@ -67,7 +65,6 @@ class Runner {
   FeedSource projected_;
   std::vector<FeedSource> actuators_;
   Timekeeper timekeeper_{context_};
-  Tick in_hand_ = 0;  // the ticks that it could last have computed
   bool checkpoint_wanted_ = false;
   Bytes checkpoint_room_;
   std::shared_ptr<std::string> error_ = std::make_shared<std::string>();  // of the last job

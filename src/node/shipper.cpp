@@ -8,6 +8,8 @@ namespace myelin {
 namespace {
 
 constexpr std::size_t kMaxBacklog = 1 << 20;
+// The asker renews its fetch with each block that it finishes, so one block ahead could be a dead heat.
+constexpr Tick kFarAhead = 2 * kBlockTicks;
 constexpr Nanos kBacklogWait = 2 * kMillisecond;
 constexpr std::size_t kMostEncodedBetweenTicks = 256 << 10;
 
@@ -25,7 +27,8 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
 void Shipper::poll(const Tail& tail, Tick confirmed) {
   const Tick saved = context_.progress.saved;
   for (auto& [node, asker] : askers_) {
-    if (!asker.waiting || asker.encoding || asker.fetch.from >= tail.end()) continue;
+    const Tick ahead = tail.end() - asker.fetch.from;
+    if (!asker.waiting || asker.encoding || ahead < (asker.fetch.only_if_ahead ? kFarAhead : 1)) continue;
     const bool afresh = asker.fetch.from < tail.start();
     if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) continue;
     if (context_.host.backlog(node, Channel::kBulk) > kMaxBacklog) {
