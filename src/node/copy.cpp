@@ -120,12 +120,25 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
   const Holder* asker = context_.placement.find(module_, from);
   const bool stale = tail().checkpoints().back()->tick + kMostRecomputed < tail().end();
-  if (stale && !fetch.only_if_ahead && asker != nullptr && asker->computes && runner_ && runner_->live())
+  if (stale && fetch.checkpoint < tail().end() && asker != nullptr && asker->computes && runner_ &&
+      runner_->live())
     runner_->ask_for_checkpoint();
 }
 
 void Copy::fetch_from(NodeId source) {
   if (std::exchange(source_, source) != source) fetch_at_ = 0;
+}
+
+// A checkpoint is as large as many blocks, and saving waits for the blocks behind it. A copy that trails by
+// little makes its own, and a holder on its way out needs only enough of them to prune.
+Tick Copy::checkpoints_wanted_after() const {
+  const Tick newest = tail().checkpoints().back()->tick;
+  if (runner_) {
+    const bool near = runner_->tick() + kMostRecomputed >= std::max(tail().end(), context_.progress.saved);
+    return near ? kMaxTick : newest;
+  }
+  const auto staying = std::span(context_.placement.holders[module_]).first(2);
+  return std::ranges::count(staying, context_.self, &Holder::node) > 0 ? newest : newest + kChunkTicks - 1;
 }
 
 void Copy::fetch() {
@@ -135,8 +148,7 @@ void Copy::fetch() {
     return;
   context_.wake_at(fetch_at_ = context_.now + kFetchAgain);
   context_.send(
-      source_,
-      msg::Fetch{module_, usable() ? tail().end() : -1, tail().checkpoints().back()->tick, !needs_blocks()},
+      source_, msg::Fetch{module_, usable() ? tail().end() : -1, checkpoints_wanted_after(), !needs_blocks()},
       Channel::kBulk);
 }
 

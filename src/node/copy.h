@@ -48,6 +48,7 @@ class Copy {
   void confirm();
   void keep_record();
   void fetch();
+  Tick checkpoints_wanted_after() const;
   BlockSummary summarize(Tick from, Tick to) const;
 
   RunContext& context_;
