@@ -45,7 +45,7 @@ void DiskHost::send(Peer to, Channel /*channel*/, Bytes message) {
 }
 
 void DiskHost::impair_links(const LinkConditions&) { MYELIN_CHECK(false); }
-void DiskHost::compute(std::int64_t, std::function<void(Job&)>, std::function<void()>) {
+void DiskHost::compute(std::int64_t, std::function<void(Parallel&)>, std::function<void()>) {
   MYELIN_CHECK(false);
 }
 void DiskHost::disk(DiskLane, std::function<void(Files&)>, std::function<void()>) { MYELIN_CHECK(false); }

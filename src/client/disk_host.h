@@ -28,7 +28,7 @@ class DiskHost final : public PosixHost {
   std::size_t backlog(Peer /*to*/, Channel /*channel*/) override { return 0; }
   // No client uses these.
   void impair_links(const LinkConditions& conditions) override;
-  void compute(std::int64_t rank, std::function<void(Job&)> work, std::function<void()> done) override;
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override;
 
  private:

@@ -47,10 +47,6 @@ class Engine {
 
   // The tick that the next step computes.
   virtual Tick tick() const = 0;
-  // An optional first part of that step, which computes little more than the neurons whose spikes cross
-  // links, and overwrites `fired` with the spikes so far. False, with nothing done, if that would be most of
-  // the work. step() must follow, with the same intake.
-  virtual bool step_senders(const Intake& intake, std::vector<NeuronId>& fired, Parallel& parallel) = 0;
   // Overwrites `output`. May be called from a different thread each time.
   virtual void step(const Intake& intake, TickOutput& output, Parallel& parallel) = 0;
 

@@ -1,8 +1,6 @@
 #include "engine/module_engine.h"
 
 #include <atomic>
-#include <set>
-#include <utility>
 
 #include "base/errors.h"
 #include "engine/cell_kernels.h"
@@ -58,7 +56,6 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
   MYELIN_CHECK(tick_ >= 0);
   connect(model, wiring, module, parallel);
   divide(options.threads);
-  find_sending_blocks(model.modules[module], wiring, module);
 }
 
 void ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module, Parallel& parallel) {
@@ -92,24 +89,6 @@ void ModuleEngine::divide(unsigned threads) {
     const NeuronRange blocks = {first, std::min(first + longest, layout_.blocks())};
     tasks_.push_back({delivery_.workspace(blocks), Buffer<float>(layout_.block_width())});
   }
-}
-
-void ModuleEngine::find_sending_blocks(const ModuleSpec& spec, const Wiring& wiring, ModuleId module) {
-  std::set<std::uint32_t> blocks;
-  for (const LinkId link : wiring.modules[module].outgoing) {
-    for (const NeuronRange senders : wiring.links[link].senders) {
-      for (const Population& population : spec.populations) {
-        const NeuronRange cells = overlap(senders, population.neurons);
-        if (is_empty(cells) || is_source(population.cell)) continue;
-        const std::uint32_t last = layout_.slot_of(cells.last - 1) / layout_.block_width();
-        for (std::uint32_t block = layout_.slot_of(cells.first) / layout_.block_width(); block <= last;
-             ++block)
-          blocks.insert(block);
-      }
-    }
-  }
-  if (delivery_.blocks_stand_alone() && 2 * blocks.size() <= blocks_.size())
-    sending_blocks_.assign(blocks.begin(), blocks.end());
 }
 
 void ModuleEngine::take_in(const Intake& intake) {
@@ -147,7 +126,7 @@ void ModuleEngine::run(std::size_t task) {
     const std::atomic_ref next(owner.next_block);
     while (next.load(std::memory_order_relaxed) < owner.delivery.blocks.last) {
       const std::uint32_t block = next.fetch_add(1, std::memory_order_relaxed);
-      if (block < owner.delivery.blocks.last && !blocks_[block].done_early) advance(block, tasks_[task]);
+      if (block < owner.delivery.blocks.last) advance(block, tasks_[task]);
     }
   }
 }
@@ -157,47 +136,22 @@ void ModuleEngine::for_each_task(Parallel& parallel, const std::function<void(st
 }
 
 void ModuleEngine::gather_spikes(std::vector<NeuronId>& fired) {
-  std::vector<NeuronId>& of_cells = source_spikes_.empty() ? fired : cell_spikes_;
+  const std::span<const NeuronId> of_sources = sources_.fire(tick_);
+  std::vector<NeuronId>& of_cells = of_sources.empty() ? fired : cell_spikes_;
   of_cells.clear();
   for (const Block& block : blocks_) {
     of_cells.insert(of_cells.end(), block.fired.data(), block.fired.data() + block.fired_count);
   }
-  if (source_spikes_.empty()) return;
-  fired.resize(of_cells.size() + source_spikes_.size());
-  std::ranges::merge(of_cells, source_spikes_, fired.begin());
-}
-
-void ModuleEngine::begin_step(const Intake& intake, Parallel& parallel) {
-  take_in(intake);
-  delivery_.begin_tick(tick_);
-  delivery_.locate_together(tasks_.size(), parallel);
-  source_spikes_ = sources_.fire(tick_);
-  for (Block& block : blocks_) {
-    block.fired_count = 0;
-    block.done_early = false;
-  }
-}
-
-bool ModuleEngine::step_senders(const Intake& intake, std::vector<NeuronId>& fired, Parallel& parallel) {
-  if (sending_blocks_.empty()) return false;
-  const FloatMode mode;
-  begin_step(intake, parallel);
-  begun_ = true;
-  std::atomic<std::size_t> next = 0;
-  parallel.for_each(std::min(tasks_.size(), sending_blocks_.size()), [&](std::size_t task) {
-    const FloatMode on_this_thread;
-    for (std::size_t index = next++; index < sending_blocks_.size(); index = next++) {
-      advance(sending_blocks_[index], tasks_[task]);
-      blocks_[sending_blocks_[index]].done_early = true;
-    }
-  });
-  gather_spikes(fired);
-  return true;
+  if (of_sources.empty()) return;
+  fired.resize(of_cells.size() + of_sources.size());
+  std::ranges::merge(of_cells, of_sources, fired.begin());
 }
 
 void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& parallel) {
   const FloatMode mode;
-  if (!std::exchange(begun_, false)) begin_step(intake, parallel);
+  take_in(intake);
+  delivery_.begin_tick(tick_);
+  delivery_.locate_together(tasks_.size(), parallel);
   for (Task& task : tasks_) task.next_block = task.delivery.blocks.first;
   for_each_task(parallel, [this](std::size_t task) { run(task); });
   gather_spikes(output.fired);

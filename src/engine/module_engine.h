@@ -15,7 +15,6 @@ class ModuleEngine final : public Engine {
                Parallel& parallel);
 
   Tick tick() const override { return tick_; }
-  bool step_senders(const Intake& intake, std::vector<NeuronId>& fired, Parallel& parallel) override;
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
 
   // In checkpoint.cpp.
@@ -35,7 +34,6 @@ class ModuleEngine final : public Engine {
     Buffer<NeuronId> fired;
     std::size_t fired_count = 0;
     std::uint64_t events = 0;
-    bool done_early = false;  // in this step, by step_senders()
   };
   // A thread's share of a step: a run of blocks, from their input to their spikes.
   struct Task {
@@ -46,8 +44,6 @@ class ModuleEngine final : public Engine {
 
   void connect(const Model& model, const Wiring& wiring, ModuleId module, Parallel& parallel);
   void divide(unsigned threads);
-  void find_sending_blocks(const ModuleSpec& spec, const Wiring& wiring, ModuleId module);
-  void begin_step(const Intake& intake, Parallel& parallel);
   void take_in(const Intake& intake);
   void run(std::size_t task);
   void advance(std::uint32_t block, Task& task);
@@ -67,10 +63,7 @@ class ModuleEngine final : public Engine {
   std::deque<Bundle> bundles_;
   Delivery delivery_;
   std::vector<Block> blocks_;
-  std::vector<std::uint32_t> sending_blocks_;  // none if it is not worth taking them first
   std::vector<Task> tasks_;
-  bool begun_ = false;
-  std::span<const NeuronId> source_spikes_;
   std::vector<NeuronId> cell_spikes_;
 };
 

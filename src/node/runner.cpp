@@ -6,12 +6,6 @@
 #include <utility>
 
 namespace myelin {
-namespace {
-
-// Splitting a step costs its threads one more meeting, so a module that keeps up with the pacer does not.
-constexpr Tick kBehindToHurry = 2;
-
-}  // namespace
 
 bool has_room(const Tail& tail, Tick saved) {
   constexpr Tick kMaxTicks = 8 * kChunkTicks;
@@ -57,14 +51,14 @@ void Runner::for_each_source(const auto& visit) {
     visit(actuators_[index].ticks, stepper_->actuators[index]);
 }
 
-void Runner::submit(Tick rank, std::function<void(Stepper&, Job&)> work, std::function<void()> done) {
+void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done) {
   busy_ = true;
   if (!checkpoint_room_.empty()) stepper_->checkpoint_room = std::exchange(checkpoint_room_, {});
   context_.host.compute(
       rank,
-      [stepper = stepper_, work = std::move(work), error = error_](Job& job) {
+      [stepper = stepper_, work = std::move(work), error = error_](Parallel& parallel) {
         try {
-          work(*stepper, job);
+          work(*stepper, parallel);
         } catch (const DecodeError& malformed) {
           *error = malformed.what();
         }
@@ -98,7 +92,7 @@ void Runner::poll(Tick limit) {
   if (tick_ < 0) return;
 
   const Tick block_end = round_down(tick_, kBlockTicks) + kBlockTicks;
-  if (!live()) return recompute(block_end, tail.block_at(tick_));
+  if (!live()) return compute(block_end, tail.block_at(tick_));
 
   if (tick_ >= limit || !has_room(tail, context_.progress.saved)) {
     waiting_for_ = kNoFeed;
@@ -111,8 +105,7 @@ void Runner::poll(Tick limit) {
   constexpr Nanos kLongestJob = 2 * kMillisecond;
   const Tick affordable = kLongestJob / std::max(timekeeper_.tick_cost(), kMicrosecond);
   const Tick ticks = std::max(stride_ - tick_ % stride_, std::min(in_hand / 3, affordable));
-  const Tick stop = std::min(tick_ + std::min(ticks, in_hand), end);
-  if (in_hand > 0) compute(stop, stop + kBehindToHurry <= limit);
+  if (in_hand > 0) compute(std::min(tick_ + std::min(ticks, in_hand), end), nullptr);
 }
 
 void Runner::listen() {
@@ -159,45 +152,29 @@ void Runner::load(const CheckpointPtr& checkpoint) {
       });
 }
 
-void Runner::begin_ticks() {
+void Runner::compute(Tick stop, BlockPtr logged) {
   waiting_for_ = kNoFeed;
   waiting_since_ = kNever;
   timekeeper_.begins();
-}
-
-void Runner::recompute(Tick stop, BlockPtr logged) {
-  begin_ticks();
+  const bool is_logged = logged != nullptr;
+  if (!is_logged) {
+    for (std::size_t index = 0; const FeedId feed : context_.run->feeds.into(module_)) {
+      stepper_->intake()[index++].extend(inlets_.known(feed), stop - context_.run->feeds[feed].reach);
+    }
+    projected_.computing_to = stop;
+  }
   // Catching up must not hold back the modules that keep time, unless nobody else is computing this one.
-  const bool yields = std::ranges::count(context_.placement.holders[module_], true, &Holder::computes) > 1;
+  const auto& holders = context_.placement.holders[module_];
+  const bool yields = is_logged && std::ranges::count(holders, true, &Holder::computes) > 1;
   // Its jobs are short, so that it never occupies a thread for long.
   if (yields) stop = std::min(stop, round_down(tick_, 4) + 4);
-  if (std::exchange(has_logged_intake_, true) && tick_ != logged->from) logged.reset();
+  const bool decodes = is_logged && (tick_ == logged->from || !has_logged_intake_);
+  has_logged_intake_ = is_logged;
   submit(
       yields ? kMaxTick + tick_ : tick_,
-      [stop, logged = std::move(logged)](Stepper& stepper, Job& job) {
+      [stop, logged = decodes ? std::move(logged) : nullptr](Stepper& stepper, Parallel& parallel) {
         if (logged) stepper.take_logged(*logged);
-        stepper.run(stop, job);
-      },
-      [this, stop] { computed(stop); });
-}
-
-// If its receivers are likely to be waiting, the last tick's frames leave before the rest of it is computed.
-void Runner::compute(Tick stop, bool awaited) {
-  begin_ticks();
-  has_logged_intake_ = false;
-  for (std::size_t index = 0; const FeedId feed : context_.run->feeds.into(module_)) {
-    stepper_->intake()[index++].extend(inlets_.known(feed), stop - context_.run->feeds[feed].reach);
-  }
-  projected_.computing_to = stop;
-  const auto send_early = lifeline_.guard([this, stop, generation = generation_] {
-    if (generation != generation_) return;
-    projected_.ticks.extend(stepper_->projected, stop);
-    outlets_.touch();
-  });
-  submit(
-      tick_,
-      [stop, awaited, send_early](Stepper& stepper, Job& job) {
-        awaited ? stepper.run(stop, job, [&] { job.hand_over(send_early); }) : stepper.run(stop, job);
+        stepper.run(stop, parallel);
       },
       [this, stop] { computed(stop); });
 }

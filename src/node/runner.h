@@ -33,13 +33,11 @@ class Runner {
   FeedId waiting_for() const { return waiting_for_; }
 
  private:
-  void submit(Tick rank, std::function<void(Stepper&, Job&)> work, std::function<void()> done);
+  void submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done);
   void load(const CheckpointPtr& checkpoint);
   void listen();
   Tick known_until();
-  void recompute(Tick stop, BlockPtr logged);
-  void compute(Tick stop, bool awaited);
-  void begin_ticks();
+  void compute(Tick stop, BlockPtr logged);
   void computed(Tick stop);
   void take_block();
   void make_checkpoint_room();

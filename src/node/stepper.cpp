@@ -78,25 +78,18 @@ void Stepper::take_logged(const Block& logged) {
   }
 }
 
-void Stepper::run(Tick stop, Parallel& parallel, const std::function<void()>& on_projected) {
+void Stepper::run(Tick stop, Parallel& parallel) {
   MYELIN_CHECK(stop <= open_.to());
   projected.reset(tick());
   for (Raster& actuator : actuators) actuator.reset(tick());
   while (tick() < stop) {
-    gather_intake();
-    const bool last = tick() + 1 == stop;
-    parallel.expect_more(true);
-    if (last && on_projected && engine_->step_senders(step_intake_, output_.fired, parallel)) {
-      projected.push_within(output_.fired, projecting_);
-      on_projected();
-    }
-    parallel.expect_more(!last || stop == open_.to());
+    parallel.expect_more(tick() + 1 < stop || stop == open_.to());
     step(parallel);
   }
   if (stop == open_.to()) close_block(parallel);
 }
 
-void Stepper::gather_intake() {
+void Stepper::step(Parallel& parallel) {
   // Raster::at is the causal check: it refuses a tick that no frame has vouched for.
   const std::size_t links = wiring_.incoming.size();
   for (std::size_t index = 0; index < intake_.size(); ++index) {
@@ -109,13 +102,11 @@ void Stepper::gather_intake() {
       step_intake_.samples[index - links] = intake_[index].floats_at(sent);
     }
   }
-}
-
-void Stepper::step(Parallel& parallel) {
   engine_->step(step_intake_, output_, parallel);
+
   recorded_.push_within(output_.fired, recorded_ranges_);
   unrecorded_.push_within(output_.fired, unrecorded_ranges_);
-  if (projected.to() < tick()) projected.push_within(output_.fired, projecting_);
+  projected.push_within(output_.fired, projecting_);
   record_.probes.insert(record_.probes.end(), output_.probes.begin(), output_.probes.end());
   record_.actuators.insert(record_.actuators.end(), output_.actuators.begin(), output_.actuators.end());
   std::span<const float> values = output_.actuators;

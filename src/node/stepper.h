@@ -20,9 +20,7 @@ class Stepper {
   void take_logged(const Block& block);
 
   // Computes up to `stop`, within the open block.
-  // `on_projected`, if any, may be called while the last tick is still under way: `projected` is then
-  // complete.
-  void run(Tick stop, Parallel& parallel, const std::function<void()>& on_projected = {});
+  void run(Tick stop, Parallel& parallel);
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
   void recall(const std::vector<BlockPtr>& blocks);
 
@@ -40,7 +38,6 @@ class Stepper {
 
  private:
   void open_block();
-  void gather_intake();
   void step(Parallel& parallel);
   void close_block(Parallel& parallel);
 

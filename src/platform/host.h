@@ -31,13 +31,6 @@ struct LinkConditions {
   double loss = 0;   // the chance that a datagram's packet is dropped
 };
 
-// What work on a compute thread may ask for.
-class Job : public Parallel {
- public:
-  // Runs `task` on the actor's thread while the work goes on, and before the job's `done`.
-  virtual void hand_over(std::function<void()> task) = 0;
-};
-
 class Host {
  public:
   virtual ~Host() = default;
@@ -66,7 +59,8 @@ class Host {
 
   // Both run `work` on another thread, then `done` on the actor's. Of the waiting compute jobs, the one
   // with the least `rank` goes first. Work that throws ends the process.
-  virtual void compute(std::int64_t rank, std::function<void(Job&)> work, std::function<void()> done) = 0;
+  virtual void compute(std::int64_t rank, std::function<void(Parallel&)> work,
+                       std::function<void()> done) = 0;
   virtual void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) = 0;
 };
 

@@ -30,9 +30,9 @@ ComputePool::~ComputePool() {
   for (Worker& worker : workers_) worker.thread.join();
 }
 
-void ComputePool::submit(std::int64_t rank, std::function<void(Job&)> work, std::function<void()> done) {
+void ComputePool::submit(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) {
   Lock lock(mutex_);
-  jobs_.emplace(rank, Waiting{std::move(work), std::move(done)});
+  jobs_.emplace(rank, Job{std::move(work), std::move(done)});
   ++waiting_jobs_;
   wake_for_jobs(std::move(lock));
 }
@@ -45,11 +45,6 @@ void ComputePool::Worker::for_each(std::size_t count, const std::function<void(s
   loop.open(count, body);
   pool.announce_loop(count - 1);
   loop.finish(id, kSpinForNextLoop);
-}
-
-void ComputePool::Worker::hand_over(std::function<void()> task) {
-  pool.complete_(std::move(task));
-  pool.announce_();
 }
 
 void ComputePool::serve(Worker& self) {
@@ -68,7 +63,7 @@ void ComputePool::run_jobs(Worker& self) {
   Nanos unannounced = 0;
   Lock lock(mutex_);
   while (!jobs_.empty() && !stopping_) {
-    Waiting job = std::move(jobs_.extract(jobs_.begin()).mapped());
+    Job job = std::move(jobs_.extract(jobs_.begin()).mapped());
     --waiting_jobs_;
     ++running_;
     wake_for_jobs(std::move(lock));

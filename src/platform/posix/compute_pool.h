@@ -5,7 +5,8 @@
 #include <map>
 #include <mutex>
 
-#include "platform/host.h"
+#include "base/parallel.h"
+#include "base/types.h"
 #include "platform/posix/fork_join.h"
 #include "platform/posix/thread.h"
 
@@ -22,20 +23,19 @@ class ComputePool {
   // Waits for the running jobs and drops the rest.
   ~ComputePool();
 
-  void submit(std::int64_t rank, std::function<void(Job&)> work, std::function<void()> done);
+  void submit(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done);
 
  private:
-  struct Waiting {
-    std::function<void(Job&)> work;
+  struct Job {
+    std::function<void(Parallel&)> work;
     std::function<void()> done;
   };
 
-  struct Worker final : Job {
+  struct Worker final : Parallel {
     Worker(ComputePool& owner, std::size_t index, std::size_t threads)
         : pool(owner), id(index), loop(threads) {}
     void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override;
     void expect_more(bool more) override { more_loops.store(more, std::memory_order_relaxed); }
-    void hand_over(std::function<void()> task) override;
 
     ComputePool& pool;
     std::size_t id;
@@ -62,7 +62,7 @@ class ComputePool {
   std::deque<Worker> workers_;
 
   std::mutex mutex_;
-  std::multimap<std::int64_t, Waiting> jobs_;
+  std::multimap<std::int64_t, Job> jobs_;
   std::vector<Worker*> sleepers_;  // the last has the warmest cache
   std::size_t waking_ = 0;
   std::size_t running_ = 0;

@@ -79,7 +79,7 @@ class AsioHost final : public PosixHost {
   std::uint64_t repeated_packets() override { return network_.repeated_packets(); }
   std::string connection_error(NodeId node) override { return network_.connection_error(node); }
 
-  void compute(std::int64_t rank, std::function<void(Job&)> work, Task done) override {
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, Task done) override {
     MYELIN_CHECK(pool_.has_value());
     pool_->submit(rank, std::move(work), std::move(done));
   }

@@ -1,7 +1,5 @@
 // The linker sends the nodes' calls of Engine::build and ReplicatedLog::open here (--wrap), so that the
 // product needs no hooks for tests.
-#include <utility>
-
 #include "consensus/replicated_log.h"
 #include "sim/cluster/cluster.h"
 
@@ -22,25 +20,14 @@ class WatchedEngine final : public Engine {
   WatchedEngine(std::unique_ptr<Engine> engine, ModuleId module)
       : engine_(std::move(engine)), module_(module) {}
 
-  // These modules are too small for the engine to split a step, so the first part is all of it.
-  bool step_senders(const Intake& intake, std::vector<NeuronId>& fired, Parallel& parallel) override {
-    TickOutput output;
-    step(intake, output, parallel);
-    fired = early_.emplace(std::move(output)).fired;
-    return true;
-  }
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override {
-    if (early_) {
-      output = *std::exchange(early_, std::nullopt);
-      return;
-    }
     Cluster& cluster = *Cluster::current();
     const Cluster::Step now{Machine::current()->id(), module_, tick(), Machine::current()->spend_step()};
     cluster.history().see_intake(module_, now.tick, intake, "a computing copy");
     cluster.misdelivery().step(*engine_, module_, intake, output, parallel);
     if (cluster.on_step) cluster.on_step(now, output);
   }
-  Tick tick() const override { return engine_->tick() - (early_ ? 1 : 0); }
+  Tick tick() const override { return engine_->tick(); }
   Bytes save(Bytes room) const override {
     if (const auto& tell = Cluster::current()->on_checkpoint) tell(Machine::current()->id());
     return engine_->save(std::move(room));
@@ -51,7 +38,6 @@ class WatchedEngine final : public Engine {
  private:
   std::unique_ptr<Engine> engine_;
   ModuleId module_;
-  std::optional<TickOutput> early_;
 };
 
 }  // namespace

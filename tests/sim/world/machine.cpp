@@ -10,15 +10,6 @@ namespace {
 
 constexpr Nanos kLongestSleep = 3600 * kSecond;
 
-struct SerialJob final : Job {
-  void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {
-    Serial().for_each(count, body);
-  }
-  void hand_over(std::function<void()> task) override { handed_over.push_back(std::move(task)); }
-
-  std::vector<std::function<void()>> handed_over;
-};
-
 }  // namespace
 
 Machine::Machine(Timeline& timeline, Network& network, std::uint32_t id)
@@ -152,7 +143,7 @@ void Machine::send(Peer to, Channel channel, Bytes message) {
 
 std::size_t Machine::backlog(Peer to, Channel channel) { return network_.backlog(*this, to, channel); }
 
-void Machine::compute(std::int64_t rank, std::function<void(Job&)> work, std::function<void()> done) {
+void Machine::compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) {
   if (!running_) return;
   waiting_.emplace(rank, ComputeJob{std::move(work), done ? std::move(done) : [] {}});
   start_compute();
@@ -167,10 +158,8 @@ void Machine::start_compute() {
   const Nanos cost = vary(speed.compute);
   cpu_ += cost;
   later(cost, [this, number] {
-    SerialJob job;
-    computing_.at(number).work(job);
-    for (std::function<void()>& task : job.handed_over)
-      later(spent_ / 2, [this, task = std::move(task)] { take({.done = task}); });
+    Serial serial;
+    computing_.at(number).work(serial);
     cpu_ += spent_;
     later(std::exchange(spent_, 0), [this, number] {
       take({.done = std::move(computing_.extract(number).mapped().done)});

@@ -73,7 +73,7 @@ class Machine final : public Host {
   void send(Peer to, Channel channel, Bytes message) override;
   std::size_t backlog(Peer to, Channel channel) override;
   void impair_links(const LinkConditions& conditions) override { link_ = conditions; }
-  void compute(std::int64_t rank, std::function<void(Job&)> work, std::function<void()> done) override;
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override;
 
  private:
@@ -87,7 +87,7 @@ class Machine final : public Host {
     std::shared_ptr<Connection> over{};
   };
   struct ComputeJob {
-    std::function<void(Job&)> work;
+    std::function<void(Parallel&)> work;
     std::function<void()> done;
   };
   struct DiskJob {

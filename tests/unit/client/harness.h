@@ -47,7 +47,7 @@ class ScriptedHost final : public Host {
   }
   std::size_t backlog(Peer, Channel) override { return unsent_bytes; }
   void impair_links(const LinkConditions&) override { FAIL(); }
-  void compute(std::int64_t, std::function<void(Job&)>, std::function<void()>) override { FAIL(); }
+  void compute(std::int64_t, std::function<void(Parallel&)>, std::function<void()>) override { FAIL(); }
   void disk(DiskLane, std::function<void(Files&)>, std::function<void()>) override { FAIL(); }
 
   Nanos time = kSecond;

@@ -222,64 +222,6 @@ TEST(Tasks, GiveTheSameBitsInWhateverOrderTheyRun) {
   EXPECT_GT(events, 10'000U);
 }
 
-// The senders are spike sources, the end of one population and the start of the next, which has another lag.
-Model with_senders(std::string_view of_a) {
-  const std::string drive = "i_offset = {uniform = [0, 1.5]}";
-  const std::string start = "v = {uniform = [-65, -49.9]}";
-  std::string text = module("m") + population("a", 70'001, "IF_curr_exp", drive, start) +
-                     population("s", 300, "SpikeSourcePoisson", "rate = 100") +
-                     population("b", 50'000, "IF_curr_delta", drive, start) + module("far") +
-                     integrator("t", 10) +
-                     projection("m.a[0:9000]", "m.b", "{fixed_outdegree = 900}", 0.1, "{uniform = [1, 3]}") +
-                     projection("m.b[0:5000]", "m.a", "{fixed_outdegree = 400}", -0.1, 1);
-  for (const std::string_view senders : {of_a, std::string_view("m.s"), std::string_view("m.b[0:6000]")})
-    text += projection(senders, "far", "{fixed_outdegree = 1}", 1, 2);
-  return seeded(text);
-}
-
-TEST(SendersFirst, GivesEverySpikeThatCrossesALinkAndChangesNoBit) {
-  const Model model = with_senders("m.a[50000:70001]");
-  const Wiring wiring(model);
-  const auto crossing = [&](std::vector<NeuronId> fired) {
-    std::erase_if(fired, [](NeuronId neuron) { return neuron < 50'000 || neuron >= 76'301; });
-    return fired;
-  };
-  Serial serial;
-  Threads threads;
-  for (const unsigned count : {1U, 2U, 8U}) {
-    const auto whole = Engine::build(model, wiring, 0, {}, serial);
-    const auto split = Engine::build(model, wiring, 0, {0, count}, serial);
-    TickOutput expected;
-    TickOutput actual;
-    std::vector<NeuronId> early;
-    std::size_t sent = 0;
-    std::size_t left = 0;
-    for (Tick tick = 0; tick < kTicks; ++tick) {
-      whole->step({}, expected, serial);
-      if (tick % 3 != 2) {
-        ASSERT_TRUE(split->step_senders({}, early, threads));
-        ASSERT_EQ(crossing(early), crossing(expected.fired));
-        sent += crossing(early).size();
-        left += expected.fired.size() - early.size();
-      }
-      split->step({}, actual, threads);
-      ASSERT_EQ(actual.fired, expected.fired);
-      ASSERT_EQ(actual.synaptic_events, expected.synaptic_events);
-      ASSERT_EQ(split->digest(serial), whole->digest(serial));
-    }
-    EXPECT_GT(sent, 1000U);
-    EXPECT_GT(left, 1000U);
-  }
-}
-
-TEST(SendersFirst, IsDeclinedIfMostNeuronsSend) {
-  const Model model = with_senders("m.a");
-  const Wiring wiring(model);
-  Serial serial;
-  std::vector<NeuronId> early;
-  EXPECT_FALSE(Engine::build(model, wiring, 0, {}, serial)->step_senders({}, early, serial));
-}
-
 Digest digest_after_a_while() {
   const Model model = random_model(11, 40'000, 0);
   Serial serial;

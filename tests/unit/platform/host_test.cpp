@@ -93,21 +93,6 @@ TEST_F(RealHost, JobsRunElsewhereAndCompleteOnTheActorsThread) {
   EXPECT_EQ(open_files(options(0).data)->read("log"), pattern(200, 0));
 }
 
-TEST_F(RealHost, WhatAJobHandsOverRunsOnTheActorsThreadWhileTheJobGoesOn) {
-  std::promise<std::thread::id> taken;
-  std::atomic<bool> by_the_actor = false;
-  Process node(options(0));
-  node.call([&] {
-    const auto work = [&, actor = std::this_thread::get_id()](Job& job) {
-      job.hand_over([&] { taken.set_value(std::this_thread::get_id()); });
-      auto taker = taken.get_future();
-      by_the_actor = taker.wait_for(kPatience) == std::future_status::ready && taker.get() == actor;
-    };
-    node.host->compute(0, work, [] {});
-  });
-  EXPECT_TRUE(eventually([&] { return by_the_actor.load(); }));
-}
-
 TEST_F(RealHost, ABusyDiskLaneHoldsUpNoOther) {
   std::promise<void> other_lane_ran;
   std::future_status status{};

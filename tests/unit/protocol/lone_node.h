@@ -41,7 +41,7 @@ class LoneNode : private Host {
   }
   std::size_t backlog(Peer to, Channel /*channel*/) override { return backlogs[to]; }
   void impair_links(const LinkConditions& /*conditions*/) override {}
-  void compute(std::int64_t rank, std::function<void(Job&)> work, std::function<void()> done) override {
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
     world_[0].compute(rank, std::move(work), std::move(done));
   }
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
