@@ -8,8 +8,6 @@ namespace {
 // How long the preferred node may be silent while a module waits for it.
 constexpr Nanos kPatience = 3 * kMillisecond;
 constexpr Nanos kUnpacedPatience = 32 * kMillisecond;
-// A slow sender is never silent for long, so a module with half its lead gone waits only this.
-constexpr Nanos kLatePatience = 500 * kMicrosecond;
 // A run this late is overloaded, perhaps by its messages. Once a few of the peers are under suspicion,
 // only a longer wait counts.
 constexpr Nanos kOverloaded = 50 * kMillisecond;
@@ -24,7 +22,8 @@ constexpr Nanos kProvenTime = 50 * kMillisecond;
 
 }  // namespace
 
-Hedging::Hedging(RunContext& context) : context_(context), suspicions_(context.run->nodes.size()) {}
+Hedging::Hedging(RunContext& context)
+    : context_(context), thrift_(thrift_for(*context.run)), suspicions_(context.run->nodes.size()) {}
 
 bool Hedging::suspects_many() const {
   int peers = 0;
@@ -44,9 +43,10 @@ Nanos Hedging::patient_until(const Suspicion& suspicion, Tick tick, Nanos since)
     return std::min(silent_since + kUnpacedPatience, since + 2 * kUnpacedPatience);
 
   const Nanos overdue = context_.run_time() - context_.progress.start_of(tick);
-  if (overdue > kOverloaded && suspects_many()) return since + kOverloadedPatience;
+  if (thrift_.limits_hedging && overdue > kOverloaded && suspects_many()) return since + kOverloadedPatience;
+  // A slow sender is never silent for long, so a module with half its lead gone hardly waits.
   const Nanos half_lead_gone = context_.now - overdue - options.lead / 2;
-  return std::min(silent_since + kPatience, std::max(since + kLatePatience, half_lead_gone));
+  return std::min(silent_since + kPatience, std::max(since + thrift_.late_patience, half_lead_gone));
 }
 
 void Hedging::disconnected(NodeId node) { suspect(node, kProvenTime); }

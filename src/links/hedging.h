@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "protocol/run_context.h"
+#include "links/thrift.h"
 
 namespace myelin {
 
@@ -36,6 +36,7 @@ class Hedging {
   void suspect(NodeId node, Nanos duration);
 
   RunContext& context_;
+  const Thrift& thrift_;
   std::vector<Suspicion> suspicions_;  // by node
   bool risen_ = false;
 };

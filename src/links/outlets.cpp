@@ -8,18 +8,16 @@
 namespace myelin {
 namespace {
 
-// How long a message waits for the frames of modules that are computing the same ticks.
-constexpr Nanos kGatherTime = 300 * kMicrosecond;
 // A source this far behind the pacer has its frames sent sooner, to shorten the loops that it is in.
 constexpr Tick kBehind = 3;
-constexpr Nanos kRation = 600 * kMicrosecond;
 constexpr std::size_t kMaxBacklog = 4 << 20;
 constexpr std::size_t kFullMessage = 1 << 20;
 constexpr Nanos kBacklogWait = kMillisecond;
 
 }  // namespace
 
-Outlets::Outlets(RunContext& context) : context_(context), sources_(context.run->feeds.size()) {}
+Outlets::Outlets(RunContext& context)
+    : context_(context), thrift_(thrift_for(*context.run)), sources_(context.run->feeds.size()) {}
 
 void Outlets::offer(FeedId feed, const FeedSource* source) {
   sources_[feed] = source;
@@ -87,6 +85,7 @@ Nanos Outlets::send_time(Peer peer, Subscriber& subscriber, Tick paced_limit) {
   const bool paced = context_.run->options.paced && context_.running();
   Nanos at = kNever;
   bool more_coming = false;
+  Nanos gather_time = kSparing.gather_time;
   for (Subscription& subscription : subscriber.subscriptions) {
     const Feed& feed = context_.run->feeds[subscription.feed];
     const FeedSource* source = sources_[subscription.feed];
@@ -98,11 +97,13 @@ Nanos Outlets::send_time(Peer peer, Subscriber& subscriber, Tick paced_limit) {
     if (ticks < batch) continue;
     // Catching up must not take more messages a second than keeping time could, or it never ends.
     const bool rationed = paced && behind && feed.kind == Feed::Kind::kLink;
-    at = std::min(at, rationed ? subscriber.sent_at + std::max<Tick>(batch / 2, 1) * kRation : context_.now);
+    at = std::min(
+        at, rationed ? subscriber.sent_at + std::max<Tick>(batch / 2, 1) * thrift_.ration : context_.now);
+    if (rationed) gather_time = thrift_.gather_time;
   }
   if (at == kNever) return at;
   subscriber.due_since = std::min(subscriber.due_since, context_.now);
-  if (more_coming && !is_client(peer)) at = std::max(at, subscriber.due_since + kGatherTime);
+  if (more_coming && !is_client(peer)) at = std::max(at, subscriber.due_since + gather_time);
   const bool congested = at <= context_.now && context_.host.backlog(peer, Channel::kUrgent) > kMaxBacklog;
   return congested ? context_.now + kBacklogWait : at;
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/run_context.h"
+#include "links/thrift.h"
 
 namespace myelin {
 
@@ -48,6 +48,7 @@ class Outlets {
   Frame cut(Subscription& subscription);
 
   RunContext& context_;
+  const Thrift& thrift_;
   std::vector<const FeedSource*> sources_;
   std::map<Peer, Subscriber> peers_;
   std::int64_t placement_version_ = 0;
