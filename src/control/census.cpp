@@ -110,10 +110,10 @@ void Census::find_slow_nodes() {
   if (awaited.size() == 1) lagging.push_back(awaited.front());
   // More slow nodes than this mean too much work, of which moving modules only makes more.
   const auto most = static_cast<std::ptrdiff_t>(1 + nodes_.size() / kNodesForEachSlowOne);
-  const auto is_slow = [&](const Entry& entry) { return context_.now < entry.slow_until; };
+  const auto slow = [this](const Entry& entry) { return is_slow(entry); };
   for (const NodeId node : lagging) {
     Entry& entry = nodes_[node];
-    if (is_slow(entry) || std::ranges::count_if(nodes_, is_slow) < most) count_as_slow(entry);
+    if (slow(entry) || std::ranges::count_if(nodes_, slow) < most) count_as_slow(entry);
   }
 }
 
@@ -122,6 +122,7 @@ void Census::count_as_slow(Entry& entry) const {
   if (context_.now >= entry.slow_until)
     entry.slow_for = std::clamp(3 * entry.slow_for, kSlowTime, kLongestSlowTime);
   entry.slow_until = context_.now + entry.slow_for;
+  entry.acquitted = false;
 }
 
 void Census::review() {
@@ -132,8 +133,9 @@ void Census::review() {
 void Census::review_as_noted(const Ledger& ledger) {
   for (NodeId node = 0; Entry & entry : nodes_) {
     if (!ledger.standing(node++).slow) {
-      entry.slow_until = INT64_MIN;
-    } else if (entry.slow_until == INT64_MIN) {
+      // Its time runs on: a verdict of its own that is logged only later must not count as a second one.
+      entry.acquitted = true;
+    } else if (entry.acquitted) {
       count_as_slow(entry);
     }
   }
@@ -148,7 +150,7 @@ void Census::name_troubles() {
       trouble = "silent";
     } else if (entry.report && !entry.report->trouble.empty()) {
       trouble = entry.report->trouble;
-    } else if (context_.now < entry.slow_until) {
+    } else if (is_slow(entry)) {
       trouble = kTooSlow;
     }
     if (trouble.empty() != entry.trouble.empty()) entry.since = context_.now;

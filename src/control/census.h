@@ -61,6 +61,7 @@ class Census {
     CoreMeter cores;
     Nanos slow_for = 0;
     Nanos slow_until = INT64_MIN;
+    bool acquitted = true;  // the ledger has no verdict, whatever `slow_until` says
     std::string trouble;
     Nanos since = 0;
   };
@@ -74,6 +75,7 @@ class Census {
   // kNoNode unless the node is one of the two holders that are meant to stay.
   NodeId twin_of(ModuleId module, NodeId node) const;
   void find_slow_nodes();
+  bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
   void count_as_slow(Entry& entry) const;
   void name_troubles();
 

@@ -189,6 +189,20 @@ TEST_F(SlowNodeTest, TheNextLeaderKeepsTheVerdictAndBlamesNoOther) {
   EXPECT_THAT(play(5 * kSecond), ElementsAre(2));
 }
 
+TEST_F(SlowNodeTest, AVerdictThatIsLoggedAfterItsLeaderSteppedDownCountsOnce) {
+  paces[0].speed = 0.1;
+  play(kSecond);
+  Ledger ledger(*context.run);
+  census.review_as_noted(ledger);
+  EXPECT_TRUE(census.healthy(0));
+  ledger.apply(entry::Note{0, "n0 failed: too slow", NodeStanding{0, 0, true, true}});
+  census.review_as_noted(ledger);
+  EXPECT_FALSE(census.healthy(0));
+  paces[0].speed = 1000;
+  play(12 * kSecond);
+  EXPECT_TRUE(census.healthy(0));
+}
+
 struct SlowNodeAmongFullOnesTest : SlowNodeTest {
   SlowNodeAmongFullOnesTest() : SlowNodeTest(2, 0.6) {}
 };
