@@ -28,5 +28,21 @@ TEST_F(ShipperTest, ALargeShipmentIsEncodedElsewhereAndOnceHoweverOftenItIsAsked
   EXPECT_EQ(sent.size(), 2);
 }
 
+TEST_F(ShipperTest, AComputingTwinGetsBlocksOnlyOnceItIsTwoBehind) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  Shipper shipper(context);
+  shipper.receive(1, {.module = 0, .from = 0, .checkpoint = kMaxTick, .only_if_ahead = true});
+  tail.extend(testing::block_at(0));
+  tail.add(testing::checkpoint_at(kBlockTicks));
+  shipper.poll(tail, 0);
+  EXPECT_TRUE(sent.empty());
+
+  tail.extend(testing::block_at(kBlockTicks));
+  shipper.poll(tail, 0);
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_EQ(std::get<msg::Shipment>(sent[0].second).blocks.size(), 2);
+  EXPECT_TRUE(std::get<msg::Shipment>(sent[0].second).checkpoints.empty());
+}
+
 }  // namespace
 }  // namespace myelin

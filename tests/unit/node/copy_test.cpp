@@ -1,0 +1,55 @@
+#include "node/copy.h"
+
+#include "unit/protocol/lone_node.h"
+
+namespace myelin {
+namespace {
+
+// Node 0's copy of the eye, which gets no frames and so stays in its first block. Its twin is on node 1.
+class CopyTest : public ::testing::Test, protected testing::LoneNode {
+ protected:
+  CopyTest() {
+    context.progress = {.phase = Phase::kRunning, .clock = 1};
+    context.progress.end = 100'000;
+    context.clock.observe({1, 0}, context.now, context.now);
+    log.put(0, Tail::at_first_tick(0, 0));
+    copy.emplace(context, log, inlets, outlets, 0);
+    run_for(50 * kMillisecond, [&] { copy->poll(8); });
+    copy->fetch_from(1);
+  }
+
+  std::optional<msg::Fetch> fetch_at(Tick paced_limit) {
+    sent.clear();
+    run_for(150 * kMillisecond, [&] { copy->poll(paced_limit); });
+    if (sent.empty()) return std::nullopt;
+    return std::get<msg::Fetch>(sent.back().second);
+  }
+
+  ModuleLog log{context, RecoveredLog{}};
+  Inlets inlets{context};
+  Outlets outlets{context};
+  std::optional<Copy> copy;
+};
+
+TEST_F(CopyTest, OneThatKeepsTimeAsksItsTwinForNothing) { EXPECT_FALSE(fetch_at(20)); }
+
+TEST_F(CopyTest, ALateOneAsksForBlocksEvenWhileItsSendersAreLateTooButForNoCheckpoint) {
+  const msg::Fetch fetch = fetch_at(100).value_or(msg::Fetch{});
+  EXPECT_TRUE(fetch.only_if_ahead);
+  EXPECT_EQ(fetch.checkpoint, kMaxTick);
+}
+
+TEST_F(CopyTest, OneWithMuchToRecomputeAsksForACheckpoint) {
+  context.progress.saved = 1024;
+  const msg::Fetch fetch = fetch_at(1100).value_or(msg::Fetch{.checkpoint = -1});
+  EXPECT_FALSE(fetch.only_if_ahead);
+  EXPECT_EQ(fetch.checkpoint, 0);
+}
+
+TEST_F(CopyTest, AHolderOnItsWayOutAsksForOneCheckpointInAChunk) {
+  context.placement.holders[0] = {{1, true}, {3, true}, {0, false}};
+  EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kChunkTicks - 1);
+}
+
+}  // namespace
+}  // namespace myelin
