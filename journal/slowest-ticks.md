@@ -112,7 +112,7 @@ that; the log shows one machine replaced twice as too slow, and the shorter runs
 | one, on 20 of those | 1.9% | 21 | 9.5 | 39 |
 
 Five nodes behind one tunnel doubled the round trip, so the second row says little about 200 machines. Why a node needs 309 MB when the whole run is late, I
-did not find. In the last two rows the late spells begin 2,000 ticks apart (405, 2,415, 4,408, 6,415 and so on). A bare ping between idle machines stalled for 7 to 14 ms at
+found only [later](memory-when-late.md). In the last two rows the late spells begin 2,000 ticks apart (405, 2,415, 4,408, 6,415 and so on). A bare ping between idle machines stalled for 7 to 14 ms at
 2.67, 4.67, 6.67 and 8.67 s, on several pairs at once, which no second copy can hide. With 41 machines in the network there was no such period.
 
 ## Not built
