@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "base/errors.h"
-
 namespace myelin::consensus {
 namespace {
 
@@ -39,9 +37,13 @@ Nanos LogWriter::poll(LogState& state, Nanos now) {
 }
 
 void LogWriter::load() {
-  auto result = std::make_shared<LoadedLog>();
-  run([result, file = file_, nodes = nodes_](Files& files) { *result = file.load(files, nodes); },
-      [this, result] { std::exchange(loaded_, nullptr)(std::move(*result)); });
+  busy_ = true;
+  lifeline_.on_disk(
+      host_, DiskLane::kInputLog,
+      [file = file_, nodes = nodes_](Files& files) { return file.load(files, nodes); },
+      [this](LoadedLog log, const std::string& error) {
+        if (finish(error)) std::exchange(loaded_, nullptr)(std::move(log));
+      });
 }
 
 void LogWriter::write(LogState& state, bool whole) {
@@ -51,35 +53,26 @@ void LogWriter::write(LogState& state, bool whole) {
   touched_ = false;
   commit_due_at_ = kNever;
   if (whole) rewrite_at_ = kNever;
-  run([record, whole,
-       file = file_](Files& files) { whole ? file.replace(files, *record) : file.extend(files, *record); },
-      [this, record] {
-        synced_ = record->marks;
-        appendable_ = true;
+  busy_ = true;
+  lifeline_.on_disk(
+      host_, DiskLane::kInputLog,
+      [record, whole, file = file_](Files& files) {
+        whole ? file.replace(files, *record) : file.extend(files, *record);
+        return record->marks;
+      },
+      [this](Marks marks, const std::string& error) {
+        appendable_ = finish(error);
+        if (appendable_) synced_ = std::move(marks);
       });
 }
 
-void LogWriter::run(std::function<void(Files&)> work, std::function<void()> succeeded) {
-  busy_ = true;
-  auto error = std::make_shared<std::optional<std::string>>();
-  auto guarded = [error, work = std::move(work)](Files& files) {
-    try {
-      work(files);
-    } catch (const DiskError& cause) {
-      *error = cause.what();
-    }
-  };
-  auto done = [this, error, alive = std::weak_ptr(alive_), succeeded = std::move(succeeded)] {
-    if (alive.expired()) return;
-    busy_ = false;
-    if (*error && !failed_) spdlog::error("input log: node {} stops voting: {}", self_, **error);
-    if (!*error && failed_) spdlog::info("input log: the disk of node {} works again", self_);
-    failed_ = error->has_value();
-    if (!failed_) return succeeded();
-    appendable_ = false;
-    retry_at_ = host_.now() + kRetryAfter;
-  };
-  host_.disk(DiskLane::kInputLog, std::move(guarded), std::move(done));
+bool LogWriter::finish(const std::string& error) {
+  busy_ = false;
+  const bool had_failed = std::exchange(failed_, !error.empty());
+  if (failed_ && !had_failed) spdlog::error("input log: node {} stops voting: {}", self_, error);
+  if (!failed_ && had_failed) spdlog::info("input log: the disk of node {} works again", self_);
+  if (failed_) retry_at_ = host_.now() + kRetryAfter;
+  return !failed_;
 }
 
 }  // namespace myelin::consensus

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consensus/log_file.h"
+#include "platform/lifeline.h"
 
 namespace myelin::consensus {
 
@@ -23,14 +24,15 @@ class LogWriter {
  private:
   void load();
   void write(LogState& state, bool whole);
-  void run(std::function<void(Files&)> work, std::function<void()> succeeded);
+  // Ends a disk job. True if it succeeded.
+  bool finish(const std::string& error);
 
   Host& host_;
   NodeId self_;
   NodeId nodes_;
   LogFile file_;
   std::function<void(LoadedLog)> loaded_;  // empty once called
-  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  Lifeline lifeline_;
 
   Marks synced_;
   bool busy_ = false;

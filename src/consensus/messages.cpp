@@ -6,12 +6,6 @@ namespace myelin::consensus {
 
 Bytes encode_message(const Message& message) { return encode(message); }
 
-void check_members(const std::vector<NodeId>& members, NodeId nodes) {
-  MYELIN_WELL_FORMED(members.size() == kMembers);
-  for (const NodeId node : members)
-    MYELIN_WELL_FORMED(node < nodes && std::ranges::count(members, node) == 1);
-}
-
 void check_suffix(const Suffix& suffix, NodeId nodes) {
   MYELIN_WELL_FORMED(is_index(suffix.from));
   if (!suffix.successors.empty()) check_members(suffix.successors, nodes);

@@ -6,11 +6,10 @@
 #include <optional>
 #include <variant>
 
+#include "base/members.h"
 #include "consensus/replicated_log.h"
 
 namespace myelin::consensus {
-
-inline constexpr std::size_t kMembers = 3;
 
 // Drawn at each start of a member.
 using Incarnation = std::uint64_t;
@@ -129,7 +128,6 @@ Bytes encode_message(const Message& message);
 constexpr bool is_index(LogIndex index) { return index >= 0 && index < LogIndex{1} << 60; }
 // These throw DecodeError. Members must be below `nodes`.
 Message decode_message(ByteView bytes, NodeId nodes);
-void check_members(const std::vector<NodeId>& members, NodeId nodes);
 void check_suffix(const Suffix& suffix, NodeId nodes);
 
 }  // namespace myelin::consensus

@@ -1,5 +1,4 @@
-// How long a link's spikes may be held back to share a message. Nodes send by this, and placement counts by
-// it.
+// How long a link's spikes may wait to share a message. Nodes send by this, and placement counts by it.
 #pragma once
 
 #include <algorithm>

@@ -7,7 +7,7 @@ namespace myelin {
 namespace {
 
 constexpr double kSyncMs = 0.6;
-constexpr double kLeadMs = 8;  // the default
+constexpr double kLeadMs = double{kDefaultLead} / kMillisecond;
 
 Layout layout_of(const Problem& problem, const Plan& plan) {
   std::vector<Pair> homes;

@@ -66,8 +66,8 @@ class Matcher {
   const std::vector<NodeSpec>& nodes_;
   const Separation& separation_;
   std::vector<NodeId> single_;
-  std::vector<int>
-      rivals_;  // by node: the single nodes that it cannot pair with. The most hemmed in go first.
+  // By node: the single nodes that it cannot pair with. The most hemmed in go first.
+  std::vector<int> rivals_;
   std::vector<Pair> pairs_;
 };
 

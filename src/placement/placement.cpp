@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/members.h"
 #include "model/wording.h"
 #include "placement/first_fit.h"
 #include "placement/pace.h"
@@ -17,7 +18,6 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kMembers = 3;
 constexpr float kSlowMember = 0.85;
 // When nodes send more than this in a tick, on average, fewer and fuller ones are tried ...
 constexpr double kMessageBudget = 5;

@@ -9,6 +9,7 @@
 namespace myelin {
 
 inline constexpr unsigned kMaxThreads = 1024;
+inline constexpr Nanos kDefaultLead = 8 * kMillisecond;
 inline constexpr float kLeastSpeed = 0.5;
 inline constexpr float kMostSpeed = 1.5;
 

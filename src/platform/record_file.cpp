@@ -95,4 +95,15 @@ ScannedFile scan_records(ByteView file, FileKind kind, Digest salt) {
   return scanned;
 }
 
+Bytes single_record_file(FileKind kind, ByteView record, Digest salt) {
+  Bytes file = file_header(kind, salt);
+  append_record(file, record, salt);
+  return file;
+}
+
+std::optional<ByteView> single_record(ByteView file, FileKind kind, Digest salt) {
+  const ScannedFile scanned = scan_records(file, kind, salt);
+  return scanned.whole && scanned.records.size() == 1 ? std::optional(scanned.records[0]) : std::nullopt;
+}
+
 }  // namespace myelin

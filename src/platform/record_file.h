@@ -1,6 +1,8 @@
 // The framing of every stored file: a header, then checksummed records. docs/formats.md has the bytes.
 #pragma once
 
+#include <optional>
+
 #include "base/types.h"
 
 namespace myelin {
@@ -21,5 +23,9 @@ struct ScannedFile {
 
 // Throws RunError for an intact header of a version that this release does not know.
 ScannedFile scan_records(ByteView file, FileKind kind, Digest salt);
+
+// Files of one record. It counts only if the file is whole.
+Bytes single_record_file(FileKind kind, ByteView record, Digest salt);
+std::optional<ByteView> single_record(ByteView file, FileKind kind, Digest salt);
 
 }  // namespace myelin

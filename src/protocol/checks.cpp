@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/members.h"
 
 namespace myelin {
 namespace {
@@ -184,9 +185,7 @@ void check_placement(const Setup& setup, const Placement& placement) {
 }
 
 void check_members(const Setup& setup, const std::vector<NodeId>& members) {
-  MYELIN_WELL_FORMED(members.size() == 3);
-  for (const NodeId member : members)
-    MYELIN_WELL_FORMED(is_node(setup, member) && std::ranges::count(members, member) == 1);
+  check_members(members, setup.nodes.size());
 }
 
 void check_logged(const Setup& setup, const BlockPtr& block) {

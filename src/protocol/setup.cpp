@@ -51,15 +51,13 @@ void check_packed_size(const Setup& setup) {
 
 Bytes setup_file(const Setup& setup) {
   check_packed_size(setup);
-  Bytes file = file_header(FileKind::kSetup, 0);
-  append_record(file, encode(setup), 0);
-  return file;
+  return single_record_file(FileKind::kSetup, encode(setup), 0);
 }
 
 Setup read_setup_file(ByteView file) {
-  const ScannedFile scanned = scan_records(file, FileKind::kSetup, 0);
-  if (!scanned.whole || scanned.records.size() != 1) throw DecodeError("the run's setup file is damaged");
-  auto setup = decode<Setup>(scanned.records[0]);
+  const auto record = single_record(file, FileKind::kSetup, 0);
+  if (!record) throw DecodeError("the run's setup file is damaged");
+  auto setup = decode<Setup>(*record);
   check_decoded(setup.model);
   check_fit(setup);
   return setup;

@@ -31,7 +31,7 @@ struct RunOptions {
   Tick end = 0;         // until a stop or a resume moves it
   std::uint32_t copies = 2;
   bool paced = true;
-  Nanos lead = 8 * kMillisecond;  // tick k may begin this long before start + k
+  Nanos lead = kDefaultLead;  // tick k may begin this long before start + k
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
   std::vector<SensorMode> sensor_modes;  // one for each sensor

@@ -9,18 +9,15 @@ namespace {
 
 template <class T>
 void write_value(Files& files, const std::string& path, FileKind kind, Digest salt, const T& value) {
-  Bytes file = file_header(kind, salt);
-  append_record(file, encode(value), salt);
-  files.replace(path, file);
+  files.replace(path, single_record_file(kind, encode(value), salt));
 }
 
 template <class T>
 std::optional<T> read_value(Files& files, const std::string& path, FileKind kind, Digest salt) {
   if (!files.exists(path)) return std::nullopt;
   const Bytes file = files.read(path);
-  const ScannedFile scanned = scan_records(file, kind, salt);
-  if (!scanned.whole || scanned.records.size() != 1) return std::nullopt;
-  return decode<T>(scanned.records[0]);
+  const auto record = single_record(file, kind, salt);
+  return record ? std::optional(decode<T>(*record)) : std::nullopt;
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr std::size_t kSmallReadBytes = 4 << 10;
 
 }  // namespace
 
-Connection::Connection(Socket socket, const TlsContext& tls, HandshakeThread& handshakes, Side side)
+Connection::Connection(Socket socket, const TlsContext& tls, TaskThread& handshakes, Side side)
     : socket_(std::move(socket)),
       deadline_(socket_.get_executor()),
       handshakes_(handshakes),

@@ -6,8 +6,8 @@
 
 #include "platform/posix/framing.h"
 #include "platform/posix/greeting.h"
-#include "platform/posix/handshake_thread.h"
 #include "platform/posix/socket.h"
+#include "platform/posix/task_thread.h"
 #include "platform/posix/tls.h"
 
 namespace myelin::posix {
@@ -25,7 +25,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     OnClosed closed;
   };
 
-  Connection(Socket socket, const TlsContext& tls, HandshakeThread& handshakes, Side side);
+  Connection(Socket socket, const TlsContext& tls, TaskThread& handshakes, Side side);
 
   // Calls no handler before it returns.
   void start(Opening opening);
@@ -58,7 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Socket socket_;
   Timer deadline_;
-  HandshakeThread& handshakes_;
+  TaskThread& handshakes_;
   TlsSession tls_;
   Opening opening_;
   OnMessage on_message_;

@@ -13,7 +13,8 @@ namespace myelin::posix {
 struct Station {
   asio::io_context& io;
   TlsContext tls;
-  HandshakeThread handshakes;
+  // A step of a TLS handshake takes hundreds of microseconds, and every node calls a new leader at once.
+  TaskThread handshakes{"handshakes"};
   NodeId self = kNoNode;
   std::uint64_t incarnation = 0;
   std::function<void(Peer, ByteView)> received;

@@ -16,7 +16,7 @@ constexpr auto kPauseAfterError = std::chrono::milliseconds(10);
 }  // namespace
 
 Listener::Listener(asio::io_context& io, const Address& address, const TlsContext& tls,
-                   HandshakeThread& handshakes, OnCall on_call)
+                   TaskThread& handshakes, OnCall on_call)
     : acceptor_(io), pause_(io), tls_(tls), handshakes_(handshakes), on_call_(std::move(on_call)) {
   try {
     // On its own machine a name often stands for a loopback address, which no other machine could reach.

@@ -14,7 +14,7 @@ class Listener {
   using OnCall = std::function<void(const std::shared_ptr<Connection>&, const Greeting&)>;
 
   // Throws RunError if the address cannot be had.
-  Listener(asio::io_context& io, const Address& address, const TlsContext& tls, HandshakeThread& handshakes,
+  Listener(asio::io_context& io, const Address& address, const TlsContext& tls, TaskThread& handshakes,
            OnCall on_call);
 
   asio::ip::address address() const { return acceptor_.local_endpoint().address(); }
@@ -26,7 +26,7 @@ class Listener {
   asio::basic_socket_acceptor<asio::ip::tcp, Executor> acceptor_;
   Timer pause_;
   const TlsContext& tls_;
-  HandshakeThread& handshakes_;
+  TaskThread& handshakes_;
   OnCall on_call_;
   std::list<std::shared_ptr<Connection>> strangers_;  // oldest first
 };

@@ -132,8 +132,8 @@ void Network::impair_links(const LinkConditions& conditions) {
 
 void Network::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {
   if (greeting.version != kTransportVersion || greeting.to != station_.self) {
-    connection->greet(
-        station_.greeting(greeting.from, greeting.channel));  // the caller explains the mismatch
+    // The caller explains the mismatch.
+    connection->greet(station_.greeting(greeting.from, greeting.channel));
     throw DecodeError("the call was meant for another node or release");
   }
   if (greeting.from == kNoNode) {

@@ -1,17 +1,17 @@
 #include "platform/posix/posix_host.h"
 
 #include <sys/resource.h>
-#include <fstream>
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/errors.h"
 #include "platform/posix/compute_pool.h"
-#include "platform/posix/disk_thread.h"
 #include "platform/posix/network.h"
 #include "platform/posix/posix_files.h"
+#include "platform/posix/task_thread.h"
 
 namespace myelin {
 namespace posix {
@@ -51,11 +51,10 @@ class AsioHost final : public PosixHost {
     prepare_node_process();
     data_lock_ = claim_data_folder(options.data);
     files_ = open_files(options.data);
-    const Complete complete = [this](Task done) { deliver(completions_, std::move(done)); };
     pool_.emplace(
         std::max(options.compute_threads, 1U), [this](Task done) { leave(completions_, std::move(done)); },
         [this] { request_turn(); });
-    for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name, *files_, complete);
+    for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name);
   }
 
   Nanos now() override { return read_clock(CLOCK_MONOTONIC); }
@@ -86,7 +85,11 @@ class AsioHost final : public PosixHost {
 
   void disk(DiskLane lane, std::function<void(Files&)> work, Task done) override {
     MYELIN_CHECK(!disk_threads_.empty());
-    disk_threads_[static_cast<std::size_t>(lane)].submit(std::move(work), std::move(done));
+    disk_threads_[static_cast<std::size_t>(lane)].submit(
+        [this, work = std::move(work), done = std::move(done)]() mutable {
+          std::exchange(work, nullptr)(*files_);
+          deliver(completions_, std::move(done));
+        });
   }
 
   void run(Actor& actor) override {
@@ -194,7 +197,7 @@ class AsioHost final : public PosixHost {
   std::shared_ptr<void> data_lock_;
   std::unique_ptr<Files> files_;
   std::optional<ComputePool> pool_;
-  std::deque<DiskThread> disk_threads_;
+  std::deque<TaskThread> disk_threads_;
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-// What the compute and disk threads have in common.
+// What all of a node's threads have in common.
 #pragma once
 
 #include <functional>
