@@ -9,6 +9,7 @@ namespace {
 
 // Nanoseconds of one Zen 3 core with AVX2, fitted to `benchmarks/one_machine.py models`.
 constexpr double kTickNs = 5000;
+constexpr double kPopulationNs = 200;  // kTickNs covers the usual few
 constexpr double kLinkTickNs = 200;
 constexpr double kEventNs = 0.55;
 constexpr double kStoredEventNs = 1.3;
@@ -18,21 +19,31 @@ constexpr std::array<double, 7> kUpdateNs = {0.35, 0.35, 3.6, 18, 0.8, 0.5, 0.1}
 
 constexpr double kNeuronBytes = 30;
 constexpr double kDrawnParameterBytes = 12;  // for each neuron
+constexpr double kPopulationBytes = 8000;
+constexpr double kProjectionBytes = 2000;
 constexpr double kListRowBytes = 8;
 constexpr double kSpikeListBytes = 24;
 
 bool is_stored(Rule rule) { return rule != Rule::kFixedOutdegree && rule != Rule::kFixedTotal; }
 
 // The engine looks up a source's synapses by delay and by strip of targets, and widens the strips of a
-// sparse projection. Each such tuft costs time and a table entry, even if it is empty.
+// sparse projection. Each such tuft costs time and a table entry, even if it is empty. Where most would
+// be, it queues the synapses instead, and all delays share a tuft.
 double tufts_per_source(const Projection& projection) {
   constexpr double kNarrowestStrip = 12'000;
   constexpr double kWidestStrip = 50'000;
   constexpr double kLeastTuft = 15;
+  constexpr double kLeastUnqueuedTuft = 1.5;
+  constexpr double kMostQueuedDegree = 256;
   const double delays = projection.max_delay - projection.min_delay + 1;
-  const double row = projection.synapses() / projection.from.size() / delays;
+  const double degree = projection.synapses() / projection.from.size();
   const double targets = projection.to.size();
-  return delays * std::ceil(std::clamp(row / kLeastTuft, targets / kWidestStrip, targets / kNarrowestStrip));
+  const double widest = is_stored(projection.rule) ? 65'536 : 262'144;  // before it gives up
+  const bool queued =
+      degree <= kMostQueuedDegree && degree / delays * std::min(1.0, widest / targets) < kLeastUnqueuedTuft;
+  const double rows = queued ? 1 : delays;
+  return rows *
+         std::ceil(std::clamp(degree / rows / kLeastTuft, targets / kWidestStrip, targets / kNarrowestStrip));
 }
 
 // At the peak, which is while it is built.
@@ -64,7 +75,9 @@ double delivery_ns(const Model& model, const Projection& projection) {
 
 double estimated_cores(const Model& model, const Wiring& wiring, ModuleId module) {
   const ModuleWiring& wired = wiring.modules[module];
-  double ns = kTickNs + kLinkTickNs * static_cast<double>(wired.incoming.size() + wired.outgoing.size());
+  const auto populations = static_cast<double>(model.modules[module].populations.size());
+  double ns = std::max(kTickNs, kPopulationNs * populations) +
+              kLinkTickNs * static_cast<double>(wired.incoming.size() + wired.outgoing.size());
   for (const Population& population : model.modules[module].populations) {
     ns += population.neurons.size() * kUpdateNs.at(static_cast<std::size_t>(population.cell));
   }
@@ -82,10 +95,11 @@ double estimated_bytes(const Model& model, const Wiring& wiring, ModuleId module
     const auto drawn = std::ranges::count_if(population.params, [](const auto& param) {
       return param.second.kind != Distribution::Kind::kConstant;
     });
-    bytes += population.neurons.size() * (kNeuronBytes + static_cast<double>(drawn) * kDrawnParameterBytes);
+    bytes += kPopulationBytes +
+             population.neurons.size() * (kNeuronBytes + static_cast<double>(drawn) * kDrawnParameterBytes);
   }
   for (const std::uint32_t index : wiring.modules[module].projections)
-    bytes += projection_bytes(model.projections[index]);
+    bytes += kProjectionBytes + projection_bytes(model.projections[index]);
   return bytes;
 }
 

@@ -184,6 +184,26 @@ TEST(Workload, WorkFollowsTheSourcesRate) {
   EXPECT_NEAR(estimated_cores(fast, Wiring(fast), 0) / estimated_cores(slow, Wiring(slow), 0), 10, 1);
 }
 
+TEST(Workload, ManyDelaysCostASparseProjectionNothing) {
+  Model one_delay = modules_of({2'000'000});
+  const Group all{0, {{0, 2'000'000}}};
+  one_delay.projections.push_back({all, all, Rule::kOneToOne});
+  Model many_delays = one_delay;
+  many_delays.projections[0].max_delay = kMaxDelay;
+  const Wiring wiring(one_delay);
+  EXPECT_EQ(estimated_bytes(many_delays, wiring, 0), estimated_bytes(one_delay, wiring, 0));
+  EXPECT_EQ(estimated_cores(many_delays, wiring, 0), estimated_cores(one_delay, wiring, 0));
+}
+
+TEST(Workload, TinyPopulationsCostMoreThanTheirNeurons) {
+  std::string text = "[[module]]\nname = 'm'\n";
+  for (int index = 0; index < 10'000; ++index)
+    text += fmt::format("[[module.population]]\nname = 'p{}'\nsize = 1\ncell = 'IF_curr_exp'\n", index);
+  const Model model = parse_model(text);
+  EXPECT_GT(estimated_cores(model, Wiring(model), 0), 1);
+  EXPECT_GT(estimated_bytes(model, Wiring(model), 0), 5e7);
+}
+
 TEST(Workload, OnlyStoredSynapsesTakeMemory) {
   const Model redrawn = driven_by("10", "fixed_outdegree");
   const Model stored = driven_by("10", "fixed_indegree");
