@@ -29,11 +29,12 @@ void Outlets::receive(Peer from, const msg::Subscribe& subscribe) {
   for (const msg::Want& want : subscribe.wants) {
     MYELIN_WELL_FORMED(want.feed < sources_.size() && want.from >= msg::kCancel && want.from <= kMaxTick);
     MYELIN_WELL_FORMED(is_client(from) == (context_.run->feeds[want.feed].kind == Feed::Kind::kActuator));
-    std::erase_if(subscriptions, [&](const Subscription& other) { return other.feed == want.feed; });
+    auto place = std::ranges::lower_bound(subscriptions, want.feed, {}, &Subscription::feed);
+    if (place != subscriptions.end() && place->feed == want.feed) place = subscriptions.erase(place);
     if (want.from == msg::kCancel) continue;
     const FeedSource* source = sources_[want.feed];
     const Tick newest = std::max(context_.progress.saved, source == nullptr ? 0 : source->ticks.to());
-    subscriptions.push_back({want.feed, want.from == msg::kFromNow ? newest : want.from});
+    subscriptions.insert(place, {want.feed, want.from == msg::kFromNow ? newest : want.from});
   }
   touch();
 }

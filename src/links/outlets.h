@@ -36,7 +36,7 @@ class Outlets {
     Tick next;
   };
   struct Subscriber {
-    std::vector<Subscription> subscriptions;
+    std::vector<Subscription> subscriptions;  // by feed
     Nanos due_since = kNever;
     Nanos sent_at = INT64_MIN;
   };
