@@ -80,11 +80,13 @@ bool Census::silent(NodeId node) const {
 
 void Census::watch(NodeId node, const msg::Report& report, Tick due) {
   Entry& entry = nodes_[node];
+  const bool timed = report.reading.clock == context_.progress.clock;
+  entry.due = timed ? std::min((report.reading.time - context_.progress.origin) / kTickLength, due) : due;
   entry.cores.see(report.usage, context_.now);
   if (context_.run->options.copies == 1) entry.pace.see(report, due);
   for (const auto& [own, blocks] : report.copies) {
     const NodeId twin = twin_of(own.module, node);
-    if (twin != kNoNode) entry.lags[own.module].see(own, status(own.module, twin), due);
+    if (twin != kNoNode) entry.lags[own.module].see(own, status(own.module, twin), due, nodes_[twin].due);
   }
   std::erase_if(entry.lags, [&](const auto& watched) {
     return copy(watched.first, node) == nullptr || twin_of(watched.first, node) == kNoNode;

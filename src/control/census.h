@@ -56,6 +56,7 @@ class Census {
   struct Entry {
     std::optional<msg::Report> report;
     Nanos heard = 0;
+    Tick due = 0;    // by the run's clock, when it made the report
     PaceWatch pace;  // with one computing copy only
     std::map<ModuleId, LagWatch> lags;
     CoreMeter cores;

@@ -15,14 +15,16 @@ constexpr Tick kComputingPatience = 2500;
 
 }  // namespace
 
-void LagWatch::see(const CopyStatus& own, const CopyStatus* twin, Tick due) {
+void LagWatch::see(const CopyStatus& own, const CopyStatus* twin, Tick due, Tick twin_due) {
   if (seen_at_ < 0) saves_until_ = due + kTimeToStartSaving;
   const Tick elapsed = seen_at_ < 0 ? 0 : std::clamp<Tick>(due - seen_at_, 0, kSavedInTime);
   seen_at_ = due;
   const bool excused = twin == nullptr || twin->durable + kSavedInTime <= due;
-  if (excused || own.durable + kSavedInTime > due)
+  // In a run that is a little late, every copy is behind the clock. Only one behind its twin is to blame.
+  if (excused || own.durable + kSavedInTime > due || own.durable + kSavedInTime / 2 > twin->durable)
     saves_until_ = std::max(saves_until_, due + kSavingPatience);
-  const bool computes_late = !excused && own.computed >= 0 && own.computed + kBlockTicks < due;
+  const bool computes_late = !excused && own.computed >= 0 && own.computed + kBlockTicks < due &&
+                             twin->computed + kBlockTicks / 2 >= twin_due;
   debt_ = std::clamp<Tick>(debt_ + (computes_late ? elapsed : -elapsed / 2), 0, kComputingPatience);
 }
 

@@ -8,8 +8,9 @@ namespace myelin {
 // both are late, the run is overloaded and moving work would not help.
 class LagWatch {
  public:
-  // `due` is the tick that the run's clock is in. `twin` is null if its node is down.
-  void see(const CopyStatus& own, const CopyStatus* twin, Tick due);
+  // `due` is the tick that the run's clock is in, and `twin_due` was when the twin reported. `twin` is null
+  // if its node is down.
+  void see(const CopyStatus& own, const CopyStatus* twin, Tick due, Tick twin_due);
   bool lags() const;
 
  private:

@@ -141,8 +141,8 @@ struct Fetch {
   ModuleId module = 0;
   Tick from = 0;        // -1: everything, to start afresh
   Tick checkpoint = 0;  // the asker wants only later ones
-  bool only_if_ahead =
-      false;  // it computes these ticks itself, and wants them only from a twin that is far ahead
+  // The asker computes these ticks itself, and wants them only from a twin that is far ahead.
+  bool only_if_ahead = false;
   MYELIN_FIELDS(module, from, checkpoint, only_if_ahead)
 };
 

@@ -130,6 +130,16 @@ TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
   EXPECT_THAT(play(kSecond), ElementsAre(0));
 }
 
+TEST_F(SlowNodeTest, ARunThatStaysALittleLateBlamesNobody) {
+  for (const Nanos stall : {100 * kMillisecond, 140 * kMillisecond}) {
+    for (Pace& pace : paces) pace.speed = 0;
+    play(stall);
+    paces[0].computed -= 15;
+    for (Pace& pace : paces) pace.speed = 1;
+    EXPECT_THAT(play(5 * kSecond), IsEmpty());
+  }
+}
+
 TEST_F(SlowNodeTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
   paces[0].follows = true;
   paces[0].speed = 0.05;
@@ -145,7 +155,7 @@ TEST_F(SlowNodeTest, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
   const CopyStatus own{.computed = -1, .durable = 1024, .held = 8000};
   for (Tick due = 8000; due < 10'000; due += kBlockTicks) {
     const CopyStatus twin{.durable = due};
-    watch.see(own, &twin, due);
+    watch.see(own, &twin, due, due);
     EXPECT_FALSE(watch.lags());
   }
 }
