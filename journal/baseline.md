@@ -1,6 +1,6 @@
 # The baseline
 
-Speed work is measured against `50d8c52`, tagged `first-working`: the first commit that ran the closed loop in real time.
+Speed work is measured against `50d8c52`, known as `first-working`: the first commit that ran the closed loop in real time.
 
 `benchmarks/run.py lab --neurons 2000 --nodes 5 --threads 2 --rover --link-delay 0.3+0.2 --ticks 60000`, on an idle 32-core AMD EPYC,
 in turn with a later commit. The marks were under 1% overruns, and publishing within 200 ms at p99.9. Every replay gave the run's digest.

@@ -115,8 +115,11 @@ Five nodes behind one tunnel doubled the round trip, so the second row says litt
 found only [later](memory-when-late.md). In the last two rows the late spells begin 2,000 ticks apart (405, 2,415, 4,408, 6,415 and so on). A bare ping between idle machines stalled for 7 to 14 ms at
 2.67, 4.67, 6.67 and 8.67 s, on several pairs at once, which no second copy can hide. With 41 machines in the network there was no such period.
 
-## Not built
+## What followed
 
-Delivering a module's own and long-delay spikes before its tight links arrive. The traces of `tight` put a hop at 1.6 ms of transit (the slowest of 15 peers),
-0.95 of computing and 0.4 of waking and waiting. This could save about 0.7 of those 3 ms, which would leave `tight` near real time but with nothing in hand,
-and the sums that are now scratch space in the first-level cache would have to outlive a step.
+The traces of `tight` put a hop at 1.6 ms of transit (the slowest of 15 peers), 0.95 of computing and 0.4 of waking and waiting. Sending before the step
+is finished was built, and lost: see [catching up](catching-up.md). The 279 ms are in [trailing copies](trailing-copies.md), and the 309 MB in
+[memory when late](memory-when-late.md).
+
+The first set's other runs with a replay: five faults in 80 s had 0.029% of ticks late, by at most 2.5 ms. `burst` was 863 ms late and on time 3.7 s after.
+`tight --even` took 1.12 s a second.
