@@ -13,6 +13,7 @@
 #include "launch/supervisor.h"
 #include "launch/this_machine.h"
 #include "placement/feasibility.h"
+#include "platform/posix/posix_files.h"
 #include "rover/rover.h"
 #include "view/view_server.h"
 

@@ -14,6 +14,7 @@
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "node/rebuild.h"
+#include "platform/posix/posix_files.h"
 #include "store/chunks.h"
 #include "store/layout.h"
 

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "client/figures.h"
 #include "client/key_file.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 namespace {
@@ -25,7 +26,7 @@ RunClaim::RunClaim(const fs::path& folder) {
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) throw InputError(fmt::format("cannot create {}: {}", folder.string(), error.message()));
-  lock_ = lock_folder(folder);
+  lock_ = lock_path(folder);
   if (!lock_) throw InputError(folder.string() + " is in use by another command");
 }
 

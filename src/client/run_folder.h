@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "client/run_files.h"
+#include "platform/posix/posix_files.h"
 #include "platform/posix/posix_host.h"
 #include "protocol/setup.h"
 

@@ -1,6 +1,7 @@
 #include "client/stored_disks.h"
 
 #include "base/errors.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 

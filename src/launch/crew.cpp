@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/text.h"
 #include "launch/cluster_file.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 

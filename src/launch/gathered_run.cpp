@@ -11,6 +11,7 @@
 #include "client/stream_reader.h"
 #include "launch/interrupts.h"
 #include "platform/posix/descriptor.h"
+#include "platform/posix/posix_files.h"
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/node_files.h"

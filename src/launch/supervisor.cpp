@@ -8,6 +8,7 @@
 #include "launch/interrupts.h"
 #include "launch/settling.h"
 #include "launch/this_machine.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 namespace {

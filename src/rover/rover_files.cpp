@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "client/run_files.h"
-#include "platform/posix/posix_host.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 namespace {

@@ -149,6 +149,12 @@ def test_after_a_resume_the_rover_goes_on_from_where_it_stood(myelin):
     assert longer.startswith(path) and longer != path
 
 
+def test_a_second_rover_is_refused(myelin):
+    start(myelin, "run", 600_000)
+    wait_until((myelin.folder / "run" / "rover.json").exists, "the rover drives")
+    assert "a rover already" in myelin("rover", "run", status=2).stderr
+
+
 def test_a_finished_run_keeps_its_rover_files(myelin):
     start(myelin, "run", 500).wait()
     before = figures(myelin, "run")

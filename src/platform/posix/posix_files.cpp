@@ -10,7 +10,6 @@
 
 #include "base/errors.h"
 #include "platform/posix/descriptor.h"
-#include "platform/posix/posix_host.h"
 
 namespace myelin::posix {
 namespace {
@@ -174,7 +173,7 @@ class PosixFiles final : public Files {
 
 std::shared_ptr<void> claim_data_folder(const fs::path& root) {
   make_durable_folder(fs::absolute(root));
-  auto lock = lock_folder(root);
+  auto lock = lock_path(root);
   if (!lock) throw RunError(fmt::format("another node is using {}", root.string()));
   attempt("clean", root, [&] {
     for (const auto& entry :
@@ -193,8 +192,8 @@ std::unique_ptr<Files> open_files(const std::filesystem::path& root) {
   return std::make_unique<posix::PosixFiles>(root);
 }
 
-std::shared_ptr<void> lock_folder(const std::filesystem::path& folder) {
-  const auto descriptor = std::make_shared<posix::Descriptor>(folder, O_RDONLY | O_DIRECTORY);
+std::shared_ptr<void> lock_path(const std::filesystem::path& path) {
+  const auto descriptor = std::make_shared<posix::Descriptor>(path, O_RDONLY);
   return descriptor->try_lock() ? descriptor : nullptr;
 }
 

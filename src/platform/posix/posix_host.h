@@ -38,11 +38,4 @@ class PosixHost : public Host {
   virtual std::string connection_error(NodeId node) = 0;
 };
 
-std::unique_ptr<Files> open_files(const std::filesystem::path& root);
-
-// Locks an existing folder until the result or the process ends. Null if it is locked already.
-std::shared_ptr<void> lock_folder(const std::filesystem::path& folder);
-// Whether a running node, or lock_folder(), has the folder. Needs no write access and disturbs nobody.
-bool data_in_use(const std::filesystem::path& data);
-
 }  // namespace myelin

@@ -5,6 +5,7 @@
 #include "client/connection.h"
 #include "client/spike_reader.h"
 #include "harness.h"
+#include "platform/posix/posix_files.h"
 #include "store/chunks.h"
 #include "store/node_files.h"
 

@@ -6,6 +6,7 @@
 #include "client/connection.h"
 #include "client/key_file.h"
 #include "harness.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin::testing {
 namespace {
@@ -33,7 +34,7 @@ TEST_F(Folder, HasAPrivateKeyAndIsNotCreatedTwice) {
 TEST_F(Folder, ACopyOpensAndIsNotLive) {
   const RunClaim claim(root / "run");
   const RunFolder original = create();
-  const auto node = lock_folder(original.node_data(0));
+  const auto node = lock_path(original.node_data(0));
   fs::copy(root / "run", root / "copy", fs::copy_options::recursive);
   const RunFolder copy = RunFolder::open(root / "copy");
   EXPECT_EQ(copy.addresses().at(3).port, 4);

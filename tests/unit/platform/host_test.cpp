@@ -1,3 +1,4 @@
+#include "platform/posix/posix_files.h"
 #include "unit/platform/harness.h"
 
 namespace myelin {
@@ -64,11 +65,11 @@ TEST_F(RealHost, ItsFolderIsInUseForAsLongAsItLives) {
   const auto data = options(0).data;
   EXPECT_FALSE(data_in_use(data));
   auto host = PosixHost::open(options(0));
-  EXPECT_EQ(lock_folder(data), nullptr);
+  EXPECT_EQ(lock_path(data), nullptr);
   EXPECT_TRUE(data_in_use(data));
   host.reset();
   EXPECT_FALSE(data_in_use(data));
-  EXPECT_NE(lock_folder(data), nullptr);
+  EXPECT_NE(lock_path(data), nullptr);
   EXPECT_TRUE(std::filesystem::is_empty(data));
 }
 
