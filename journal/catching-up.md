@@ -96,7 +96,12 @@ The fast one does two modules in the time that the slow one needs for one. I did
 
 After a burst, three nodes at once were called too slow, when the run was only 80 ms late. Any run between 32 and 250 ms late did that after 2.5 s: every copy was
 behind the clock, and the twin was only required to be within 250 ticks. My first fix compared the copy with its twin's last report, which is up to 45 ms old. It
-missed a sluggish node in 1 of 2,000 simulated failures. Now the twin must have been within 16 ticks of the clock when it reported. The full-size runs were made before this fix, and before those of
+missed a sluggish node in 1 of 2,000 simulated failures. Now the twin must have been within 16 ticks of the clock when it reported.
+
+The independent check then found 2 of 2,000 other seeds failing. Taking blocks sooner kept a sluggish copy 10 to 53 ticks behind, and so over the limit of 32 for only half the time.
+That limit had always been wrong: a copy that stays 20 ms late cannot hide a failure, and was never replaced. It is now 8, and both lags are taken at the time of their reports.
+The slowest replacement in the manual's 2,000 seeds fell from 4.8 to 2.9 s. Busy machines will be replaced more often, which I have not timed at full size.
+The full-size runs were made before these fixes, and before those of
 [memory when late](memory-when-late.md).
 
 ## Every other run on the second set

@@ -86,7 +86,8 @@ void Census::watch(NodeId node, const msg::Report& report, Tick due) {
   if (context_.run->options.copies == 1) entry.pace.see(report, due);
   for (const auto& [own, blocks] : report.copies) {
     const NodeId twin = twin_of(own.module, node);
-    if (twin != kNoNode) entry.lags[own.module].see(own, status(own.module, twin), due, nodes_[twin].due);
+    if (twin != kNoNode)
+      entry.lags[own.module].see({&own, entry.due}, {status(own.module, twin), nodes_[twin].due}, due);
   }
   std::erase_if(entry.lags, [&](const auto& watched) {
     return copy(watched.first, node) == nullptr || twin_of(watched.first, node) == kNoNode;

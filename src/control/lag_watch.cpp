@@ -10,21 +10,24 @@ constexpr Tick kSavedInTime = 250;
 constexpr Tick kSavingPatience = 500;
 // A new holder must first fetch and write a whole tail.
 constexpr Tick kTimeToStartSaving = 2500;
+// A copy that is later than this could not stand in for its twin unnoticed.
+constexpr Tick kComputedInTime = 8;
 // A copy that computes late takes its twin's blocks, so saving does not wait for it.
 constexpr Tick kComputingPatience = 2500;
 
 }  // namespace
 
-void LagWatch::see(const CopyStatus& own, const CopyStatus* twin, Tick due, Tick twin_due) {
+// In a run that is a little late, every copy is behind the clock. Only one behind its twin is to blame.
+void LagWatch::see(const Sighting& own, const Sighting& twin, Tick due) {
   if (seen_at_ < 0) saves_until_ = due + kTimeToStartSaving;
   const Tick elapsed = seen_at_ < 0 ? 0 : std::clamp<Tick>(due - seen_at_, 0, kSavedInTime);
   seen_at_ = due;
-  const bool excused = twin == nullptr || twin->durable + kSavedInTime <= due;
-  // In a run that is a little late, every copy is behind the clock. Only one behind its twin is to blame.
-  if (excused || own.durable + kSavedInTime > due || own.durable + kSavedInTime / 2 > twin->durable)
-    saves_until_ = std::max(saves_until_, due + kSavingPatience);
-  const bool computes_late = !excused && own.computed >= 0 && own.computed + kBlockTicks < due &&
-                             twin->computed + kBlockTicks / 2 >= twin_due;
+  const bool excused = twin.status == nullptr || twin.status->durable + kSavedInTime <= due;
+  const bool saves_late = !excused && own.status->durable + kSavedInTime <= due &&
+                          own.status->durable + kSavedInTime / 2 <= twin.status->durable;
+  if (!saves_late) saves_until_ = std::max(saves_until_, due + kSavingPatience);
+  const bool computes_late = !excused && own.status->computed >= 0 && twin.lag() <= 2 * kComputedInTime &&
+                             own.lag() > std::max<Tick>(twin.lag(), 0) + kComputedInTime;
   debt_ = std::clamp<Tick>(debt_ + (computes_late ? elapsed : -elapsed / 2), 0, kComputingPatience);
 }
 

@@ -8,9 +8,15 @@ namespace myelin {
 // both are late, the run is overloaded and moving work would not help.
 class LagWatch {
  public:
-  // `due` is the tick that the run's clock is in, and `twin_due` was when the twin reported. `twin` is null
-  // if its node is down.
-  void see(const CopyStatus& own, const CopyStatus* twin, Tick due, Tick twin_due);
+  // A copy as it last reported, and the tick that the run's clock was then in.
+  struct Sighting {
+    const CopyStatus* status;  // for a twin, null if its node is down
+    Tick due;
+    Tick lag() const { return due - status->computed; }
+  };
+
+  // `due` is the tick that the clock is in now.
+  void see(const Sighting& own, const Sighting& twin, Tick due);
   bool lags() const;
 
  private:

@@ -130,6 +130,12 @@ TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
   EXPECT_THAT(play(kSecond), ElementsAre(0));
 }
 
+TEST_F(SlowNodeTest, OneThatStaysALittleBehindAPunctualTwinIsReplaced) {
+  paces[0].computed -= 12;
+  paces[2].computed -= 6;
+  EXPECT_THAT(play(3 * kSecond), ElementsAre(0));
+}
+
 TEST_F(SlowNodeTest, ARunThatStaysALittleLateBlamesNobody) {
   for (const Nanos stall : {100 * kMillisecond, 140 * kMillisecond}) {
     for (Pace& pace : paces) pace.speed = 0;
@@ -155,7 +161,7 @@ TEST_F(SlowNodeTest, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
   const CopyStatus own{.computed = -1, .durable = 1024, .held = 8000};
   for (Tick due = 8000; due < 10'000; due += kBlockTicks) {
     const CopyStatus twin{.durable = due};
-    watch.see(own, &twin, due, due);
+    watch.see({&own, due}, {&twin, due}, due);
     EXPECT_FALSE(watch.lags());
   }
 }
