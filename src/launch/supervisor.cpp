@@ -237,6 +237,8 @@ void Supervisor::print_notes() {
       const Entry decoded = decode_entry(item);
       if (const auto* note = std::get_if<entry::Note>(&decoded)) {
         line_.note(fmt::format("at saved tick {}: {}", note->saved, note->text));
+      } else if (std::holds_alternative<entry::Prepare>(decoded) && std::exchange(prepared_before_, true)) {
+        line_.record("resumed from the saved mark, under a new clock");
       }
     }
   }

@@ -59,6 +59,7 @@ class Supervisor {
   std::function<void()> on_root_;
   bool took_root_ = false;
   bool startup_pending_;
+  bool prepared_before_ = mode_ == Mode::kResume;
   Nanos next_survey_ = 0;
   std::string trouble_;
   std::shared_ptr<RecordStream> log_;

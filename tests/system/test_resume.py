@@ -68,6 +68,7 @@ def test_resume_after_everything_is_killed(myelin, options):
     myelin.end_all()
     assert myelin.status("run")["saved_ticks"] >= status["saved_ticks"]
     resume_and_compare(myelin)
+    assert "resumed from the saved mark" in (myelin.folder / "run" / "run.log").read_text()
 
 
 @pytest.mark.parametrize("lost", range(3))
