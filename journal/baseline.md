@@ -20,7 +20,7 @@ Unpaced with one copy, in seconds a simulated second, in turn on 32 Zen 3 cores 
 | `50d8c52` | 1.79, 1.64, 1.68 | 0.85, 0.57, 0.81 | 3.86, 3.95, 4.50 |
 | `9839496` | 1.17, 1.21, 1.23 | 0.39, 0.40, 0.54 | 2.73, 2.84, 4.81 |
 
-## The final comparison
+## The comparison after the engine's work
 
 `50d8c52` and `da58579` in turn on 32 virtual Zen 3 cores, with seeds 1, 2 and 3. Each used its own `benchmarks/run.py`, and in all 36 runs the
 copies, the live readers and a replay agreed. The two commits' records differ, since the numerics changed in between. The host took cores away
@@ -54,3 +54,34 @@ Paced, with `--neurons 2000 --rover`, two copies and four readers:
 
 The newer commit was worse in one run: `lab` with seed 1 had 0.52% of its ticks late. That run's folder was not kept, so its cause is unknown.
 Six more runs of that seed, made to catch the cause, had no late tick: their worst lateness was -4.8, -4.6, -4.5, -5.8, -4.8 and -5.3 ms.
+
+## The final comparison
+
+`50d8c52` and `7987c7e` in turn, on the same kind of machine and with the same commands, but with seeds 31, 32 and 33. In all 36 runs the copies, the
+live readers and a replay agreed. Two changes to the source came after it: the limit for a late copy, and a line in `run.log`.
+
+| Unpaced | Commit | Seconds a simulated second | Core-seconds |
+|---|---|---|---|
+| `region`, 1 thread | `50d8c52` | 1.79, 1.80, 1.73 | 1.97, 1.97, 1.91 |
+| | `7987c7e` | 1.04, 1.06, 1.07 | 1.19, 1.19, 1.20 |
+| `region`, 4 threads | `50d8c52` | 0.693, 0.764, 0.760 | 2.45, 2.61, 2.83 |
+| | `7987c7e` | 0.299, 0.344, 0.330 | 1.29, 1.47, 1.40 |
+| full `lab` | `50d8c52` | 4.50, 4.46, 4.45 | 123, 123, 123 |
+| | `7987c7e` | 2.64, 2.85, 2.70 | 74, 78, 76 |
+
+| Paced | Commit | Overruns | Worst lateness, ms | Publish lag at p99.9, ms | Samples accepted, % | Messages a tick | Core-seconds |
+|---|---|---|---|---|---|---|---|
+| `lab` | `50d8c52` | 0, 0, 0 | -7.1, -7.0, -7.0 | 40, 38, 39 | 100, 100, 100 | 13.9, 14.5, 15.0 | 6.4, 5.5, 5.7 |
+| | `7987c7e` | 0, 0, 0 | -5.2, -5.2, -5.0 | 37, 37, 37 | 100, 100, 100 | 12.9, 10.7, 12.3 | 3.6, 4.0, 3.6 |
+| `tight` | `50d8c52` | 70, 20, 58 | 10.5, 3.5, 20.2 | 50, 42, 63 | 100, 100, 100 | 46.8, 46.7, 46.8 | 9.1, 8.4, 8.5 |
+| | `7987c7e` | 0, 0, 0 | -4.3, -5.5, -5.5 | 38, 39, 39 | 100, 100, 100 | 25.2, 25.1, 25.1 | 5.1, 5.2, 5.2 |
+| `burst` | `50d8c52` | 264, 306, 292 | 82, 74, 93 | 83, 78, 75 | 99.99, 99.98, 100 | 31.5, 37.1, 35.8 | 8.3, 8.4, 8.2 |
+| | `7987c7e` | 160, 189, 197 | 37, 45, 50 | 62, 60, 63 | 100, 100, 100 | 25.4, 26.3, 25.9 | 5.7, 5.9, 6.0 |
+
+The newer `lab` has 2 ms less in hand, for a third fewer cores. `burst` looked worse than at `da58579`, so I ran it for 7,000 ticks in turn with `4aea530`,
+which has that source. The host was busy, and the result follows the time that it took away. It shows no difference, and could not show a small one.
+
+| | Overruns | Seconds that the cores waited for the host |
+|---|---|---|
+| `4aea530` | 4,562; 177; 314; 157; 6,953 | 108; 1; 8; 1; 98 |
+| `7987c7e` | 2,242; 257; 204; 2,971; 215 | 25; 6; 2; 71; 14 |
