@@ -27,6 +27,7 @@ from samples import (
 
 MOST_COMPLAINTS = 5  # of each check
 NO_END = 2**42
+LISTED_CAUSES = 10
 
 
 @dataclass
@@ -181,6 +182,14 @@ def check_overruns(evidence):
                 yield f"{session}: {status['overrun_ticks']} overruns later became {listed}"
 
 
+def check_causes(evidence):
+    """Each late tick has one cause, whoever led the input log. Only the commonest are listed."""
+    causes, late = evidence.report["overrun_causes"], evidence.report["overrun_ticks"]
+    explained = sum(cause["late_ticks"] for cause in causes)
+    if explained > late or (explained < late and len(causes) < LISTED_CAUSES):
+        yield f"{late} ticks were late, but {explained} have a cause"
+
+
 def check_totals(evidence):
     """No tick is counted twice or not at all, whoever computed it and however often."""
     logged = Counter(f"inputs_{status}" for status, _ in evidence.inputs().values())
@@ -218,6 +227,7 @@ CHECKS = [
     check_followed_inputs,
     check_saved_mark,
     check_overruns,
+    check_causes,
     check_totals,
     check_placement,
     check_clients_carry_on,

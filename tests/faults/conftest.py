@@ -28,7 +28,7 @@ def launch(tmp_path):
 
     with contextlib.ExitStack() as stack:
 
-        def start(where, nodes, copies, whole_brain=False, network=()):
+        def start(where, nodes, copies, whole_brain=False, network=(), more_model=""):
             cluster, options = None, ["--nodes", nodes, "--threads", 1]
             if where != "local":
                 cluster = (RelayedCluster if where == "relayed" else Cluster)(myelin, nodes)
@@ -39,7 +39,7 @@ def launch(tmp_path):
             if cluster:
                 cluster.start()
             names = [f"n{index}" if cluster else f"node{index}" for index in range(nodes)]
-            model = witness.model(names, whole_brain=whole_brain)
+            model = witness.model(names, whole_brain=whole_brain) + more_model
             rig = Rig(myelin, program, cluster, [*options, "--copies", copies, *network], model)
             stack.callback(rig.recorder.abort)
             return rig

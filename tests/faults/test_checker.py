@@ -123,6 +123,16 @@ def an_overrun_is_forgotten(evidence):
     evidence.record["overruns"] = [row for row in evidence.record["overruns"] if tick_of(row) != first]
 
 
+@caught_by(checker.check_causes)
+def the_causes_of_a_former_leader_are_lost(evidence):
+    del evidence.report["overrun_causes"][0]
+
+
+@caught_by(checker.check_causes)
+def a_late_tick_is_blamed_by_two_leaders(evidence):
+    evidence.report["overrun_causes"][0]["late_ticks"] += evidence.report["overrun_ticks"]
+
+
 @caught_by(checker.check_totals)
 def a_recomputed_spike_is_counted_again(evidence):
     evidence.report["spikes"] += 1

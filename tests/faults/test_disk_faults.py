@@ -45,6 +45,13 @@ def with_wrong_lengths(data, _backup):
             path.write_bytes(content)
 
 
+def ending_in_zeros(data, _backup):
+    """Synced records are gone, though each log looks as if only its last write had been torn."""
+    for path in files_in(data, "*/*/**/*"):
+        content = path.read_bytes()
+        path.write_bytes(content[: len(content) * 2 // 3].ljust(len(content), b"\0"))
+
+
 def cut_short(data, _backup):
     for path in files_in(data, "*/*/**/*"):
         path.write_bytes(path.read_bytes()[: path.stat().st_size * 2 // 3])
@@ -103,7 +110,9 @@ def test_an_old_disk_does_not_vote_while_the_only_newer_one_is_away(launch, tmp_
     rig.finish()
 
 
-@pytest.mark.parametrize(("spoil", "copies"), [(old, 2), (damaged, 1), (with_wrong_lengths, 2)])
+@pytest.mark.parametrize(
+    ("spoil", "copies"), [(old, 2), (damaged, 1), (with_wrong_lengths, 2), (ending_in_zeros, 2)]
+)
 def test_every_machine_crashes_and_the_leader_returns_with_a_bad_disk(launch, tmp_path, spoil, copies):
     rig = launch("local", 3, copies)
     rig.until_burst()

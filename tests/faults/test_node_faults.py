@@ -7,6 +7,7 @@ import signal
 import time
 
 import pytest
+import witness
 from history import tick_of
 from rig import PAUSE_S, indices
 
@@ -55,6 +56,28 @@ def test_everything_crashes_while_a_copy_trails_and_its_twin_is_lost(launch):
     slow, twin = rig.holders("hidden")[:2]
     rig.until_burst(not_before=2000)
     rig.slow_down(slow, 1.5, period_s=0.15)
+    rig.crash_everything()
+    assert "rebuilt from each holder's disk" in rig.myelin("verify", "run", "--rebuild").stdout
+    shutil.rmtree(rig.data(twin))
+    rig.resume()
+    rig.finish()
+
+
+@both_copy_counts
+def test_a_large_module_trails_moves_and_loses_a_disk(launch, copies):
+    """A copy that is a little behind takes blocks alone, and one that is far behind a checkpoint too."""
+    rig = launch("local", 4, copies, more_model=witness.LARGE_MODULE)
+    slow = rig.holders("large")[0]
+    for pause_s in [0.2, 0.65]:
+        with rig.paused(rig.pid(slow), at_least_s=pause_s):
+            pass
+        rig.until_saving(100)
+    rig.until_burst()
+    os.kill(rig.pid(slow), signal.SIGKILL)
+    rig.until_saving()
+    rig.until_whole()
+    slow, twin = rig.holders("large")[:2]
+    rig.slow_down(slow, 0.6, period_s=0.15)
     rig.crash_everything()
     assert "rebuilt from each holder's disk" in rig.myelin("verify", "run", "--rebuild").stdout
     shutil.rmtree(rig.data(twin))

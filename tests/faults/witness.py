@@ -30,6 +30,44 @@ HIDDEN_DELAY, EXIT_DELAY = 2, 7
 TALLY = {"entry": (1, 255), "hidden": (4, 1), "exit": (16, 3)}
 RECORDED = ["entry", "exit"]
 
+# It never fires, so it costs little. But its checkpoints take over a megabyte, and its estimated work makes a
+# run of four nodes generous. It remembers the witness's spikes for seconds, and the tally waits for it.
+LARGE_MODULE = """
+[[module]]
+name = "large"
+[[module.population]]
+name = "cells"
+size = 100000
+cell = "IF_curr_exp"
+params = { cm = 100, tau_m = 2000 }
+initial = { v = { uniform = [-75, -60] } }
+
+[[projection]]
+from = "large"
+to = "large"
+connect = { fixed_outdegree = 8000 }
+weight = 0.001
+delay = 1
+
+[[projection]]
+from = "exit"
+to = "large"
+connect = { fixed_outdegree = 1000 }
+weight = 0.01
+delay = 4
+
+[[projection]]
+from = "large.cells[0:4]"
+to = "tally"
+connect = "one_to_one"
+weight = 64
+delay = 4
+
+[[probe]]
+of = "large.cells[0:1]"
+variable = "v"
+"""
+
 
 def circuit(nodes):
     """Each module is pinned to the next two nodes. Left alone they share one, and no spike has to travel."""
