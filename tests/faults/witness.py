@@ -32,27 +32,29 @@ RECORDED = ["entry", "exit"]
 
 # It never fires, so it costs little. But its checkpoints take over a megabyte, and its estimated work makes a
 # run of four nodes generous. It remembers the witness's spikes for seconds, and the tally waits for it.
-LARGE_MODULE = """
+# A sanitized node keeps time with a fifth of it.
+LARGE_CELLS = 20_000 if {"MYELIN_SLOWDOWN", "MYELIN_CLOCK_DIVISOR"} & os.environ.keys() else 100_000
+LARGE_MODULE = f"""
 [[module]]
 name = "large"
 [[module.population]]
 name = "cells"
-size = 100000
+size = {LARGE_CELLS}
 cell = "IF_curr_exp"
-params = { cm = 100, tau_m = 2000 }
-initial = { v = { uniform = [-75, -60] } }
+params = {{ cm = 100, tau_m = 2000 }}
+initial = {{ v = {{ uniform = [-75, -60] }} }}
 
 [[projection]]
 from = "large"
 to = "large"
-connect = { fixed_outdegree = 8000 }
+connect = {{ fixed_outdegree = {800_000_000 // LARGE_CELLS} }}
 weight = 0.001
 delay = 1
 
 [[projection]]
 from = "exit"
 to = "large"
-connect = { fixed_outdegree = 1000 }
+connect = {{ fixed_outdegree = 1000 }}
 weight = 0.01
 delay = 4
 
