@@ -1,7 +1,23 @@
 """A cluster whose nodes are started one by one, each on a loopback address of its own."""
 
+import errno
 import random
 import socket
+
+PORT = 7400
+
+
+def claim_network():
+    """Loopback addresses that no test running beside this one gets, for as long as this process lives."""
+    draw = random.SystemRandom()
+    while True:
+        network = f"127.{draw.randrange(1, 255)}.{draw.randrange(255)}"
+        try:
+            socket.create_server((f"{network}.254", PORT)).detach()
+            return network
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
 
 
 class Cluster:
@@ -11,9 +27,8 @@ class Cluster:
         self.myelin = myelin
         self.file = "cluster.toml"
         self.nodes = {}
-        # Addresses that no test running beside this one is likely to have.
-        network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
-        self.addresses = [(f"{network}.{index + 1}", 7400) for index in range(size)]
+        network = claim_network()
+        self.addresses = [(f"{network}.{index + 1}", PORT) for index in range(size)]
         myelin("keygen", "cluster.key")
         self.write(self.file, "cluster.key")
 
