@@ -38,6 +38,16 @@ should cost close to double; that was not measured with one copy on separate mac
 With one copy a slow node is never replaced. The rule that finds one compares it with a twin that keeps time, and a standby only ever has
 what the slow node shipped. It costs time only, and a slow node cannot be told from a model that is too large.
 
+A later rule does replace it: the one late node that never waits is to blame. The [independent check](independent-check.md) then saw it strike
+a sound node three times, each within a second of another node's failure. I first suspected a new leader's stale view. Reading the rule gave three other ways,
+and a unit test showed each. All need a module that depends on no late one, which the check's model has and `lab` has not:
+
+- Its node keeps time, then takes over a late module, and seems to have lost all that time at once. The watch now starts afresh when the tick of a node's hindmost copy goes back.
+- It waits for the clock, not for a feed, so its node seemed never to wait. Only late copies count now.
+- Once its tail is full it slows to the pace of the run, far ahead of the rest. A node must now be about as late as the latest.
+
+The check's run was not kept, so I cannot say which of them it met. `run.log` now gives the reason for each verdict.
+
 ## On separate machines
 
 `lab --neurons 20000 --seed 7` on 19 machines, round trip 2.2 ms, 80 s, with six faults in turn: two members paused, a member's power cut,

@@ -1,5 +1,7 @@
 #include "control/census.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace myelin {
@@ -100,24 +102,42 @@ NodeId Census::twin_of(ModuleId module, NodeId node) const {
   return holders[1].node == node ? holders[0].node : kNoNode;
 }
 
-void Census::find_slow_nodes() {
-  std::vector<NodeId> lagging;
+std::string Census::lag_of(const Entry& entry) const {
+  for (const auto& [module, watch] : entry.lags) {
+    if (!watch.saves_late() && !watch.computes_late()) continue;
+    return fmt::format("it {} module {} later than the other holder",
+                       watch.saves_late() ? "saves" : "computes", context_.run->model.modules[module].name);
+  }
+  return {};
+}
+
+// With one computing copy everyone is as late as the slowest, which is the only one that never waits.
+NodeId Census::awaited_node() const {
+  Tick run_lag = 0;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (up(node)) run_lag = std::max(run_lag, nodes_[node].pace.lag());
+  }
   std::vector<NodeId> awaited;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (!up(node)) continue;
-    if (std::ranges::any_of(nodes_[node].lags, &LagWatch::lags, &std::pair<const ModuleId, LagWatch>::second))
-      lagging.push_back(node);
-    if (nodes_[node].pace.slow() && nodes_[node].pace.holds_others_up()) awaited.push_back(node);
+    const PaceWatch& pace = nodes_[node].pace;
+    if (up(node) && pace.slow() && pace.holds_others_up(run_lag)) awaited.push_back(node);
   }
-  // With one computing copy everyone is as late as the slowest, which is the only one that never waits.
-  if (awaited.size() == 1) lagging.push_back(awaited.front());
+  return awaited.size() == 1 ? awaited.front() : kNoNode;
+}
+
+void Census::find_slow_nodes() {
   // More slow nodes than this mean too much work, of which moving modules only makes more.
   const auto most = static_cast<std::ptrdiff_t>(1 + nodes_.size() / kNodesForEachSlowOne);
   const auto slow = [this](const Entry& entry) { return is_slow(entry); };
-  for (const NodeId node : lagging) {
-    Entry& entry = nodes_[node];
-    if (slow(entry) || std::ranges::count_if(nodes_, slow) < most) count_as_slow(entry);
+  const auto blame = [&](Entry& entry, std::string reason) {
+    if (reason.empty() || (!slow(entry) && std::ranges::count_if(nodes_, slow) >= most)) return;
+    count_as_slow(entry);
+    entry.why_slow = std::move(reason);
+  };
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (up(node)) blame(nodes_[node], lag_of(nodes_[node]));
   }
+  if (const NodeId node = awaited_node(); node != kNoNode) blame(nodes_[node], "the other nodes wait for it");
 }
 
 // A machine that is slow again and again gets its modules back ever more rarely.

@@ -40,6 +40,8 @@ class Census {
   // Empty unless the node's work should go elsewhere.
   const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
   bool only_slow(NodeId node) const { return trouble(node) == kTooSlow; }
+  // What this member last found it too slow for.
+  const std::string& why_slow(NodeId node) const { return nodes_[node].why_slow; }
   bool ever_slow(NodeId node) const { return nodes_[node].slow_for > 0; }
   // For how long that has been so, or not so.
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
@@ -63,6 +65,7 @@ class Census {
     Nanos slow_for = 0;
     Nanos slow_until = INT64_MIN;
     bool acquitted = true;  // the ledger has no verdict, whatever `slow_until` says
+    std::string why_slow;
     std::string trouble;
     Nanos since = 0;
   };
@@ -75,6 +78,9 @@ class Census {
   void watch(NodeId node, const msg::Report& report, Tick due);
   // kNoNode unless the node is one of the two holders that are meant to stay.
   NodeId twin_of(ModuleId module, NodeId node) const;
+  // Empty unless one of its copies keeps falling behind its twin.
+  std::string lag_of(const Entry& entry) const;
+  NodeId awaited_node() const;
   void find_slow_nodes();
   bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
   void count_as_slow(Entry& entry) const;

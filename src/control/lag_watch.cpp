@@ -23,14 +23,14 @@ void LagWatch::see(const Sighting& own, const Sighting& twin, Tick due) {
   const Tick elapsed = seen_at_ < 0 ? 0 : std::clamp<Tick>(due - seen_at_, 0, kSavedInTime);
   seen_at_ = due;
   const bool excused = twin.status == nullptr || twin.status->durable + kSavedInTime <= due;
-  const bool saves_late = !excused && own.status->durable + kSavedInTime <= due &&
-                          own.status->durable + kSavedInTime / 2 <= twin.status->durable;
-  if (!saves_late) saves_until_ = std::max(saves_until_, due + kSavingPatience);
-  const bool computes_late = !excused && own.status->computed >= 0 && twin.lag() <= 2 * kComputedInTime &&
-                             own.lag() > std::max<Tick>(twin.lag(), 0) + kComputedInTime;
-  debt_ = std::clamp<Tick>(debt_ + (computes_late ? elapsed : -elapsed / 2), 0, kComputingPatience);
+  const bool saving_trails = !excused && own.status->durable + kSavedInTime <= due &&
+                             own.status->durable + kSavedInTime / 2 <= twin.status->durable;
+  if (!saving_trails) saves_until_ = std::max(saves_until_, due + kSavingPatience);
+  const bool computing_trails = !excused && own.status->computed >= 0 && twin.lag() <= 2 * kComputedInTime &&
+                                own.lag() > std::max<Tick>(twin.lag(), 0) + kComputedInTime;
+  debt_ = std::clamp<Tick>(debt_ + (computing_trails ? elapsed : -elapsed / 2), 0, kComputingPatience);
 }
 
-bool LagWatch::lags() const { return seen_at_ > saves_until_ || debt_ == kComputingPatience; }
+bool LagWatch::computes_late() const { return debt_ == kComputingPatience; }
 
 }  // namespace myelin

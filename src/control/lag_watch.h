@@ -17,7 +17,8 @@ class LagWatch {
 
   // `due` is the tick that the clock is in now.
   void see(const Sighting& own, const Sighting& twin, Tick due);
-  bool lags() const;
+  bool saves_late() const { return seen_at_ > saves_until_; }
+  bool computes_late() const;
 
  private:
   Tick seen_at_ = -1;

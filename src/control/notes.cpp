@@ -16,8 +16,10 @@ std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, co
       notes.push_back({saved, setup.nodes[node].name + what,
                        NodeStanding{node, incarnation, failed, census.only_slow(node)}});
     };
-    if (!noted.failed && !census.trouble(node).empty())
-      note(" failed: " + census.trouble(node), noted.incarnation, true);
+    if (!noted.failed && !census.trouble(node).empty()) {
+      const std::string reason = census.only_slow(node) ? ": " + census.why_slow(node) : "";
+      note(" failed: " + census.trouble(node) + reason, noted.incarnation, true);
+    }
     if (!census.healthy(node)) continue;
     const std::uint64_t incarnation = census.report(node)->usage.incarnation;
     if (noted.failed) {

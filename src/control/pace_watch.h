@@ -11,17 +11,19 @@ class PaceWatch {
   // `due` is the tick that the run's clock is in.
   void see(const msg::Report& report, Tick due);
 
+  // Of the live copy that is furthest behind.
+  Tick lag() const { return seen_at_ - computed_; }
   // It is far behind and still losing ground, with no more work than it used to keep time with.
-  bool slow() const { return lag_ > kLagTicks && lag_ + 2 * kBlockTicks > worst_lag_ && !bursting(); }
-  // It kept time until lately, and has hardly waited for another node since.
-  bool holds_others_up() const;
+  bool slow() const { return lag() > kLagTicks && lag() + 2 * kBlockTicks > worst_lag_ && !bursting(); }
+  // It kept time until lately, has hardly waited for another node since, and is about as late as the run.
+  bool holds_others_up(Tick run_lag) const;
 
  private:
   static constexpr Tick kLagTicks = 750;
 
   bool bursting() const;
 
-  Tick lag_ = 0;        // of its furthest live copy
+  Tick computed_ = 0;   // by the live copy that is furthest behind
   Tick worst_lag_ = 0;  // since it was last on time
   Tick on_time_at_ = -1;
   Tick seen_at_ = 0;

@@ -113,6 +113,10 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
     return slow;
   }
 
+  std::string note() const {
+    return next_notes(*context.run, Ledger(*context.run), census, context.members).at(0).text;
+  }
+
   Census census{context};
   std::array<Pace, 4> paces;
 };
@@ -121,6 +125,7 @@ TEST_F(SlowNodeTest, OneThatHoldsUpSavingIsReplacedWithinASecond) {
   paces[0].speed = 0.1;
   EXPECT_THAT(play(kSecond), ElementsAre(0));
   EXPECT_GE(repair_placement(context, census).moves.at(0).holders.at(0).node, 2);
+  EXPECT_EQ(note(), "n0 failed: too slow: it saves module eye later than the other holder");
 }
 
 TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
@@ -128,6 +133,7 @@ TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
   paces[0].follows = true;
   EXPECT_THAT(play(2 * kSecond), IsEmpty());
   EXPECT_THAT(play(kSecond), ElementsAre(0));
+  EXPECT_EQ(note(), "n0 failed: too slow: it computes module eye later than the other holder");
 }
 
 TEST_F(SlowNodeTest, OneThatStaysALittleBehindAPunctualTwinIsReplaced) {
@@ -162,7 +168,7 @@ TEST_F(SlowNodeTest, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
   for (Tick due = 8000; due < 10'000; due += kBlockTicks) {
     const CopyStatus twin{.durable = due};
     watch.see({&own, due}, {&twin, due}, due);
-    EXPECT_FALSE(watch.lags());
+    EXPECT_FALSE(watch.saves_late() || watch.computes_late());
   }
 }
 
@@ -239,6 +245,7 @@ TEST_F(SlowNodeWithOneCopyTest, TheOneThatOthersWaitForGivesWayToItsStandby) {
   paces[2].waits = true;
   EXPECT_THAT(play(kSecond), ElementsAre(0));
   EXPECT_EQ(repair_placement(context, census).moves.at(0).holders.at(0), (Holder{1, true}));
+  EXPECT_EQ(note(), "n0 failed: too slow: the other nodes wait for it");
 }
 
 TEST_F(SlowNodeWithOneCopyTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
@@ -249,6 +256,36 @@ TEST_F(SlowNodeWithOneCopyTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
   EXPECT_THAT(play(200 * kMillisecond), IsEmpty());
   paces[0].events /= 20;
   EXPECT_THAT(play(5 * kSecond), IsEmpty());
+}
+
+TEST_F(SlowNodeWithOneCopyTest, OneThatTakesOverALateModuleIsNotBlamedForIt) {
+  paces[2].waits = true;
+  paces[0].speed = paces[1].speed = 1;
+  play(2 * kSecond);
+  paces[0].computed = paces[1].computed = paces[2].computed;
+  EXPECT_THAT(play(2 * kSecond), IsEmpty());
+}
+
+// A module that depends on no late one keeps time until its tail is full.
+TEST_F(SlowNodeWithOneCopyTest, OneThatIsFarAheadOfTheOthersIsNotBlamed) {
+  paces[2].waits = true;
+  paces[0].speed = paces[1].speed = 1;
+  play(5 * kSecond);
+  paces[0].speed = paces[1].speed = 0.1;
+  EXPECT_THAT(play(2 * kSecond), IsEmpty());
+}
+
+TEST(PaceWatch, APunctualModuleDoesNotHideThatALateOneWaits) {
+  for (const FeedId waiting_for : {FeedId{0}, kNoFeed}) {
+    PaceWatch watch;
+    for (Tick due = 0; due < 1000; due += kBlockTicks) {
+      const CopyStatus punctual{.module = 0, .computed = due, .live = true};
+      const CopyStatus late{.module = 1, .computed = due / 10, .live = true, .waiting_for = waiting_for};
+      watch.see({.copies = {{punctual}, {late}}}, due);
+    }
+    EXPECT_TRUE(watch.slow());
+    EXPECT_EQ(watch.holds_others_up(watch.lag()), waiting_for == kNoFeed);
+  }
 }
 
 TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllAreBusy) { EXPECT_THAT(play(3 * kSecond), IsEmpty()); }
