@@ -49,6 +49,12 @@ Each new check has a doctored history that it must catch; there are 28. The test
 | Placement: that loop is allowed 5.5 ms, not 5 (550eb43) | Yes: still exact, and the documented mean wait for a batch | |
 | Placement: members share no module, in place of being the sensor's holders (9e0fc3a) | Yes, for a new rule. But it tried two copies only. With one, members were chosen before the storing holders had their places, and shared modules on each of 8 to 12 nodes | Fixed, with a test |
 | Placement: prices in the recount of a layout's cost (550eb43) | Stricter | |
+| Placement: the repairs in the rows above (ab9e5b8) | Yes: read again by the second check, which did not write them. Each old limit is kept or tightened | |
+| Fault tests on a slower clock under ThreadSanitizer (1db3d3f) | Stricter: they have seven modules again, not three, and no limit moved on their own clock. A wait counts as a hang after 24 or 64 true minutes, not 20. Ordinary builds are unchanged | |
+| `test_export.py`: the refusal to overwrite `setup` is gone from one test (34e9f1d) | Stricter: a new test tries every file of the run | |
+| `inquest_test.cpp`, `growth_test.cpp`, `lone_node.h`: fixtures take a change of leader, a speed and a backlog (936db91, e765bbf) | Yes: their defaults are the old values | |
+| `census_test.cpp`: `LagWatch::see` takes each report's time (aad5938, 5d4b165) | Yes: the same case and answer. The new cases bound the rule from both sides, at 6 and 12 ticks | |
+| Renamed headers and functions in other tests | Yes | |
 
 ## Findings
 
@@ -114,3 +120,70 @@ Two things broke no promise, but are worth knowing:
 
 Not tried on separate machines: modules of full size, a small MTU, stepped clocks, and full disks. Which node was the relay is not known there,
 so only the faults of all machines are sure to have struck it.
+
+## The second check
+
+Another model that wrote none of the system repeated the check. It read every change to the tests since 4aea530 (the last six rows of the review), and those to
+`consensus`, `control`, `links`, `node`, `platform`, `protocol` and `store`. It did not read those to the engine, the model, the placement or the commands.
+
+### Gaps
+
+| gap | how it showed | now |
+|---|---|---|
+| No fault test was generous, or had a large checkpoint | a temporary print: 0.09 ms of work to 1.3 or 3.0 messages. In the simulation 9 of 99 seeds are generous | a module of 100,000 silent cells, with 1.9 ms of estimated work. It is paused, killed and slowed, everything crashes, and its twin's disk is removed |
+| Zeros at the end of a log now pass for a torn write, so synced records can vanish without a warning | | a further kind of bad disk |
+| The causes of late ticks now pass from leader to leader, and nothing counted them | | `check_causes` |
+
+The three new tests took about 100 s of the suite's 1,600, summed over its five workers. The refusal to vouch for a damaged input log stays with its unit tests.
+`spec/` does not model standings: it lets the operator vouch only while no disk is stale, so it can show neither that bug nor its fix.
+
+### Findings
+
+| | finding | outcome |
+|---|---|---|
+| 5 | A sluggish node was not replaced within 10 s in 2 of 2,000 `failover` seeds (61750180, 61750570). At 4aea530 none of the same 2,000 failed. A late copy now takes its twin's blocks sooner, so it hovered 10 to 53 ticks behind, over the limit of 32 for only half the time, and the other half paid off its debt | 5d4b165 lowers the limit to 8. Both seeds now take 2.6 s. Repaying only within 16 ticks also passed them all, but took up to 6.3 s |
+| 6 | A blackout that was followed by `resume` left no line in `run.log` | 26c2163 |
+| 7 | Sound nodes are called too slow. In the late run with one copy, one was so three times, each within a second of another node's failure or restart. With two copies, a node that came back with an old disk was so at once, in both runs. At 26c2163 three more verdicts fell on nodes that were not slowed, each within seconds of another fault, where the earlier run had none | It costs time only, and is left. The cause was not found. The last run's machines were busier, so it does not show that the limit of 8 is to blame |
+| 8 | One fault test could not start its nodes: a test of another suite on the machine had drawn the same loopback network | The harness was wrong. It now claims its network with a socket |
+
+The first guess at finding 5 was the new condition on the twin. A print showed that it had never once applied.
+
+### On one machine
+
+It was shared with other tests, at a load of up to 90 on 32 cores.
+
+| commit | `tests/faults` | fresh seeds of `myelin_sim` |
+|---|---|---|
+| 7987c7e | 76 of 76 | 0 of 3,000 failed; 0 of 1,500 with every run forced to be generous; 0 of 100 in `noise`; 2 of 2,000 in `failover`: finding 5 |
+| **26c2163** | 75 of 76: finding 8 | 0 of 3,000 |
+
+This check has no result for `tests/faults` with finding 8 mended, nor for `failover` at 26c2163.
+
+### On separate machines
+
+Six virtual machines of 8 cores (AMD EPYC) with 7 compute threads each, and another for the commands and the recorder. The model was seven regions of 100,000 neurons and
+the witness, with a burst every 3 s. It is generous. Each run met these faults, in this order:
+
+1. One node came back with an old disk, and, once `verify` passed, a member of the input log with an empty one.
+2. The leader was paused for 5 s, and a node was slowed tenfold.
+3. The nodes were split in halves, and then cut one way, for 3 or 4 s each.
+4. With 1% of loss and 2% each of repeats and reordering, two machines lost power in turn.
+5. All six lost power, with two copies while one of them was slowed. Then again, with disks held to 200 operations a second, and the command killed.
+6. With two copies, a member of the input log was destroyed. In the first run another then lost power.
+
+| | 7987c7e, two copies | 7987c7e, one copy | **26c2163, two copies** |
+|---|---|---|---|
+| median round trip | 2.0 ms | 2.4 ms | 3.1 ms |
+| ticks | 264,544 | 311,136 | 174,080 |
+| spikes | 1.2 billion | 1.4 billion | 0.8 billion |
+| answers: accepted, late, refused | 480,216; 53,601; 26,223 | 523,301; 106,788; 87,294 | 280,196; 71,312; 20,848 |
+| **checks passed** | **15 of 15, and `verify`** | **15 of 15, and `verify`** | **15 of 15, and `verify`** |
+| late ticks; the latest | 28%; 5.6 s | 79%; 64 s | 80%; 6.3 s |
+
+- No node warned of a damaged module log after any of the six blackouts.
+- In the last run, none of the 3,504 samples that were 3 ms overdue was accepted without a `resume` in between. Readers waited over 1.2 s at the paused leader (1.6 s), the partitions
+  (2.9, 1.6 s), one power loss (1.5 s), the blackouts (2.5 s; 2.8 and 1.3 s) and the destroyed machine (1.7 s).
+- The run with one copy fell behind from its first tick, to 0.6 of real time, though `check` called it feasible. Its placement put a loop of 2 ms links on two machines, one of which was
+  seen losing 34% of its time to its host. After the second blackout it kept time. A short run afterwards made good a pause of 3 s within 7 s, so being late is not what kept it late.
+
+Not tried on separate machines: one copy at 26c2163, regions of 200,000 neurons, a small MTU, stepped clocks, and full disks.
