@@ -60,6 +60,10 @@ class Rig:
     def newest(self, client="actuator:wheels"):
         return self.recorder.newest_tick.get(client, 0)
 
+    def log(self):
+        path = self.clients.run / "run.log"
+        return path.read_text() if path.exists() else ""
+
     # Waiting
 
     def until_burst(self, not_before=0):
@@ -77,8 +81,7 @@ class Rig:
         """Until both `status` and the run's log name that node."""
         name = self.first_status["nodes"][index]["name"]
         self.status_once(lambda status: f"node {name}:" in str(status["degraded"]), f"status blames {name}")
-        log = self.clients.run / "run.log"
-        wait_until(lambda: log.exists() and f"{name} failed" in log.read_text(), f"the log blames {name}")
+        wait_until(lambda: f"{name} failed" in self.log(), f"the log blames {name}")
 
     def until_whole(self, without=()):
         """Until `status` says that all is well, and that nothing depends on those nodes."""

@@ -2,12 +2,14 @@
 
 import os
 import random
+import re
 import shutil
 import signal
 import time
 
 import pytest
 import witness
+from harness import wait_until
 from history import tick_of
 from rig import PAUSE_S, indices
 
@@ -47,6 +49,20 @@ def test_slow_leader_and_then_slow_outsider(launch, copies):
     rig = launch("cluster", 4, copies)
     for role in ["leader", "outsider"]:
         rig.slow_down(rig.node(role))
+    rig.finish()
+
+
+def test_a_slow_node_is_named_with_a_reason_and_loses_its_modules(launch):
+    rig = launch("cluster", 4, 2)
+    victim = rig.node("outsider")
+
+    def replaced():
+        rig.slow_down(victim, 1)
+        return not rig.status()["nodes"][victim]["computes"] and re.search(
+            rf"n{victim} failed: too slow: it \w+ module \w+ later", rig.log()
+        )
+
+    wait_until(replaced, "the slow node is replaced")
     rig.finish()
 
 
@@ -139,6 +155,22 @@ def test_both_holders_die_at_once_twice(launch, copies):
         rig.cluster.start(*holders)
         rig.until_saving()
         rig.until_whole()
+    rig.finish()
+
+
+def test_status_names_a_module_whose_holders_are_both_down(launch):
+    rig = launch("cluster", 5, 2)
+    rig.until_saving()
+    members = indices(rig.status(), "input_log")
+    module = min([*witness.TALLY, "tally"], key=lambda name: len(members & set(rig.holders(name))))
+    holders = rig.holders(module)
+    rig.cluster.kill(*holders)
+    status = rig.status_once(
+        lambda status: f"module {module} has 0 of" in str(status["degraded"]), "it is named"
+    )
+    assert status["waiting"]["for"] == "a computing copy"
+    assert all(status["waiting"]["module"] in status["nodes"][index]["modules"] for index in holders)
+    rig.cluster.start(*holders)
     rig.finish()
 
 
