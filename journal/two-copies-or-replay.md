@@ -48,6 +48,11 @@ and a unit test showed each. All need a module that depends on no late one, whic
 
 The check's run was not kept, so I cannot say which of them it met. `run.log` now gives the reason for each verdict.
 
+The next check found the opposite fault. A node that was stopped for nine tenths of the time was replaced in only 4 of 12 trials, before and after that fix.
+"Never waits" meant in at most a fifth of its reports, and such a node waits for round trips in 25 to 45% of them. The sound ones wait in 74 to 90%.
+Raising the limit alone would let a busy but sound node qualify beside a mildly slow one, and then neither is blamed. So the rule now compares: the node that waits least,
+if that is at most half the time and the next waits 1.5 times as much. It replaced the slowed node in 13 of 13 trials, after 1.1 to 1.5 s, and blamed nobody in 7 with a kill or a pause.
+
 ## On separate machines
 
 `lab --neurons 20000 --seed 7` on 19 machines, round trip 2.2 ms, 80 s, with six faults in turn: two members paused, a member's power cut,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace myelin {
 namespace {
@@ -111,18 +112,23 @@ std::string Census::lag_of(const Entry& entry) const {
   return {};
 }
 
-// With one computing copy everyone is as late as the slowest, which is the only one that never waits.
+// With one computing copy everyone is as late as the slowest, which waits far less than the others. It does
+// wait: one that runs in fits and starts spends part of each on round trips.
 NodeId Census::awaited_node() const {
-  Tick run_lag = 0;
-  for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (up(node)) run_lag = std::max(run_lag, nodes_[node].pace.lag());
-  }
-  std::vector<NodeId> awaited;
-  for (NodeId node = 0; node < nodes_.size(); ++node) {
-    const PaceWatch& pace = nodes_[node].pace;
-    if (up(node) && pace.slow() && pace.holds_others_up(run_lag)) awaited.push_back(node);
-  }
-  return awaited.size() == 1 ? awaited.front() : kNoNode;
+  constexpr double kMostWaitingOfSlow = 0.5;
+  constexpr double kLeastWaitingOfOthers = 0.2;
+  constexpr double kContrast = 1.5;
+  const auto lag = [this](NodeId node) { return up(node) ? nodes_[node].pace.lag() : 0; };
+  const auto waiting = [this](NodeId node) { return nodes_[node].pace.waiting(); };
+  std::vector<NodeId> late(nodes_.size());
+  std::iota(late.begin(), late.end(), 0);
+  const Tick run_lag = lag(std::ranges::max(late, {}, lag));
+  std::erase_if(
+      late, [&](NodeId node) { return lag(node) < std::max(kBlockTicks, run_lag - PaceWatch::kLagTicks); });
+  std::ranges::sort(late, {}, waiting);
+  if (late.empty() || !nodes_[late[0]].pace.slow() || waiting(late[0]) > kMostWaitingOfSlow) return kNoNode;
+  const double next = late.size() > 1 ? waiting(late[1]) : 1;
+  return next > std::max(kLeastWaitingOfOthers, kContrast * waiting(late[0])) ? late[0] : kNoNode;
 }
 
 void Census::find_slow_nodes() {

@@ -39,12 +39,11 @@ bool PaceWatch::bursting() const {
   return on_time_at_ >= 0 && events_ > kRise * usual_events_ + kNegligible;
 }
 
-bool PaceWatch::holds_others_up(Tick run_lag) const {
+bool PaceWatch::slow() const {
   // A module that is too large for any node must not be handed on for ever.
   constexpr Tick kLately = 10'000;
-  constexpr int kReportsForEachWait = 5;
-  return on_time_at_ >= 0 && seen_at_ < on_time_at_ + kLately && lag() + kLagTicks > run_lag &&
-         waiting_reports_ * kReportsForEachWait <= reports_;
+  return on_time_at_ >= 0 && seen_at_ < on_time_at_ + kLately && lag() > kLagTicks &&
+         lag() + 2 * kBlockTicks > worst_lag_ && !bursting();
 }
 
 }  // namespace myelin

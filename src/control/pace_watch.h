@@ -13,14 +13,14 @@ class PaceWatch {
 
   // Of the live copy that is furthest behind.
   Tick lag() const { return seen_at_ - computed_; }
-  // It is far behind and still losing ground, with no more work than it used to keep time with.
-  bool slow() const { return lag() > kLagTicks && lag() + 2 * kBlockTicks > worst_lag_ && !bursting(); }
-  // It kept time until lately, has hardly waited for another node since, and is about as late as the run.
-  bool holds_others_up(Tick run_lag) const;
+  // It kept time until lately, and is now far behind and still losing ground, with no more work than before.
+  bool slow() const;
+  // The share of its reports since then in which its late copies all waited for input.
+  double waiting() const { return reports_ == 0 ? 0 : static_cast<double>(waiting_reports_) / reports_; }
 
- private:
   static constexpr Tick kLagTicks = 750;
 
+ private:
   bool bursting() const;
 
   Tick computed_ = 0;   // by the live copy that is furthest behind

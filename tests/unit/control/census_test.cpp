@@ -68,7 +68,7 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
  protected:
   struct Pace {
     double speed = 1;
-    bool waits = false;
+    int waits = 0;         // in so many ticks of ten
     bool follows = false;  // takes its twin's blocks
     std::uint64_t events = 30'000'000;
     double computed = 0;
@@ -100,7 +100,7 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
         const CopyStatus status{.module = node / 2,
                                 .computed = tick,
                                 .live = node % 2 < context.run->options.copies,
-                                .waiting_for = pace.waits ? 0 : kNoFeed,
+                                .waiting_for = static_cast<Tick>(due) % 10 < pace.waits ? 0 : kNoFeed,
                                 .durable = held,
                                 .held = held};
         census.receive(node++, {.copies = {{status, {{.activity = {.synaptic_events = pace.events}}}}}});
@@ -242,14 +242,32 @@ struct SlowNodeWithOneCopyTest : SlowNodeTest {
 };
 
 TEST_F(SlowNodeWithOneCopyTest, TheOneThatOthersWaitForGivesWayToItsStandby) {
-  paces[2].waits = true;
+  paces[2].waits = 10;
   EXPECT_THAT(play(kSecond), ElementsAre(0));
   EXPECT_EQ(repair_placement(context, census).moves.at(0).holders.at(0), (Holder{1, true}));
   EXPECT_EQ(note(), "n0 failed: too slow: the other nodes wait for it");
 }
 
+TEST_F(SlowNodeWithOneCopyTest, OneThatRunsInFitsAndStartsIsBlamedThoughItWaitsToo) {
+  paces[0].waits = 4;
+  paces[2].waits = 8;
+  EXPECT_THAT(play(kSecond), ElementsAre(0));
+}
+
+TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllWaitAboutAsMuch) {
+  paces[0].waits = 4;
+  paces[2].waits = 5;
+  EXPECT_THAT(play(3 * kSecond), IsEmpty());
+}
+
+TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedForASlowNetwork) {
+  paces[0].waits = 6;
+  paces[2].waits = 10;
+  EXPECT_THAT(play(3 * kSecond), IsEmpty());
+}
+
 TEST_F(SlowNodeWithOneCopyTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
-  paces[2].waits = true;
+  paces[2].waits = 10;
   paces[0].events *= 20;
   EXPECT_THAT(play(2 * kSecond), IsEmpty());
   for (Pace& pace : paces) pace.speed = 1.5;
@@ -259,7 +277,7 @@ TEST_F(SlowNodeWithOneCopyTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
 }
 
 TEST_F(SlowNodeWithOneCopyTest, OneThatTakesOverALateModuleIsNotBlamedForIt) {
-  paces[2].waits = true;
+  paces[2].waits = 10;
   paces[0].speed = paces[1].speed = 1;
   play(2 * kSecond);
   paces[0].computed = paces[1].computed = paces[2].computed;
@@ -268,7 +286,7 @@ TEST_F(SlowNodeWithOneCopyTest, OneThatTakesOverALateModuleIsNotBlamedForIt) {
 
 // A module that depends on no late one keeps time until its tail is full.
 TEST_F(SlowNodeWithOneCopyTest, OneThatIsFarAheadOfTheOthersIsNotBlamed) {
-  paces[2].waits = true;
+  paces[2].waits = 10;
   paces[0].speed = paces[1].speed = 1;
   play(5 * kSecond);
   paces[0].speed = paces[1].speed = 0.1;
@@ -284,7 +302,7 @@ TEST(PaceWatch, APunctualModuleDoesNotHideThatALateOneWaits) {
       watch.see({.copies = {{punctual}, {late}}}, due);
     }
     EXPECT_TRUE(watch.slow());
-    EXPECT_EQ(watch.holds_others_up(watch.lag()), waiting_for == kNoFeed);
+    EXPECT_EQ(watch.waiting(), waiting_for == kNoFeed ? 0 : 1);
   }
 }
 
