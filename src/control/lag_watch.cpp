@@ -19,8 +19,10 @@ constexpr Tick kComputingPatience = 2500;
 
 // In a run that is a little late, every copy is behind the clock. Only one behind its twin is to blame.
 void LagWatch::see(const Sighting& own, const Sighting& twin, Tick due) {
-  if (seen_at_ < 0) saves_until_ = due + kTimeToStartSaving;
-  const Tick elapsed = seen_at_ < 0 ? 0 : std::clamp<Tick>(due - seen_at_, 0, kSavedInTime);
+  if (seen_at_ < 0) saves_until_ = (seen_at_ = due) + kTimeToStartSaving;
+  const Tick elapsed = std::clamp<Tick>(due - seen_at_, 0, kSavedInTime);
+  // A node that was away is judged by its silence, and has time left to catch up when it is back.
+  saves_until_ += std::max<Tick>(due - seen_at_ - elapsed, 0);
   seen_at_ = due;
   const bool excused = twin.status == nullptr || twin.status->durable + kSavedInTime <= due;
   const bool saving_trails = !excused && own.status->durable + kSavedInTime <= due &&

@@ -28,7 +28,8 @@ Runner::Runner(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& out
   for (const LinkId link : wiring.outgoing) stride_ = std::min(stride_, context.run->feeds[link].batch);
   constexpr double kShortTick = 0.1;
   if (context.run->plan.work[module] < kShortTick) stride_ = std::max<Tick>(stride_, 2);
-  submit(0, [](Stepper& stepper, Parallel& parallel) { stepper.build(parallel); }, [] {});
+  submit(
+      rank_of_catching_up(0), [](Stepper& stepper, Parallel& parallel) { stepper.build(parallel); }, [] {});
 }
 
 Runner::~Runner() {
@@ -50,6 +51,14 @@ void Runner::for_each_source(const auto& visit) {
   for (std::size_t index = 0; index < actuators_.size(); ++index)
     visit(actuators_[index].ticks, stepper_->actuators[index]);
 }
+
+bool Runner::has_twin() const {
+  return std::ranges::count(context_.placement.holders[module_], true, &Holder::computes) > 1;
+}
+
+// Building, loading and recomputing come after the modules that keep time, unless nobody else computes this
+// one.
+Tick Runner::rank_of_catching_up(Tick tick) const { return has_twin() ? kMaxTick + tick : tick; }
 
 void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done) {
   busy_ = true;
@@ -140,7 +149,7 @@ void Runner::load(const CheckpointPtr& checkpoint) {
     recent.push_back(tail.block_at(tick));
   }
   submit(
-      checkpoint->tick,
+      rank_of_catching_up(checkpoint->tick),
       [checkpoint, recent = std::move(recent)](Stepper& stepper, Parallel& parallel) {
         stepper.load(*checkpoint, parallel);
         stepper.recall(recent);
@@ -163,15 +172,12 @@ void Runner::compute(Tick stop, BlockPtr logged) {
     }
     projected_.computing_to = stop;
   }
-  // Catching up must not hold back the modules that keep time, unless nobody else is computing this one.
-  const auto& holders = context_.placement.holders[module_];
-  const bool yields = is_logged && std::ranges::count(holders, true, &Holder::computes) > 1;
-  // Its jobs are short, so that it never occupies a thread for long.
-  if (yields) stop = std::min(stop, round_down(tick_, 4) + 4);
+  // Such jobs are short, so that they never occupy a thread for long.
+  if (is_logged && has_twin()) stop = std::min(stop, round_down(tick_, 4) + 4);
   const bool decodes = is_logged && (tick_ == logged->from || !has_logged_intake_);
   has_logged_intake_ = is_logged;
   submit(
-      yields ? kMaxTick + tick_ : tick_,
+      is_logged ? rank_of_catching_up(tick_) : tick_,
       [stop, logged = decodes ? std::move(logged) : nullptr](Stepper& stepper, Parallel& parallel) {
         if (logged) stepper.take_logged(*logged);
         stepper.run(stop, parallel);

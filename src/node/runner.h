@@ -33,6 +33,8 @@ class Runner {
   FeedId waiting_for() const { return waiting_for_; }
 
  private:
+  bool has_twin() const;
+  Tick rank_of_catching_up(Tick tick) const;
   void submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done);
   void load(const CheckpointPtr& checkpoint);
   void listen();

@@ -172,6 +172,20 @@ TEST_F(SlowNodeTest, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
   }
 }
 
+TEST(LagWatch, ACopyThatWasAwayForAMomentHasTimeToCatchUp) {
+  LagWatch watch;
+  const auto saves_late = [&](Tick due, Tick durable) {
+    const CopyStatus own{.durable = durable};
+    const CopyStatus twin{.durable = due};
+    watch.see({&own, due}, {&twin, due}, due);
+    return watch.saves_late();
+  };
+  for (Tick due = 0; due <= 4000; due += 50) ASSERT_FALSE(saves_late(due, due));
+  EXPECT_FALSE(saves_late(4700, 4000));
+  EXPECT_FALSE(saves_late(4900, 4000));
+  EXPECT_TRUE(saves_late(5000, 4000));
+}
+
 TEST_F(SlowNodeTest, TheLagOfACopyThatHasGoneIsForgotten) {
   paces[0].speed = 0.1;
   play(kSecond);
