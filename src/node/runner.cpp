@@ -28,8 +28,10 @@ Runner::Runner(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& out
   for (const LinkId link : wiring.outgoing) stride_ = std::min(stride_, context.run->feeds[link].batch);
   constexpr double kShortTick = 0.1;
   if (context.run->plan.work[module] < kShortTick) stride_ = std::max<Tick>(stride_, 2);
+  // Building can take seconds, and cannot be cut into short jobs.
+  const bool aside = has_twin() && context.progress.phase == Phase::kRunning;
   submit(
-      rank_of_catching_up(0), [](Stepper& stepper, Parallel& parallel) { stepper.build(parallel); }, [] {});
+      aside ? Host::kAside : 0, [](Stepper& stepper, Parallel& parallel) { stepper.build(parallel); }, [] {});
 }
 
 Runner::~Runner() {
@@ -56,8 +58,7 @@ bool Runner::has_twin() const {
   return std::ranges::count(context_.placement.holders[module_], true, &Holder::computes) > 1;
 }
 
-// Building, loading and recomputing come after the modules that keep time, unless nobody else computes this
-// one.
+// It must not hold back the modules that keep time, unless nobody else is computing this one.
 Tick Runner::rank_of_catching_up(Tick tick) const { return has_twin() ? kMaxTick + tick : tick; }
 
 void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done) {

@@ -57,6 +57,8 @@ class Host {
   // How many packets were sent a second time, as a host may do while its network loses some.
   virtual std::uint64_t repeated_packets() { return 0; }
 
+  // The rank of a long job that no tick waits for. It takes no thread from the others, and gives way to them.
+  static constexpr std::int64_t kAside = INT64_MAX;
   // Both run `work` on another thread, then `done` on the actor's. Of the waiting compute jobs, the one
   // with the least `rank` goes first. Work that throws ends the process.
   virtual void compute(std::int64_t rank, std::function<void(Parallel&)> work,

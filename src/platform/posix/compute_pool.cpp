@@ -1,6 +1,9 @@
 #include "platform/posix/compute_pool.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace myelin::posix {
@@ -12,14 +15,23 @@ constexpr Nanos kLongestUnannounced = 300 * kMicrosecond;
 // The threads of a loop end up to one index apart. This outlasts a usual one, so that the early threads are
 // still awake for the next loop, and the owner when the last index ends.
 constexpr std::chrono::microseconds kSpinForNextLoop{120};
+// A tenth of a usual thread's share of a busy core: enough to finish on a crowded machine.
+constexpr int kLowNiceness = 10;
 
 }  // namespace
 
-ComputePool::ComputePool(std::size_t threads, Complete complete, std::function<void()> announce)
+ComputePool::ComputePool(std::size_t threads, Complete complete, std::function<void()> announce,
+                         Priority priority)
     : complete_(std::move(complete)), announce_(std::move(announce)) {
   for (std::size_t id = 0; id < threads; ++id) workers_.emplace_back(*this, id, threads);
+  const bool low = priority == Priority::kLow;
   for (Worker& worker : workers_) {
-    worker.thread = start_thread("compute-" + std::to_string(worker.id), [this, &worker] { serve(worker); });
+    worker.thread =
+        start_thread((low ? "aside-" : "compute-") + std::to_string(worker.id), [this, &worker, low] {
+          // On Linux this is the thread's own.
+          if (low) std::ignore = ::nice(kLowNiceness);
+          serve(worker);
+        });
   }
 }
 

@@ -18,8 +18,11 @@ namespace myelin::posix {
 // need. One is always on its way while a job waits, so a wrong guess never leaves it behind a long one.
 class ComputePool {
  public:
+  enum class Priority : std::uint8_t { kUsual, kLow };
+
   // `complete` hands over a finished job, and `announce` wakes whoever takes them.
-  ComputePool(std::size_t threads, Complete complete, std::function<void()> announce);
+  ComputePool(std::size_t threads, Complete complete, std::function<void()> announce,
+              Priority priority = Priority::kUsual);
   // Waits for the running jobs and drops the rest.
   ~ComputePool();
 

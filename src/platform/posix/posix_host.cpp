@@ -51,9 +51,11 @@ class AsioHost final : public PosixHost {
     prepare_node_process();
     data_lock_ = claim_data_folder(options.data);
     files_ = open_files(options.data);
-    pool_.emplace(
-        std::max(options.compute_threads, 1U), [this](Task done) { leave(completions_, std::move(done)); },
-        [this] { request_turn(); });
+    const std::size_t threads = std::max(options.compute_threads, 1U);
+    const auto complete = [this](Task done) { leave(completions_, std::move(done)); };
+    const auto announce = [this] { request_turn(); };
+    pool_.emplace(threads, complete, announce);
+    aside_pool_.emplace(threads, complete, announce, ComputePool::Priority::kLow);
     for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name);
   }
 
@@ -80,7 +82,7 @@ class AsioHost final : public PosixHost {
 
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, Task done) override {
     MYELIN_CHECK(pool_.has_value());
-    pool_->submit(rank, std::move(work), std::move(done));
+    (rank == kAside ? aside_pool_ : pool_)->submit(rank, std::move(work), std::move(done));
   }
 
   void disk(DiskLane lane, std::function<void(Files&)> work, Task done) override {
@@ -172,6 +174,7 @@ class AsioHost final : public PosixHost {
   // Jobs may refer to the actor, so none outlives run().
   void wind_down() {
     pool_.reset();
+    aside_pool_.reset();
     disk_threads_.clear();
     completions_.clear();
     running_.clear();
@@ -197,6 +200,7 @@ class AsioHost final : public PosixHost {
   std::shared_ptr<void> data_lock_;
   std::unique_ptr<Files> files_;
   std::optional<ComputePool> pool_;
+  std::optional<ComputePool> aside_pool_;
   std::deque<TaskThread> disk_threads_;
 };
 

@@ -33,6 +33,19 @@ class CopyTest : public ::testing::Test, protected testing::LoneNode {
 
 TEST_F(CopyTest, OneThatKeepsTimeAsksItsTwinForNothing) { EXPECT_FALSE(fetch_at(20)); }
 
+TEST_F(CopyTest, InARunningRunItBuildsAsideAndLoadsAfterLiveTicks) {
+  EXPECT_EQ(ranks.at(0), myelin::Host::kAside);
+  EXPECT_GE(ranks.at(1), kMaxTick);
+}
+
+TEST_F(CopyTest, TheOnlyComputingOneBuildsAndLoadsFirst) {
+  context.placement.holders[0] = {{0, true}, {1, false}};
+  ranks.clear();
+  copy.emplace(context, log, inlets, outlets, 0);
+  run_for(50 * kMillisecond, [&] { copy->poll(0); });
+  EXPECT_THAT(ranks, ::testing::ElementsAre(0, 0));
+}
+
 TEST_F(CopyTest, ALateOneAsksForBlocksEvenWhileItsSendersAreLateTooButForNoCheckpoint) {
   const msg::Fetch fetch = fetch_at(100).value_or(msg::Fetch{});
   EXPECT_TRUE(fetch.only_if_ahead);

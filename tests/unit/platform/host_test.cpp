@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "platform/posix/posix_files.h"
 #include "unit/platform/harness.h"
 
@@ -71,6 +73,25 @@ TEST_F(RealHost, ItsFolderIsInUseForAsLongAsItLives) {
   EXPECT_FALSE(data_in_use(data));
   EXPECT_NE(lock_path(data), nullptr);
   EXPECT_TRUE(std::filesystem::is_empty(data));
+}
+
+TEST_F(RealHost, AJobAsideTakesNoComputeThreadAndHasLessPriority) {
+  HostOptions one_thread = options(0);
+  one_thread.compute_threads = 1;
+  std::atomic<int> arrived = 0;
+  std::atomic<int> met = 0;
+  std::array<int, 2> niceness{};
+  Process node(one_thread);
+  for (const std::int64_t rank : {Host::kAside, std::int64_t{0}}) {
+    const auto meet = [&, rank](Parallel&) {
+      niceness.at(rank == 0 ? 0 : 1) = ::nice(0);
+      ++arrived;
+      met += eventually([&] { return arrived == 2; });
+    };
+    node.call([&] { node.host->compute(rank, meet, [] {}); });
+  }
+  ASSERT_TRUE(eventually([&] { return met == 2; }));
+  EXPECT_EQ(niceness[1], std::min(niceness[0] + 10, 19));
 }
 
 TEST_F(RealHost, JobsRunElsewhereAndCompleteOnTheActorsThread) {

@@ -42,6 +42,7 @@ class LoneNode : private Host {
   std::size_t backlog(Peer to, Channel /*channel*/) override { return backlogs[to]; }
   void impair_links(const LinkConditions& /*conditions*/) override {}
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
+    ranks.push_back(rank);
     world_[0].compute(rank, std::move(work), std::move(done));
   }
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
@@ -53,6 +54,7 @@ class LoneNode : private Host {
  public:
   RunContext context;
   std::vector<std::pair<Peer, Message>> sent;
+  std::vector<std::int64_t> ranks;  // of the compute jobs
   std::map<Peer, std::size_t> backlogs;
 };
 
