@@ -187,3 +187,83 @@ the witness, with a burst every 3 s. It is generous. Each run met these faults, 
   seen losing 34% of its time to its host. After the second blackout it kept time. A short run afterwards made good a pause of 3 s within 7 s, so being late is not what kept it late.
 
 Not tried on separate machines: one copy at 26c2163, regions of 200,000 neurons, a small MTU, stepped clocks, and full disks.
+
+## The third check
+
+A third model that wrote none of the system repeated the check. It began at 5ffa26c, and ended at d195861, after the fixes for its own findings.
+It read the changes to `src/` and `tests/` between 26c2163 and that commit. No history broke a promise.
+
+| changed test | as strict? |
+|---|---|
+| The large module, zeros at a log's end and `check_causes` (93fdddc); the claim on a loopback network (137e284) | Additions only. With one copy, the holder of the large module that is hurt may be its standby |
+| A fifth of that module under a sanitizer (3725f09) | Yes for ordinary builds, which are unchanged |
+| `census_test.cpp`: `lags()` is split in two (5ffa26c); `waits` is a share, and 10 is the old `true` (0818d67) | Yes: the same cases and answers. Each of the three new tests of 5ffa26c fails when its condition is taken out of the rule |
+| `census_test.cpp`, `copy_test.cpp`, `host_test.cpp`, `lone_node.h` (4843ecf, d195861) | Additions only |
+
+Two promises had no test on real processes: that a slow node loses its modules, with a reason in `run.log`, and that `status` names a module whose
+holders are both down. Each now has one, the first with two copies only. Together they take 26 s.
+
+### Findings
+
+Both cost time only. The trials had six local nodes, and either `lab` at 5,000 neurons or the model of the separate machines below.
+
+| | finding | outcome |
+|---|---|---|
+| 9 | With one copy, a node that was stopped for nine tenths of the time was mostly not replaced. It waits for round trips in 25 to 45% of its reports, and the rule allowed 20%. One that was starved by other processes never waits, and was replaced in 4 of 4 trials | 0818d67 compares it with the other late nodes |
+| 10 | With two copies, a node that was away for 500 to 750 ms could be called too slow at its first report, since the absence counted as trailing. It showed in a restart with an old disk that took 529 ms, so it may be the rest of finding 7. Pauses of 550 and 650 ms did it in 2 of 4 trials, and those of 300, 450 and 850 ms in none | 4843ecf. At d195861, none in 6 pauses of 550 to 720 ms. A node that runs for a tenth of every 400 or 750 ms is still replaced, after 4 to 8 s |
+
+| with one copy | 137e284 | 5ffa26c | 0818d67 | d195861 |
+|---|---|---|---|---|
+| a node runs for a tenth of every 10 or 50 ms, and is replaced | 4 of 12 | 4 of 12 | 12 of 12 | 4 of 4 |
+| a sound node is blamed in its place | 4 of 12 | 0 of 12 | 0 of 12 | 0 of 4 |
+| a sound node is blamed when another is paused for 3 s | 3 of 6 | 0 of 6 | 0 of 6 | |
+
+The first attempt to starve a node lowered its priority beside one spinning process, which slowed nothing. Those 24 trials are not counted.
+
+### On one machine
+
+| commit | `tests/faults` | 3,000 fresh seeds of `myelin_sim` | `failover`: 2,000 fresh seeds, and 61750000 to 61751999 |
+|---|---|---|---|
+| 5ffa26c | 76 of 76 | none failed, from 73410000 | none, from 73420000; none |
+| 0818d67 | 78 of 78 | none, from 74510000 | none, from 74520000; none |
+| **d195861** | **78 of 78** | **none, from 75610000** | **none, from 75620000; none** |
+
+The two new tests also passed ten at a time on 16 cores. Six at a time on 4 cores, the runs went at about half of real time, and 6 of the 12 gave up waiting:
+
+- Five were the slow node's. Modules do not move while both copies are late, so that test needs a run that keeps time.
+- In the sixth, an overloaded node had been called too slow, and the module had been on a third node meanwhile. With both holders killed, the run went on
+  there, and so had no module to name.
+
+### On separate machines
+
+Each run had six virtual machines of 4 cores (AMD EPYC) with 3 compute threads, and another for the commands and the recorder. The MTU was 1,500 bytes. The model
+was seven regions of 30,000 neurons and the witness, with a burst every 3 s. Each run met these faults, in this order:
+
+1. One node came back with an old disk, and, once `verify` passed, the leader with an empty one.
+2. A member of the input log was paused for 5 s, and a node was slowed tenfold for 6 s. At d195861 another was then paused for 620 ms.
+3. The nodes were split in halves, then one could not send, and then one could not receive, for 4 s each. One machine lost power.
+4. For 8 or 10 s, the time of day was an hour ahead on three nodes, a day behind on two, and ten minutes behind for the clients.
+5. One disk was filled, and its machine lost power and restarted before room was made. Then all six were filled, for 6 or 8 s.
+6. All six lost power. Then again, with the command killed.
+7. Once `verify` passed, a member of the input log was destroyed.
+
+| | 0818d67, two copies | **d195861, two copies** | **d195861, one copy** |
+|---|---|---|---|
+| median round trip | 1.2 ms | 1.3 ms | 1.0 ms |
+| ticks | 342,760 | 332,040 | 330,568 |
+| spikes | 468 million | 454 million | 452 million |
+| answers: accepted, late, refused | 625,228; 65,270; 32,513 | 601,537; 68,186; 32,352 | 598,879; 67,293; 32,550 |
+| **checks passed** | **15 of 15, and `verify`** | **15 of 15, and `verify`** | **15 of 15, and `verify`** |
+| samples 3 ms overdue that were accepted, without a `resume` in between | 0 of 6,863 | 0 of 6,703 | 0 of 6,783 |
+| late ticks; the latest | 9%; 8.0 s | 12%; 6.0 s | 19%; 9.3 s |
+| readers waited over 2 s at | six full disks (8.1 s), the blackouts (3.2, 2.5 s) | six full disks (6.2 s), the blackouts (2.5, 3.6 s) | the halves (4.1 s), six full disks (8.3 s), the blackouts (2.7, 2.6 s) |
+| verdicts of "too slow" | one, on the slowed node: it computes later | one, on the slowed node: it computes later | one, on the slowed node: the others wait for it |
+
+- No node's kernel counted a fragmented packet, up to the last blackout.
+- The stepped clocks left no line in `run.log`, and the sensors saw a new clock only at each `resume`.
+- The runs went on by themselves once the disks had room. At d195861, 11 of the 12 nodes had failed a write. In the first run only three of six did, and the node that
+  restarted on a full disk found room, so the later runs kept their disks topped up.
+- With one copy, the node that restarted on a full disk was noted as back, and as failed again 64 ticks later.
+
+Not tried on separate machines: regions of full size, a large MTU or lossy links at these commits, slow disks, more than six nodes and so relays, and a step in the
+monotonic clock. Not tried anywhere: the new tests under a sanitizer, and a substitute whose build takes seconds.
