@@ -55,10 +55,10 @@ Paced, with `--neurons 2000 --rover`, two copies and four readers:
 The newer commit was worse in one run: `lab` with seed 1 had 0.52% of its ticks late. That run's folder was not kept, so its cause is unknown.
 Six more runs of that seed, made to catch the cause, had no late tick: their worst lateness was -4.8, -4.6, -4.5, -5.8, -4.8 and -5.3 ms.
 
-## The final comparison
+## At 7987c7e
 
 `50d8c52` and `7987c7e` in turn, on the same kind of machine and with the same commands, but with seeds 31, 32 and 33. In all 36 runs the copies, the
-live readers and a replay agreed. Two changes to the source came after it: the limit for a late copy, and a line in `run.log`.
+live readers and a replay agreed.
 
 | Unpaced | Commit | Seconds a simulated second | Core-seconds |
 |---|---|---|---|
@@ -85,3 +85,28 @@ which has that source. The host was busy, and the result follows the time that i
 |---|---|---|
 | `4aea530` | 4,562; 177; 314; 157; 6,953 | 108; 1; 8; 1; 98 |
 | `7987c7e` | 2,242; 257; 204; 2,971; 215 | 25; 6; 2; 71; 14 |
+
+## The final comparison
+
+`50d8c52` and `d195861`, the last change to the source, in turn on 32 Zen 3 cores, with the same commands and seeds 41, 42 and 43. The unpaced runs had 3,000 ticks, or 2,000 for `lab`.
+All 36 records passed their check. During the second round of `50d8c52` the cores waited 128 s for the host, against 2 to 16 s in the other five.
+
+| Unpaced | Commit | Seconds a simulated second | Core-seconds |
+|---|---|---|---|
+| `region`, 1 thread | `50d8c52` | 1.68, 1.84, 1.69 | 1.86, 2.06, 1.87 |
+| | `d195861` | 1.05, 0.99, 1.00 | 1.19, 1.13, 1.15 |
+| `region`, 4 threads | `50d8c52` | 0.591, 0.858, 0.818 | 2.18, 3.00, 2.72 |
+| | `d195861` | 0.308, 0.297, 0.333 | 1.32, 1.29, 1.43 |
+| full `lab` | `50d8c52` | 4.23, 4.99, 4.52 | 117, 130, 125 |
+| | `d195861` | 2.63, 2.49, 2.87 | 74, 69, 80 |
+
+| Paced | Commit | Overruns | Worst lateness, ms | Publish lag at p99.9, ms | Samples accepted, % | Messages a tick | Core-seconds |
+|---|---|---|---|---|---|---|---|
+| `lab` | `50d8c52` | 0, 1, 0 | -6.4, 0.03, -5.1 | 39, 42, 38 | 100, 100, 100 | 14.5, 15.0, 14.4 | 5.9, 6.6, 5.9 |
+| | `d195861` | 0, 0, 0 | -6.4, -4.5, -4.2 | 37, 37, 38 | 100, 100, 100 | 14.5, 10.9, 14.2 | 3.9, 4.0, 4.2 |
+| `tight` | `50d8c52` | 0, 22, 46 | -6.9, 4.9, 19.1 | 41, 43, 52 | 100, 100, 100 | 46.5, 46.8, 46.8 | 8.5, 9.4, 8.4 |
+| | `d195861` | 0, 0, 0 | -5.9, -4.9, -5.5 | 39, 39, 39 | 100, 100, 100 | 25.3, 25.6, 25.4 | 5.5, 5.6, 5.7 |
+| `burst` | `50d8c52` | 260, 316, 284 | 70, 100, 89 | 85, 82, 73 | 100, 99.95, 99.98 | 34.5, 34.9, 35.8 | 8.0, 8.6, 8.8 |
+| | `d195861` | 243, 173, 172 | 64, 41, 41 | 69, 62, 60 | 99.99, 100, 99.98 | 26.0, 26.1, 25.5 | 6.4, 6.0, 5.3 |
+
+The engine did not change between `7987c7e` and `d195861`, so `region`'s 1.00 against 1.06 is the machine.

@@ -119,3 +119,26 @@ The full-size runs were made before these fixes, and before those of
 The last was the first run with faults. To find the leader, I had every machine start Python and ask for the status, twice. Its two long spells, of 77 and 92 ms, began
 at those moments and before the faults. Within 3 s after a fault the worst were 11 and 19 ms, and spells without any cause of mine reached 13. The next run, which is in
 the manual, struck known nodes, and I did not repeat it.
+
+## A third set of machines
+
+At 5ffa26c I got 40 machines whose hosts took under 0.1% of their time, and ran seed 7106, which nothing was tuned on. `lab` needed 71 cores on them, against 98 and 114, and every row of the
+target for 40 machines was met. **That is mostly or wholly the machines**: little that bears on speed had changed since the second set, and I ran no older commit there.
+Their round trip was under the target's range, so after two runs I added delay to the network.
+
+| run, in order | round trip, ms | readers and a replay | ticks late | worst, ms | note |
+|---|---|---|---|---|---|
+| `lab`, 10 s | 1.0 | no | 0 | -0.7 | |
+| `lab`, 300 s | 0.8 | readers only | 23 | 6.7 | record within 47 ms |
+| `tight`, 8 s | 1.5 | no | 0 | -4.7 | |
+| `burst`, 9.5 s | 1.2 | no | 1,086 | 462 | on time 0.99 s after its end |
+| `tight`, 60 s | 1.2 | yes | 2 | 0.3 | |
+| `burst`, 30 s | 1.2 | yes | 3,049 | 428, 415, 420 | 0.95, 0.90, 0.91 s |
+| `lab`, 100 s, five faults | 1.5 | yes | 2 | 1.0 | both as the slow member's modules moved |
+| `lab`, 300 s | 1.5 | yes | 19 | 9.0 | one spell, in a 2 ms loop |
+| `burst`, 42 s | 1.5 | yes | 3,863 | 379, 443, 413, 405 | 0.83, 0.93, 0.87, 0.85 s. A node of the tightest loop was killed 150 ms into the third |
+
+With the limit of 8 ticks, the only verdict of "too slow" in these 14 minutes fell on the node that I had slowed.
+
+One thing is unexplained. In the run with faults, a machine that I had not touched was silent for just over 750 ms, 5 s from the nearest fault. No tick was late for it. Its log is empty
+there, and its peak memory in that run was 354 MB, where most nodes reached 190 to 270 MB and two at 317.
