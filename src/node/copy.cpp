@@ -143,9 +143,11 @@ Tick Copy::checkpoints_wanted_after() const {
 
 void Copy::fetch() {
   if (std::exchange(fetched_from_, tail().end()) != tail().end()) fetch_at_ = 0;
-  if (source_ == kNoNode || (usable() && !has_room(tail(), context_.progress.saved)) ||
-      !context_.reached(fetch_at_))
-    return;
+  const Tick saved = context_.progress.saved;
+  // A tail is pruned only once it is confirmed, and after a restart only a shipment may be able to do that.
+  const bool unconfirmed = confirmed_.tick + kChunkTicks <= std::min(saved, tail().end());
+  const bool full = usable() && !has_room(tail(), saved) && !unconfirmed;
+  if (source_ == kNoNode || full || !context_.reached(fetch_at_)) return;
   context_.wake_at(fetch_at_ = context_.now + kFetchAgain);
   context_.send(
       source_, msg::Fetch{module_, usable() ? tail().end() : -1, checkpoints_wanted_after(), !needs_blocks()},
