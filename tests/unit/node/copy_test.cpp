@@ -59,6 +59,19 @@ TEST_F(CopyTest, OneWithMuchToRecomputeAsksForACheckpoint) {
   EXPECT_EQ(fetch.checkpoint, 0);
 }
 
+// As after a restart: nothing has yet vouched for the tail, so none of it can be archived and pruned.
+TEST_F(CopyTest, AFullTailFetchesOnlyUntilItIsConfirmed) {
+  context.placement.holders[0] = {{1, true}, {0, false}};
+  context.progress.saved = 10 * kChunkTicks;
+  Tail& tail = log.tail(0);
+  for (Digest from = 0; has_room(tail, context.progress.saved); ++from)
+    tail.extend(std::make_shared<Block>(Block{.from = tail.end(), .previous = from, .digest = from + 1}));
+  EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).from, tail.end());
+
+  copy->hear({.witnessed = {tail.end(), tail.block_at(tail.end() - 1)->digest}});
+  EXPECT_FALSE(fetch_at(20));
+}
+
 TEST_F(CopyTest, AHolderOnItsWayOutAsksForOneCheckpointInAChunk) {
   context.placement.holders[0] = {{1, true}, {3, true}, {0, false}};
   EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kChunkTicks - 1);
