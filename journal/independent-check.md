@@ -267,3 +267,18 @@ was seven regions of 30,000 neurons and the witness, with a burst every 3 s. Eac
 
 Not tried on separate machines: regions of full size, a large MTU or lossy links at these commits, slow disks, more than six nodes and so relays, and a step in the
 monotonic clock. Not tried anywhere: the new tests under a sanitizer, and a substitute whose build takes seconds.
+
+## After the last fix
+
+A fourth checker that wrote none of the system repeated the check at **af6656d**, the only change to `src/` since d195861. It found no fault.
+
+- **By reading:** the change only lets a copy ask for blocks, so what is pruned, and when, is as before. A full tail grows only while a chunk of it is unconfirmed,
+  and never past its source's end. A confirmed tail that cannot be archived still stops, and one that differs from its source takes no blocks.
+- **On one machine:** `tests/faults` passed 78 of 78. `myelin_sim` passed seed 91019376, and 3,000 fresh seeds from 774100001. The unit test of 5b58caa passes.
+- **On separate machines:** one run with two copies of the whole brain at 2,000 neurons and the witness, on four virtual machines of 4 cores (AMD EPYC), and another for the
+  commands and the recorder. The MTU was 60,000 bytes, and the median round trip 2.0 ms. In order: one machine lost power; the nodes were split in halves for 4 s; one came back
+  with a disk 30 s old; one disk was full for 9 s; all four lost power; the leader was destroyed. `verify` passed before each loss of a machine's data.
+  **15 of 15 checks passed, and `verify`**, over 120,000 ticks and 105 million spikes. Of 2,401 samples that were 3 ms overdue, without a `resume` in between, none was accepted.
+  39% of the ticks were late, the latest by 5.0 s, and ticks were still late on the three machines that were left: this run shows a whole record, and not real time.
+
+Not tried: a restart with a tail of over 32,768 ticks on real processes (no fault here was aimed at it), one copy on separate machines, and `--mode failover`.
