@@ -88,7 +88,8 @@ which has that source. The host was busy, and the result follows the time that i
 
 ## The final comparison
 
-`50d8c52` and `d195861`, the last change to the source, in turn on 32 Zen 3 cores, with the same commands and seeds 41, 42 and 43. The unpaced runs had 3,000 ticks, or 2,000 for `lab`.
+`50d8c52` and `d195861` in turn on 32 Zen 3 cores, with the same commands and seeds 41, 42 and 43. The unpaced runs had 3,000 ticks, or 2,000 for `lab`.
+One change to the source came later, af6656d, which acts only on a tail of over 32,768 ticks or 256 MiB.
 All 36 records passed their check. During the second round of `50d8c52` the cores waited 128 s for the host, against 2 to 16 s in the other five.
 
 | Unpaced | Commit | Seconds a simulated second | Core-seconds |

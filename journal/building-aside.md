@@ -45,4 +45,6 @@ Two copies compute again as soon as before. The price is as many sleeping thread
 
 - With three nodes of 4 threads and 8,000 neurons a module, the two survivors were 0 to 39 ms late, in 9 runs, mostly for up to 350 ticks after the substitutes were named. They then hold every module each.
   Receivers also turn to a substitute at once, and go back to its twin only by suspecting it. I did not separate the two.
-- A module that a node gives up is freed on its main thread. I saw no late tick from that, but tried no module of hundreds of megabytes, nor one whose build takes seconds.
+- A module that a node gives up is freed on its main thread. I saw no late tick from that.
+- With three more modules of 200 million stored synapses on six nodes of 2 threads, four kills and pauses at af6656d made no tick late within 5 s. Three of those runs had spells of up to 28 ms at other times, which
+  `report` put down to the input log. So had one of four runs at da5d69a, which the builds did not hurt either. All nodes shared one disk.

@@ -149,3 +149,13 @@ unsynced writes dropped, the command killed, and `resume` with one machine gone.
 
 One fault was found outside the simulation, whose sensors are narrow. After a stall, a leader proposed a 4,096-channel sensor's whole backlog at once,
 missed its heartbeats and was deposed, and so was the next: 433 take-overs and no progress. With at most 128 KB of samples under way there were 7.
+
+## 100,000 seeds at d195861
+
+Of 91000000 to 91099999, two failed. Both also fail at 137e284.
+
+- 91019376: a restarted holder had a tail of over 32,768 ticks, and never caught up, so a module's last ticks kept one copy. A tail is archived and pruned only once a saved digest has confirmed it.
+  The digests that it heard were past its end, so only a shipment could do that, and a full tail fetched none. Since af6656d it fetches while a whole chunk of it is unconfirmed.
+  After that fix, 91010000 to 91024999 pass. The rest were not repeated.
+- 91003236: a sample was accepted 1.16 ms after its deadline, where the check allows 1 ms. It came at the end of about a second without a leader, with two take-overs in 30 ms and 0.8 ms one way. Each take-over
+  may shift the clock by that much, which is my guess at the cause; I did not trace it. The log and the answers agree, so results are not affected. **It still fails**, and the check is unchanged.
