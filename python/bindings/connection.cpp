@@ -7,16 +7,16 @@
 namespace myelin::python {
 namespace {
 
-using Link = Closable<Connection>;
+using OpenConnection = Closable<Connection>;
 using Sample = py::array_t<float, py::array::c_style | py::array::forcecast>;
 
 // Keeps the GIL: taking it back from a busy thread could cost several ticks.
-Receipt send(const Link& link, const std::string& sensor, Tick tick, const Sample& values) {
+Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, const Sample& values) {
   if (values.ndim() > 1) throw InputError("a sample is a flat sequence with one value for each channel");
   return link.get()->send(sensor, tick, {values.data(), values.data() + values.size()});
 }
 
-std::size_t unanswered(const Link& link) {
+std::size_t unanswered(const OpenConnection& link) {
   std::size_t count = 0;
   const auto connection = link.get();
   connection->with_client([&](Client& client) {
@@ -27,18 +27,18 @@ std::size_t unanswered(const Link& link) {
   return count;
 }
 
-py::dict progress(const Link& link) {
+py::dict progress(const OpenConnection& link) {
   using namespace py::literals;
   const Progress progress = link.get()->progress();
   return py::dict("saved"_a = progress.saved, "end"_a = progress.end);
 }
 
 // Until then, asking for the progress or the time would wait with the GIL held.
-void await_first_word(const Link& link) {
+void await_first_word(const OpenConnection& link) {
   without_gil([connection = link.get()] { connection->progress(); });
 }
 
-std::optional<bool> wait_until_running(const Link& link, double timeout) {
+std::optional<bool> wait_until_running(const OpenConnection& link, double timeout) {
   return without_gil([&, connection = link.get()]() -> std::optional<bool> {
     if (connection->wait_until_running(to_nanos(timeout))) return true;
     if (connection->wait_until(&ClusterView::ended, 0)) return false;
@@ -46,7 +46,7 @@ std::optional<bool> wait_until_running(const Link& link, double timeout) {
   });
 }
 
-std::optional<double> time_until(const Link& link, Tick tick) {
+std::optional<double> time_until(const OpenConnection& link, Tick tick) {
   const std::optional<Nanos> time = link.get()->time_until(tick);
   return time ? std::optional(to_seconds(*time)) : std::nullopt;
 }
@@ -71,18 +71,18 @@ py::object next_value(ActuatorReader& reader, double timeout) {
 void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
   py::class_<ActuatorReader>(module, "ActuatorReader").def("next", next_value);
-  py::class_<Link>(module, "Connection")
+  py::class_<OpenConnection>(module, "Connection")
       .def(py::init<RunFolder>())
-      .def("close", &Link::close)
+      .def("close", &OpenConnection::close)
       .def("await_first_word", await_first_word)
       .def("progress", progress)
-      .def("tick", [](const Link& link) { return link.get()->tick(); })
-      .def("ended", [](const Link& link) { return link.get()->ended(); })
+      .def("tick", [](const OpenConnection& link) { return link.get()->tick(); })
+      .def("ended", [](const OpenConnection& link) { return link.get()->ended(); })
       .def("time_until", time_until)
       .def("wait_until_running", wait_until_running)
       .def("send", send)
       .def("unanswered", unanswered)
-      .def("actuator", [](const Link& link, const std::string& name, std::optional<Tick> start) {
+      .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {
         return link.get()->actuator(name, start.value_or(msg::kFromNow));
       });
 }

@@ -8,7 +8,7 @@ namespace myelin {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Kind = Culprit::Kind;
+using Kind = OverrunCause::Kind;
 
 constexpr std::size_t kListed = 10;
 
@@ -33,11 +33,10 @@ OverrunCauses::OverrunCauses(const Setup& setup)
 void OverrunCauses::add(const Entry& entry) {
   const auto* save = std::get_if<entry::Save>(&entry);
   if (save == nullptr) return;
-  for (const auto& [culprit, ticks] : save->blames) {
-    const std::size_t count = culprit.kind == Kind::kFeed ? feeds_.size() : setup_.model.modules.size();
-    MYELIN_WELL_FORMED(culprit.kind <= Kind::kGap && culprit.index < count &&
-                       culprit.node < setup_.nodes.size());
-    blamed_[culprit] += ticks;
+  for (const auto& [cause, ticks] : save->blames) {
+    const std::size_t count = cause.kind == Kind::kFeed ? feeds_.size() : setup_.model.modules.size();
+    MYELIN_WELL_FORMED(cause.kind <= Kind::kGap && cause.index < count && cause.node < setup_.nodes.size());
+    blamed_[cause] += ticks;
   }
   for (const auto& [links, ticks] : save->loops) {
     MYELIN_WELL_FORMED(!links.empty() && std::ranges::max(links) < wiring_.links.size());
@@ -55,21 +54,21 @@ void OverrunCauses::describe(Json& report) const {
   report["late_loops"] = most_ticks(loops_, each);
 }
 
-Json OverrunCauses::describe(const Culprit& culprit) const {
-  const std::string& node = setup_.nodes[culprit.node].name;
-  switch (culprit.kind) {
+Json OverrunCauses::describe(const OverrunCause& cause) const {
+  const std::string& node = setup_.nodes[cause.node].name;
+  switch (cause.kind) {
     case Kind::kCompute:
-      return {{"cause", "slow_module"}, {"module", name(culprit.index)}, {"node", node}};
+      return {{"cause", "slow_module"}, {"module", name(cause.index)}, {"node", node}};
     case Kind::kStall:
       return {{"cause", "stalled_node"}, {"node", node}};
     case Kind::kGap:
-      return {{"cause", "stopped_module"}, {"module", name(culprit.index)}};
+      return {{"cause", "stopped_module"}, {"module", name(cause.index)}};
     case Kind::kUnknown:
       return {{"cause", "unknown"}};
     case Kind::kFeed:
       break;
   }
-  const Feed& feed = feeds_[culprit.index];
+  const Feed& feed = feeds_[cause.index];
   if (feed.kind == Feed::Kind::kLink)
     return {{"cause", "slow_link"}, {"from", name(feed.source)}, {"to", name(feed.target)}};
   MYELIN_WELL_FORMED(feed.kind == Feed::Kind::kSensor);

@@ -19,14 +19,14 @@ class OverrunCauses {
   void describe(nlohmann::ordered_json& report) const;
 
  private:
-  nlohmann::ordered_json describe(const Culprit& culprit) const;
+  nlohmann::ordered_json describe(const OverrunCause& cause) const;
   nlohmann::ordered_json describe(const std::vector<LinkId>& loop) const;
   const std::string& name(ModuleId module) const { return setup_.model.modules[module].name; }
 
   const Setup& setup_;
   Wiring wiring_;
   Feeds feeds_;
-  std::map<Culprit, std::int64_t> blamed_;
+  std::map<OverrunCause, std::int64_t> blamed_;
   std::map<std::vector<LinkId>, std::int64_t> loops_;
   Histogram round_trips_;
 };

@@ -36,18 +36,18 @@ Coordinator::Coordinator(RunContext& context, const Ledger& ledger, ReplicatedLo
     : context_(context),
       ledger_(ledger),
       log_(log),
-      census_(context),
-      herald_(context, ledger, log, census_) {}
+      detector_(context),
+      bulletins_(context, ledger, log, detector_) {}
 
 void Coordinator::receive(NodeId from, msg::Reports& reports) {
   const msg::Report& own = reports.reports.front();
   if (leads() && !context_.has_clock() && own.reading.clock != 0 &&
       own.reading.clock == context_.progress.clock)
     context_.clock.observe(own.reading, context_.now - own.round_trip, context_.now);
-  herald_.heard(from, own);
+  bulletins_.heard(from, own);
   for (msg::Report& report : reports.reports) {
     const NodeId node = report.usage.node;
-    if (census_.receive(node, std::move(report), node != from)) herald_.reported(node, from);
+    if (detector_.receive(node, std::move(report), node != from)) bulletins_.reported(node, from);
   }
   reported_ = true;
 }
@@ -71,21 +71,21 @@ void Coordinator::applied(const Entry& entry) {
   }
   if (is_any_of<entry::Note>(entry) && notes_under_way_ > 0) --notes_under_way_;
   if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note>(entry)) {
-    if (ledger_.progress().over()) herald_.announce();
+    if (ledger_.progress().over()) bulletins_.announce();
     return;
   }
   deciding_ = ending_ = false;
   reported_ = true;
-  herald_.announce();
+  bulletins_.announce();
   if (const auto* save = std::get_if<entry::Save>(&entry)) saved(*save);
 }
 
 void Coordinator::saved(const entry::Save& save) {
-  inquest_.inherit(save);
+  tracer_.inherit(save);
   if (!leads() || !context_.has_clock()) return;
   Nanos transit = 0;
   for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
-    if (census_.healthy(node)) transit = std::max(transit, census_.report(node)->transit);
+    if (detector_.healthy(node)) transit = std::max(transit, detector_.report(node)->transit);
   }
   published_ = {save.to, context_.run_time() + transit};
 }
@@ -96,16 +96,16 @@ void Coordinator::poll() {
     leading_since_ = context_.now;
     deciding_ = ending_ = false;
     reported_ = true;
-    if (context_.led_since == kNever) herald_.announce();
+    if (context_.led_since == kNever) bulletins_.announce();
     notes_under_way_ = 0;
     resume_.reset();
   }
   const bool review_due = context_.reached(review_at_);
   if (review_due) {
     context_.wake_at(review_at_ = context_.now + kReviewGap);
-    leads() ? census_.review() : census_.review_as_noted(ledger_);
+    leads() ? detector_.review() : detector_.review_as_noted(ledger_);
   }
-  herald_.poll();
+  bulletins_.poll();
   if (!leads()) {
     published_.reset();
     loss_since_ = kNever;
@@ -145,14 +145,14 @@ Entry Coordinator::next_phase() {
   if (progress.phase == Phase::kFailed) return {};
 
   for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
-    const msg::Report* report = census_.report(node);
-    if (census_.up(node) && !report->failure.empty() && report->reading.clock == progress.clock) {
+    const msg::Report* report = detector_.report(node);
+    if (detector_.up(node) && !report->failure.empty() && report->reading.clock == progress.clock) {
       return entry::Fail{report->failure};
     }
   }
   if (progress.phase != Phase::kPreparing) return {};
   if (halted()) return prepare(progress.end);
-  if (std::string conflict = find_conflict(context_, census_); !conflict.empty())
+  if (std::string conflict = find_conflict(context_, detector_); !conflict.empty())
     return entry::Fail{conflict};
   if (!context_.has_clock() || !ready_to_start()) return {};
 
@@ -166,10 +166,10 @@ bool Coordinator::ready_to_start() const {
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     bool any = false;
     for (const Holder& holder : std::span(context_.placement.holders[module]).first(2)) {
-      if (!holder.computes || !census_.trouble(holder.node).empty()) continue;
-      const CopyStatus* status = census_.status(module, holder.node);
+      if (!holder.computes || !detector_.trouble(holder.node).empty()) continue;
+      const CopyStatus* status = detector_.status(module, holder.node);
       if (status == nullptr || status->computed < progress.hold) return false;
-      if (census_.report(holder.node)->reading.clock != progress.clock) return false;
+      if (detector_.report(holder.node)->reading.clock != progress.clock) return false;
       any = true;
     }
     if (!any) return false;
@@ -180,12 +180,12 @@ bool Coordinator::ready_to_start() const {
 Entry Coordinator::next_saved_mark() {
   const Progress& progress = ledger_.progress();
   if (progress.over()) return {};
-  Entry entry = next_save(context_, progress, census_, inquest_);
+  Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr && (save->to == progress.end || context_.now >= usage_at_)) {
     usage_at_ = context_.now + kUsageGap;
     for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
-      if (census_.up(node)) save->usage.push_back(census_.report(node)->usage);
+      if (detector_.up(node)) save->usage.push_back(detector_.report(node)->usage);
     }
   }
   return entry;
@@ -195,19 +195,19 @@ void Coordinator::review() {
   // A finished run is still repaired: its record must outlive further losses too.
   if (ledger_.progress().phase == Phase::kFailed || context_.now - kSettleTime < context_.led_since) return;
   if (notes_under_way_ == 0) {
-    for (entry::Note& note : next_notes(*context_.run, ledger_, census_, log_.members())) {
+    for (entry::Note& note : next_notes(*context_.run, ledger_, detector_, log_.members())) {
       ++notes_under_way_;
       log_.propose(encode_entry(std::move(note)));
     }
   }
-  const std::string loss = find_loss(context_, census_);
+  const std::string loss = find_loss(context_, detector_);
   loss_since_ = loss.empty() ? kNever : std::min(loss_since_, context_.now);
   if (context_.now - kLossTime > loss_since_) return decide(entry::Fail{loss});
-  if (census_.swamped()) return;
+  if (detector_.swamped()) return;
   // Members first: with only two, every commit waits for the slower disk.
-  const auto change = repair_members(context_, census_);
+  const auto change = repair_members(context_, detector_);
   if (change && log_.replace_member(change->out, change->in)) return;
-  if (entry::Place place = repair_placement(context_, census_); !place.moves.empty())
+  if (entry::Place place = repair_placement(context_, detector_); !place.moves.empty())
     decide(std::move(place));
 }
 
@@ -215,7 +215,7 @@ void Coordinator::describe(const msg::StatusRequest& request, msg::Status& statu
   if (!leads()) return;
   status.role = msg::Status::Role::kLeader;
   status.halted = halted() && ledger_.progress().phase == Phase::kRunning;
-  if (request.with_health) status.health = census_.health();
+  if (request.with_health) status.health = detector_.health();
 }
 
 }  // namespace myelin

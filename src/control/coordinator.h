@@ -1,8 +1,8 @@
 #pragma once
 
 #include "consensus/replicated_log.h"
-#include "control/herald.h"
-#include "control/inquest.h"
+#include "control/bulletin_sender.h"
+#include "control/overrun_tracer.h"
 
 namespace myelin {
 
@@ -37,9 +37,9 @@ class Coordinator {
   RunContext& context_;
   const Ledger& ledger_;
   ReplicatedLog& log_;
-  Census census_;
-  Herald herald_;
-  Inquest inquest_{*context_.run};
+  FailureDetector detector_;
+  BulletinSender bulletins_;
+  OverrunTracer tracer_{*context_.run};
 
   std::uint64_t leadership_ = 0;
   Nanos leading_since_ = 0;

@@ -30,9 +30,10 @@ void LagWatch::see(const Sighting& own, const Sighting& twin, Tick due) {
   if (!saving_trails) saves_until_ = std::max(saves_until_, due + kSavingPatience);
   const bool computing_trails = !excused && own.status->computed >= 0 && twin.lag() <= 2 * kComputedInTime &&
                                 own.lag() > std::max<Tick>(twin.lag(), 0) + kComputedInTime;
-  debt_ = std::clamp<Tick>(debt_ + (computing_trails ? elapsed : -elapsed / 2), 0, kComputingPatience);
+  late_for_ =
+      std::clamp<Tick>(late_for_ + (computing_trails ? elapsed : -elapsed / 2), 0, kComputingPatience);
 }
 
-bool LagWatch::computes_late() const { return debt_ == kComputingPatience; }
+bool LagWatch::computes_late() const { return late_for_ == kComputingPatience; }
 
 }  // namespace myelin

@@ -23,7 +23,7 @@ class LagWatch {
  private:
   Tick seen_at_ = -1;
   Tick saves_until_ = 0;  // the time by which it must next have kept up with saving
-  Tick debt_ = 0;         // the time for which it computed late, less half of that for which it did not
+  Tick late_for_ = 0;     // the time for which it computed late, less half of that for which it did not
 };
 
 }  // namespace myelin

@@ -16,10 +16,10 @@ struct Snapshot {
   std::vector<std::vector<std::uint32_t>> outcomes;
   std::vector<NodeUsage> usage;
   Nanos timed_until = 0;
-  std::vector<Ledger::Witnesses> witnesses;
+  std::vector<Ledger::ComparedDigests> compared;
   std::vector<NodeStanding> standings;
   std::vector<NodeId> noted_members;
-  MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, witnesses, standings,
+  MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, compared, standings,
                 noted_members)
 };
 
@@ -29,9 +29,9 @@ void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
   const std::vector<Tick>& sealed = snapshot.progress.sealed;
   MYELIN_WELL_FORMED(snapshot.samples.size() == sealed.size() && snapshot.outcomes.size() == sealed.size());
   MYELIN_WELL_FORMED(snapshot.usage.size() == setup.nodes.size() && is_time(snapshot.timed_until));
-  MYELIN_WELL_FORMED(snapshot.witnesses.size() == setup.model.modules.size());
-  for (const Ledger::Witnesses& witnesses : snapshot.witnesses) {
-    for (const auto& [node, last] : witnesses)
+  MYELIN_WELL_FORMED(snapshot.compared.size() == setup.model.modules.size());
+  for (const Ledger::ComparedDigests& compared : snapshot.compared) {
+    for (const auto& [node, last] : compared)
       MYELIN_WELL_FORMED(last.tick >= 0 && last.tick <= snapshot.progress.saved);
   }
   for (std::size_t sensor = 0; sensor < sealed.size(); ++sensor) {
@@ -51,15 +51,15 @@ Ledger::Ledger(const Setup& setup)
       samples_(setup.model.sensors.size(), {Raster(setup.options.first_tick)}),
       outcomes_(setup.model.sensors.size()),
       usage_(setup.nodes.size()),
-      witnesses_(setup.model.modules.size()),
+      compared_(setup.model.modules.size()),
       standings_(setup.nodes.size()),
       noted_members_(setup.plan.members) {}
 
 msg::Source Ledger::digests_for(ModuleId module, NodeId holder) const {
   msg::Source source{.module = module};
-  for (const auto& [node, last] : witnesses_[module]) {
+  for (const auto& [node, last] : compared_[module]) {
     if (last.tick > source.newest.tick) source.newest = last;
-    if (node == holder) source.witnessed = last;
+    if (node == holder) source.compared = last;
   }
   return source;
 }
@@ -74,7 +74,7 @@ void Ledger::apply(const Entry& entry) {
       all_sealed) {
     progress_.phase = Phase::kFinished;
   }
-  progress_.last_digests.assign(progress_.over() ? witnesses_.size() : 0, {});
+  progress_.last_digests.assign(progress_.over() ? compared_.size() : 0, {});
   for (ModuleId module = 0; module < progress_.last_digests.size(); ++module) {
     progress_.last_digests[module] = digests_for(module, kNoNode).newest;
   }
@@ -122,14 +122,14 @@ void Ledger::take(const entry::Seal& seal) {
   progress_.totals.inputs_late += std::ssize(seal.late);
 }
 
-void Ledger::note_witnesses(const entry::Save& save) {
+void Ledger::note_compared(const entry::Save& save) {
   auto absent = save.absent.begin();
-  for (ModuleId module = 0; module < witnesses_.size(); ++module) {
+  for (ModuleId module = 0; module < compared_.size(); ++module) {
     for (const Holder& holder : placement_.holders[module]) {
       if (absent != save.absent.end() && *absent == Absence{module, holder.node}) {
         ++absent;
       } else {
-        witnesses_[module][holder.node] = {save.to, save.digests[module]};
+        compared_[module][holder.node] = {save.to, save.digests[module]};
       }
     }
   }
@@ -138,7 +138,7 @@ void Ledger::note_witnesses(const entry::Save& save) {
 void Ledger::take(const entry::Save& save) {
   MYELIN_WELL_FORMED(save.from == progress_.saved && save.to <= progress_.end);
   progress_.saved = save.to;
-  note_witnesses(save);
+  note_compared(save);
   Totals& totals = progress_.totals;
   totals.activity += save.activity;
   totals.overrun_ticks += std::ranges::count_if(save.lateness_us, [](std::int32_t late) { return late > 0; });
@@ -178,7 +178,7 @@ void Ledger::take(const entry::Note& note) {
 
 Bytes Ledger::snapshot() const {
   Snapshot snapshot{progress_,    placement_, {},         outcomes_,     usage_,
-                    timed_until_, witnesses_, standings_, noted_members_};
+                    timed_until_, compared_,  standings_, noted_members_};
   for (const FeedSource& source : samples_) {
     snapshot.samples.push_back({0, source.ticks.from(), source.ticks.to(), encode_values(source.ticks)});
   }
@@ -198,7 +198,7 @@ void Ledger::restore(ByteView bytes) {
   outcomes_ = std::move(snapshot.outcomes);
   usage_ = std::move(snapshot.usage);
   timed_until_ = snapshot.timed_until;
-  witnesses_ = std::move(snapshot.witnesses);
+  compared_ = std::move(snapshot.compared);
   standings_ = std::move(snapshot.standings);
   standings_.resize(setup_.nodes.size());
   noted_members_ = std::move(snapshot.noted_members);

@@ -32,15 +32,15 @@ class Ledger {
   const std::vector<NodeId>& noted_members() const { return noted_members_; }
 
   // By holder, the last saved mark for which its copy was compared.
-  using Witnesses = std::map<NodeId, SavedDigest>;
-  const Witnesses& witnesses(ModuleId module) const { return witnesses_[module]; }
+  using ComparedDigests = std::map<NodeId, SavedDigest>;
+  const ComparedDigests& compared(ModuleId module) const { return compared_[module]; }
   // What a holder checks its copy against.
   msg::Source digests_for(ModuleId module, NodeId holder) const;
 
  private:
   std::size_t slot(Tick tick) const { return (tick - setup_.options.first_tick) % msg::kMaxTicksBehind; }
 
-  void note_witnesses(const entry::Save& save);
+  void note_compared(const entry::Save& save);
   void take(const entry::Prepare& prepare);
   void take(const entry::Start& start);
   void take(const entry::Seal& seal);
@@ -58,7 +58,7 @@ class Ledger {
   std::vector<std::vector<std::uint32_t>> outcomes_;
   std::vector<NodeUsage> usage_;  // by node: the last that was added to the totals
   Nanos timed_until_ = 0;         // Totals::wall covers the present clock up to here
-  std::vector<Witnesses> witnesses_;
+  std::vector<ComparedDigests> compared_;
   std::vector<NodeStanding> standings_;
   std::vector<NodeId> noted_members_;
 };

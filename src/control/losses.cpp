@@ -6,14 +6,14 @@
 
 namespace myelin {
 
-std::string find_loss(const RunContext& context, const Census& census) {
+std::string find_loss(const RunContext& context, const FailureDetector& detector) {
   const Tick saved = context.progress.saved;
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
     Tick reached = context.run->options.first_tick;
     const bool lost = std::ranges::all_of(context.placement.holders[module], [&](const Holder& holder) {
-      const CopyStatus* status = census.status(module, holder.node);
+      const CopyStatus* status = detector.status(module, holder.node);
       if (status != nullptr && status->base <= saved) reached = std::max(reached, status->held);
-      return status != nullptr && !census.has_saved_state(module, holder.node);
+      return status != nullptr && !detector.has_saved_state(module, holder.node);
     });
     if (!lost) continue;
     return fmt::format("no good copy is left of the state of module {} in ticks {} to {}",
@@ -22,11 +22,11 @@ std::string find_loss(const RunContext& context, const Census& census) {
   return {};
 }
 
-std::string find_conflict(const RunContext& context, const Census& census) {
+std::string find_conflict(const RunContext& context, const FailureDetector& detector) {
   for (std::size_t index = 0; const Sensor& sensor : context.run->model.sensors) {
     const Tick sealed = context.progress.sealed[index++];
     for (const Holder& holder : context.placement.holders[sensor.to.module]) {
-      const CopyStatus* status = census.status(sensor.to.module, holder.node);
+      const CopyStatus* status = detector.status(sensor.to.module, holder.node);
       if (status == nullptr || status->held - sensor.delay <= sealed) continue;
       return fmt::format("the input log lacks ticks {} to {} of sensor {}, which {} has taken in", sealed,
                          status->held - sensor.delay - 1, sensor.name, context.run->nodes[holder.node].name);

@@ -2,7 +2,7 @@
 
 namespace myelin {
 
-std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, const Census& census,
+std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, const FailureDetector& detector,
                                     const std::vector<NodeId>& members) {
   const Tick saved = ledger.progress().saved;
   std::vector<entry::Note> notes;
@@ -14,14 +14,14 @@ std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, co
     const NodeStanding& noted = ledger.standing(node);
     const auto note = [&](const std::string& what, std::uint64_t incarnation, bool failed) {
       notes.push_back({saved, setup.nodes[node].name + what,
-                       NodeStanding{node, incarnation, failed, census.only_slow(node)}});
+                       NodeStanding{node, incarnation, failed, detector.only_slow(node)}});
     };
-    if (!noted.failed && !census.trouble(node).empty()) {
-      const std::string reason = census.only_slow(node) ? ": " + census.why_slow(node) : "";
-      note(" failed: " + census.trouble(node) + reason, noted.incarnation, true);
+    if (!noted.failed && !detector.trouble(node).empty()) {
+      const std::string reason = detector.only_slow(node) ? ": " + detector.why_slow(node) : "";
+      note(" failed: " + detector.trouble(node) + reason, noted.incarnation, true);
     }
-    if (!census.healthy(node)) continue;
-    const std::uint64_t incarnation = census.report(node)->usage.incarnation;
+    if (!detector.healthy(node)) continue;
+    const std::uint64_t incarnation = detector.report(node)->usage.incarnation;
     if (noted.failed) {
       note(" is back", incarnation, false);
     } else if (noted.incarnation != 0 && noted.incarnation != incarnation && !ledger.progress().over()) {

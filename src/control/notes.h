@@ -1,12 +1,12 @@
 #pragma once
 
-#include "control/census.h"
+#include "control/failure_detector.h"
 #include "control/ledger.h"
 
 namespace myelin {
 
 // What the run's log does not say yet: who has failed, come back, restarted or joined the input log.
-std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, const Census& census,
+std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, const FailureDetector& detector,
                                     const std::vector<NodeId>& members);
 
 }  // namespace myelin

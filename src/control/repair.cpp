@@ -15,12 +15,12 @@ constexpr double kStandbyShare = 0.05;  // of a computing copy's work
 // A third holder trails the two that move the saved mark.
 constexpr Tick kCloseEnough = 4 * kBlockTicks;
 
-class Mender {
+class PlacementRepair {
  public:
-  Mender(const RunContext& context, const Census& census)
+  PlacementRepair(const RunContext& context, const FailureDetector& detector)
       : context_(context),
         run_(*context.run),
-        census_(census),
+        detector_(detector),
         load_(run_.nodes.size()),
         home_load_(load_.size()),
         alone_(load_.size()) {
@@ -29,7 +29,7 @@ class Mender {
       for (const Holder& holder : holders) load_[holder.node] += work(module, holder.computes);
       for (const std::size_t slot : {0, 1}) {
         home_load_[run_.plan.homes[module][slot]] += work(module, computes(slot));
-        const CopyStatus* twin = census.status(module, holders[1 - slot].node);
+        const CopyStatus* twin = detector.status(module, holders[1 - slot].node);
         if (computes(1) && (twin == nullptr || !twin->live || failed(holders[1 - slot].node)))
           alone_[holders[slot].node] = true;
       }
@@ -42,11 +42,11 @@ class Mender {
     for (const Holder& holder : context_.placement.holders[module]) nodes_.push_back(holder.node);
     const bool has_source =
         context_.progress.saved == run_.options.first_tick ||
-        std::ranges::any_of(nodes_, [&](NodeId node) { return census_.has_saved_state(module, node); });
+        std::ranges::any_of(nodes_, [&](NodeId node) { return detector_.has_saved_state(module, node); });
     if (!has_source) return context_.placement.holders[module];
 
     // The standby has the state already, so it computes.
-    if (run_.options.copies == 1 && failed(nodes_[0]) && census_.healthy(nodes_[1]) &&
+    if (run_.options.copies == 1 && failed(nodes_[0]) && detector_.healthy(nodes_[1]) &&
         relieves(nodes_[1], 0)) {
       std::swap(nodes_[0], nodes_[1]);
       load_[nodes_[0]] += work(module, true);
@@ -78,9 +78,9 @@ class Mender {
     return run_.plan.work[module] * (computing ? 1 : kStandbyShare);
   }
   bool computes(std::size_t slot) const { return slot < run_.options.copies; }
-  bool failed(NodeId node) const { return !census_.trouble(node).empty(); }
+  bool failed(NodeId node) const { return !detector_.trouble(node).empty(); }
   bool steady(NodeId node) const {
-    return census_.healthy(node) && census_.unchanged_for(node) > kSteadyTime;
+    return detector_.healthy(node) && detector_.unchanged_for(node) > kSteadyTime;
   }
   const NodeSpec& twin_of(std::size_t slot) const { return run_.nodes[nodes_[1 - slot]]; }
   bool apart(NodeId node, std::size_t slot) const {
@@ -88,10 +88,10 @@ class Mender {
   }
 
   bool complete(const Holder& holder, Tick allowance) const {
-    const CopyStatus* status = census_.status(module_, holder.node);
+    const CopyStatus* status = detector_.status(module_, holder.node);
     const Tick saved = context_.progress.saved;
     const bool must_compute = holder.computes && !context_.progress.over();
-    return status != nullptr && census_.healthy(holder.node) && (status->live || !must_compute) &&
+    return status != nullptr && detector_.healthy(holder.node) && (status->live || !must_compute) &&
            status->base <= std::min(saved, status->durable) && status->durable + allowance >= saved &&
            status->gap_from >= status->gap_to;
   }
@@ -101,12 +101,12 @@ class Mender {
   }
   // The cores that it uses for each that was planned. Machines differ, and from minute to minute.
   double effort(NodeId node) const {
-    const bool measured = home_load_[node] > kLeastMeasuredLoad && census_.cores_used(node) > 0;
-    return measured ? census_.cores_used(node) / home_load_[node] : 1;
+    const bool measured = home_load_[node] > kLeastMeasuredLoad && detector_.cores_used(node) > 0;
+    return measured ? detector_.cores_used(node) / home_load_[node] : 1;
   }
   // A slow copy is better than one that makes another node's modules slow too.
   bool relieves(NodeId node, std::size_t slot) const {
-    return !census_.only_slow(nodes_[slot]) || !computes(slot) || load_with_module(node, slot) <= kFullLoad;
+    return !detector_.only_slow(nodes_[slot]) || !computes(slot) || load_with_module(node, slot) <= kFullLoad;
   }
 
   NodeId substitute(std::size_t slot) {
@@ -117,12 +117,12 @@ class Mender {
       const double load = load_with_module(node, slot);
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
-      return std::tuple(!holds, same_zone, load > 1, alone_[node] || census_.ever_slow(node),
+      return std::tuple(!holds, same_zone, load > 1, alone_[node] || detector_.ever_slow(node),
                         load > kFullLoad, is_member, load * effort(node));
     };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
-      if (!census_.healthy(node) || !apart(node, slot) || !relieves(node, slot)) continue;
+      if (!detector_.healthy(node) || !apart(node, slot) || !relieves(node, slot)) continue;
       if (best == kNoNode || cost(node) < cost(best)) best = node;
     }
     if (best == kNoNode) return best;
@@ -139,7 +139,7 @@ class Mender {
 
   const RunContext& context_;
   const Blueprint& run_;
-  const Census& census_;
+  const FailureDetector& detector_;
   std::vector<double> load_;
   std::vector<double> home_load_;
   std::vector<bool> alone_;  // by node: it has the only computing copy of some module
@@ -149,22 +149,22 @@ class Mender {
 
 }  // namespace
 
-entry::Place repair_placement(const RunContext& context, const Census& census) {
-  Mender mender(context, census);
+entry::Place repair_placement(const RunContext& context, const FailureDetector& detector) {
+  PlacementRepair repair(context, detector);
   entry::Place place;
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
-    std::vector<Holder> holders = mender.mend(module);
+    std::vector<Holder> holders = repair.mend(module);
     if (holders != context.placement.holders[module]) place.moves.push_back({module, std::move(holders)});
   }
   return place;
 }
 
-std::optional<MemberChange> repair_members(const RunContext& context, const Census& census) {
+std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector) {
   const std::vector<NodeSpec>& nodes = context.run->nodes;
   for (const NodeId out : context.members) {
-    if (out == context.self || census.trouble(out).empty()) continue;
+    if (out == context.self || detector.trouble(out).empty()) continue;
     // One that is only slow still votes. Its successor would not until both others had admitted it.
-    if (census.up(out) && census.report(out)->trouble.empty() && census.report(out)->voting) continue;
+    if (detector.up(out) && detector.report(out)->trouble.empty() && detector.report(out)->voting) continue;
     // Not one of the failed node's twins, which have twice as much to send, and otherwise the emptiest.
     std::vector<std::pair<bool, std::size_t>> burden(nodes.size());
     for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
@@ -178,21 +178,21 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Cens
       const bool apart = std::ranges::all_of(context.members, [&](NodeId member) {
         return member == out || nodes[member].machine != nodes[in].machine;
       });
-      if (apart && census.healthy(in) && (best == kNoNode || burden[in] < burden[best])) best = in;
+      if (apart && detector.healthy(in) && (best == kNoNode || burden[in] < burden[best])) best = in;
     }
     if (best != kNoNode) return MemberChange{out, best};
   }
   return std::nullopt;
 }
 
-NodeId best_source(const RunContext& context, const Census& census, ModuleId module, NodeId node) {
+NodeId best_source(const RunContext& context, const FailureDetector& detector, ModuleId module, NodeId node) {
   NodeId best = kNoNode;
   std::tuple<bool, bool, bool, Tick> best_merit;
   for (const Holder& holder : context.placement.holders[module]) {
-    const CopyStatus* status = census.status(module, holder.node);
+    const CopyStatus* status = detector.status(module, holder.node);
     if (holder.node == node || status == nullptr) continue;
-    const bool current = census.has_saved_state(module, holder.node);
-    const std::tuple merit(current, current && status->live, census.healthy(holder.node), status->held);
+    const bool current = detector.has_saved_state(module, holder.node);
+    const std::tuple merit(current, current && status->live, detector.healthy(holder.node), status->held);
     if (best != kNoNode && merit <= best_merit) continue;
     best = holder.node;
     best_merit = merit;

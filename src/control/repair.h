@@ -1,21 +1,21 @@
 // How the placement follows the nodes' health. No result depends on it: it only decides who does the work.
 #pragma once
 
-#include "control/census.h"
+#include "control/failure_detector.h"
 
 namespace myelin {
 
 // Gives a failed holder's place to another machine, brings modules back to their planned homes, and lets a
 // holder go once two others have everything. No moves if all is as it should be.
-entry::Place repair_placement(const RunContext& context, const Census& census);
+entry::Place repair_placement(const RunContext& context, const FailureDetector& detector);
 
 struct MemberChange {
   NodeId out;
   NodeId in;
 };
-std::optional<MemberChange> repair_members(const RunContext& context, const Census& census);
+std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector);
 
 // The holder from which `node` should fetch a module's blocks, or kNoNode.
-NodeId best_source(const RunContext& context, const Census& census, ModuleId module, NodeId node);
+NodeId best_source(const RunContext& context, const FailureDetector& detector, ModuleId module, NodeId node);
 
 }  // namespace myelin

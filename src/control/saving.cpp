@@ -41,16 +41,17 @@ std::vector<const BlockSummary*> add_module(ModuleId module, const std::vector<W
   return soonest;
 }
 
-Entry save_block(const RunContext& context, const Census& census, Inquest& inquest, Tick from, Tick to) {
+Entry save_block(const RunContext& context, const FailureDetector& detector, OverrunTracer& tracer, Tick from,
+                 Tick to) {
   const std::vector<NodeSpec>& nodes = context.run->nodes;
   entry::Save save{.from = from, .to = to};
   std::vector<Witness> witnesses;
-  Inquest::FirstCopies first_copies;
+  OverrunTracer::FirstCopies first_copies;
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
     witnesses.clear();
     for (const Holder& holder : context.placement.holders[module]) {
       // The last report of a node that has fallen silent may be of a disk that is gone.
-      const msg::CopyReport* copy = census.up(holder.node) ? census.copy(module, holder.node) : nullptr;
+      const msg::CopyReport* copy = detector.up(holder.node) ? detector.copy(module, holder.node) : nullptr;
       const BlockSummary* block =
           copy != nullptr && copy->status.base <= from ? find_block(*copy, from, to) : nullptr;
       if (block == nullptr) {
@@ -71,18 +72,19 @@ Entry save_block(const RunContext& context, const Census& census, Inquest& inque
     if (!two_machines) return {};
     first_copies.push_back(add_module(module, witnesses, save));
   }
-  if (context.run->options.paced) inquest.examine(first_copies, save);
+  if (context.run->options.paced) tracer.examine(first_copies, save);
   std::ranges::stable_sort(save.overruns, {}, &Overrun::tick);
   return save;
 }
 
 }  // namespace
 
-Entry next_save(const RunContext& context, const Progress& progress, const Census& census, Inquest& inquest) {
+Entry next_save(const RunContext& context, const Progress& progress, const FailureDetector& detector,
+                OverrunTracer& tracer) {
   entry::Save all{.from = progress.saved, .to = progress.saved};
   while (all.to < progress.end) {
     const Tick to = std::min(round_down(all.to, kBlockTicks) + kBlockTicks, progress.end);
-    Entry next = save_block(context, census, inquest, all.to, to);
+    Entry next = save_block(context, detector, tracer, all.to, to);
     const auto* block = std::get_if<entry::Save>(&next);
     if (block == nullptr && all.to == all.from) return next;
     if (block == nullptr || (all.to != all.from && block->absent != all.absent)) break;
@@ -90,7 +92,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Censu
     all.digests = block->digests;
     all.absent = block->absent;
     all.activity += block->activity;
-    all.debts = block->debts;
+    all.losses = block->losses;
     all.finished = block->finished;
     all.lateness_us.insert(all.lateness_us.end(), block->lateness_us.begin(), block->lateness_us.end());
     all.overruns.insert(all.overruns.end(), block->overruns.begin(), block->overruns.end());

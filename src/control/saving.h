@@ -1,13 +1,14 @@
 // The rule for the saved mark.
 #pragma once
 
-#include "control/census.h"
-#include "control/inquest.h"
+#include "control/failure_detector.h"
+#include "control/overrun_tracer.h"
 
 namespace myelin {
 
 // An entry::Save for the next ticks that every module has synced on two machines with equal digests, an
 // entry::Fail if two copies differ there, or nothing.
-Entry next_save(const RunContext& context, const Progress& progress, const Census& census, Inquest& inquest);
+Entry next_save(const RunContext& context, const Progress& progress, const FailureDetector& detector,
+                OverrunTracer& tracer);
 
 }  // namespace myelin

@@ -61,7 +61,7 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
   auto& digests = state_->digests;
   digests.resize(run.model.modules.size());
   for (ModuleId module = 0; module < digests.size(); ++module) {
-    for (const auto& [node, last] : ledger.witnesses(module)) digests[module].push_back(last);
+    for (const auto& [node, last] : ledger.compared(module)) digests[module].push_back(last);
   }
   for (const Bytes& bytes : log.entries) {
     const Entry entry = decode_entry(bytes);

@@ -1,4 +1,4 @@
-// Lays tufts end to end. They are small and of uneven size, and this way the loops that do most of the work
+// Lays subrows end to end. They are small and of uneven size, and this way the loops that do most of the work
 // see only full vectors and no unpredictable branch.
 #if defined(MYELIN_ENGINE_BATCH_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef MYELIN_ENGINE_BATCH_INL_H
@@ -14,7 +14,7 @@ HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
 inline constexpr std::uint32_t kBatch = 8192;
-inline constexpr std::uint32_t kPiece = 256;   // the most of one tuft that is added at a time
+inline constexpr std::uint32_t kPiece = 256;   // the most of one subrow that is added at a time
 inline constexpr std::size_t kAhead = 96;      // how far past its end a batch may be decoded
 inline constexpr std::size_t kRowsAhead = 32;  // between fetching memory and using it
 
@@ -26,11 +26,11 @@ struct Batch {
 // A supply of synapses, by the index of their row. write() may write up to 15 more than `count`.
 class RedrawnSupply {
  public:
-  HWY_INLINE explicit RedrawnSupply(const Tufts& tufts)
-      : table_(tufts.located.reader),
-        sizes_(tufts.located.sizes),
-        rows_(tufts.rows.data()),
-        generator_(tufts.bundle.key, {0, 0, tufts.strip, 0}) {}
+  HWY_INLINE explicit RedrawnSupply(const Subrows& subrows)
+      : table_(subrows.located.reader),
+        sizes_(subrows.located.sizes),
+        rows_(subrows.rows.data()),
+        generator_(subrows.bundle.key, {0, 0, subrows.strip, 0}) {}
 
   HWY_INLINE void fetch(std::size_t /*index*/) const {}
   HWY_INLINE std::uint32_t size(std::size_t index) const { return table_.size(sizes_[index]); }
@@ -44,7 +44,7 @@ class RedrawnSupply {
   }
 
  protected:
-  TuftTable::Reader table_;
+  SubrowTable::Reader table_;
 
  private:
   const std::uint64_t* sizes_;
@@ -54,16 +54,16 @@ class RedrawnSupply {
 
 class StoredSupply : public RedrawnSupply {
  public:
-  HWY_INLINE explicit StoredSupply(const Tufts& tufts)
-      : RedrawnSupply(tufts),
-        stored_(tufts.bundle.stored),
-        entries_(tufts.located.entries),
-        first_(tufts.located.first),
+  HWY_INLINE explicit StoredSupply(const Subrows& subrows)
+      : RedrawnSupply(subrows),
+        stored_(subrows.bundle.stored),
+        entries_(subrows.located.entries),
+        first_(subrows.located.first),
         targets_(stored_.target.data()),
-        listed_(tufts.bundle.weights.kind == Weights::Kind::kListed),
+        listed_(subrows.bundle.weights.kind == Weights::Kind::kListed),
         waits_(stored_.wait.size() > 0),
         compact_(stored_.compact),
-        random_(!listed_ && (tufts.bundle.is_queued() || tufts.bundle.weights.are_drawn())) {}
+        random_(!listed_ && (subrows.bundle.is_queued() || subrows.bundle.weights.are_drawn())) {}
 
   HWY_INLINE void fetch(std::size_t index) const {
     const std::uint64_t place = place_of(index);
@@ -126,16 +126,16 @@ class StoredSupply : public RedrawnSupply {
 // How far a supply has been read.
 struct Cursor {
   std::size_t index = 0;
-  std::uint32_t done = 0;  // of a tuft that takes several pieces
+  std::uint32_t done = 0;  // of a subrow that takes several pieces
 };
 
-// Returns the batch's size. Writing as much as a usual tuft needs, whatever this one does, makes the loop
+// Returns the batch's size. Writing as much as a usual subrow needs, whatever this one does, makes the loop
 // predictable. Where that is at most `kShort`, it takes no inner loop at all.
 template <class Supply, std::uint32_t kShort>
-HWY_NOINLINE std::size_t fill_batch(const Tufts& tufts, Cursor& cursor, Batch& batch) {
-  Supply supply(tufts);
-  const std::uint32_t usual = tufts.bundle.usual_tuft;
-  const std::size_t rows = tufts.rows.size();
+HWY_NOINLINE std::size_t fill_batch(const Subrows& subrows, Cursor& cursor, Batch& batch) {
+  Supply supply(subrows);
+  const std::uint32_t usual = subrows.bundle.usual_subrow;
+  const std::size_t rows = subrows.rows.size();
   auto [index, done] = cursor;
   for (std::size_t ahead = index; ahead < std::min(rows, index + kRowsAhead); ++ahead) supply.fetch(ahead);
   std::size_t filled = 0;
@@ -161,22 +161,22 @@ HWY_NOINLINE std::size_t fill_batch(const Tufts& tufts, Cursor& cursor, Batch& b
 }
 
 template <class Supply>
-auto batch_filler(std::uint32_t usual_tuft) {
-  if (usual_tuft <= 4) return fill_batch<Supply, 4>;
-  if (usual_tuft <= 8) return fill_batch<Supply, 8>;
-  if (usual_tuft <= 16) return fill_batch<Supply, 16>;
-  return usual_tuft <= 32 ? fill_batch<Supply, 32> : fill_batch<Supply, 0>;
+auto batch_filler(std::uint32_t usual_subrow) {
+  if (usual_subrow <= 4) return fill_batch<Supply, 4>;
+  if (usual_subrow <= 8) return fill_batch<Supply, 8>;
+  if (usual_subrow <= 16) return fill_batch<Supply, 16>;
+  return usual_subrow <= 32 ? fill_batch<Supply, 32> : fill_batch<Supply, 0>;
 }
 
 // Calls take(batch, size) until it has seen every synapse, and returns their number.
 template <class Take>
-std::uint64_t for_each_batch(const Tufts& tufts, const Take& take) {
-  const auto fill = tufts.bundle.is_stored() ? batch_filler<StoredSupply>(tufts.bundle.usual_tuft)
-                                             : batch_filler<RedrawnSupply>(tufts.bundle.usual_tuft);
+std::uint64_t for_each_batch(const Subrows& subrows, const Take& take) {
+  const auto fill = subrows.bundle.is_stored() ? batch_filler<StoredSupply>(subrows.bundle.usual_subrow)
+                                               : batch_filler<RedrawnSupply>(subrows.bundle.usual_subrow);
   Batch batch;
   std::uint64_t total = 0;
-  for (Cursor cursor; cursor.index < tufts.rows.size();) {
-    const std::size_t size = fill(tufts, cursor, batch);
+  for (Cursor cursor; cursor.index < subrows.rows.size();) {
+    const std::size_t size = fill(subrows, cursor, batch);
     take(batch, size);
     total += size;
   }

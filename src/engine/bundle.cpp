@@ -11,34 +11,34 @@ namespace {
 
 constexpr std::uint32_t kWidestStrip = 65'536;          // so that a stored target takes two bytes
 constexpr std::uint32_t kWidestRedrawnStrip = 262'144;  // so that the sums fit the second-level cache
-constexpr double kWorthwhileTuft = 16;     // below this, finding a tuft costs more than the cache saves
-constexpr double kLeastTuft = 1.5;         // below this, queuing is faster
+constexpr double kWorthwhileSubrow = 16;   // below this, finding a subrow costs more than the cache saves
+constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kSynapsesInPart = 1 << 20;
 constexpr double kMostParts = 32;
 
-// Widens the strips until tufts are worth finding, if they can be. Returns a tuft's mean size.
-double choose_strips(Bundle& bundle, const Layout& layout, double degree,
+// Widens the strips until subrows are worth finding, if they can be. Returns a subrow's mean size.
+double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
                      std::uint32_t widest = kWidestStrip) {
-  bundle.strip_blocks = 1;
-  bundle.strip_width = layout.block_width();
-  const auto tuft = [&] { return degree / bundle.rows_per_source * bundle.strip_share(); };
+  bundle.strip_bands = 1;
+  bundle.strip_width = layout.band_width();
+  const auto subrow = [&] { return degree / bundle.rows_per_source * bundle.strip_share(); };
   const auto wants_more = [&] {
-    if (2 * bundle.strip_width > kWidestStrip) return tuft() < kLeastTuft;
-    return tuft() < kWorthwhileTuft || bundle.is_queued();  // the ends of all queues must stay in cache
+    if (2 * bundle.strip_width > kWidestStrip) return subrow() < kLeastSubrow;
+    return subrow() < kWorthwhileSubrow || bundle.is_queued();  // the ends of all queues must stay in cache
   };
   while (wants_more() && bundle.strip_share() < 1 && 2 * bundle.strip_width <= widest) {
-    bundle.strip_blocks *= 2;
+    bundle.strip_bands *= 2;
     bundle.strip_width *= 2;
   }
   bundle.first_strip = bundle.targets.first / bundle.strip_width;
   bundle.strips = (bundle.targets.last - 1) / bundle.strip_width - bundle.first_strip + 1;
-  bundle.usual_tuft = static_cast<std::uint32_t>(std::min(tuft() + 1.5 * std::sqrt(tuft()) + 1, 128.0));
-  return tuft();
+  bundle.usual_subrow = static_cast<std::uint32_t>(std::min(subrow() + 1.5 * std::sqrt(subrow()) + 1, 128.0));
+  return subrow();
 }
 
 // Everything but the synapses.
-Bundle outline(const Projection& projection, double synapses, const Layout& layout, const Key& key,
+Bundle outline(const Projection& projection, double synapses, const SlotLayout& layout, const Key& key,
                const Weights& weights) {
   Bundle bundle{.source_module = projection.from.module,
                 .sources = extent(projection.from),
@@ -51,7 +51,7 @@ Bundle outline(const Projection& projection, double synapses, const Layout& layo
   const double degree = synapses / bundle.sources.size();
   const bool redrawn = projection.rule == Rule::kFixedOutdegree || projection.rule == Rule::kFixedTotal;
   const std::uint32_t widest = redrawn && bundle.delays() > 1 ? kWidestRedrawnStrip : kWidestStrip;
-  if (choose_strips(bundle, layout, degree, widest) < kLeastTuft && degree <= kMostQueuedDegree) {
+  if (choose_strips(bundle, layout, degree, widest) < kLeastSubrow && degree <= kMostQueuedDegree) {
     std::swap(bundle.rows_per_source, bundle.waits);
     choose_strips(bundle, layout, degree);
   }
@@ -71,7 +71,7 @@ void for_each_part(std::uint32_t count, double work, Parallel& parallel,
   });
 }
 
-std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const Layout& layout,
+std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const SlotLayout& layout,
                                   Parallel& parallel) {
   const Projection& projection = model.projections.at(index);
   std::vector<Bundle> bundles;

@@ -1,10 +1,11 @@
 // A projection's synapses, arranged for delivery.
 //
-// The targets are cut into *strips*, each a whole number of blocks. A *row* is a source with one delay, and a
-// *tuft* is a row's synapses in one strip. A table gives the size of every tuft, so any tuft can be produced
-// alone: by the thread that owns its targets, in the tick when it is due, while their sums are in cache.
+// The targets are cut into *strips*, each a whole number of bands. A *row* is a source with one delay, and a
+// *subrow* is a row's synapses in one strip. A table gives the size of every subrow, so any subrow can be
+// produced alone: by the thread that owns its targets, in the tick when it is due, while their sums are in
+// cache.
 //
-// Few synapses with many delays would leave most tufts empty. Such a bundle is *queued*: it has one row for
+// Few synapses with many delays would leave most subrows empty. Such a bundle is *queued*: it has one row for
 // each source, produced after the least delay, and each synapse then waits in a queue for the rest of its
 // own.
 #pragma once
@@ -13,9 +14,9 @@
 
 #include "base/parallel.h"
 #include "engine/buffer.h"
-#include "engine/layout.h"
 #include "engine/random.h"
-#include "engine/tuft_table.h"
+#include "engine/slot_layout.h"
+#include "engine/subrow_table.h"
 #include "engine/weights.h"
 
 namespace myelin::engine {
@@ -58,21 +59,21 @@ struct Bundle {
   // One of these two is 1, and the other is the number of delays.
   std::uint32_t rows_per_source = 1;
   std::uint32_t waits = 1;
-  std::uint32_t strip_blocks = 1;  // a power of two
+  std::uint32_t strip_bands = 1;  // a power of two
   std::uint32_t strip_width = 0;
   std::uint32_t first_strip = 0;  // of the module's, which start at slot 0
   std::uint32_t strips = 1;
-  std::uint32_t usual_tuft = 0;  // few are larger
+  std::uint32_t usual_subrow = 0;  // few are larger
   Weights weights;
   Key key;
-  TuftTable tufts;
+  SubrowTable subrows;
   StoredSynapses stored;
 
   bool is_stored() const { return !stored.first.empty(); }
   bool is_queued() const { return waits > 1; }
   std::uint32_t delays() const { return rows_per_source * waits; }
   std::uint32_t rows() const { return sources.size() * rows_per_source; }
-  std::uint32_t tufts_per_source() const { return rows_per_source * strips; }
+  std::uint32_t subrows_per_source() const { return rows_per_source * strips; }
   // The share of the targets in the fullest strip, or more.
   double strip_share() const { return std::min(1.0, 1.0 * strip_width / targets.size()); }
   NeuronRange slots_of_strip(std::uint32_t strip) const {
@@ -96,7 +97,7 @@ class StripFinder {
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,
                    const std::function<void(NeuronRange)>& body);
 
-std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const Layout& layout,
+std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const SlotLayout& layout,
                                   Parallel& parallel);
 
 }  // namespace myelin::engine

@@ -171,7 +171,7 @@ void set_initial_state(const Parameters& parameters, const CellGroup& group, Cel
 
 }  // namespace
 
-CellState::CellState(const ModuleSpec& module, const Layout& layout)
+CellState::CellState(const ModuleSpec& module, const SlotLayout& layout)
     : arrays_(std::ranges::any_of(module.populations, adapts, &Population::cell) ? 4 : 3),
       // A quarter of a page more keeps a slot's values in different sets of the cache.
       stride_(round_up(layout.slots(), 1024) + 256),

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "engine/buffer.h"
-#include "engine/layout.h"
+#include "engine/slot_layout.h"
 
 namespace myelin::engine {
 
@@ -18,7 +18,7 @@ inline constexpr int kAdaptiveSubsteps = 8;
 // Arrays by slot.
 class CellState {
  public:
-  CellState(const ModuleSpec& module, const Layout& layout);
+  CellState(const ModuleSpec& module, const SlotLayout& layout);
 
   // Above v_rest, except in Izhikevich cells.
   float* v() { return array(0); }

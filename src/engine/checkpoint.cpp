@@ -78,13 +78,13 @@ void ModuleEngine::load(ByteView state) {
 }
 
 Digest ModuleEngine::digest(Parallel& parallel) const {
-  // By block, so that each thread reads what it last wrote and the result does not depend on their number.
-  std::vector<Digest> parts(layout_.blocks());
+  // By band, so that each thread reads what it last wrote and the result does not depend on their number.
+  std::vector<Digest> parts(layout_.bands());
   for_each_task(parallel, [&](std::size_t task) {
-    const NeuronRange blocks = tasks_[task].delivery.blocks;
-    for (std::uint32_t block = blocks.first; block < blocks.last; ++block) {
+    const NeuronRange bands = tasks_[task].delivery.bands;
+    for (std::uint32_t band = bands.first; band < bands.last; ++band) {
       for (std::size_t array = 0; array < state_.arrays(); ++array) {
-        parts[block] = hash(bytes_at(state_, array, layout_.slots_of_blocks(block, block + 1)), parts[block]);
+        parts[band] = hash(bytes_at(state_, array, layout_.slots_of_bands(band, band + 1)), parts[band]);
       }
     }
   });

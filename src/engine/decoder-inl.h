@@ -24,11 +24,11 @@ struct DecodedGroup {
 template <bool kStored, Kind kKind>
 class Decoder {
  public:
-  HWY_INLINE Decoder(const Tufts& tufts, const Batch& batch)
-      : draw_(tufts.bundle.weights, tufts.shift),
+  HWY_INLINE Decoder(const Subrows& subrows, const Batch& batch)
+      : draw_(subrows.bundle.weights, subrows.shift),
         batch_(batch),
-        width_(tufts.bundle.slots_of_strip(tufts.strip).size()),
-        constant_(tufts.bundle.weights.largest << tufts.shift) {}
+        width_(subrows.bundle.slots_of_strip(subrows.strip).size()),
+        constant_(subrows.bundle.weights.largest << subrows.shift) {}
 
   HWY_INLINE void decode(std::size_t first, DecodedGroup& group) const {
 #pragma GCC unroll 16

@@ -11,7 +11,7 @@ constexpr std::size_t kRowsWorthSharing = 1024;  // fewer take less time than an
 constexpr std::size_t kRowsLikeARoute = 32;      // what it costs to begin on one
 
 // Whether the largest weight stays within its bits when it is counted in the channel's unit.
-bool fits(const Bundle& bundle, const Channel& channel) {
+bool fits(const Bundle& bundle, const InputChannel& channel) {
   return std::bit_width(bundle.weights.largest) + channel.shift_of(bundle) <= kSummedWeightBits;
 }
 
@@ -21,7 +21,7 @@ void clear(Window& window, NeuronRange slots, std::uint32_t origin) {
 
 }  // namespace
 
-Delivery::Delivery(const ModuleSpec& module, const Layout& layout) : layout_(layout) {
+Delivery::Delivery(const ModuleSpec& module, const SlotLayout& layout) : layout_(layout) {
   for (std::size_t index = 0; index < module.populations.size(); ++index) {
     const NeuronRange slots = layout.slots_of_population(index);
     if (is_empty(slots)) continue;
@@ -40,7 +40,7 @@ bool Delivery::has_lag(NeuronRange slots, Tick lag) const {
 }
 
 void Delivery::add(const Bundle& bundle, History& history, Tick reach) {
-  blocks_stand_alone_ &= bundle.strip_blocks == 1 && !bundle.is_queued();
+  bands_stand_alone_ &= bundle.strip_bands == 1 && !bundle.is_queued();
   for (const Tick lag : {0, 1}) {
     if (!has_lag(bundle.targets, lag)) continue;
     MYELIN_CHECK(bundle.min_delay + lag >= reach);
@@ -48,42 +48,42 @@ void Delivery::add(const Bundle& bundle, History& history, Tick reach) {
     channels_.push_back({lag,
                          bundle.weights.inhibitory,
                          bundle.weights.exponent,
-                         bundle.strip_blocks,
+                         bundle.strip_bands,
                          {Route(bundle, history, lag, routes_++)}});
   }
 }
 
 void Delivery::plan_channels() {
-  std::ranges::stable_sort(channels_, {}, [](const Channel& channel) {
+  std::ranges::stable_sort(channels_, {}, [](const InputChannel& channel) {
     return std::tuple(channel.lag, channel.inhibitory, channel.exponent);
   });
-  std::vector<Channel> merged;
-  for (Channel& single : channels_) {
-    Channel* last = merged.empty() ? nullptr : &merged.back();
+  std::vector<InputChannel> merged;
+  for (InputChannel& single : channels_) {
+    InputChannel* last = merged.empty() ? nullptr : &merged.back();
     if (last == nullptr || last->lag != single.lag || last->inhibitory != single.inhibitory ||
         !fits(single.routes.front().bundle(), *last)) {
       merged.push_back(std::move(single));
       continue;
     }
-    last->window_blocks = std::max(last->window_blocks, single.window_blocks);
+    last->window_bands = std::max(last->window_bands, single.window_bands);
     last->routes.push_back(single.routes.front());
   }
   channels_ = std::move(merged);
 }
 
-Delivery::Workspace Delivery::workspace(NeuronRange blocks) const {
-  Workspace workspace{blocks, {Buffer<std::uint32_t>(layout_.block_width())}};
+Delivery::Workspace Delivery::workspace(NeuronRange bands) const {
+  Workspace workspace{bands, {Buffer<std::uint32_t>(layout_.band_width())}};
   workspace.routes.resize(routes_);
-  for (const Channel& channel : channels_) {
+  for (const InputChannel& channel : channels_) {
     for (const Route& route : channel.routes) workspace.routes[route.index()].reset(route.bundle());
-    const std::size_t size = channel.window_blocks > 1 ? channel.window_blocks * layout_.block_width() : 0;
+    const std::size_t size = channel.window_bands > 1 ? channel.window_bands * layout_.band_width() : 0;
     workspace.others.push_back({Buffer<std::uint32_t>(size)});
   }
   return workspace;
 }
 
 void Delivery::begin_tick(Tick tick) {
-  for (Channel& channel : channels_) {
+  for (InputChannel& channel : channels_) {
     channel.busy.clear();
     for (Route& route : channel.routes) {
       if (route.advance_to(tick)) channel.busy.push_back(&route);
@@ -93,7 +93,7 @@ void Delivery::begin_tick(Tick tick) {
 
 void Delivery::locate_together(std::size_t tasks, Parallel& parallel) {
   const auto for_each_busy = [this](const auto& visit) {
-    for (const Channel& channel : channels_) std::ranges::for_each(channel.busy, visit);
+    for (const InputChannel& channel : channels_) std::ranges::for_each(channel.busy, visit);
   };
   std::size_t rows = 0;
   for_each_busy([&](const Route* route) { rows += route->rows_to_locate(); });
@@ -118,7 +118,7 @@ void Delivery::locate_together(std::size_t tasks, Parallel& parallel) {
 }
 
 void Delivery::restore(Tick tick, Workspace& workspace) {
-  for (Channel& channel : channels_) {
+  for (InputChannel& channel : channels_) {
     for (Route& route : channel.routes) {
       const Bundle& bundle = route.bundle();
       RouteWork& work = workspace.routes[route.index()];
@@ -136,25 +136,25 @@ void Delivery::restore(Tick tick, Workspace& workspace) {
 }
 
 NeuronRange Delivery::slots_of(const Workspace& workspace) const {
-  return layout_.slots_of_blocks(workspace.blocks.first, workspace.blocks.last);
+  return layout_.slots_of_bands(workspace.bands.first, workspace.bands.last);
 }
 
-std::uint32_t Delivery::origin_of(const Channel& channel, std::uint32_t block) const {
-  return (block & ~(channel.window_blocks - 1)) * layout_.block_width();
+std::uint32_t Delivery::origin_of(const InputChannel& channel, std::uint32_t band) const {
+  return (band & ~(channel.window_bands - 1)) * layout_.band_width();
 }
 
-// A strip is summed when the first of its blocks comes up. Threads that share a strip each sum all of it.
-std::uint64_t Delivery::sum_routes(const Channel& channel, std::uint32_t block, NeuronRange owned,
+// A strip is summed when the first of its bands comes up. Threads that share a strip each sum all of it.
+std::uint64_t Delivery::sum_routes(const InputChannel& channel, std::uint32_t band, NeuronRange owned,
                                    Workspace& workspace, Window& window, Upcoming& upcoming) const {
   std::uint64_t events = 0;
   for (const Route* route : channel.busy) {
     const Bundle& bundle = route->bundle();
-    if ((block & (bundle.strip_blocks - 1)) != 0 && block * layout_.block_width() != owned.first) continue;
-    const std::uint32_t strip = (block >> std::countr_zero(bundle.strip_blocks)) - bundle.first_strip;
+    if ((band & (bundle.strip_bands - 1)) != 0 && band * layout_.band_width() != owned.first) continue;
+    const std::uint32_t strip = (band >> std::countr_zero(bundle.strip_bands)) - bundle.first_strip;
     if (strip >= bundle.strips) continue;
     const NeuronRange slots = bundle.slots_of_strip(strip);
     if (!has_lag(overlap(slots, owned), channel.lag)) continue;
-    const StripSums sums{&window.sums[slots.first - origin_of(channel, block)], slots.first, window.carries,
+    const StripSums sums{&window.sums[slots.first - origin_of(channel, band)], slots.first, window.carries,
                          upcoming};
     const std::uint64_t delivered =
         workspace.routes[route->index()].sum(*route, strip, channel.shift_of(bundle), sums);
@@ -167,9 +167,9 @@ std::uint64_t Delivery::sum_routes(const Channel& channel, std::uint32_t block, 
   return events;
 }
 
-void Delivery::fold(const Channel& channel, std::uint32_t block, Window& window, CellState& state) const {
-  const std::uint32_t origin = origin_of(channel, block);
-  const NeuronRange touched = overlap(window.touched, layout_.slots_of_blocks(block, block + 1));
+void Delivery::fold(const InputChannel& channel, std::uint32_t band, Window& window, CellState& state) const {
+  const std::uint32_t origin = origin_of(channel, band);
+  const NeuronRange touched = overlap(window.touched, layout_.slots_of_bands(band, band + 1));
   const auto unit = std::bit_cast<float>((channel.exponent + 127) << 23);
   float* inputs = state.input(channel.inhibitory);
   for (const LagRun& run : runs_) {
@@ -186,21 +186,21 @@ void Delivery::fold(const Channel& channel, std::uint32_t block, Window& window,
   }
 }
 
-std::uint64_t Delivery::deliver(std::uint32_t block, Workspace& workspace, CellState& state) const {
-  const NeuronRange slots = layout_.slots_of_blocks(block, block + 1);
-  const NeuronRange owned = blocks_stand_alone_ ? slots : slots_of(workspace);
+std::uint64_t Delivery::deliver(std::uint32_t band, Workspace& workspace, CellState& state) const {
+  const NeuronRange slots = layout_.slots_of_bands(band, band + 1);
+  const NeuronRange owned = bands_stand_alone_ ? slots : slots_of(workspace);
   Upcoming upcoming(state.v() + slots.first, slots.size() * sizeof(float), state.arrays(),
                     (state.array(1) - state.array(0)) * sizeof(float));
   std::uint64_t events = 0;
   for (std::size_t index = 0; index < channels_.size(); ++index) {
-    const Channel& channel = channels_[index];
+    const InputChannel& channel = channels_[index];
     if (channel.busy.empty()) continue;
-    Window& window = channel.window_blocks == 1 ? workspace.shared : workspace.others[index];
-    events += sum_routes(channel, block, owned, workspace, window, upcoming);
-    fold(channel, block, window, state);
-    if (((block + 1) & (channel.window_blocks - 1)) != 0 && block + 1 != workspace.blocks.last) continue;
-    clear(window, overlap(window.touched, {0, owned.first}), origin_of(channel, block));
-    clear(window, overlap(window.touched, {owned.last, UINT32_MAX}), origin_of(channel, block));
+    Window& window = channel.window_bands == 1 ? workspace.shared : workspace.others[index];
+    events += sum_routes(channel, band, owned, workspace, window, upcoming);
+    fold(channel, band, window, state);
+    if (((band + 1) & (channel.window_bands - 1)) != 0 && band + 1 != workspace.bands.last) continue;
+    clear(window, overlap(window.touched, {0, owned.first}), origin_of(channel, band));
+    clear(window, overlap(window.touched, {owned.last, UINT32_MAX}), origin_of(channel, band));
     window.touched = {};
     window.carries.clear();
   }

@@ -1,4 +1,4 @@
-// Turns the spikes that are due into synaptic input, one block of targets at a time.
+// Turns the spikes that are due into synaptic input, one band of targets at a time.
 //
 // No input waits in a ring of per-neuron buffers. What is remembered is spikes, and a row is delivered in the
 // tick when it is due. So the sums are scratch space, the size of a strip, and stay in cache.
@@ -20,11 +20,11 @@ struct LagRun {
 };
 
 // Routes whose weights are summed together, as whole numbers of one unit.
-struct Channel {
+struct InputChannel {
   Tick lag = 0;
   bool inhibitory = false;
   int exponent = 0;
-  std::uint32_t window_blocks = 1;  // the widest strip of any route
+  std::uint32_t window_bands = 1;  // the widest strip of any route
   std::vector<Route> routes;
   std::vector<Route*> busy;  // in this tick
 
@@ -32,7 +32,7 @@ struct Channel {
   int shift_of(const Bundle& bundle) const { return bundle.weights.exponent - exponent; }
 };
 
-// Sums for an aligned run of blocks. All zero between uses.
+// Sums for an aligned run of bands. All zero between uses.
 struct Window {
   Buffer<std::uint32_t> sums;
   NeuronRange touched;
@@ -41,31 +41,31 @@ struct Window {
 
 class Delivery {
  public:
-  // What one thread needs to deliver to its blocks.
+  // What one thread needs to deliver to its bands.
   struct Workspace {
-    NeuronRange blocks;
-    Window shared;               // for the channels whose window is one block
+    NeuronRange bands;
+    Window shared;               // for the channels whose window is one band
     std::vector<Window> others;  // by channel
     std::vector<RouteWork> routes;
   };
 
-  Delivery(const ModuleSpec& module, const Layout& layout);
+  Delivery(const ModuleSpec& module, const SlotLayout& layout);
 
   // `history` gets the spikes of the bundle's source module `reach` ticks after they are fired.
   void add(const Bundle& bundle, History& history, Tick reach);
   // After the last bundle.
   void plan_channels();
-  const std::vector<Channel>& channels() const { return channels_; }
-  Workspace workspace(NeuronRange blocks) const;
+  const std::vector<InputChannel>& channels() const { return channels_; }
+  Workspace workspace(NeuronRange bands) const;
 
   // Finds the rows that are due.
   void begin_tick(Tick tick);
   // Every task needs what the tables say of all due rows. If those are many, the tasks look them up together.
   void locate_together(std::size_t tasks, Parallel& parallel);
-  // Whether any workspace can deliver to any block: no strip spans blocks, and nothing is queued.
-  bool blocks_stand_alone() const { return blocks_stand_alone_; }
-  // Otherwise for each of the workspace's blocks in order. Returns the number of synaptic events.
-  std::uint64_t deliver(std::uint32_t block, Workspace& workspace, CellState& state) const;
+  // Whether any workspace can deliver to any band: no strip spans bands, and nothing is queued.
+  bool bands_stand_alone() const { return bands_stand_alone_; }
+  // Otherwise for each of the workspace's bands in order. Returns the number of synaptic events.
+  std::uint64_t deliver(std::uint32_t band, Workspace& workspace, CellState& state) const;
 
   // Puts the routes as they were at the start of `tick`, once the histories are.
   void restore(Tick tick, Workspace& workspace);
@@ -73,16 +73,16 @@ class Delivery {
  private:
   bool has_lag(NeuronRange slots, Tick lag) const;
   NeuronRange slots_of(const Workspace& workspace) const;
-  std::uint64_t sum_routes(const Channel& channel, std::uint32_t block, NeuronRange owned,
+  std::uint64_t sum_routes(const InputChannel& channel, std::uint32_t band, NeuronRange owned,
                            Workspace& workspace, Window& window, Upcoming& upcoming) const;
-  void fold(const Channel& channel, std::uint32_t block, Window& window, CellState& state) const;
-  std::uint32_t origin_of(const Channel& channel, std::uint32_t block) const;
+  void fold(const InputChannel& channel, std::uint32_t band, Window& window, CellState& state) const;
+  std::uint32_t origin_of(const InputChannel& channel, std::uint32_t band) const;
 
-  const Layout& layout_;
+  const SlotLayout& layout_;
   std::vector<LagRun> runs_;
-  std::vector<Channel> channels_;
+  std::vector<InputChannel> channels_;
   std::size_t routes_ = 0;
-  bool blocks_stand_alone_ = true;
+  bool bands_stand_alone_ = true;
 };
 
 }  // namespace myelin::engine

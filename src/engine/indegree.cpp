@@ -11,7 +11,7 @@
 namespace myelin::engine {
 namespace {
 
-constexpr double kUsualBin = 65'536;  // synapses and tufts
+constexpr double kUsualBin = 65'536;  // synapses and subrows
 constexpr double kMostBins = 4096;    // their ends must stay in cache while they fill
 
 class Bins {
@@ -21,7 +21,7 @@ class Bins {
         bundle_(bundle),
         mean_degree_(1.0 * degree * bundle.targets.size() / bundle.sources.size()) {
     const double sources =
-        std::max(kUsualBin / (mean_degree_ + bundle.tufts_per_source()), bundle.sources.size() / kMostBins);
+        std::max(kUsualBin / (mean_degree_ + bundle.subrows_per_source()), bundle.sources.size() / kMostBins);
     bits_ = std::bit_width(static_cast<std::uint32_t>(sources));
     count_ = ((bundle.sources.size() - 1) >> bits_) + 1;
     starts_.resize(std::size_t{count_} * bundle.strips + 1);
@@ -53,7 +53,7 @@ class Bins {
   }
 
   void sort(NeuronRange bins, const Key& key) {
-    TuftSorter sorter(bundle_);
+    SubrowSorter sorter(bundle_);
     std::vector<std::uint32_t> places;
     std::vector<std::uint16_t> targets;
     for (std::uint32_t bin = bins.first; bin < bins.last; ++bin) {

@@ -9,7 +9,7 @@ constexpr std::size_t kRowsAtOnce = 256;
 }  // namespace
 
 std::size_t LocatedRows::words(const Bundle& bundle) const {
-  return (gathered_.size() - 1) / bundle.tufts.strips_in_word() + 1;
+  return (gathered_.size() - 1) / bundle.subrows.strips_in_word() + 1;
 }
 
 void LocatedRows::make_room(const Bundle& bundle, std::size_t rows, std::uint32_t strip) {
@@ -22,8 +22,8 @@ void LocatedRows::make_room(const Bundle& bundle, std::size_t rows, std::uint32_
 }
 
 void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> rows, NeuronRange part) {
-  const TuftTable::Words table = bundle.tufts.words_from(gathered_.first);
-  const std::uint32_t step = bundle.tufts.strips_in_word();
+  const SubrowTable::Words table = bundle.subrows.words_from(gathered_.first);
+  const std::uint32_t step = bundle.subrows.strips_in_word();
   const std::size_t words = this->words(bundle);
   for (std::size_t first = part.first; first < part.last; first += kRowsAtOnce) {
     const auto some = rows.subspan(first, std::min(kRowsAtOnce, part.last - first));
@@ -44,20 +44,20 @@ void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> ro
       [&](std::uint32_t row) { return bundle.stored.first[source_of(row) >> bundle.stored.run_bits]; });
 }
 
-LocatedTufts LocatedRows::tufts(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const {
-  const std::uint32_t step = bundle.tufts.strips_in_word();
+LocatedSubrows LocatedRows::subrows(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const {
+  const std::uint32_t step = bundle.subrows.strips_in_word();
   const std::size_t start = (strip - gathered_.first) / step * rows;
-  return {bundle.tufts.reader((strip - gathered_.first) % step), sizes_.data() + start,
+  return {bundle.subrows.reader((strip - gathered_.first) % step), sizes_.data() + start,
           bundle.is_stored() ? entries_.data() + start : nullptr, first_.data()};
 }
 
-LocatedTufts LocatedRows::locate(const Bundle& bundle, std::span<const std::uint32_t> rows,
-                                 std::uint32_t strip) {
+LocatedSubrows LocatedRows::locate(const Bundle& bundle, std::span<const std::uint32_t> rows,
+                                   std::uint32_t strip) {
   if (!has(strip)) {
     make_room(bundle, rows.size(), strip);
     gather(bundle, rows, {0, static_cast<std::uint32_t>(rows.size())});
   }
-  return tufts(bundle, rows.size(), strip);
+  return subrows(bundle, rows.size(), strip);
 }
 
 }  // namespace myelin::engine

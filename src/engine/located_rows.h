@@ -1,13 +1,13 @@
-// Looks up the tufts of the rows that are due.
+// Looks up the subrows of the rows that are due.
 #pragma once
 
 #include "engine/bundle.h"
 
 namespace myelin::engine {
 
-// Some rows' tufts in one strip, by the index of the row.
-struct LocatedTufts {
-  TuftTable::Reader reader;
+// Some rows' subrows in one strip, by the index of the row.
+struct LocatedSubrows {
+  SubrowTable::Reader reader;
   const std::uint64_t* sizes;
   // Only if synapses are stored.
   const std::uint64_t* entries;
@@ -22,14 +22,14 @@ class LocatedRows {
   void forget() { gathered_ = {}; }
 
   // Good until the next call.
-  LocatedTufts locate(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint32_t strip);
+  LocatedSubrows locate(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint32_t strip);
 
   // The steps of locate(), for threads that share the work. The first chooses some strips, `strip` among
   // them, and the second is safe to call for other parts of the rows at once.
   void make_room(const Bundle& bundle, std::size_t rows, std::uint32_t strip);
   void gather(const Bundle& bundle, std::span<const std::uint32_t> rows, NeuronRange part);
   bool has(std::uint32_t strip) const { return strip - gathered_.first < gathered_.size(); }
-  LocatedTufts tufts(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const;
+  LocatedSubrows subrows(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const;
 
  private:
   std::size_t words(const Bundle& bundle) const;

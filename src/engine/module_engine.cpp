@@ -19,7 +19,7 @@ std::unique_ptr<Engine> Engine::build(const Model& model, const Wiring& wiring, 
 namespace engine {
 namespace {
 
-std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const Layout& layout,
+std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const SlotLayout& layout,
                                     CellState& state) {
   std::vector<CellGroup> groups(model.modules[module].populations.size());
   for (std::uint32_t index = 0; index < groups.size(); ++index) {
@@ -73,21 +73,21 @@ void ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId mo
 }
 
 void ModuleEngine::divide(unsigned threads) {
-  blocks_.resize(layout_.blocks());
-  for (Block& block : blocks_) block.fired = Buffer<NeuronId>(layout_.block_width());
+  bands_.resize(layout_.bands());
+  for (Band& band : bands_) band.fired = Buffer<NeuronId>(layout_.band_width());
   for (const CellGroup& group : groups_) {
     for (std::uint32_t slot = group.slots.first; slot < group.slots.last;) {
-      const std::uint32_t block = slot / layout_.block_width();
-      const NeuronRange slots = overlap(group.slots, layout_.slots_of_blocks(block, block + 1));
-      blocks_[block].segments.push_back({&group, slots, stimuli_.select(slots)});
+      const std::uint32_t band = slot / layout_.band_width();
+      const NeuronRange slots = overlap(group.slots, layout_.slots_of_bands(band, band + 1));
+      bands_[band].segments.push_back({&group, slots, stimuli_.select(slots)});
       slot = slots.last;
     }
   }
   // No more tasks than it takes to make the longest as short as it can be.
-  const std::uint32_t longest = (layout_.blocks() - 1) / std::max(threads, 1U) + 1;
-  for (std::uint32_t first = 0; first < layout_.blocks(); first += longest) {
-    const NeuronRange blocks = {first, std::min(first + longest, layout_.blocks())};
-    tasks_.push_back({delivery_.workspace(blocks), Buffer<float>(layout_.block_width())});
+  const std::uint32_t longest = (layout_.bands() - 1) / std::max(threads, 1U) + 1;
+  for (std::uint32_t first = 0; first < layout_.bands(); first += longest) {
+    const NeuronRange bands = {first, std::min(first + longest, layout_.bands())};
+    tasks_.push_back({delivery_.workspace(bands), Buffer<float>(layout_.band_width())});
   }
 }
 
@@ -104,29 +104,29 @@ void ModuleEngine::take_in(const Intake& intake) {
 }
 
 void ModuleEngine::advance(std::uint32_t index, Task& task) {
-  Block& block = blocks_[index];
-  block.events = delivery_.deliver(index, task.delivery, state_);
-  NeuronId* fired = block.fired.data();
-  for (const auto& [group, slots, stimuli] : block.segments) {
+  Band& band = bands_[index];
+  band.events = delivery_.deliver(index, task.delivery, state_);
+  NeuronId* fired = band.fired.data();
+  for (const auto& [group, slots, stimuli] : band.segments) {
     const Tick taken_in = tick_ - lag_of(group->cell);
     if (taken_in >= first_tick_) stimuli_.add_noise(stimuli, taken_in, slots, state_);
     const Column currents =
         stimuli_.currents(stimuli, tick_, slots, group->terms[Term::kOffset], task.currents.data());
     fired = advance_cells(*group, slots, currents, state_, fired);
   }
-  block.fired_count = fired - block.fired.data();
+  band.fired_count = fired - band.fired.data();
 }
 
-// A core can be half as fast as the next, or start late. So a task that is done takes over others' blocks.
+// A core can be half as fast as the next, or start late. So a task that is done takes over others' bands.
 void ModuleEngine::run(std::size_t task) {
   const FloatMode mode;
-  const std::size_t helped = delivery_.blocks_stand_alone() ? tasks_.size() : 1;
+  const std::size_t helped = delivery_.bands_stand_alone() ? tasks_.size() : 1;
   for (std::size_t step = 0; step < helped; ++step) {
     Task& owner = tasks_[(task + step) % tasks_.size()];
-    const std::atomic_ref next(owner.next_block);
-    while (next.load(std::memory_order_relaxed) < owner.delivery.blocks.last) {
-      const std::uint32_t block = next.fetch_add(1, std::memory_order_relaxed);
-      if (block < owner.delivery.blocks.last) advance(block, tasks_[task]);
+    const std::atomic_ref next(owner.next_band);
+    while (next.load(std::memory_order_relaxed) < owner.delivery.bands.last) {
+      const std::uint32_t band = next.fetch_add(1, std::memory_order_relaxed);
+      if (band < owner.delivery.bands.last) advance(band, tasks_[task]);
     }
   }
 }
@@ -139,8 +139,8 @@ void ModuleEngine::gather_spikes(std::vector<NeuronId>& fired) {
   const std::span<const NeuronId> of_sources = sources_.fire(tick_);
   std::vector<NeuronId>& of_cells = of_sources.empty() ? fired : cell_spikes_;
   of_cells.clear();
-  for (const Block& block : blocks_) {
-    of_cells.insert(of_cells.end(), block.fired.data(), block.fired.data() + block.fired_count);
+  for (const Band& band : bands_) {
+    of_cells.insert(of_cells.end(), band.fired.data(), band.fired.data() + band.fired_count);
   }
   if (of_sources.empty()) return;
   fired.resize(of_cells.size() + of_sources.size());
@@ -152,11 +152,11 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
   take_in(intake);
   delivery_.begin_tick(tick_);
   delivery_.locate_together(tasks_.size(), parallel);
-  for (Task& task : tasks_) task.next_block = task.delivery.blocks.first;
+  for (Task& task : tasks_) task.next_band = task.delivery.bands.first;
   for_each_task(parallel, [this](std::size_t task) { run(task); });
   gather_spikes(output.fired);
   output.synaptic_events = 0;
-  for (const Block& block : blocks_) output.synaptic_events += block.events;
+  for (const Band& band : bands_) output.synaptic_events += band.events;
   histories_.back().put(tick_, output.fired);
   readout_.read(state_, output);
   ++tick_;

@@ -23,36 +23,36 @@ class ModuleEngine final : public Engine {
   Digest digest(Parallel& parallel) const override;
 
  private:
-  // The slots of one population in one block.
+  // The slots of one population in one band.
   struct Segment {
     const CellGroup* group;
     NeuronRange slots;
     Stimuli::Selection stimuli;
   };
-  struct alignas(64) Block {
+  struct alignas(64) Band {
     std::vector<Segment> segments;
     Buffer<NeuronId> fired;
     std::size_t fired_count = 0;
     std::uint64_t events = 0;
   };
-  // A thread's share of a step: a run of blocks, from their input to their spikes.
+  // A thread's share of a step: a run of bands, from their input to their spikes.
   struct Task {
     Delivery::Workspace delivery;
     Buffer<float> currents;
-    alignas(64) std::uint32_t next_block = 0;  // taken atomically
+    alignas(64) std::uint32_t next_band = 0;  // taken atomically
   };
 
   void connect(const Model& model, const Wiring& wiring, ModuleId module, Parallel& parallel);
   void divide(unsigned threads);
   void take_in(const Intake& intake);
   void run(std::size_t task);
-  void advance(std::uint32_t block, Task& task);
+  void advance(std::uint32_t band, Task& task);
   void gather_spikes(std::vector<NeuronId>& fired);
   void for_each_task(Parallel& parallel, const std::function<void(std::size_t)>& body) const;
 
   Tick tick_;
   Tick first_tick_;
-  Layout layout_;
+  SlotLayout layout_;
   CellState state_;
   std::vector<CellGroup> groups_;  // by population
   Sources sources_;
@@ -62,7 +62,7 @@ class ModuleEngine final : public Engine {
   std::vector<History> histories_;  // of each link, and last of the module itself
   std::deque<Bundle> bundles_;
   Delivery delivery_;
-  std::vector<Block> blocks_;
+  std::vector<Band> bands_;
   std::vector<Task> tasks_;
   std::vector<NeuronId> cell_spikes_;
 };

@@ -7,7 +7,7 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/generator-inl.h"
-#include "engine/layout.h"
+#include "engine/slot_layout.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {

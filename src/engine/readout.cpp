@@ -5,7 +5,7 @@
 
 namespace myelin::engine {
 
-Readout::Readout(const Model& model, const ModuleWiring& wiring, const Layout& layout,
+Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayout& layout,
                  const std::vector<CellGroup>& groups)
     : rates_(wiring.actuator_values) {
   for (const std::uint32_t index : wiring.actuators) {

@@ -9,7 +9,7 @@ namespace myelin::engine {
 class Readout {
  public:
   // `groups` holds one for each population, unused for spike sources.
-  Readout(const Model& model, const ModuleWiring& wiring, const Layout& layout,
+  Readout(const Model& model, const ModuleWiring& wiring, const SlotLayout& layout,
           const std::vector<CellGroup>& groups);
 
   // Takes the spikes from `output`, and fills in its actuators and probes.

@@ -14,7 +14,7 @@ const NeuronId* first_from(const std::vector<NeuronId>& spikes, NeuronId neuron)
 }
 
 std::uint32_t rows_worth_keeping(const Bundle& bundle) {
-  const std::uint32_t rows = bundle.tufts.strips_in_word() / bundle.strips;
+  const std::uint32_t rows = bundle.subrows.strips_in_word() / bundle.strips;
   return !bundle.is_stored() && rows >= 2 && bundle.rows_per_source >= 2 * rows ? rows : 0;
 }
 
@@ -50,7 +50,7 @@ bool Route::advance_to(Tick tick) {
 }
 
 void Route::advance_sizes(std::size_t finished) {
-  const TuftTable::Words table = bundle_->tufts.words_from(0);
+  const SubrowTable::Words table = bundle_->subrows.words_from(0);
   const std::size_t row_bits = 8 * table.row_bytes;
   const std::uint32_t rows = bundle_->rows_per_source;
   if (sizes_.size() < due_.size()) sizes_.resize(due_.size());
@@ -59,7 +59,7 @@ void Route::advance_sizes(std::size_t finished) {
   for (std::uint32_t age = rows; age-- > 0;) {
     const std::span<const std::uint32_t> arrived(due, arrivals_[(tick_ + rows - age) % rows]);
     if (age % rows_in_word_ == 0) {
-      table.prefetch(arrived, bundle_->tufts.strips_in_word());
+      table.prefetch(arrived, bundle_->subrows.strips_in_word());
       std::ranges::transform(arrived, sizes, [table](std::uint32_t row) { return table.sizes(row, 0); });
     } else {
       std::transform(sizes + finished, sizes + finished + arrived.size(), sizes,
@@ -78,10 +78,10 @@ void Route::locate(NeuronRange part) {
   if (!is_empty(part)) shared_.gather(*bundle_, due_, part);
 }
 
-std::optional<LocatedTufts> Route::kept_tufts(std::uint32_t strip) const {
-  if (shared_.has(strip)) return shared_.tufts(*bundle_, due_.size(), strip);
+std::optional<LocatedSubrows> Route::kept_subrows(std::uint32_t strip) const {
+  if (shared_.has(strip)) return shared_.subrows(*bundle_, due_.size(), strip);
   if (rows_in_word_ == 0) return std::nullopt;
-  return LocatedTufts{bundle_->tufts.reader(strip), sizes_.data()};
+  return LocatedSubrows{bundle_->subrows.reader(strip), sizes_.data()};
 }
 
 void Route::reset() {
@@ -95,25 +95,25 @@ void RouteWork::reset(const Bundle& bundle) {
   queues_.assign(bundle.is_queued() ? bundle.strips * bundle.waits : 0, {});
 }
 
-Tufts RouteWork::due_tufts(const Route& route, std::uint32_t strip, int shift) {
+Subrows RouteWork::due_subrows(const Route& route, std::uint32_t strip, int shift) {
   if (std::exchange(tick_, route.tick()) != route.tick()) located_.forget();
-  const std::optional<LocatedTufts> kept = route.kept_tufts(strip);
+  const std::optional<LocatedSubrows> kept = route.kept_subrows(strip);
   return {route.bundle(), strip, route.due(),
           kept ? *kept : located_.locate(route.bundle(), route.due(), strip), shift};
 }
 
 // Returns the queue whose turn it is.
-std::vector<Event>& RouteWork::advance_queues(const Tufts& tufts) {
-  std::vector<Event>* ring = &queues_[tufts.strip * tufts.bundle.waits];
-  const std::uint32_t now = tick_ % tufts.bundle.waits;
-  queue_tufts(tufts, ring, now);
+std::vector<Event>& RouteWork::advance_queues(const Subrows& subrows) {
+  std::vector<Event>* ring = &queues_[subrows.strip * subrows.bundle.waits];
+  const std::uint32_t now = tick_ % subrows.bundle.waits;
+  queue_subrows(subrows, ring, now);
   return ring[now];
 }
 
 std::uint64_t RouteWork::sum(const Route& route, std::uint32_t strip, int shift, const StripSums& to) {
-  const Tufts tufts = due_tufts(route, strip, shift);
-  if (!route.bundle().is_queued()) return sum_tufts(tufts, to);
-  std::vector<Event>& queue = advance_queues(tufts);
+  const Subrows subrows = due_subrows(route, strip, shift);
+  if (!route.bundle().is_queued()) return sum_subrows(subrows, to);
+  std::vector<Event>& queue = advance_queues(subrows);
   sum_events(queue, to);
   const std::size_t events = queue.size();
   queue.clear();
@@ -121,7 +121,7 @@ std::uint64_t RouteWork::sum(const Route& route, std::uint32_t strip, int shift,
 }
 
 void RouteWork::skip(const Route& route, std::uint32_t strip, int shift) {
-  if (route.bundle().is_queued()) advance_queues(due_tufts(route, strip, shift)).clear();
+  if (route.bundle().is_queued()) advance_queues(due_subrows(route, strip, shift)).clear();
 }
 
 }  // namespace myelin::engine

@@ -31,7 +31,7 @@ class Route {
   void share_locating();
   void locate(NeuronRange part);
   // What the table says of the due rows, if that was shared or is kept from tick to tick.
-  std::optional<LocatedTufts> kept_tufts(std::uint32_t strip) const;
+  std::optional<LocatedSubrows> kept_subrows(std::uint32_t strip) const;
 
  private:
   void advance_sizes(std::size_t finished);
@@ -61,8 +61,8 @@ class RouteWork {
   void skip(const Route& route, std::uint32_t strip, int shift);
 
  private:
-  Tufts due_tufts(const Route& route, std::uint32_t strip, int shift);
-  std::vector<Event>& advance_queues(const Tufts& tufts);
+  Subrows due_subrows(const Route& route, std::uint32_t strip, int shift);
+  std::vector<Event>& advance_queues(const Subrows& subrows);
 
   Tick tick_ = -1;
   LocatedRows located_;

@@ -12,18 +12,18 @@
 namespace myelin::engine {
 namespace {
 
-// Deals each source's synapses out among its tufts, each tuft as likely as its share of targets and delays.
-// Within a tuft the targets are redrawn uniformly at delivery. Together that is exactly an independent,
-// uniform choice of target and delay for every synapse.
+// Deals each source's synapses out among its subrows, each subrow as likely as its share of targets and
+// delays. Within a subrow the targets are redrawn uniformly at delivery. Together that is exactly an
+// independent, uniform choice of target and delay for every synapse.
 void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double work, Bundle& bundle,
               Parallel& parallel) {
   const double degree = std::ranges::max(degrees);
   const double mean = degree / bundle.rows_per_source * bundle.strip_share();
-  // The table checks that no tuft is larger.
+  // The table checks that no subrow is larger.
   const auto largest = static_cast<std::uint32_t>(std::min(sure_bound(mean), degree));
-  bundle.tufts = TuftTable(bundle.rows(), bundle.strips, largest);
+  bundle.subrows = SubrowTable(bundle.rows(), bundle.strips, largest);
   for_each_part(degrees.size(), work, parallel, [&](NeuronRange part) {
-    std::vector<std::uint32_t> sizes(bundle.tufts_per_source());
+    std::vector<std::uint32_t> sizes(bundle.subrows_per_source());
     const auto count = [first = sizes.data(), strip_of = StripFinder(bundle), rows = bundle.rows_per_source,
                         strips = bundle.strips, targets = bundle.targets.size()](std::uint32_t word) {
       const std::uint32_t row = choose(word, rows);
@@ -33,7 +33,7 @@ void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double 
     for (std::uint32_t source = part.first; source < part.last; before += degrees[source++]) {
       std::ranges::fill(sizes, sizes.size() == 1 ? degrees[source] : 0);
       if (sizes.size() > 1) for_each_word(key, source, degrees[source], count);
-      bundle.tufts.set_sizes(source * sizes.size(), before, sizes);
+      bundle.subrows.set_sizes(source * sizes.size(), before, sizes);
     }
   });
 }

@@ -28,7 +28,7 @@ std::vector<std::uint32_t> reaching(const std::vector<Input>& inputs, NeuronRang
 
 }  // namespace
 
-Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const Layout& layout) {
+Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout) {
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const Stimulus& stimulus = model.stimuli[index];
     if (stimulus.to.module != module) continue;

@@ -17,7 +17,7 @@ class Stimuli {
     std::vector<std::uint32_t> sensors;
   };
 
-  Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const Layout& layout);
+  Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout);
 
   Selection select(NeuronRange slots) const;
 
@@ -29,7 +29,7 @@ class Stimuli {
 
   // Adds the Poisson input that is taken in during `tick`.
   void add_noise(const Selection& selection, Tick tick, NeuronRange slots, CellState& state) const;
-  // The whole current into each slot. `scratch` has room for a block.
+  // The whole current into each slot. `scratch` has room for a band.
   Column currents(const Selection& selection, Tick tick, NeuronRange slots, const Column& offsets,
                   float* scratch) const;
 

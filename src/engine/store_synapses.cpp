@@ -15,7 +15,7 @@ constexpr std::uint64_t kLeastCompactList = 65'536;
 // `size` is not negative. Adding a half first would round twice.
 std::uint32_t nearest(float size) { return (static_cast<std::uint32_t>(2 * size) + 1) / 2; }
 
-void store_source(std::uint32_t source, std::uint64_t before, NewSynapses& synapses, TuftSorter& sorter,
+void store_source(std::uint32_t source, std::uint64_t before, NewSynapses& synapses, SubrowSorter& sorter,
                   Bundle& bundle) {
   const StripFinder strip_of(bundle);
   const std::uint32_t strips = bundle.strips;
@@ -46,10 +46,10 @@ void store_source(std::uint32_t source, std::uint64_t before, NewSynapses& synap
 
 void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_degree) {
   MYELIN_CHECK(largest_degree <= UINT32_MAX);
-  bundle.tufts = TuftTable(bundle.rows(), bundle.strips, largest_degree);
+  bundle.subrows = SubrowTable(bundle.rows(), bundle.strips, largest_degree);
   StoredSynapses& stored = bundle.stored;
   stored.run_bits =
-      std::bit_width(bundle.tufts.reader(0).mask / std::max<std::uint64_t>(largest_degree, 1)) - 1;
+      std::bit_width(bundle.subrows.reader(0).mask / std::max<std::uint64_t>(largest_degree, 1)) - 1;
   stored.first.resize(((bundle.sources.size() - 1) >> stored.run_bits) + 1);
   stored.target = Buffer<std::uint16_t>(synapses);
   if (bundle.weights.kind != Weights::Kind::kListed) return;
@@ -60,19 +60,19 @@ void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_deg
   if (!stored.compact) stored.wait = Buffer<std::uint8_t>(synapses);
 }
 
-void TuftSorter::sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> tufts) {
-  const std::size_t per_source = bundle_.tufts_per_source();
+void SubrowSorter::sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> subrows) {
+  const std::size_t per_source = bundle_.subrows_per_source();
   counters_.assign(sources.size() * per_source, 0);
   const std::span counters(counters_);
-  for (const std::uint32_t tuft : tufts) ++counters[tuft];
-  bundle_.tufts.set_sizes(sources.first * per_source, before, counters);
+  for (const std::uint32_t subrow : subrows) ++counters[subrow];
+  bundle_.subrows.set_sizes(sources.first * per_source, before, counters);
   std::exclusive_scan(counters.begin(), counters.end(), counters.begin(), 0U);
 
   StoredSynapses& stored = bundle_.stored;
   const std::uint32_t run = 1U << stored.run_bits;
   for (Tick source = round_up(sources.first, run); source < sources.last; source += run)
     stored.first[source / run] = before + counters[(source - sources.first) * per_source];
-  for (std::uint32_t& tuft : tufts) tuft = counters[tuft]++;
+  for (std::uint32_t& subrow : subrows) subrow = counters[subrow]++;
 }
 
 std::uint32_t listed_word(const StoredSynapses& stored, float weight, std::uint32_t wait) {
@@ -86,7 +86,7 @@ void store_by_source(Bundle& bundle, double work, Parallel& parallel,
                      const std::function<std::uint32_t(std::uint32_t)>& degree_of,
                      const std::function<void(std::uint32_t, NewSynapses&)>& write) {
   const std::uint32_t sources = bundle.sources.size();
-  work += 1.0 * sources * bundle.tufts_per_source();
+  work += 1.0 * sources * bundle.subrows_per_source();
   std::vector<std::uint64_t> before(sources + 1);
   for_each_part(sources, work, parallel, [&](NeuronRange part) {
     for (std::uint32_t source = part.first; source < part.last; ++source)
@@ -97,7 +97,7 @@ void store_by_source(Bundle& bundle, double work, Parallel& parallel,
   make_room(bundle, before.back(), largest_degree);
 
   for_each_part(sources, work, parallel, [&](NeuronRange part) {
-    TuftSorter sorter(bundle);
+    SubrowSorter sorter(bundle);
     NewSynapses synapses;
     for (std::uint32_t source = part.first; source < part.last; ++source) {
       const std::size_t degree = before[source + 1] - before[source];

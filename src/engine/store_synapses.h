@@ -1,4 +1,4 @@
-// Sorts synapses into a bundle's tufts, a few sources at a time, so that the work stays in cache.
+// Sorts synapses into a bundle's subrows, a few sources at a time, so that the work stays in cache.
 #pragma once
 
 #include "engine/bundle.h"
@@ -9,13 +9,13 @@ namespace myelin::engine {
 void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_degree);
 
 // Fills in the table. Each thread needs its own.
-class TuftSorter {
+class SubrowSorter {
  public:
-  explicit TuftSorter(Bundle& bundle) : bundle_(bundle) {}
+  explicit SubrowSorter(Bundle& bundle) : bundle_(bundle) {}
 
-  // Takes the tuft of each synapse of these sources, counting from the first source's first, and replaces it
-  // with the synapse's place, counting from `before`.
-  void sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> tufts);
+  // Takes the subrow of each synapse of these sources, counting from the first source's first, and replaces
+  // it with the synapse's place, counting from `before`.
+  void sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> subrows);
 
  private:
   Bundle& bundle_;

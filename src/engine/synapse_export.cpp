@@ -19,15 +19,15 @@ void append_synapses(const Bundle& bundle, NeuronId source, std::vector<Event>* 
   const FloatMode mode;
   LocatedRows located;
   const float unit = std::ldexp(bundle.weights.inhibitory ? -1.0F : 1.0F, bundle.weights.exponent);
-  for (std::uint32_t tuft = 0; tuft < bundle.tufts_per_source(); ++tuft) {
-    const std::uint32_t strip = tuft % bundle.strips;
-    const std::uint32_t row = source * bundle.rows_per_source + tuft / bundle.strips;
-    if (bundle.tufts.size(row, strip) == 0) continue;
+  for (std::uint32_t subrow = 0; subrow < bundle.subrows_per_source(); ++subrow) {
+    const std::uint32_t strip = subrow % bundle.strips;
+    const std::uint32_t row = source * bundle.rows_per_source + subrow / bundle.strips;
+    if (bundle.subrows.size(row, strip) == 0) continue;
     located.forget();
-    queue_tufts({bundle, strip, {&row, 1}, located.locate(bundle, {&row, 1}, strip)}, queues, 0);
+    queue_subrows({bundle, strip, {&row, 1}, located.locate(bundle, {&row, 1}, strip)}, queues, 0);
     const NeuronId first = bundle.slots_of_strip(strip).first - bundle.targets.first;
     for (std::uint32_t wait = 0; wait < bundle.waits; ++wait) {
-      const auto delay = static_cast<std::uint8_t>(bundle.min_delay + tuft / bundle.strips + wait);
+      const auto delay = static_cast<std::uint8_t>(bundle.min_delay + subrow / bundle.strips + wait);
       for (const auto [target, weight] : queues[wait]) {
         synapses.push_back(
             {source, first + target, weight == 0 ? 0 : static_cast<float>(weight) * unit, delay});
@@ -46,7 +46,7 @@ void for_each_synapse(const Model& model, std::uint32_t projection,
   const std::vector<Bundle> bundles = [&] {
     const FloatMode mode;
     Serial serial;
-    return build_bundles(model, projection, Layout(model.modules[spec.to.module]), serial);
+    return build_bundles(model, projection, SlotLayout(model.modules[spec.to.module]), serial);
   }();
   std::vector<std::vector<Event>> queues(kMaxDelay);
   std::vector<Synapse> synapses;

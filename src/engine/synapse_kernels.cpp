@@ -45,9 +45,10 @@ class Adder {
 
 // Decoding keeps the vector units busy and adding the others, so one loop does both, on different synapses.
 template <bool kStored, Kind kKind>
-HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t size, const StripSums& to) {
+HWY_NOINLINE void sum_batch(const Subrows& subrows, const Batch& batch, std::size_t size,
+                            const StripSums& to) {
   const std::span<const char> upcoming = to.upcoming.take(size / kGroup * kCacheLine);
-  Decoder<kStored, kKind> decoder(tufts, batch);
+  Decoder<kStored, kKind> decoder(subrows, batch);
   Adder::Carried carried;
   Adder add(to, carried);
   constexpr std::size_t kFinished = 64;  // how far ahead of the adds
@@ -75,10 +76,10 @@ HWY_NOINLINE void sum_batch(const Tufts& tufts, const Batch& batch, std::size_t 
 }
 
 template <bool kStored, Kind kKind>
-HWY_NOINLINE void queue_batch(const Tufts& tufts, const Batch& batch, std::size_t size,
+HWY_NOINLINE void queue_batch(const Subrows& subrows, const Batch& batch, std::size_t size,
                               std::vector<Event>* queues, std::uint32_t now) {
-  Decoder<kStored, kKind> decoder(tufts, batch);
-  const std::uint32_t waits = tufts.bundle.waits;
+  Decoder<kStored, kKind> decoder(subrows, batch);
+  const std::uint32_t waits = subrows.bundle.waits;
   DecodedGroup group;
   for (std::size_t first = 0; first < size; first += kGroup) {
     decoder.decode(first, group);
@@ -103,19 +104,20 @@ constexpr std::array kQueueBatch = {
     queue_batch<kStored, Kind::kBell>,      queue_batch<kStored, Kind::kNormal>,
     queue_batch<kStored, Kind::kLognormal>, queue_batch<true, Kind::kListed>};
 
-std::uint64_t sum(const Tufts& tufts, const StripSums& to) {
-  const bool stored = tufts.bundle.is_stored();
+std::uint64_t sum(const Subrows& subrows, const StripSums& to) {
+  const bool stored = subrows.bundle.is_stored();
   const auto kernel =
-      (stored ? kSumBatch<true> : kSumBatch<false>)[static_cast<std::size_t>(tufts.bundle.weights.kind)];
-  return for_each_batch(tufts, [&](const Batch& batch, std::size_t size) { kernel(tufts, batch, size, to); });
+      (stored ? kSumBatch<true> : kSumBatch<false>)[static_cast<std::size_t>(subrows.bundle.weights.kind)];
+  return for_each_batch(subrows,
+                        [&](const Batch& batch, std::size_t size) { kernel(subrows, batch, size, to); });
 }
 
-void queue(const Tufts& tufts, std::vector<Event>* queues, std::uint32_t now) {
-  const bool stored = tufts.bundle.is_stored();
-  const auto kernel =
-      (stored ? kQueueBatch<true> : kQueueBatch<false>)[static_cast<std::size_t>(tufts.bundle.weights.kind)];
-  for_each_batch(tufts,
-                 [&](const Batch& batch, std::size_t size) { kernel(tufts, batch, size, queues, now); });
+void queue(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now) {
+  const bool stored = subrows.bundle.is_stored();
+  const auto kernel = (stored ? kQueueBatch<true>
+                              : kQueueBatch<false>)[static_cast<std::size_t>(subrows.bundle.weights.kind)];
+  for_each_batch(subrows,
+                 [&](const Batch& batch, std::size_t size) { kernel(subrows, batch, size, queues, now); });
 }
 
 void sum_queued(std::span<const Event> events, const StripSums& to) {
@@ -149,12 +151,12 @@ HWY_EXPORT(queue);
 HWY_EXPORT(sum_queued);
 HWY_EXPORT(fold);
 
-std::uint64_t sum_tufts(const Tufts& tufts, const StripSums& to) {
-  return HWY_DYNAMIC_DISPATCH(sum)(tufts, to);
+std::uint64_t sum_subrows(const Subrows& subrows, const StripSums& to) {
+  return HWY_DYNAMIC_DISPATCH(sum)(subrows, to);
 }
 
-void queue_tufts(const Tufts& tufts, std::vector<Event>* queues, std::uint32_t now) {
-  HWY_DYNAMIC_DISPATCH(queue)(tufts, queues, now);
+void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now) {
+  HWY_DYNAMIC_DISPATCH(queue)(subrows, queues, now);
 }
 
 void sum_events(std::span<const Event> events, const StripSums& to) {

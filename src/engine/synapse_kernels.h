@@ -8,12 +8,12 @@ namespace myelin::engine {
 // An input sum keeps its low 31 bits. Each time that it passes them, its slot is noted in a list.
 inline constexpr float kCarry = 0x1p31F;
 
-// Some rows' tufts in one strip.
-struct Tufts {
+// Some rows' subrows in one strip.
+struct Subrows {
   const Bundle& bundle;
   std::uint32_t strip;
   std::span<const std::uint32_t> rows;
-  LocatedTufts located;
+  LocatedSubrows located;
   int shift = 0;  // from the bundle's unit to the one wanted
 };
 
@@ -57,10 +57,10 @@ struct Event {
 };
 
 // For a bundle that is not queued. Returns how many synapses there were.
-std::uint64_t sum_tufts(const Tufts& tufts, const StripSums& to);
+std::uint64_t sum_subrows(const Subrows& subrows, const StripSums& to);
 
 // Appends each synapse to the queue that comes its wait after `now`, in a ring of one for each wait.
-void queue_tufts(const Tufts& tufts, std::vector<Event>* queues, std::uint32_t now);
+void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now);
 
 void sum_events(std::span<const Event> events, const StripSums& to);
 

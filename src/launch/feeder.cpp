@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "client/connection.h"
 #include "client/log_reader.h"
-#include "launch/crew.h"
+#include "launch/local_processes.h"
 #include "launch/this_machine.h"
 
 namespace myelin {

@@ -38,7 +38,7 @@ Supervisor::Supervisor(RunFolder folder, Mode mode, Tick end)
       setup_(*folder_.setup()),
       mode_(mode),
       end_(end),
-      crew_(folder_),
+      processes_(folder_),
       connection_(folder_),
       line_(setup_, folder_.path() / run_file::kLog),
       began_(monotonic_now()),
@@ -66,7 +66,7 @@ bool Supervisor::run(std::function<void()> on_root) {
     line_.note("a repair is unfinished, so some ticks have only one copy; `myelin verify` lists them");
   }
   print_notes();
-  crew_.end(progress.over() ? kClientGrace : 0);
+  processes_.end(progress.over() ? kClientGrace : 0);
 
   const Tick ticks = progress.saved - setup_.options.first_tick;
   if (progress.phase == Phase::kFailed) {
@@ -89,7 +89,7 @@ void Supervisor::follow() {
   while (!interrupted()) {
     // A resumed run's clients would see the old run's end, and leave.
     const bool with_clients = mode_ == Mode::kFound || under_way_;
-    for (const std::string& news : crew_.tend(last_.progress.saved, with_clients)) {
+    for (const std::string& news : processes_.tend(last_.progress.saved, with_clients)) {
       line_.note(news);
     }
     look();
@@ -131,7 +131,7 @@ void Supervisor::look() {
 void Supervisor::check_start() {
   if (!last_.refusal.empty()) throw RunError(last_.refusal);
   const Nanos now = monotonic_now();
-  // Opening a large run takes as long as it takes, and the crew notices local nodes that cannot start.
+  // Opening a large run takes as long as it takes, and tending notices local nodes that cannot start.
   const bool starting = folder_.manifest().local && last_.members_reachable < kQuorum;
   if (last_.led || starting || last_.members_opened < last_.members_reachable) hopeful_ = now;
   if (now - hopeful_ < (last_.members_reachable < kQuorum ? kTimeToReach : kTimeToLead)) return;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/connection.h"
-#include "launch/crew.h"
+#include "launch/local_processes.h"
 #include "launch/progress_line.h"
 
 namespace myelin {
@@ -47,7 +47,7 @@ class Supervisor {
   const Setup& setup_;
   Mode mode_;
   Tick end_;
-  Crew crew_;
+  LocalProcesses processes_;
   Connection connection_;
   ProgressLine line_;
   Nanos began_;

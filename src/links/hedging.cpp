@@ -23,7 +23,9 @@ constexpr Nanos kProvenTime = 50 * kMillisecond;
 }  // namespace
 
 Hedging::Hedging(RunContext& context)
-    : context_(context), thrift_(thrift_for(*context.run)), suspicions_(context.run->nodes.size()) {}
+    : context_(context),
+      send_policy_(send_policy_for(*context.run)),
+      suspicions_(context.run->nodes.size()) {}
 
 bool Hedging::suspects_many() const {
   int peers = 0;
@@ -43,10 +45,11 @@ Nanos Hedging::patient_until(const Suspicion& suspicion, Tick tick, Nanos since)
     return std::min(silent_since + kUnpacedPatience, since + 2 * kUnpacedPatience);
 
   const Nanos overdue = context_.run_time() - context_.progress.start_of(tick);
-  if (thrift_.limits_hedging && overdue > kOverloaded && suspects_many()) return since + kOverloadedPatience;
+  if (send_policy_.limits_hedging && overdue > kOverloaded && suspects_many())
+    return since + kOverloadedPatience;
   // A slow sender is never silent for long, so a module with half its lead gone hardly waits.
   const Nanos half_lead_gone = context_.now - overdue - options.lead / 2;
-  return std::min(silent_since + kPatience, std::max(since + thrift_.late_patience, half_lead_gone));
+  return std::min(silent_since + kPatience, std::max(since + send_policy_.late_patience, half_lead_gone));
 }
 
 void Hedging::disconnected(NodeId node) { suspect(node, kProvenTime); }

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "links/thrift.h"
+#include "links/send_policy.h"
 
 namespace myelin {
 
@@ -36,7 +36,7 @@ class Hedging {
   void suspect(NodeId node, Nanos duration);
 
   RunContext& context_;
-  const Thrift& thrift_;
+  const SendPolicy& send_policy_;
   std::vector<Suspicion> suspicions_;  // by node
   bool risen_ = false;
 };

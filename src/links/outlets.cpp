@@ -17,7 +17,7 @@ constexpr Nanos kBacklogWait = kMillisecond;
 }  // namespace
 
 Outlets::Outlets(RunContext& context)
-    : context_(context), thrift_(thrift_for(*context.run)), sources_(context.run->feeds.size()) {}
+    : context_(context), send_policy_(send_policy_for(*context.run)), sources_(context.run->feeds.size()) {}
 
 void Outlets::offer(FeedId feed, const FeedSource* source) {
   sources_[feed] = source;
@@ -98,9 +98,9 @@ Nanos Outlets::send_time(Peer peer, Subscriber& subscriber, Tick paced_limit) {
     if (ticks < batch) continue;
     // Catching up must not take more messages a second than keeping time could, or it never ends.
     const bool rationed = paced && behind && feed.kind == Feed::Kind::kLink;
-    at = std::min(
-        at, rationed ? subscriber.sent_at + std::max<Tick>(batch / 2, 1) * thrift_.ration : context_.now);
-    if (rationed) gather_time = thrift_.gather_time;
+    at = std::min(at, rationed ? subscriber.sent_at + std::max<Tick>(batch / 2, 1) * send_policy_.ration
+                               : context_.now);
+    if (rationed) gather_time = send_policy_.gather_time;
   }
   if (at == kNever) return at;
   subscriber.due_since = std::min(subscriber.due_since, context_.now);

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "links/thrift.h"
+#include "links/send_policy.h"
 
 namespace myelin {
 
@@ -48,7 +48,7 @@ class Outlets {
   Frame cut(Subscription& subscription);
 
   RunContext& context_;
-  const Thrift& thrift_;
+  const SendPolicy& send_policy_;
   std::vector<const FeedSource*> sources_;
   std::map<Peer, Subscriber> peers_;
   std::int64_t placement_version_ = 0;

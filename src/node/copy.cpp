@@ -28,7 +28,7 @@ Copy::Copy(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets
       inlets_(inlets),
       outlets_(outlets),
       module_(module),
-      archivist_(context, module, tail().start()),
+      chunk_store_(context, module, tail().start()),
       shipper_(context),
       confirmed_{tail().start()},
       heard_(context.run->options.first_tick) {}
@@ -38,14 +38,14 @@ bool Copy::usable() const {
 }
 
 bool Copy::all_archived() const {
-  return archivist_.archived() + kChunkTicks > std::min(context_.progress.saved, confirmed_.tick);
+  return chunk_store_.archived() + kChunkTicks > std::min(context_.progress.saved, confirmed_.tick);
 }
 
 void Copy::hear(const msg::Source& source) {
   if (source.newest.tick > heard_) heard_at_ = context_.now;
   heard_ = std::max(heard_, source.newest.tick);
   // An old tail never reaches the newest, yet may have the only other copy of what it was compared for.
-  expect(source.witnessed);
+  expect(source.compared);
   expect(source.newest);
 }
 
@@ -94,25 +94,25 @@ void Copy::poll(Tick paced_limit) {
 }
 
 void Copy::keep_record() {
-  if (!all_archived() && archivist_.can_store()) {
+  if (!all_archived() && chunk_store_.can_store()) {
     std::vector<BlockPtr> blocks;
     for (Tick tick = 0; tick < kChunkTicks; tick += kBlockTicks)
-      blocks.push_back(tail().block_at(archivist_.archived() + tick));
-    archivist_.store([blocks = std::move(blocks)] {
+      blocks.push_back(tail().block_at(chunk_store_.archived() + tick));
+    chunk_store_.store([blocks = std::move(blocks)] {
       std::vector<Bytes> items;
       items.reserve(blocks.size());
       for (const BlockPtr& block : blocks) items.push_back(block->record);
       return items;
     });
   }
-  tail().prune(context_.progress.saved - kLongestReach, archivist_.archived());
-  if (archivist_.checked() == archivist_.archived() || !held()) return;
+  tail().prune(context_.progress.saved - kLongestReach, chunk_store_.archived());
+  if (chunk_store_.checked() == chunk_store_.archived() || !held()) return;
   // Old chunks come from the same twin over the same connection, and saving waits only for the tail.
   if (source_ != kNoNode && context_.running() && tail().end() + kLongestReach < context_.progress.saved)
     return;
   std::vector<NodeId> holders;
   for (const Holder& holder : context_.placement.holders[module_]) holders.push_back(holder.node);
-  archivist_.poll(holders);
+  chunk_store_.poll(holders);
 }
 
 void Copy::receive(NodeId from, const msg::Fetch& fetch) {
@@ -163,7 +163,7 @@ void Copy::receive(NodeId from, const msg::Shipment& shipment) {
     // The old tail may hold the only other copy of a chunk.
     if (heard_ < std::min(start, tail().end()) || !all_archived()) return;
     log_.put(module_, Tail(start, shipment.checkpoints.front()));
-    archivist_.restart_at(start);
+    chunk_store_.restart_at(start);
     confirmed_ = {start};
     wrong_ = false;
     if (runner_) runner_->start_over();
@@ -198,8 +198,8 @@ msg::CopyReport Copy::report() const {
        .waiting_for = runner_ ? runner_->waiting_for() : kNoFeed,
        .base = tail().base(),
        .durable = log_.durable(module_),
-       .gap_from = archivist_.checked(),
-       .gap_to = archivist_.archived(),
+       .gap_from = chunk_store_.checked(),
+       .gap_to = chunk_store_.archived(),
        .held = tail().end()}};
   const std::size_t when_paced = context_.now > heard_at_ + kStall ? kStalledSummaries : kPacedSummaries;
   const std::size_t most = context_.run->options.paced ? when_paced : kUnpacedSummaries;

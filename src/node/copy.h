@@ -2,7 +2,7 @@
 
 #include "node/runner.h"
 #include "node/shipper.h"
-#include "store/archivist.h"
+#include "store/chunk_store.h"
 
 namespace myelin {
 
@@ -14,7 +14,7 @@ class Copy {
 
   void receive(NodeId from, const msg::Fetch& fetch);
   void receive(NodeId from, const msg::Shipment& shipment);
-  void receive(NodeId from, msg::Items& items) { archivist_.receive(from, items); }
+  void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
   void fetch_from(NodeId source);
   // Takes the digests only.
   void hear(const msg::Source& source);
@@ -24,9 +24,9 @@ class Copy {
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const { return !held() && tail().end() < context_.progress.saved && all_archived(); }
   bool settled() const {
-    return all_archived() && (!held() || (archivist_.idle() && !behind() && checked()));
+    return all_archived() && (!held() || (chunk_store_.idle() && !behind() && checked()));
   }
-  const std::string& error() const { return archivist_.error(); }
+  const std::string& error() const { return chunk_store_.error(); }
   msg::CopyReport report() const;
 
   // The saved mark says only that two copies agreed, and this may be a third. So it serves and archives no
@@ -34,7 +34,7 @@ class Copy {
   const SavedDigest& confirmed() const { return confirmed_; }
   // Items from that tick on, if they are still in memory. None if they are not confirmed.
   std::optional<std::vector<Bytes>> recent_items(Tick from) const;
-  void doubt(Tick position) { archivist_.doubt(position); }
+  void doubt(Tick position) { chunk_store_.doubt(position); }
 
  private:
   Tail& tail() const { return log_.tail(module_); }
@@ -56,7 +56,7 @@ class Copy {
   Inlets& inlets_;
   Outlets& outlets_;
   const ModuleId module_;
-  Archivist archivist_;
+  ChunkStore chunk_store_;
   Shipper shipper_;
   std::optional<Runner> runner_;
 

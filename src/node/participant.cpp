@@ -16,7 +16,7 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
       outlets_(context_),
       member_(context_, outlets_, founding),
       server_(context_, member_, copies_),
-      liaison_(context_, founding),
+      reporter_(context_, founding),
       pacer_(context_) {
   const RunOptions& options = context_.run->options;
   host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
@@ -58,9 +58,9 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](const msg::Consensus& consensus) { member_.receive(from, consensus); },
                  [&](msg::Reports& reports) {
                    MYELIN_WELL_FORMED(reports.reports.front().usage.node == from);
-                   reports.to_relay ? liaison_.relay(from, reports) : member_.receive(from, reports);
+                   reports.to_relay ? reporter_.relay(from, reports) : member_.receive(from, reports);
                  },
-                 [&](const msg::Invite& /*invite*/) { liaison_.invited(from); },
+                 [&](const msg::Invite& /*invite*/) { reporter_.invited(from); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
                  [&](const msg::Shipment& shipment) { to_copy(shipment.module, shipment); },
                  [&](msg::Items& items) {
@@ -73,7 +73,7 @@ void Participant::from_node(NodeId from, Message& message) {
 }
 
 void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
-  const std::optional<msg::Notice> notice = liaison_.receive(from, bulletin);
+  const std::optional<msg::Notice> notice = reporter_.receive(from, bulletin);
   follow_placement();
   if (!notice) return;
   for (const msg::Source& source : notice->sources) {
@@ -95,7 +95,7 @@ void Participant::disconnected(Peer peer) {
 }
 
 void Participant::follow_placement() {
-  if (!liaison_.informed() || placement_version_ == context_.placement.version) return;
+  if (!reporter_.informed() || placement_version_ == context_.placement.version) return;
   placement_version_ = context_.placement.version;
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (context_.placement.find(module, context_.self) == nullptr || copies_.contains(module)) continue;
@@ -127,19 +127,19 @@ Nanos Participant::poll() {
 }
 
 void Participant::poll_parts() {
-  const bool report_due = liaison_.due(synced());
+  const bool report_due = reporter_.due(synced());
   member_.poll();
   hear_own_ledger();
   inlets_.receive(context_.self, outlets_.take_own());
   follow_placement();
   const Tick limit = pacer_.limit();
-  if (liaison_.informed()) poll_copies(limit);
+  if (reporter_.informed()) poll_copies(limit);
   outlets_.poll(limit);
   inlets_.poll();
   log_.poll();
   server_.poll();
   if (report_due) report();
-  if (progress().over() && liaison_.informed()) store_outcome();
+  if (progress().over() && reporter_.informed()) store_outcome();
 }
 
 void Participant::poll_copies(Tick limit) {
@@ -171,7 +171,7 @@ void Participant::report() {
     if (!copy.error().empty()) report.trouble = copy.error();
   }
   member_.describe(report);
-  liaison_.send(std::move(report));
+  reporter_.send(std::move(report));
 }
 
 Participant::OutcomeVersion Participant::outcome_version() const {
@@ -209,7 +209,7 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.progress.saved = context_.logged_saved;
   if (context_.placement.version > request.placement_version) status.placement = context_.placement;
   status.members = context_.members;
-  status.leader = liaison_.leader();
+  status.leader = reporter_.leader();
   member_.describe(request, status);
 }
 

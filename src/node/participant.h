@@ -1,8 +1,8 @@
 #pragma once
 
-#include "node/liaison.h"
 #include "node/pacer.h"
 #include "node/record_server.h"
+#include "node/reporter.h"
 
 namespace myelin {
 
@@ -45,10 +45,10 @@ class Participant {
   ModuleLog log_;
   Inlets inlets_;
   Outlets outlets_;
-  Member member_;
+  InputLogMember member_;
   std::map<ModuleId, Copy> copies_;
   RecordServer server_;
-  Liaison liaison_;
+  Reporter reporter_;
   Pacer pacer_;
 
   std::int64_t placement_version_ = -1;

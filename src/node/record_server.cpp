@@ -18,7 +18,7 @@ constexpr Nanos kRestForEachByte = 2;
 
 }  // namespace
 
-RecordServer::RecordServer(RunContext& context, Member& member, std::map<ModuleId, Copy>& copies)
+RecordServer::RecordServer(RunContext& context, InputLogMember& member, std::map<ModuleId, Copy>& copies)
     : context_(context), member_(member), copies_(copies) {}
 
 msg::Items RecordServer::empty_answer(const msg::Read& read) const {

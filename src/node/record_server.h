@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "control/member.h"
+#include "control/input_log_member.h"
 #include "node/copy.h"
 
 namespace myelin {
@@ -12,7 +12,7 @@ namespace myelin {
 // asked for, so a slow reader costs nothing.
 class RecordServer {
  public:
-  RecordServer(RunContext& context, Member& member, std::map<ModuleId, Copy>& copies);
+  RecordServer(RunContext& context, InputLogMember& member, std::map<ModuleId, Copy>& copies);
 
   void receive(Peer from, const msg::Read& read);
   void forget(Peer peer) { readers_.erase(peer); }
@@ -31,7 +31,7 @@ class RecordServer {
   void doubt(const msg::Items& answer);
 
   RunContext& context_;
-  Member& member_;
+  InputLogMember& member_;
   std::map<ModuleId, Copy>& copies_;
   std::map<Peer, Reader> readers_;
   std::tuple<Tick, LogIndex, Phase> marks_;

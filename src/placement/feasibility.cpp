@@ -9,7 +9,7 @@ namespace {
 constexpr double kSyncMs = 0.6;
 constexpr double kLeadMs = double{kDefaultLead} / kMillisecond;
 
-Layout layout_of(const Problem& problem, const Plan& plan) {
+Arrangement arrangement_of(const Problem& problem, const Plan& plan) {
   std::vector<Pair> homes;
   homes.reserve(plan.homes.size());
   for (const Homes& holders : plan.homes) homes.push_back({holders[0], holders[1]});
@@ -64,32 +64,32 @@ Limit tightest_path(const Problem& problem, const Timing& timing) {
   return limit_of(Limit::Kind::kPath, cycle, timing);
 }
 
-Feasibility judge(const Layout& layout, double round_trip_ms) {
-  const Timing timing(layout, round_trip_ms / 2);
-  const std::size_t nodes = layout.problem().nodes.size();
+Feasibility judge(const Arrangement& arrangement, double round_trip_ms) {
+  const Timing timing(arrangement, round_trip_ms / 2);
+  const std::size_t nodes = arrangement.problem().nodes.size();
   std::vector<Limit> limits = {
       slowest_module(timing),
-      busiest_node(Limit::Kind::kNode, nodes, [&](NodeId node) { return layout.load(node); }),
+      busiest_node(Limit::Kind::kNode, nodes, [&](NodeId node) { return arrangement.load(node); }),
       busiest_node(Limit::Kind::kMessages, nodes, [&](NodeId node) { return timing.messages_ms(node); }),
       limit_of(Limit::Kind::kLoop, critical_cycle(timing.vertices(), timing.hops()), timing),
-      tightest_path(layout.problem(), timing)};
+      tightest_path(arrangement.problem(), timing)};
   std::erase_if(limits, [](const Limit& limit) { return limit.where.empty(); });
   std::ranges::stable_sort(limits, std::greater(), &Limit::share);
   return {.limits = std::move(limits), .pace = pace_of(timing).share};
 }
 
-double longest_round_trip_ms(const Layout& layout) {
+double longest_round_trip_ms(const Arrangement& arrangement) {
   constexpr double kResolutionMs = 0.02;
-  if (!judge(layout, 0).real_time()) return -1;
+  if (!judge(arrangement, 0).real_time()) return -1;
   double kept = 0;
   double missed = 4;
-  for (; judge(layout, missed).real_time(); missed = std::min(2 * missed, kLongestRoundTripMs)) {
+  for (; judge(arrangement, missed).real_time(); missed = std::min(2 * missed, kLongestRoundTripMs)) {
     kept = missed;
     if (kept == kLongestRoundTripMs) return kept;
   }
   while (missed - kept > kResolutionMs) {
     const double middle = (kept + missed) / 2;
-    (judge(layout, middle).real_time() ? kept : missed) = middle;
+    (judge(arrangement, middle).real_time() ? kept : missed) = middle;
   }
   return kept;
 }
@@ -98,13 +98,13 @@ double longest_round_trip_ms(const Layout& layout) {
 
 std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
                                  const Plan& plan, unsigned copies) {
-  const Layout layout = layout_of({model, wiring, nodes, plan.work, copies}, plan);
+  const Arrangement arrangement = arrangement_of({model, wiring, nodes, plan.work, copies}, plan);
   std::vector<NodeLoad> loads(nodes.size(), {.bytes = model_bytes(model)});
   for (NodeId node = 0; node < nodes.size(); ++node) {
-    loads[node].cores = layout.work(node);
-    loads[node].sent_per_tick = layout.sent_per_tick(node);
+    loads[node].cores = arrangement.work(node);
+    loads[node].sent_per_tick = arrangement.sent_per_tick(node);
     for (NodeId peer = 0; peer < nodes.size(); ++peer)
-      loads[node].peers += layout.batch(node, peer) != 0 ? 1 : 0;
+      loads[node].peers += arrangement.batch(node, peer) != 0 ? 1 : 0;
   }
   for (ModuleId module = 0; module < model.modules.size(); ++module) {
     for (const NodeId node : std::span(plan.homes[module]).first(copies)) {
@@ -118,10 +118,10 @@ std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const
 
 Feasibility assess(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
                    const Plan& plan, unsigned copies, double round_trip_ms) {
-  const Layout layout = layout_of({model, wiring, nodes, plan.work, copies}, plan);
-  Feasibility result = judge(layout, round_trip_ms);
+  const Arrangement arrangement = arrangement_of({model, wiring, nodes, plan.work, copies}, plan);
+  Feasibility result = judge(arrangement, round_trip_ms);
   result.nodes = node_loads(model, wiring, nodes, plan, copies);
-  result.longest_round_trip_ms = longest_round_trip_ms(layout);
+  result.longest_round_trip_ms = longest_round_trip_ms(arrangement);
   return result;
 }
 

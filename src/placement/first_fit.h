@@ -1,7 +1,7 @@
 // Two greedy ways to share modules among pairs of nodes. Both give each module's holders.
 #pragma once
 
-#include "placement/layout.h"
+#include "placement/arrangement.h"
 
 namespace myelin {
 

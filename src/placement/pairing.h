@@ -1,7 +1,7 @@
 // Which nodes may, and which should, hold the same modules.
 #pragma once
 
-#include "placement/layout.h"
+#include "placement/arrangement.h"
 
 namespace myelin {
 

@@ -58,14 +58,15 @@ class Planner {
     while (problem_.options.fill == Fill::kFitted && !pinned() && pairs.size() > 1) {
       pairs.resize(fewer_than(pairs.size()));
       const double load = load_on(nodes_in(pairs));
-      const bool chatty = mean_messages(best->layout) > kMessageBudget && load <= kLightLoad;
-      const double strain = strain_of(best->layout);
+      const bool chatty = mean_messages(best->arrangement) > kMessageBudget && load <= kLightLoad;
+      const double strain = strain_of(best->arrangement);
       if (!chatty && (strain <= kHighStrain || load > strain)) break;
       Draft fuller = draft_on(pairs);
-      if (strain_of(fuller.layout) > (chatty ? std::max(strain, kCalmStrain) : kNotablyLess * strain)) break;
+      if (strain_of(fuller.arrangement) > (chatty ? std::max(strain, kCalmStrain) : kNotablyLess * strain))
+        break;
       best.emplace(std::move(fuller));
     }
-    std::vector<Pair> homes = best->layout.homes();
+    std::vector<Pair> homes = best->arrangement.homes();
     if (!best->mirror.empty()) {
       for (Pair& pair : homes) pair[1] = best->mirror[pair[0]];
     }
@@ -84,15 +85,16 @@ class Planner {
 
  private:
   struct Draft {
-    std::unique_ptr<std::vector<NodeSpec>> nodes;  // that the layout refers to
-    Layout layout;
-    std::vector<NodeId> mirror;  // by node, if the layout is of one side, which is to be copied to the other
+    std::unique_ptr<std::vector<NodeSpec>> nodes;  // that the arrangement refers to
+    Arrangement arrangement;
+    std::vector<NodeId>
+        mirror;  // by node, if the arrangement is of one side, which is to be copied to the other
   };
 
-  static double strain_of(const Layout& layout) {
-    const Timing timing(layout, layout.problem().options.one_way_ms);
+  static double strain_of(const Arrangement& arrangement) {
+    const Timing timing(arrangement, arrangement.problem().options.one_way_ms);
     double most = pace_of(timing).share;
-    for (const NodeId node : nodes_in(layout.homes())) most = std::max(most, timing.messages_ms(node));
+    for (const NodeId node : nodes_in(arrangement.homes())) most = std::max(most, timing.messages_ms(node));
     return most;
   }
 
@@ -152,11 +154,11 @@ class Planner {
         pairs.push_back({pairs[index][1], pairs[index][0]});
     }
     const std::vector<Pair> even = fit_by_work(problem, pairs);
-    Layout by_work(problem, with_pins(even), freedom.in_use);
-    Layout by_links(problem, with_pins(fit_by_links(problem, even)), freedom.in_use);
-    Layout& layout = by_links.cost() < by_work.cost() ? by_links : by_work;
-    improve(layout, freedom);
-    return {std::move(nodes), std::move(layout), std::move(mirror)};
+    Arrangement by_work(problem, with_pins(even), freedom.in_use);
+    Arrangement by_links(problem, with_pins(fit_by_links(problem, even)), freedom.in_use);
+    Arrangement& arrangement = by_links.cost() < by_work.cost() ? by_links : by_work;
+    improve(arrangement, freedom);
+    return {std::move(nodes), std::move(arrangement), std::move(mirror)};
   }
 
   std::vector<Pair> with_pins(std::vector<Pair> homes) const {
@@ -186,10 +188,10 @@ class Planner {
     return best;
   }
 
-  double mean_messages(const Layout& layout) const {
-    const std::vector<NodeId> holders = nodes_in(layout.homes());
+  double mean_messages(const Arrangement& arrangement) const {
+    const std::vector<NodeId> holders = nodes_in(arrangement.homes());
     double sent = 0;
-    for (const NodeId node : holders) sent += layout.sent_per_tick(node);
+    for (const NodeId node : holders) sent += arrangement.sent_per_tick(node);
     return sent / static_cast<double>(holders.size());
   }
 
@@ -207,7 +209,7 @@ class Planner {
 
 // When a node fails, the twins of its modules have twice as much to send. They should not also be one of the
 // two members that the input log then depends on.
-std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Layout& layout) {
+std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arrangement& arrangement) {
   std::set<NodeId> twins;
   std::vector<NodeId> candidates(nodes.size());
   std::iota(candidates.begin(), candidates.end(), 0);
@@ -216,10 +218,10 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Lay
   while (members.size() < kMembers) {
     const NodeId member = std::ranges::min(candidates, {}, [&](NodeId node) {
       return std::tuple(zones.count(nodes[node].zone), twins.contains(node), nodes[node].speed < kSlowMember,
-                        layout.load(node), layout.traffic(node));
+                        arrangement.load(node), arrangement.traffic(node));
     });
     members.push_back(member);
-    for (const Pair& homes : layout.homes()) {
+    for (const Pair& homes : arrangement.homes()) {
       if (homes[0] == member || homes[1] == member) twins.insert(homes.begin(), homes.end());
     }
     if (!nodes[member].zone.empty()) zones.insert(nodes[member].zone);
@@ -250,7 +252,7 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<
   const std::vector<Pair> homes =
       copies == 1 ? planner.spread_second_holders(planner.homes()) : planner.homes();
   for (const Pair& pair : homes) plan.homes.push_back({pair[0], pair[1]});
-  plan.members = choose_members(nodes, Layout(problem, homes, nodes_in(homes)));
+  plan.members = choose_members(nodes, Arrangement(problem, homes, nodes_in(homes)));
   return plan;
 }
 

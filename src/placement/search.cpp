@@ -41,11 +41,11 @@ struct Move {
 // Threshold accepting: annealing without exp(), whose last bit differs between machines.
 class Search {
  public:
-  Search(Layout& layout, const Freedom& freedom)
-      : layout_(layout),
-        problem_(layout.problem()),
+  Search(Arrangement& arrangement, const Freedom& freedom)
+      : arrangement_(arrangement),
+        problem_(arrangement.problem()),
         freedom_(freedom),
-        timing_(layout, layout.problem().options.one_way_ms),
+        timing_(arrangement, arrangement.problem().options.one_way_ms),
         share_(pace_of(timing_).share) {}
 
   // Prices each link and module by its part in the pace, which is quick but overlooks how they interact.
@@ -54,10 +54,10 @@ class Search {
     const std::size_t steps = std::min(kStepsPerModule * modules(), kMostLinkVisits / links_per_module);
     for (std::size_t left = steps; left > 0; --left) {
       if ((steps - left) % (steps / kPricings + 1) == 0) price_delays();
-      const double most = layout_.cost() + tolerance(kFirstTolerance, left, steps);
-      step([&] { return layout_.cost() <= most; });
+      const double most = arrangement_.cost() + tolerance(kFirstTolerance, left, steps);
+      step([&] { return arrangement_.cost() <= most; });
     }
-    layout_.set_prices({});
+    arrangement_.set_prices({});
   }
 
   // Judges each step by the pace itself. It leaves alone a model so large that few steps could be tried.
@@ -67,7 +67,7 @@ class Search {
     if (steps < kLeastPolishPerModule * modules()) return;
     share_ = pace_of(timing_).share;
     const auto cost_at = [&](double share) {
-      return layout_.cost() + timing_.vertices() * pace_price(share);
+      return arrangement_.cost() + timing_.vertices() * pace_price(share);
     };
     for (std::size_t left = steps; left > 0; --left) {
       const double most = cost_at(share_) + tolerance(kPolishTolerance, left, steps);
@@ -100,11 +100,11 @@ class Search {
     };
     blend(prices_.by_link, pace.by_link);
     blend(prices_.by_step, pace.by_step);
-    layout_.set_prices(prices_);
+    arrangement_.set_prices(prices_);
   }
 
-  std::size_t modules() const { return layout_.homes().size(); }
-  Pair homes(ModuleId module) const { return layout_.homes()[module]; }
+  std::size_t modules() const { return arrangement_.homes().size(); }
+  Pair homes(ModuleId module) const { return arrangement_.homes()[module]; }
   std::uint32_t below(std::size_t count) { return static_cast<std::uint32_t>(random_() % count); }
 
   ModuleId neighbour(ModuleId module) {
@@ -119,11 +119,11 @@ class Search {
   // Mostly a module from the node of a neighbour, since that is where `module` has something to gain.
   ModuleId counterpart(ModuleId module) {
     if (below(8) == 0) return below(modules());
-    const std::vector<ModuleId>& near = layout_.residents(homes(neighbour(module))[0]);
+    const std::vector<ModuleId>& near = arrangement_.residents(homes(neighbour(module))[0]);
     return near[below(near.size())];
   }
 
-  // Takes one at random, and takes it back unless the layout is then `acceptable`.
+  // Takes one at random, and takes it back unless the arrangement is then `acceptable`.
   void step(const auto& acceptable) {
     const ModuleId module = below(modules());
     const ModuleId other = counterpart(module);
@@ -167,9 +167,9 @@ class Search {
   }
 
   // Turns `move` into its own reverse.
-  void apply(Move& move) { layout_.move(move.module, std::exchange(move.to, homes(move.module))); }
+  void apply(Move& move) { arrangement_.move(move.module, std::exchange(move.to, homes(move.module))); }
 
-  Layout& layout_;
+  Arrangement& arrangement_;
   const Problem& problem_;
   const Freedom& freedom_;
   Timing timing_;
@@ -180,8 +180,8 @@ class Search {
 
 }  // namespace
 
-void improve(Layout& layout, const Freedom& freedom) {
-  Search search(layout, freedom);
+void improve(Arrangement& arrangement, const Freedom& freedom) {
+  Search search(arrangement, freedom);
   search.draft();
   search.polish();
 }

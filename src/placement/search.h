@@ -1,4 +1,4 @@
-// Local search for a cheaper layout.
+// Local search for a cheaper arrangement.
 #pragma once
 
 #include "placement/pairing.h"
@@ -12,6 +12,6 @@ struct Freedom {
 };
 
 // Takes a bounded number of steps, the same ones every time.
-void improve(Layout& layout, const Freedom& freedom);
+void improve(Arrangement& arrangement, const Freedom& freedom);
 
 }  // namespace myelin

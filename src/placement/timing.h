@@ -4,7 +4,7 @@
 // in a tick. A share is the first over the second: lost time comes back at 1 / share - 1 ms a tick.
 #pragma once
 
-#include "placement/layout.h"
+#include "placement/arrangement.h"
 #include "placement/loops.h"
 
 namespace myelin {
@@ -15,13 +15,15 @@ inline double mean_wait(const Link& link) { return static_cast<double>(batch_tic
 // Each computing copy is a vertex, and an edge says how long its end may have to wait for its start.
 class Timing {
  public:
-  Timing(const Layout& layout, double one_way_ms);
+  Timing(const Arrangement& arrangement, double one_way_ms);
 
-  const Problem& problem() const { return layout_.problem(); }
+  const Problem& problem() const { return arrangement_.problem(); }
   std::uint32_t vertices() const { return static_cast<std::uint32_t>(alone_ms_.size()) * copies_; }
   std::uint32_t vertex_of(ModuleId module, unsigned copy) const { return module * copies_ + copy; }
   ModuleId module_of(std::uint32_t vertex) const { return vertex / copies_; }
-  NodeId node_of(std::uint32_t vertex) const { return layout_.homes()[module_of(vertex)][vertex % copies_]; }
+  NodeId node_of(std::uint32_t vertex) const {
+    return arrangement_.homes()[module_of(vertex)][vertex % copies_];
+  }
 
   // A tick of a module that had its node to itself.
   double alone_ms(std::uint32_t vertex) const;
@@ -29,7 +31,7 @@ class Timing {
   // copy counts, since receivers turn to it.
   double step_ms(std::uint32_t vertex) const;
   // A tick's messages, all of which one thread handles.
-  double messages_ms(NodeId node) const { return layout_.traffic(node) * kMessageMs; }
+  double messages_ms(NodeId node) const { return arrangement_.traffic(node) * kMessageMs; }
   // From a message being due to the step that it frees, without the wait behind other messages.
   double transit_ms() const { return one_way_ms_ + kWakeMs; }
 
@@ -39,7 +41,7 @@ class Timing {
   std::vector<Edge> hops() const;
 
  private:
-  const Layout& layout_;
+  const Arrangement& arrangement_;
   unsigned copies_;
   double one_way_ms_;
   std::vector<double> alone_ms_;  // by module, on as many threads as it can use

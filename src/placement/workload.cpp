@@ -13,7 +13,7 @@ constexpr double kPopulationNs = 200;  // kTickNs covers the usual few
 constexpr double kLinkTickNs = 200;
 constexpr double kEventNs = 0.55;
 constexpr double kStoredEventNs = 1.3;
-constexpr double kTuftNs = 5;
+constexpr double kSubrowNs = 5;
 constexpr double kPoissonDrawNs = 0.7;
 constexpr std::array<double, 7> kUpdateNs = {0.35, 0.35, 3.6, 18, 0.8, 0.5, 0.1};  // by Cell
 
@@ -27,31 +27,31 @@ constexpr double kSpikeListBytes = 24;
 bool is_stored(Rule rule) { return rule != Rule::kFixedOutdegree && rule != Rule::kFixedTotal; }
 
 // The engine looks up a source's synapses by delay and by strip of targets, and widens the strips of a
-// sparse projection. Each such tuft costs time and a table entry, even if it is empty. Where most would
-// be, it queues the synapses instead, and all delays share a tuft.
-double tufts_per_source(const Projection& projection) {
+// sparse projection. Each such subrow costs time and a table entry, even if it is empty. Where most would
+// be, it queues the synapses instead, and all delays share a subrow.
+double subrows_per_source(const Projection& projection) {
   constexpr double kNarrowestStrip = 12'000;
   constexpr double kWidestStrip = 50'000;
-  constexpr double kLeastTuft = 15;
-  constexpr double kLeastUnqueuedTuft = 1.5;
+  constexpr double kLeastSubrow = 15;
+  constexpr double kLeastUnqueuedSubrow = 1.5;
   constexpr double kMostQueuedDegree = 256;
   const double delays = projection.max_delay - projection.min_delay + 1;
   const double degree = projection.synapses() / projection.from.size();
   const double targets = projection.to.size();
   const double widest = is_stored(projection.rule) ? 65'536 : 262'144;  // before it gives up
   const bool queued =
-      degree <= kMostQueuedDegree && degree / delays * std::min(1.0, widest / targets) < kLeastUnqueuedTuft;
+      degree <= kMostQueuedDegree && degree / delays * std::min(1.0, widest / targets) < kLeastUnqueuedSubrow;
   const double rows = queued ? 1 : delays;
-  return rows *
-         std::ceil(std::clamp(degree / rows / kLeastTuft, targets / kWidestStrip, targets / kNarrowestStrip));
+  return rows * std::ceil(std::clamp(degree / rows / kLeastSubrow, targets / kWidestStrip,
+                                     targets / kNarrowestStrip));
 }
 
 // At the peak, which is while it is built.
 double projection_bytes(const Projection& projection) {
   const double sources = projection.from.size();
-  const double tufts = sources * tufts_per_source(projection);
-  if (!is_stored(projection.rule)) return 2 * tufts + 4 * sources;
-  return 2 * tufts + 8 * sources + (projection.rule == Rule::kList ? 5 : 2) * projection.synapses();
+  const double subrows = sources * subrows_per_source(projection);
+  if (!is_stored(projection.rule)) return 2 * subrows + 4 * sources;
+  return 2 * subrows + 8 * sources + (projection.rule == Rule::kList ? 5 : 2) * projection.synapses();
 }
 
 double rate_hz(const Population& population) {
@@ -67,7 +67,7 @@ double delivery_ns(const Model& model, const Projection& projection) {
   }
   const double event_ns = is_stored(projection.rule) ? kStoredEventNs : kEventNs;
   const double spike_ns =
-      projection.synapses() / projection.from.size() * event_ns + tufts_per_source(projection) * kTuftNs;
+      projection.synapses() / projection.from.size() * event_ns + subrows_per_source(projection) * kSubrowNs;
   return spikes_per_second / 1000 * spike_ns;
 }
 

@@ -54,7 +54,7 @@ void check(const Setup& setup, const entry::Save& save) {
   MYELIN_WELL_FORMED(save.digests.size() == setup.model.modules.size());
   for (const NodeUsage& usage : save.usage)
     MYELIN_WELL_FORMED(is_node(setup, usage.node) && is_time(usage.round_trip));
-  for (const Debt& debt : save.debts) MYELIN_WELL_FORMED(is_time(debt.us));
+  for (const TimeLoss& loss : save.losses) MYELIN_WELL_FORMED(is_time(loss.us));
 }
 
 void check(const Setup& setup, const entry::Place& place) {
@@ -141,7 +141,7 @@ void check(const Blueprint& run, const msg::Notice& notice) {
   MYELIN_WELL_FORMED(notice.relay == kNoNode || is_node(run, notice.relay));
   for (const msg::Source& source : notice.sources) {
     MYELIN_WELL_FORMED(source.node == kNoNode || is_node(run, source.node));
-    MYELIN_WELL_FORMED(is_tick(source.newest.tick) && is_tick(source.witnessed.tick));
+    MYELIN_WELL_FORMED(is_tick(source.newest.tick) && is_tick(source.compared.tick));
   }
 }
 

@@ -95,9 +95,9 @@ struct Save {
   std::vector<Absence> absent;            // in the placement's order
   std::vector<Blame> blames;              // for its late ticks
   std::vector<LateLoop> loops;
-  std::vector<Debt> debts;  // of its last tick, for the next leader to go on from
+  std::vector<TimeLoss> losses;  // of its last tick, for the next leader to go on from
   MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent, blames, loops,
-                debts)
+                losses)
 };
 
 // Readers could have the ticks before `to` at that time.

@@ -34,7 +34,7 @@ inline std::int32_t notable_lateness_us(const RunOptions& options) {
 }
 
 // Where time was lost.
-struct Culprit {
+struct OverrunCause {
   enum class Kind : std::uint8_t {
     kUnknown,  // the ticks before are not known
     kCompute,  // a module's ticks took over 1 ms each
@@ -46,20 +46,20 @@ struct Culprit {
   std::uint32_t index = 0;  // the module, or the feed
   NodeId node = 0;          // of kCompute and kStall
   MYELIN_FIELDS(kind, index, node)
-  auto operator<=>(const Culprit&) const = default;
+  auto operator<=>(const OverrunCause&) const = default;
 };
 
-// Time that a culprit lost, and that the run has yet to win back.
-struct Debt {
-  Culprit culprit;
+// Time that a cause lost, and that the run has yet to win back.
+struct TimeLoss {
+  OverrunCause cause;
   std::int64_t us = 0;
-  MYELIN_FIELDS(culprit, us)
+  MYELIN_FIELDS(cause, us)
 };
 
 struct Blame {
-  Culprit culprit;
+  OverrunCause cause;
   std::uint32_t ticks = 0;  // late ones, of which it lost the greatest part
-  MYELIN_FIELDS(culprit, ticks)
+  MYELIN_FIELDS(cause, ticks)
 };
 
 // Late ticks went no faster than their spikes came round these links.

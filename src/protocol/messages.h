@@ -199,8 +199,8 @@ struct Source {
   ModuleId module = 0;
   NodeId node = kNoNode;
   SavedDigest newest;
-  SavedDigest witnessed;  // the last for which the receiver's copy was compared
-  MYELIN_FIELDS(module, node, newest, witnessed)
+  SavedDigest compared;  // the last for which the receiver's copy was compared
+  MYELIN_FIELDS(module, node, newest, compared)
 };
 
 // The part of a bulletin that is for one node.

@@ -10,8 +10,8 @@
 namespace myelin {
 namespace {
 
-struct Layout {
-  Layout(std::uint64_t count, std::uint64_t positions)
+struct CodeShape {
+  CodeShape(std::uint64_t count, std::uint64_t positions)
       : low_bits(std::bit_width(positions / count) - 1),
         high_at(sizeof(std::uint32_t) + (count * low_bits + 7) / 8),
         size(high_at + (((positions - 1) >> low_bits) + count + 7) / 8) {}
@@ -38,14 +38,14 @@ Bytes encode_spikes(const Raster& spikes, NeuronId width) {
   if (spikes.count() == 0) return {};
   MYELIN_CHECK(spikes.count() <= UINT32_MAX);
   const auto count = static_cast<std::uint32_t>(spikes.count());
-  const Layout layout(count, static_cast<std::uint64_t>(spikes.to() - spikes.from()) * width);
-  const std::uint64_t low_mask = (std::uint64_t{1} << layout.low_bits) - 1;
+  const CodeShape shape(count, static_cast<std::uint64_t>(spikes.to() - spikes.from()) * width);
+  const std::uint64_t low_mask = (std::uint64_t{1} << shape.low_bits) - 1;
 
   // Low bits are stored a word at a time, so the bitmap is built clear of them and moved down afterwards.
-  Bytes bytes(layout.size + sizeof(std::uint64_t));
+  Bytes bytes(shape.size + sizeof(std::uint64_t));
   std::memcpy(bytes.data(), &count, sizeof count);
   std::uint8_t* low = bytes.data() + sizeof count;
-  std::uint8_t* const high = bytes.data() + layout.high_at + sizeof(std::uint64_t);
+  std::uint8_t* const high = bytes.data() + shape.high_at + sizeof(std::uint64_t);
   std::uint64_t pending = 0;
   unsigned pending_bits = 0;
   std::uint64_t index = 0;
@@ -56,17 +56,17 @@ Bytes encode_spikes(const Raster& spikes, NeuronId width) {
     for (const NeuronId neuron : neurons) {
       const std::uint64_t position = row + neuron;
       pending |= (position & low_mask) << pending_bits;
-      pending_bits += layout.low_bits;
+      pending_bits += shape.low_bits;
       std::memcpy(low, &pending, sizeof pending);
       low += pending_bits / 8;
       pending >>= pending_bits & ~7U;
       pending_bits %= 8;
-      const std::uint64_t bit = (position >> layout.low_bits) + index++;
+      const std::uint64_t bit = (position >> shape.low_bits) + index++;
       high[bit / 8] |= 1U << (bit % 8);
     }
   }
-  std::memmove(bytes.data() + layout.high_at, high, layout.size - layout.high_at);
-  bytes.resize(layout.size);
+  std::memmove(bytes.data() + shape.high_at, high, shape.size - shape.high_at);
+  bytes.resize(shape.size);
   return bytes;
 }
 
@@ -76,20 +76,20 @@ void decode_spikes(ByteView bytes, Tick from, Tick to, NeuronId width, Raster& s
   const auto count = static_cast<std::uint32_t>(word_at(bytes, 0));
   MYELIN_WELL_FORMED(bytes.empty() == (count == 0) && count <= positions);
   if (count > 0) {
-    const Layout layout(count, positions);
-    MYELIN_WELL_FORMED(bytes.size() == layout.size);
-    const std::uint64_t low_mask = (std::uint64_t{1} << layout.low_bits) - 1;
+    const CodeShape shape(count, positions);
+    MYELIN_WELL_FORMED(bytes.size() == shape.size);
+    const std::uint64_t low_mask = (std::uint64_t{1} << shape.low_bits) - 1;
     spikes.values_.resize(count);
     std::uint32_t* const neurons = spikes.values_.data();
     std::uint64_t index = 0;
     std::uint64_t least = 0;
     std::uint64_t row = 0;
-    for (std::size_t at = layout.high_at; at < layout.size; at += sizeof(std::uint64_t)) {
+    for (std::size_t at = shape.high_at; at < shape.size; at += sizeof(std::uint64_t)) {
       for (std::uint64_t word = word_at(bytes, at); word != 0; word &= word - 1, ++index) {
-        const std::uint64_t high = (at - layout.high_at) * 8 + std::countr_zero(word) - index;
-        const std::uint64_t low_at = index * layout.low_bits;
+        const std::uint64_t high = (at - shape.high_at) * 8 + std::countr_zero(word) - index;
+        const std::uint64_t low_at = index * shape.low_bits;
         const std::uint64_t low = word_at(bytes, sizeof count + low_at / 8) >> (low_at % 8) & low_mask;
-        const std::uint64_t position = high << layout.low_bits | low;
+        const std::uint64_t position = high << shape.low_bits | low;
         MYELIN_WELL_FORMED(index < count && position >= least && position < positions);
         least = position + 1;
         for (; position - row >= width; row += width) spikes.ends_.push_back(index);

@@ -67,17 +67,17 @@ void Network::watch_packets() {
   });
 }
 
-Link& Network::link(NodeId node, Channel channel) {
+PeerLink& Network::link(NodeId node, Channel channel) {
   MYELIN_CHECK(node < links_.size() && node != station_.self);
   if (station_.self == kNoNode || channel == Channel::kDatagram) channel = Channel::kUrgent;
   auto& link = links_[node][static_cast<std::size_t>(channel)];
-  if (!link) link = std::make_unique<Link>(station_, node, channel, addresses_[node]);
+  if (!link) link = std::make_unique<PeerLink>(station_, node, channel, addresses_[node]);
   return *link;
 }
 
 void Network::send(Peer to, Channel channel, Bytes message) {
   if (!is_client(to)) {
-    Link& target = link(to, channel);
+    PeerLink& target = link(to, channel);
     if (target.push(channel, std::move(message))) unflushed_links_.push_back(&target);
   } else if (const auto client = clients_.find(to); client != clients_.end()) {
     client->second->queue().push(std::move(message));

@@ -5,8 +5,8 @@
 #include <random>
 #include <unordered_map>
 
-#include "platform/posix/link.h"
 #include "platform/posix/listener.h"
+#include "platform/posix/peer_link.h"
 
 namespace myelin::posix {
 
@@ -26,7 +26,7 @@ class Network {
   std::string connection_error(NodeId node);
 
  private:
-  Link& link(NodeId node, Channel channel);
+  PeerLink& link(NodeId node, Channel channel);
   void open_packet_socket(const PacketSocket::Endpoint& local);
   void receive_packet(std::span<std::uint8_t> packet);
   void watch_packets();
@@ -38,17 +38,17 @@ class Network {
   std::vector<Address> addresses_;
   std::mt19937_64 random_;
   Station station_;
-  std::vector<std::array<std::unique_ptr<Link>, 2>> links_;  // by node and channel, made when first used
+  std::vector<std::array<std::unique_ptr<PeerLink>, 2>> links_;  // by node and channel, made when first used
   std::unordered_map<Peer, std::shared_ptr<Connection>> clients_;
   Peer next_client_ = kFirstClient;
   std::optional<Listener> listener_;
   Timer packet_watch_;
   bool watching_packets_ = false;
 
-  std::vector<Link*> unflushed_links_;
+  std::vector<PeerLink*> unflushed_links_;
   std::vector<Peer> unflushed_clients_;
   std::uniform_int_distribution<Nanos> delay_{0, 0};
-  std::multimap<Clock::time_point, Link*> delayed_;
+  std::multimap<Clock::time_point, PeerLink*> delayed_;
   Timer delay_timer_;
 
   std::mutex errors_mutex_;

@@ -22,12 +22,12 @@ Digest chain(Digest digest, std::span<const T> values) {
 
 }  // namespace
 
-void Agreed::see(Tick tick, Digest value, const char* witness) {
+void Agreed::see(Tick tick, Digest value, const char* observer) {
   const auto index = static_cast<std::size_t>(tick - first_);
   if (index >= seen_.size()) seen_.resize(index + 1);
   Seen& seen = seen_[index];
-  if (seen.witness == nullptr) seen = {value, witness};
-  require(seen.value == value, "{} in tick {}: {} and {} disagree", subject_, tick, seen.witness, witness);
+  if (seen.observer == nullptr) seen = {value, observer};
+  require(seen.value == value, "{} in tick {}: {} and {} disagree", subject_, tick, seen.observer, observer);
 }
 
 History::History(const Setup& setup)
@@ -43,52 +43,53 @@ History::History(const Setup& setup)
 }
 
 void History::see_tick(ModuleId module, Tick tick, std::span<const NeuronId> spikes,
-                       std::span<const float> probes, std::span<const float> actuators, const char* witness) {
-  records_[module].see(tick, chain(chain(chain(0, spikes), probes), actuators), witness);
+                       std::span<const float> probes, std::span<const float> actuators,
+                       const char* observer) {
+  records_[module].see(tick, chain(chain(chain(0, spikes), probes), actuators), observer);
 }
 
-void History::see_block(ModuleId module, Tick from, Tick to, ByteView item, const char* witness) {
-  require(to <= saved_, "{} has tick {}, but only {} are saved", witness, to - 1, saved_);
+void History::see_block(ModuleId module, Tick from, Tick to, ByteView item, const char* observer) {
+  require(to <= saved_, "{} has tick {}, but only {} are saved", observer, to - 1, saved_);
   const Tick first = round_down(from, kBlockTicks);
   const RecordBlock block = decode_record_block(item);
   Raster spikes;
   decode_spikes(block.spikes, first, first + kBlockTicks, setup_.model.modules[module].size(), spikes);
   const ModuleWiring& wiring = wiring_.modules[module];
   const auto row = [&](const std::vector<float>& values, std::size_t width, Tick tick) {
-    require(values.size() == width * kBlockTicks, "{} has a block of the wrong size", witness);
+    require(values.size() == width * kBlockTicks, "{} has a block of the wrong size", observer);
     return std::span(values).subspan((tick - first) * width, width);
   };
   for (Tick tick = from; tick < to; ++tick) {
     see_tick(module, tick, spikes.at(tick), row(block.probes, wiring.probe_values, tick),
-             row(block.actuators, wiring.actuator_values, tick), witness);
+             row(block.actuators, wiring.actuator_values, tick), observer);
   }
-  if (to == first + kBlockTicks) digests_[module].see(first, block.digest, witness);
+  if (to == first + kBlockTicks) digests_[module].see(first, block.digest, observer);
 }
 
-void History::see_intake(ModuleId module, Tick tick, const Intake& intake, const char* witness) {
+void History::see_intake(ModuleId module, Tick tick, const Intake& intake, const char* observer) {
   if (!checks_unsaved_) return;
   Digest digest = 0;
   for (const LinkSpikes& link : intake.links) digest = chain<NeuronId>(digest + link.sent, link.neurons);
   for (const auto& sample : intake.samples) digest = chain<float>(digest, sample);
-  intakes_[module].see(tick, digest, witness);
+  intakes_[module].see(tick, digest, observer);
 }
 
 void History::see_actuator(std::uint32_t actuator, Tick tick, std::span<const float> values,
-                           const char* witness) {
-  if (checks_unsaved_) actuators_[actuator].see(tick, chain(0, values), witness);
+                           const char* observer) {
+  if (checks_unsaved_) actuators_[actuator].see(tick, chain(0, values), observer);
 }
 
 void History::see_oracle(ModuleId module, Tick tick, const Intake& intake, const TickOutput& output) {
-  constexpr const char* kWitness = "the oracle";
+  constexpr const char* kObserver = "the oracle";
   std::vector<NeuronId> recorded = output.fired;
   std::erase_if(recorded,
                 [&](NeuronId id) { return !population_of(setup_.model.modules[module], id).record; });
-  see_tick(module, tick, recorded, output.probes, output.actuators, kWitness);
-  see_intake(module, tick, intake, kWitness);
+  see_tick(module, tick, recorded, output.probes, output.actuators, kObserver);
+  see_intake(module, tick, intake, kObserver);
   std::span<const float> values = output.actuators;
   for (const std::uint32_t actuator : wiring_.modules[module].actuators) {
     const std::size_t channels = setup_.model.actuators[actuator].channels;
-    see_actuator(actuator, tick, values.first(channels), kWitness);
+    see_actuator(actuator, tick, values.first(channels), kObserver);
     values = values.subspan(channels);
   }
 }

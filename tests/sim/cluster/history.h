@@ -17,12 +17,12 @@ constexpr msg::Offer::Kind kind_in_step(SensorMode mode, Tick tick) {
 class Agreed {
  public:
   Agreed(std::string subject, Tick first) : subject_(std::move(subject)), first_(first) {}
-  void see(Tick tick, Digest value, const char* witness);
+  void see(Tick tick, Digest value, const char* observer);
 
  private:
   struct Seen {
     Digest value = 0;
-    const char* witness = nullptr;
+    const char* observer = nullptr;
   };
   std::string subject_;
   Tick first_;
@@ -41,9 +41,9 @@ class History {
   void see_saved(Tick saved) { saved_ = std::max(saved_, saved); }
 
   // Ticks [from, to) of the block that holds `from`.
-  void see_block(ModuleId module, Tick from, Tick to, ByteView item, const char* witness);
-  void see_intake(ModuleId module, Tick tick, const Intake& intake, const char* witness);
-  void see_actuator(std::uint32_t actuator, Tick tick, std::span<const float> values, const char* witness);
+  void see_block(ModuleId module, Tick from, Tick to, ByteView item, const char* observer);
+  void see_intake(ModuleId module, Tick tick, const Intake& intake, const char* observer);
+  void see_actuator(std::uint32_t actuator, Tick tick, std::span<const float> values, const char* observer);
   // For a copy that computes wrong spikes: they leave before they are compared, but are never published.
   void ignore_unsaved_ticks() { checks_unsaved_ = false; }
 
@@ -67,7 +67,7 @@ class History {
   using OfferKey = std::tuple<std::uint32_t, Tick, std::vector<float>>;
 
   void see_tick(ModuleId module, Tick tick, std::span<const NeuronId> spikes, std::span<const float> probes,
-                std::span<const float> actuators, const char* witness);
+                std::span<const float> actuators, const char* observer);
   void see_oracle(ModuleId module, Tick tick, const Intake& intake, const TickOutput& output);
   void check_none_skipped(std::uint32_t sensor) const;
   const Offered& offered(std::uint32_t sensor, Tick tick, const std::vector<float>& values) const;

@@ -58,9 +58,9 @@ TEST_F(LedgerTest, RemembersTheLastDigestForWhichAnAbsentHolderWasCompared) {
   apply({saved(0, 32), entry::Place{{{1, {{3, true}, {2, true}, {1}}}}},
          Save{.from = 32, .to = 64, .digests = {3, 4}, .absent = {{1, 1}}}});
   ledger.restore(ledger.snapshot());
-  EXPECT_EQ(ledger.digests_for(1, 1).witnessed.fields(), std::tuple(32, 2));
+  EXPECT_EQ(ledger.digests_for(1, 1).compared.fields(), std::tuple(32, 2));
   EXPECT_EQ(ledger.digests_for(1, 1).newest.fields(), std::tuple(64, 4));
-  EXPECT_EQ(ledger.digests_for(1, 3).witnessed.fields(), std::tuple(64, 4));
+  EXPECT_EQ(ledger.digests_for(1, 3).compared.fields(), std::tuple(64, 4));
 }
 
 TEST_F(LedgerTest, FinishesOnceEveryTickIsSavedAndSealed) {

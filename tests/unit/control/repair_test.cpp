@@ -33,20 +33,20 @@ class RepairTest : public ::testing::Test, protected testing::LoneNode {
       for (const NodeId node : up) {
         msg::Report report;
         for (const auto& [module, status] : copies[node]) report.copies.push_back({status});
-        census.receive(node, report);
+        detector.receive(node, report);
       }
-      census.review();
+      detector.review();
     });
   }
   // Module 0's holders after so long.
   Holders repaired(Nanos time = kMillisecond) {
     wait(time);
-    for (const entry::Move& move : repair_placement(context, census).moves)
+    for (const entry::Move& move : repair_placement(context, detector).moves)
       context.placement.holders[move.module] = move.holders;
     return context.placement.holders[0];
   }
 
-  Census census{context};
+  FailureDetector detector{context};
   std::set<NodeId> up{0, 1, 2, 3};
   std::map<NodeId, std::map<ModuleId, CopyStatus>> copies;
 };
@@ -54,7 +54,7 @@ class RepairTest : public ::testing::Test, protected testing::LoneNode {
 TEST_F(RepairTest, AHiccupMovesNothing) {
   up.erase(0);
   wait(500 * kMillisecond);
-  EXPECT_TRUE(repair_placement(context, census).moves.empty());
+  EXPECT_TRUE(repair_placement(context, detector).moves.empty());
 }
 
 TEST_F(RepairTest, BeforeTheFirstTickANodeMayBeSilentForLonger) {
@@ -68,16 +68,16 @@ TEST_F(RepairTest, ManyNodesThatFallSilentAtTheStartAreWaitedForAWhile) {
   context.progress.phase = Phase::kPreparing;
   up = {3};
   wait(4 * kSecond);
-  EXPECT_TRUE(census.swamped());
+  EXPECT_TRUE(detector.swamped());
   wait(10 * kSecond);
-  EXPECT_FALSE(census.swamped());
+  EXPECT_FALSE(detector.swamped());
 }
 
 TEST_F(RepairTest, AnExHolderGoesOnlyOnceTwoOthersHaveEverything) {
   up.erase(0);
   const Holders handing_over{{3, true}, {1, true}, {0, false}};
   EXPECT_EQ(repaired(kSecond), handing_over);
-  EXPECT_EQ(best_source(context, census, 0, 3), 1);
+  EXPECT_EQ(best_source(context, detector, 0, 3), 1);
 
   catch_up(0, 3).gap_to = kChunkTicks;
   EXPECT_EQ(repaired(), handing_over);
@@ -105,37 +105,37 @@ TEST_F(RepairTest, AModuleReturnsHomeOnceThatNodeIsSteadyAndHasCaughtUp) {
 TEST_F(RepairTest, HoldersThatAreBothDownAreWaitedFor) {
   up = {2, 3};
   EXPECT_EQ(repaired(5 * kSecond), (Holders{{0, true}, {1, true}}));
-  EXPECT_EQ(find_loss(context, census), "");
+  EXPECT_EQ(find_loss(context, detector), "");
 }
 
 TEST_F(RepairTest, ALossIsNamedOnceEveryHolderIsHeardToLackIt) {
   catch_up(0, 0).held = 0;
   wait(kMillisecond);
-  EXPECT_EQ(find_loss(context, census), "");
+  EXPECT_EQ(find_loss(context, detector), "");
   catch_up(0, 1).held = 8192;
   wait(kMillisecond);
-  EXPECT_EQ(find_loss(context, census),
+  EXPECT_EQ(find_loss(context, detector),
             "no good copy is left of the state of module eye in ticks 8192 to 10015");
 }
 
 TEST_F(RepairTest, AnInputLogThatIsOlderThanTheModulesIsAConflict) {
   context.progress.sealed[0] = kSaved - 20;
-  EXPECT_EQ(find_conflict(context, census), "");
+  EXPECT_EQ(find_conflict(context, detector), "");
   context.progress.sealed[0] -= 2;
-  EXPECT_EQ(find_conflict(context, census),
+  EXPECT_EQ(find_conflict(context, detector),
             "the input log lacks ticks 9994 to 9995 of sensor range, which n0 has taken in");
 }
 
 TEST_F(RepairTest, AMemberThatStaysAwayGivesWayToAnotherMachine) {
   up.erase(2);
   wait(kSecond / 2);
-  EXPECT_FALSE(repair_members(context, census));
+  EXPECT_FALSE(repair_members(context, detector));
   wait(kSecond / 2);
-  const MemberChange change = repair_members(context, census).value();
+  const MemberChange change = repair_members(context, detector).value();
   EXPECT_EQ(std::tuple(change.out, change.in), std::tuple(2, 3));
   up.erase(3);
   wait(kSecond);
-  EXPECT_FALSE(repair_members(context, census));
+  EXPECT_FALSE(repair_members(context, detector));
 }
 
 struct RepairWithOneCopyTest : RepairTest {

@@ -26,14 +26,14 @@ class SavingTest : public ::testing::Test, protected testing::LoneNode {
     return copy;
   }
   Entry next() {
-    Census census(context);
+    FailureDetector detector(context);
     for (const auto& [node, by_module] : copies) {
       msg::Report report;
       for (const auto& [module, copy] : by_module) report.copies.push_back(copy);
-      census.receive(node, report);
+      detector.receive(node, report);
     }
-    Inquest inquest(*context.run);
-    return next_save(context, context.progress, census, inquest);
+    OverrunTracer tracer(*context.run);
+    return next_save(context, context.progress, detector, tracer);
   }
   Tick mark() {
     const Entry entry = next();

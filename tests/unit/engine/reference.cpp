@@ -55,14 +55,14 @@ std::vector<ReferenceSynapse> reference_synapses(const Bundle& bundle, std::uint
   std::size_t first = bundle.is_stored() ? stored.first[run] : 0;
   for (std::uint32_t row = (run << stored.run_bits) * bundle.rows_per_source;
        row < source * bundle.rows_per_source; ++row) {
-    for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) first += bundle.tufts.size(row, strip);
+    for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) first += bundle.subrows.size(row, strip);
   }
-  for (std::uint32_t tuft = 0; tuft < bundle.tufts_per_source(); ++tuft) {
-    const std::uint32_t later = tuft / bundle.strips;
+  for (std::uint32_t subrow = 0; subrow < bundle.subrows_per_source(); ++subrow) {
+    const std::uint32_t later = subrow / bundle.strips;
     const std::uint32_t row = source * bundle.rows_per_source + later;
-    const std::uint32_t strip = tuft % bundle.strips;
+    const std::uint32_t strip = subrow % bundle.strips;
     const NeuronRange slots = bundle.slots_of_strip(strip);
-    for (std::uint32_t index = 0; index < bundle.tufts.size(row, strip); ++index) {
+    for (std::uint32_t index = 0; index < bundle.subrows.size(row, strip); ++index) {
       const std::size_t place = first + synapses.size();
       std::uint32_t word = word_of(bundle.key, index, row, strip);
       std::uint32_t weight =
@@ -133,7 +133,7 @@ void Reference::fire_sources(ModuleId id, std::uint32_t index, std::vector<Neuro
 }
 
 float Reference::current_into(ModuleId id, const CellGroup& group, std::uint32_t slot) const {
-  const Layout& layout = modules_[id].layout;
+  const SlotLayout& layout = modules_[id].layout;
   float current = *group.terms[Term::kOffset].at(slot);
   for (const Stimulus& stimulus : model_.stimuli) {
     if (stimulus.kind != Stimulus::Kind::kCurrent || stimulus.to.module != id) continue;
@@ -158,7 +158,7 @@ void Reference::take_in(ModuleId id, Tick lag) {
     (inhibitory ? module.neurons[slot].inhibition : module.neurons[slot].excitation) += size;
   };
   for (const auto& [place, sum] : module.arriving[tick_]) {
-    const Channel& channel = module.plan.channels()[place.second];
+    const InputChannel& channel = module.plan.channels()[place.second];
     if (channel.lag != lag) continue;
     const float unit = std::ldexp(1.0F, channel.exponent);
     add(place.first, channel.inhibitory, static_cast<float>(sum % (1U << 31U)) * unit);
@@ -184,7 +184,7 @@ void Reference::send(const std::vector<TickOutput>& outputs) {
   for (Module& module : modules_) {
     module.arriving.erase(tick_);
     for (std::size_t index = 0; index < module.plan.channels().size(); ++index) {
-      const Channel& channel = module.plan.channels()[index];
+      const InputChannel& channel = module.plan.channels()[index];
       for (const Route& route : channel.routes) {
         const Bundle& bundle = route.bundle();
         for (const NeuronId neuron : outputs[bundle.source_module].fired) {

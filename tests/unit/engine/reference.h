@@ -45,7 +45,7 @@ class Reference {
  private:
   struct Module {
     Module(const Model& model, const Wiring& wiring, ModuleId id);
-    Layout layout;
+    SlotLayout layout;
     std::vector<CellGroup> groups;
     std::vector<Neuron> neurons;  // by slot
     std::deque<Bundle> bundles;

@@ -114,7 +114,7 @@ TEST_P(SameBits, InTheListedSynapsesAsInTheReference) {
   const Model model = random_model(GetParam().seed, GetParam().largest, 0);
   Serial serial;
   for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
-    const Layout layout(model.modules[model.projections[index].to.module]);
+    const SlotLayout layout(model.modules[model.projections[index].to.module]);
     std::vector<std::tuple<NeuronId, NeuronId, float, int>> expected;
     for (const Bundle& bundle : build_bundles(model, index, layout, serial)) {
       for (NeuronId source = 0; source < bundle.sources.size(); ++source) {
@@ -190,7 +190,7 @@ TEST(SparseRows, ArriveAsInTheReferenceAlsoAfterACheckpoint) {
   EXPECT_GT(spikes, 40'000U);
 }
 
-// Tasks take over each other's blocks when every strip is one block, as in this model.
+// Tasks take over each other's bands when every strip is one band, as in this model.
 TEST(Tasks, GiveTheSameBitsInWhateverOrderTheyRun) {
   struct Backwards final : Parallel {
     void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {

@@ -65,11 +65,11 @@ TEST_P(LongList, TakesAtMostSixBytesASynapse) {
   Threads threads;
   double bytes = 0;
   for (const engine::Bundle& bundle :
-       engine::build_bundles(model, 0, engine::Layout(model.modules[0]), threads)) {
+       engine::build_bundles(model, 0, engine::SlotLayout(model.modules[0]), threads)) {
     const engine::StoredSynapses& stored = bundle.stored;
     bytes += 8.0 * stored.first.size() + 2.0 * (stored.target.size() + stored.weight_low.size()) +
              stored.weight_high.size() + stored.wait.size() +
-             1.0 * bundle.rows() * bundle.strips * std::popcount(bundle.tufts.reader(0).mask) / 8;
+             1.0 * bundle.rows() * bundle.strips * std::popcount(bundle.subrows.reader(0).mask) / 8;
   }
   RecordProperty("bytes", fmt::format("{:.2f}", bytes / expected.size()));
   EXPECT_LE(bytes / expected.size(), 6);

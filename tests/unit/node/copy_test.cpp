@@ -68,7 +68,7 @@ TEST_F(CopyTest, AFullTailFetchesOnlyUntilItIsConfirmed) {
     tail.extend(std::make_shared<Block>(Block{.from = tail.end(), .previous = from, .digest = from + 1}));
   EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).from, tail.end());
 
-  copy->hear({.witnessed = {tail.end(), tail.block_at(tail.end() - 1)->digest}});
+  copy->hear({.compared = {tail.end(), tail.block_at(tail.end() - 1)->digest}});
   EXPECT_FALSE(fetch_at(20));
 }
 

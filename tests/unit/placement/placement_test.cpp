@@ -356,24 +356,24 @@ TEST(Pairing, LeavesNobodyOutWhenAZoneHasHalfTheNodes) {
   EXPECT_EQ(nodes_in(pairs).size(), 8);
 }
 
-TEST(Layout, CostAfterMovesIsThatOfAFreshCount) {
+TEST(Arrangement, CostAfterMovesIsThatOfAFreshCount) {
   const Model model = busy_brain();
   const Wiring wiring(model);
   const std::vector<NodeSpec> nodes = equal_nodes(5);
   const std::vector<double> work(40, 0.1);
   const Problem problem{model, wiring, nodes, work};
   const std::vector<NodeId> all = {0, 1, 2, 3, 4};
-  Layout layout(problem, std::vector(40, Pair{0, 1}), all);
+  Arrangement arrangement(problem, std::vector(40, Pair{0, 1}), all);
   const DelayPrices prices{std::vector(wiring.links.size(), 0.5), std::vector(40, 3.0)};
-  layout.set_prices(prices);
+  arrangement.set_prices(prices);
   std::mt19937 random(4);
   for (int step = 0; step < 2000; ++step) {
     const NodeId first = random() % 5;
-    layout.move(step % 40, {first, static_cast<NodeId>((first + 1 + random() % 4) % 5)});
+    arrangement.move(step % 40, {first, static_cast<NodeId>((first + 1 + random() % 4) % 5)});
   }
-  Layout fresh(problem, layout.homes(), all);
+  Arrangement fresh(problem, arrangement.homes(), all);
   fresh.set_prices(prices);
-  EXPECT_NEAR(layout.cost(), fresh.cost(), 1e-6);
+  EXPECT_NEAR(arrangement.cost(), fresh.cost(), 1e-6);
 }
 
 }  // namespace

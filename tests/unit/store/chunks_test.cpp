@@ -1,6 +1,6 @@
 #include "store/chunks.h"
 
-#include "store/archivist.h"
+#include "store/chunk_store.h"
 #include "store/layout.h"
 #include "unit/protocol/lone_node.h"
 
@@ -64,35 +64,35 @@ TEST_F(ChunksTest, CannotPassForAnother) {
 }
 
 // It has the first chunk of module 0, and lacks the second.
-class ArchivistTest : public ChunksTest {
+class ChunkStoreTest : public ChunksTest {
  protected:
-  ArchivistTest() { write_chunk(files(), run, 0, 0, chunk_items()); }
+  ChunkStoreTest() { write_chunk(files(), run, 0, 0, chunk_items()); }
 
   void wait(Nanos time = 30 * kMillisecond) {
-    run_for(time, [&] { archivist.poll({0, 2}); });
+    run_for(time, [&] { chunk_store.poll({0, 2}); });
   }
   // Returns the node that was asked.
   NodeId answer(std::vector<Bytes> items, Tick limit = 2 * kChunkTicks) {
     wait();
     const auto [node, request] = sent.back();
     msg::Items reply{0, std::get<msg::Read>(request).from, std::move(items), limit};
-    archivist.receive(node, reply);
+    chunk_store.receive(node, reply);
     return node;
   }
 
-  Archivist archivist{context, 0, 2 * kChunkTicks};
+  ChunkStore chunk_store{context, 0, 2 * kChunkTicks};
 };
 
-TEST_F(ArchivistTest, CopiesAMissingChunkFromWhoeverHasIt) {
+TEST_F(ChunkStoreTest, CopiesAMissingChunkFromWhoeverHasIt) {
   EXPECT_EQ(answer({}), 2);
-  EXPECT_EQ(archivist.checked(), kChunkTicks);
+  EXPECT_EQ(chunk_store.checked(), kChunkTicks);
   EXPECT_EQ(answer(chunk_items()), 1);
   wait();
-  EXPECT_TRUE(archivist.idle());
+  EXPECT_TRUE(chunk_store.idle());
   EXPECT_EQ(read(0, kChunkTicks), chunk_items());
 }
 
-TEST_F(ArchivistTest, AsksTheSameNodeForTheRestOfAChunkThatComesInParts) {
+TEST_F(ChunkStoreTest, AsksTheSameNodeForTheRestOfAChunkThatComesInParts) {
   const std::vector<Bytes> items = chunk_items();
   EXPECT_EQ(answer({items.begin(), items.begin() + 100}), 2);
   EXPECT_EQ(answer({items.begin() + 100, items.end()}), 2);
@@ -101,7 +101,7 @@ TEST_F(ArchivistTest, AsksTheSameNodeForTheRestOfAChunkThatComesInParts) {
   EXPECT_EQ(read(0, kChunkTicks), items);
 }
 
-TEST_F(ArchivistTest, NamesTheLostTicksOnlyOnceEveryNodeIsSureThatItLacksThem) {
+TEST_F(ChunkStoreTest, NamesTheLostTicksOnlyOnceEveryNodeIsSureThatItLacksThem) {
   answer({}, kChunkTicks);
   answer({});
   answer({});
@@ -110,20 +110,20 @@ TEST_F(ArchivistTest, NamesTheLostTicksOnlyOnceEveryNodeIsSureThatItLacksThem) {
   EXPECT_EQ(context.failure, "no good copy is left of ticks 4096 to 8191 of module eye");
 }
 
-TEST_F(ArchivistTest, AChunkThatCouldNotBeWrittenIsNotArchived) {
+TEST_F(ChunkStoreTest, AChunkThatCouldNotBeWrittenIsNotArchived) {
   files().full = true;
-  archivist.store([] { return chunk_items(); });
+  chunk_store.store([] { return chunk_items(); });
   wait();
-  EXPECT_NE(archivist.error(), "");
-  EXPECT_EQ(archivist.archived(), 2 * kChunkTicks);
+  EXPECT_NE(chunk_store.error(), "");
+  EXPECT_EQ(chunk_store.archived(), 2 * kChunkTicks);
 
   files().full = false;
   wait(3 * kSecond);
-  ASSERT_TRUE(archivist.can_store());
-  archivist.store([] { return chunk_items(); });
+  ASSERT_TRUE(chunk_store.can_store());
+  chunk_store.store([] { return chunk_items(); });
   wait();
-  EXPECT_EQ(archivist.error(), "");
-  EXPECT_EQ(archivist.archived(), 3 * kChunkTicks);
+  EXPECT_EQ(chunk_store.error(), "");
+  EXPECT_EQ(chunk_store.archived(), 3 * kChunkTicks);
 }
 
 }  // namespace

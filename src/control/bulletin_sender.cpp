@@ -1,0 +1,95 @@
+#include "control/bulletin_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/repair.h"
+
+namespace myelin {
+namespace {
+
+// A little longer than a block, so that a run which keeps saving needs no other bulletins.
+constexpr Nanos kBulletinGap = 50 * kMillisecond;
+constexpr Nanos kInviteGap = 200 * kMillisecond;
+// A member that was cut off misses everyone, and must not stop its ticks to tell them all at once.
+constexpr Nanos kLookGap = 10 * kMillisecond;
+constexpr int kInvitesAtOnce = 12;
+
+}  // namespace
+
+BulletinSender::BulletinSender(RunContext& context, const Ledger& ledger, const ReplicatedLog& log,
+                               const FailureDetector& detector)
+    : context_(context),
+      ledger_(ledger),
+      log_(log),
+      detector_(detector),
+      tree_(*context.run),
+      branches_(context),
+      waiting_(context.run->nodes.size()),
+      invite_at_(context.run->nodes.size(), INT64_MIN) {}
+
+void BulletinSender::reported(NodeId node, NodeId branch) {
+  const bool rerouted = branches_.route(node, branch);
+  if (log_.leadership() == 0) return;
+  if (rerouted || detector_.report(node)->reading.clock != context_.clock.read(context_.now).clock)
+    waiting_[node] = any_waiting_ = true;
+}
+
+void BulletinSender::poll() {
+  if (context_.now >= look_at_) invite_missed();
+  if (log_.leadership() == 0) return;
+  if (context_.reached(announce_at_)) {
+    context_.wake_at(announce_at_ = context_.now + kBulletinGap);
+    for (NodeId node = 0; node < waiting_.size(); ++node)
+      waiting_[node] = waiting_[node] || !detector_.missed(node);
+    any_waiting_ = true;
+  }
+  if (std::exchange(any_waiting_, false))
+    send_bulletin(std::exchange(waiting_, std::vector<bool>(waiting_.size())));
+}
+
+void BulletinSender::invite_missed() {
+  look_at_ = context_.now + kLookGap;
+  int invited = 0;
+  for (NodeId node = 0; node < invite_at_.size(); ++node) {
+    if (!detector_.missed(node) || context_.now < invite_at_[node]) continue;
+    if (++invited > kInvitesAtOnce) return context_.wake_at(look_at_);
+    invite_at_[node] = context_.now + kInviteGap;
+    if (node != context_.self)
+      context_.send(node, msg::Invite{context_.has_clock() && !context_.progress.over()});
+    // It may be reporting to members that have been replaced.
+    branches_.route(node, node);
+    if (log_.leadership() != 0) waiting_[node] = any_waiting_ = true;
+  }
+}
+
+msg::Notice BulletinSender::notice_for(NodeId node, std::vector<msg::Source> sources) const {
+  msg::Notice notice{.node = node, .needs_placement = true, .sources = std::move(sources)};
+  if (!detector_.up(node)) return notice;
+  const msg::Report& report = *detector_.report(node);
+  notice.incarnation = report.usage.incarnation;
+  notice.serial = report.serial;
+  notice.needs_placement = report.placement_version < ledger_.placement().version;
+  notice.relay = tree_.relay_of(node, [&](NodeId above) { return detector_.healthy(above); });
+  return notice;
+}
+
+void BulletinSender::send_bulletin(const std::vector<bool>& to) {
+  const Placement& placement = ledger_.placement();
+  std::vector<std::vector<msg::Source>> sources(to.size());
+  for (ModuleId module = 0; module < placement.holders.size(); ++module) {
+    for (const Holder& holder : placement.holders[module]) {
+      if (!to[holder.node]) continue;
+      msg::Source& source = sources[holder.node].emplace_back(ledger_.digests_for(module, holder.node));
+      source.node = best_source(context_, detector_, module, holder.node);
+    }
+  }
+  msg::Bulletin bulletin{.leader = context_.self, .progress = ledger_.progress(), .members = log_.members()};
+  for (NodeId node = 0; node < to.size(); ++node) {
+    if (to[node]) bulletin.notices.push_back(notice_for(node, std::move(sources[node])));
+  }
+  if (std::ranges::any_of(bulletin.notices, &msg::Notice::needs_placement)) bulletin.placement = placement;
+  branches_.spread(std::move(bulletin));
+}
+
+}  // namespace myelin

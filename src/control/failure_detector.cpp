@@ -1,0 +1,210 @@
+#include "control/failure_detector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace myelin {
+namespace {
+
+// Long enough for a restart or a hiccup to pass without moving anything, and short enough to save again
+// within 2 s.
+constexpr Nanos kSilence = 750 * kMillisecond;
+constexpr Nanos kMissed = 400 * kMillisecond;
+constexpr Nanos kTimeToAppear = 2 * kSecond;
+constexpr Nanos kSlowTime = 10 * kSecond;
+constexpr Nanos kLongestSlowTime = 600 * kSecond;
+constexpr std::size_t kNodesForEachSlowOne = 20;
+
+}  // namespace
+
+FailureDetector::FailureDetector(RunContext& context)
+    : context_(context),
+      patient_until_(context.now + kSilence + (context.led_since == kNever ? kTimeToAppear : 0)),
+      nodes_(context.run->nodes.size(), {.heard = context.now, .since = context.now}) {}
+
+bool FailureDetector::receive(NodeId node, msg::Report report, bool relayed) {
+  Entry& entry = nodes_[node];
+  if (entry.report) {
+    const bool same_process = entry.report->usage.incarnation == report.usage.incarnation;
+    if (same_process && report.serial < entry.report->serial) return false;
+    // A relay that was paused may pass on the last words of a node that has since died, or lost its disk.
+    if (relayed && !(same_process && up(node))) return false;
+  }
+  // While more nodes keep appearing, the setup is still on its way to the others.
+  if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
+  report.usage.node = node;
+  entry.report = std::move(report);
+  entry.heard = context_.now;
+  if (const auto due = due_tick()) watch(node, *entry.report, *due);
+  return true;
+}
+
+const msg::CopyReport* FailureDetector::copy(ModuleId module, NodeId node) const {
+  if (!nodes_[node].report) return nullptr;
+  const auto& copies = nodes_[node].report->copies;
+  const auto found = std::ranges::lower_bound(copies, module, {},
+                                              [](const msg::CopyReport& copy) { return copy.status.module; });
+  return found != copies.end() && found->status.module == module ? &*found : nullptr;
+}
+
+const CopyStatus* FailureDetector::status(ModuleId module, NodeId node) const {
+  const msg::CopyReport* found = up(node) ? copy(module, node) : nullptr;
+  return found == nullptr ? nullptr : &found->status;
+}
+
+bool FailureDetector::has_saved_state(ModuleId module, NodeId node) const {
+  const CopyStatus* found = status(module, node);
+  return found != nullptr && found->base <= context_.progress.saved && found->held >= context_.progress.saved;
+}
+
+bool FailureDetector::up(NodeId node) const {
+  return nodes_[node].report && context_.now < nodes_[node].heard + kSilence;
+}
+
+bool FailureDetector::missed(NodeId node) const {
+  // Those of a new run get it from the command, and find their own way here.
+  const bool founding = preparing() && context_.progress.saved == context_.run->options.first_tick;
+  return context_.now >= nodes_[node].heard + (founding && !nodes_[node].report ? kTimeToAppear : kMissed);
+}
+
+std::optional<Tick> FailureDetector::due_tick() const {
+  if (!context_.run->options.paced || !context_.running()) return std::nullopt;
+  return std::min((context_.run_time() - context_.progress.origin) / kTickLength, context_.progress.end);
+}
+
+// Building modules and making connections can keep a node from answering, and no tick is waiting yet.
+bool FailureDetector::silent(NodeId node) const {
+  const Entry& entry = nodes_[node];
+  if (!entry.report) return context_.now >= patient_until_;
+  return context_.now >= entry.heard + kSilence + (preparing() ? kTimeToAppear : 0);
+}
+
+void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
+  Entry& entry = nodes_[node];
+  const bool timed = report.reading.clock == context_.progress.clock;
+  entry.due = timed ? std::min((report.reading.time - context_.progress.origin) / kTickLength, due) : due;
+  entry.cores.see(report.usage, context_.now);
+  if (context_.run->options.copies == 1) entry.pace.see(report, due);
+  for (const auto& [own, blocks] : report.copies) {
+    const NodeId twin = twin_of(own.module, node);
+    if (twin != kNoNode)
+      entry.lags[own.module].see({&own, entry.due}, {status(own.module, twin), nodes_[twin].due}, due);
+  }
+  std::erase_if(entry.lags, [&](const auto& watched) {
+    return copy(watched.first, node) == nullptr || twin_of(watched.first, node) == kNoNode;
+  });
+}
+
+NodeId FailureDetector::twin_of(ModuleId module, NodeId node) const {
+  const std::vector<Holder>& holders = context_.placement.holders[module];
+  if (holders[0].node == node) return holders[1].node;
+  return holders[1].node == node ? holders[0].node : kNoNode;
+}
+
+std::string FailureDetector::lag_of(const Entry& entry) const {
+  for (const auto& [module, watch] : entry.lags) {
+    if (!watch.saves_late() && !watch.computes_late()) continue;
+    return fmt::format("it {} module {} later than the other holder",
+                       watch.saves_late() ? "saves" : "computes", context_.run->model.modules[module].name);
+  }
+  return {};
+}
+
+// With one computing copy everyone is as late as the slowest, which waits far less than the others. It does
+// wait: one that runs in fits and starts spends part of each on round trips.
+NodeId FailureDetector::awaited_node() const {
+  constexpr double kMostWaitingOfSlow = 0.5;
+  constexpr double kLeastWaitingOfOthers = 0.2;
+  constexpr double kContrast = 1.5;
+  const auto lag = [this](NodeId node) { return up(node) ? nodes_[node].pace.lag() : 0; };
+  const auto waiting = [this](NodeId node) { return nodes_[node].pace.waiting(); };
+  std::vector<NodeId> late(nodes_.size());
+  std::iota(late.begin(), late.end(), 0);
+  const Tick run_lag = lag(std::ranges::max(late, {}, lag));
+  std::erase_if(
+      late, [&](NodeId node) { return lag(node) < std::max(kBlockTicks, run_lag - PaceWatch::kLagTicks); });
+  std::ranges::sort(late, {}, waiting);
+  if (late.empty() || !nodes_[late[0]].pace.slow() || waiting(late[0]) > kMostWaitingOfSlow) return kNoNode;
+  const double next = late.size() > 1 ? waiting(late[1]) : 1;
+  return next > std::max(kLeastWaitingOfOthers, kContrast * waiting(late[0])) ? late[0] : kNoNode;
+}
+
+void FailureDetector::find_slow_nodes() {
+  // More slow nodes than this mean too much work, of which moving modules only makes more.
+  const auto most = static_cast<std::ptrdiff_t>(1 + nodes_.size() / kNodesForEachSlowOne);
+  const auto slow = [this](const Entry& entry) { return is_slow(entry); };
+  const auto blame = [&](Entry& entry, std::string reason) {
+    if (reason.empty() || (!slow(entry) && std::ranges::count_if(nodes_, slow) >= most)) return;
+    count_as_slow(entry);
+    entry.why_slow = std::move(reason);
+  };
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (up(node)) blame(nodes_[node], lag_of(nodes_[node]));
+  }
+  if (const NodeId node = awaited_node(); node != kNoNode) blame(nodes_[node], "the other nodes wait for it");
+}
+
+// A machine that is slow again and again gets its modules back ever more rarely.
+void FailureDetector::count_as_slow(Entry& entry) const {
+  if (context_.now >= entry.slow_until)
+    entry.slow_for = std::clamp(3 * entry.slow_for, kSlowTime, kLongestSlowTime);
+  entry.slow_until = context_.now + entry.slow_for;
+  entry.acquitted = false;
+}
+
+void FailureDetector::review() {
+  if (due_tick()) find_slow_nodes();
+  name_troubles();
+}
+
+void FailureDetector::review_as_noted(const Ledger& ledger) {
+  for (NodeId node = 0; Entry & entry : nodes_) {
+    if (!ledger.standing(node++).slow) {
+      // Its time runs on: a verdict of its own that is logged only later must not count as a second one.
+      entry.acquitted = true;
+    } else if (entry.acquitted) {
+      count_as_slow(entry);
+    }
+  }
+  name_troubles();
+}
+
+void FailureDetector::name_troubles() {
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    Entry& entry = nodes_[node];
+    std::string trouble;
+    if (silent(node)) {
+      trouble = "silent";
+    } else if (entry.report && !entry.report->trouble.empty()) {
+      trouble = entry.report->trouble;
+    } else if (is_slow(entry)) {
+      trouble = kTooSlow;
+    }
+    if (trouble.empty() != entry.trouble.empty()) entry.since = context_.now;
+    entry.trouble = std::move(trouble);
+  }
+}
+
+bool FailureDetector::swamped() const {
+  const auto lately_troubled = [&](const Entry& entry) {
+    return !entry.trouble.empty() && context_.now < entry.since + kSlowTime;
+  };
+  const std::size_t troubled = std::ranges::count_if(nodes_, lately_troubled);
+  return preparing() && troubled > std::max<std::size_t>(2, nodes_.size() / kNodesForEachSlowOne);
+}
+
+std::vector<NodeHealth> FailureDetector::health() const {
+  std::vector<NodeHealth> all(nodes_.size());
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    all[node] = {.up = up(node), .trouble = trouble(node)};
+    if (!up(node)) continue;
+    all[node].voting = report(node)->voting;
+    all[node].log_gap = report(node)->log_gap;
+    for (const msg::CopyReport& copy : report(node)->copies) all[node].copies.push_back(copy.status);
+  }
+  return all;
+}
+
+}  // namespace myelin

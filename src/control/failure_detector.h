@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+
+#include "control/core_meter.h"
+#include "control/lag_watch.h"
+#include "control/ledger.h"
+#include "control/pace_watch.h"
+#include "protocol/run_context.h"
+
+namespace myelin {
+
+// The newest report of every node, and what it says about that node's health. Every member keeps one, so a
+// new leader knows at once what the old one knew.
+class FailureDetector {
+ public:
+  explicit FailureDetector(RunContext& context);
+
+  // Returns whether it is now that node's newest.
+  bool receive(NodeId node, msg::Report report, bool relayed = false);
+  // Looks for nodes that have fallen silent or behind.
+  void review();
+  // The same for a member that does not lead. It takes the leader's word on who is too slow, or each
+  // take-over would blame another node and move modules again.
+  void review_as_noted(const Ledger& ledger);
+
+  // Null until the node is heard.
+  const msg::Report* report(NodeId node) const {
+    return nodes_[node].report ? &*nodes_[node].report : nullptr;
+  }
+  const msg::CopyReport* copy(ModuleId module, NodeId node) const;
+  // That copy's status, if the node is up.
+  const CopyStatus* status(ModuleId module, NodeId node) const;
+  // Whether that copy is up and can give the module's state at the saved mark.
+  bool has_saved_state(ModuleId module, NodeId node) const;
+
+  bool up(NodeId node) const;
+  // Unheard for so long that its relays may have failed, but maybe not yet for long enough to count as down.
+  bool missed(NodeId node) const;
+  // Empty unless the node's work should go elsewhere.
+  const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
+  bool only_slow(NodeId node) const { return trouble(node) == kTooSlow; }
+  // What this member last found it too slow for.
+  const std::string& why_slow(NodeId node) const { return nodes_[node].why_slow; }
+  bool ever_slow(NodeId node) const { return nodes_[node].slow_for > 0; }
+  // For how long that has been so, or not so.
+  Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
+  bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
+  // How many its process has lately kept busy. 0 in an unpaced run.
+  double cores_used(NodeId node) const { return nodes_[node].cores.average(); }
+
+  // Before the first tick, so many nodes have just got into trouble that they are more likely busy than gone.
+  bool swamped() const;
+
+  std::vector<NodeHealth> health() const;
+
+ private:
+  struct Entry {
+    std::optional<msg::Report> report;
+    Nanos heard = 0;
+    Tick due = 0;    // by the run's clock, when it made the report
+    PaceWatch pace;  // with one computing copy only
+    std::map<ModuleId, LagWatch> lags;
+    CoreMeter cores;
+    Nanos slow_for = 0;
+    Nanos slow_until = INT64_MIN;
+    bool acquitted = true;  // the ledger has no verdict, whatever `slow_until` says
+    std::string why_slow;
+    std::string trouble;
+    Nanos since = 0;
+  };
+
+  static constexpr const char* kTooSlow = "too slow";
+
+  bool preparing() const { return context_.progress.phase == Phase::kPreparing; }
+  std::optional<Tick> due_tick() const;
+  bool silent(NodeId node) const;
+  void watch(NodeId node, const msg::Report& report, Tick due);
+  // kNoNode unless the node is one of the two holders that are meant to stay.
+  NodeId twin_of(ModuleId module, NodeId node) const;
+  // Empty unless one of its copies keeps falling behind its twin.
+  std::string lag_of(const Entry& entry) const;
+  NodeId awaited_node() const;
+  void find_slow_nodes();
+  bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
+  void count_as_slow(Entry& entry) const;
+  void name_troubles();
+
+  RunContext& context_;
+  Nanos patient_until_;  // with nodes that have yet to be heard
+  std::vector<Entry> nodes_;
+};
+
+}  // namespace myelin

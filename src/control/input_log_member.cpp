@@ -1,0 +1,156 @@
+#include "control/input_log_member.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "store/layout.h"
+
+namespace myelin {
+namespace {
+
+// While sensors are live a take-over has to fit in their delay. Otherwise heartbeats may be rare.
+constexpr Nanos kLivePatience = 6 * kMillisecond;
+constexpr Nanos kIdlePatience = 120 * kMillisecond;
+
+}  // namespace
+
+InputLogMember::InputLogMember(RunContext& context, Outlets& outlets, bool founding)
+    : context_(context),
+      outlets_(outlets),
+      ledger_(*context.run),
+      chunk_store_(context, kLogStream, 0),
+      log_(ReplicatedLog::open(context.host, *this,
+                               {.self = context.self,
+                                .founders = context.run->plan.members,
+                                .folder = layout::input_log(context.run->id),
+                                .salt = context.run->id,
+                                .founding = founding,
+                                .nodes = static_cast<NodeId>(context.run->nodes.size())})) {
+  for (std::uint32_t sensor = 0; sensor < context.run->model.sensors.size(); ++sensor) {
+    outlets.offer(context.run->feeds.of_sensor(sensor), &ledger_.samples(sensor));
+  }
+}
+
+void InputLogMember::apply(LogIndex index, ByteView bytes) {
+  MYELIN_CHECK(index == ledger_.progress().entries);
+  const Entry entry = decode_entry(bytes);
+  ledger_.apply(entry);
+  recent_.push_back(std::make_shared<Bytes>(bytes.begin(), bytes.end()));
+  if ((index + 1) % kChunkPositions == 0) snapshots_.push_back(ledger_.snapshot());
+  context_.now = context_.host.now();
+  context_.wake_at(context_.now);
+  context_.adopt(ledger_.progress(), &ledger_.placement());
+  outlets_.touch();
+  if (seat_) seat_->coordinator.applied(entry);
+}
+
+void InputLogMember::restore(LogIndex next, ByteView snapshot) {
+  ledger_.restore(snapshot);
+  MYELIN_WELL_FORMED(next == ledger_.progress().entries && next % kChunkPositions == 0);
+  recent_from_ = next;
+  recent_.clear();
+  snapshots_.clear();
+  chunk_store_.restart_at(next);
+  context_.adopt(ledger_.progress(), &ledger_.placement());
+  outlets_.touch();
+}
+
+void InputLogMember::send(NodeId to, Channel channel, Bytes message) {
+  context_.send(to, msg::Consensus{std::move(message)}, channel);
+}
+
+void InputLogMember::receive(NodeId from, msg::Reports& reports) {
+  if (seat_) seat_->coordinator.receive(from, reports);
+}
+
+void InputLogMember::receive(Peer from, msg::Offers& offers) {
+  if (seat_) seat_->sealers[offers.sensor].receive(from, offers);
+}
+
+void InputLogMember::receive(const msg::Resume& resume) {
+  if (resume.vouch) log_->vouch();
+  if (seat_) seat_->coordinator.receive(resume);
+}
+
+void InputLogMember::receive(const msg::Stop& stop) {
+  if (seat_) seat_->coordinator.receive(stop);
+}
+
+void InputLogMember::follow_membership() {
+  const std::vector<NodeId>& members = log_->members();
+  if (std::ranges::find(members, context_.self) == members.end()) return seat_.reset();
+  // Bulletins say who the members are, but there are none until the members have found each other.
+  if (log_->leadership() != 0 || context_.led_since == kNever) context_.members = members;
+  if (seat_) return;
+  Seat& seat = seat_.emplace(context_, ledger_, *log_);
+  for (std::uint32_t sensor = 0; sensor < context_.run->model.sensors.size(); ++sensor) {
+    seat.sealers.emplace_back(context_, ledger_, *log_, sensor);
+  }
+}
+
+void InputLogMember::archive() {
+  // The other two commit without this member, so it must not keep their entries for as long as its disk is
+  // out. It copies the chunk from them afterwards.
+  constexpr std::size_t kMaxWaitingChunks = 2;
+  if (snapshots_.size() > kMaxWaitingChunks && log_->disk_failed() && !chunk_store_.error().empty())
+    chunk_store_.restart_at(recent_from_ + kChunkPositions);
+  if (chunk_store_.archived() > recent_from_ && !snapshots_.empty()) {
+    recent_from_ += kChunkPositions;
+    recent_.erase(recent_.begin(), recent_.begin() + kChunkPositions);
+    log_->compact(recent_from_, std::move(snapshots_.front()));
+    snapshots_.pop_front();
+  }
+  if (!snapshots_.empty() && chunk_store_.can_store()) {
+    chunk_store_.store([entries = std::vector(recent_.begin(), recent_.begin() + kChunkPositions)] {
+      std::vector<Bytes> items;
+      items.reserve(entries.size());
+      for (const auto& entry : entries) items.push_back(*entry);
+      return items;
+    });
+  }
+}
+
+void InputLogMember::poll() {
+  const Blueprint& run = *context_.run;
+  const bool live = run.options.paced && !run.model.sensors.empty() && context_.running();
+  const Nanos patience = (live ? kLivePatience : kIdlePatience) + run.options.link_jitter;
+  if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);
+
+  follow_membership();
+  if (log_->leadership() != 0) context_.clock.keep(context_.now);
+  if (seat_) {
+    seat_->coordinator.poll();
+    for (SampleSealer& sealer : seat_->sealers) sealer.poll(!seat_->coordinator.ending());
+    chunk_store_.poll(context_.members);
+  }
+  archive();
+  const std::uint64_t leadership = log_->leadership();
+  context_.wake_at(log_->poll());
+  if (leadership != log_->leadership()) context_.wake_at(context_.now);
+}
+
+void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& status) const {
+  if (!seat_) return;
+  if (log_->leader() != kNoNode) status.leader = log_->leader();
+  seat_->coordinator.describe(request, status);
+}
+
+void InputLogMember::describe(msg::Report& report) const {
+  if (!seat_) return;
+  report.voting = log_->voting();
+  report.log_gap = chunk_store_.archived() - chunk_store_.checked();
+  if (log_->disk_failed()) report.trouble = "its input log cannot be written";
+  if (!chunk_store_.error().empty()) report.trouble = chunk_store_.error();
+}
+
+std::optional<std::vector<Bytes>> InputLogMember::recent_items(LogIndex from) const {
+  if (from < recent_from_ || from >= ledger_.progress().entries) return std::nullopt;
+  const LogIndex stop =
+      std::min(round_down(from, kChunkPositions) + kChunkPositions, ledger_.progress().entries);
+  std::vector<Bytes> items;
+  for (std::size_t bytes = 0; from < stop && bytes < kAnswerBytesFromMemory; ++from)
+    bytes += items.emplace_back(*recent_[from - recent_from_]).size();
+  return items;
+}
+
+}  // namespace myelin

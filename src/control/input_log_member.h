@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "control/coordinator.h"
+#include "control/sample_sealer.h"
+#include "store/chunk_store.h"
+
+namespace myelin {
+
+// A node's seat at the input log. Every node has one, which is empty until the log makes it a member.
+class InputLogMember final : private LogUser {
+ public:
+  InputLogMember(RunContext& context, Outlets& outlets, bool founding);
+
+  void receive(NodeId from, const msg::Consensus& message) { log_->receive(from, message.message); }
+  void receive(NodeId from, msg::Reports& reports);
+  void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
+  void receive(Peer from, msg::Offers& offers);
+  void receive(const msg::Resume& resume);
+  void receive(const msg::Stop& stop);
+  void poll();
+  const Ledger& ledger() const { return ledger_; }
+
+  void describe(const msg::StatusRequest& request, msg::Status& status) const;
+  void describe(msg::Report& report) const;
+  bool settled() const { return !seat_ || chunk_store_.idle(); }
+
+  // The entries that this node can answer for.
+  LogIndex entries() const { return (seat_ ? ledger_.progress() : context_.progress).entries; }
+  // Entries from that one on, if they are still in memory.
+  std::optional<std::vector<Bytes>> recent_items(LogIndex from) const;
+  void doubt(LogIndex position) { chunk_store_.doubt(position); }
+
+ private:
+  struct Seat {
+    Seat(RunContext& context, const Ledger& ledger, ReplicatedLog& log) : coordinator(context, ledger, log) {}
+    Coordinator coordinator;
+    std::vector<SampleSealer> sealers;
+  };
+
+  void apply(LogIndex index, ByteView entry) override;
+  void restore(LogIndex next, ByteView snapshot) override;
+  void send(NodeId to, Channel channel, Bytes message) override;
+
+  void follow_membership();
+  void archive();
+
+  RunContext& context_;
+  Outlets& outlets_;
+  Ledger ledger_;
+  // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them.
+  LogIndex recent_from_ = 0;
+  std::deque<std::shared_ptr<const Bytes>> recent_;
+  std::deque<Bytes> snapshots_;
+  ChunkStore chunk_store_;
+  std::unique_ptr<ReplicatedLog> log_;
+  std::optional<Seat> seat_;
+  Nanos patience_ = 0;
+};
+
+}  // namespace myelin

@@ -1,0 +1,156 @@
+#include "control/overrun_tracer.h"
+
+#include <algorithm>
+#include <map>
+
+namespace myelin {
+namespace {
+
+constexpr std::int64_t kTickUs = kTickLength / kMicrosecond;
+
+using Kind = OverrunCause::Kind;
+
+}  // namespace
+
+OverrunTracer::OverrunTracer(const Blueprint& run) : run_(run) {
+  for (const Link& link : run.wiring.links) depth_ = std::max(depth_, link.reach);
+  depth_ += kBlockTicks + 1;
+}
+
+void OverrunTracer::examine(const FirstCopies& copies, entry::Save& save) {
+  steps_.resize(copies.size() * depth_);
+  std::map<OverrunCause, std::uint32_t> blamed;
+  std::optional<std::pair<ModuleId, Tick>> last_late;
+  ModuleId latest = 0;
+  for (Tick tick = save.from; tick < save.to; ++tick) {
+    latest = 0;
+    for (ModuleId module = 0; module < copies.size(); ++module) {
+      slot(module, tick) = trace(copies, module, tick, tick - save.from);
+      if (slot(module, tick).lateness_us > slot(latest, tick).lateness_us) latest = module;
+    }
+    if (slot(latest, tick).lateness_us <= 0) continue;
+    ++blamed[slot(latest, tick).losses.front().cause];
+    last_late = {latest, tick};
+  }
+  for (const auto& [cause, ticks] : blamed) save.blames.push_back({cause, ticks});
+  if (last_late) find_loops(last_late->first, last_late->second, save);
+  for (const TimeLoss& loss : slot(latest, save.to - 1).losses) {
+    if (loss.us > 0) save.losses.push_back(loss);
+  }
+}
+
+void OverrunTracer::inherit(const entry::Save& save) {
+  if (save.lateness_us.empty()) return;
+  inherited_ = {save.to - 1, save.lateness_us.back()};
+  for (const TimeLoss& loss : save.losses) add_loss(inherited_.losses, loss.cause, loss.us);
+}
+
+const OverrunTracer::Step* OverrunTracer::find(ModuleId module, Tick tick) {
+  return tick >= 0 && slot(module, tick).tick == tick ? &slot(module, tick) : nullptr;
+}
+
+OverrunTracer::Step OverrunTracer::trace(const FirstCopies& copies, ModuleId module, Tick tick,
+                                         std::size_t index) {
+  const BlockSummary& block = *copies[module][index];
+  // Where a copy was overtaken, the time was lost by whatever held that one up.
+  const BlockSummary& before = *copies[module][index == 0 ? 0 : index - 1];
+  const Holdups& holdups = before.holdups.empty() ? block.holdups : before.holdups;
+  Step step{tick, block.lateness_us[index]};
+  if (holdups.empty() || step.lateness_us <= notable_lateness_us(run_.options)) return step;
+
+  const FeedId feed = holdups.waited_for[index];
+  const Step* parent = find(module, tick - 1);
+  if (parent == nullptr && tick > run_.options.first_tick && inherited_.tick == tick - 1)
+    parent = &inherited_;
+  if (feed != kNoFeed && run_.feeds[feed].kind == Feed::Kind::kLink) {
+    if (const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - holdups.compute_us[index])) {
+      parent = sent;
+      step.link = feed;
+    }
+  }
+  // With no tick before it, or none that was timed, it began with the whole lead.
+  const std::int64_t on_time_us = -run_.options.lead / kMicrosecond;
+  if (parent == nullptr && tick > run_.options.first_tick) {
+    add_loss(step.losses, {}, step.lateness_us - on_time_us);
+    return step;
+  }
+  std::int64_t lost_us =
+      step.lateness_us - (parent == nullptr ? on_time_us : std::max(parent->lateness_us, on_time_us));
+  if (parent != nullptr) {
+    step.parent = parent->tick;
+    step.losses = parent->losses;
+  }
+  if (lost_us < 0) win_back(step.losses, -lost_us);
+
+  const auto charge = [&](const OverrunCause& cause, std::int64_t most_us) {
+    const std::int64_t us = std::min(lost_us, most_us);
+    if (us <= 0) return;
+    add_loss(step.losses, cause, us);
+    lost_us -= us;
+  };
+  const std::int64_t compute_us = std::int64_t{holdups.compute_us[index]} - holdups.stalled_us[index];
+  charge({Kind::kStall, 0, holdups.node}, holdups.stalled_us[index]);
+  charge({Kind::kCompute, module, holdups.node}, compute_us - kTickUs);
+  if (feed != kNoFeed) charge({Kind::kFeed, feed}, lost_us);
+  charge(lost_us > kTickUs ? OverrunCause{Kind::kGap, module}
+                           : OverrunCause{Kind::kCompute, module, holdups.node},
+         lost_us);
+  return step;
+}
+
+// A frame leaves with the last tick of its batch: the last that was finished before the receiver could begin.
+const OverrunTracer::Step* OverrunTracer::last_sent(const Feed& link, Tick tick, std::int64_t began_us) {
+  const Tick needed = tick - link.reach;
+  for (Tick sent = needed + link.calm_batch - 1; sent > needed; --sent) {
+    const Step* step = find(link.source, sent);
+    if (step != nullptr && step->lateness_us <= began_us + (tick - sent) * kTickUs) return step;
+  }
+  return find(link.source, needed);
+}
+
+// Follows the waits back through the block. Each return to a module closes a loop.
+void OverrunTracer::find_loops(ModuleId module, Tick tick, entry::Save& save) {
+  struct Wait {
+    ModuleId module;
+    LinkId link;
+    Tick tick;
+  };
+  std::vector<Wait> path;
+  std::map<std::vector<LinkId>, std::uint32_t> loops;
+  Tick counted = tick;
+  for (const Step* step = find(module, tick);
+       step != nullptr && step->lateness_us > 0 && counted >= save.from; step = find(module, step->parent)) {
+    if (step->link == kNoFeed) continue;
+    path.push_back({module, step->link, step->tick});
+    module = run_.feeds[step->link].source;
+    const auto start = std::ranges::find(path, module, &Wait::module);
+    if (start == path.end()) continue;
+    std::vector<LinkId> links;
+    for (auto wait = path.end(); wait != start;) links.push_back((--wait)->link);
+    std::ranges::rotate(links, std::ranges::min_element(links));
+    const Tick reached = std::max(step->parent, save.from - 1);
+    const Tick ticks = std::min(counted, start->tick) - reached;
+    if (ticks > 0) loops[links] += ticks;
+    counted = reached;
+    path.erase(start, path.end());
+  }
+  for (const auto& [links, ticks] : loops) save.loops.push_back({links, ticks});
+}
+
+// A newcomer takes over the smallest loss, so that many small ones still add up.
+void OverrunTracer::add_loss(TimeLosses& losses, const OverrunCause& cause, std::int64_t us) {
+  auto* loss = std::ranges::find(losses, cause, &TimeLoss::cause);
+  if (loss == losses.end()) --loss;
+  *loss = {cause, loss->us + us};
+  for (; loss != losses.begin() && loss->us > loss[-1].us; --loss) std::swap(*loss, loss[-1]);
+}
+
+void OverrunTracer::win_back(TimeLosses& losses, std::int64_t us) {
+  for (auto loss = losses.rbegin(); loss != losses.rend(); ++loss) {
+    const std::int64_t paid = std::min(us, loss->us);
+    loss->us -= paid;
+    us -= paid;
+  }
+}
+
+}  // namespace myelin

@@ -1,0 +1,54 @@
+// Traces late ticks back to where their time was lost.
+#pragma once
+
+#include <array>
+
+#include "protocol/run_context.h"
+
+namespace myelin {
+
+// A module's tick had to wait for one other: its own last, or the tick of a sender. It inherits that one's
+// losses, each a cause and the time that it lost. If it finished later, for its due time, than that one did,
+// the difference is a new loss. If sooner, the difference wins back the smallest, so that one long stall is
+// still to blame while the run catches up, and those who waited for it never are.
+class OverrunTracer {
+ public:
+  // By module, then tick: the copy that finished it first.
+  using FirstCopies = std::vector<std::vector<const BlockSummary*>>;
+
+  explicit OverrunTracer(const Blueprint& run);
+
+  // Fills in the blames, loops and losses of one block's `save`. Blocks must come in order, but the last may
+  // come again.
+  void examine(const FirstCopies& copies, entry::Save& save);
+  // Takes over the losses of a committed one, which another leader may have traced.
+  void inherit(const entry::Save& save);
+
+ private:
+  // The greatest first.
+  using TimeLosses = std::array<TimeLoss, 4>;
+
+  struct Step {
+    Tick tick = -1;
+    std::int64_t lateness_us = 0;
+    FeedId link = kNoFeed;  // if it waited for one
+    Tick parent = -1;       // the tick that it waited for
+    TimeLosses losses;
+  };
+
+  static void add_loss(TimeLosses& losses, const OverrunCause& cause, std::int64_t us);
+  static void win_back(TimeLosses& losses, std::int64_t us);
+
+  Step& slot(ModuleId module, Tick tick) { return steps_[module * depth_ + tick % depth_]; }
+  const Step* find(ModuleId module, Tick tick);
+  Step trace(const FirstCopies& copies, ModuleId module, Tick tick, std::size_t index);
+  const Step* last_sent(const Feed& link, Tick tick, std::int64_t began_us);
+  void find_loops(ModuleId module, Tick tick, entry::Save& save);
+
+  const Blueprint& run_;
+  Tick depth_ = 0;           // the ticks that are remembered
+  std::vector<Step> steps_;  // by module, then tick; empty until this member has led
+  Step inherited_;           // stands for every module in the last saved tick
+};
+
+}  // namespace myelin

@@ -1,0 +1,289 @@
+#include "control/sample_sealer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace myelin {
+namespace {
+
+using Kind = msg::Offer::Kind;
+using Outcome = msg::Answer::Outcome;
+
+// Sealed ticks stay in memory until they are saved, so the seal may only get so far ahead.
+constexpr Tick kMaxUnsaved = 32'768;
+constexpr Tick kUnpacedStride = 1024;
+constexpr std::size_t kMaxWaiters = 64;
+// A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
+constexpr std::size_t kMaxValuesUnderWay = 1 << 15;
+// Longer than a take-over.
+constexpr Tick kMaxWitnessedTicks = 64;
+
+}  // namespace
+
+SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, ReplicatedLog& log,
+                           std::uint32_t sensor)
+    : context_(context),
+      ledger_(ledger),
+      log_(log),
+      sensor_(sensor),
+      spec_(context.run->model.sensors[sensor]),
+      mode_(context.run->options.sensor_modes[sensor]),
+      // Both cost a little of the sensor's slack. Fewer seals mean fewer messages and syncs.
+      stride_(std::clamp<Tick>((spec_.delay - spec_.deadline) / 3, 1, 4)),
+      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)) {}
+
+bool SampleSealer::paced_now() const { return context_.run->options.paced && context_.running(); }
+
+// A run that waits for its sensor may skip no tick, in case it is extended.
+Tick SampleSealer::offers_end() const {
+  const Tick end = ledger_.progress().end;
+  return mode_ == SensorMode::kLive ? end : inputs_end(spec_, end);
+}
+
+Tick SampleSealer::current_tick() const {
+  // A sender may have heard of a seal from another member before this one has applied it.
+  if (!paced_now()) return std::max(sealed(), proposed_);
+  const Progress& progress = context_.progress;
+  return progress.hold +
+         std::max<Nanos>(context_.run_time() - progress.start_of(progress.hold), 0) / kTickLength;
+}
+
+std::string SampleSealer::malformed(const msg::Offers& offers, const msg::Offer& offer) const {
+  const Sample& sample = offer.sample;
+  if (offers.replayed != (mode_ == SensorMode::kReplay))
+    return "a replay takes its inputs from the input log only";
+  if (offer.kind > Kind::kLate || (offer.kind != Kind::kSample && !offers.replayed)) return "not a sample";
+  if (sample.values.size() != (offer.kind == Kind::kNothing ? 0 : spec_.channels)) {
+    return fmt::format("sensor {} has {} channels, not {}", spec_.name, spec_.channels, sample.values.size());
+  }
+  if (!std::ranges::all_of(sample.values, [](float value) { return std::isfinite(value); })) {
+    return "a value is not finite";
+  }
+  if (sample.tick < context_.run->options.first_tick)
+    return fmt::format("tick {} is before the run", sample.tick);
+  return {};
+}
+
+std::string SampleSealer::out_of_range(Tick tick) const {
+  const Progress& progress = ledger_.progress();
+  if (tick < sealed() - msg::kMaxTicksBehind) {
+    return fmt::format("tick {} is over {} ticks old", tick, msg::kMaxTicksBehind);
+  }
+  if (tick < sealed()) return {};
+  if (tick > current_tick() + msg::kMaxTicksAhead)
+    return fmt::format("tick {} is more than 10 s ahead", tick);
+  if (tick >= offers_end() || progress.over()) return fmt::format("the run ends before tick {}", tick);
+  if (tick >= sealed() + msg::kMaxTicksBehind) return "the input log has been stalled for over a minute";
+  return {};
+}
+
+// What is held for an open tick may have been refused by the leader, for lying past the old end.
+void SampleSealer::follow_clock() {
+  const std::uint64_t before = std::exchange(clock_, ledger_.progress().clock);
+  if (before == 0 || before == clock_) return;
+  pending_.erase(pending_.lower_bound(sealed()), pending_.end());
+  overdue_.clear();
+  witnessed_ = 0;
+}
+
+void SampleSealer::receive(Peer from, msg::Offers& offers) {
+  follow_clock();
+  for (msg::Offer& offer : offers.offers) {
+    const Waiter waiter{from, fingerprint(offer.sample.values)};
+    const Tick tick = offer.sample.tick;
+    if (std::string error = malformed(offers, offer); !error.empty()) {
+      refuse(waiter, tick, std::move(error));
+    } else if (error = out_of_range(tick); !error.empty()) {
+      // Another member's view of the run may be out of date.
+      if (log_.leadership() != 0) refuse(waiter, tick, std::move(error));
+    } else if (decided(offer)) {
+      answer(waiter, offer);
+    } else if (tick < sealed() || offers.clock == 0 || offers.clock == clock_) {
+      hold(from, std::move(offer), offers.witnessed && !is_client(from));
+    }
+  }
+}
+
+void SampleSealer::hold(Peer from, msg::Offer offer, bool witnessed) {
+  const Tick tick = offer.sample.tick;
+  // Without the clock this member cannot tell whether the sample is on time. Its sender will try again.
+  if (context_.run->options.paced && context_.progress.phase == Phase::kRunning && !context_.has_clock())
+    return;
+  // The leader may have seen it a moment earlier, and refused it as too far ahead. If not, it comes again.
+  if (log_.leadership() == 0 && tick > current_tick() + msg::kMaxTicksAhead / 2) return;
+  const Waiter waiter{from, fingerprint(offer.sample.values)};
+  const auto [held, is_first] = pending_.try_emplace(tick);
+  Pending& pending = held->second;
+  if (is_first) {
+    pending = {std::move(offer), context_.now};
+    if (paced_now()) {
+      // The longer this member has heard no timekeeper, the more its clock may have fallen behind.
+      const Nanos at_most = context_.clock.at_most(context_.now);
+      pending.on_time =
+          meets_deadline(tick, std::max(context_.run_time(), at_most - context_.clock.round_trip() / 2));
+      pending.certain = *pending.on_time && meets_deadline(tick, at_most);
+    }
+  } else if (witnessed && !pending.on_time.value_or(false)) {
+    pending.offer = std::move(offer);
+  }
+  if (witnessed) pending.on_time = true;
+  pending.forwarded = false;
+  if (pending.waiters.size() < kMaxWaiters &&
+      std::ranges::find(pending.waiters, waiter) == pending.waiters.end()) {
+    pending.waiters.push_back(waiter);
+  }
+  offered_ = true;
+}
+
+bool SampleSealer::meets_deadline(Tick tick, Nanos run_time) const {
+  return run_time <= context_.progress.start_of(tick + spec_.deadline);
+}
+
+bool SampleSealer::decided(const msg::Offer& offer) const {
+  const Tick tick = offer.sample.tick;
+  return tick < sealed() && (offer.kind == Kind::kNothing || ledger_.outcome(sensor_, tick) != kNoSample);
+}
+
+void SampleSealer::answer(const Waiter& waiter, const msg::Offer& offer) {
+  const Tick tick = offer.sample.tick;
+  const std::uint32_t outcome = ledger_.outcome(sensor_, tick);
+  if (outcome > kLateSample && outcome != waiter.fingerprint) {
+    return refuse(waiter, tick, fmt::format("tick {} already has another sample", tick));
+  }
+  answers_[waiter.peer].answers.push_back(
+      {tick, outcome == kLateSample ? Outcome::kLate : Outcome::kAccepted, waiter.fingerprint});
+}
+
+void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
+  answers_[waiter.peer].clock = clock_;
+  answers_[waiter.peer].answers.push_back({tick, Outcome::kError, waiter.fingerprint, std::move(error)});
+}
+
+void SampleSealer::resolve() {
+  if (ledger_.progress().over()) pending_.erase(pending_.lower_bound(sealed()), pending_.end());
+  pending_.erase(pending_.begin(), pending_.lower_bound(sealed() - msg::kMaxTicksBehind));
+  msg::Offers missed{.sensor = sensor_, .replayed = mode_ == SensorMode::kReplay};
+  for (auto next = pending_.begin(); next != pending_.end() && next->first < sealed();) {
+    Pending& pending = next->second;
+    if (decided(pending.offer)) {
+      for (const Waiter& waiter : pending.waiters) answer(waiter, pending.offer);
+      next = pending_.erase(next);
+      continue;
+    }
+    // The leader may never have got it, and it needs a marker.
+    const bool has_room = missed.offers.size() * spec_.channels < kMaxValuesUnderWay;
+    if (has_room && !std::exchange(pending.forwarded, true)) missed.offers.push_back(pending.offer);
+    ++next;
+  }
+  const NodeId leader = log_.leader();
+  if (!missed.offers.empty() && leader != kNoNode && leader != context_.self)
+    context_.send(leader, std::move(missed));
+}
+
+// The whole strides before it are past their deadlines.
+Tick SampleSealer::overdue() const {
+  return round_down(std::max<Tick>(current_tick() - spec_.deadline + 1, 0), stride_);
+}
+
+// The grace is counted in ticks in which this member ran, so after a stall it first reads its sockets.
+void SampleSealer::watch_deadlines() {
+  const Tick tick = current_tick();
+  const bool begun = context_.run_time() >= context_.progress.start_of(tick);
+  if (leadership_ != 0 || !pending_.empty())
+    context_.wake_at(context_.clock.local(context_.progress.start_of(begun ? tick + 1 : tick)));
+  if (!begun || (std::exchange(watched_, tick) == tick && !overdue_.empty())) return;
+  overdue_.push_back(overdue());
+  if (std::ssize(overdue_) > grace_ + 1) overdue_.pop_front();
+}
+
+// A leader that has every sample seals ahead of the deadlines, so this is seldom needed.
+void SampleSealer::bear_witness() {
+  const NodeId leader = log_.leader();
+  if (grace_ == 0 || overdue_.empty() || leader == kNoNode || leader == context_.self) return;
+  if (std::exchange(witnessed_to_, leader) != leader) witnessed_ = 0;
+  const Tick from = std::max({witnessed_, sealed(), overdue_.back() - kMaxWitnessedTicks});
+  witnessed_ = overdue_.back();
+  msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
+  for (auto next = pending_.lower_bound(from); next != pending_.end() && next->first < witnessed_; ++next) {
+    const bool has_room = offers.offers.size() * spec_.channels < kMaxValuesUnderWay;
+    if (has_room && next->second.certain) offers.offers.push_back(next->second.offer);
+  }
+  if (!offers.offers.empty()) context_.send(leader, std::move(offers));
+}
+
+Tick SampleSealer::sealable() {
+  const Progress& progress = ledger_.progress();
+  if (progress.phase != Phase::kRunning || !context_.running()) return proposed_;
+  const Tick limit = std::min(offers_end(), progress.saved + kMaxUnsaved);
+  const auto past_offers = [&](Tick tick, Tick stop) {
+    for (auto next = pending_.find(tick); next != pending_.end() && next->first == tick && tick < stop;
+         ++next, ++tick) {
+      if (!next->second.on_time.value_or(true)) break;
+    }
+    return tick;
+  };
+  Tick to = limit;
+  Tick stride = kUnpacedStride;
+  if (paced_now()) {
+    if (overdue_.empty()) return proposed_;
+    stride = stride_;
+    // A tick that has its sample need not wait for its deadline.
+    to = past_offers(std::max(proposed_, std::min(overdue_.front(), overdue())), current_tick() + 1);
+  } else if (mode_ != SensorMode::kLive) {
+    stride = 1;
+    to = past_offers(proposed_, limit);
+  }
+  to = std::min(to, limit);
+  return std::max(proposed_, to < offers_end() ? round_down(to, stride) : inputs_end(spec_, progress.end));
+}
+
+void SampleSealer::propose(Tick to) {
+  entry::Seal seal{.sensor = sensor_, .from = proposed_, .to = to};
+  std::size_t values = 0;
+  for (auto next = pending_.lower_bound(to - msg::kMaxTicksBehind);
+       next != pending_.end() && next->first < seal.to; ++next) {
+    auto& [tick, pending] = *next;
+    if (pending.offer.kind == Kind::kNothing) continue;
+    if (values >= kMaxValuesUnderWay) {
+      seal.to = std::max(seal.from, tick);
+      break;
+    }
+    values += spec_.channels;
+    if (std::exchange(pending.proposed_under, leadership_) == leadership_) continue;
+    const bool accepted =
+        tick >= seal.from && pending.offer.kind == Kind::kSample &&
+        pending.on_time.value_or(!paced_now() || meets_deadline(tick, context_.clock.time(pending.arrived)));
+    (accepted ? seal.accepted : seal.late).push_back(pending.offer.sample);
+  }
+  if (seal.to == seal.from && seal.late.empty()) return;
+  proposed_ = seal.to;
+  log_.propose(encode_entry(std::move(seal)));
+}
+
+void SampleSealer::poll(bool may_seal) {
+  follow_clock();
+  const bool offered = std::exchange(offered_, false);
+  const bool changed = resolved_at_entry_ != ledger_.progress().entries;
+  resolved_at_entry_ = ledger_.progress().entries;
+  if (offered || changed) resolve();
+  if (leadership_ != log_.leadership()) proposed_ = sealed();
+  leadership_ = log_.leadership();
+  if (paced_now()) {
+    watch_deadlines();
+    bear_witness();
+  }
+  if (leadership_ != 0) {
+    const Tick to = may_seal ? sealable() : proposed_;
+    if (to > proposed_ || offered || changed) propose(to);
+  }
+  for (auto& [peer, answers] : answers_) {
+    answers.sensor = sensor_;
+    if (is_client(peer)) context_.send(peer, std::move(answers));
+  }
+  answers_.clear();
+}
+
+}  // namespace myelin

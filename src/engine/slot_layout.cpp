@@ -1,0 +1,41 @@
+#include "engine/slot_layout.h"
+
+#include <bit>
+
+#include "base/errors.h"
+#include "engine/buffer.h"
+#include "model/wiring.h"
+
+namespace myelin::engine {
+namespace {
+
+constexpr std::uint32_t kWidestBand = 16'384;
+
+}  // namespace
+
+SlotLayout::SlotLayout(const ModuleSpec& module) : module_(module), first_slots_{0} {
+  for (const Population& population : module.populations) {
+    first_slots_.push_back(slots() + (is_source(population.cell) ? 0 : population.neurons.size()));
+  }
+  bands_ = std::bit_ceil((slots() + kWidestBand - 1) / kWidestBand);
+  band_width_ = round_up((slots() + bands_ - 1) / bands_, kLanes);
+}
+
+std::uint32_t SlotLayout::slot_of(NeuronId neuron) const {
+  const Population& population = population_of(module_, neuron);
+  MYELIN_CHECK(!is_source(population.cell));
+  return first_slots_[&population - module_.populations.data()] + (neuron - population.neurons.first);
+}
+
+NeuronRange SlotLayout::slots_of(const Group& group) const {
+  const NeuronRange neurons = extent(group);
+  const NeuronRange slots = {slot_of(neurons.first), slot_of(neurons.last - 1) + 1};
+  MYELIN_CHECK(slots.size() == group.size());
+  return slots;
+}
+
+std::size_t SlotLayout::population_at(std::uint32_t slot) const {
+  return std::ranges::upper_bound(first_slots_, slot) - first_slots_.begin() - 1;
+}
+
+}  // namespace myelin::engine

@@ -1,0 +1,51 @@
+// Where a module's neurons are kept. Spike sources have no state and take no input, so the others are
+// numbered without them, by *slot*. Any group that takes input is then one range of slots.
+#pragma once
+
+#include <algorithm>
+
+#include "model/model.h"
+
+namespace myelin::engine {
+
+inline bool is_empty(NeuronRange range) { return range.first >= range.last; }
+
+inline NeuronRange overlap(NeuronRange a, NeuronRange b) {
+  return {std::max(a.first, b.first), std::min(a.last, b.last)};
+}
+
+// From a group's first neuron to its last.
+inline NeuronRange extent(const Group& group) {
+  return {group.ranges.front().first, group.ranges.back().last};
+}
+
+// Slots are cut into equal *bands*, a power of two of them, each small enough for its input sums to stay in
+// the first-level cache. Bands are also what threads share out. Synapses are drawn band by band, so the
+// cut is part of the format, and depends on nothing but the module's populations.
+class SlotLayout {
+ public:
+  explicit SlotLayout(const ModuleSpec& module);
+
+  std::uint32_t slots() const { return first_slots_.back(); }
+  std::uint32_t bands() const { return bands_; }
+  std::uint32_t band_width() const { return band_width_; }
+  // Of the bands from `first` up to `last`.
+  NeuronRange slots_of_bands(std::uint32_t first, std::uint32_t last) const {
+    return {std::min(first * band_width_, slots()), std::min(last * band_width_, slots())};
+  }
+
+  NeuronRange slots_of_population(std::size_t index) const {
+    return {first_slots_[index], first_slots_[index + 1]};
+  }
+  NeuronRange slots_of(const Group& group) const;
+  std::uint32_t slot_of(NeuronId neuron) const;
+  std::size_t population_at(std::uint32_t slot) const;
+
+ private:
+  const ModuleSpec& module_;
+  std::vector<std::uint32_t> first_slots_;  // of each population, and the end
+  std::uint32_t bands_;
+  std::uint32_t band_width_;
+};
+
+}  // namespace myelin::engine

@@ -1,0 +1,26 @@
+#include "engine/subrow_table.h"
+
+#include <bit>
+
+#include "base/errors.h"
+
+namespace myelin::engine {
+
+SubrowTable::SubrowTable(std::uint32_t rows, std::uint32_t strips, std::uint32_t largest)
+    : strips_(strips),
+      entry_bytes_((std::bit_width(largest | 1U) + 7) / 8),
+      entries_((rows * strips_ + 1) * entry_bytes_) {
+  for (std::size_t bits = 8 * entry_bytes_; bits <= 64; bits += 8 * entry_bytes_)
+    top_bits_ |= std::uint64_t{1} << (bits - 1);
+}
+
+void SubrowTable::set_sizes(std::size_t first, std::uint64_t before, std::span<const std::uint32_t> sizes) {
+  std::uint8_t* next = entries_.data() + (first + 1) * entry_bytes_;
+  for (const std::uint32_t size : sizes) {
+    MYELIN_CHECK(size <= mask());
+    before += size;
+    for (std::size_t byte = 0; byte < entry_bytes_; ++byte) *next++ = before >> (8 * byte);
+  }
+}
+
+}  // namespace myelin::engine

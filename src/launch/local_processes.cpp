@@ -1,0 +1,82 @@
+#include "launch/local_processes.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "base/text.h"
+#include "launch/cluster_file.h"
+#include "platform/posix/posix_files.h"
+
+namespace myelin {
+
+LocalProcesses::LocalProcesses(RunFolder& folder)
+    : folder_(folder), logs_(folder.path() / run_file::kProcessLogs) {
+  std::filesystem::create_directories(logs_);
+  end_orphans(logs_);
+  if (folder.manifest().local) add_nodes();
+  const auto add_client = [&](const std::string& command) {
+    clients_.emplace_back("the " + command, std::vector{command, folder.path().string()},
+                          logs_ / (command + ".log"), true);
+  };
+  if (folder.manifest().options.contains(kRoverOption)) add_client("rover");
+  if (!folder.manifest().source.empty() && !folder.setup()->model.sensors.empty()) add_client("feeder");
+}
+
+// Ports are new at each start, so that a resumed copy of the folder, with its key, never meets these nodes.
+void LocalProcesses::add_nodes() {
+  std::vector<NodeSpec> specs = folder_.setup()->nodes;
+  RunManifest manifest = folder_.manifest();
+  manifest.ports.clear();
+  for (NodeId node = 0; node < specs.size(); ++node) {
+    NodeSpec& spec = specs[node];
+    spec.port = ports_.emplace_back(reserve_port()).number;
+    manifest.ports.push_back(spec.port);
+    std::vector<std::string> arguments{"node",
+                                       "--cluster",
+                                       folder_.path() / run_file::kCluster,
+                                       "--name",
+                                       spec.name,
+                                       "--data",
+                                       folder_.node_data(node),
+                                       "--parent",
+                                       std::to_string(getpid())};
+    nodes_.emplace_back("node " + spec.name, std::move(arguments), logs_ / (spec.name + ".log"), false);
+  }
+  const std::string text = cluster_file_text(specs, manifest.key_file);
+  open_files(folder_.path())->replace(run_file::kCluster, bytes_of(text));
+  folder_.write_manifest(std::move(manifest));
+}
+
+std::vector<std::string> LocalProcesses::tend(Tick saved, bool with_clients) {
+  std::vector<std::string> news;
+  const auto tend_all = [&](std::vector<Child>& children) {
+    for (Child& child : children) {
+      if (auto death = child.tend(saved)) news.push_back(std::move(*death));
+    }
+  };
+  tend_all(nodes_);
+  if (with_clients) tend_all(clients_);
+  record_pids();
+  return news;
+}
+
+void LocalProcesses::record_pids() {
+  RunManifest manifest = folder_.manifest();
+  manifest.pids.resize(nodes_.size());
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (nodes_[node].pid() != 0) manifest.pids[node] = nodes_[node].pid();
+  }
+  if (manifest.pids == folder_.manifest().pids) return;
+  try {
+    folder_.write_manifest(std::move(manifest));
+  } catch (const RunError& error) {
+    spdlog::debug("only `status` needs the process ids, so a full disk ends nothing: {}", error.what());
+  }
+}
+
+void LocalProcesses::end(Nanos grace) {
+  Child::end(clients_, grace);
+  Child::end(nodes_, 0);
+}
+
+}  // namespace myelin

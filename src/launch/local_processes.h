@@ -1,0 +1,40 @@
+// The processes that a run needs on this machine: its nodes unless it has a cluster, and the rover or the
+// replay's feeder.
+#pragma once
+
+#include "client/run_folder.h"
+#include "launch/child.h"
+#include "launch/reserved_port.h"
+
+namespace myelin {
+
+// Keys of RunManifest::options.
+inline constexpr const char* kRoverOption = "rover";         // present if the run has the rover
+inline constexpr const char* kEndOption = "end";             // as last asked for: a stop moves the log's
+inline constexpr const char* kClusterOption = "cluster";     // the cluster file, if it can launch nodes
+inline constexpr const char* kSourceIdOption = "source_id";  // of a replay
+
+class LocalProcesses {
+ public:
+  // Ends what an earlier command left running, and records the ports of the local nodes in the folder, which
+  // the caller has claimed.
+  explicit LocalProcesses(RunFolder& folder);
+  ~LocalProcesses() { end(0); }
+
+  // Starts whoever is not running, and returns the news of deaths. Throws RunError.
+  std::vector<std::string> tend(Tick saved, bool with_clients);
+  // The clients get `grace` to finish their work first.
+  void end(Nanos grace);
+
+ private:
+  void add_nodes();
+  void record_pids();
+
+  RunFolder& folder_;
+  std::filesystem::path logs_;
+  std::vector<ReservedPort> ports_;
+  std::vector<Child> nodes_;
+  std::vector<Child> clients_;
+};
+
+}  // namespace myelin

@@ -1,0 +1,172 @@
+#include "node/reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kReportGap = 45 * kMillisecond;
+constexpr Nanos kLeastReportGap = 8 * kMillisecond;
+constexpr Nanos kLongBreak = 300 * kMillisecond;
+constexpr Nanos kDeafAfter = 750 * kMillisecond;
+constexpr Nanos kDeafAfterWhilePreparing = 3 * kSecond;
+// Without an answer a node turns from its relay to the members. Those further down wait longer, since the
+// fault may be above their own relay.
+constexpr Nanos kPatienceForEachRelay = 100 * kMillisecond;
+constexpr Nanos kTimeToOpen = kSecond;
+// Long enough for the leader to miss a dead relay and name another.
+constexpr Nanos kShunTime = 3 * kSecond;
+constexpr std::int64_t kReportsForMemory = 16;
+constexpr std::size_t kMostBacklog = 64 << 10;
+
+}  // namespace
+
+Reporter::Reporter(RunContext& context, bool founding)
+    : context_(context),
+      founding_(founding),
+      heard_(context.now),
+      reported_(context.now - kSecond),
+      pressed_(reported_),
+      acknowledged_at_(context.now),
+      branches_(context),
+      usage_{context.self, context.host.random() | 1U} {
+  const RelayTree tree(*context.run);
+  relay_ = tree.relay_of(context.self, [](NodeId /*above*/) { return true; });
+  patience_ = (1 + tree.depth(context.self)) * kPatienceForEachRelay;
+}
+
+void Reporter::notice_break() {
+  if (context_.now > heard_ + kLongBreak) context_.led_since = kNever;
+}
+
+std::optional<msg::Notice> Reporter::receive(NodeId from, msg::Bulletin& bulletin) {
+  notice_break();
+  // A leader that was paused and replaced would send this node's reports to the wrong members.
+  const bool stale = bulletin.progress.entries < newest_entries_ && context_.led_since != kNever;
+  std::optional<msg::Notice> own;
+  const auto found = std::ranges::find(bulletin.notices, context_.self, &msg::Notice::node);
+  if (found != bulletin.notices.end()) own = std::move(*found);
+  if (!stale) {
+    newest_entries_ = bulletin.progress.entries;
+    heard_ = context_.now;
+    context_.led_since = std::min(context_.led_since, context_.now);
+    leader_ = bulletin.leader;
+    context_.members = bulletin.members;
+    context_.adopt(bulletin.progress, bulletin.placement ? &*bulletin.placement : nullptr);
+    set_clock(from, bulletin);
+    if (own) take(*own);
+  }
+  bulletin.transit = transit_;
+  branches_.spread(std::move(bulletin));
+  return own;
+}
+
+void Reporter::set_clock(NodeId from, const msg::Bulletin& bulletin) {
+  if (from == context_.self) transit_ = 0;
+  // Before a reboot this machine had another clock.
+  if (from == context_.self || !bulletin.echo || bulletin.echo->incarnation != usage_.incarnation) return;
+  const Nanos sent = bulletin.echo->sent + bulletin.echo->held;
+  if (bulletin.reading.clock == 0 || bulletin.reading.clock != context_.progress.clock || sent > context_.now)
+    return;
+  context_.clock.observe(bulletin.reading, sent, context_.now);
+  transit_ = std::min(bulletin.transit + context_.clock.round_trip() / 2, kMaxTime);
+}
+
+void Reporter::take(const msg::Notice& notice) {
+  // The process before this one knew another placement.
+  if (notice.incarnation != usage_.incarnation) return;
+  informed_ = true;
+  relay_ = notice.relay;
+  if (std::exchange(acknowledged_, notice.serial) != notice.serial) acknowledged_at_ = context_.now;
+}
+
+void Reporter::relay(NodeId from, msg::Reports& reports) {
+  branches_.heard(from, reports.reports.front());
+  children_[from] = {reports.synced, context_.now};
+  for (msg::Report& report : reports.reports) {
+    const NodeId node = report.usage.node;
+    if (node == context_.self) continue;
+    branches_.route(node, from);
+    gathered_[node] = std::move(report);
+  }
+}
+
+void Reporter::invited(NodeId member) { inviters_.insert(member); }
+
+void Reporter::count_usage() {
+  Usage total = context_.sent;
+  total.messages += context_.host.repeated_packets();
+  total.cpu = context_.host.cpu_used();
+  if (counting_) usage_.usage += total - counted_until_;
+  counted_until_ = total;
+}
+
+bool Reporter::due(Tick synced) {
+  notice_break();
+  const Progress& progress = context_.progress;
+  const bool counting = context_.running() &&
+                        context_.run_time() >= progress.start_of(progress.hold) - context_.run->options.lead;
+  if (counting != counting_) count_usage();
+  counting_ = counting;
+
+  // Nothing can be saved until the last of them has synced it, so that is when they all go up, together.
+  std::erase_if(children_,
+                [&](const auto& child) { return context_.now > child.second.heard + 2 * kReportGap; });
+  synced_ = synced;
+  for (const auto& [node, child] : children_) synced_ = std::min(synced_, child.synced);
+  pressing_ = synced_ != reported_synced_ || progress.phase == Phase::kPreparing;
+  return context_.reached(reported_ + kReportGap) ||
+         (pressing_ && context_.reached(pressed_ + kLeastReportGap));
+}
+
+NodeId Reporter::choose_relay() {
+  const bool is_shunned = relay_ == shunned_ && context_.now < shunned_until_;
+  // A member must hear the leader whatever else fails.
+  if (relay_ == kNoNode || is_shunned || std::ranges::count(context_.members, context_.self) > 0)
+    return kNoNode;
+  // At a start the relay may not have the run yet, and everyone turning to the members would slow them most.
+  const Nanos patience =
+      patience_ + (context_.progress.phase == Phase::kPreparing && founding_ ? kTimeToOpen : 0);
+  if (context_.now < acknowledged_at_ + patience) return relay_;
+  shunned_ = relay_;
+  shunned_until_ = context_.now + kShunTime;
+  return kNoNode;
+}
+
+void Reporter::send(msg::Report report) {
+  count_usage();
+  if (serial_ % kReportsForMemory == 0) usage_.peak_memory = context_.host.peak_memory();
+  reported_ = report.sent = context_.now;
+  if (pressing_) pressed_ = context_.now;
+  reported_synced_ = synced_;
+  report.serial = ++serial_;
+  report.reading = context_.clock.read(context_.now);
+  report.round_trip = context_.clock.round_trip();
+  usage_.round_trip = leader_ == context_.self ? 0 : report.round_trip;
+  report.transit = transit_;
+  report.usage = usage_;
+  report.placement_version = context_.placement.version;
+  report.failure = context_.failure;
+  const bool preparing = context_.progress.phase == Phase::kPreparing;
+  if (context_.now > heard_ + (preparing ? kDeafAfterWhilePreparing : kDeafAfter))
+    report.trouble = "it hears no leader";
+
+  const NodeId relay = choose_relay();
+  msg::Reports reports{.synced = synced_};
+  reports.reports.push_back(std::move(report));
+  for (const NodeId member : std::exchange(inviters_, {})) {
+    if (relay != kNoNode || std::ranges::count(context_.members, member) == 0) context_.send(member, reports);
+  }
+  for (auto& [node, gathered] : std::exchange(gathered_, {})) reports.reports.push_back(std::move(gathered));
+  reports.to_relay = relay != kNoNode;
+  std::vector<NodeId> receivers = reports.to_relay ? std::vector{relay} : context_.members;
+  // The next report says it all again. In a queue this one would only grow old, and hold up the input log.
+  std::erase_if(receivers, [&](NodeId node) {
+    return node != context_.self && context_.host.backlog(node, Channel::kUrgent) > kMostBacklog;
+  });
+  context_.send(receivers, std::move(reports));
+  context_.wake_at(context_.now + kLeastReportGap);
+}
+
+}  // namespace myelin

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <set>
+
+#include "control/branches.h"
+#include "control/relay_tree.h"
+
+namespace myelin {
+
+// A node's side of its talk with the input log's members: reports up the tree and bulletins down, its own and
+// those of the nodes that it relays for. The same round trips set the node's clock.
+class Reporter {
+ public:
+  Reporter(RunContext& context, bool founding);
+
+  // Returns what it says to this node.
+  std::optional<msg::Notice> receive(NodeId from, msg::Bulletin& bulletin);
+  void relay(NodeId from, msg::Reports& reports);
+  // That member misses this node, and gets its next report directly.
+  void invited(NodeId member);
+
+  // Whether a report is due. `synced` is as in msg::Reports, for this node alone.
+  bool due(Tick synced);
+  // Adds what concerns the node as a whole.
+  void send(msg::Report report);
+
+  // The leader has answered this process, so the placement is not one from an old disk.
+  bool informed() const { return informed_; }
+  NodeId leader() const { return leader_; }
+
+ private:
+  struct Child {
+    Tick synced;
+    Nanos heard;
+  };
+
+  void notice_break();
+  void set_clock(NodeId from, const msg::Bulletin& bulletin);
+  void take(const msg::Notice& notice);
+  NodeId choose_relay();
+  void count_usage();
+
+  RunContext& context_;
+  const bool founding_;
+  bool informed_ = false;
+  NodeId leader_ = kNoNode;
+  std::int64_t newest_entries_ = 0;  // of any bulletin
+  Nanos heard_;
+  Nanos transit_ = 0;
+
+  Nanos reported_;
+  Nanos pressed_;  // when a report last went early
+  bool pressing_ = false;
+  Tick synced_ = kMaxTick;
+  Tick reported_synced_ = kMaxTick;
+  std::int64_t serial_ = 0;
+  std::set<NodeId> inviters_;
+
+  NodeId relay_;
+  Nanos patience_;
+  std::int64_t acknowledged_ = 0;
+  Nanos acknowledged_at_;
+  NodeId shunned_ = kNoNode;
+  Nanos shunned_until_ = 0;
+
+  Branches branches_;
+  std::map<NodeId, Child> children_;
+  std::map<NodeId, msg::Report> gathered_;
+
+  NodeUsage usage_;
+  bool counting_ = false;
+  Usage counted_until_;
+};
+
+}  // namespace myelin

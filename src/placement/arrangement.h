@@ -1,0 +1,80 @@
+// Modules on nodes, with the work and the messages that follow, kept up to date as modules move.
+#pragma once
+
+#include "placement/batch.h"
+#include "placement/problem.h"
+#include "placement/workload.h"
+
+namespace myelin {
+
+// What a ms of delay costs, in messages a tick. Nothing, where the lists end.
+struct DelayPrices {
+  std::vector<double> by_link;  // between two nodes
+  std::vector<double> by_step;  // by module: in its computing
+};
+
+class Arrangement {
+ public:
+  // Work is balanced over the nodes that are `in_use`.
+  Arrangement(const Problem& problem, std::vector<Pair> homes, const std::vector<NodeId>& in_use);
+
+  void move(ModuleId module, Pair to);
+  void set_prices(DelayPrices prices);
+
+  // In messages a tick, with prices for crowded nodes, uneven work, and delays.
+  double cost() const { return cost_; }
+
+  const Problem& problem() const { return problem_; }
+  const std::vector<Pair>& homes() const { return homes_; }
+  // The modules that a node computes.
+  const std::vector<ModuleId>& residents(NodeId node) const { return residents_[node]; }
+  double work(NodeId node) const { return work_[node]; }
+  // The share of its threads' time that this takes.
+  double load(NodeId node) const { return work_[node] * kThreadsPerCore / problem_.nodes[node].power(); }
+  // Messages a tick, in and out.
+  double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
+  double sent_per_tick(NodeId node) const;
+  // The ticks between two messages, or 0 if there are none.
+  Tick batch(NodeId from, NodeId to) const;
+  // Which copy of a link's source a copy of its target listens to.
+  unsigned heard_copy(const Link& link, unsigned copy) const;
+
+ private:
+  // Rates count messages in this many ticks, which makes them whole numbers.
+  static constexpr std::int32_t kPeriod = 720'720;
+
+  // The links that share the messages from one node to another.
+  struct NodePair {
+    std::array<std::int32_t, kLongestBatch + 1> links{};  // by batch
+    std::uint64_t batches = 0;                            // a bit for each that has links
+    Tick batch() const { return batches == 0 ? 0 : std::countr_zero(batches); }
+    std::int32_t rate = 0;
+  };
+
+  void count_all(int sign);
+  void count_module(ModuleId module, int sign);
+  void count_work(ModuleId module, int sign);
+  void count_link(LinkId id, int sign);
+  NodePair& open_pair(NodeId from, NodeId to);
+  void add_traffic(NodeId node, std::int64_t change);
+  double fair_threads(NodeId node) const;  // by which a node gets its share
+  double work_price(NodeId node) const;
+
+  Problem problem_;
+  std::vector<Pair> homes_;
+  std::vector<NodePair> node_pairs_ = {NodePair{}};  // the first stands for all that never had a link
+  std::vector<std::uint32_t> node_pair_of_;          // by sender, then receiver
+  std::vector<std::int64_t> traffic_;                // by node: the rate of messages in and out
+  std::vector<double> work_;
+  DelayPrices prices_;
+  std::vector<double> step_price_;   // by node: of a ms more in all its modules' steps
+  std::vector<double> queue_price_;  // by node: of one more message a tick, to the hops that wait for it
+  std::vector<std::vector<ModuleId>> residents_;
+  double fair_work_per_thread_ = 0;
+  double mean_threads_ = 0;
+  double tolerated_ = 0;  // how far a node may be from its share of the work, as a part of that
+  double overload_ = 1;   // how many times too slow the nodes are in all, if they are
+  double cost_ = 0;
+};
+
+}  // namespace myelin

@@ -1,0 +1,196 @@
+#include "platform/posix/peer_link.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+
+namespace myelin::posix {
+namespace {
+
+Nanos now() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
+
+}  // namespace
+
+PeerLink::PeerLink(Station& station, NodeId node, Channel channel, const Address& address)
+    : station_(station),
+      node_(node),
+      address_(address),
+      channel_(channel),
+      tolerance_(channel == Channel::kUrgent ? kUrgentTolerance : kBulkTolerance),
+      dialer_(
+          station.io, address, [this](Socket socket) { call(std::move(socket)); },
+          [this](const std::string& reason) { fail(reason); }) {}
+
+void PeerLink::Batch::splice(Batch& later) {
+  stream.splice(later.stream);
+  std::ranges::move(later.datagrams, std::back_inserter(datagrams));
+  later.datagrams.clear();
+  datagram_bytes += std::exchange(later.datagram_bytes, 0);
+}
+
+bool PeerLink::push(Channel channel, Bytes message) {
+  const bool first = pushed_.empty();
+  if (channel == Channel::kDatagram) {
+    pushed_.datagram_bytes += message.size();
+    pushed_.datagrams.push_back(std::move(message));
+  } else {
+    pushed_.stream.push(std::move(message));
+  }
+  return first;
+}
+
+void PeerLink::flush(std::optional<Clock::time_point> due) {
+  if (!due && delayed_.empty()) return transmit(pushed_);
+  delayed_bytes_ += pushed_.bytes();
+  (due ? delayed_.emplace_back(*due) : delayed_.back()).batch.splice(pushed_);
+}
+
+void PeerLink::release(Clock::time_point time) {
+  for (; !delayed_.empty() && delayed_.front().due <= time; delayed_.pop_front()) {
+    delayed_bytes_ -= delayed_.front().batch.bytes();
+    transmit(delayed_.front().batch);
+  }
+}
+
+std::size_t PeerLink::backlog() const {
+  return pushed_.bytes() + delayed_bytes_ + unconnected_.bytes() + (connection_ ? connection_->backlog() : 0);
+}
+
+void PeerLink::transmit(Batch& batch) {
+  if (!path_) {
+    for (Bytes& message : batch.datagrams) batch.stream.push(std::move(message));
+  } else if (!batch.datagrams.empty()) {
+    path_->send(batch.datagrams, batch.stream, now());
+    if (path_->blocked() && !std::exchange(warned_, true))
+      spdlog::warn("UDP does not reach {}:{}, so frames go by TCP, which is slower", address_.host,
+                   address_.port);
+  }
+  batch.datagrams.clear();
+  batch.datagram_bytes = 0;
+  if (!batch.stream.empty()) transmit(batch.stream);
+}
+
+void PeerLink::transmit(SendQueue& messages) {
+  if (connection_) {
+    connection_->queue().splice(messages);
+    connection_->flush();
+    return;
+  }
+  unconnected_.splice(messages);
+  if (unconnected_.excess() > tolerance_.backlog_bytes) {
+    fail("too much was sent before it answered");
+  } else if (!call_ && !dialer_.busy()) {
+    dialer_.dial();
+  }
+}
+
+void PeerLink::call(Socket socket) {
+  call_ = std::make_shared<Connection>(std::move(socket), station_.tls, station_.handshakes, Side::kCaller);
+  call_->start({
+      .secured =
+          [this] {
+            call_greeted_ = true;
+            call_->greet(station_.greeting(node_, channel_));
+          },
+      .greeted =
+          [this](const Greeting& greeting) {
+            check_answer(greeting);
+            adopt(std::move(call_), greeting, Side::kCaller);
+          },
+      .closed = [this](const std::string& reason) { fail(reason); },
+  });
+}
+
+void PeerLink::check_answer(const Greeting& greeting) const {
+  if (greeting.version != kTransportVersion) {
+    throw DecodeError(fmt::format("it speaks protocol {}, and this release speaks {}", greeting.version,
+                                  kTransportVersion));
+  }
+  if (greeting.from != node_) {
+    throw DecodeError(fmt::format("node {} answers at the address of node {}: do the cluster files differ?",
+                                  greeting.from, node_));
+  }
+}
+
+// When calls cross, both sides must keep the same one. A call that has not greeted yet gives way, since the
+// other side cannot have taken it. Otherwise the lower node's call wins. The loser is left unanswered
+// rather than closed, so that its caller sees no failure before it takes the winner.
+void PeerLink::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {
+  const bool ours_wins = call_greeted_ && station_.self < node_;
+  const bool given_up =
+      greeting.incarnation == last_greeting_.incarnation && greeting.serial < last_greeting_.serial;
+  if (ours_wins || given_up) return;
+  if (connection_) fail("it called again");
+  connection->greet(station_.greeting(node_, channel_));
+  adopt(connection, greeting, Side::kCallee);
+}
+
+void PeerLink::adopt(std::shared_ptr<Connection> connection, const Greeting& greeting, Side side) {
+  hang_up();
+  connection_ = std::move(connection);
+  last_greeting_ = greeting;
+  connection_->establish(
+      tolerance_, [this](ByteView message) { station_.received(node_, message); },
+      [this](const std::string& reason) { fail(reason); },
+      [this](ByteView notice) {
+        MYELIN_WELL_FORMED(path_.has_value());
+        path_->receive_notice(notice);
+      });
+  if (station_.packets && channel_ == Channel::kUrgent) open_path(side);
+  station_.note_error(node_, "");
+  transmit(unconnected_);
+}
+
+// A node with a name listens on all its addresses, so the one that it is connected by will do.
+void PeerLink::open_path(Side side) {
+  const PacketSocket::Endpoint to(
+      literal_address(address_.host).value_or(remote_address(connection_->socket())), address_.port);
+  const TlsSession& tls = connection_->tls();
+  path_.emplace(
+      station_.self, tls.export_key(side),
+      tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller), station_.repetition,
+      PacketPath::Wire{
+          .add_packet = [this, to](std::size_t bytes) { return station_.packets->add(node_, to, bytes); },
+          .largest_packet = [this] { return largest_packet(connection_->socket()); },
+          .deliver = [this](ByteView message) { station_.received(node_, message); },
+      });
+}
+
+void PeerLink::receive_packet(std::span<std::uint8_t> packet) {
+  if (!path_) return;
+  try {
+    path_->receive(packet, connection_->queue(), now());
+  } catch (const DecodeError& error) {
+    return fail(error.what());
+  }
+  connection_->flush();
+}
+
+bool PeerLink::check_packets() {
+  if (!path_ || !path_->listening()) return false;
+  path_->check_silence(connection_->queue());
+  connection_->flush();
+  return true;
+}
+
+void PeerLink::distrust_packets() {
+  if (path_) path_->distrust();
+}
+
+void PeerLink::hang_up() {
+  dialer_.cancel();
+  call_greeted_ = false;
+  path_.reset();
+  if (call_) std::exchange(call_, nullptr)->abandon();
+  if (connection_) std::exchange(connection_, nullptr)->abandon();
+}
+
+void PeerLink::fail(const std::string& reason) {
+  hang_up();
+  unconnected_ = {};
+  station_.note_error(node_, reason);
+  station_.disconnected(node_);
+}
+
+}  // namespace myelin::posix

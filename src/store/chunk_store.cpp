@@ -1,0 +1,136 @@
+#include "store/chunk_store.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "store/chunks.h"
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kRetryTime = 2 * kSecond;
+constexpr Nanos kAnswerTime = 500 * kMillisecond;
+constexpr Nanos kAskGap = 10 * kMillisecond;
+
+}  // namespace
+
+ChunkStore::ChunkStore(RunContext& context, StreamId stream, std::int64_t start)
+    : context_(context),
+      stream_(stream),
+      archived_(start),
+      checked_(stream == kLogStream ? 0 : context.run->options.first_tick) {}
+
+bool ChunkStore::note_outcome(const std::string& error) {
+  if (error_.empty() && !error.empty()) spdlog::error("the record could not be written: {}", error);
+  error_ = error;
+  if (!error.empty()) retry_at_ = context_.host.now() + kRetryTime;
+  return error.empty();
+}
+
+void ChunkStore::store(ChunkSource source) {
+  storing_ = true;
+  const std::int64_t start = archived_;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run->id, stream = stream_, start, source = std::move(source)](Files& files) {
+        write_chunk(files, run, stream, start, source());
+        return true;
+      },
+      [this, start](bool /*written*/, const std::string& error) {
+        storing_ = false;
+        if (!note_outcome(error)) return;
+        if (archived_ == start) archived_ += kChunkPositions;
+        settle(start, true);
+      });
+}
+
+void ChunkStore::restart_at(std::int64_t start) { archived_ = start; }
+
+void ChunkStore::doubt(std::int64_t position) {
+  if (position >= checked_) return;
+  checked_ = round_down(position, kChunkPositions);
+  step_ = Step::kCheck;
+}
+
+void ChunkStore::settle(std::int64_t position, bool good) {
+  if (position != checked_) return;
+  if (good) checked_ += kChunkPositions;
+  step_ = good ? Step::kCheck : Step::kAsk;
+  asks_ = 0;
+  ask_at_ = 0;
+  lacking_.clear();
+  copied_.clear();
+}
+
+void ChunkStore::poll(const std::vector<NodeId>& likely) {
+  if (checked_ >= archived_ || step_ == Step::kOnDisk) return;
+  if (step_ == Step::kCheck) return check();
+  if (context_.reached(std::max(ask_at_, retry_at_))) ask(likely);
+}
+
+void ChunkStore::check() {
+  step_ = Step::kOnDisk;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run->id, stream = stream_, start = checked_](Files& files) {
+        return !read_chunk(files, run, stream, start).empty();
+      },
+      [this, start = checked_](bool good, const std::string& /*error*/) { settle(start, good); });
+}
+
+void ChunkStore::ask(const std::vector<NodeId>& likely) {
+  std::vector<NodeId> order = likely;
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
+    if (std::ranges::find(likely, node) == likely.end()) order.push_back(node);
+  }
+  std::erase(order, context_.self);
+  context_.send(order[asks_++ % order.size()], msg::Read{stream_, wanted()}, Channel::kBulk);
+  step_ = Step::kAsked;
+  context_.wake_at(ask_at_ = context_.now + kAnswerTime);
+}
+
+void ChunkStore::receive(NodeId from, msg::Items& items) {
+  if (step_ != Step::kAsked || items.from != wanted()) return;
+  MYELIN_WELL_FORMED(copied_.size() + items.items.size() <= items_per_chunk(stream_));
+  std::ranges::move(items.items, std::back_inserter(copied_));
+  if (copied_.size() == items_per_chunk(stream_)) {
+    step_ = Step::kOnDisk;
+    lifeline_.on_disk(
+        context_.host, DiskLane::kArchive,
+        [run = context_.run->id, stream = stream_, start = checked_,
+         chunk = std::exchange(copied_, {})](Files& files) {
+          write_chunk(files, run, stream, start, chunk);
+          return true;
+        },
+        [this, start = checked_](bool /*written*/, const std::string& error) {
+          settle(start, note_outcome(error));
+        });
+    return;
+  }
+  if (!items.items.empty()) {
+    --asks_;  // so that the same node is asked for the rest
+    step_ = Step::kAsk;
+    ask_at_ = 0;
+    return;
+  }
+  ask_at_ = context_.now + kAskGap;
+  // A node that is not sure the chunk is complete may yet write it.
+  if (items.limit >= checked_ + kChunkPositions) lacking_.insert(from);
+  if (lacking_.size() + 1 < context_.run->nodes.size()) return;
+  context_.failure = fmt::format("no good copy is left of {}", name_chunk());
+  ask_at_ = context_.now + kRetryTime;
+  lacking_.clear();
+  step_ = Step::kAsk;
+}
+
+std::string ChunkStore::name_chunk() const {
+  const std::int64_t last = checked_ + kChunkPositions - 1;
+  if (stream_ == kLogStream) return fmt::format("entries {} to {} of the input log", checked_, last);
+  return fmt::format("ticks {} to {} of module {}", checked_, last,
+                     context_.run->model.modules[stream_].name);
+}
+
+}  // namespace myelin

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+
+#include "platform/lifeline.h"
+#include "protocol/run_context.h"
+
+namespace myelin {
+
+// Keeps one stream's record whole on this node's disk. It writes new chunks as its owner finishes them,
+// checks the older ones in the background, and copies those that are missing or damaged from other nodes.
+class ChunkStore {
+ public:
+  // Gives a chunk's items. It is called on a disk thread.
+  using ChunkSource = std::function<std::vector<Bytes>()>;
+
+  // The owner has the stream from `start` on.
+  ChunkStore(RunContext& context, StreamId stream, std::int64_t start);
+
+  // The next chunk that the owner should store. Those from the owner's start up to it are on disk.
+  std::int64_t archived() const { return archived_; }
+  bool can_store() { return !storing_ && context_.reached(retry_at_); }
+  void store(ChunkSource source);
+  // The owner's part now begins elsewhere.
+  void restart_at(std::int64_t start);
+
+  // The positions from here up to archived() are not known to be on disk.
+  std::int64_t checked() const { return std::min(checked_, archived_); }
+  bool idle() const { return !storing_ && checked_ >= archived_; }
+  const std::string& error() const { return error_; }
+
+  // A read of this position found nothing.
+  void doubt(std::int64_t position);
+  void receive(NodeId from, msg::Items& items);
+  // Checks and copies, trying `likely` nodes first.
+  void poll(const std::vector<NodeId>& likely);
+
+ private:
+  enum class Step : std::uint8_t { kCheck, kOnDisk, kAsk, kAsked };
+
+  std::int64_t wanted() const { return checked_ + std::ssize(copied_) * positions_per_item(stream_); }
+  void check();
+  void ask(const std::vector<NodeId>& likely);
+  void settle(std::int64_t position, bool good);
+  bool note_outcome(const std::string& error);
+  std::string name_chunk() const;
+
+  RunContext& context_;
+  const StreamId stream_;
+  std::int64_t archived_;
+  std::int64_t checked_;
+  bool storing_ = false;
+  Nanos retry_at_ = 0;
+  std::string error_;
+
+  Step step_ = Step::kCheck;
+  std::size_t asks_ = 0;
+  Nanos ask_at_ = 0;
+  std::set<NodeId> lacking_;
+  std::vector<Bytes> copied_;  // of the chunk at checked_, which may come in several answers
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin

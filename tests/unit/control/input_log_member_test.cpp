@@ -1,0 +1,94 @@
+#include "control/input_log_member.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/world.h"
+#include "store/chunks.h"
+#include "store/layout.h"
+#include "unit/protocol/example.h"
+
+namespace myelin {
+namespace {
+
+constexpr LogIndex kEntries = 5 * kChunkPositions;
+
+// Fills the log with notes if it leads, and answers any read with a chunk of them.
+struct Founder final : Actor, LogUser {
+  Founder(Host& machine, NodeId id, RunId run_id)
+      : host(machine),
+        run(run_id),
+        log(ReplicatedLog::open(host, *this, {id, {0, 1, 2}, layout::input_log(run), run, true})) {}
+
+  void receive(Peer from, ByteView bytes) override {
+    const Message message = decode_envelope(bytes).message;
+    if (const auto* consensus = std::get_if<msg::Consensus>(&message)) log->receive(from, consensus->message);
+    const auto* read = std::get_if<msg::Read>(&message);
+    if (read == nullptr) return;
+    const msg::Items items{kLogStream, read->from, std::vector(kChunkPositions, note), kEntries};
+    host.send(from, Channel::kBulk, encode_envelope({run, items}));
+  }
+  void disconnected(Peer /*peer*/) override {}
+  Nanos poll() override {
+    for (; log->leadership() != 0 && proposed < std::min(kEntries, applied + 8); ++proposed)
+      log->propose(note);
+    return log->poll();
+  }
+  void apply(LogIndex index, ByteView /*entry*/) override { applied = index + 1; }
+  void restore(LogIndex /*next*/, ByteView /*snapshot*/) override { FAIL(); }
+  void send(NodeId to, Channel channel, Bytes message) override {
+    host.send(to, channel, encode_envelope({run, msg::Consensus{std::move(message)}}));
+  }
+
+  Host& host;
+  RunId run;
+  std::unique_ptr<ReplicatedLog> log;
+  Bytes note = encode_entry(entry::Note{});
+  LogIndex proposed = 0;
+  LogIndex applied = 0;
+};
+
+struct Follower final : Actor {
+  Follower(Host& host, const Setup& setup) : context(host, 2, std::make_shared<Blueprint>(setup)) {}
+
+  void receive(Peer from, ByteView bytes) override {
+    Message message = decode_envelope(bytes).message;
+    if (auto* items = std::get_if<msg::Items>(&message)) return member.receive(from, *items);
+    member.receive(from, std::get<msg::Consensus>(message));
+  }
+  void disconnected(Peer /*peer*/) override {}
+  Nanos poll() override {
+    context.now = context.host.now();
+    context.wake = kNever;
+    member.poll();
+    return context.wake;
+  }
+
+  RunContext context;
+  Outlets outlets{context};
+  InputLogMember member{context, outlets, true};
+};
+
+// With three machines nobody can take its place, so this may last for the whole run.
+TEST(InputLogMember, WithAFullDiskLetsOldEntriesGoAndCopiesThemOnceItCanWrite) {
+  myelin::Setup setup = testing::example_setup();
+  setup.nodes.pop_back();
+  sim::World world(1, 3);
+  for (const NodeId id : {0, 1})
+    world[id].start([&](Host& host) { return std::make_unique<Founder>(host, id, setup.id); });
+  world[2].files().full = true;
+  world[2].start([&](Host& host) { return std::make_unique<Follower>(host, setup); });
+  const InputLogMember& member = static_cast<Follower*>(world[2].actor())->member;
+
+  ASSERT_TRUE(world.run_until([&] { return member.entries() == kEntries; }, 60 * kSecond));
+  world.run_for(10 * kMillisecond);
+  EXPECT_FALSE(member.recent_items(2 * kChunkPositions));
+
+  world[2].files().full = false;
+  world.run_for(10 * kSecond);
+  EXPECT_TRUE(member.settled());
+  for (LogIndex from = 0; from < kEntries; from += kChunkPositions)
+    EXPECT_EQ(read_chunk(world[2].files(), setup.id, kLogStream, from).size(), kChunkPositions);
+}
+
+}  // namespace
+}  // namespace myelin

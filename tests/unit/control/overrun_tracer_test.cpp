@@ -1,0 +1,136 @@
+#include "control/overrun_tracer.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/protocol/example.h"
+
+namespace myelin {
+namespace {
+
+using Kind = OverrunCause::Kind;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+// Plays the example's two modules, which are in a loop, with the delays that a test gives. Times are in µs.
+class OverrunTracerTest : public ::testing::Test {
+ protected:
+  static constexpr Tick kTicks = 40 * kBlockTicks;
+  using Delay = std::function<std::int32_t(ModuleId, Tick)>;
+
+  void play() {
+    std::array<std::vector<std::int64_t>, 2> finished;
+    for (Tick from = 0; from < kTicks; from += kBlockTicks) {
+      std::array<BlockSummary, 2> blocks;
+      for (Tick tick = from; tick < from + kBlockTicks; ++tick) {
+        std::int64_t last = 0;
+        for (const ModuleId module : {0, 1}) {
+          std::int64_t begin = std::max(tick * 1000 - 8000, tick == 0 ? INT64_MIN : finished[module].back());
+          const FeedId feed = run.feeds.into(module).front();
+          const Tick sent = tick - run.feeds[feed].reach;
+          const std::int64_t arrival = sent < 0 ? begin : finished[1 - module][sent] + transit(module, tick);
+          Holdups& holdups = blocks[module].holdups;
+          holdups.node = module;
+          holdups.waited_for.push_back(arrival > begin ? feed : kNoFeed);
+          holdups.compute_us.push_back(compute(module, tick));
+          holdups.stalled_us.push_back(stall(module, tick));
+          finished[module].push_back(std::max(begin, arrival) + compute(module, tick) + stall(module, tick));
+          const std::int64_t lateness = finished[module].back() - (tick + 1) * 1000;
+          blocks[module].lateness_us.push_back(static_cast<std::int32_t>(lateness));
+          last = std::max(last, lateness);
+        }
+        late_ticks += last > 0 ? 1 : 0;
+      }
+      examine(blocks, from);
+    }
+  }
+
+  void examine(const std::array<BlockSummary, 2>& blocks, Tick from) {
+    if (from < first_examined) return;
+    entry::Save save{.from = from, .to = from + kBlockTicks};
+    if (leaders_change) tracer.emplace(run).inherit(last_save);
+    tracer->examine({{kBlockTicks, blocks.data()}, {kBlockTicks, &blocks[1]}}, save);
+    save.lateness_us = {std::max(blocks[0].lateness_us.back(), blocks[1].lateness_us.back())};
+    last_save = save;
+    for (const Blame& blame : save.blames) blamed[blame.cause] += blame.ticks;
+    for (const LateLoop& loop : save.loops) loops[loop.links] += loop.ticks;
+  }
+
+  static Delay during(ModuleId only, Tick from, Tick to, std::int32_t us, std::int32_t otherwise) {
+    return [=](ModuleId module, Tick tick) {
+      return module == only && tick >= from && tick < to ? us : otherwise;
+    };
+  }
+
+  Blueprint run{testing::example_setup()};
+  std::optional<OverrunTracer> tracer{run};
+  entry::Save last_save;
+  bool leaders_change = false;  // with every block
+  Delay compute = during(0, 0, 0, 0, 300);
+  Delay transit = during(0, 0, 0, 0, 1000);
+  Delay stall = during(0, 0, 0, 0, 0);
+  Tick first_examined = 0;
+
+  Tick late_ticks = 0;
+  std::map<OverrunCause, Tick> blamed;
+  std::map<std::vector<LinkId>, Tick> loops;
+};
+
+TEST_F(OverrunTracerTest, NobodyIsBlamedForLosingPartOfTheLead) {
+  stall = during(0, 100, 101, 7000, 0);
+  play();
+  EXPECT_THAT(blamed, IsEmpty());
+  EXPECT_THAT(loops, IsEmpty());
+}
+
+TEST_F(OverrunTracerTest, AStallIsToBlameUntilTheRunHasCaughtUp) {
+  stall = during(1, 100, 101, 200'000, 0);
+  compute = [](ModuleId /*module*/, Tick tick) { return tick % 4 == 0 ? 2000 : 100; };
+  play();
+  EXPECT_GT(late_ticks, 300);
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
+}
+
+TEST_F(OverrunTracerTest, ASlowModuleIsToBlameEvenWhereItsReceiverIsLater) {
+  compute = during(0, 100, 300, 1500, 300);
+  transit = during(1, 0, kTicks, 5500, 100);
+  play();
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kCompute, 0, 0}, late_ticks)));
+}
+
+TEST_F(OverrunTracerTest, TwoCausesAreToldApart) {
+  stall = during(1, 100, 101, 50'000, 0);
+  transit = during(0, 600, 601, 150'000, 1000);
+  play();
+  const OverrunCause link{Kind::kFeed, run.feeds.into(0).front()};
+  ASSERT_EQ(blamed.size(), 2);
+  EXPECT_GT(blamed.at(link), 2 * blamed.at({Kind::kStall, 0, 1}));
+}
+
+TEST_F(OverrunTracerTest, ANewLeaderGoesOnFromTheSavedLosses) {
+  stall = during(1, 100, 101, 100'000, 0);
+  transit = during(0, 150, 151, 300'000, 1000);
+  play();
+  const auto by_one_leader = std::exchange(blamed, {});
+  ASSERT_EQ(by_one_leader.size(), 2);
+  leaders_change = true;
+  play();
+  EXPECT_EQ(blamed, by_one_leader);
+}
+
+TEST_F(OverrunTracerTest, FindsTheLoopThatSetsThePace) {
+  transit = during(0, 0, 0, 0, 9000);
+  play();
+  ASSERT_EQ(loops.size(), 1);
+  EXPECT_NEAR(loops.at({0, 1}), late_ticks, late_ticks / 10.0);
+  for (const auto& [cause, ticks] : blamed) EXPECT_EQ(cause.kind, Kind::kFeed);
+}
+
+TEST_F(OverrunTracerTest, ANewLeaderBlamesNobodyForWhatItDidNotSee) {
+  stall = during(1, 100, 101, 200'000, 0);
+  first_examined = 128;
+  play();
+  EXPECT_THAT(blamed, ElementsAre(::testing::Key(OverrunCause{})));
+}
+
+}  // namespace
+}  // namespace myelin
