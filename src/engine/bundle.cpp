@@ -72,20 +72,22 @@ void for_each_part(std::uint32_t count, double work, Parallel& parallel,
 }
 
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const SlotLayout& layout,
-                                  Parallel& parallel) {
+                                  Parallel& parallel, const SynapseLists* apart) {
   const Projection& projection = model.projections.at(index);
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
-  const Key key(model.seed, Purpose::kSynapses, index);
+  const Key key = projection_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, projection.synapses(), layout, key, weights_of(projection.weight)));
     connect_by_rule(model, index, bundles.back(), parallel);
     return bundles;
   }
-  const WeightBands bands(projection.list);
+  MYELIN_CHECK(projection.rows_apart == 0 || apart != nullptr);
+  const SynapseList& list = projection.rows_apart == 0 ? projection.list : apart->at(index);
+  const WeightBands bands(list);
   for (std::size_t band = 0; band < bands.bands().size(); ++band) {
     bundles.push_back(outline(projection, bands.members(band), layout, key, bands.bands()[band]));
-    connect_listed(projection.list, bands, band, bundles.back(), parallel);
+    connect_listed(list, bands, band, bundles.back(), parallel);
   }
   return bundles;
 }

@@ -98,6 +98,6 @@ void for_each_part(std::uint32_t count, double work, Parallel& parallel,
                    const std::function<void(NeuronRange)>& body);
 
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const SlotLayout& layout,
-                                  Parallel& parallel);
+                                  Parallel& parallel, const SynapseLists* apart = nullptr);
 
 }  // namespace myelin::engine

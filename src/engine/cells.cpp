@@ -119,21 +119,28 @@ void set_adaptive(const TermWriter& terms) {
   constexpr double kStep = 1.0 / kAdaptiveSubsteps;
   // Without the exponential current, the cell fires at v_thresh.
   constexpr double kLeastWidth = 1e-6;
+  // Nor has a cell that never fires that current.
+  static constexpr auto kWidthAt = [](double width, double onset) { return std::isinf(onset) ? 0 : width; };
   set_conductance_based(terms, kStep);
   const auto peak = [](double width, double spike, double onset, double rest) {
-    return (width < kLeastWidth ? onset : spike) - rest;
+    return (kWidthAt(width, onset) < kLeastWidth ? onset : spike) - rest;
   };
   terms.set(Term::kThreshold, peak, "delta_T", "v_spike", "v_thresh", "v_rest");
-  terms.above_rest(Term::kOnset, "v_thresh");
-  terms.set(Term::kSharpness, [](double width) { return width < kLeastWidth ? 0 : 1 / width; }, "delta_T");
-  terms.set(
-      Term::kUpswing, [](double width, double cm, double tau) { return width * cm / tau; }, "delta_T", "cm",
-      "tau_m");
+  const auto finite_onset = [](double onset, double rest) { return std::isinf(onset) ? 0 : onset - rest; };
+  terms.set(Term::kOnset, finite_onset, "v_thresh", "v_rest");
+  const auto sharpness = [](double width, double onset) {
+    return kWidthAt(width, onset) < kLeastWidth ? 0 : 1 / width;
+  };
+  terms.set(Term::kSharpness, sharpness, "delta_T", "v_thresh");
+  const auto upswing = [](double width, double onset, double cm, double tau) {
+    return kWidthAt(width, onset) * cm / tau;
+  };
+  terms.set(Term::kUpswing, upswing, "delta_T", "v_thresh", "cm", "tau_m");
   terms.set(Term::kRate, [](double tau) { return kStep / tau * exp_slope(-kStep / tau); }, "tau_w");
   terms.set(Term::kCoupling, [](double nanosiemens) { return nanosiemens / 1000; }, "a");
   terms.copy(Term::kJump, "b");
 
-  terms.copy(Term::kWidth, "delta_T");
+  terms.set(Term::kWidth, kWidthAt, "delta_T", "v_thresh");
   terms.set(Term::kTickRate, [](double tau) { return exp_slope(-1 / tau) / tau; }, "tau_w");
   const auto far_below = [](double width, double spike, double onset, double rest) {
     return std::min(onset - 6 * width, spike) - rest;

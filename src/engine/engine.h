@@ -36,6 +36,8 @@ struct TickOutput {
 struct EngineOptions {
   Tick first_tick = 0;
   unsigned threads = 1;  // the most that one step may be split over
+  // The lists into the module that the model keeps apart. Only building needs them.
+  const SynapseLists* lists = nullptr;
 };
 
 class Engine {

@@ -54,17 +54,18 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       readout_(model, wiring.modules[module], layout_, groups_),
       delivery_(model.modules[module], layout_) {
   MYELIN_CHECK(tick_ >= 0);
-  connect(model, wiring, module, parallel);
+  connect(model, wiring, module, options.lists, parallel);
   divide(options.threads);
 }
 
-void ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module, Parallel& parallel) {
+void ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module,
+                           const SynapseLists* lists, Parallel& parallel) {
   for (const LinkId link : wiring.modules[module].incoming) links_.push_back(&wiring.links[link]);
   histories_.resize(links_.size() + 1);
   for (const std::uint32_t projection : wiring.modules[module].projections) {
     const ModuleId source = model.projections[projection].from.module;
     const std::size_t link = std::ranges::find(links_, source, &Link::source) - links_.begin();
-    for (Bundle& bundle : build_bundles(model, projection, layout_, parallel)) {
+    for (Bundle& bundle : build_bundles(model, projection, layout_, parallel, lists)) {
       delivery_.add(bundles_.emplace_back(std::move(bundle)), histories_[link],
                     source == module ? 1 : links_[link]->reach);
     }

@@ -42,7 +42,8 @@ class ModuleEngine final : public Engine {
     alignas(64) std::uint32_t next_band = 0;  // taken atomically
   };
 
-  void connect(const Model& model, const Wiring& wiring, ModuleId module, Parallel& parallel);
+  void connect(const Model& model, const Wiring& wiring, ModuleId module, const SynapseLists* lists,
+               Parallel& parallel);
   void divide(unsigned threads);
   void take_in(const Intake& intake);
   void run(std::size_t task);

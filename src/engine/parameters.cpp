@@ -17,7 +17,9 @@ Parameters::Values draw(const Distribution& distribution, const Key& key, Neuron
                         limits::Bounds bounds) {
   std::vector<double> values =
       draw_values(distribution, key, distribution.kind == Distribution::Kind::kConstant ? 1 : neurons);
-  for (double& value : values) value = std::clamp(value, bounds.least, bounds.most);
+  for (double& value : values) {
+    if (distribution.a != limits::kInfinity) value = std::clamp(value, bounds.least, bounds.most);
+  }
   return {std::move(values)};
 }
 

@@ -40,6 +40,9 @@ class Key {
   std::array<Quad, kRounds + 1> round_keys_{};
 };
 
+// A key for one projection's draws.
+Key projection_key(const Model& model, std::uint32_t index, Purpose purpose, std::uint32_t part = 0);
+
 // Writes the draws of `counter` and of those that follow it in its first word: `count` words, which is a
 // multiple of 16.
 void fill_random(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count);

@@ -94,7 +94,7 @@ void connect_with_probability(double probability, const Key& key, double work, B
 
 void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Parallel& parallel) {
   const Projection& projection = model.projections[index];
-  const Key key(model.seed, Purpose::kConnections, index);
+  const Key key = projection_key(model, index, Purpose::kConnections);
   const double work = projection.synapses();
   const std::uint32_t sources = bundle.sources.size();
   switch (projection.rule) {
@@ -102,11 +102,11 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
       return deal_out(std::vector<std::uint32_t>(sources, projection.count), key, work, bundle, parallel);
     case Rule::kFixedTotal:
       return deal_out(
-          shares_of_total(projection.count, sources, Key(model.seed, Purpose::kOutDegrees, index)), key, work,
-          bundle, parallel);
+          shares_of_total(projection.count, sources, projection_key(model, index, Purpose::kOutDegrees)), key,
+          work, bundle, parallel);
     case Rule::kFixedIndegree:
-      return connect_indegree(projection.count, key, Key(model.seed, Purpose::kConnections, index, 1), bundle,
-                              parallel);
+      return connect_indegree(projection.count, key, projection_key(model, index, Purpose::kConnections, 1),
+                              bundle, parallel);
     case Rule::kProbability:
       return connect_with_probability(projection.probability, key, work, bundle, parallel);
     case Rule::kAllToAll:

@@ -12,6 +12,7 @@ using Kind = Distribution::Kind;
 using limits::kAmplitude;
 using limits::kPositive;
 using limits::kRefractory;
+using limits::kThreshold;
 using limits::kVoltage;
 
 std::vector<Parameter> joined(std::vector<Parameter> first, const std::vector<Parameter>& second) {
@@ -20,15 +21,15 @@ std::vector<Parameter> joined(std::vector<Parameter> first, const std::vector<Pa
 }
 
 std::vector<CellSpec> make_specs() {
-  const std::vector<Parameter> delta = {{"cm", 1, kPositive},        {"tau_m", 20, kPositive},
-                                        {"v_rest", -65, kVoltage},   {"v_reset", -65, kVoltage},
-                                        {"v_thresh", -50, kVoltage}, {"tau_refrac", 0.1, kRefractory},
+  const std::vector<Parameter> delta = {{"cm", 1, kPositive},          {"tau_m", 20, kPositive},
+                                        {"v_rest", -65, kVoltage},     {"v_reset", -65, kVoltage},
+                                        {"v_thresh", -50, kThreshold}, {"tau_refrac", 0.1, kRefractory},
                                         {"i_offset", 0, kAmplitude}};
   const std::vector<Parameter> synapses = {{"tau_syn_E", 5, kPositive}, {"tau_syn_I", 5, kPositive}};
   const std::vector<Parameter> reversal = {{"e_rev_E", 0, kVoltage}, {"e_rev_I", -70, kVoltage}};
   const std::vector<Parameter> adaptive = {
       {"cm", 0.281, kPositive},     {"tau_m", 9.3667, kPositive},     {"v_rest", -70.6, kVoltage},
-      {"v_reset", -70.6, kVoltage}, {"v_thresh", -50.4, kVoltage},    {"v_spike", -40, kVoltage},
+      {"v_reset", -70.6, kVoltage}, {"v_thresh", -50.4, kThreshold},  {"v_spike", -40, kVoltage},
       {"delta_T", 2, {0, 1000}},    {"tau_refrac", 0.1, kRefractory}, {"i_offset", 0, kAmplitude},
       {"a", 4, kAmplitude},         {"b", 0.0805, kAmplitude},        {"tau_w", 144, kPositive},
       {"e_rev_E", 0, kVoltage},     {"e_rev_I", -80, kVoltage}};
@@ -56,15 +57,20 @@ double highest(const Distribution& distribution) {
   return distribution.kind == Kind::kUniform ? distribution.b : distribution.a;
 }
 
-// The values of two parameters where `lower` comes nearest to `upper`, or goes furthest past it.
+// The values of two parameters where `lower` comes nearest to `upper`, or goes furthest past it. Cells that
+// never fire, whose `lower` is infinite, do not count.
 std::pair<double, double> worst_pair(const Population& population, const std::string& lower,
                                      const std::string& upper) {
-  if (!population.listed.contains(lower) || !population.listed.contains(upper))
-    return {highest(population.params.at(lower)), population.params.at(upper).a};
-  const std::vector<double>& lowers = population.listed.at(lower);
-  const std::vector<double>& uppers = population.listed.at(upper);
-  const NeuronId worst = std::ranges::max(std::views::iota(NeuronId{0}, population.neurons.size()), {},
-                                          [&](NeuronId neuron) { return lowers[neuron] - uppers[neuron]; });
+  const auto values_of = [&](const std::string& name, double otherwise) {
+    return population.listed.contains(name) ? population.listed.at(name) : std::vector{otherwise};
+  };
+  std::vector<double> lowers = values_of(lower, highest(population.params.at(lower)));
+  std::ranges::replace(lowers, limits::kInfinity, -limits::kInfinity);
+  const std::vector<double> uppers = values_of(upper, population.params.at(upper).a);
+  if (lowers.size() != uppers.size()) return {std::ranges::max(lowers), std::ranges::min(uppers)};
+  const std::size_t worst =
+      std::ranges::max(std::views::iota(std::size_t{0}, lowers.size()), {},
+                       [&](std::size_t neuron) { return lowers[neuron] - uppers[neuron]; });
   return {lowers[worst], uppers[worst]};
 }
 

@@ -30,7 +30,10 @@ void check_population(const Population& population) {
   for (const Parameter& param : spec.params) {
     const auto given = population.params.find(std::string(param.name));
     MYELIN_WELL_FORMED(given != population.params.end());
-    check_distribution(given->second, param.bounds);
+    limits::Bounds bounds = param.bounds;
+    bounds.or_infinity &=
+        given->second.kind == Distribution::Kind::kConstant || population.listed.contains(given->first);
+    check_distribution(given->second, bounds);
   }
   for (const auto& [variable, distribution] : population.initial) {
     MYELIN_WELL_FORMED(has_variable(population.cell, variable));

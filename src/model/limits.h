@@ -1,6 +1,7 @@
 // What a model may hold. docs/model.md states each of these.
 #pragma once
 
+#include <limits>
 #include <string_view>
 
 #include "base/types.h"
@@ -34,17 +35,23 @@ inline constexpr std::int64_t kSynapsesOfASource = 4'000'000'000;
 
 inline constexpr Tick kTick = Tick{1} << 61;  // sums of a few still fit
 
-// Both ends included, which leaves out NaN and infinity.
+inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+// Both ends included.
 struct Bounds {
   double least = 0;
   double most = 0;
-  constexpr bool hold(double value) const { return value >= least && value <= most; }
+  bool or_infinity = false;  // as a plain value, not within a distribution
+  constexpr bool hold(double value) const {
+    return (value >= least && value <= most) || (or_infinity && value == kInfinity);
+  }
 };
 
 // Products of a few such numbers stay finite in single precision.
 inline constexpr Bounds kAmplitude{-1e9, 1e9};  // weights, currents and gains
 inline constexpr Bounds kPositive{1e-6, 1e12};  // time constants and capacitances
 inline constexpr Bounds kVoltage{-1e9, 1e9};
+inline constexpr Bounds kThreshold{kVoltage.least, kVoltage.most, true};
 inline constexpr Bounds kRefractory{0, 60'000};
 inline constexpr Bounds kSourceRate{0, 1000};
 inline constexpr Bounds kStimulusRate{0, 1e8};

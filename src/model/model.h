@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/types.h"
@@ -99,6 +100,8 @@ struct Projection {
   std::uint8_t min_delay = 1;  // both ends included; for kList, the least and the greatest listed
   std::uint8_t max_delay = 1;
   SynapseList list;
+  std::optional<std::uint64_t> seed;  // of its draws, in place of the model's seed and its own index
+  std::uint32_t rows_apart = 0;  // of a list that is kept apart from the model, whose `list` is then empty
   // For kProbability, the expected number.
   double synapses() const {
     const double sources = from.size();
@@ -119,9 +122,9 @@ struct Projection {
       case Rule::kList:
         break;
     }
-    return static_cast<double>(list.size());
+    return static_cast<double>(list.size() + rows_apart);
   }
-  MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list)
+  MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart)
 };
 
 struct Stimulus {

@@ -136,11 +136,12 @@ std::vector<Projection> read_projections(const Field& root, GroupReader& groups,
   for (const Field& table : root.tables("projection")) {
     if (projections.size() == limits::kProjections)
       table.fail(past_limit(limits::kProjections, "projections in a model"));
-    table.allow_only({"from", "to", "connect", "weight", "delay"}, "projection key");
+    table.allow_only({"from", "to", "connect", "weight", "delay", "seed"}, "projection key");
     Projection& projection = projections.emplace_back();
     projection.from = groups.read(table.at("from"));
     projection.to = groups.read_targets(table.at("to"));
     projection.rule = read_rule(table.at("connect"));
+    if (const auto seed = table.find("seed")) projection.seed = seed->whole(0, INT64_MAX);
     if (projection.rule == Rule::kList) {
       read_listed(table, folder, rows_left, projection);
       rows_left -= projection.list.size();

@@ -1,7 +1,8 @@
-// Listed synapses. Every node holds them and is sent them, so they are packed into 8 bytes each.
+// Listed synapses, packed into 8 bytes each for storing and sending.
 #pragma once
 
 #include <bit>
+#include <map>
 
 #include "base/types.h"
 
@@ -29,6 +30,9 @@ struct SynapseList {
   std::size_t size() const { return packed.size(); }
   std::span<const std::uint64_t> of(NeuronId source) const;
 };
+
+// By the index of their projection.
+using SynapseLists = std::map<std::uint32_t, SynapseList>;
 
 inline ListedSynapse unpacked(std::uint64_t packed) { return std::bit_cast<ListedSynapse>(packed); }
 

@@ -126,6 +126,7 @@ double Field::number() const {
 }
 
 double Field::number(limits::Bounds bounds) const {
+  if (bounds.or_infinity && node_->value_exact<double>() == limits::kInfinity) return limits::kInfinity;
   const double value = number();
   if (!bounds.hold(value)) must_be(fmt::format("from {:g} to {:g}", bounds.least, bounds.most));
   return value;

@@ -71,9 +71,9 @@ ScannedFile scan_records(ByteView file, FileKind kind, Digest salt) {
   const auto header = peek<FileHeader>(file);
   if (header.checksum != checksum_of(header, salt) || header.kind != kind)
     return {.torn = is_unwritten(file, sizeof header)};
-  if (header.version != kStoreVersion) {
-    throw RunError(fmt::format("the run is stored in format {}, and this release reads format {}",
-                               unsigned{header.version}, kStoreVersion));
+  if (header.version < kOldestStoreVersion || header.version > kStoreVersion) {
+    throw RunError(fmt::format("the run is stored in format {}, and this release reads formats {} to {}",
+                               unsigned{header.version}, kOldestStoreVersion, kStoreVersion));
   }
   ScannedFile scanned;
   const auto stop = [&](bool torn) {

@@ -7,9 +7,18 @@
 
 namespace myelin {
 
-inline constexpr std::uint16_t kStoreVersion = 1;
+inline constexpr std::uint16_t kStoreVersion = 2;  // of new files
+inline constexpr std::uint16_t kOldestStoreVersion = 1;
 
-enum class FileKind : std::uint16_t { kSetup = 1, kInputLog, kModuleLog, kChunk, kCurrentRun, kOutcome };
+enum class FileKind : std::uint16_t {
+  kSetup = 1,
+  kInputLog,
+  kModuleLog,
+  kChunk,
+  kCurrentRun,
+  kOutcome,
+  kLists
+};
 
 // `salt` seeds the checksums, so a file that was meant for another run or place reads as damaged.
 Bytes file_header(FileKind kind, Digest salt);

@@ -48,7 +48,10 @@ struct Setup {
   std::vector<NodeSpec> nodes;
   Plan plan;
   RunOptions options;
-  MYELIN_FIELDS(id, numerics, model, nodes, plan, options)
+  // Whether nodes get this setup without its synapse lists, and each module's holders get those. Not so in a
+  // run that was begun in store format 1.
+  bool lists_apart = false;
+  MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart)
 };
 
 // Throws InputError if it does not fit in a message.

@@ -40,6 +40,27 @@ TEST(IfCurrExp, FiresRegularlyUnderAConstantCurrent) {
   EXPECT_THAT(trace.spikes_of(0), ElementsAre(13, 29, 45, 61));
 }
 
+TEST(AnInfiniteThreshold, LeavesALeakyMembraneThatNeverFires) {
+  const std::string leaky = "cm = 1, tau_m = 10, v_rest = -70, i_offset = 20, v_thresh = ";
+  for (const auto& [cell, more] : {std::pair("IF_curr_exp", ""),
+                                   {"IF_curr_delta", ""},
+                                   {"IF_cond_exp", ""},
+                                   {"EIF_cond_exp_isfa_ista", ", a = 0"},
+                                   {"EIF_cond_exp_isfa_ista", ", a = 0, tau_w = 1"}}) {
+    SCOPED_TRACE(cell);
+    const Trace all = simulate(alone(cell, leaky + "inf" + more), 200);
+    const Trace one = simulate(
+        module("m") + population("cell", 2, cell, leaky + "{values = [inf, -50]}" + more) + probe("m.cell"),
+        200);
+    for (const Trace& trace : {all, one}) {
+      EXPECT_THAT(trace.spikes_of(0), IsEmpty());
+      EXPECT_NEAR(trace.probed(9), -70 + 200 * (1 - std::exp(-1)), 0.01);
+      EXPECT_NEAR(trace.probed(199), 130, 0.01);
+    }
+    EXPECT_GT(one.spikes_of(1).size(), 10U);
+  }
+}
+
 TEST(IfCurrExp, AllowsASynapseAsSlowAsTheMembrane) {
   for (const char* tau : {"20", "20.0000001"}) {
     const Trace trace = simulate(driven("IF_curr_exp", fmt::format("tau_syn_I = {}", tau), "0", -1, 1), 12);

@@ -65,11 +65,18 @@ TEST_F(RecordFile, AFileOfAnotherKindOrRunIsDamaged) {
   }
 }
 
-TEST_F(RecordFile, AnotherVersionIsRefused) {
-  ++file[4];
-  const Digest checksum = hash(ByteView(file).first(8), kSalt);
-  std::memcpy(&file[8], &checksum, sizeof checksum);
-  EXPECT_THROW(scan_records(file, FileKind::kChunk, kSalt), RunError);
+TEST_F(RecordFile, Formats1And2AreReadAndOthersRefused) {
+  EXPECT_EQ(file[4], 2);
+  const auto scan_as = [&](std::uint8_t version) {
+    file[4] = version;
+    const Digest checksum = hash(ByteView(file).first(8), kSalt);
+    std::memcpy(&file[8], &checksum, sizeof checksum);
+    return scan(file, file.size());
+  };
+  EXPECT_THROW(scan_as(0), RunError);
+  EXPECT_TRUE(scan_as(1).whole);
+  EXPECT_TRUE(scan_as(2).whole);
+  EXPECT_THROW(scan_as(3), RunError);
 }
 
 }  // namespace
