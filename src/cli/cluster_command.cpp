@@ -6,10 +6,10 @@
 #include <CLI/CLI.hpp>
 
 #include "base/errors.h"
+#include "client/roll_call.h"
 #include "launch/interrupts.h"
 #include "launch/launch_order.h"
 #include "launch/remote_nodes.h"
-#include "launch/roll_call.h"
 
 namespace myelin {
 namespace {

@@ -72,7 +72,7 @@ RunManifest manifest_for(const Setup& setup, const LaunchOptions& options, const
   RunManifest manifest{.local = options.machines.cluster.empty()};
   if (!manifest.local) manifest.key_file = cluster.key_file;
   manifest.options[kEndOption] = std::to_string(setup.options.end);
-  if (cluster.can_launch()) manifest.options[kClusterOption] = cluster.file;
+  if (!manifest.local) manifest.options[kClusterOption] = cluster.file;
   if (options.rover) manifest.options[kRoverOption] = "on";
   if (replayed != nullptr) {
     manifest.source = replayed->path();

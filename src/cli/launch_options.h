@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "launch/cluster_file.h"
+#include "client/cluster_file.h"
 #include "protocol/setup.h"
 
 namespace myelin {

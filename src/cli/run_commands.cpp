@@ -9,11 +9,11 @@
 #include "base/errors.h"
 #include "cli/check_report.h"
 #include "cli/launch.h"
+#include "client/roll_call.h"
 #include "engine/engine.h"
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
-#include "launch/roll_call.h"
 #include "launch/supervisor.h"
 #include "model/load.h"
 #include "model/toml_field.h"
@@ -98,15 +98,9 @@ void replay(Arguments& arguments) {
 
 // A cluster file that has moved does not keep the run from nodes that are up.
 void start_nodes_again(const RunFolder& folder) {
-  const auto file = folder.manifest().options.find(kClusterOption);
-  if (file == folder.manifest().options.end() || !std::filesystem::exists(file->second)) return;
-  const ClusterFile cluster = read_cluster_file(file->second);
-  const auto identity = [](const NodeSpec& node) { return std::tie(node.name, node.host, node.port); };
-  if (!std::ranges::equal(cluster.nodes, folder.setup()->nodes, {}, identity, identity)) {
-    std::cerr << file->second << " now lists other nodes than the run has, so none is started\n";
-  } else if (cluster.can_launch()) {
-    start_absent_nodes(cluster);
-  }
+  const std::filesystem::path file = folder.manifest().cluster_file();
+  if (!exists(file)) return;
+  if (const ClusterFile cluster = read_cluster_file(file); cluster.can_launch()) start_absent_nodes(cluster);
 }
 
 void resume(Arguments& arguments) {

@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "cli/reading_options.h"
-#include "launch/cluster_file.h"
+#include "client/cluster_file.h"
 #include "launch/interrupts.h"
 #include "launch/reserved_port.h"
 #include "model/wording.h"

@@ -74,7 +74,7 @@ void ClusterView::check(const msg::Status& status) const {
   MYELIN_WELL_FORMED(status.progress.sealed.size() == setup_.model.sensors.size());
   MYELIN_WELL_FORMED(std::ranges::all_of(status.members, is_node));
   MYELIN_WELL_FORMED(status.leader == kNoNode || is_node(status.leader));
-  MYELIN_WELL_FORMED(status.health.empty() || status.health.size() == nodes_.size());
+  MYELIN_WELL_FORMED(status.health.size() <= nodes_.size());
   for (const NodeHealth& node : status.health) {
     MYELIN_WELL_FORMED(std::ranges::all_of(node.copies, is_of_module));
   }
@@ -107,6 +107,7 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
       placement_ = std::move(*status.placement);
     }
     status.placement.reset();
+    if (!status.health.empty()) status.health.resize(nodes_.size());  // for the outsiders
   }
   follow_leader(node, status);
   const bool of_this_clock = progress_.clock != 0 && status.reading.clock == progress_.clock;

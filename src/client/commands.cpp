@@ -17,7 +17,7 @@ constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 void Commands::open(bool founding) {
   open_ = Opening{founding};
-  opens_.assign(setup_.nodes.size(), {});
+  opens_.assign(setup_.own_nodes(), {});
   next_ = 0;
 }
 
@@ -66,7 +66,7 @@ void Commands::poll(Outbox& out) {
   if (open_) send_opens(out);
   if (!out.every(kRepeatPeriod, next_)) return;
   if (resume_ || open_) {
-    std::vector<NodeId> everyone(setup_.nodes.size());
+    std::vector<NodeId> everyone(setup_.own_nodes());
     std::iota(everyone.begin(), everyone.end(), 0);
     if (resume_) out.send(everyone, *resume_);
     // Finds the nodes that have begun to listen.

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "client/figures.h"
 #include "client/key_file.h"
+#include "client/present_cluster.h"
 #include "platform/posix/posix_files.h"
 
 namespace myelin {
@@ -21,6 +22,11 @@ constexpr int kFormatVersion = 1;
 std::string name_of(RunId id) { return fmt::format("{:016x}", id); }
 
 }  // namespace
+
+fs::path RunManifest::cluster_file() const {
+  const auto found = options.find(kClusterOption);
+  return found == options.end() ? "" : found->second;
+}
 
 RunClaim::RunClaim(const fs::path& folder) {
   std::error_code error;
@@ -56,13 +62,20 @@ RunFolder RunFolder::open(const fs::path& path) {
   }
   RunFolder folder;
   folder.path_ = fs::canonical(path);
+  const auto setup = std::make_shared<Setup>();
   try {
-    folder.setup_ =
-        std::make_shared<const Setup>(read_setup_file(open_files(folder.path_)->read(run_file::kSetup)));
+    *setup = read_setup_file(open_files(folder.path_)->read(run_file::kSetup));
   } catch (const DecodeError& error) {
     throw RunError(fmt::format("{} is damaged: {}", (path / run_file::kSetup).string(), error.what()));
   }
+  folder.setup_ = setup;
   folder.reread_manifest();
+  if (folder.manifest_.local) return folder;
+  const auto cluster = find_cluster(setup->nodes, folder.manifest_.cluster_file(), folder.key_file());
+  if (!cluster) return folder;
+  folder.manifest_.options[kClusterOption] = cluster->file;
+  readdress(setup->nodes, *cluster);
+  add_outsiders(*setup, *cluster);
   return folder;
 }
 
@@ -104,10 +117,8 @@ bool RunFolder::owns(const fs::path& file) const {
 }
 
 std::vector<Address> RunFolder::addresses() const {
-  std::vector<Address> addresses;
-  for (const NodeSpec& node : setup_->nodes) {
-    addresses.push_back({node.host, manifest_.ports.empty() ? node.port : manifest_.ports[addresses.size()]});
-  }
+  std::vector<Address> addresses = addresses_of(setup_->nodes);
+  for (NodeId node = 0; node < manifest_.ports.size(); ++node) addresses[node].port = manifest_.ports[node];
   return addresses;
 }
 

@@ -12,6 +12,8 @@
 
 namespace myelin {
 
+inline constexpr const char* kClusterOption = "cluster";  // a key of RunManifest::options: the cluster file
+
 // What `run.json` holds beside the format's version and the run's id.
 struct RunManifest {
   bool local = true;
@@ -20,6 +22,8 @@ struct RunManifest {
   std::vector<std::uint16_t> ports;            // by node; if empty, those of the setup
   std::vector<std::int64_t> pids;              // by node, as last started; may be empty
   std::map<std::string, std::string> options;  // of the command that started the run, for a resume
+
+  std::filesystem::path cluster_file() const;  // empty if none is known
 };
 
 // Held by the command that starts a run's nodes, from before the folder opens until they have exited.
@@ -41,7 +45,8 @@ class RunFolder {
   // Durably writes the setup, a fresh key if the run is local, and last of all the manifest. Throws
   // InputError if `path` holds a run.
   static RunFolder create(const std::filesystem::path& path, Setup setup, RunManifest manifest);
-  // Writes nothing. Throws InputError if `path` holds no run, and RunError if it is damaged.
+  // Writes nothing. Throws InputError if `path` holds no run, and RunError if it is damaged. The setup gets
+  // the cluster's present addresses, and its other nodes as outsiders.
   static RunFolder open(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }  // absolute

@@ -2,7 +2,7 @@
 // input, so no shell reads any of it, the key is on no command line, and that machine needs no files.
 #pragma once
 
-#include "launch/cluster_file.h"
+#include "client/cluster_file.h"
 
 namespace myelin {
 

@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "base/text.h"
-#include "launch/cluster_file.h"
+#include "client/cluster_file.h"
 #include "platform/posix/posix_files.h"
 
 namespace myelin {

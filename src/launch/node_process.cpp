@@ -79,7 +79,8 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
     throw InputError(options.cluster.string() + ": " +
                      unknown_name("node", options.name, names_of(cluster.nodes)));
   }
-  HostOptions host_options{.self = static_cast<NodeId>(self - cluster.nodes.begin()),
+  HostOptions host_options{.nodes = addresses_of(cluster.nodes),
+                           .self = static_cast<NodeId>(self - cluster.nodes.begin()),
                            .key = cluster.key,
                            .compute_threads = options.threads != 0 ? options.threads : self->threads,
                            .data = std::filesystem::absolute(options.data).lexically_normal()};
@@ -91,10 +92,7 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
                         .pid = getpid(),
                         .data = host_options.data,
                         .threads = host_options.compute_threads};
-  for (const NodeSpec& node : cluster.nodes) {
-    host_options.nodes.push_back({node.host, node.port});
-    identity.names.push_back(node.name);
-  }
+  for (const NodeSpec& node : cluster.nodes) identity.names.push_back(node.name);
 
   catch_interrupts();
   const std::unique_ptr<PosixHost> host = PosixHost::open(host_options);

@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "client/key_file.h"
+#include "client/roll_call.h"
 #include "launch/interrupts.h"
 #include "launch/launch_command.h"
-#include "launch/roll_call.h"
 #include "launch/this_machine.h"
 
 namespace myelin {

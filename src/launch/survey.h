@@ -1,7 +1,7 @@
 // What placement learns from a cluster's running nodes.
 #pragma once
 
-#include "launch/roll_call.h"
+#include "client/roll_call.h"
 
 namespace myelin {
 

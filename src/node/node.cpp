@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "consensus/replicated_log.h"
 #include "node/participant.h"
 #include "node/past_runs.h"
+#include "node/run_host.h"
 #include "node/speed_probe.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
@@ -24,24 +26,31 @@ struct Joined {
   bool founding = false;
 };
 
-void check_can_join(const Setup& setup, const std::vector<std::string>& names) {
+void check_can_join(const Setup& setup, const NodeIdentity& identity, bool founding) {
   if (setup.numerics != kNumericsVersion) {
     throw RunError(fmt::format("the run needs numerics version {}, and this node has {}", setup.numerics,
                                kNumericsVersion));
   }
-  if (!std::ranges::equal(setup.nodes, names, {}, &NodeSpec::name)) {
-    throw RunError("the run was set up for other nodes than this node's cluster file lists");
+  const std::string& name = identity.names[identity.id];
+  if (std::ranges::count(setup.nodes, name, &NodeSpec::name) == 0)
+    throw RunError("the run has no node " + name);
+  // An older run does without the nodes that have left.
+  if (!founding) return;
+  const std::set<std::string_view> known(identity.names.begin(), identity.names.end());
+  for (const NodeSpec& node : setup.nodes) {
+    if (known.contains(node.name)) continue;
+    throw RunError(fmt::format("its cluster file lacks {}: start it again with the present file", node.name));
   }
 }
 
 class NodeActor final : public Node {
  public:
   NodeActor(Host& host, NodeIdentity identity) : host_(host), identity_(std::move(identity)), past_(host) {
-    join(std::nullopt, [names = identity_.names](Files& files) {
+    join(std::nullopt, [identity = identity_](Files& files) {
       const auto current = read_current_run(files);
       auto setup = current ? read_setup(files, *current) : std::nullopt;
       if (!setup) return Joined{};
-      check_can_join(*setup, names);
+      check_can_join(*setup, identity, false);
       RecoveredLog log = recover_log(files, *setup);
       return Joined{std::make_shared<Blueprint>(std::move(*setup)), std::move(log)};
     });
@@ -54,7 +63,10 @@ class NodeActor final : public Node {
     if (auto* open = std::get_if<msg::Open>(&message)) return receive({from, run, std::move(*open)});
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
     if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
-    if (current) return participant_->receive(from, message);
+    if (current) {
+      if (const auto sender = run_host_->in_run(from)) participant_->receive(*sender, message);
+      return;
+    }
 
     if (joining_) return;
     if (!is_client(from)) {
@@ -69,7 +81,8 @@ class NodeActor final : public Node {
   }
 
   void disconnected(Peer peer) override {
-    if (participant_) participant_->disconnected(peer);
+    if (!participant_) return;
+    if (const auto lost = run_host_->in_run(peer)) participant_->disconnected(*lost);
   }
 
   Nanos poll() override { return participant_ ? participant_->poll() : kNever; }
@@ -104,11 +117,13 @@ class NodeActor final : public Node {
     if (participant_ && participant_->id() == request.run) return reply(asker, {});
     if (participant_ && participant_->in_progress()) return reply(asker, "another run is in progress");
     const bool founding = request.open.founding && is_client(request.from);
-    join(asker, [names = identity_.names, self = identity_.id, id = request.run, founding,
+    join(asker, [identity = identity_, id = request.run, founding,
                  file = std::move(request.open.setup_file)](Files& files) {
       Setup setup = read_setup_file(file);
       MYELIN_WELL_FORMED(setup.id == id);
-      check_can_join(setup, names);
+      check_can_join(setup, identity, founding);
+      const NodeId self =
+          std::ranges::find(setup.nodes, identity.names[identity.id], &NodeSpec::name) - setup.nodes.begin();
       const bool is_new = files.list(layout::run_folder(id)).empty();
       const std::vector<NodeId>& founders = setup.plan.members;
       if (founding && is_new && std::ranges::count(founders, self) > 0)
@@ -129,8 +144,10 @@ class NodeActor final : public Node {
                           if (participant_) participant_->store_outcome();
                           past_.forget();
                           spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
-                          participant_.emplace(host_, identity_.id, std::move(joined.run),
-                                               std::move(joined.log), joined.founding);
+                          participant_.reset();
+                          run_host_.emplace(host_, identity_.names, *joined.run);
+                          participant_.emplace(*run_host_, *run_host_->in_run(identity_.id),
+                                               std::move(joined.run), std::move(joined.log), joined.founding);
                         }
                         if (asker) reply(*asker, error);
                         if (deferred_) receive(*std::exchange(deferred_, std::nullopt));
@@ -147,7 +164,7 @@ class NodeActor final : public Node {
                        .probing = probe_at_ == kNever};
     if (participant_ && participant_->id() == run) {
       participant_->describe(request, status);
-    } else if (!joining_ && participant_) {
+    } else if (!joining_ && run != 0) {
       return past_.describe(to, run, std::move(status));
     }
     send(to, run, std::move(status));
@@ -192,6 +209,7 @@ class NodeActor final : public Node {
 
   Host& host_;
   const NodeIdentity identity_;
+  std::optional<RunHost> run_host_;
   std::optional<Participant> participant_;
   PastRuns past_;
   bool joining_ = false;

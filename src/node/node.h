@@ -11,8 +11,8 @@
 namespace myelin {
 
 struct NodeIdentity {
-  NodeId id = 0;
-  std::vector<std::string> names;  // of all nodes: a run that was set up for others is refused
+  Peer id = 0;
+  std::vector<std::string> names;  // by Peer: the nodes of this one's cluster file
   std::int64_t pid = 0;
   std::string data;           // the data folder, for `status`
   std::uint32_t threads = 0;  // for placement

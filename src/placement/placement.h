@@ -22,6 +22,7 @@ struct NodeSpec {
   std::uint32_t machine = 0;  // nodes with the same number fail together
   // Of a thread, against the cluster's usual one. Only placement needs it, so it is not stored.
   float speed = 1;
+  bool retired = false;  // in a client: the cluster no longer has this node of the run. Not stored
   MYELIN_FIELDS(name, host, port, threads, zone, machine)
 
   double power() const { return threads * double{speed}; }

@@ -50,6 +50,12 @@ void check_packed_size(const Setup& setup) {
 }
 
 Bytes setup_file(const Setup& setup) {
+  if (setup.outsiders > 0) {
+    Setup own = setup;
+    own.nodes.resize(setup.own_nodes());
+    own.outsiders = 0;
+    return setup_file(own);
+  }
   check_packed_size(setup);
   return single_record_file(FileKind::kSetup, encode(setup), 0);
 }

@@ -51,7 +51,14 @@ struct Setup {
   // Whether nodes get this setup without its synapse lists, and each module's holders get those. Not so in a
   // run that was begun in store format 1.
   bool lists_apart = false;
-  MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart)
+  // Rises each time that the input log is founded anew, which may add nodes at the end.
+  std::uint32_t generation = 0;
+  // In a client, the last so many nodes are the cluster's and not the run's. They may hold copies of its
+  // record. They are not stored.
+  NodeId outsiders = 0;
+  MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart, generation)
+
+  NodeId own_nodes() const { return nodes.size() - outsiders; }
 };
 
 // Throws InputError if it does not fit in a message.

@@ -6,8 +6,8 @@
 
 #include "base/errors.h"
 #include "base/text.h"
+#include "client/cluster_file.h"
 #include "client/figures.h"
-#include "launch/cluster_file.h"
 #include "view/answers.h"
 #include "view/page_files.h"
 

@@ -1,21 +1,26 @@
 // The first message in each direction of a connection.
 #pragma once
 
+#include <string>
+
 #include "platform/host.h"
 
 namespace myelin::posix {
 
-inline constexpr std::uint32_t kTransportVersion = 1;
+inline constexpr std::uint32_t kTransportVersion = 2;
 inline constexpr std::size_t kMaxGreetingBytes = 256;
 
+// Each side numbers the nodes by its own cluster file, so only the names say who is who.
 struct Greeting {
   std::uint32_t version = kTransportVersion;
   NodeId from = kNoNode;  // kNoNode is a client
-  NodeId to = kNoNode;
+  NodeId to = kNoNode;    // the receiver's packets must bear this number. kNoNode: the sender has none for it
   Channel channel = Channel::kUrgent;
   std::uint64_t incarnation = 0;  // of the sender's process
   std::uint64_t serial = 0;       // rises with each greeting of an incarnation
-  MYELIN_FIELDS(version, from, to, channel, incarnation, serial)
+  std::string from_name;
+  std::string to_name;
+  MYELIN_FIELDS(version, from, to, channel, incarnation, serial, from_name, to_name)
 };
 
 }  // namespace myelin::posix

@@ -21,6 +21,7 @@ Network::Network(asio::io_context& io, const HostOptions& options, std::uint64_t
       station_{.io = io,
                .tls = TlsContext(options.key),
                .self = options.self,
+               .name = options.self == kNoNode ? "" : addresses_.at(options.self).name,
                .incarnation = random_(),
                .received = std::move(received),
                .disconnected = std::move(disconnected),
@@ -131,25 +132,28 @@ void Network::impair_links(const LinkConditions& conditions) {
 }
 
 void Network::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {
-  if (greeting.version != kTransportVersion || greeting.to != station_.self) {
+  const bool from_client = greeting.from == kNoNode;
+  const auto caller = std::ranges::find(addresses_, greeting.from_name, &Address::name);
+  if (greeting.version != kTransportVersion || greeting.to_name != station_.name ||
+      (!from_client && caller == addresses_.end())) {
     // The caller explains the mismatch.
-    connection->greet(station_.greeting(greeting.from, greeting.channel));
-    throw DecodeError("the call was meant for another node or release");
+    connection->greet(station_.greeting(kNoNode, {}, greeting.channel));
+    throw DecodeError("the call was meant for another node, cluster or release");
   }
-  if (greeting.from == kNoNode) {
+  if (from_client) {
     admit_client(connection);
     return;
   }
-  MYELIN_WELL_FORMED(greeting.from < links_.size() && greeting.from != station_.self);
-  MYELIN_WELL_FORMED(greeting.channel <= Channel::kBulk);
-  link(greeting.from, greeting.channel).answer(connection, greeting);
+  const NodeId node = caller - addresses_.begin();
+  MYELIN_WELL_FORMED(node != station_.self && greeting.channel <= Channel::kBulk);
+  link(node, greeting.channel).answer(connection, greeting);
 }
 
 void Network::admit_client(const std::shared_ptr<Connection>& connection) {
   if (clients_.size() == kMaxClients || next_client_ == kNoNode) throw DecodeError("too many clients");
   const Peer peer = next_client_++;
   clients_.emplace(peer, connection);
-  connection->greet(station_.greeting(kNoNode, Channel::kUrgent));
+  connection->greet(station_.greeting(kNoNode, {}, Channel::kUrgent));
   connection->establish(
       kClientTolerance, [this, peer](ByteView message) { station_.received(peer, message); },
       [this, peer](const std::string&) {
@@ -161,7 +165,9 @@ void Network::admit_client(const std::shared_ptr<Connection>& connection) {
 void Network::note_error(NodeId node, const std::string& reason) {
   const Address& address = addresses_[node];
   const std::lock_guard lock(errors_mutex_);
-  errors_[node] = reason.empty() ? "" : fmt::format("{}:{}: {}", address.host, address.port, reason);
+  errors_[node] = reason.empty() || address.port == 0
+                      ? reason
+                      : fmt::format("{}:{}: {}", address.host, address.port, reason);
 }
 
 std::string Network::connection_error(NodeId node) {

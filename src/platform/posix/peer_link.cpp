@@ -78,7 +78,9 @@ void PeerLink::transmit(SendQueue& messages) {
     return;
   }
   unconnected_.splice(messages);
-  if (unconnected_.excess() > tolerance_.backlog_bytes) {
+  if (address_.port == 0) {
+    fail("it is no longer in the cluster file");
+  } else if (unconnected_.excess() > tolerance_.backlog_bytes) {
     fail("too much was sent before it answered");
   } else if (!call_ && !dialer_.busy()) {
     dialer_.dial();
@@ -91,7 +93,7 @@ void PeerLink::call(Socket socket) {
       .secured =
           [this] {
             call_greeted_ = true;
-            call_->greet(station_.greeting(node_, channel_));
+            call_->greet(station_.greeting(node_, address_.name, channel_));
           },
       .greeted =
           [this](const Greeting& greeting) {
@@ -107,22 +109,24 @@ void PeerLink::check_answer(const Greeting& greeting) const {
     throw DecodeError(fmt::format("it speaks protocol {}, and this release speaks {}", greeting.version,
                                   kTransportVersion));
   }
-  if (greeting.from != node_) {
+  if (greeting.from_name != address_.name) {
     throw DecodeError(fmt::format("node {} answers at the address of node {}: do the cluster files differ?",
-                                  greeting.from, node_));
+                                  greeting.from_name, address_.name));
   }
+  if (station_.self != kNoNode && greeting.to == kNoNode)
+    throw DecodeError(fmt::format("its cluster file does not list {}", station_.name));
 }
 
 // When calls cross, both sides must keep the same one. A call that has not greeted yet gives way, since the
-// other side cannot have taken it. Otherwise the lower node's call wins. The loser is left unanswered
+// other side cannot have taken it. Otherwise the lower name's call wins. The loser is left unanswered
 // rather than closed, so that its caller sees no failure before it takes the winner.
 void PeerLink::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {
-  const bool ours_wins = call_greeted_ && station_.self < node_;
+  const bool ours_wins = call_greeted_ && station_.name < address_.name;
   const bool given_up =
       greeting.incarnation == last_greeting_.incarnation && greeting.serial < last_greeting_.serial;
   if (ours_wins || given_up) return;
   if (connection_) fail("it called again");
-  connection->greet(station_.greeting(node_, channel_));
+  connection->greet(station_.greeting(node_, address_.name, channel_));
   adopt(connection, greeting, Side::kCallee);
 }
 
@@ -148,7 +152,7 @@ void PeerLink::open_path(Side side) {
       literal_address(address_.host).value_or(remote_address(connection_->socket())), address_.port);
   const TlsSession& tls = connection_->tls();
   path_.emplace(
-      station_.self, tls.export_key(side),
+      last_greeting_.to, tls.export_key(side),
       tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller), station_.repetition,
       PacketPath::Wire{
           .add_packet = [this, to](std::size_t bytes) { return station_.packets->add(node_, to, bytes); },

@@ -16,6 +16,7 @@ struct Station {
   // A step of a TLS handshake takes hundreds of microseconds, and every node calls a new leader at once.
   TaskThread handshakes{"handshakes"};
   NodeId self = kNoNode;
+  std::string name;
   std::uint64_t incarnation = 0;
   std::function<void(Peer, ByteView)> received;
   std::function<void(Peer)> disconnected;
@@ -24,8 +25,8 @@ struct Station {
   std::unique_ptr<PacketSocket> packets;  // null in a client, or if the port is taken
   Repetition repetition;
 
-  Greeting greeting(NodeId to, Channel channel) {
-    return {.from = self, .to = to, .channel = channel, .incarnation = incarnation, .serial = ++greetings};
+  Greeting greeting(NodeId to, const std::string& to_name, Channel channel) {
+    return {kTransportVersion, self, to, channel, incarnation, ++greetings, name, to_name};
   }
 };
 

@@ -34,7 +34,7 @@ class Tap {
 class Datagrams : public Cluster {
  protected:
   static HostOptions misled(HostOptions options) {
-    options.nodes[1] = options.nodes[2];
+    options.nodes[1].port = options.nodes[2].port;
     return options;
   }
 

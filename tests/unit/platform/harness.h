@@ -208,7 +208,8 @@ class Pause {
 class Cluster : public testing::Test {
  protected:
   Cluster() {
-    for (const RawSocket& socket : reserved) nodes.push_back({"127.0.0.1", socket.reserve_port()});
+    for (const RawSocket& socket : reserved)
+      nodes.push_back({"127.0.0.1", socket.reserve_port(), std::to_string(nodes.size())});
   }
 
   HostOptions options(NodeId self) const {

@@ -110,7 +110,7 @@ TEST_F(Network, ANodeThatCallsAgainReplacesItsSilentConnection) {
   const Pause power_loss(old);
 
   HostOptions moved = options(1);
-  moved.nodes[1] = nodes[2];
+  moved.nodes[1].port = nodes[2].port;
   moved.data += "-new";
   Process fresh(moved);
   fresh.send(0, text("new"));
@@ -118,6 +118,18 @@ TEST_F(Network, ANodeThatCallsAgainReplacesItsSilentConnection) {
   EXPECT_EQ(node.losses_of(1), 1);
   node.send(1, text("reply"));
   EXPECT_THAT(fresh.await(0, 1), ElementsAre(text("reply")));
+}
+
+TEST_F(Network, NodesMayNumberEachOtherDifferently) {
+  Process first(options(0));
+  HostOptions reversed = options(2);
+  std::ranges::reverse(reversed.nodes);
+  reversed.self = 0;
+  Process last(reversed);
+  last.send(2, text("from the last"));
+  EXPECT_THAT(first.await(2, 1), ElementsAre(text("from the last")));
+  first.send(2, text("from the first"));
+  EXPECT_THAT(last.await(2, 1), ElementsAre(text("from the first")));
 }
 
 TEST_F(Network, ReachesANodeByName) {

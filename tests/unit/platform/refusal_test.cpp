@@ -73,8 +73,14 @@ TEST_F(Refusal, WrongKey) {
 
 TEST_F(Refusal, CallMeantForAnotherNode) {
   HostOptions confused = options(kNoNode);
-  confused.nodes[2] = nodes[0];
+  confused.nodes[2].port = nodes[0].port;
   EXPECT_THAT(error_of_client(confused, 2), HasSubstr("node 0 answers at the address of node 2"));
+}
+
+TEST_F(Refusal, CallerThatTheClusterFileLacks) {
+  HostOptions added = options(2);
+  added.nodes[2].name = "new";
+  EXPECT_THAT(error_of_client(added, 0), HasSubstr("its cluster file does not list new"));
 }
 
 TEST_F(Refusal, Garbage) {
@@ -110,8 +116,10 @@ TEST_F(Refusal, IdleSocketsDoNotLockOutACallerWithTheKey) {
 TEST_F(Refusal, BadGreetings) {
   for (const Bytes& greeting :
        {text("hello"), Bytes(posix::kMaxGreetingBytes + 1),
-        encode(Greeting{.version = 2, .from = 1, .to = 0}), encode(Greeting{.from = 0, .to = 0}),
-        encode(Greeting{.from = 3, .to = 0}), encode(Greeting{.from = 1, .to = 0, .channel = Channel{2}})}) {
+        encode(Greeting{.version = 3, .from = 1, .from_name = "1", .to_name = "0"}),
+        encode(Greeting{.from = 0, .from_name = "0", .to_name = "0"}),
+        encode(Greeting{.from = 1, .from_name = "3", .to_name = "0"}),
+        encode(Greeting{.from = 1, .channel = Channel{2}, .from_name = "1", .to_name = "0"})}) {
     KeyHolder caller(options(kNoNode));
     caller.write(greeting);
     caller.write(text("smuggled"));
@@ -121,21 +129,21 @@ TEST_F(Refusal, BadGreetings) {
 
 TEST_F(Refusal, OversizedLength) {
   KeyHolder caller(options(kNoNode));
-  caller.write(encode(Greeting{.to = 0}));
+  caller.write(encode(Greeting{.to_name = "0"}));
   caller.write(kMaxMessageBytes + 1, {});
   EXPECT_TRUE(node.loses(kFirstClient));
 }
 
 TEST_F(Refusal, NoticeFromAClient) {
   KeyHolder caller(options(kNoNode));
-  caller.write(encode(Greeting{.to = 0}));
+  caller.write(encode(Greeting{.to_name = "0"}));
   caller.write(1U << 31U | 2U, {0x91, 0});
   EXPECT_TRUE(node.loses(kFirstClient));
 }
 
 TEST_F(Refusal, DamagedRecord) {
   KeyHolder caller(options(kNoNode));
-  caller.write(encode(Greeting{.to = 0}));
+  caller.write(encode(Greeting{.to_name = "0"}));
   caller.tls.encrypt(Bytes(4));
   caller.tls.output().back() ^= 1;
   caller.socket.write(caller.tls.output());

@@ -32,6 +32,7 @@ struct ClusterFile {
 // "host:port" or "[IPv6]:port". Nothing if it is neither.
 std::optional<Address> parse_address(const std::string& text);
 std::string address_text(const Address& address);
+std::vector<Address> addresses_of(const std::vector<NodeSpec>& nodes);
 
 // Throws InputError, as "FILE:LINE: cause".
 ClusterFile read_cluster_file(const std::filesystem::path& file);

@@ -1,4 +1,4 @@
-#include "launch/roll_call.h"
+#include "client/roll_call.h"
 
 #include <algorithm>
 #include <random>
@@ -100,9 +100,7 @@ class Pinger final : public Actor {
 };
 
 std::unique_ptr<PosixHost> open_host(const ClusterFile& cluster) {
-  HostOptions options{.key = read_key(cluster.key_file)};
-  for (const NodeSpec& node : cluster.nodes) options.nodes.push_back({node.host, node.port});
-  return PosixHost::open(options);
+  return PosixHost::open({.nodes = addresses_of(cluster.nodes), .key = read_key(cluster.key_file)});
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "launch/cluster_file.h"
+#include "client/cluster_file.h"
 
 #include <fmt/format.h>
 
@@ -102,6 +102,14 @@ std::optional<Address> parse_address(const std::string& text) {
 std::string address_text(const Address& address) {
   const bool bracketed = address.host.find(':') != std::string::npos;
   return fmt::format("{}:{}", bracketed ? "[" + address.host + "]" : address.host, address.port);
+}
+
+std::vector<Address> addresses_of(const std::vector<NodeSpec>& nodes) {
+  std::vector<Address> addresses;
+  addresses.reserve(nodes.size());
+  for (const NodeSpec& node : nodes)
+    addresses.push_back({node.host, node.retired ? std::uint16_t{0} : node.port, node.name});
+  return addresses;
 }
 
 ClusterFile read_cluster_file(const std::filesystem::path& file) {

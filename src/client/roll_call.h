@@ -1,6 +1,6 @@
 #pragma once
 
-#include "launch/cluster_file.h"
+#include "client/cluster_file.h"
 
 namespace myelin {
 

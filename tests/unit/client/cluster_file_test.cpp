@@ -1,4 +1,4 @@
-#include "launch/cluster_file.h"
+#include "client/cluster_file.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

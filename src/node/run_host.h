@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "platform/host.h"
+#include "protocol/setup.h"
+
+namespace myelin {
+
+// A host whose nodes are numbered as one run numbers them, whatever the cluster file has become since.
+class RunHost final : public Host {
+ public:
+  // `peers` are the names of the nodes that `host` reaches.
+  RunHost(Host& host, const std::vector<std::string>& peers, const Setup& run);
+
+  // The run's number for one of the host's peers. A client keeps its own.
+  std::optional<Peer> in_run(Peer peer) const;
+
+  // What is sent to a node that has left the cluster is lost.
+  void send(Peer to, Channel channel, Bytes message) override;
+  std::size_t backlog(Peer to, Channel channel) override;
+
+  Nanos now() override { return host_.now(); }
+  std::uint64_t random() override { return host_.random(); }
+  Nanos cpu_used() override { return host_.cpu_used(); }
+  std::int64_t peak_memory() override { return host_.peak_memory(); }
+  void impair_links(const LinkConditions& conditions) override { host_.impair_links(conditions); }
+  std::uint64_t repeated_packets() override { return host_.repeated_packets(); }
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
+    host_.compute(rank, std::move(work), std::move(done));
+  }
+  void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
+    host_.disk(lane, std::move(work), std::move(done));
+  }
+
+ private:
+  Peer in_cluster(Peer node) const { return is_client(node) ? node : peers_[node]; }
+
+  Host& host_;
+  std::vector<Peer> peers_;    // by the run's number; kNoNode for one that has left
+  std::vector<NodeId> nodes_;  // by peer; kNoNode for one that the run does not have
+};
+
+}  // namespace myelin
