@@ -5,13 +5,10 @@ from pyNN.connectors import (
     AllToAllConnector,
     ArrayConnector,
     CloneConnector,
-    DisplacementDependentProbabilityConnector,
-    DistanceDependentProbabilityConnector,
     FixedNumberPostConnector,
     FixedNumberPreConnector,
     FixedProbabilityConnector,
     FixedTotalNumberConnector,
-    FromFileConnector,
     FromListConnector,
     IndexBasedProbabilityConnector,
     OneToOneConnector,
@@ -20,6 +17,11 @@ from pyNN.network import Network
 from pyNN.random import NativeRNG, NumpyRNG, RandomDistribution
 from pyNN.space import Space
 
+from .connectors import (
+    DisplacementDependentProbabilityConnector,
+    DistanceDependentProbabilityConnector,
+    FromFileConnector,
+)
 from .control import (
     connect,
     create,

@@ -1,22 +1,52 @@
 """PyNN's module-level functions."""
 
 import os
+from types import SimpleNamespace
 from typing import Any
 
-from pyNN import common, recording
+from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
 
 from ..model import Model
 from ..running import MachineOptions
 from . import simulator
+from .blocks import Selection, block_of, write
+from .electrodes import CurrentSource
 from .history import History
 from .models import StaticSynapse
 from .populations import Population
 from .projections import Projection
-from .simulator import state
-from .translation import poisson_drives, translate
+from .segment import Segment
+from .simulator import snapped, state
+from .translation import poisson_drives, translate, with_recorded_spikes
 
 _RUN_OPTIONS = {*MachineOptions.__annotations__, "pace", "lead"}
+
+
+class _Clock:
+    """What PyNN's run() advances."""
+
+    dt = state.dt
+
+    def __init__(self) -> None:
+        self.segment = Segment()
+
+    @property
+    def t(self) -> float:
+        return state.t
+
+    def run_until(self, time: float) -> None:
+        ticks = snapped(time)
+        if ticks % 1:
+            raise NotImplementedError(f"cannot run until {time} ms: the time step is 1 ms")
+        if ticks > state.t:
+            self.segment.run_until(int(ticks))
+            state.t = float(ticks)
+        for population in state.all(Population):
+            population.recorder.has_run = True
+
+
+_clock = _Clock()
 
 
 def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) -> int:
@@ -24,14 +54,14 @@ def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) 
     if timestep != 1:
         raise NotImplementedError(f"a timestep of {timestep} ms is not supported: it is always 1 ms")
     common.setup(timestep, min_delay, **extra)
-    if state.segment:
-        state.segment.discard()
+    _clock.segment.discard()
+    _clock.segment = Segment()
     state.clear()
     if min_delay != "auto":
         state.given_min_delay = float(min_delay)
     if extra.get("max_delay", "auto") != "auto":
         state.max_delay = float(extra["max_delay"])
-    state.rng_seed = int(extra.get("rng_seed", extra.get("seed", 0)))
+    state.rng_seed = int(extra.get("rng_seed", extra.get("seed")) or 0)
     state.out = os.path.abspath(extra["out"]) if extra.get("out") is not None else None
     options: Any = {name: value for name, value in extra.items() if name in _RUN_OPTIONS}
     state.options = options
@@ -40,33 +70,61 @@ def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) 
 
 def end(compatible_output: bool = True) -> None:
     """Writes the files that record() named. The data can still be read afterwards."""
-    for population, variables, filename in state.write_on_end:
-        population.write_data(recording.get_io(filename), variables)
+    # Several calls may name one file, which then holds it all.
+    files: dict[str, dict[tuple[Population, str], set[int]]] = {}
+    for cells, variables, filename in state.write_on_end:
+        for variable in cells.selections(variables or [])[0].variables():
+            chosen = files.setdefault(filename, {}).setdefault((cells.whole, variable), set())
+            chosen.update(cells.indices.tolist())
+    for filename, contents in files.items():
+        write(filename, block_of(_side_by_side(contents)))
     state.write_on_end = []
-    if state.segment:
-        state.segment.discard()
+    _clock.segment.discard()
+
+
+def _side_by_side(contents: dict[tuple[Population, str], set[int]]) -> list[Selection]:
+    """With the channels numbered as in an assembly of the populations."""
+    offsets: dict[Population, int] = {}
+    selections = []
+    for (population, variable), chosen in contents.items():
+        offset = offsets.setdefault(population, sum(each.size for each in offsets))
+        cells = population.indices[sorted(chosen)]
+        selections.append(Selection(population.recorder, cells, offset + cells, variable))
+    return selections
 
 
 def reset(annotations: dict[str, Any] | None = None) -> None:
     """Goes back to 0 ms and the initial values, with the same synapses and new noise."""
-    for recorder in state.recorders:
-        recorder.store_to_cache(annotations)
-        recorder.restart()
-    state.reset()
+    _clock.segment.discard()
+    _clock.segment = _clock.segment.successor()
+    state.t = 0.0
+    state.segment_counter += 1
+    for population in state.all(Population):
+        population.recorder.next_trial(annotations)
+    for source in state.all(CurrentSource):
+        source.restart()
 
 
 def to_model() -> Model:
-    """The network as it is now, to save, or to give sensors and actuators and run in closed loop."""
+    """The network as it is now, to save, or to give sensors and actuators and run in closed loop.
+
+    It records all spikes, unless the script has chosen whose to record.
+    """
     state.refuse_once_running("to_model()")
-    return translate(History().until_now(), poisson_drives(), 0)[0]
+    recorded = with_recorded_spikes() or state.all(Population)
+    return translate(History().until_now(), poisson_drives(), 0, recorded)[0]
 
 
-run, run_until = common.build_run(simulator)
+def get_min_delay() -> float:
+    """Unless setup() gave it, the least in the network."""
+    delays = [delay for projection in state.all(Projection) if (delay := projection.least_delay())]
+    return state.given_min_delay or float(min(delays, default=state.dt))
+
+
+run, run_until = common.build_run(SimpleNamespace(state=_clock))
 run_for = run
 initialize = common.initialize
-get_current_time, get_time_step, get_min_delay, get_max_delay, num_processes, rank = (
-    common.build_state_queries(simulator)
-)
+get_current_time, get_time_step, _, get_max_delay, num_processes, rank = common.build_state_queries(simulator)
 create = common.build_create(Population)
 connect = common.build_connect(Projection, FixedProbabilityConnector, StaticSynapse)
 record = common.build_record(simulator)

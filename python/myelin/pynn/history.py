@@ -4,16 +4,16 @@ A model cannot be changed once it runs. But it can be run again, to the same bit
 change was scheduled from the start.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
 from .. import model
-from .electrodes import NEVER, CurrentSource, Step
-from .populations import Indices, Population
-from .simulator import snapped, state
+from .electrodes import CurrentSource, Step, within
+from .populations import Population
+from .simulator import NEVER, Indices, snapped, state
 
 
 @dataclass(frozen=True)
@@ -27,14 +27,14 @@ class Epoch:
     @staticmethod
     def now() -> "Epoch":
         def having(parameter: str) -> list[Population]:
-            return [each for each in state.populations if parameter in each.parameters]
+            return [each for each in state.all(Population) if parameter in each.parameters]
 
         return Epoch(
             int(state.t),
-            {source: list(source.steps()) for source in state.current_sources},
+            {source: list(source.steps()) for source in state.all(CurrentSource)},
             {
                 source: [group for part in source.targets for group in groups_of(part.whole, part.indices)]
-                for source in state.current_sources
+                for source in state.all(CurrentSource)
             },
             {each: each.parameters["i_offset"].tolist() for each in having("i_offset")},
             {
@@ -52,17 +52,13 @@ class History:
         now = Epoch.now()
         return self if self.epochs and self.epochs[-1] == now else History((*self.epochs, now))
 
-    def steps_of(self, source: CurrentSource) -> Iterator[Step]:
-        for epoch, end in self._spans():
-            yield from _within(epoch.steps.get(source, []), epoch.start, end)
-
     def currents(self) -> Iterator[tuple[model.Population, Step]]:
         """On top of the first epoch's i_offset."""
         for epoch, end in self._spans():
             for source, groups in epoch.targets.items():
                 yield from (
                     (group, step)
-                    for step in _within(epoch.steps[source], epoch.start, end)
+                    for step in within(epoch.steps[source], epoch.start, end)
                     for group in groups
                 )
             for population, offsets in epoch.offsets.items():
@@ -96,11 +92,6 @@ def _stretches(breaks: NDArray[np.bool_]) -> Iterator[tuple[int, int]]:
     """Half-open ranges of a sequence, where breaks[i] parts its items i and i + 1."""
     edges = (np.flatnonzero(breaks) + 1).tolist()
     return zip([0, *edges], [*edges, len(breaks) + 1])
-
-
-def _within(steps: Iterable[Step], start: int, end: int) -> list[Step]:
-    clipped = ((max(first, start), min(stop, end), amplitude) for first, stop, amplitude in steps)
-    return [(first, stop, amplitude) for first, stop, amplitude in clipped if first < stop and amplitude]
 
 
 def _firing_ticks(population: Population, times: NDArray[np.float64]) -> list[int]:

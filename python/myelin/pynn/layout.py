@@ -9,7 +9,7 @@ from .simulator import state
 
 def by_module() -> dict[str, list[Population]]:
     modules: dict[str, list[Population]] = {}
-    for population in state.populations:
+    for population in state.all(Population):
         modules.setdefault(population.module, []).append(population)
     return modules
 
@@ -26,5 +26,5 @@ def model_with(keys: dict[Population, dict[str, Any]]) -> Model:
 
 def bare_model() -> Model:
     """Enough to draw synapses."""
-    arrays = [each for each in state.populations if each.cell == "SpikeSourceArray"]
+    arrays = [each for each in state.all(Population) if each.cell == "SpikeSourceArray"]
     return model_with({each: {"params": {"spike_ticks": [[]] * each.size}} for each in arrays})

@@ -1,50 +1,59 @@
 """The cell and synapse types. The model file already has PyNN's names and units."""
 
-from typing import Any
+from typing import Any, ClassVar
 
 from pyNN import connectors
+from pyNN.parameters import ParameterSpace
 from pyNN.standardmodels import ModelNotAvailable, build_translations, cells, electrodes, receptors, synapses
 
+from .generators import live
 from .simulator import state
 
 
-def same_names(standard: Any) -> Any:
-    return build_translations(*((name, name) for name in standard.default_parameters))
+class SameNames:
+    """For a standard model whose parameters need no translation."""
+
+    default_parameters: ClassVar[dict[str, Any]]
+    translations: ClassVar[dict[str, Any]]
+
+    def __init_subclass__(cls) -> None:
+        cls.translations = build_translations(*((name, name) for name in cls.default_parameters))
+
+    def translate(self, parameters: ParameterSpace, copy: bool = True) -> ParameterSpace:
+        return ParameterSpace(
+            {name: live(value) for name, value in parameters.items()}, shape=parameters.shape
+        )
 
 
-class IF_curr_exp(cells.IF_curr_exp):
-    translations = same_names(cells.IF_curr_exp)
+class IF_curr_exp(SameNames, cells.IF_curr_exp):
+    pass
 
 
-class IF_curr_delta(cells.IF_curr_delta):
-    translations = same_names(cells.IF_curr_delta)
+class IF_curr_delta(SameNames, cells.IF_curr_delta):
+    pass
 
 
-class IF_cond_exp(cells.IF_cond_exp):
-    translations = same_names(cells.IF_cond_exp)
+class IF_cond_exp(SameNames, cells.IF_cond_exp):
     recordable = ("spikes", "v")
 
 
-class EIF_cond_exp_isfa_ista(cells.EIF_cond_exp_isfa_ista):
-    translations = same_names(cells.EIF_cond_exp_isfa_ista)
+class EIF_cond_exp_isfa_ista(SameNames, cells.EIF_cond_exp_isfa_ista):
     recordable = ("spikes", "v", "w")
 
 
-class Izhikevich(cells.Izhikevich):
-    translations = same_names(cells.Izhikevich)
+class Izhikevich(SameNames, cells.Izhikevich):
+    pass
 
 
-class SpikeSourcePoisson(cells.SpikeSourcePoisson):
-    translations = same_names(cells.SpikeSourcePoisson)
+class SpikeSourcePoisson(SameNames, cells.SpikeSourcePoisson):
+    pass
 
 
-class SpikeSourceArray(cells.SpikeSourceArray):
-    translations = same_names(cells.SpikeSourceArray)
+class SpikeSourceArray(SameNames, cells.SpikeSourceArray):
+    pass
 
 
-class StaticSynapse(synapses.StaticSynapse):
-    translations = same_names(synapses.StaticSynapse)
-
+class StaticSynapse(SameNames, synapses.StaticSynapse):
     def _get_minimum_delay(self) -> float:
         return state.given_min_delay or state.dt
 

@@ -9,8 +9,9 @@ from pyNN import connectors
 from pyNN.random import RandomDistribution
 
 from .. import rules
+from .generators import seed_from
 from .populations import Cells, parts_of
-from .simulator import snapped, state
+from .synapse_values import whole_delays
 
 # Clipping or redrawing a normal distribution this far out touches fewer than one value in three million.
 _FAR_SIGMAS = 5
@@ -21,6 +22,21 @@ class Native:
     rule: rules.Rule
     weight: rules.Number  # with the model file's sign
     delay: rules.Number
+    seed: int | None
+
+    def has_fixed_pairs(self) -> bool:
+        return self.rule in (rules.one_to_one(), rules.all_to_all())
+
+    def count(self, sources: int, targets: int) -> int | None:
+        """Of synapses, unless only drawing them can tell."""
+        if isinstance(self.rule, dict):
+            ((name, number),) = self.rule.items()
+            times = {"fixed_indegree": targets, "fixed_outdegree": sources, "fixed_total": 1}
+            return int(number * times[name]) if name in times else None
+        return sources if self.rule == rules.one_to_one() else sources * targets
+
+    def is_random(self) -> bool:
+        return not self.has_fixed_pairs() or isinstance(self.weight, dict) or isinstance(self.delay, dict)
 
 
 def native_form(projection: Any) -> Native | None:
@@ -31,9 +47,7 @@ def native_form(projection: Any) -> Native | None:
     if rule is None or weight is None or delay is None:
         return None
     drawers = [connector, space["weight"].base_value, space["delay"].base_value]
-    if not all(state.adopt(each.rng) for each in drawers if hasattr(each, "rng")):
-        return None
-    return Native(rule, weight, delay)
+    return Native(rule, weight, delay, seed_from([each.rng for each in drawers if hasattr(each, "rng")]))
 
 
 def _rule(connector: Any, sources: list[Cells], targets: list[Cells]) -> rules.Rule | None:
@@ -41,7 +55,7 @@ def _rule(connector: Any, sources: list[Cells], targets: list[Cells]) -> rules.R
     if not all(part.is_contiguous() for part in sources + targets):
         return None
     allowed = getattr(connector, "allow_self_connections", True)
-    if allowed is not True and (allowed == "NoMutual" or _overlap(sources, targets)):
+    if allowed is not True and _overlap(sources, targets):
         return None
     one_source, one_target = len(sources) == 1, len(targets) == 1
     kind = type(connector)  # a subclass may mean something else
@@ -87,11 +101,19 @@ def _distribution(value: Any) -> tuple[str, dict[str, float]]:
 
 
 def _weight(value: Any, projection: Any) -> rules.Number | None:
-    """Also None for a wrong sign, which PyNN's connector will then report."""
-    sign = projection.sign
-    allowed = -1 if projection.receptor_type == "inhibitory" and sign == 1 else 1
+    """Also None for a wrong sign, which the listing will then report."""
     if (constant := _constant(value)) is not None:
-        return sign * constant if allowed * constant >= 0 else None
+        projection.signs.check(constant)
+        return float(projection.signs.in_model * constant)
+    for allowed in projection.signs.allowed:
+        if (drawn := _drawn_weight(value, projection.signs.in_model, allowed)) is not None:
+            projection.signs.check(allowed)
+            return drawn
+    return None
+
+
+def _drawn_weight(value: Any, sign: int, allowed: int) -> rules.Number | None:
+    """If every weight has the `allowed` sign in PyNN."""
     name, given = _distribution(value)
     if name == "uniform" and min(allowed * given["low"], allowed * given["high"]) >= 0:
         return rules.uniform(*sorted([sign * given["low"], sign * given["high"]]))
@@ -114,12 +136,3 @@ def _delay(value: Any) -> rules.Number | None:
     if name == "uniform_int":
         return rules.uniform(*whole_delays([given["low"], given["high"] - 1]).tolist())
     return None
-
-
-def whole_delays(delays: Any) -> Any:
-    ticks = snapped(delays)
-    if (wrong := ticks[(ticks % 1 != 0) | (ticks < 1) | (ticks > 255)]).size:
-        raise NotImplementedError(
-            f"a delay of {wrong[0]:g} ms is not supported: delays are whole ms from 1 to 255"
-        )
-    return ticks

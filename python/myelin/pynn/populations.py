@@ -1,37 +1,75 @@
 """Populations and their views. Parameters are drawn here, by PyNN's generators, and listed in the model."""
 
+import os
 import re
+from copy import copy
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 from pyNN import common, errors
 from pyNN.parameters import LazyArray, ParameterSpace, simplify
 
 from .. import model
 from . import simulator
+from .blocks import Recorded, Selection
+from .generators import live
 from .models import cell_name
 from .recording import Recorder
-from .simulator import state
-
-Indices = NDArray[np.int64]
+from .simulator import Floats, Indices, state
 
 DEFAULT_MODULE = "main"
 VARIABLES = ("v", "u", "w")
 _CHANGEABLE = ("i_offset", "spike_times")  # a change of these can be written into a model, with its time
 
 
-class Assembly(common.Assembly):
+class Assembly(Recorded, common.Assembly):
     _simulator = simulator
 
     @property
     def receptor_types(self) -> list[str]:
-        """In the cells' order, from which a projection guesses its type. PyNN's come out of a set."""
+        """In the cells' order. PyNN's come out of a set."""
         shared = super().receptor_types
         return [kind for kind in self.populations[0].receptor_types if kind in shared]
 
+    @property
+    def position_generator(self) -> Any:
+        """A row for each cell, as a population gives. PyNN's has columns."""
+        return self.positions.T.__getitem__
 
-class Cells(common.BasePopulation):
+    def __getitem__(self, index: Any) -> Any:
+        """PyNN would count a negative index from the end of the first population."""
+        return super().__getitem__(np.arange(self.size)[list(index) if isinstance(index, tuple) else index])
+
+    def set(self, **parameters: Any) -> None:
+        for part, values in self._shares(parameters):
+            part.set(**values)
+
+    def initialize(self, **initial_values: Any) -> None:
+        for part, values in self._shares(initial_values):
+            part.initialize(**values)
+
+    def _shares(self, values: dict[str, Any]) -> list[tuple["Cells", dict[str, Any]]]:
+        """Divides what has a value for each cell, as get() returns it, among the populations."""
+        divided = [name for name, value in values.items() if _is_for_each_of(self.size, name, value)]
+        return [
+            (part, values | {name: values[name][first : first + part.size] for name in divided})
+            for first, part in with_offsets(self)
+        ]
+
+    def get_data(self, *arguments: Any, **keywords: Any) -> Any:
+        block = super().get_data(*arguments, **keywords)
+        block.name, block.description = self.label, self.describe()
+        block.annotate(label=self.label, size=self.size)
+        return block
+
+    def selections(self, variables: Any) -> list[Selection]:
+        return [
+            Selection(part.recorder, part.indices, first + np.arange(part.size), variables)
+            for first, part in with_offsets(self)
+        ]
+
+
+class Cells(Recorded, common.BasePopulation):
     """What a population and a view have in common: some `indices` of a `whole` population."""
 
     _simulator = simulator
@@ -39,6 +77,24 @@ class Cells(common.BasePopulation):
 
     whole: "Population"
     indices: Indices
+
+    def refuse_if_stale(self) -> None:
+        if self.whole not in state.all(Population):
+            raise ValueError(f"{self.label} was made before the last setup(), and is not in this network")
+
+    def record(
+        self,
+        variables: Any,
+        to_file: Any = None,
+        sampling_interval: float | None = None,
+        locations: Any = None,
+    ) -> None:
+        self.refuse_if_stale()
+        file = os.fspath(to_file) if isinstance(to_file, os.PathLike) else to_file
+        super().record(variables, file, sampling_interval, locations)
+
+    def selections(self, variables: Any) -> list[Selection]:
+        return [Selection(self.recorder, self.indices, self.indices, variables)]
 
     def is_contiguous(self) -> bool:
         return bool(np.all(np.diff(self.indices) == 1))
@@ -57,7 +113,7 @@ class Cells(common.BasePopulation):
             known = self.celltype.default_initial_values
             if variable not in known:
                 raise errors.NonExistentParameterError(variable, self.whole.cell, list(known))
-            drawn = LazyArray(value, shape=(self.size,), dtype=float).evaluate()
+            drawn = LazyArray(live(value), shape=(self.size,), dtype=float).evaluate()
             if variable not in VARIABLES and np.any(drawn):
                 raise NotImplementedError(f"an initial {variable} other than 0 is not supported")
             values = self.whole.initial(variable)
@@ -73,19 +129,22 @@ class Cells(common.BasePopulation):
     def _get_parameters(self, *names: str) -> ParameterSpace:
         stored = self.whole.parameters
         values = {name: simplify(stored[name][self.indices]) for name in names if name in stored}
+        values = {name: _copied(value) for name, value in values.items()}
         return ParameterSpace(values, self.celltype.get_schema(), (self.size,))
 
     def _set_parameters(self, parameter_space: ParameterSpace) -> None:
-        changes = parameter_space.evaluate(simplify=True).as_dict()
+        stored = self.whole.parameters
+        changes = {name: _copied(value) for name, value in parameter_space.evaluate(simplify=True).items()}
         for name in changes.keys() - _CHANGEABLE:
-            state.refuse_once_running(f"changing {name}")
+            if np.any(stored[name][self.indices] != changes[name]):
+                state.refuse_once_running(f"changing {name}")
         for name, value in changes.items():
-            self.whole.parameters[name][self.indices] = _copied(value)
+            stored[name][self.indices] = value
 
 
 class PopulationView(Cells, common.PopulationView):
     def __init__(self, parent: Cells, selector: Any, label: str | None = None) -> None:
-        super().__init__(parent, selector, label)
+        super().__init__(parent, copy(selector), label)  # PyNN sorts it in place
         self.whole = parent.whole
         self.indices = parent.indices[self.mask]
 
@@ -97,28 +156,25 @@ class Population(Cells, common.Population):
 
     def __init__(self, *arguments: Any, module: str = DEFAULT_MODULE, **keywords: Any) -> None:
         state.refuse_once_running("creating a Population")
-        state.before_new_layout()
+        state.announce_change_of(module)
         self.whole = self
         self.module = module
-        try:
-            super().__init__(*arguments, **keywords)
-        except BaseException:
-            state.recorders.discard(getattr(self, "recorder", None))
-            raise
+        super().__init__(*arguments, **keywords)
         self.name = re.sub(r"[^A-Za-z0-9_-]", "_", self.label)[:90]
-        taken = {other.name for other in state.populations}
+        taken = {other.name for other in state.all(Population)}
         while self.name in taken:
             self.name += f"-{len(taken)}"
-        state.populations.append(self)
+        state.all(Population).append(self)
 
     def annotate(self, **annotations: Any) -> None:
         if annotations.get("module", self.module) != self.module:
             state.refuse_once_running("moving a Population to another module")
-            state.before_new_layout()
+            state.announce_change_of(self.module)
+            state.announce_change_of(annotations["module"])
             self.module = annotations["module"]
         super().annotate(**annotations)
 
-    def initial(self, variable: str) -> NDArray[np.float64]:
+    def initial(self, variable: str) -> Floats:
         values = np.zeros(self.size)
         if variable in self.initial_values:
             values[:] = self.initial_values[variable].evaluate()
@@ -135,7 +191,7 @@ class Population(Cells, common.Population):
         space = self.celltype.native_parameters
         space.shape = (self.size,)
         self.parameters = {
-            name: np.empty(self.size, object if name == "spike_times" else float) for name, _ in space.items()
+            name: np.zeros(self.size, object if name == "spike_times" else float) for name, _ in space.items()
         }
         self._set_parameters(space)
 
@@ -143,6 +199,18 @@ class Population(Cells, common.Population):
 def parts_of(cells: Any) -> list[Cells]:
     """Of a population, a view or an assembly."""
     return list(cells.populations) if isinstance(cells, Assembly) else [cells]
+
+
+def with_offsets(cells: Any) -> list[tuple[int, Cells]]:
+    """Each part, with the index of its first cell."""
+    parts = parts_of(cells)
+    return list(zip(np.cumsum([0, *(part.size for part in parts)]).tolist(), parts))
+
+
+def _is_for_each_of(size: int, name: str, value: Any) -> bool:
+    if not (isinstance(value, list | tuple) or getattr(value, "ndim", 0) > 0) or len(value) != size:
+        return False
+    return name != "spike_times" or not np.isscalar(value[0])
 
 
 def _copied(value: Any) -> Any:

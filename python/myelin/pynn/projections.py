@@ -1,49 +1,28 @@
-"""Projections: a native rule where one means the same, and otherwise the list that PyNN's connector makes."""
+"""Projections: a native rule where one means the same, and otherwise a list of synapses."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import product
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
-from pyNN import common, errors
-from pyNN.parameters import ParameterSpace
+from pyNN import errors
 from pyNN.space import Space
-from pyNN.standardmodels import check_weights
 
 from .. import rules
 from ..model import Model
 from . import simulator
+from .attributes import Attributes
 from .layout import bare_model
+from .listing import SOURCE, TARGET, Columns, Listing, joined
 from .models import StaticSynapse
-from .native import native_form, whole_delays
-from .populations import Cells, parts_of
-from .simulator import state
-
-Columns = dict[str, NDArray[Any]]
-
-_SOURCE, _TARGET = "presynaptic_index", "postsynaptic_index"
-_TYPES = {_SOURCE: np.int64, _TARGET: np.int64, "weight": np.float64, "delay": np.float64}
+from .native import native_form
+from .populations import Cells, parts_of, with_offsets
+from .simulator import hashed, state
+from .synapse_values import Signs
 
 
-class Connection(common.Connection):
-    """One synapse. Its `weight` and `delay` can be set."""
-
-    def __init__(self, projection: "Projection", index: int) -> None:
-        self.__dict__.update(_projection=projection, _index=index)
-
-    def __getattr__(self, name: str) -> Any:
-        if name not in _TYPES:
-            raise AttributeError(name)
-        return self._projection.columns()[name][self._index].item()
-
-    def __setattr__(self, name: str, value: float) -> None:
-        if name not in ("weight", "delay"):
-            raise AttributeError(f"cannot set {name}")
-        self._projection.change(name, self._index, value)
-
-
-class Projection(common.Projection):
+class Projection(Attributes):
     _simulator = simulator
     _static_synapse_class = StaticSynapse
 
@@ -64,35 +43,43 @@ class Projection(common.Projection):
                 f"{type(synapse_type).__name__} is not the StaticSynapse of myelin.pynn"
             )
         ends = (presynaptic_neurons, postsynaptic_neurons)
-        super().__init__(*ends, connector, synapse_type, source, receptor_type, space or Space(), label)
+        if getattr(postsynaptic_neurons, "receptor_types", None) in ((), []):
+            raise errors.ConnectionError(
+                f"{postsynaptic_neurons.label} has spike sources, which take no input"
+            )
+        receptor = None if receptor_type == "default" else receptor_type
+        super().__init__(
+            *ends, connector, synapse_type, source, receptor or "excitatory", space or Space(), label
+        )
         if source is not None or connector.location_selector is not None:
             raise NotImplementedError("source and location_selector are not supported: cells are points")
-        # PyNN's inhibitory conductances are positive, and the model file's are negative.
-        self.sign = -1 if self.receptor_type == "inhibitory" and self.post.conductance_based else 1
+        for part in parts_of(self.pre) + parts_of(self.post):
+            part.refuse_if_stale()
+        self.signs = Signs(receptor, self.post.conductance_based, connector.safe)
         self.settled = False  # whether its synapses have been read or run
-        self.native = native_form(self)
+        self._may_have_moved = False
+        self._size: int | None = None
         self._columns: Columns | None = None
+        self.native = native_form(self)
         if self.native is None:
-            self._pieces: list[Any] = []
-            connector.connect(self)
-            self._columns = _joined(self._pieces)
-            del self._pieces
-            self._columns["delay"] = whole_delays(self._columns["delay"])
-            check_weights(self._columns["weight"], self)
-        state.projections.append(self)
+            self._listing = Listing(self, sum(len(each) for each in state.all(Projection) if not each.native))
+            self._columns = self._listing.run(connector)
+            del self._listing
+        if self.signs.is_open and self.signs.seen == {-1}:
+            self.receptor_type = "inhibitory"
+        self.signs.may_mix = True
+        if connector.callback:
+            connector.callback(1.0)
+        state.all(Projection).append(self)
+        state.before_module_changes.append(self._hold_synapses)
 
     def __len__(self) -> int:
-        return len(self.columns()[_SOURCE])
-
-    def __getitem__(self, index: int) -> Connection:
-        return Connection(self, range(len(self))[index])
-
-    @property
-    def connections(self) -> list[Connection]:
-        return list(self)
+        """No layout changes it, so asking settles nothing."""
+        if self._size is None:
+            self._size = self._count()
+        return self._size
 
     def columns(self) -> Columns:
-        """The synapses as they are simulated, with PyNN's indices and signs."""
         if self._columns is None:
             self._columns = self._draw()
             self.settled = True
@@ -104,108 +91,105 @@ class Projection(common.Projection):
         delay = self.native.delay
         return delay["uniform"][0] if isinstance(delay, dict) else delay
 
-    def make_listed(self) -> None:
-        self.columns()
-        self.native = None
-
     def change(self, name: str, which: int | slice, values: Any) -> None:
-        state.refuse_once_running(f"changing a synapse's {name}")
-        if name == "weight":
-            check_weights(values, self)
-        self.columns()[name][which] = whole_delays(values) if name == "delay" else values
-        self.native = None
-
-    def pairs(self) -> Iterator[tuple[tuple[int, Cells], tuple[int, Cells]]]:
-        """Each source part with each target part, and their offsets: one projection of the model each."""
-        return product(_with_offsets(self.pre), _with_offsets(self.post))
-
-    def add_to(self, model: Model) -> list[int]:
-        """Returns its projections' indices. There are as many for a rule as for a list."""
-        indices = []
-        for (first_source, source), (first_target, target) in self.pairs():
-            if native := self.native:
-                index = model.project(
-                    source.group, target.group, native.rule, weight=native.weight, delay=native.delay
-                )
+        is_uniform = which == slice(None) and np.size(values) > 0 and np.ptp(values) == 0
+        # A drawn delay decides where a synapse is kept, and with that its other draws.
+        if self.native and is_uniform and (name == "weight" or not self.native.is_random()):
+            value = float(np.ravel(values)[0])
+            if name == "weight":
+                native = replace(self.native, weight=self.signs.in_model * value)
             else:
-                columns = self.columns()
-                sources, targets = columns[_SOURCE] - first_source, columns[_TARGET] - first_target
-                inside = (sources >= 0) & (sources < source.size) & (targets >= 0) & (targets < target.size)
-                synapses = rules.listed(
-                    source.indices[sources[inside]],
-                    target.indices[targets[inside]],
-                    self.sign * columns["weight"][inside],
-                    columns["delay"][inside],
-                )
-                index = model.project(source.whole.group, target.whole.group, synapses)
-            indices.append(index)
-        return indices
+                native = replace(self.native, delay=int(value))
+            if native != self.native:
+                state.refuse_once_running(f"changing a synapse's {name}")
+            self.native = native
+            if self._columns is not None:
+                self._columns[name][:] = value
+        elif np.any(self.columns()[name][which] != values):
+            state.refuse_once_running(f"changing a synapse's {name}")
+            self.columns()[name][which] = values
+            self.native = None
+
+    def add_to(self, model: Model) -> None:
+        """As many projections for a rule as for a list."""
+        if self.native and self._may_have_moved:
+            drawn = self._draw()
+            if not all(np.array_equal(drawn[name], column) for name, column in self.columns().items()):
+                self.native = None
+        self._may_have_moved = False
+        if self.native:
+            self._add_rule(model)
+            return
+        columns = self.columns()
+        for (first_source, source), (first_target, target) in self._parts():
+            sources, targets = columns[SOURCE] - first_source, columns[TARGET] - first_target
+            inside = (sources >= 0) & (sources < source.size) & (targets >= 0) & (targets < target.size)
+            synapses = rules.listed(
+                source.indices[sources[inside]],
+                target.indices[targets[inside]],
+                self.signs.in_model * columns["weight"][inside],
+                columns["delay"][inside],
+            )
+            model.project(source.whole.group, target.whole.group, synapses)
 
     def add_placeholders(self, model: Model) -> None:
-        """Keeps the indices of later projections, on which their draws depend."""
-        for (_, source), (_, target) in self.pairs():
+        """Keeps the indices of later projections, which decide the draws of those without a seed."""
+        for (_, source), (_, target) in self._parts():
             model.project(source.whole.group, target.whole.group, rules.fixed_total(0), weight=0, delay=255)
+
+    def _parts(self) -> Iterator[tuple[tuple[int, Cells], tuple[int, Cells]]]:
+        """Each source part with each target part, and their offsets: one projection of the model each."""
+        return product(with_offsets(self.pre), with_offsets(self.post))
+
+    def _add_rule(self, model: Model) -> list[int]:
+        """Returns its projections' indices."""
+        native = self.native
+        assert native
+        return [
+            model.project(
+                source.group,
+                target.group,
+                native.rule,
+                weight=native.weight,
+                delay=native.delay,
+                seed=None if native.seed is None else hashed(native.seed, part),
+            )
+            for part, ((_, source), (_, target)) in enumerate(self._parts())
+        ]
+
+    def _count(self) -> int:
+        if self.native and (count := self.native.count(*self.shape)) is not None:
+            return count
+        return len((self._columns or self._draw())[SOURCE])
 
     def _draw(self) -> Columns:
         assert self.native
-        model = bare_model()
-        for earlier in state.projections[: state.projections.index(self)]:
+        model, projections = bare_model(), state.all(Projection)
+        if self not in projections:
+            raise ValueError(f"{self.label} was made before the last setup(), and is not in this network")
+        for earlier in projections[: projections.index(self)]:
             earlier.add_placeholders(model)
-        pieces = []
-        for index, ((first_source, _), (first_target, _)) in zip(self.add_to(model), self.pairs()):
+        batches = []
+        for index, ((first_source, _), (first_target, _)) in zip(self._add_rule(model), self._parts()):
             drawn = model.synapses(index)
             weight = drawn.weight if isinstance(self.native.weight, dict) else np.float64(self.native.weight)
-            pieces.append(
-                (first_source + drawn.source, first_target + drawn.target, self.sign * weight, drawn.delay)
+            batches.append(
+                (
+                    first_source + drawn.source,
+                    first_target + drawn.target,
+                    self.signs.in_model * weight,
+                    drawn.delay,
+                )
             )
-        return _joined(pieces)
+        return joined(batches)
+
+    def _hold_synapses(self, module: str) -> None:
+        """In a large module, draws depend on its other populations. What was read or run must stay."""
+        is_target = any(part.whole.module == module for part in parts_of(self.post))
+        if self.settled and is_target and self.native and self.native.is_random():
+            self.columns()
+            self._may_have_moved = True
 
     def _convergent_connect(self, sources: Any, target: Any, *, weight: Any, delay: Any, **_: Any) -> None:
-        sources = np.atleast_1d(sources)
-        if sources.size and (sources.min() < 0 or sources.max() >= self.pre.size):
-            raise errors.ConnectionError("source index out of range")
-        self._pieces.append((sources, target, weight, delay))
-
-    def _value_list_to_array(self, attributes: dict[str, Any]) -> Any:
-        """Only a list needs PyNN's matrix of all pairs."""
-        if any(np.ndim(value) == 1 for value in attributes.values()):
-            return super()._value_list_to_array(attributes)
-        return attributes
-
-    def _set_attributes(self, parameter_space: ParameterSpace) -> None:
-        columns = self.columns()
-        for name, value in parameter_space.items():
-            if value.is_homogeneous:
-                self.change(name, slice(None), value.evaluate(simplify=True))
-                continue
-            values = np.empty(len(self))
-            order = np.argsort(columns[_TARGET], kind="stable")
-            targets, firsts = np.unique(columns[_TARGET][order], return_index=True)
-            for target, rows in zip(targets.tolist(), np.split(order, firsts[1:])):
-                values[rows] = value[columns[_SOURCE][rows], target]
-            self.change(name, slice(None), values)
-
-    def _get_attributes_as_list(self, names: list[str]) -> list[tuple[Any, ...]]:
-        return list(zip(*(self.columns()[name].tolist() for name in names)))
-
-    def _get_attributes_as_arrays(
-        self, names: list[str], multiple_synapses: str = "sum"
-    ) -> list[NDArray[Any]]:
-        combine = self.MULTI_SYNAPSE_OPERATIONS[multiple_synapses]
-        arrays = [np.full(self.shape, np.nan) for _ in names]
-        for name, array in zip(names, arrays):
-            for source, target, value in self._get_attributes_as_list([_SOURCE, _TARGET, name]):
-                earlier = array[source, target]
-                array[source, target] = value if earlier != earlier else combine(earlier, value)
-        return arrays
-
-
-def _with_offsets(cells: Any) -> list[tuple[int, Cells]]:
-    parts = parts_of(cells)
-    return list(zip(np.cumsum([0, *(part.size for part in parts)]), parts))
-
-
-def _joined(pieces: list[Any]) -> Columns:
-    """From tuples of sources, targets, weights and delays, in which one number may stand for all."""
-    by_column = zip([np.empty(0)] * len(_TYPES), *(np.broadcast_arrays(*piece) for piece in pieces))
-    return {name: np.concatenate(each).astype(kind) for (name, kind), each in zip(_TYPES.items(), by_column)}
+        """What a script's own connector calls."""
+        self._listing.add(sources, target, weight, delay)

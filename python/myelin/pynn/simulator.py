@@ -1,7 +1,8 @@
 """The network that a script has described so far, and its clock. PyNN finds `state` and `name` here."""
 
 import hashlib
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -9,15 +10,13 @@ from pyNN import common
 
 from ..running import RunOptions
 
-if TYPE_CHECKING:
-    from .electrodes import CurrentSource
-    from .populations import Population
-    from .projections import Projection
-    from .segment import Segment
-
 name = "Myelin"
 
-_PYNN_DEFAULT_SEED = 151985012  # of a connector that is given no generator
+NEVER = 2**42  # no run gets this far
+
+Indices = NDArray[np.int64]
+Floats = NDArray[np.float64]
+_Member = TypeVar("_Member")
 
 
 class ID(int, common.IDMixin):
@@ -39,62 +38,24 @@ class State(common.control.BaseState):
         self.options: RunOptions = {}
         self.out: str | None = None
         self.rng_seed = 0
-        self.populations: list[Population] = []
-        self.projections: list[Projection] = []
-        self.current_sources: list[CurrentSource] = []
+        self.stand_ins: dict[Any, Any] = {}  # for each NativeRNG
+        self.before_module_changes: list[Callable[[str], None]] = []
         self.next_id = 0
         self.t = 0.0
         self.segment_counter = 0
-        self.segment: Segment | None = None  # what has been run since the last reset
-        self.first_tick = 0
-        self._adopted_seed: int | None = None
+        self._members: dict[type, list[Any]] = {}
 
-    @property
-    def min_delay(self) -> float:
-        """Unless setup() gave it, the least in the network."""
-        delays = [delay for projection in self.projections if (delay := projection.least_delay())]
-        return self.given_min_delay or float(min(delays, default=self.dt))
-
-    def run_until(self, time: float) -> None:
-        from .segment import Segment  # which needs all the modules that need this one
-
-        ticks = snapped(time)
-        if ticks % 1:
-            raise NotImplementedError(f"cannot run until {time} ms: the time step is 1 ms")
-        segment = self.segment or Segment()
-        if ticks > self.t:
-            segment.run_until(int(ticks))
-            self.segment = segment
-            self.t = float(ticks)
-        self.running = True
-
-    def reset(self) -> None:
-        if self.segment:
-            self.first_tick = self.segment.next_first_tick()
-            self.segment.discard()
-        self.segment = None
-        self.running = False
-        self.t = 0.0
-        self.segment_counter += 1
+    def all(self, kind: type[_Member]) -> list[_Member]:
+        """The network's populations, projections or current sources, in the order of creation."""
+        return self._members.setdefault(kind, [])
 
     def seed(self) -> int:
-        digest = hashlib.sha256(repr((self.rng_seed, self._adopted_seed)).encode()).digest()
-        return int.from_bytes(digest[:8]) >> 1
+        """The model's. Changing this formula would change the noise of every script."""
+        return hashed(self.rng_seed, None)
 
-    def adopt(self, rng: Any) -> bool:
-        """Whether native draws may stand in for a generator: they must change when its seed does."""
-        if rng.seed in (None, _PYNN_DEFAULT_SEED):
-            return True
-        in_use = self.segment_counter > 0 or any(projection.settled for projection in self.projections)
-        if self._adopted_seed is None and not in_use:
-            self._adopted_seed = rng.seed
-        return bool(self._adopted_seed == rng.seed)
-
-    def before_new_layout(self) -> None:
-        """Native draws depend on a module's populations, and synapses that have been seen must stay."""
-        for projection in self.projections:
-            if projection.settled:
-                projection.make_listed()
+    def announce_change_of(self, module: str) -> None:
+        for listener in self.before_module_changes:
+            listener(module)
 
     def refuse_once_running(self, change: str) -> None:
         if self.t > 0:
@@ -103,7 +64,12 @@ class State(common.control.BaseState):
             )
 
 
-def snapped(times: ArrayLike) -> NDArray[np.float64]:
+def hashed(*values: object) -> int:
+    """A seed for the model file."""
+    return int.from_bytes(hashlib.sha256(repr(values).encode()).digest()[:8]) >> 1
+
+
+def snapped(times: ArrayLike) -> Floats:
     """Without the rounding errors of arithmetic such as 30 * 0.1."""
     return np.round(np.asarray(times, float), 6)
 

@@ -1,6 +1,5 @@
 """Writes the script's network as a model."""
 
-import math
 import warnings
 from typing import Any
 
@@ -9,12 +8,11 @@ from pyNN.parameters import simplify
 
 from .. import rules
 from ..model import Model
-from .electrodes import NEVER
 from .history import History, groups_of
 from .layout import model_with
 from .populations import VARIABLES, Population, parts_of
 from .projections import Projection
-from .simulator import snapped, state
+from .simulator import NEVER, Floats, snapped, state
 
 # Above this rate, one spike a tick at most has a tenth less variance than a Poisson process.
 _NEARLY_POISSON_HZ = 100
@@ -28,7 +26,7 @@ def poisson_drives() -> dict[Population, Projection]:
     Those become stimuli, which draw a count for each tick and so are exact at any rate.
     """
     outputs: dict[Population, list[Projection]] = {}
-    for projection in state.projections:
+    for projection in state.all(Projection):
         for part in parts_of(projection.pre):
             outputs.setdefault(part.whole, []).append(projection)
     return {
@@ -45,12 +43,21 @@ def poisson_drives() -> dict[Population, Projection]:
     }
 
 
+def with_recorded_spikes() -> list[Population]:
+    return [each for each in state.all(Population) if len(each.recorder.indices("spikes"))]
+
+
 def translate(
-    history: History, drives: dict[Population, Projection], first_tick: int
+    history: History, drives: dict[Population, Projection], first_tick: int, recorded: list[Population]
 ) -> tuple[Model, list[Probe]]:
     """The model, with 0 ms at `first_tick`, and what each of its probes samples."""
-    model = model_with({each: _keys(each, history, each in drives, first_tick) for each in state.populations})
-    for projection in state.projections:
+    model = model_with(
+        {
+            each: _keys(each, history, each in drives, first_tick) | {"record": each in recorded}
+            for each in state.all(Population)
+        }
+    )
+    for projection in state.all(Projection):
         if projection in drives.values():
             projection.add_placeholders(model)
         else:
@@ -63,7 +70,7 @@ def translate(
             group, amplitude, start=first_tick + start, stop=first_tick + stop if stop < NEVER else None
         )
     probes = []
-    for population in state.populations:
+    for population in state.all(Population):
         for variable in VARIABLES:
             for group in groups_of(population, population.recorder.indices(variable)):
                 model.probe(group, variable)
@@ -83,7 +90,8 @@ def _keys(population: Population, history: History, is_drive: bool, first_tick: 
     else:
         if population.cell == "SpikeSourcePoisson":
             _check_rates(population)
-            values["start"] = values["start"] + first_tick
+            start, stop = _window(population)
+            values |= {"start": first_tick + start, "duration": stop - start}
         else:
             values["i_offset"] = np.array(history.epochs[0].offsets[population])
         params = {name: simplify(each) for name, each in values.items()}
@@ -94,8 +102,16 @@ def _keys(population: Population, history: History, is_drive: bool, first_tick: 
             for name in VARIABLES
             if name in population.initial_values
         },
-        "record": len(population.recorder.indices("spikes")) > 0,
     }
+
+
+def _window(source: Population) -> tuple[Floats, Floats]:
+    """For each Poisson source, its first tick and the one after its last."""
+    start, duration = source.parameters["start"], source.parameters["duration"]
+    if not (np.all(start >= 0) and np.all(duration >= 0)):
+        raise ValueError(f"start and duration of {source.label} must be 0 or more")
+    first, stop = np.ceil(snapped(np.minimum([start, start + duration], NEVER)))
+    return first, stop
 
 
 def _check_rates(source: Population) -> None:
@@ -113,8 +129,8 @@ def _check_rates(source: Population) -> None:
 def _add_drive(model: Model, source: Population, projection: Projection, first_tick: int) -> None:
     native = projection.native
     assert native and not isinstance(native.weight, dict) and not isinstance(native.delay, dict)
-    rate, start, duration = (source.parameters[name][0] for name in ("rate", "start", "duration"))
-    first, stop = (math.ceil(min(time, NEVER)) for time in snapped([start, start + duration]))
+    rate = source.parameters["rate"][0]
+    first, stop = (int(ticks[0]) for ticks in _window(source))
     if first < stop:
         arrival = first_tick + int(native.delay)
         target = parts_of(projection.post)[0].group

@@ -1,0 +1,122 @@
+"""Reading and setting a projection's weights and delays."""
+
+import os
+import warnings
+from typing import Any
+
+import numpy as np
+from pyNN import common, errors
+from pyNN.parameters import LazyArray
+
+from .listing import SOURCE, TARGET, TYPES, Columns
+from .simulator import Floats
+from .synapse_values import Signs, over_pairs, values_at, whole_delays
+
+_SETTABLE = ("weight", "delay")
+
+
+class Connection(common.Connection):
+    """One synapse. Its `weight` and `delay` can be set."""
+
+    def __init__(self, projection: "Attributes", index: int) -> None:
+        self.__dict__.update(_projection=projection, _index=index)
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in TYPES:
+            raise AttributeError(name)
+        return self._projection.columns()[name][self._index].item()
+
+    def __setattr__(self, name: str, value: float) -> None:
+        if name not in _SETTABLE:
+            raise AttributeError(f"cannot set {name}")
+        self._projection.change(name, self._index, self._projection.checked(name, value))
+
+    def as_tuple(self, *names: str) -> tuple[Any, ...]:
+        return tuple(getattr(self, name) for name in names)
+
+
+class Attributes(common.Projection):
+    signs: Signs
+
+    def columns(self) -> Columns:
+        """The synapses as they are simulated, with PyNN's indices and signs, by source and then target."""
+        raise NotImplementedError
+
+    def change(self, name: str, which: int | slice, values: Any) -> None:
+        raise NotImplementedError
+
+    def checked(self, name: str, values: Any) -> Any:
+        if name == "delay":
+            return whole_delays(values)
+        self.signs.check(values)
+        return values
+
+    def __getitem__(self, index: int) -> Connection:
+        return Connection(self, range(len(self))[index])
+
+    @property
+    def connections(self) -> list[Connection]:
+        return list(self)
+
+    def set(self, **attributes: Any) -> None:
+        """Also takes a list with a value for each synapse, in the order of get()."""
+        for name in attributes.keys() - _SETTABLE:
+            raise errors.NonExistentParameterError(name, "StaticSynapse", list(_SETTABLE))
+        changes = {name: self.checked(name, self._values(name, value)) for name, value in attributes.items()}
+        for name, values in changes.items():
+            self.change(name, slice(None), values)
+
+    def save(
+        self, attribute_names: Any, file: Any, format: str = "list", *arguments: Any, **keywords: Any
+    ) -> None:
+        """PyNN would write a single name into the header letter by letter."""
+        names = [attribute_names] if attribute_names in _SETTABLE and format == "list" else attribute_names
+        path = os.fspath(file) if isinstance(file, os.PathLike) else file
+        super().save(names, path, format, *arguments, **keywords)
+
+    def _values(self, name: str, value: Any) -> Any:
+        """One for all synapses, or one for each."""
+        if isinstance(value, list | tuple | np.ndarray) and np.ndim(value) > 0:
+            value = np.array(value, float)
+            if value.ndim == 1:
+                return self._from_list(name, value)
+            if value.shape == self.shape and self._has_repeats():
+                if np.array_equal(value, self.get(name, "array"), equal_nan=True):
+                    return self.columns()[name]
+                warnings.warn(
+                    f"each of a pair's several synapses gets the whole {name} of the matrix, "
+                    "where get() gives their sum; a list sets them one by one",
+                    stacklevel=3,
+                )
+        array = over_pairs(name, LazyArray(value, dtype=float), self)
+        if array.is_homogeneous:
+            return array.evaluate(simplify=True)
+        return values_at(array, self.columns()[SOURCE], self.columns()[TARGET])
+
+    def _from_list(self, name: str, values: Floats) -> Any:
+        if len(values) == len(self):
+            return values
+        starts = self._starts_pair()
+        if len(values) == starts.sum():  # as in PyNN: one for each connected pair
+            return values[np.cumsum(starts) - 1]
+        raise errors.InvalidDimensionsError(f"{name} has {len(values)} values for {len(self)} synapses")
+
+    def _starts_pair(self) -> Any:
+        """For each synapse, whether it is the first between its two cells."""
+        columns = self.columns()
+        return np.diff(columns[SOURCE] * self.post.size + columns[TARGET], prepend=-1) != 0
+
+    def _has_repeats(self) -> bool:
+        return not self._starts_pair().all()
+
+    def _get_attributes_as_list(self, names: list[str]) -> list[tuple[Any, ...]]:
+        return list(zip(*(self.columns()[name].tolist() for name in names)))
+
+    def _get_attributes_as_arrays(self, names: list[str], multiple_synapses: str = "sum") -> list[Floats]:
+        combine = self.MULTI_SYNAPSE_OPERATIONS[multiple_synapses]
+        arrays = [np.full(self.shape, np.nan) for _ in names]
+        for name, array in zip(names, arrays):
+            for source, target, value in self._get_attributes_as_list([SOURCE, TARGET, name]):
+                earlier = array[source, target]
+                array[source, target] = value if earlier != earlier else combine(earlier, value)
+        return arrays

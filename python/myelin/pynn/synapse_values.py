@@ -1,0 +1,94 @@
+"""Works out weights and delays for given synapses, and checks them."""
+
+from copy import copy
+from typing import Any
+
+import numpy as np
+from pyNN import errors
+from pyNN.core import IndexBasedExpression
+from pyNN.parameters import LazyArray
+
+from .generators import live
+from .simulator import Floats, Indices, snapped
+
+
+class Signs:
+    """Which weights a projection takes. As in NEST, a weight's sign in the model picks the receptor."""
+
+    def __init__(self, receptor: str | None, conductance_based: bool, safe: bool) -> None:
+        inhibitory = receptor == "inhibitory"
+        # PyNN's inhibitory conductances are positive, and the model file's are negative.
+        self.in_model = -1 if inhibitory and conductance_based else 1
+        self.is_open = receptor is None and not conductance_based  # the weights say what the receptor is
+        self.may_mix = not safe
+        self.allowed = (
+            (1, -1) if self.is_open or not safe else (-1 if inhibitory and not conductance_based else 1,)
+        )
+        self.seen: set[int] = set()
+
+    def check(self, weights: Any) -> None:
+        if not np.all(np.isfinite(weights)):
+            raise errors.ConnectionError("a synapse's weight must be a finite number")
+        signs = {sign for sign in (1, -1) if np.any(sign * weights > 0)}
+        if not signs <= set(self.allowed):
+            raise errors.ConnectionError(
+                "Weights must be positive for conductance-based and/or excitatory synapses"
+                if 1 in self.allowed
+                else "Weights must be negative for current-based, inhibitory synapses"
+            )
+        if len(self.seen | signs) > 1 and not self.may_mix:
+            raise errors.ConnectionError(
+                "Weights must be either all positive or all negative, unless the connector has safe=False"
+            )
+        self.seen |= signs
+
+
+def whole_delays(delays: Any) -> Any:
+    ticks = snapped(delays)
+    if (wrong := ticks[(ticks != np.floor(ticks)) | (ticks < 1) | (ticks > 255)]).size:
+        raise NotImplementedError(
+            f"a delay of {wrong[0]:g} ms is not supported: delays are whole ms from 1 to 255"
+        )
+    return ticks
+
+
+def distances(projection: Any) -> LazyArray:
+    pre, post = (np.asarray(cells.positions, float).T for cells in (projection.pre, projection.post))
+    between = projection.space.distance_generator(pre.__getitem__, post.__getitem__)
+    return LazyArray(between, shape=projection.shape)
+
+
+def bound(expression: Any, projection: Any) -> Any:
+    """An IndexBasedExpression that can look at its projection, and still serve others."""
+    own = copy(expression)
+    own.projection = projection
+    return own
+
+
+def over_pairs(name: str, value: LazyArray, projection: Any) -> LazyArray:
+    """A number, matrix, distribution or function, as a lazy array of sources by targets."""
+    array = live(value)
+    try:
+        array.shape = projection.shape
+    except ValueError:
+        raise errors.InvalidDimensionsError(
+            f"{name} has the shape {value.shape}, where sources by targets are {projection.shape}"
+        ) from None
+    if isinstance(array.base_value, IndexBasedExpression):
+        array.base_value = bound(array.base_value, projection)
+    elif callable(array.base_value):
+        return array(distances(projection))
+    return array
+
+
+def values_at(array: LazyArray, sources: Indices, targets: Indices) -> Floats:
+    """Target by target, which is how PyNN calls functions and draws numbers."""
+    if array.is_homogeneous:
+        return np.full(len(sources), array.evaluate(simplify=True), float)
+    values = np.empty(len(sources))
+    order = np.argsort(targets, kind="stable")
+    distinct, firsts = np.unique(targets[order], return_index=True)
+    for target, rows in zip(distinct.tolist(), np.split(order, firsts[1:])):
+        column = array[sources[rows], target]
+        values[rows] = np.ravel(column.toarray() if hasattr(column, "toarray") else column)
+    return values
