@@ -15,13 +15,13 @@
 
 #include "base/errors.h"
 #include "model/limits.h"
+#include "model/synapse_header.h"
 #include "model/wording.h"
 
 namespace myelin {
 namespace {
 
 enum Column : std::uint8_t { kSource, kTarget, kWeight, kDelay, kOther };
-constexpr std::array<std::string_view, 4> kColumnNames = {"source", "target", "weight", "delay"};
 constexpr std::size_t kFieldBytes = 1U << 16U;
 constexpr std::size_t kPieceBytes = 1U << 20U;  // also the longest row
 constexpr std::size_t kPiecesAtOnce = 16;
@@ -59,14 +59,27 @@ class Rows {
     throw InputError(fmt::format("{}:{}: {}", name_, line_, cause));
   }
 
+  void adopt(const Dialect& dialect) {
+    spaced_ = dialect.delimiter == ' ';
+    named_ = dialect.has_header;
+    if (named_) return;
+    columns_ = {kSource, kTarget, kWeight, kDelay};
+    header_read_ = true;
+  }
+
   void field(std::string_view text) {
+    // Not "#N/A", nor a label in a column that is ignored.
+    comment_ |=
+        header_read_ && fields_ == 0 && columns_[0] != kOther && (text == "#" || text.starts_with("# "));
+    if (comment_ || (spaced_ && text.empty())) return;
     const std::size_t position = fields_++;
     if (position == kMostColumns) fail(past_limit(kMostColumns, "columns"));
     if (text.empty()) return;
     blank_ = false;
     if (!header_read_) return name_column(position, text);
     if (position >= columns_.size())
-      fail(fmt::format("the row has more fields than the header's {}", columns_.size()));
+      fail(fmt::format("the row has more fields than the header's {}{}", columns_.size(),
+                       named_ ? "" : "; without a header they are source, target, weight and delay"));
     if (columns_[position] != kOther) return set(columns_[position], text);
     line_ += std::ranges::count(text, '\n');
   }
@@ -74,12 +87,13 @@ class Rows {
   void end_line(int terminator) {
     if (!blank_) header_read_ ? end_row() : end_header();
     // A CRLF comes as two line ends, the second without fields.
-    const bool ends_crlf = terminator == '\n' && last_terminator_ == '\r' && fields_ == 0;
+    const bool ends_crlf = terminator == '\n' && last_terminator_ == '\r' && fields_ == 0 && !comment_;
     if (!ends_crlf) ++line_;
     last_terminator_ = terminator;
     fields_ = 0;
     given_ = {};
     blank_ = true;
+    comment_ = false;
   }
 
   bool header_read() const { return header_read_; }
@@ -118,7 +132,7 @@ class Rows {
     if (const auto missing = first_missing(); !missing.empty()) {
       fail(fmt::format(
           "the header has no \"{}\" column; the first row must name source, target, weight and delay, "
-          "separated by commas, semicolons or tabs",
+          "separated by commas, semicolons, tabs or spaces",
           missing));
     }
     header_read_ = true;
@@ -140,6 +154,9 @@ class Rows {
   void end_row() {
     if (const auto missing = first_missing(); !missing.empty())
       fail(fmt::format("the row has no {}", missing));
+    // Spaces do not show which one is missing.
+    if (spaced_ && fields_ < columns_.size())
+      fail(fmt::format("the row has {} fields, and the header {}", fields_, columns_.size()));
     if (rows_.size() == rows_left_) fail(past_limit(limits::kListedSynapses, "listed synapses in a model"));
     rows_.push_back({static_cast<NeuronId>(values_[kSource]),
                      {.target = static_cast<NeuronId>(values_[kTarget]),
@@ -157,6 +174,8 @@ class Rows {
   std::array<limits::Bounds, 4> bounds_;
   std::vector<Column> columns_;
   bool header_read_ = false;
+  bool named_ = true;
+  bool spaced_ = false;
   std::size_t line_ = 1;
   int last_terminator_ = 0;
   std::vector<ListedRow> rows_;
@@ -164,6 +183,7 @@ class Rows {
   // Of the current line.
   std::size_t fields_ = 0;
   bool blank_ = true;
+  bool comment_ = false;
   std::array<bool, 4> given_{};
   std::array<double, 4> values_{};
 };
@@ -249,7 +269,8 @@ Piece next_piece(std::istream& in, std::string& rest) {
   return {std::move(text)};
 }
 
-void parse(const Piece& piece, char delimiter, Rows& rows) {
+void parse(Piece piece, char delimiter, Rows& rows) {
+  if (delimiter == ' ') std::ranges::replace(piece.text, '\t', ' ');
   Splitter splitter(rows, delimiter);
   splitter.feed(piece.text);
   piece.cut_short ? rows.fail(past_limit(kPieceBytes >> 20U, "MiB in a row")) : splitter.finish();
@@ -289,10 +310,10 @@ SynapseList read_synapse_file(std::istream& in, const std::string& name, const L
   Piece first = next_piece(in, rest);
   if (first.text.substr(0, 4).find('\0') != std::string::npos) rows.fail(kNotUtf8);
   if (first.text.starts_with("\xEF\xBB\xBF")) first.text.erase(0, 3);
-  // The header's names hold none of these, so whichever comes first after any blanks separates them.
-  const std::size_t separator = first.text.find_first_of(",;\t", first.text.find_first_not_of(" \t\r\n"));
-  const char delimiter = separator == std::string::npos ? ',' : first.text[separator];
-  if (!in.bad()) parse(first, delimiter, rows);
+  const Dialect dialect = normalize_header(first.text);
+  rows.adopt(dialect);
+  const char delimiter = dialect.delimiter;
+  if (!in.bad()) parse(std::move(first), delimiter, rows);
   while (in && !rows.header_read()) parse(next_piece(in, rest), delimiter, rows);
 
   std::vector<std::vector<ListedRow>> pieces{rows.take()};

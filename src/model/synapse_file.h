@@ -1,4 +1,4 @@
-// Synapses as CSV, under a header that names source, target, weight and delay in any order.
+// Synapses as rows of text, with columns for source, target, weight and delay.
 #pragma once
 
 #include <istream>

@@ -40,6 +40,20 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            "\tsource\ttarget\tweight\tdelay\n0\t0\t19\t0.5\t2\n1\t9\t0\t-1.25\t255\n",
            "# source,target,weight,delay\n0.0e+00,1.9e+01,5.0e-01,2.0e+00\n9.0,0.0,-1.25,255.0\n",
            ",source,target,weight,delay,note\n0,0,19,0.5,2,\"a, b\nc\"\n1,9,0,-1.25,255,\n",
+           "# columns = ['i', 'j', 'weight', 'delay']\n0.0e+00\t1.9e+01\t0.5\t2.0\n9.0\t0.0\t-1.25\t255.0\n",
+           "#columns=(\"j\", \"i\", \"delay\", \"U\", \"weight\")\r\n19 0\t2 0.1 0.5\r\n0 9 255 0.1 "
+           "-1.25\r\n",
+           "# columns = ['weight', 'delay']\n0 19 0.5 2\n9 0 -1.25 255\n",
+           "0.0e+00 1.9e+01 5.0e-01 2.0e+00\n9.0e+00 0.0e+00 -1.25e+00 2.55e+02\n",
+           "# source target weight delay\n0 19 0.5 2\n9 0 -1.25 255\n# the end, at last\n",
+           "# source target weight delay\n0,19,0.5,2\n9,0,-1.25,255\n",
+           "# source, target, weight, delay\n0 19 0.5 2\n9 0 -1.25 255\n",
+           "# a \"title\n#\n# target source weight delay\n# - - nA ms\n19\t0\t0.5\t2\n0\t9\t-1.25\t255\n",
+           "# each source has a target, a weight and a "
+           "delay\ntarget;source;weight;delay\n19;0;0.5;2\n0;9;-1.25;255",
+           "  source  target  weight  delay \n       0      19    0.50      2\n       9       0   -1.25    "
+           "255 \n",
+           "# id,source,target,weight,delay\n# 1,0,19,0.5,2\n#2,9,0,-1.25,255\n",
        }) {
     EXPECT_THAT(rows_of(read(text)), ElementsAre(Row(0, 19, 0.5, 2), Row(9, 0, -1.25, 255))) << text;
   }
@@ -103,6 +117,22 @@ TEST(SynapseFile, BadHeaders) {
   EXPECT_THAT(refusal("source,target,weight\n"), HasSubstr(R"(no "delay" column)"));
   EXPECT_THAT(refusal("source,target,weight,delay,Weight\n"), HasSubstr(R"(names "weight" twice)"));
   EXPECT_THAT(refusal(std::string("\xFF\xFEs\0o\0", 6)), HasSubstr("UTF-16"));
+}
+
+TEST(SynapseFile, GuessesNoColumnAndSkipsNoRow) {
+  EXPECT_THAT(refusal("# post pre delay weight\n0 1 2 3\n"),
+              StartsWith(R"(s.csv:1: the header has no "source")"));
+  EXPECT_THAT(refusal("# note\n# columns = ['i', 'j', 'weight']\n0 1 2\n"),
+              StartsWith(R"(s.csv:2: the header has no "delay")"));
+  EXPECT_THAT(refusal("0 1 2 3 4\n"), HasSubstr("without a header they are source, target"));
+  EXPECT_THAT(refusal("source target weight delay U\n0 1  2 3\n"),
+              StartsWith("s.csv:2: the row has 4 fields"));
+  EXPECT_THAT(refusal("source,target,weight,delay\n#N/A,1,2,3\n"), StartsWith("s.csv:2: source must be"));
+  for (const char* end : {"\n", "\r\n", "\r"}) {
+    EXPECT_THAT(
+        refusal(fmt::format("# a{0}# source target weight delay{0}# b{0}0 1 2 3 {0} {0}0 1 2 0.1{0}", end)),
+        StartsWith("s.csv:6: delay must be"));
+  }
 }
 
 TEST(SynapseFile, StopsAtTheRowsThatAreLeft) {

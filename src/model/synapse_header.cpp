@@ -1,0 +1,95 @@
+#include "model/synapse_header.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace myelin {
+namespace {
+
+constexpr std::string_view kSpace = " \t\r\n";
+constexpr std::string_view kLineEnds = "\r\n";
+constexpr std::size_t kNone = std::string_view::npos;
+
+// From the first letter at or after `from` to the end of its line.
+std::string_view next_line(std::string_view text, std::size_t from) {
+  text.remove_prefix(std::min(text.find_first_not_of(kSpace, from), text.size()));
+  return text.substr(0, text.find_first_of(kLineEnds));
+}
+
+std::vector<std::string> words_in(std::string_view line, std::string_view between = " \t,;#\"'=[]()") {
+  std::vector<std::string> words;
+  for (std::size_t at = line.find_first_not_of(between); at != kNone;) {
+    const std::size_t end = line.find_first_of(between, at);
+    std::string& word = words.emplace_back(line.substr(at, end - at));
+    std::ranges::transform(word, word.begin(), [](unsigned char letter) { return std::tolower(letter); });
+    at = line.find_first_not_of(between, end);
+  }
+  return words;
+}
+
+bool names_all_columns(std::string_view line) {
+  const std::vector<std::string> words = words_in(line);
+  return std::ranges::all_of(kColumnNames,
+                             [&](std::string_view name) { return std::ranges::count(words, name) > 0; });
+}
+
+// As in: # columns = ['i', 'j', 'weight', 'delay']
+bool is_pynn_header(std::string_view line) {
+  const std::size_t equals = line.find('=');
+  return line.starts_with('#') && equals != kNone &&
+         words_in(line.substr(0, equals)) == std::vector<std::string>{"columns"};
+}
+
+std::vector<std::string> pynn_columns(std::string_view line) {
+  std::vector<std::string> names = words_in(line.substr(line.find('=')));
+  std::ranges::replace(names, "i", "source");
+  std::ranges::replace(names, "j", "target");
+  // PyNN takes the first two columns for them, named or not.
+  if (std::ranges::count(names, "source") + std::ranges::count(names, "target") == 0)
+    names.insert(names.begin(), {"source", "target"});
+  return names;
+}
+
+char first_delimiter(std::string_view line, std::string_view delimiters) {
+  const std::size_t at = line.substr(0, line.find_last_not_of(kSpace) + 1).find_first_of(delimiters);
+  return at == kNone ? ' ' : line[at];
+}
+
+}  // namespace
+
+Dialect normalize_header(std::string& text) {
+  const auto offset_of = [&](std::string_view line) -> std::size_t { return line.data() - text.data(); };
+  std::string_view last_comment;
+  std::string_view header;
+  std::string_view row = next_line(text, 0);
+  for (; row.starts_with('#'); row = next_line(text, offset_of(row) + row.size())) {
+    last_comment = row;
+    if (is_pynn_header(row) || names_all_columns(row)) header = row;
+  }
+  // Only PyNN gives a meaning to columns without names. A comment may name them in other words and order.
+  if (last_comment.empty() && !row.empty() && row.find_first_not_of("0123456789.eE+- \t") == kNone)
+    return {.delimiter = ' ', .has_header = false};
+  const bool commented = !last_comment.empty() && !names_all_columns(row);
+  if (!commented) header = row;
+  if (header.empty()) header = last_comment;
+
+  const std::size_t start = offset_of(header);
+  // The names hold none of these, so whichever comes first separates them.
+  char delimiter = first_delimiter(header, ",;\t");
+  const bool pynn = is_pynn_header(header);
+  if (commented && (pynn || delimiter == ' ' || (!row.empty() && row.find(delimiter) == kNone))) {
+    // NumPy writes the header as it was given, whatever separates the numbers.
+    const std::array separators{'#', delimiter, delimiter == ' ' ? '\t' : delimiter};
+    const auto names = pynn ? pynn_columns(header) : words_in(header, {separators.data(), separators.size()});
+    delimiter = first_delimiter(row, ",;");
+    text.replace(start, header.size(), fmt::to_string(fmt::join(names, std::string_view(&delimiter, 1))));
+  }
+  const std::size_t comments = text.find_last_of(kLineEnds, start) + 1;
+  std::replace_if(
+      text.data(), text.data() + comments, [](char letter) { return kLineEnds.find(letter) == kNone; }, ' ');
+  return {delimiter};
+}
+
+}  // namespace myelin
