@@ -116,8 +116,11 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
             const RunFolder* replayed) {
   check_folder(options.out);
   const ClusterFile cluster = choose_nodes(options.machines);
-  Setup setup{
-      .id = random_id(), .numerics = kNumericsVersion, .model = std::move(model), .nodes = cluster.nodes};
+  Setup setup{.id = random_id(),
+              .numerics = kNumericsVersion,
+              .model = std::move(model),
+              .nodes = cluster.nodes,
+              .lists_apart = true};
   check_packed_size(setup);
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, replayed != nullptr);

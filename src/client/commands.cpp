@@ -4,6 +4,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "protocol/list_file.h"
+
 namespace myelin {
 namespace {
 
@@ -49,10 +51,11 @@ void Commands::send_opens(Outbox& out) {
       continue;
     const auto at_first = sent.disconnections_at_first.value_or(view.disconnections);
     const bool founding = open_->founding && at_first == view.disconnections;
-    Bytes& message = open_->encoded[founding ? 1 : 0];
-    if (message.empty()) message = encode_envelope({out.run, msg::Open{setup_file(setup_), founding}});
+    if (open_->setup_file.empty()) open_->setup_file = setup_file(without_lists(setup_));
+    Bytes message =
+        encode_envelope({out.run, msg::Open{open_->setup_file, founding, list_files_for(setup_, node)}});
     sent = {out.now + kOpenPeriod + kOpenTimePerByte * std::ssize(message), view.disconnections, at_first};
-    out.host.send(node, Channel::kUrgent, message);
+    out.host.send(node, Channel::kUrgent, std::move(message));
   }
   if (all_opened) open_.reset();
 }

@@ -32,7 +32,7 @@ class Commands {
   const ClusterView& cluster_;
   struct Opening {
     bool founding = false;
-    std::array<Bytes, 2> encoded;  // by whether it founds, once needed
+    Bytes setup_file;  // once needed
   };
   std::optional<Opening> open_;
   std::vector<Sent> opens_;  // by node

@@ -10,7 +10,8 @@ struct Copy {
   std::uint32_t machine;
   CopyStatus status;
   bool holds(Tick tick) const {
-    return tick < status.durable && (tick < status.gap_from || tick >= status.gap_to);
+    return status.lists_lacking == 0 && tick < status.durable &&
+           (tick < status.gap_from || tick >= status.gap_to);
   }
 };
 

@@ -93,7 +93,7 @@ class PlacementRepair {
     const bool must_compute = holder.computes && !context_.progress.over();
     return status != nullptr && detector_.healthy(holder.node) && (status->live || !must_compute) &&
            status->base <= std::min(saved, status->durable) && status->durable + allowance >= saved &&
-           status->gap_from >= status->gap_to;
+           status->gap_from >= status->gap_to && status->lists_lacking == 0;
   }
 
   double load_with_module(NodeId node, std::size_t slot) const {

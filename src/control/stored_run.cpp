@@ -8,6 +8,7 @@
 #include "protocol/checks.h"
 #include "store/chunks.h"
 #include "store/layout.h"
+#include "store/list_files.h"
 #include "store/log_segments.h"
 #include "store/node_files.h"
 
@@ -127,7 +128,10 @@ StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module, Exten
       std::max(tail->start(), state_->confirmed(*tail, module)) < progress().saved)
     return {};
   Recovery recovery{tail->checkpoint_by(progress().saved)};
-  if (!recovery.checkpoint) return {};
+  if (extent == kEverything) recovery.lists = std::make_shared<SynapseLists>();
+  if (!recovery.checkpoint ||
+      !read_lists(*state_->disks[disk].files, *state_->setup, module, recovery.lists.get()))
+    return {};
   for (Tick tick = recovery.checkpoint->tick; tick < tail->end(); tick += kBlockTicks) {
     recovery.blocks.push_back(tail->block_at(tick));
   }

@@ -30,6 +30,8 @@ class StoredRun {
   struct Recovery {
     CheckpointPtr checkpoint;
     std::vector<BlockPtr> blocks;
+    std::shared_ptr<SynapseLists>
+        lists;  // those that the run keeps apart, without which there is no checkpoint
   };
   Recovery recovery(std::size_t disk, ModuleId module, Extent extent = kEverything) const;
 

@@ -24,7 +24,8 @@ std::int64_t total_gap(std::span<const NodeHealth> health) {
   for (const NodeHealth& node : health) {
     if (!node.up) continue;
     gap += node.log_gap;
-    for (const CopyStatus& copy : node.copies) gap += std::max<Tick>(copy.gap_to - copy.gap_from, 0);
+    for (const CopyStatus& copy : node.copies)
+      gap += std::max<Tick>(copy.gap_to - copy.gap_from, 0) + copy.lists_lacking;
   }
   return gap;
 }

@@ -86,23 +86,6 @@ void check_targets(const Model& model, const Group& group) {
   check_ranges(model, group, [](Cell cell) { return !is_source(cell); });
 }
 
-void check_list(const Projection& projection) {
-  const SynapseList& list = projection.list;
-  const auto ascend = [](const auto& values) {
-    return std::ranges::adjacent_find(values, std::greater_equal()) == values.end();
-  };
-  MYELIN_WELL_FORMED(list.ends.size() == list.sources.size() && ascend(list.sources) && ascend(list.ends));
-  MYELIN_WELL_FORMED(list.size() == (list.ends.empty() ? 0 : list.ends.back()));
-  if (list.sources.empty()) return;
-  MYELIN_WELL_FORMED(projection.rule == Rule::kList && list.sources.back() < projection.from.size());
-  const NeuronId targets = projection.to.size();
-  for (const std::uint64_t packed : list.packed) {
-    const ListedSynapse synapse = unpacked(packed);
-    MYELIN_WELL_FORMED(synapse.target < targets && limits::kAmplitude.hold(synapse.weight));
-    MYELIN_WELL_FORMED(synapse.delay >= projection.min_delay && synapse.delay <= projection.max_delay);
-  }
-}
-
 void check_projection(const Model& model, const Projection& projection) {
   check_group(model, projection.from);
   check_targets(model, projection.to);
@@ -113,7 +96,10 @@ void check_projection(const Model& model, const Projection& projection) {
   MYELIN_WELL_FORMED(projection.synapses() / projection.from.size() <= limits::kSynapsesOfASource);
   MYELIN_WELL_FORMED(projection.min_delay >= 1 && projection.min_delay <= projection.max_delay);
   check_distribution(projection.weight, limits::kAmplitude);
-  check_list(projection);
+  check_decoded(projection, projection.list);
+  MYELIN_WELL_FORMED(projection.rows_apart == 0 ||
+                     (projection.rule == Rule::kList && projection.list.size() == 0 &&
+                      projection.rows_apart <= limits::kListedSynapses));
 }
 
 void check_stimulus(const Model& model, const Stimulus& stimulus) {
@@ -162,6 +148,22 @@ void check_outputs(const Model& model) {
 }
 
 }  // namespace
+
+void check_decoded(const Projection& projection, const SynapseList& list) {
+  const auto ascend = [](const auto& values) {
+    return std::ranges::adjacent_find(values, std::greater_equal()) == values.end();
+  };
+  MYELIN_WELL_FORMED(list.ends.size() == list.sources.size() && ascend(list.sources) && ascend(list.ends));
+  MYELIN_WELL_FORMED(list.size() == (list.ends.empty() ? 0 : list.ends.back()));
+  if (list.sources.empty()) return;
+  MYELIN_WELL_FORMED(projection.rule == Rule::kList && list.sources.back() < projection.from.size());
+  const NeuronId targets = projection.to.size();
+  for (const std::uint64_t packed : list.packed) {
+    const ListedSynapse synapse = unpacked(packed);
+    MYELIN_WELL_FORMED(synapse.target < targets && limits::kAmplitude.hold(synapse.weight));
+    MYELIN_WELL_FORMED(synapse.delay >= projection.min_delay && synapse.delay <= projection.max_delay);
+  }
+}
 
 void check_decoded(const Model& model) {
   MYELIN_WELL_FORMED(!model.modules.empty() && model.modules.size() <= limits::kModules);

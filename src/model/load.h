@@ -16,5 +16,7 @@ Model parse_model(std::string_view text, const std::filesystem::path& file = "mo
 // For a model that came as bytes: throws DecodeError unless it keeps the promises of model.h, so that
 // nothing that trusts them indexes out of range.
 void check_decoded(const Model& model);
+// The same for rows of a projection's list.
+void check_decoded(const Projection& projection, const SynapseList& list);
 
 }  // namespace myelin

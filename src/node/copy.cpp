@@ -80,9 +80,12 @@ void Copy::poll(Tick paced_limit) {
   const Holder* holder = context_.placement.find(module_, context_.self);
   if (holder == nullptr || !holder->computes || wrong_) {
     runner_.reset();
+    lists_.forgo();
   } else if (!runner_ && !context_.progress.over()) {
-    runner_.emplace(context_, log_, inlets_, outlets_, module_);
+    if (auto lists = lists_.take())
+      runner_.emplace(context_, log_, inlets_, outlets_, module_, std::move(lists));
   }
+  if (held()) lists_.poll();
   confirm();
   keep_record();
   if (runner_) runner_->poll(paced_limit);
@@ -126,6 +129,7 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
 }
 
 void Copy::fetch_from(NodeId source) {
+  lists_.fetch_from(source);
   if (std::exchange(source_, source) != source) fetch_at_ = 0;
 }
 
@@ -200,11 +204,13 @@ msg::CopyReport Copy::report() const {
        .durable = log_.durable(module_),
        .gap_from = chunk_store_.checked(),
        .gap_to = chunk_store_.archived(),
-       .held = tail().end()}};
+       .held = tail().end(),
+       .lists_lacking = lists_.lacking()}};
   const std::size_t when_paced = context_.now > heard_at_ + kStall ? kStalledSummaries : kPacedSummaries;
   const std::size_t most = context_.run->options.paced ? when_paced : kUnpacedSummaries;
-  const Tick stop =
-      log_.error().empty() && !wrong_ ? std::min(report.status.durable, context_.progress.end) : 0;
+  const Tick stop = log_.error().empty() && !wrong_ && lists_.lacking() == 0
+                        ? std::min(report.status.durable, context_.progress.end)
+                        : 0;
   for (Tick from = std::max(context_.progress.saved, tail().base());
        from < stop && report.blocks.size() < most;) {
     from = report.blocks

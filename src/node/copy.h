@@ -3,10 +3,12 @@
 #include "node/runner.h"
 #include "node/shipper.h"
 #include "store/chunk_store.h"
+#include "store/list_store.h"
 
 namespace myelin {
 
-// This node's copy of one module: its tail, its share of the record and, if it computes, its runner.
+// This node's copy of one module: its tail, its synapse lists, its share of the record and, if it computes,
+// its runner.
 class Copy {
  public:
   // The log has a tail for the module.
@@ -15,6 +17,7 @@ class Copy {
   void receive(NodeId from, const msg::Fetch& fetch);
   void receive(NodeId from, const msg::Shipment& shipment);
   void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
+  void receive(NodeId from, msg::ListPiece& piece) { lists_.receive(from, piece); }
   void fetch_from(NodeId source);
   // Takes the digests only.
   void hear(const msg::Source& source);
@@ -24,9 +27,11 @@ class Copy {
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const { return !held() && tail().end() < context_.progress.saved && all_archived(); }
   bool settled() const {
-    return all_archived() && (!held() || (chunk_store_.idle() && !behind() && checked()));
+    return all_archived() &&
+           (!held() || (chunk_store_.idle() && lists_.lacking() == 0 && !behind() && checked()));
   }
-  const std::string& error() const { return chunk_store_.error(); }
+  const std::string& error() const { return lists_.error().empty() ? chunk_store_.error() : lists_.error(); }
+  ListStore& lists() { return lists_; }
   msg::CopyReport report() const;
 
   // The saved mark says only that two copies agreed, and this may be a third. So it serves and archives no
@@ -57,6 +62,7 @@ class Copy {
   Outlets& outlets_;
   const ModuleId module_;
   ChunkStore chunk_store_;
+  ListStore lists_{context_, module_};
   Shipper shipper_;
   std::optional<Runner> runner_;
 

@@ -13,6 +13,7 @@
 #include "node/speed_probe.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
+#include "store/list_files.h"
 #include "store/node_files.h"
 
 namespace myelin {
@@ -114,11 +115,12 @@ class NodeActor final : public Node {
       if (is_client(request.from)) deferred_ = std::move(request);
       return;
     }
-    if (participant_ && participant_->id() == request.run) return reply(asker, {});
+    if (participant_ && participant_->id() == request.run)
+      return store_lists(asker, std::move(request.open.lists));
     if (participant_ && participant_->in_progress()) return reply(asker, "another run is in progress");
     const bool founding = request.open.founding && is_client(request.from);
-    join(asker, [identity = identity_, id = request.run, founding,
-                 file = std::move(request.open.setup_file)](Files& files) {
+    join(asker, [identity = identity_, id = request.run, founding, file = std::move(request.open.setup_file),
+                 lists = std::move(request.open.lists)](Files& files) {
       Setup setup = read_setup_file(file);
       MYELIN_WELL_FORMED(setup.id == id);
       check_can_join(setup, identity, founding);
@@ -129,9 +131,23 @@ class NodeActor final : public Node {
       if (founding && is_new && std::ranges::count(founders, self) > 0)
         found_log(files, layout::input_log(id), id, founders);
       write_setup(files, id, file);
+      write_list_pieces(files, id, lists);
       RecoveredLog log = recover_log(files, setup);
       return Joined{std::make_shared<Blueprint>(std::move(setup)), std::move(log), founding && is_new};
     });
+  }
+
+  // Another node may have brought this one into the run, without them. If they cannot be stored, the copy
+  // that needs them says so.
+  void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists) {
+    if (lists.empty()) return reply(asker, {});
+    lifeline_.on_disk(
+        host_, DiskLane::kArchive,
+        [run = asker.run, lists = std::move(lists)](Files& files) {
+          write_list_pieces(files, run, lists);
+          return true;
+        },
+        [this, asker](bool /*stored*/, const std::string& /*error*/) { reply(asker, {}); });
   }
 
   void join(std::optional<Asker> asker, std::function<Joined(Files&)> work) {

@@ -66,6 +66,8 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](msg::Items& items) {
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
+                 [&](const msg::ListRequest& request) { list_server_.receive(from, request); },
+                 [&](msg::ListPiece& piece) { to_copy(piece.module, piece); },
                  [&](msg::Bulletin& bulletin) { hear(from, bulletin); },
                  [&](const auto& /*for_clients*/) { throw DecodeError("a message that no node takes"); },
              },
@@ -144,11 +146,15 @@ void Participant::poll_parts() {
 
 void Participant::poll_copies(Tick limit) {
   for (auto& [module, copy] : copies_) copy.poll(limit);
-  std::erase_if(copies_, [&](const auto& entry) {
-    const bool spent = entry.second.spent();
-    if (spent) log_.drop(entry.first);
-    return spent;
-  });
+  for (auto copy = copies_.begin(); copy != copies_.end();) {
+    if (!copy->second.spent()) {
+      ++copy;
+      continue;
+    }
+    log_.drop(copy->first);
+    copy->second.lists().discard();
+    copy = copies_.erase(copy);
+  }
 }
 
 // A copy that is behind the saved mark, or is not meant to stay, holds nothing up.

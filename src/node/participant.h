@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/list_server.h"
 #include "node/pacer.h"
 #include "node/record_server.h"
 #include "node/reporter.h"
@@ -48,6 +49,7 @@ class Participant {
   InputLogMember member_;
   std::map<ModuleId, Copy> copies_;
   RecordServer server_;
+  ListServer list_server_{context_, copies_};
   Reporter reporter_;
   Pacer pacer_;
 

@@ -12,7 +12,7 @@ Tick rebuild_module(const Setup& setup, ModuleId module, const StoredRun::Recove
   if (!recovery.checkpoint) throw RunError(fmt::format("module {} has no checkpoint to start from", name));
   if (setup.numerics != kNumericsVersion) throw RunError("the run was computed with other numerics");
   Serial serial;
-  Stepper stepper(std::make_shared<Blueprint>(setup), module, 1);
+  Stepper stepper(std::make_shared<Blueprint>(without_lists(setup)), module, 1, recovery.lists);
   stepper.load(*recovery.checkpoint, serial);
   for (const BlockPtr& logged : recovery.blocks) {
     stepper.take_logged(*logged);

@@ -14,13 +14,15 @@ bool has_room(const Tail& tail, Tick saved) {
          (tail.bytes() < kMaxBytes || tail.end() < saved + kFeedHistory);
 }
 
-Runner::Runner(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module)
+Runner::Runner(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module,
+               std::shared_ptr<const SynapseLists> lists)
     : context_(context),
       log_(log),
       inlets_(inlets),
       outlets_(outlets),
       module_(module),
-      stepper_(std::make_shared<Stepper>(context.run, module, context.run->nodes[context.self].threads)),
+      stepper_(std::make_shared<Stepper>(context.run, module, context.run->nodes[context.self].threads,
+                                         std::move(lists))),
       actuators_(context.run->wiring.modules[module].actuators.size()) {
   const ModuleWiring& wiring = context.run->wiring.modules[module];
   // A job's ticks all count as finished when it ends, and only then do their frames leave.

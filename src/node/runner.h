@@ -13,7 +13,8 @@ namespace myelin {
 // So a first start, a restart and a take-over are all the same thing.
 class Runner {
  public:
-  Runner(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module);
+  Runner(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module,
+         std::shared_ptr<const SynapseLists> lists);
   ~Runner();
   Runner(const Runner&) = delete;
   Runner& operator=(const Runner&) = delete;

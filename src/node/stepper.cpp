@@ -16,12 +16,14 @@ bool checkpoint_due(ModuleId module, Tick tick) {
 
 }  // namespace
 
-Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads)
+Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
+                 std::shared_ptr<const SynapseLists> lists)
     : run_(std::move(run)),
       module_(module),
       threads_(threads),
       wiring_(run_->wiring.modules[module]),
       size_(run_->model.modules[module].size()),
+      lists_(std::move(lists)),
       intake_(run_->feeds.into(module).size()) {
   for (const Population& population : run_->model.modules[module].populations) {
     (population.record ? recorded_ranges_ : unrecorded_ranges_).push_back(population.neurons);
@@ -38,12 +40,16 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
 }
 
 void Stepper::build(Parallel& parallel) {
+  if (!first_state_.empty()) return engine_->load(first_state_);
   engine_.reset();
-  engine_ = Engine::build(run_->model, run_->wiring, module_, {run_->options.first_tick, threads_}, parallel);
+  engine_ = Engine::build(run_->model, run_->wiring, module_,
+                          {run_->options.first_tick, threads_, lists_.get()}, parallel);
   // Loading touches all of the state's memory, which the first tick would otherwise wait for.
-  const Bytes state = engine_->save({});
+  Bytes state = engine_->save({});
   engine_->load(state);
   checkpoint_bytes_ = state.size();
+  if (lists_ && !lists_->empty()) first_state_ = std::move(state);
+  lists_.reset();
 }
 
 void Stepper::load(const Checkpoint& from, Parallel& parallel) {

@@ -9,7 +9,9 @@ namespace myelin {
 // and to the node's thread in between.
 class Stepper {
  public:
-  Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads);
+  // `lists` are those into the module that the run keeps apart. They are let go once it is built.
+  Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
+          std::shared_ptr<const SynapseLists> lists = nullptr);
 
   void build(Parallel& parallel);
   void load(const Checkpoint& checkpoint, Parallel& parallel);
@@ -50,6 +52,8 @@ class Stepper {
   std::vector<NeuronRange> unrecorded_ranges_;
   std::vector<NeuronRange> projecting_;  // one range around all senders, or none
 
+  std::shared_ptr<const SynapseLists> lists_;
+  Bytes first_state_;  // of a module that cannot be built again without them
   std::unique_ptr<Engine> engine_;
   std::size_t checkpoint_bytes_ = 0;  // of the last
   Intake step_intake_;

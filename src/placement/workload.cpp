@@ -21,7 +21,7 @@ constexpr double kNeuronBytes = 30;
 constexpr double kDrawnParameterBytes = 12;  // for each neuron
 constexpr double kPopulationBytes = 8000;
 constexpr double kProjectionBytes = 2000;
-constexpr double kListRowBytes = 8;
+constexpr double kListRowBytes = 8;  // while its module is built
 constexpr double kSpikeListBytes = 24;
 
 bool is_stored(Rule rule) { return rule != Rule::kFixedOutdegree && rule != Rule::kFixedTotal; }
@@ -51,7 +51,8 @@ double projection_bytes(const Projection& projection) {
   const double sources = projection.from.size();
   const double subrows = sources * subrows_per_source(projection);
   if (!is_stored(projection.rule)) return 2 * subrows + 4 * sources;
-  return 2 * subrows + 8 * sources + (projection.rule == Rule::kList ? 5 : 2) * projection.synapses();
+  return 2 * subrows + 8 * sources +
+         (projection.rule == Rule::kList ? 5 + kListRowBytes : 2) * projection.synapses();
 }
 
 double rate_hz(const Population& population) {
@@ -104,10 +105,7 @@ double estimated_bytes(const Model& model, const Wiring& wiring, ModuleId module
 }
 
 double model_bytes(const Model& model) {
-  double bytes = 0;
-  for (const Projection& projection : model.projections) {
-    bytes += sizeof(Projection) + static_cast<double>(projection.list.size()) * kListRowBytes;
-  }
+  auto bytes = static_cast<double>(model.projections.size() * sizeof(Projection));
   for (const ModuleSpec& module : model.modules) {
     for (const Population& population : module.populations) {
       for (const std::vector<Tick>& ticks : population.spike_ticks)

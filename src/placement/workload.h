@@ -18,7 +18,7 @@ double estimated_cores(const Model& model, const Wiring& wiring, ModuleId module
 // The memory that one computing copy takes, without the model itself.
 double estimated_bytes(const Model& model, const Wiring& wiring, ModuleId module);
 
-// The memory that the decoded model takes on every node.
+// The memory that the decoded model, less its synapse lists, takes on every node.
 double model_bytes(const Model& model);
 
 }  // namespace myelin

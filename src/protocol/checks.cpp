@@ -73,6 +73,10 @@ void check(const Blueprint& run, const msg::Read& read) {
   MYELIN_WELL_FORMED(read.from >= 0 && (read.stream == kLogStream || is_module(run, read.stream)));
 }
 
+void check(const Blueprint& run, const msg::ListRequest& request) {
+  MYELIN_WELL_FORMED(is_module(run, request.module));
+}
+
 void check(const Blueprint& run, const msg::Offers& offers) {
   MYELIN_WELL_FORMED(offers.sensor < run.model.sensors.size());
 }

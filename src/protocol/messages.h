@@ -36,7 +36,9 @@ struct CopyStatus {
   Tick gap_from = 0;
   Tick gap_to = 0;
   Tick held = 0;  // like `durable`, but in memory
-  MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held)
+  // Pieces of the module's synapse lists. While it lacks any, it can rebuild no state at all.
+  std::uint32_t lists_lacking = 0;
+  MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking)
 };
 
 struct NodeHealth {
@@ -251,13 +253,28 @@ struct SetupRequest {
   MYELIN_FIELDS()
 };
 
+// To any node, for a piece of the synapse lists into a module.
+struct ListRequest {
+  ModuleId module = 0;
+  std::uint32_t piece = 0;
+  MYELIN_FIELDS(module, piece)
+};
+
+struct ListPiece {
+  ModuleId module = 0;
+  std::uint32_t piece = 0;
+  Bytes file;  // empty if the sender has no good copy
+  MYELIN_FIELDS(module, piece, file)
+};
+
 // --- Commands.
 
 // Makes this the node's current run, unless another is in progress. Also the answer to SetupRequest.
 struct Open {
   Bytes setup_file;
-  bool founding = false;  // only from the command that creates the run, before any tick
-  MYELIN_FIELDS(setup_file, founding)
+  bool founding = false;         // only from the command that creates the run, before any tick
+  std::vector<ListPiece> lists;  // from a command: of the modules whose home the node is
+  MYELIN_FIELDS(setup_file, founding, lists)
 };
 
 // To a client, once the setup is on disk or is refused.
@@ -320,10 +337,10 @@ struct Status {
 }  // namespace msg
 
 // Sent by position: new kinds go last.
-using Message =
-    std::variant<msg::Subscribe, msg::Frames, msg::Offers, msg::Answers, msg::Read, msg::Items, msg::Fetch,
-                 msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
-                 msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status>;
+using Message = std::variant<msg::Subscribe, msg::Frames, msg::Offers, msg::Answers, msg::Read, msg::Items,
+                             msg::Fetch, msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus,
+                             msg::Invite, msg::SetupRequest, msg::Open, msg::Opened, msg::Resume, msg::Stop,
+                             msg::StatusRequest, msg::Status, msg::ListRequest, msg::ListPiece>;
 
 struct Envelope {
   RunId run = 0;

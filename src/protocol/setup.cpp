@@ -1,9 +1,11 @@
 #include "protocol/setup.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 #include "model/limits.h"
+#include "model/list_pieces.h"
 #include "model/load.h"
 #include "platform/host.h"
 #include "platform/record_file.h"
@@ -34,6 +36,8 @@ void check_fit(const Setup& setup) {
     // A name is also a folder of a local run.
     MYELIN_WELL_FORMED(limits::is_valid_name(node.name) && node.threads >= 1 && node.threads <= kMaxThreads);
   }
+  for (const Projection& projection : setup.model.projections)
+    MYELIN_WELL_FORMED(setup.lists_apart || projection.rows_apart == 0);
   check_members(setup, setup.plan.members);
   for (const Homes& homes : setup.plan.homes) {
     MYELIN_WELL_FORMED(homes.size() == 2 && std::ranges::max(homes) < setup.nodes.size());
@@ -44,8 +48,19 @@ void check_fit(const Setup& setup) {
 
 }  // namespace
 
+Setup without_lists(Setup setup) {
+  if (!setup.lists_apart) return setup;
+  for (Projection& projection : setup.model.projections)
+    projection.rows_apart += std::exchange(projection.list, {}).size();
+  return setup;
+}
+
 void check_packed_size(const Setup& setup) {
-  if (encoded_size(setup) > kMaxMessageBytes - kEnvelopeBytes)
+  // Each list takes a little more room in pieces, and they may all go to one node.
+  constexpr std::size_t kBytesForPiece = 96;
+  const std::size_t pieces =
+      setup.lists_apart ? setup.model.projections.size() + limits::kListedSynapses / kRowsInPiece : 0;
+  if (encoded_size(setup) + pieces * kBytesForPiece > kMaxMessageBytes - kEnvelopeBytes)
     throw InputError("the model takes over 1 GiB once packed: it needs fewer listed synapses or values");
 }
 

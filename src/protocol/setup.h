@@ -61,6 +61,9 @@ struct Setup {
   NodeId own_nodes() const { return nodes.size() - outsiders; }
 };
 
+// As the nodes get it.
+Setup without_lists(Setup setup);
+
 // Throws InputError if it does not fit in a message.
 void check_packed_size(const Setup& setup);
 // A setup as a file's bytes, after that check.

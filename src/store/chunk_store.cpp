@@ -7,15 +7,9 @@
 #include <utility>
 
 #include "store/chunks.h"
+#include "store/patience.h"
 
 namespace myelin {
-namespace {
-
-constexpr Nanos kRetryTime = 2 * kSecond;
-constexpr Nanos kAnswerTime = 500 * kMillisecond;
-constexpr Nanos kAskGap = 10 * kMillisecond;
-
-}  // namespace
 
 ChunkStore::ChunkStore(RunContext& context, StreamId stream, std::int64_t start)
     : context_(context),

@@ -16,6 +16,10 @@ inline std::string outcome(RunId run) { return run_folder(run) + "/outcome"; }
 inline std::string input_log(RunId run) { return run_folder(run) + "/input-log"; }
 inline std::string module_log(RunId run) { return run_folder(run) + "/module-log"; }
 
+inline std::string list_piece(RunId run, ModuleId module, std::uint32_t piece) {
+  return fmt::format("{}/lists/{}/{:04}", run_folder(run), module, piece);
+}
+
 inline std::string chunk(RunId run, StreamId stream, std::int64_t position) {
   constexpr std::int64_t kChunksInFolder = 1024;
   const std::int64_t number = position / kChunkPositions;

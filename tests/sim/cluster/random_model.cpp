@@ -112,4 +112,21 @@ std::string random_model(Random& random, Tick first_tick, bool lab_timing) {
   return ModelWriter(random, first_tick, lab_timing).write();
 }
 
+std::string random_lists(Random& random, const Model& model) {
+  std::string text;
+  for (const ModuleSpec& module : model.modules) {
+    for (auto left = random.between(0, 2); left > 0; --left) {
+      text += fmt::format("[[projection]]\nfrom = '{0}.main'\nto = '{0}.main'\nconnect = {{ list = [",
+                          module.name);
+      for (auto rows = random.between(1, 8); rows > 0; --rows) {
+        const std::array row{random.between(0, 7), random.between(0, 7), random.between(-9, 9),
+                             random.between(1, 9)};
+        text += fmt::format("[{}, {}, {}e-1, {}],", row[0], row[1], row[2], row[3]);
+      }
+      text += "] }\n";
+    }
+  }
+  return text;
+}
+
 }  // namespace myelin::sim

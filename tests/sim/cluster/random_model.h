@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "model/model.h"
 #include "sim/world/random.h"
 
 namespace myelin::sim {
@@ -11,5 +12,8 @@ namespace myelin::sim {
 // misdelivered spike soon changes the record. `lab_timing` gives the links and the sensor of the `lab`
 // benchmark: delays of 2 to 20 ticks, a deadline of 5 and a sensor delay of 20.
 std::string random_model(Random& random, Tick first_tick, bool lab_timing);
+
+// Listed projections to append to that model's file.
+std::string random_lists(Random& random, const Model& model);
 
 }  // namespace myelin::sim

@@ -52,6 +52,10 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   Setup setup{.id = random.next() | RunId{1} << 63U, .numerics = kNumericsVersion};
   if (random.chance(0.2)) setup.options.first_tick = (Tick{1} << 32U) - random.between(0, 1) * kChunkTicks;
   scenario.model_file = random_model(random, setup.options.first_tick, is_timed(mode));
+  // From a stream of their own, so that a seed's other draws do not depend on them.
+  Random for_lists(seed ^ 0x115757U);
+  if (seed % 3 != 0) scenario.model_file += random_lists(for_lists, parse_model(scenario.model_file));
+  setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
   draw_options(random, mode, setup);
 

@@ -1,0 +1,12 @@
+// How long a node waits while it copies a file from the others.
+#pragma once
+
+#include "base/types.h"
+
+namespace myelin {
+
+inline constexpr Nanos kRetryTime = 2 * kSecond;          // after a write that failed
+inline constexpr Nanos kAnswerTime = 500 * kMillisecond;  // for a node that says nothing
+inline constexpr Nanos kAskGap = 10 * kMillisecond;       // after one that lacks the file
+
+}  // namespace myelin
