@@ -100,10 +100,12 @@ class Model:
         weight: Number | None = None,
         delay: Number | None = None,
         seed: int | None = None,
+        weight_seed: int | None = None,
     ) -> int:
         """Returns the projection's index. With a `seed` of its own, no other projection affects its draws."""
         ends = {"from": source, "to": target}
-        _append(self._tables, "projection", **ends, connect=connect, weight=weight, delay=delay, seed=seed)
+        seeds = {"seed": seed, "weight_seed": weight_seed}
+        _append(self._tables, "projection", **ends, connect=connect, weight=weight, delay=delay, **seeds)
         return len(self._tables["projection"]) - 1
 
     def poisson(

@@ -49,8 +49,8 @@ Bundle outline(const Projection& projection, double synapses, const SlotLayout& 
                 .key = key};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
   const double degree = synapses / bundle.sources.size();
-  const bool redrawn = projection.rule == Rule::kFixedOutdegree || projection.rule == Rule::kFixedTotal;
-  const std::uint32_t widest = redrawn && bundle.delays() > 1 ? kWidestRedrawnStrip : kWidestStrip;
+  const std::uint32_t widest =
+      projection.is_redrawn() && bundle.delays() > 1 ? kWidestRedrawnStrip : kWidestStrip;
   if (choose_strips(bundle, layout, degree, widest) < kLeastSubrow && degree <= kMostQueuedDegree) {
     std::swap(bundle.rows_per_source, bundle.waits);
     choose_strips(bundle, layout, degree);
@@ -76,7 +76,7 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const Projection& projection = model.projections.at(index);
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
-  const Key key = projection_key(model, index, Purpose::kSynapses);
+  const Key key = weight_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, projection.synapses(), layout, key, weights_of(projection.weight)));
     connect_by_rule(model, index, bundles.back(), parallel);

@@ -97,11 +97,17 @@ Quad Key::draw(const Quad& counter) const {
   return state;
 }
 
+// No projection has this index, so one with the model's seed as its own does not repeat another's draws.
+constexpr std::uint32_t kOwnSeed = UINT32_MAX;
+
 Key projection_key(const Model& model, std::uint32_t index, Purpose purpose, std::uint32_t part) {
-  // No projection has this index, so one with the model's seed as its own does not repeat another's draws.
-  constexpr std::uint32_t kOwnSeed = UINT32_MAX;
   const std::optional<std::uint64_t>& seed = model.projections[index].seed;
   return {seed.value_or(model.seed), purpose, seed ? kOwnSeed : index, part};
+}
+
+Key weight_key(const Model& model, std::uint32_t index, Purpose purpose) {
+  const std::optional<std::uint64_t>& seed = model.projections[index].weight_seed;
+  return seed ? Key(*seed, purpose, kOwnSeed) : projection_key(model, index, purpose);
 }
 
 double sure_bound(double mean) { return mean + 12 * std::sqrt(mean) + 30; }

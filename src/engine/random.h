@@ -42,6 +42,8 @@ class Key {
 
 // A key for one projection's draws.
 Key projection_key(const Model& model, std::uint32_t index, Purpose purpose, std::uint32_t part = 0);
+// The same for those of its draws that choose no pair.
+Key weight_key(const Model& model, std::uint32_t index, Purpose purpose);
 
 // Writes the draws of `counter` and of those that follow it in its first word: `count` words, which is a
 // multiple of 16.

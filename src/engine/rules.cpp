@@ -71,11 +71,11 @@ void connect_all(const Key& key, double work, Bundle& bundle, Parallel& parallel
                 });
 }
 
-void connect_with_probability(double probability, const Key& key, double work, Bundle& bundle,
-                              Parallel& parallel) {
-  if (probability == 1) return connect_all(key, work, bundle, parallel);
+void connect_with_probability(double probability, const Key& key, const Key& for_delays, double work,
+                              Bundle& bundle, Parallel& parallel) {
+  if (probability == 1) return connect_all(for_delays, work, bundle, parallel);
   const double scale = 1 / log1p(-std::max(probability, 1e-300));
-  connect_pairs(key, work, bundle, parallel, [&](std::uint32_t source, auto join) {
+  connect_pairs(for_delays, work, bundle, parallel, [&](std::uint32_t source, auto join) {
     const std::uint32_t targets = bundle.targets.size();
     // The gaps between successes are geometric.
     std::array<double, kGapsAtOnce> gaps;
@@ -95,6 +95,7 @@ void connect_with_probability(double probability, const Key& key, double work, B
 void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Parallel& parallel) {
   const Projection& projection = model.projections[index];
   const Key key = projection_key(model, index, Purpose::kConnections);
+  const Key for_delays = weight_key(model, index, Purpose::kConnections);
   const double work = projection.synapses();
   const std::uint32_t sources = bundle.sources.size();
   switch (projection.rule) {
@@ -108,11 +109,11 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
       return connect_indegree(projection.count, key, projection_key(model, index, Purpose::kConnections, 1),
                               bundle, parallel);
     case Rule::kProbability:
-      return connect_with_probability(projection.probability, key, work, bundle, parallel);
+      return connect_with_probability(projection.probability, key, for_delays, work, bundle, parallel);
     case Rule::kAllToAll:
-      return connect_all(key, work, bundle, parallel);
+      return connect_all(for_delays, work, bundle, parallel);
     case Rule::kOneToOne:
-      return connect_pairs(key, work, bundle, parallel,
+      return connect_pairs(for_delays, work, bundle, parallel,
                            [](std::uint32_t source, auto join) { join(source); });
     case Rule::kList:
       MYELIN_CHECK(false);

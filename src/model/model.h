@@ -102,6 +102,9 @@ struct Projection {
   SynapseList list;
   std::optional<std::uint64_t> seed;  // of its draws, in place of the model's seed and its own index
   std::uint32_t rows_apart = 0;  // of a list that is kept apart from the model, whose `list` is then empty
+  std::optional<std::uint64_t> weight_seed;  // in place of `seed`, for the draws that choose no pair
+  // Whether targets are redrawn at each spike, from the same random words as the weights.
+  bool is_redrawn() const { return rule == Rule::kFixedOutdegree || rule == Rule::kFixedTotal; }
   // For kProbability, the expected number.
   double synapses() const {
     const double sources = from.size();
@@ -124,7 +127,8 @@ struct Projection {
     }
     return static_cast<double>(list.size() + rows_apart);
   }
-  MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart)
+  MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart,
+                weight_seed)
 };
 
 struct Stimulus {

@@ -136,12 +136,16 @@ std::vector<Projection> read_projections(const Field& root, GroupReader& groups,
   for (const Field& table : root.tables("projection")) {
     if (projections.size() == limits::kProjections)
       table.fail(past_limit(limits::kProjections, "projections in a model"));
-    table.allow_only({"from", "to", "connect", "weight", "delay", "seed"}, "projection key");
+    table.allow_only({"from", "to", "connect", "weight", "delay", "seed", "weight_seed"}, "projection key");
     Projection& projection = projections.emplace_back();
     projection.from = groups.read(table.at("from"));
     projection.to = groups.read_targets(table.at("to"));
     projection.rule = read_rule(table.at("connect"));
     if (const auto seed = table.find("seed")) projection.seed = seed->whole(0, INT64_MAX);
+    if (const auto seed = table.find("weight_seed")) {
+      if (projection.is_redrawn()) seed->fail("this rule draws each target and weight together, from seed");
+      projection.weight_seed = seed->whole(0, INT64_MAX);
+    }
     if (projection.rule == Rule::kList) {
       read_listed(table, folder, rows_left, projection);
       rows_left -= projection.list.size();

@@ -92,6 +92,16 @@ def test_a_generators_state_decides_the_synapses_and_nothing_else_does(rule):
     assert pairs(trial(rule, sim.NativeRNG(), rng_seed=1)) != pairs(trial(rule, sim.NativeRNG(), rng_seed=2))
 
 
+@pytest.mark.parametrize("rule", RULES)
+def test_unseeded_weights_are_new_on_the_same_pairs(rule):
+    results = []
+    for _ in range(2):
+        projection = trial(rule, sim.NumpyRNG(4), uniform())
+        assert bool(projection.native) == (rule in ("probability", "in-degree"))
+        results.append((pairs(projection), synapses(projection)))
+    assert results[0][0] == results[1][0] and results[0][1] != results[1][1]
+
+
 def test_each_use_of_a_distribution_draws_new_numbers():
     drawn = uniform(sim.NumpyRNG(1))
     celltype = sim.IF_curr_exp(cm=drawn, tau_m=drawn)

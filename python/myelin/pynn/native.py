@@ -9,7 +9,7 @@ from pyNN import connectors
 from pyNN.random import RandomDistribution
 
 from .. import rules
-from .generators import seed_from
+from .generators import is_default, is_unseeded, seed_from
 from .populations import Cells, parts_of
 from .synapse_values import whole_delays
 
@@ -23,6 +23,7 @@ class Native:
     weight: rules.Number  # with the model file's sign
     delay: rules.Number
     seed: int | None
+    weight_seed: int | None
 
     def has_fixed_pairs(self) -> bool:
         return self.rule in (rules.one_to_one(), rules.all_to_all())
@@ -46,11 +47,21 @@ def native_form(projection: Any) -> Native | None:
     weight, delay = _weight(space["weight"], projection), _delay(space["delay"])
     if rule is None or weight is None or delay is None:
         return None
-    drawers = [connector, space["weight"].base_value, space["delay"].base_value]
-    return Native(rule, weight, delay, seed_from([each.rng for each in drawers if hasattr(each, "rng")]))
+    for_pairs, for_weights, for_delays = (
+        [each.rng] if hasattr(each, "rng") else []
+        for each in (connector, space["weight"].base_value, space["delay"].base_value)
+    )
+    # Some rules draw these together with the pairs.
+    is_redrawn = "fixed_outdegree" in rule or "fixed_total" in rule
+    with_pairs = for_weights + for_delays if is_redrawn else for_delays if "fixed_indegree" in rule else []
+    wants_same_pairs = any(not is_default(rng) and not is_unseeded(rng) for rng in for_pairs)
+    if wants_same_pairs and any(map(is_unseeded, with_pairs)):
+        return None
+    seed = seed_from(for_pairs + with_pairs)
+    return Native(rule, weight, delay, seed, None if is_redrawn else seed_from(for_weights + for_delays))
 
 
-def _rule(connector: Any, sources: list[Cells], targets: list[Cells]) -> rules.Rule | None:
+def _rule(connector: Any, sources: list[Cells], targets: list[Cells]) -> Any:
     """The rule for each pair of a source part and a target part."""
     if not all(part.is_contiguous() for part in sources + targets):
         return None

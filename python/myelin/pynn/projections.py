@@ -153,6 +153,7 @@ class Projection(Attributes):
                 weight=native.weight,
                 delay=native.delay,
                 seed=None if native.seed is None else hashed(native.seed, part),
+                weight_seed=None if native.weight_seed is None else hashed(native.weight_seed, part),
             )
             for part, ((_, source), (_, target)) in enumerate(self._parts())
         ]

@@ -1,6 +1,8 @@
 // A projection's own `seed`.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "unit/engine/simulation.h"
 
 namespace myelin {
@@ -33,6 +35,24 @@ TEST_P(OwnSeed, IsAllThatItsDrawsDependOn) {
 TEST_P(OwnSeed, DoesNotRepeatAProjectionWithoutOne) {
   EXPECT_NE(draws(drawn() + drawn("1"), 0), draws(drawn() + drawn("1"), 1));
 }
+
+using WeightSeed = OwnSeed;
+
+TEST_P(WeightSeed, ChangesTheWeightsAndNoPair) {
+  const auto pairs = [](const auto& rows) {
+    std::multiset<std::pair<NeuronId, NeuronId>> joined;
+    for (const auto& [source, target, weight, delay] : rows) joined.emplace(source, target);
+    return joined;
+  };
+  const auto first = draws(drawn("7") + "weight_seed = 1\n", 0);
+  const auto second = draws(drawn("7") + "weight_seed = 2\n", 0);
+  EXPECT_NE(first, second);
+  EXPECT_EQ(pairs(first), pairs(second));
+}
+
+INSTANTIATE_TEST_SUITE_P(Rules, WeightSeed,
+                         testing::Values("'one_to_one'", "'all_to_all'", "{fixed_indegree = 9}",
+                                         "{probability = 0.1}"));
 
 INSTANTIATE_TEST_SUITE_P(Rules, OwnSeed,
                          testing::Values("'one_to_one'", "'all_to_all'", "{fixed_outdegree = 9}",
