@@ -22,7 +22,10 @@ endif()
 add_executable(recording_client faults/recording_client.cpp)
 target_link_libraries(recording_client PRIVATE client CLI11::CLI11)
 
-# Python and the shell load it too, and they have no sanitizer's runtime.
-add_library(slow_clock MODULE faults/slow_clock.cpp)
-target_compile_options(slow_clock PRIVATE -fno-sanitize=all)
-target_link_options(slow_clock PRIVATE -fno-sanitize=all)
+# Python and the shell load these too, and they have no sanitizer's runtime.
+foreach(source faults/slow_clock.cpp system/other_systems.cpp)
+  cmake_path(GET source STEM name)
+  add_library(${name} MODULE ${source})
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+endforeach()

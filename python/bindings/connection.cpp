@@ -10,6 +10,17 @@ namespace {
 using OpenConnection = Closable<Connection>;
 using Sample = py::array_t<float, py::array::c_style | py::array::forcecast>;
 
+// Blames the caller of the package's send() or close().
+void warn(const std::string& warning) {
+  if (PyErr_WarnEx(PyExc_RuntimeWarning, warning.c_str(), 2) != 0) throw py::error_already_set();
+}
+
+OpenConnection open_connection(const RunFolder& folder) {
+  OpenConnection link(folder);
+  link.get()->on_warning(warn);
+  return link;
+}
+
 // Keeps the GIL: taking it back from a busy thread could cost several ticks.
 Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, const Sample& values) {
   if (values.ndim() > 1) throw InputError("a sample is a flat sequence with one value for each channel");
@@ -72,7 +83,8 @@ void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
   py::class_<ActuatorReader>(module, "ActuatorReader").def("next", next_value);
   py::class_<OpenConnection>(module, "Connection")
-      .def(py::init<RunFolder>())
+      .def(py::init(&open_connection))
+      .def("give_last_warnings", [](const OpenConnection& link) { link.get()->give_last_warnings(); })
       .def("close", &OpenConnection::close)
       .def("await_first_word", await_first_word)
       .def("progress", progress)

@@ -43,12 +43,15 @@ py::dict describe_probe(const Probe& probe) {
 
 py::dict describe_run(const RunFolder& folder) {
   const Model& model = folder.setup()->model;
-  return py::dict(
-      "id"_a = folder.setup()->id, "seed"_a = model.seed, "first_tick"_a = folder.setup()->options.first_tick,
-      "paced"_a = folder.setup()->options.paced, "modules"_a = describe_each(model.modules, describe_module),
-      "sensors"_a = describe_each(model.sensors, describe_sensor),
-      "actuators"_a = describe_each(model.actuators, describe_actuator),
-      "probes"_a = describe_each(model.probes, describe_probe));
+  const auto& options = folder.manifest().options;
+  const auto started = options.find(kStartedOption);
+  return py::dict("started"_a = started == options.end() ? "" : started->second, "id"_a = folder.setup()->id,
+                  "seed"_a = model.seed, "first_tick"_a = folder.setup()->options.first_tick,
+                  "paced"_a = folder.setup()->options.paced,
+                  "modules"_a = describe_each(model.modules, describe_module),
+                  "sensors"_a = describe_each(model.sensors, describe_sensor),
+                  "actuators"_a = describe_each(model.actuators, describe_actuator),
+                  "probes"_a = describe_each(model.probes, describe_probe));
 }
 
 py::tuple synapses(const std::filesystem::path& file, std::uint32_t projection) {

@@ -108,6 +108,7 @@ class Connection:
         try:
             if flush:
                 self._flush()
+                self._link.give_last_warnings()
         finally:
             for held in [self._link, *self._readers]:
                 held.close()
@@ -133,10 +134,14 @@ class Connection:
 
     def ticks(self) -> Iterator[int]:
         """Each tick of a paced run as it begins, from now to the end. A slow caller catches up."""
-        if not self.wait_until_running():
-            return
+        running = self.wait_until_running()
         if not self.info.paced:
-            raise InputError("an unpaced run has no clock to follow")
+            advice = 'an unpaced run has no clock to follow: to close a loop with one, use pace="lockstep"'
+            if running:
+                raise InputError(advice)
+            warnings.warn(advice, RuntimeWarning, stacklevel=2)  # it may have ended before its loop began
+        if not running:
+            return
         tick = self.tick()
         while tick < self._link.progress()["end"] and not self.ended():
             wait = self.time_until(tick)
@@ -145,10 +150,19 @@ class Connection:
             else:
                 yield tick
                 tick += 1
+        # The run may have ended before a slow caller had caught up.
+        yield from range(tick, self.saved())
 
     def send(self, sensor: str, tick: int, values: ArrayLike) -> Receipt:
-        """Offers a sample for `tick`. Never blocks."""
-        return Receipt(self._link.send(sensor, tick, np.asarray(values, dtype=np.float32)))
+        """Offers a sample for `tick`. Never blocks.
+
+        Raises InputError for a malformed sample or a run that takes none. Warns of lasting refusals.
+        """
+        try:
+            sample = np.asarray(values, dtype=np.float32)
+        except (TypeError, ValueError, OverflowError) as error:
+            raise InputError(f"a sample is a flat sequence of numbers: {error}") from None
+        return Receipt(self._link.send(sensor, tick, sample))
 
     def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""

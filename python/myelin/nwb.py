@@ -3,7 +3,7 @@
 import os
 import tempfile
 from collections.abc import Iterable, Iterator
-from datetime import UTC, datetime
+from datetime import datetime
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -17,7 +17,7 @@ from numpy.typing import DTypeLike, NDArray
 from ._by_neuron import Ints, Window, ticks_by_unit
 from ._core import VERSION, InputError
 from .connection import Connection, Modules
-from .records import UNITS, ValueBatch
+from .records import UNITS, Input, SensorInfo, ValueBatch
 
 _TICKS_PER_S = 1000.0
 _CHUNK_VALUES = 16_384
@@ -51,6 +51,31 @@ def write(
         with partial.open("rb") as written:
             os.fsync(written.fileno())
         partial.replace(target)
+    folder = os.open(target.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+def _start_time(run: Connection) -> datetime:
+    if run.info.started:
+        return run.info.started
+    # The nearest that a run of version 0.1.0 has is the first line of its log.
+    try:
+        with (run.path / "run.log").open(errors="replace") as log:
+            return datetime.fromisoformat(log.readline().partition(" ")[0])
+    except (OSError, ValueError):
+        raise InputError(f"{run.path} does not say when it started: pass session_start_time") from None
+
+
+def _accepted(window: Window, sensor: SensorInfo) -> Iterator[Input]:
+    return (
+        sample
+        for sample in window.run.inputs()
+        if (sample.sensor, sample.status) == (sensor.name, "accepted")
+        and window.start <= sample.tick < window.stop
+    )
 
 
 def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWBFile:
@@ -58,7 +83,7 @@ def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWB
     defaults = {
         "session_description": f"Ticks {window.start} to {window.stop} of a simulation with seed {info.seed}",
         "identifier": f"myelin-{info.id:016x}-{window.start}-{window.stop}",
-        "session_start_time": datetime.fromtimestamp((run.path / "setup").stat().st_mtime, UTC),
+        "session_start_time": metadata.get("session_start_time") or _start_time(run),
         "was_generated_by": [["myelin", VERSION]],
     }
     file = pynwb.NWBFile(**{**defaults, **metadata})
@@ -68,14 +93,22 @@ def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWB
         file.add_acquisition(series)
     for sensor in info.sensors:
         if window.takes(sensor.module):
-            data, times = _growing(np.float32, sensor.channels), _growing(np.float64)
-            about = f"Accepted samples, at the start of their ticks. Each acts {sensor.delay} ms later."
-            file.add_stimulus(
-                pynwb.TimeSeries(
-                    name=f"sensor_{sensor.name}", description=about, unit="n.a.", data=data, timestamps=times
-                )
-            )
+            file.add_stimulus(_sensor_series(window, sensor))
     return file
+
+
+def _sensor_series(window: Window, sensor: SensorInfo) -> pynwb.TimeSeries:
+    if next(_accepted(window, sensor), None) is not None:
+        timing = {"timestamps": _growing(np.float64)}
+    else:  # Neo cannot open a file with an empty list of times
+        timing = {"starting_time": window.start / _TICKS_PER_S, "rate": _TICKS_PER_S}
+    return pynwb.TimeSeries(
+        name=f"sensor_{sensor.name}",
+        description=f"Accepted samples, at the start of their ticks. Each acts {sensor.delay} ms later.",
+        unit="n.a.",
+        data=_growing(np.float32, sensor.channels),
+        **timing,
+    )
 
 
 def _units(window: Window, counts: Ints) -> pynwb.misc.Units:
@@ -90,12 +123,16 @@ def _units(window: Window, counts: Ints) -> pynwb.misc.Units:
     times = VectorData(name="spike_times", description="the end of the tick", data=_growing(np.float64))
     # Wrapped, or hdmf would narrow it to fit the times, of which there are none yet.
     ends = pynwb.H5DataIO(np.cumsum(counts).astype(np.uint64))
+    span = np.tile(np.array([window.start, window.stop]) / _TICKS_PER_S, (len(counts), 1))
+    observed = VectorData(name="obs_intervals", description="the ticks that this file holds", data=span)
     columns = [
         names("module", [module.name for module, _ in populations]),
         names("population", [population.name for _, population in populations]),
         VectorData(name="neuron", description="the index within the population", data=neurons),
         times,
         VectorIndex(name="spike_times_index", data=ends, target=times),
+        observed,
+        VectorIndex(name="obs_intervals_index", data=np.arange(1, len(counts) + 1), target=observed),
     ]
     return pynwb.misc.Units(
         name="units", id=np.arange(len(counts)), columns=columns, resolution=1 / _TICKS_PER_S
@@ -140,12 +177,7 @@ def _fill(file: h5py.File, window: Window, counts: Ints, scratch: Path) -> None:
         if not window.takes(sensor.module):
             continue
         series = file[f"stimulus/presentation/sensor_{sensor.name}"]
-        samples = (
-            sample
-            for sample in run.inputs()
-            if (sample.sensor, sample.status) == (sensor.name, "accepted")
-            and window.start <= sample.tick < window.stop
-        )
+        samples = _accepted(window, sensor)
         while some := list(islice(samples, series["data"].chunks[0])):
             _append(series["data"], np.stack([sample.values for sample in some]))
             _append(series["timestamps"], np.array([sample.tick for sample in some]) / _TICKS_PER_S)

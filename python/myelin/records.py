@@ -1,6 +1,7 @@
 """What a run says about its model, and the pieces in which its record is read."""
 
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -66,6 +67,7 @@ class RunInfo:
     sensors: tuple[SensorInfo, ...]
     actuators: tuple[ActuatorInfo, ...]
     probes: tuple[ProbeInfo, ...]
+    started: datetime | None  # runs of version 0.1.0 do not say
 
     def probed(self, probe: int) -> list[tuple[str, int]]:
         """For each column of a probe's values: the population, and the neuron's index within it."""
@@ -90,6 +92,7 @@ def run_info(described: dict[str, Any]) -> RunInfo:
         tuple(SensorInfo(**each) for each in described["sensors"]),
         tuple(ActuatorInfo(**each) for each in described["actuators"]),
         tuple(ProbeInfo(**each) for each in described["probes"]),
+        datetime.fromisoformat(described["started"]) if described["started"] else None,
     )
 
 

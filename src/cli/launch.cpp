@@ -1,5 +1,6 @@
 #include "cli/launch.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <random>
@@ -71,6 +72,7 @@ RunManifest manifest_for(const Setup& setup, const LaunchOptions& options, const
                          const RunFolder* replayed) {
   RunManifest manifest{.local = options.machines.cluster.empty()};
   if (!manifest.local) manifest.key_file = cluster.key_file;
+  manifest.options[kStartedOption] = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)));
   manifest.options[kEndOption] = std::to_string(setup.options.end);
   if (!manifest.local) manifest.options[kClusterOption] = cluster.file;
   if (options.rover) manifest.options[kRoverOption] = "on";

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 namespace {
@@ -86,6 +87,7 @@ void Output::finish() {
   if (partial_.empty()) return;
   if (::fdatasync(descriptor_) != 0 || ::rename(partial_.c_str(), path_.c_str()) != 0) fail();
   unfinished_file = nullptr;
+  sync_into_parent(path_);
 }
 
 }  // namespace myelin

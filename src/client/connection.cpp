@@ -1,8 +1,13 @@
 #include "client/connection.h"
 
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
 #include "base/errors.h"
 #include "client/names.h"
+#include "client/refusal_watch.h"
 #include "client/session.h"
+#include "protocol/sample_check.h"
 
 namespace myelin {
 namespace {
@@ -12,6 +17,23 @@ auto once_known(Session& session, Look look) {
   const auto known = [](Client& client, Nanos) { return client.cluster().known(); };
   if (!session.look(known)) session.wait([&](Client& client) { return known(client, 0); });
   return session.look([&](Client& client, Nanos now) { return look(client.cluster(), now); });
+}
+
+void log_warning(const std::string& warning) { spdlog::error(warning); }
+
+// Refuses what is certain to have no effect, since a loop seldom reads its receipts.
+void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span<const float> values) {
+  if (const std::string fault = fault_in_sample(setup.model.sensors[sensor], values); !fault.empty()) {
+    throw InputError(fault);
+  }
+  if (tick < setup.options.first_tick) throw InputError(fmt::format("tick {} is before the run", tick));
+  const SensorMode mode = setup.options.sensor_modes[sensor];
+  if (mode == SensorMode::kReplay) throw InputError("a replay takes its inputs from the input log only");
+  if (mode == SensorMode::kLive && !setup.options.paced) {
+    throw InputError(
+        "an unpaced run waits for no sample, so all would be late: to close a loop as fast as possible, "
+        "start the run with pace=\"lockstep\" or --pace lockstep");
+  }
 }
 
 }  // namespace
@@ -39,11 +61,18 @@ bool ActuatorReader::finished() const {
 }
 
 Connection::Connection(RunFolder folder)
-    : folder_(std::move(folder)), session_(std::make_shared<Session>(folder_)) {}
+    : folder_(std::move(folder)),
+      session_(std::make_shared<Session>(folder_)),
+      refusals_(std::make_shared<RefusalWatch>()),
+      warn_(log_warning) {}
 
 Connection::~Connection() {
-  if (session_) session_->close();
+  if (!session_) return;
+  session_->close();
+  std::ranges::for_each(refusals_->take_warnings(true), log_warning);
 }
+
+void Connection::give_last_warnings() { std::ranges::for_each(refusals_->take_warnings(true), warn_); }
 
 Progress Connection::progress() {
   return once_known(*session_, [](const ClusterView& cluster, Nanos) { return cluster.progress(); });
@@ -79,10 +108,15 @@ bool Connection::wait_until_running(Nanos timeout) {
 
 Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float> values) {
   const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
+  check_sample(setup(), index, tick, values);
+  for (const std::string& warning : refusals_->take_warnings(false)) warn_(warning);
   const auto promise = std::make_shared<std::promise<std::optional<msg::Answer>>>();
   Receipt receipt;
   receipt.answer_ = promise->get_future();
-  const auto keep = [promise](const std::optional<msg::Answer>& answer) { promise->set_value(answer); };
+  const auto keep = [promise, refusals = refusals_, sensor](const std::optional<msg::Answer>& answer) {
+    refusals->note(sensor, answer);
+    promise->set_value(answer);
+  };
   session_->change([&](Client& client) { client.sensor(index).offer({{tick, std::move(values)}}, keep); });
   return receipt;
 }

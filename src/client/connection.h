@@ -9,6 +9,7 @@
 
 namespace myelin {
 
+class RefusalWatch;
 class Session;
 
 // The input log's answer to one sample.
@@ -60,8 +61,13 @@ class Connection {
   std::optional<Nanos> time_until(Tick tick);
   bool ended();
 
-  // Never blocks. Throws InputError for an unknown sensor.
+  // Never blocks. Throws InputError for an unknown sensor, a malformed sample, or a run that takes none.
   Receipt send(const std::string& sensor, Tick tick, std::vector<float> values);
+  // When samples keep being refused, send() and the destructor say so on standard error. `warn` takes that
+  // over from send(), and must be given before the first.
+  void on_warning(std::function<void(const std::string&)> warn) { warn_ = std::move(warn); }
+  // Gives it now what the destructor would say.
+  void give_last_warnings();
 
   // Each tick once, in order. Throws InputError for an unknown actuator.
   ActuatorReader actuator(const std::string& name, Tick from = msg::kFromNow);
@@ -84,6 +90,8 @@ class Connection {
  private:
   RunFolder folder_;
   std::shared_ptr<Session> session_;
+  std::shared_ptr<RefusalWatch> refusals_;
+  std::function<void(const std::string&)> warn_;
 };
 
 // Throws InputError if `run` is not a run's folder.

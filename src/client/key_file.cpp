@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 namespace {
@@ -46,7 +47,7 @@ void write_new_key(const std::filesystem::path& file) {
   const bool written =
       write(descriptor, text.data(), text.size()) == std::ssize(text) && fsync(descriptor) == 0;
   close(descriptor);
-  if (written) return;
+  if (written) return sync_into_parent(file);
   std::filesystem::remove(file);
   throw RunError("cannot write " + file.string());
 }

@@ -28,10 +28,16 @@ fs::path RunManifest::cluster_file() const {
   return found == options.end() ? "" : found->second;
 }
 
+void make_output_folder(const fs::path& folder) {
+  try {
+    make_durable_folder(folder);
+  } catch (const DiskError& error) {
+    throw InputError(error.what());
+  }
+}
+
 RunClaim::RunClaim(const fs::path& folder) {
-  std::error_code error;
-  fs::create_directories(folder, error);
-  if (error) throw InputError(fmt::format("cannot create {}: {}", folder.string(), error.message()));
+  make_output_folder(folder);
   lock_ = lock_path(folder);
   if (!lock_) throw InputError(folder.string() + " is in use by another command");
 }
@@ -112,7 +118,7 @@ bool RunFolder::owns(const fs::path& file) const {
   const fs::path whole = fs::weakly_canonical(fs::absolute(file), unreadable);
   const fs::path within = whole.lexically_relative(path_);
   const fs::path top = within.empty() ? within : *within.begin();
-  return whole == fs::weakly_canonical(key_file(), unreadable) ||
+  return whole == fs::weakly_canonical(key_file(), unreadable) || top == kLockFile ||
          std::ranges::count(run_file::kWorking, top) + std::ranges::count(run_file::kDescriptive, top) > 0;
 }
 

@@ -26,6 +26,12 @@ struct RunManifest {
   std::filesystem::path cluster_file() const;  // empty if none is known
 };
 
+// A key of RunManifest::options: when the run was made, in UTC and as ISO 8601. Version 0.1.0 left it out.
+inline constexpr const char* kStartedOption = "started";
+
+// Durably makes a folder that the user has named. Throws InputError.
+void make_output_folder(const std::filesystem::path& folder);
+
 // Held by the command that starts a run's nodes, from before the folder opens until they have exited.
 // While it stands, clients wait for the nodes and do not turn to their disks.
 class RunClaim {

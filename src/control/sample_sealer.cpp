@@ -3,8 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
+
+#include "protocol/sample_check.h"
 
 namespace myelin {
 namespace {
@@ -56,11 +57,10 @@ std::string SampleSealer::malformed(const msg::Offers& offers, const msg::Offer&
   if (offers.replayed != (mode_ == SensorMode::kReplay))
     return "a replay takes its inputs from the input log only";
   if (offer.kind > Kind::kLate || (offer.kind != Kind::kSample && !offers.replayed)) return "not a sample";
-  if (sample.values.size() != (offer.kind == Kind::kNothing ? 0 : spec_.channels)) {
-    return fmt::format("sensor {} has {} channels, not {}", spec_.name, spec_.channels, sample.values.size());
-  }
-  if (!std::ranges::all_of(sample.values, [](float value) { return std::isfinite(value); })) {
-    return "a value is not finite";
+  if (offer.kind != Kind::kNothing) {
+    if (std::string fault = fault_in_sample(spec_, sample.values); !fault.empty()) return fault;
+  } else if (!sample.values.empty()) {
+    return "a tick without a sample has no channels";
   }
   if (sample.tick < context_.run->options.first_tick)
     return fmt::format("tick {} is before the run", sample.tick);

@@ -1,6 +1,5 @@
 #include "launch/gathered_run.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -10,7 +9,6 @@
 #include "client/connection.h"
 #include "client/stream_reader.h"
 #include "launch/interrupts.h"
-#include "platform/posix/descriptor.h"
 #include "platform/posix/posix_files.h"
 #include "store/chunks.h"
 #include "store/layout.h"
@@ -55,10 +53,9 @@ Outcome outcome_of(const RunFolder& run) {
 // Where the folder is built. Unless it was renamed, it goes with this.
 struct PartialFolder {
   explicit PartialFolder(const fs::path& out) : path(fmt::format("{}.partial-{}", out.string(), getpid())) {
-    std::error_code error;
-    if (fs::create_directories(path, error)) return;
-    throw InputError(
-        fmt::format("cannot create {}: {}", path.string(), error ? error.message() : "it exists"));
+    std::error_code unreadable;
+    if (fs::exists(path, unreadable)) throw InputError("cannot create " + path.string() + ": it exists");
+    make_output_folder(path);
   }
   PartialFolder(const PartialFolder&) = delete;
   ~PartialFolder() {
@@ -144,7 +141,11 @@ std::optional<Outcome> check_outcomes(const RunFolder& folder, std::vector<std::
 void check_new_folder(const fs::path& out) {
   if (out.empty()) throw InputError("--out needs a folder");
   std::error_code unreadable;
-  if (fs::exists(out, unreadable) && !(fs::is_directory(out) && fs::is_empty(out, unreadable))) {
+  // A command that was killed before it wrote anything has left its lock.
+  const auto is_lock = [](const fs::directory_entry& entry) { return entry.path().filename() == kLockFile; };
+  if (fs::exists(out, unreadable) &&
+      !(fs::is_directory(out) && std::ranges::all_of(fs::directory_iterator(out, unreadable), is_lock) &&
+        !unreadable)) {
     throw InputError(out.string() + " is in the way: a run needs a new or an empty folder");
   }
 }
@@ -156,7 +157,11 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   const Outcome outcome = outcome_of(run);
   const fs::path whole = (fs::weakly_canonical(fs::absolute(out)) / "").parent_path();
   const PartialFolder partial(whole);
-  const RunFolder copy = RunFolder::create(partial.path, setup, {.options = {{kGatheredOption, "yes"}}});
+  RunManifest manifest{.options = {{kGatheredOption, "yes"}}};
+  const auto& options = run.manifest().options;
+  if (const auto started = options.find(kStartedOption); started != options.end())
+    manifest.options.insert(*started);
+  const RunFolder copy = RunFolder::create(partial.path, setup, manifest);
   fs::remove(copy.key_file());  // no node will ever serve this folder
 
   Copier copier(run, copy);
@@ -168,7 +173,7 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   copy_descriptive_files(run.path(), partial.path);
 
   fs::rename(partial.path, whole);
-  posix::Descriptor(whole.parent_path(), O_RDONLY | O_DIRECTORY).sync_all();
+  sync_into_parent(whole);
   return {outcome.progress.saved - setup.options.first_tick, copier.bytes()};
 }
 

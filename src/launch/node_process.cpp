@@ -11,6 +11,7 @@
 #include "launch/this_machine.h"
 #include "model/wording.h"
 #include "node/node.h"
+#include "platform/posix/background_log.h"
 #include "platform/posix/posix_host.h"
 
 namespace myelin {
@@ -95,6 +96,7 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
   for (const NodeSpec& node : cluster.nodes) identity.names.push_back(node.name);
 
   catch_interrupts();
+  const posix::BackgroundLog log;
   const std::unique_ptr<PosixHost> host = PosixHost::open(host_options);
   on_listening();
   spdlog::info("node {} listens on {}:{} with {} compute threads and its data in {}", self->name, self->host,

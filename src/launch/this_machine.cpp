@@ -5,7 +5,8 @@
 
 #include <algorithm>
 #include <chrono>
-#include <fstream>
+
+#include "launch/cgroup_limits.h"
 
 namespace myelin {
 
@@ -16,13 +17,13 @@ Nanos monotonic_now() {
 unsigned default_threads(unsigned nodes) {
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
-  return std::max(2U, CPU_COUNT(&allowed) / nodes) - 1;
+  const auto cores = static_cast<unsigned>(std::min<double>(CPU_COUNT(&allowed), cgroup_limits().cores));
+  return std::max(2U, cores / nodes) - 1;
 }
 
 double memory_limit() {
   const double physical = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  double container = 0;
-  return std::ifstream("/sys/fs/cgroup/memory.max") >> container ? std::min(physical, container) : physical;
+  return std::min(physical, cgroup_limits().bytes);
 }
 
 }  // namespace myelin

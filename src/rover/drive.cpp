@@ -152,8 +152,8 @@ void drive_rover(const std::filesystem::path& run, const std::function<bool()>& 
   if (mode == SensorMode::kLive && !options.paced) {
     throw InputError("an unpaced run waits for the rover only if it was started with --rover");
   }
-  // Two would spoil each other's files. Those are replaced as it drives, so the lock is on one that stays.
-  const auto only_rover = lock_path(run / run_file::kSetup);
+  // Two would spoil each other's files.
+  const auto only_rover = lock_path(run, run_file::kRoverLock);
   if (!only_rover) throw InputError("the run has a rover already");
   // Samples that were offered under an old clock are dropped with their connection.
   while (Stint(folder, interrupted).drive()) {

@@ -217,3 +217,44 @@ def test_a_script_may_exit_while_daemon_threads_read(run):
     """
     result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=False)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_a_malformed_sample_raises_in_send(run):
+    for values in ([1], [1, 2, 3], [1, np.inf], [np.nan, 1], ["a", "b"], [[1], [1, 2]], None):
+        with pytest.raises(myelin.InputError):
+            run.send("light", run.tick(), values)
+
+
+def test_runs_that_take_no_samples_say_so():
+    with myelin.connect(myelin.run(loop_model(), "run", 10, pace=False)) as run:
+        with pytest.raises(myelin.InputError, match='pace="lockstep"'):
+            run.send("light", 5, [1, 1])
+        with pytest.warns(RuntimeWarning, match='pace="lockstep"'):
+            list(run.ticks())
+    with (
+        myelin.connect(myelin.replay("run", "again")) as run,
+        pytest.raises(myelin.InputError, match="replay"),
+    ):
+        run.send("light", 5, [1, 1])
+
+
+def test_refused_samples_warn_without_their_receipts(job, run):
+    wait_until(lambda: run.saved() > 200, "the first ticks are past")
+    assert {run.send("light", tick, [1, 1]).result(60) for tick in range(100)} == {"late"}
+    with pytest.warns(RuntimeWarning, match="light had 100 samples in a row refused.*late") as caught:
+        run.send("light", 100, [1, 1])
+    assert caught[0].filename == __file__
+    with (
+        pytest.warns(RuntimeWarning, match="light had 1 of 1 samples refused.*10 s ahead"),
+        job.connect() as other,
+    ):
+        other.send("light", other.tick() + 500_000, [1, 1])
+
+
+def test_a_slow_caller_gets_every_tick_though_the_run_has_ended(job, run):
+    ticks = run.ticks()
+    first = next(ticks)
+    wait_until(lambda: run.saved() > first + 100, "the caller is behind")
+    job.stop()
+    wait_until(run.ended, "the end is known")
+    assert list(ticks) == list(range(first + 1, run.saved()))

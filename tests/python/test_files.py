@@ -1,8 +1,10 @@
 """SONATA, Neo and NWB, each read back by its own library."""
 
 import collections
+import json
 import os
 import subprocess
+from datetime import UTC, datetime
 from pathlib import Path
 
 import h5py
@@ -10,6 +12,7 @@ import libsonata
 import myelin
 import myelin.neo
 import myelin.nwb
+import neo
 import numpy as np
 import pynwb
 import pytest
@@ -134,6 +137,46 @@ def test_nwb_of_a_live_closed_loop_is_valid_and_complete(cli, monkeypatch, in_me
         light = file.stimulus["sensor_light"]
         np.testing.assert_allclose(light.timestamps[:] * 1000, accepted)
         assert light.data[:].tolist() == [[1, 0]] * len(accepted)
+    (samples,) = segment_in_neo("run.nwb").irregularlysampledsignals
+    np.testing.assert_allclose(samples.times.rescale("ms").magnitude, accepted)
+
+
+def segment_in_neo(path):
+    reader = neo.io.NWBIO(path, "r")
+    (block,) = reader.read_all_blocks()
+    reader.close()
+    return block.segments[0]
+
+
+def test_neo_reads_nwb_also_without_samples_or_ticks(cli, run):
+    myelin.nwb.write(run, "run.nwb", start=100, stop=300)
+    expected = times_by_unit(cli, "--from", 100, "--to", 300)
+    for unit, train in zip(UNITS, segment_in_neo("run.nwb").spiketrains, strict=True):
+        assert (float(train.t_start), float(train.t_stop)) == (0.1, 0.3)
+        np.testing.assert_allclose(train.magnitude * 1000, expected[unit])
+    myelin.nwb.write(run, "empty.nwb", start=1000)
+    assert not any(len(train) for train in segment_in_neo("empty.nwb").spiketrains)
+
+
+def test_the_start_time_in_nwb_survives_copying(cli):
+    def start_time(folder):
+        os.utime(f"{folder}/setup", (0, 0))
+        with myelin.connect(folder) as run:
+            myelin.nwb.write(run, "run.nwb")
+        with pynwb.NWBHDF5IO("run.nwb") as io:
+            return io.read().session_start_time
+
+    before = datetime.now(UTC).replace(microsecond=0)
+    myelin.run(loop_model(), "run", 10, pace=False)
+    after = datetime.now(UTC)
+    cli("gather", "run", "--out", "copy")
+    assert before <= start_time("run") == start_time("copy") <= after
+
+    manifest = json.loads(Path("run/run.json").read_text())
+    del manifest["options"]["started"]
+    Path("run/run.json").write_text(json.dumps(manifest))
+    Path("run/run.log").write_text("2020-02-03T04:05:06Z saved 10 ticks\n")
+    assert start_time("run") == datetime(2020, 2, 3, 4, 5, 6, tzinfo=UTC)
 
 
 def test_nwb_of_a_part_or_of_nothing_is_valid_and_harms_no_run(cli, run):

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -54,20 +53,23 @@ void Descriptor::sync_all() {
   if (::fsync(number_) != 0) fail("sync");
 }
 
-// A folder can be locked exclusively only by flock(), and only a lock of fcntl() can be seen without taking
-// it.
+// Unlike one of flock(), this lock can be seen without taking it.
 bool Descriptor::try_lock() {
-  if (::flock(number_, LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) fail("lock");
-    return false;
-  }
-  struct flock marker = {.l_type = F_RDLCK};
-  if (::fcntl(number_, F_OFD_SETLK, &marker) != 0) fail("lock");
-  return true;
+  struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(number_, F_OFD_SETLK, &lock) == 0) return true;
+  if (errno != EAGAIN && errno != EACCES) fail("lock");
+  return false;
+}
+
+bool Descriptor::still_at_path() const {
+  struct stat open{};
+  struct stat named{};
+  return ::fstat(number_, &open) == 0 && ::stat(path_.c_str(), &named) == 0 && open.st_dev == named.st_dev &&
+         open.st_ino == named.st_ino;
 }
 
 bool Descriptor::locked_by_another() {
-  struct flock marker = {.l_type = F_WRLCK};
+  struct flock marker = {.l_type = F_RDLCK};
   if (::fcntl(number_, F_OFD_GETLK, &marker) != 0) fail("test the lock on");
   return marker.l_type != F_UNLCK;
 }

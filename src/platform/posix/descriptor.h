@@ -21,7 +21,10 @@ class Descriptor {
   void write(ByteView bytes);
   void sync_data();
   void sync_all();
-  // False if another descriptor holds the lock. It ends with this one, or with the process.
+  // Whether the file has been neither removed nor replaced.
+  bool still_at_path() const;
+  // Of a file that is open for writing. False if another descriptor holds the lock. It ends with this one, or
+  // with the process.
   bool try_lock();
   // Never gets in the way of another's try_lock().
   bool locked_by_another();

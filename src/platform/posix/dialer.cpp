@@ -22,11 +22,7 @@ void drop(std::shared_ptr<Socket>& attempt) {
 
 Dialer::Dialer(asio::io_context& io, Address address, std::function<void(Socket)> connected,
                std::function<void(const std::string&)> failed)
-    : address_(std::move(address)),
-      connected_(std::move(connected)),
-      failed_(std::move(failed)),
-      timer_(io),
-      resolver_(io) {
+    : address_(std::move(address)), connected_(std::move(connected)), failed_(std::move(failed)), timer_(io) {
   if (const auto literal = literal_address(address_.host)) {
     endpoints_.emplace_back(*literal, address_.port);
     next_look_up_ = Clock::time_point::max();
@@ -63,16 +59,15 @@ void Dialer::begin() {
 }
 
 void Dialer::look_up() {
-  if (std::exchange(looking_up_, true)) return;
-  const auto found = [this](std::error_code error, const asio::ip::tcp::resolver::results_type& results) {
-    looking_up_ = false;
+  if (look_up_) return;
+  const auto found = [this](std::error_code error, NameLookup::Endpoints results) {
+    look_up_.reset();
     next_look_up_ = Clock::now() + kLookUpGap;
     const bool awaited = busy_ && endpoints_.empty();
-    if (!error) endpoints_.assign(results.begin(), results.end());
+    if (!error) endpoints_ = std::move(results);
     if (awaited) error ? fail(fmt::format("cannot look up the name: {}", error.message())) : begin();
   };
-  resolver_.async_resolve(address_.host, std::to_string(address_.port),
-                          asio::ip::resolver_base::numeric_service, found);
+  look_up_.emplace(timer_.get_executor(), address_, found);
 }
 
 void Dialer::hurry() {

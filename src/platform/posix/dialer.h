@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "platform/posix/name_lookup.h"
 #include "platform/posix/posix_host.h"
 #include "platform/posix/socket.h"
 
@@ -36,11 +37,10 @@ class Dialer {
   std::function<void(Socket)> connected_;
   std::function<void(const std::string&)> failed_;
   Timer timer_;
-  asio::ip::tcp::resolver resolver_;
 
-  std::vector<asio::ip::tcp::endpoint> endpoints_;
+  NameLookup::Endpoints endpoints_;
   Clock::time_point next_look_up_;
-  bool looking_up_ = false;
+  std::optional<NameLookup> look_up_;
 
   bool busy_ = false;
   std::uint64_t round_ = 0;  // tells a timer that had already fired from the current one

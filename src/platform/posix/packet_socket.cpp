@@ -1,5 +1,7 @@
 #include "platform/posix/packet_socket.h"
 
+#include <spdlog/spdlog.h>
+
 #include <asio/ip/v6_only.hpp>
 
 #include "base/errors.h"
@@ -7,7 +9,20 @@
 namespace myelin::posix {
 namespace {
 
-constexpr int kBufferBytes = 4 << 20;  // the kernel grants no more than net.core.rmem_max and wmem_max
+constexpr int kBufferBytes = 4 << 20;
+
+// Linux cuts the size down to the `limit` without an error.
+template <class Option, class AnySocket>
+void size_buffer(AnySocket& socket, const char* limit) {
+  Option size(kBufferBytes);
+  socket.set_option(size);
+  socket.get_option(size);
+  if (size.value() >= kBufferBytes) return;
+  spdlog::warn(
+      "{0} holds a UDP buffer to {1} bytes, so bursts will lose packets and be late: "
+      "raise it with `sysctl -w {0}={2}`",
+      limit, size.value(), kBufferBytes);
+}
 
 }  // namespace
 
@@ -15,8 +30,8 @@ PacketSocket::PacketSocket(asio::io_context& io, const Endpoint& local, Handlers
     : socket_(io, local.protocol()), handlers_(std::move(handlers)) {
   const int descriptor = socket_.native_handle();
   close_on_exec(descriptor);
-  set_option(descriptor, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
-  set_option(descriptor, SOL_SOCKET, SO_SNDBUF, kBufferBytes);
+  size_buffer<Socket::receive_buffer_size>(socket_, "net.core.rmem_max");
+  size_buffer<Socket::send_buffer_size>(socket_, "net.core.wmem_max");
   set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (local.address().is_v6()) {
     set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -33,12 +34,25 @@ auto attempt(const char* action, const fs::path& path, const Calls& calls) {
 
 void sync_folder(const fs::path& folder) { Descriptor(folder, O_RDONLY | O_DIRECTORY).sync_all(); }
 
-void make_durable_folder(const fs::path& folder) {
-  if (attempt("find", folder, [&] { return fs::is_directory(folder); })) return;
-  make_durable_folder(folder.parent_path());
-  attempt("create", folder, [&] { fs::create_directory(folder); });
-  sync_folder(folder.parent_path());
-}
+// A file that is there only for its lock, and goes with it.
+class LockFile {
+ public:
+  explicit LockFile(const fs::path& path)
+      : path_(path), file_(path, O_RDWR | O_CREAT), held_(file_.try_lock()) {}
+  LockFile(const LockFile&) = delete;
+  ~LockFile() {
+    if (held_ && file_.still_at_path()) ::unlink(path_.c_str());
+  }
+
+  bool held() const { return held_; }
+  // Its last holder removed it after it was opened here.
+  bool stale() const { return !file_.still_at_path(); }
+
+ private:
+  fs::path path_;
+  Descriptor file_;
+  bool held_;
+};
 
 class PosixFiles final : public Files {
  public:
@@ -54,7 +68,8 @@ class PosixFiles final : public Files {
     if (!exists(folder)) return names;
     attempt("list", locate(folder), [&] {
       for (const auto& entry : fs::directory_iterator(locate(folder))) {
-        if (!is_temporary(entry.path())) names.push_back(entry.path().filename());
+        const fs::path name = entry.path().filename();
+        if (!is_temporary(name) && name != kLockFile) names.push_back(name);
       }
     });
     std::ranges::sort(names);
@@ -119,7 +134,7 @@ class PosixFiles final : public Files {
   }
 
   void make_folders_for(const fs::path& file) const {
-    make_durable_folder(root_);
+    if (!attempt("find", root_, [&] { return fs::is_directory(root_); })) make_durable_folder(root_);
     attempt("create", file.parent_path(), [&] { fs::create_directories(file.parent_path()); });
   }
 
@@ -172,7 +187,7 @@ class PosixFiles final : public Files {
 }  // namespace
 
 std::shared_ptr<void> claim_data_folder(const fs::path& root) {
-  make_durable_folder(fs::absolute(root));
+  make_durable_folder(root);
   auto lock = lock_path(root);
   if (!lock) throw RunError(fmt::format("another node is using {}", root.string()));
   attempt("clean", root, [&] {
@@ -192,13 +207,38 @@ std::unique_ptr<Files> open_files(const std::filesystem::path& root) {
   return std::make_unique<posix::PosixFiles>(root);
 }
 
-std::shared_ptr<void> lock_path(const std::filesystem::path& path) {
-  const auto descriptor = std::make_shared<posix::Descriptor>(path, O_RDONLY);
-  return descriptor->try_lock() ? descriptor : nullptr;
+void sync_into_parent(const std::filesystem::path& path) {
+  const auto parent = posix::attempt("find", path, [&] { return canonical(path).parent_path(); });
+  // Users may be let through a folder that they cannot read, and then cannot sync it either.
+  if (::access(parent.c_str(), R_OK) == 0) posix::sync_folder(parent);
+}
+
+// One that is there already may be new all the same.
+void make_durable_folder(const std::filesystem::path& folder) {
+  posix::attempt("create", folder, [&] {
+    const std::filesystem::path parent = absolute(folder).parent_path();
+    if (!exists(parent)) make_durable_folder(parent);
+    create_directory(folder);
+  });
+  sync_into_parent(folder);
+}
+
+std::shared_ptr<void> lock_path(const std::filesystem::path& folder, const char* name) {
+  for (;;) {
+    auto lock = std::make_shared<posix::LockFile>(absolute(folder / name));
+    if (!lock->held()) return nullptr;
+    if (!lock->stale()) return lock;
+  }
 }
 
 bool data_in_use(const std::filesystem::path& data) {
-  return open_files(data)->exists("") && posix::Descriptor(data, O_RDONLY | O_DIRECTORY).locked_by_another();
+  const auto files = open_files(data);
+  try {
+    return files->exists(kLockFile) && posix::Descriptor(data / kLockFile, O_RDONLY).locked_by_another();
+  } catch (const DiskError&) {
+    if (files->exists(kLockFile)) throw;
+    return false;  // its holder has just removed it
+  }
 }
 
 }  // namespace myelin

@@ -9,8 +9,17 @@ namespace myelin {
 
 std::unique_ptr<Files> open_files(const std::filesystem::path& root);
 
-// Locks an existing folder or file until the result or the process ends. Null if it is locked already.
-std::shared_ptr<void> lock_path(const std::filesystem::path& path);
+// Makes a folder and those above it, such that their names outlast a power cut. Throws DiskError.
+void make_durable_folder(const std::filesystem::path& folder);
+// The same for the name of a file or folder that has just been made or renamed.
+void sync_into_parent(const std::filesystem::path& path);
+
+// NFS shows other machines only the locks on files that are open for writing, so a folder is locked by one.
+inline constexpr const char* kLockFile = ".lock";
+
+// Locks an existing folder until the result or the process ends. Null if it is locked already. Locks with
+// different names do not exclude each other.
+std::shared_ptr<void> lock_path(const std::filesystem::path& folder, const char* name = kLockFile);
 // Whether a running node, or lock_path(), has the folder. Needs no write access and disturbs nobody.
 bool data_in_use(const std::filesystem::path& data);
 

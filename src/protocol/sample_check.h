@@ -1,0 +1,13 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "model/model.h"
+
+namespace myelin {
+
+// What is wrong with these values as a sample of that sensor. Empty if nothing is.
+std::string fault_in_sample(const Sensor& sensor, std::span<const float> values);
+
+}  // namespace myelin

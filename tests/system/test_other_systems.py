@@ -1,0 +1,43 @@
+"""On machines that differ from this one, as other_systems.cpp has them."""
+
+import contextlib
+import socket
+
+import pytest
+from models import noisy_ring
+from test_launch import write_cluster
+
+
+@pytest.fixture(autouse=True)
+def elsewhere(myelin):
+    myelin.environment["LD_PRELOAD"] = str(myelin.program.parent / "tests" / "libother_systems.so")
+
+
+def test_a_name_without_an_answer_holds_up_no_other(myelin):
+    with contextlib.ExitStack() as held:
+        ports = [
+            held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(3)
+        ]
+    addresses = zip(["silent.test", "one.test", "two.test"], ports)
+    file = write_cluster(myelin, addresses, [str(myelin.program)], n0={"launch": []})
+    myelin.run(myelin.write(noisy_ring()), "run", 200, "--cluster", file)
+    assert myelin.status("run")["saved_ticks"] == 200
+
+
+def test_the_demo_runs_on_nfs_and_names_a_capped_buffer(myelin):
+    myelin("demo", "--out", "run", "--ticks", 300, "--neurons", 500)
+    assert (myelin.folder / "run" / "rover.json").exists()
+    logs = "".join(log.read_text() for log in (myelin.folder / "run" / "logs").iterdir())
+    assert "net.core.rmem_max holds a UDP buffer to " in logs
+
+
+def test_new_names_are_synced_into_their_folders(myelin):
+    for name in ("keys", "tables"):
+        (myelin.folder / name).mkdir()
+    myelin.run(myelin.write(noisy_ring()), "runs/today/first/", 50)
+    myelin("gather", "runs/today/first", "--out", "results/today/first")
+    myelin("keygen", "keys/new")
+    myelin("export", "runs/today/first", "spikes", "--output", "tables/spikes.csv")
+    synced = (myelin.folder / "synced.txt").read_text().splitlines()
+    for folder in ("", "runs", "runs/today", "results", "results/today", "keys", "tables"):
+        assert str(myelin.folder / folder) in synced
