@@ -64,7 +64,9 @@ Dialect normalize_header(std::string& text) {
   std::string_view last_comment;
   std::string_view header;
   std::string_view row = next_line(text, 0);
-  for (; row.starts_with('#'); row = next_line(text, offset_of(row) + row.size())) {
+  // Excel may begin with the line sep=;
+  for (; row.starts_with('#') || (row.starts_with("sep=") && row.size() <= 5);
+       row = next_line(text, offset_of(row) + row.size())) {
     last_comment = row;
     if (is_pynn_header(row) || names_all_columns(row)) header = row;
   }
@@ -83,7 +85,8 @@ Dialect normalize_header(std::string& text) {
     // NumPy writes the header as it was given, whatever separates the numbers.
     const std::array separators{'#', delimiter, delimiter == ' ' ? '\t' : delimiter};
     const auto names = pynn ? pynn_columns(header) : words_in(header, {separators.data(), separators.size()});
-    delimiter = first_delimiter(row, ",;");
+    delimiter = first_delimiter(row, ",;\t");
+    if (delimiter == '\t') delimiter = ' ';
     text.replace(start, header.size(), fmt::to_string(fmt::join(names, std::string_view(&delimiter, 1))));
   }
   const std::size_t comments = text.find_last_of(kLineEnds, start) + 1;

@@ -1,6 +1,7 @@
 """Runs that earlier releases stored are read as they were then. tests/fixtures/ has one of each format."""
 
 import json
+import shutil
 import tarfile
 
 import pytest
@@ -43,3 +44,16 @@ def test_a_stored_run_is_computed_the_same_and_goes_on(myelin, tmp_path, name):
     myelin("replay", "run", "--out", "again")
     assert myelin.digest("again") == myelin.digest("run")
     assert myelin.export("again", "probes") == myelin.export("run", "probes")
+
+
+@pytest.mark.parametrize("node", range(3))
+def test_a_run_whose_setup_holds_its_synapse_lists_survives_a_lost_disk(myelin, tmp_path, node):
+    unpack("format-1", tmp_path)
+    synapses = myelin.export("run", "synapses")
+    shutil.rmtree(tmp_path / f"run/nodes/node{node}")
+    myelin("keygen", "run/key")
+    myelin("resume", "run", "--ticks", TICKS + 100)
+    myelin("verify", "run", "--rebuild")
+    myelin("replay", "run", "--out", "again")
+    assert myelin.digest("again") == myelin.digest("run")
+    assert myelin.export("again", "synapses") == synapses

@@ -53,6 +53,7 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            "delay\ntarget;source;weight;delay\n19;0;0.5;2\n0;9;-1.25;255",
            "  source  target  weight  delay \n       0      19    0.50      2\n       9       0   -1.25    "
            "255 \n",
+           "sep=;\r\nsource;target;weight;delay\r\n0;19;0.5;2\r\n9;0;-1.25;255\r\n",
            "# id,source,target,weight,delay\n# 1,0,19,0.5,2\n#2,9,0,-1.25,255\n",
        }) {
     EXPECT_THAT(rows_of(read(text)), ElementsAre(Row(0, 19, 0.5, 2), Row(9, 0, -1.25, 255))) << text;
@@ -124,6 +125,7 @@ TEST(SynapseFile, GuessesNoColumnAndSkipsNoRow) {
               StartsWith(R"(s.csv:1: the header has no "source")"));
   EXPECT_THAT(refusal("# note\n# columns = ['i', 'j', 'weight']\n0 1 2\n"),
               StartsWith(R"(s.csv:2: the header has no "delay")"));
+  EXPECT_THAT(refusal("# source target weight delay\n0\t1\t0,5\t2\n"), HasSubstr("decimal point"));
   EXPECT_THAT(refusal("0 1 2 3 4\n"), HasSubstr("without a header they are source, target"));
   EXPECT_THAT(refusal("source target weight delay U\n0 1  2 3\n"),
               StartsWith("s.csv:2: the row has 4 fields"));
