@@ -45,6 +45,9 @@ Several pieces in flight would shorten it, and were not tried.
 A node can be brought into a run by another node, which has no lists to give, before the command's larger message arrives. The command's
 `Open` was then acknowledged unread, so both homes could have been left without. It is now stored either way.
 
+The first version waited 500 ms for an answer, as a chunk does. In the simulation a node that was back with an empty disk
+then still lacked its lists long after it had its blocks, so it now asks again after 100 ms.
+
 ## Files without a header
 
 `numpy.savetxt` writes no names by default. PyNN gives such a file a meaning: source, target, weight, delay, between blanks. That one form is

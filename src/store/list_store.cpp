@@ -10,6 +10,12 @@
 #include "store/patience.h"
 
 namespace myelin {
+namespace {
+
+// Shorter than for a chunk, since saving may be waiting.
+constexpr Nanos kAskAgain = 100 * kMillisecond;
+
+}  // namespace
 
 ListStore::ListStore(RunContext& context, ModuleId module)
     : context_(context), module_(module), pieces_(list_pieces(*context.run, module)) {}
@@ -88,7 +94,7 @@ void ListStore::visited(bool good, const std::string& error) {
   const bool asked_all = missing_;
   go_to(next_);
   missing_ = true;
-  if (asked_all) due_ = context_.host.now() + kAnswerTime;
+  if (asked_all) due_ = context_.host.now() + kAskAgain;
   if (error.empty()) return;
   if (error_.empty()) spdlog::error("the synapse lists of module {} could not be stored: {}", name, error);
   error_ = error;
@@ -111,7 +117,7 @@ std::vector<NodeId> ListStore::sources() const {
 
 void ListStore::ask() {
   context_.send(sources()[asks_++], msg::ListRequest{module_, next_}, Channel::kBulk);
-  context_.wake_at(due_ = context_.now + kAnswerTime);
+  context_.wake_at(due_ = context_.now + kAskAgain);
 }
 
 void ListStore::receive(NodeId from, msg::ListPiece& answer) {

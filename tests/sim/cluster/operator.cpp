@@ -49,6 +49,7 @@ bool Operator::has_two_copies(const ClusterView& view, ModuleId module) const {
     const auto copy = std::ranges::find(node.copies, module, &CopyStatus::module);
     if (!node.up || copy == node.copies.end()) continue;
     const Tick needed = progress.over() ? progress.saved : doubted_;
+    if (copy->lists_lacking > 0) continue;
     whole +=
         copy->gap_from >= copy->gap_to && copy->base <= progress.saved && copy->durable >= needed ? 1 : 0;
     computing += copy->live ? 1 : 0;
