@@ -164,3 +164,18 @@ def test_an_assembly_takes_back_what_it_gives():
     sim.run(1)
     both.set(cm=both.get("cm"))
     assert left.get("cm").tolist() == [2, 4]
+
+
+def test_a_view_says_when_it_reorders_and_leaves_its_selector_alone():
+    cells, selector = cells_of(4), np.array([3, 1])
+    with pytest.warns(UserWarning, match="ascending order"):
+        assert cells[selector].indices.tolist() == [1, 3]
+    assert selector.tolist() == [3, 1]
+
+
+def test_spike_times_may_be_a_matrix():
+    sources = sim.Population(2, sim.SpikeSourceArray(spike_times=np.array([[1, 2], [3, 4]])))
+    sources[1:].set(spike_times=np.array([[4, 5]]))
+    sources.record("spikes")
+    sim.run(5)
+    assert trains(sources) == [[1, 2], [4, 5]]

@@ -73,7 +73,7 @@ def test_assemblies_span_modules_and_synapses_can_be_set():
     ("kind", "n", "count"),
     [
         (sim.FixedNumberPreConnector, 4, 24),
-        (sim.FixedNumberPostConnector, 4, 20),
+        (sim.FixedNumberPostConnector, np.int64(4), 20),
         (sim.FixedTotalNumberConnector, 27, 27),
         (sim.FixedNumberPreConnector, 0, 0),
         (sim.FixedTotalNumberConnector, sim.RandomDistribution("uniform_int", (7, 8)), 7),
@@ -90,7 +90,7 @@ def test_fixed_numbers_keep_to_their_flags_between_overlapping_views(kind, n, co
 
 def test_no_mutual_leaves_one_direction_of_each_pair():
     cells = cells_of(4)
-    connector = sim.FixedProbabilityConnector(1, allow_self_connections="NoMutual")
+    connector = sim.AllToAllConnector(allow_self_connections="NoMutual")
     assert pairs(sim.Projection(cells[:3], cells[:3], connector)) == [(1, 0), (2, 0), (2, 1)]
     joined = {
         (source, target + 1) for source, target in pairs(sim.Projection(cells[:3], cells[1:], connector))

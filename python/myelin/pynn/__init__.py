@@ -2,13 +2,9 @@
 
 from pyNN import errors, random, space
 from pyNN.connectors import (
-    AllToAllConnector,
     ArrayConnector,
     CloneConnector,
-    FixedNumberPostConnector,
-    FixedNumberPreConnector,
     FixedProbabilityConnector,
-    FixedTotalNumberConnector,
     FromListConnector,
     IndexBasedProbabilityConnector,
     OneToOneConnector,
@@ -18,8 +14,12 @@ from pyNN.random import NativeRNG, NumpyRNG, RandomDistribution
 from pyNN.space import Space
 
 from .connectors import (
+    AllToAllConnector,
     DisplacementDependentProbabilityConnector,
     DistanceDependentProbabilityConnector,
+    FixedNumberPostConnector,
+    FixedNumberPreConnector,
+    FixedTotalNumberConnector,
     FromFileConnector,
 )
 from .control import (

@@ -66,6 +66,10 @@ class Attributes(common.Projection):
         for name, values in changes.items():
             self.change(name, slice(None), values)
 
+    def initialize(self, **initial_values: Any) -> None:
+        for name in initial_values:
+            raise errors.NonExistentParameterError(name, "StaticSynapse", [])
+
     def save(
         self, attribute_names: Any, file: Any, format: str = "list", *arguments: Any, **keywords: Any
     ) -> None:

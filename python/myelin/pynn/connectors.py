@@ -3,7 +3,33 @@
 import os
 from typing import Any
 
+import numpy as np
 from pyNN import connectors
+
+
+class AllToAllConnector(connectors.AllToAllConnector):
+    def __init__(self, allow_self_connections: Any = True, *arguments: Any, **keywords: Any) -> None:
+        is_one_way = allow_self_connections == "NoMutual"
+        super().__init__(is_one_way or allow_self_connections, *arguments, **keywords)
+        self.allow_self_connections = allow_self_connections
+
+
+class _AnyInteger:
+    def __init__(self, n: Any, *arguments: Any, **keywords: Any) -> None:
+        count = int(n) if isinstance(n, np.integer) else n
+        super().__init__(count, *arguments, **keywords)  # type: ignore[call-arg]
+
+
+class FixedNumberPreConnector(_AnyInteger, connectors.FixedNumberPreConnector):
+    pass
+
+
+class FixedNumberPostConnector(_AnyInteger, connectors.FixedNumberPostConnector):
+    pass
+
+
+class FixedTotalNumberConnector(_AnyInteger, connectors.FixedTotalNumberConnector):
+    pass
 
 
 class DistanceDependentProbabilityConnector(connectors.DistanceDependentProbabilityConnector):

@@ -50,7 +50,15 @@ class SpikeSourcePoisson(SameNames, cells.SpikeSourcePoisson):
 
 
 class SpikeSourceArray(SameNames, cells.SpikeSourceArray):
-    pass
+    def __init__(self, **parameters: Any) -> None:
+        super().__init__(**with_rows_listed(parameters))
+
+
+def with_rows_listed(parameters: dict[str, Any]) -> dict[str, Any]:
+    """PyNN takes a list of spike times for each cell, but not a matrix."""
+    return {
+        name: list(value) if getattr(value, "ndim", 0) == 2 else value for name, value in parameters.items()
+    }
 
 
 class StaticSynapse(SameNames, synapses.StaticSynapse):

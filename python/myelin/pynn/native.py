@@ -69,12 +69,12 @@ def _rule(connector: Any, sources: list[Cells], targets: list[Cells]) -> Any:
     if allowed is not True and _overlap(sources, targets):
         return None
     one_source, one_target = len(sources) == 1, len(targets) == 1
-    kind = type(connector)  # a subclass may mean something else
-    if kind is connectors.AllToAllConnector:
+    kind = type(connector).connect  # a subclass with its own may mean something else
+    if kind is connectors.AllToAllConnector.connect:
         return rules.all_to_all()
-    if kind is connectors.FixedProbabilityConnector:
+    if kind is connectors.FixedProbabilityConnector.connect:
         return rules.probability(min(connector.p_connect, 1.0))
-    if kind is connectors.OneToOneConnector:
+    if kind is connectors.OneToOneConnector.connect:
         return (
             rules.one_to_one() if one_source and one_target and len(sources[0]) == len(targets[0]) else None
         )
@@ -82,11 +82,11 @@ def _rule(connector: Any, sources: list[Cells], targets: list[Cells]) -> Any:
         return None
     if not connector.with_replacement:
         return None
-    if kind is connectors.FixedNumberPreConnector and one_source:
+    if kind is connectors.FixedNumberPreConnector.connect and one_source:
         return rules.fixed_indegree(connector.n)
-    if kind is connectors.FixedNumberPostConnector and one_target:
+    if kind is connectors.FixedNumberPostConnector.connect and one_target:
         return rules.fixed_outdegree(connector.n)
-    if kind is connectors.FixedTotalNumberConnector and one_source and one_target:
+    if kind is connectors.FixedTotalNumberConnector.connect and one_source and one_target:
         return rules.fixed_total(connector.n)
     return None
 

@@ -29,11 +29,9 @@ def expected_count(connector: Any, projection: Any) -> float:
     """Of synapses, or 0 where only the listing can tell."""
     sources, targets = projection.shape
     rule, n = _RULES.get(type(connector).connect), getattr(connector, "n", None)
-    if rule is _all_to_all:
-        return float(sources * targets - min(sources, targets))
-    if rule is _fixed_probability:
+    if rule in (_all_to_all, _fixed_probability):
         share = 0.5 if connector.allow_self_connections == "NoMutual" else 1
-        return float(share * sources * targets * min(connector.p_connect, 1))
+        return float(share * sources * targets * min(getattr(connector, "p_connect", 1), 1))
     times = {_fixed_number_pre: targets, _fixed_number_post: sources, _fixed_total: 1}
     return float(n * times[rule]) if rule in times and isinstance(n, int) else 0
 

@@ -2,18 +2,19 @@
 
 import os
 import re
-from copy import copy
+import warnings
 from typing import Any
 
 import numpy as np
 from pyNN import common, errors
 from pyNN.parameters import LazyArray, ParameterSpace, simplify
+from pyNN.random import NumpyRNG
 
 from .. import model
 from . import simulator
 from .blocks import Recorded, Selection
-from .generators import live
-from .models import cell_name
+from .generators import live, usable
+from .models import cell_name, with_rows_listed
 from .recording import Recorder
 from .simulator import Floats, Indices, state
 
@@ -22,7 +23,14 @@ VARIABLES = ("v", "u", "w")
 _CHANGEABLE = ("i_offset", "spike_times")  # a change of these can be written into a model, with its time
 
 
-class Assembly(Recorded, common.Assembly):
+class Sampled:
+    size: int
+
+    def sample(self, n: int, rng: Any = None) -> Any:
+        return self[np.sort(usable(rng or NumpyRNG()).permutation(self.size)[:n])]  # type: ignore[index]
+
+
+class Assembly(Recorded, Sampled, common.Assembly):
     _simulator = simulator
 
     @property
@@ -38,7 +46,8 @@ class Assembly(Recorded, common.Assembly):
 
     def __getitem__(self, index: Any) -> Any:
         """PyNN would count a negative index from the end of the first population."""
-        return super().__getitem__(np.arange(self.size)[list(index) if isinstance(index, tuple) else index])
+        chosen = np.arange(self.size)[list(index) if isinstance(index, tuple) else index]
+        return super().__getitem__(_ascending(chosen) if np.ndim(chosen) else chosen)
 
     def set(self, **parameters: Any) -> None:
         for part, values in self._shares(parameters):
@@ -69,7 +78,7 @@ class Assembly(Recorded, common.Assembly):
         ]
 
 
-class Cells(Recorded, common.BasePopulation):
+class Cells(Recorded, Sampled, common.BasePopulation):
     """What a population and a view have in common: some `indices` of a `whole` population."""
 
     _simulator = simulator
@@ -106,6 +115,9 @@ class Cells(Recorded, common.BasePopulation):
             raise NotImplementedError(f"{self.label} is not a contiguous slice, so it is not a group")
         whole = model.Population(f"{self.whole.module}.{self.whole.name}", range(self.whole.size))
         return whole[int(self.indices[0]) : int(self.indices[-1]) + 1]
+
+    def set(self, **parameters: Any) -> None:
+        super().set(**with_rows_listed(parameters))
 
     def initialize(self, **initial_values: Any) -> None:
         state.refuse_once_running("initialize()")
@@ -144,7 +156,11 @@ class Cells(Recorded, common.BasePopulation):
 
 class PopulationView(Cells, common.PopulationView):
     def __init__(self, parent: Cells, selector: Any, label: str | None = None) -> None:
-        super().__init__(parent, copy(selector), label)  # PyNN sorts it in place
+        if not isinstance(selector, slice):
+            selector = _ascending(
+                np.arange(parent.size)[list(selector) if isinstance(selector, tuple) else selector]
+            )
+        super().__init__(parent, selector, label)
         self.whole = parent.whole
         self.indices = parent.indices[self.mask]
 
@@ -205,6 +221,14 @@ def with_offsets(cells: Any) -> list[tuple[int, Cells]]:
     """Each part, with the index of its first cell."""
     parts = parts_of(cells)
     return list(zip(np.cumsum([0, *(part.size for part in parts)]).tolist(), parts))
+
+
+def _ascending(indices: Indices) -> Indices:
+    if np.any(np.diff(indices) <= 0):
+        warnings.warn(
+            "as on PyNN's other backends, a view has its cells once each and in ascending order", stacklevel=5
+        )
+    return np.unique(indices)
 
 
 def _is_for_each_of(size: int, name: str, value: Any) -> bool:

@@ -20,7 +20,10 @@ _Member = TypeVar("_Member")
 
 
 class ID(int, common.IDMixin):
-    pass
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name != "parent" and name in self.celltype.default_initial_values:
+            raise AttributeError(f"{name} is not a parameter: use set_initial_value() or initialize()")
+        super().__setattr__(name, value)
 
 
 class State(common.control.BaseState):
