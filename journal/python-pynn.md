@@ -17,8 +17,9 @@ scenarios check that, so it stays a list.
 The listed case first hung for ever. The command queued a second copy of the 203 MB setup when half of the first had left, the
 connection took that for a peer that does not keep up, and both copies were lost. A setup is now repeated only on an idle connection.
 
-Native draws come from the model's seed, not from the script's generator. A script that loops over `NumpyRNG(seed)` would have got
-one network many times, so the first seeded generator is mixed into the model's seed, and a projection with another is listed.
+Native draws come from a seed, not from the script's generator. At first the `seed` attribute of the first seeded generator was mixed into the
+model's seed. That gave unseeded and reused generators one network for all trials, and leaving a projection out rewired the later ones.
+`pynn-shared-code.md` has what replaced it.
 
 ## Values for each neuron
 

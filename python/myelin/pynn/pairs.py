@@ -169,7 +169,9 @@ def _fixed_number(connector: Any, cells: Any, others: Any) -> Pairs:
     for cell, count in enumerate(_counts(connector, cells.size)):
         own = excluded[cell : cell + 1]
         yield (
-            _choose(connector, count, others.size, own[own >= 0], lambda n, k: rng.permutation(n)[:k]),
+            _choose(
+                connector, count, others.size, own[own >= 0], lambda n, k: rng.permutation(np.arange(n))[:k]
+            ),
             np.full(count, cell),
         )
 

@@ -27,7 +27,7 @@ class Sampled:
     size: int
 
     def sample(self, n: int, rng: Any = None) -> Any:
-        return self[np.sort(usable(rng or NumpyRNG()).permutation(self.size)[:n])]  # type: ignore[index]
+        return self[np.sort(usable(rng or NumpyRNG()).permutation(np.arange(self.size))[:n])]  # type: ignore[index]
 
 
 class Assembly(Recorded, Sampled, common.Assembly):
