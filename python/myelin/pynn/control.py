@@ -115,16 +115,12 @@ def to_model() -> Model:
     return translate(History().until_now(), poisson_drives(), 0, recorded)[0]
 
 
-def get_min_delay() -> float:
-    """Unless setup() gave it, the least in the network."""
-    delays = [delay for projection in state.all(Projection) if (delay := projection.least_delay())]
-    return state.given_min_delay or float(min(delays, default=state.dt))
-
-
 run, run_until = common.build_run(SimpleNamespace(state=_clock))
 run_for = run
 initialize = common.initialize
-get_current_time, get_time_step, _, get_max_delay, num_processes, rank = common.build_state_queries(simulator)
+get_current_time, get_time_step, get_min_delay, get_max_delay, num_processes, rank = (
+    common.build_state_queries(simulator)
+)
 create = common.build_create(Population)
 connect = common.build_connect(Projection, FixedProbabilityConnector, StaticSynapse)
 record = common.build_record(simulator)

@@ -71,6 +71,7 @@ class Projection(Attributes):
         if connector.callback:
             connector.callback(1.0)
         state.all(Projection).append(self)
+        state.least_delays.append(self._least_delay)
         state.before_module_changes.append(self._hold_synapses)
 
     def __len__(self) -> int:
@@ -85,7 +86,7 @@ class Projection(Attributes):
             self.settled = True
         return self._columns
 
-    def least_delay(self) -> float | None:
+    def _least_delay(self) -> float | None:
         if self.native is None:
             return float(self.columns()["delay"].min()) if len(self) else None
         delay = self.native.delay

@@ -43,6 +43,7 @@ class State(common.control.BaseState):
         self.rng_seed = 0
         self.stand_ins: dict[Any, Any] = {}  # for each NativeRNG
         self.before_module_changes: list[Callable[[str], None]] = []
+        self.least_delays: list[Callable[[], float | None]] = []  # one for each projection
         self.next_id = 0
         self.t = 0.0
         self.segment_counter = 0
@@ -51,6 +52,12 @@ class State(common.control.BaseState):
     def all(self, kind: type[_Member]) -> list[_Member]:
         """The network's populations, projections or current sources, in the order of creation."""
         return self._members.setdefault(kind, [])
+
+    @property
+    def min_delay(self) -> float:
+        """Unless setup() gave it, the least in the network."""
+        delays = [delay for least in self.least_delays if (delay := least())]
+        return self.given_min_delay or float(min(delays, default=self.dt))
 
     def seed(self) -> int:
         """The model's. Changing this formula would change the noise of every script."""
