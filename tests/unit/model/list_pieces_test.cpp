@@ -11,6 +11,7 @@ constexpr NeuronId kNeurons = 1000;
 
 void add_list(Model& model, ModuleId target, std::size_t size, NeuronId sources) {
   std::vector<ListedRow> rows;
+  rows.reserve(size);
   for (std::uint32_t row = 0; row < size; ++row)
     rows.push_back({row % sources * 3, {row % kNeurons, 1, static_cast<float>(row)}});
   model.projections.push_back({.from = {0, {{0, kNeurons}}},
