@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: build-wheel.sh PYTHON BUILD OUT
-# Makes a wheel of a finished build, with a copy of each library that a bare Linux system lacks.
+# Makes a wheel of a finished build, tagged with the oldest Linux that it runs on.
 set -eu
 
 python=$1

@@ -4,10 +4,7 @@
 #include <future>
 
 #include "client/run_folder.h"
-
-namespace httplib {
-class Server;
-}
+#include "view/http_server.h"
 
 namespace myelin {
 
@@ -23,7 +20,7 @@ class ViewServer {
 
  private:
   Address address_;
-  std::unique_ptr<httplib::Server> server_;
+  std::optional<HttpServer> server_;
   std::future<void> serving_;
 };
 

@@ -38,7 +38,7 @@ def install_and_use(requirement, monkeypatch):
 
 def test_a_wheel_is_self_contained_and_typed(cli, monkeypatch):
     output(REPOSITORY / "python" / "build-wheel.sh", sys.executable, cli.program.parent, "dist")
-    install_and_use(next(Path("dist").glob("myelin_sim-*manylinux*.whl")), monkeypatch)
+    install_and_use(next(Path("dist").glob("myelin_sim-*manylinux_2_34*.whl")), monkeypatch)
 
     (package,) = Path("env").glob("lib/*/site-packages/myelin")
     for binary in (package / "bin" / "myelin", *package.glob("*.so")):
