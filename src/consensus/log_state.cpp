@@ -7,7 +7,7 @@
 namespace myelin::consensus {
 namespace {
 
-constexpr std::size_t kBulkyBytes = std::size_t{64} * 1024;
+constexpr std::size_t kBulkyBytes = std::size_t{256} * 1024;
 // Entries kept behind a snapshot, so that a member that is only just behind does not need it.
 constexpr LogIndex kOverlap = 64;
 

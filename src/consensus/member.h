@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "consensus/catch_up.h"
 #include "consensus/log_writer.h"
 
 namespace myelin::consensus {
@@ -58,7 +59,8 @@ class Member final : public ReplicatedLog {
     Nanos heartbeat_at = 0;
     Nanos rewound_at = INT64_MIN;
     Nanos supported_at = 0;
-    std::optional<Nanos> catching_up_until;
+    std::optional<CatchUpSender> catch_up;   // while its pieces are being sent
+    std::optional<Nanos> catching_up_until;  // and afterwards
   };
 
   struct Reign {
@@ -113,6 +115,7 @@ class Member final : public ReplicatedLog {
   bool should_hand_over();
   Nanos poll_leader();
   Nanos feed(Follower& follower);
+  Nanos send_piece(Follower& follower);
   Nanos poll_follower();
 
   Host& host_;
@@ -141,6 +144,7 @@ class Member final : public ReplicatedLog {
   std::optional<Reign> reign_;
   Nanos may_hand_over_at_ = INT64_MIN;
 
+  CatchUpReceiver catch_up_;
   Position reported_vote_;
   Nanos reported_at_ = 0;
   Nanos greet_at_ = 0;

@@ -24,6 +24,10 @@ Message decode_message(ByteView bytes, NodeId nodes) {
         if constexpr (requires { body.suffix; }) {
           if (body.suffix) check_suffix(*body.suffix, nodes);
         }
+        if constexpr (requires { body.piece; }) {
+          if (body.piece)
+            check_suffix({.from = body.piece->from, .successors = body.piece->successors}, nodes);
+        }
       },
       message.body);
   return message;

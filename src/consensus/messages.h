@@ -82,12 +82,25 @@ struct Promise {
   MYELIN_FIELDS(ballot, log, suffix)
 };
 
+// Part of a suffix that is too large for one message: some of its snapshot, some of its entries, or both.
+struct Piece {
+  std::uint64_t serial = 0;  // from 0 in each catch-up
+  LogIndex from = 0;         // of the whole suffix
+  std::optional<Bytes> snapshot;
+  std::vector<Bytes> entries;
+  bool last = false;
+  std::vector<NodeId> successors;  // if last
+  Nanos began_at = 0;              // tells one catch-up from another
+  MYELIN_FIELDS(serial, from, snapshot, entries, last, successors, began_at)
+};
+
 struct Append {
   Ballot ballot;
   std::optional<Suffix> suffix;  // none while a catch-up is on its way
   Incarnation admitted = 0;      // this incarnation of the receiver may vote in the ballot
   Nanos patience = 0;
-  MYELIN_FIELDS(ballot, suffix, admitted, patience)
+  std::optional<Piece> piece;
+  MYELIN_FIELDS(ballot, suffix, admitted, patience, piece)
 };
 
 // Answers an Append, an outdated Prepare, or anything from an earlier epoch.

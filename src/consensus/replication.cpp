@@ -10,6 +10,7 @@ namespace {
 // A little over a tick, so that in a live run new marks ride on the next entry.
 constexpr Nanos kMarkWait = kTickLength * 6 / 5;
 constexpr Nanos kCatchUpWait = 250 * kMillisecond;
+constexpr Nanos kBacklogWait = kMillisecond;
 // If every member is slow, handing over does not help.
 constexpr Nanos kHandOverGap = 5 * kSecond;
 constexpr std::size_t kMostBacklog = std::size_t{256} * 1024;
@@ -37,6 +38,7 @@ void Member::handle(NodeId from, Append& append) {
   report_owed_ = true;
 
   const Sender& sender = contacts_[from].last;
+  if (append.piece) append.suffix = catch_up_.add(append.ballot, std::move(*append.piece));
   if (append.suffix && !log_.adopt(append.ballot, std::move(*append.suffix))) gap_ = sender.sent_at;
   if (log_.accepted != append.ballot) return;
   log_.commit = std::max(log_.commit, std::min(sender.commit, log_.end()));
@@ -88,6 +90,7 @@ void Member::handle(NodeId from, Status& status) {
   if (may_vote && !sender.disk_failed && sender.promised.node == options_.self) {
     follower.supported_at = std::max(follower.supported_at, now_);
   }
+  if (follower.catch_up) return;
   const LogIndex held = status.log.ballot == log_.accepted ? status.log.end : sender.commit;
   const bool restart = follower.catching_up_until
                            ? held >= follower.next || now_ >= *follower.catching_up_until
@@ -118,7 +121,9 @@ Nanos Member::poll_leader() {
   }
   Nanos next = supported_until;
   for (Follower& follower : reign_->followers) next = std::min(next, feed(follower));
-  return reign_->poll_at = next;
+  reign_->poll_at = next;
+  for (Follower& follower : reign_->followers) next = std::min(next, send_piece(follower));
+  return next;
 }
 
 // Every suffix runs to the end of the log, so a follower switches to a new leader's log in one step.
@@ -137,23 +142,39 @@ Nanos Member::feed(Follower& follower) {
   if (host_.backlog(follower.node, Channel::kUrgent) > kMostBacklog) return follower.heartbeat_at;
 
   Append append{.ballot = log_.accepted, .admitted = follower.admitted, .patience = patience_};
-  Channel channel = Channel::kUrgent;
   if (!follower.catching_up_until) {
-    const bool bulky = log_.is_bulky(follower.next);
-    // A catch-up waits for the one before it to leave, and for a ballot that is about to replace this one.
-    if (bulky && (campaign_ || host_.backlog(follower.node, Channel::kBulk) > kMostBacklog)) {
-      follower.catching_up_until = follower.heartbeat_at;
-    } else {
+    if (!log_.is_bulky(follower.next)) {
       append.suffix = log_.suffix(follower.next);
       follower.next = log_.end();
-      if (bulky) {
-        channel = Channel::kBulk;
-        follower.catching_up_until = now_ + kCatchUpWait + 2 * patience_with(follower.node);
-      }
+    } else if (campaign_) {
+      // The ballot is about to be replaced.
+      follower.catching_up_until = follower.heartbeat_at;
+    } else {
+      follower.catch_up.emplace(log_, follower.next, now_);
+      follower.catching_up_until = kNever;
     }
   }
-  send(follower.node, std::move(append), channel);
+  send(follower.node, std::move(append));
   return follower.heartbeat_at;
+}
+
+// One in each poll, with heartbeats and ticks in between.
+Nanos Member::send_piece(Follower& follower) {
+  if (!follower.catch_up) return kNever;
+  if (host_.backlog(follower.node, Channel::kBulk) > kMostBacklog) return now_ + kBacklogWait;
+  Piece piece = follower.catch_up->next(log_, now_);
+  if (piece.last) {
+    follower.catch_up.reset();
+    follower.next = log_.end();
+    follower.catching_up_until = now_ + kCatchUpWait + 2 * patience_with(follower.node);
+  }
+  send(follower.node,
+       Append{.ballot = log_.accepted,
+              .admitted = follower.admitted,
+              .patience = patience_,
+              .piece = std::move(piece)},
+       Channel::kBulk);
+  return follower.catch_up ? now_ + 1 : kNever;
 }
 
 }  // namespace myelin::consensus

@@ -34,8 +34,8 @@ class Storm {
     scale_ = random_.chance(0.1) ? 20 : 1;
     cluster_.workload = {.patience = random_.spread(2 * kMillisecond, 12 * kMillisecond),
                          .entry_every = scale_ * random_.spread(500 * kMicrosecond, 8 * kMillisecond),
-                         .entry_bytes = random_.one_of<std::size_t>({0, 0, 100, 3000}),
-                         .snapshot_bytes = random_.one_of<std::size_t>({0, 0, 0, 100'000}),
+                         .entry_bytes = random_.one_of<std::size_t>({0, 0, 100, 3000, 12'000}),
+                         .snapshot_bytes = random_.one_of<std::size_t>({0, 0, 0, 100'000, 600'000}),
                          .compact_every = random_.spread(8, 500)};
     sim::Wires& wires = cluster_.network().wires;
     wires.delay = scale_ * random_.spread(50 * kMicrosecond, 1500 * kMicrosecond);

@@ -1,0 +1,39 @@
+// A large suffix travels in pieces, so that no turn of the leader is long enough to get it deposed. The
+// follower takes it only when it is whole, so it still switches to a leader's log in one step.
+#pragma once
+
+#include "consensus/log_state.h"
+
+namespace myelin::consensus {
+
+class CatchUpSender {
+ public:
+  CatchUpSender(const LogState& log, LogIndex from, Nanos now);
+
+  // The last piece reaches the log's present end. The log may grow in between, but not otherwise change. If
+  // it forgets what is yet to be sent, the pieces begin again.
+  Piece next(const LogState& log, Nanos now);
+
+ private:
+  Nanos began_at_;
+  std::uint64_t serial_ = 0;
+  std::shared_ptr<const Bytes> snapshot_;
+  std::size_t offset_ = 0;  // in the snapshot
+  LogIndex from_;
+  LogIndex next_;
+};
+
+class CatchUpReceiver {
+ public:
+  // The suffix, if this piece completes it and none was lost.
+  std::optional<Suffix> add(const Ballot& ballot, Piece piece);
+
+ private:
+  Ballot ballot_;
+  Nanos began_at_ = 0;
+  std::uint64_t serial_ = 0;
+  std::optional<Bytes> snapshot_;
+  std::vector<Bytes> entries_;
+};
+
+}  // namespace myelin::consensus
