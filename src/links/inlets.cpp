@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "protocol/dense_ticks.h"
 
 namespace myelin {
 namespace {
@@ -77,11 +78,17 @@ void Inlets::take(NodeId from, const Frame& frame) {
   if (frame.to <= mark) return;
 
   feed.decode(frame.data, frame.from, frame.to, scratch_);
-  inlet.known.extend(scratch_, frame.to);
+  if (feed.kind != Feed::Kind::kLink) return inlet.known.extend(scratch_, frame.to);
+  for (Tick tick = mark; tick < frame.to; ++tick) push_packed(inlet.known, scratch_.at(tick));
 
   const Supplier& preferred = inlet.suppliers.front();
-  if (feed.kind == Feed::Kind::kLink)
-    hedging_.overtaken(preferred.node, frame.to - feed.calm_batch - preferred.delivered);
+  hedging_.overtaken(preferred.node, frame.to - feed.calm_batch - preferred.delivered);
+}
+
+void Inlets::hand_over(FeedId feed, Raster& intake, Tick stop) {
+  const Raster& known = inlets_[feed].known;
+  if (context_.run->feeds[feed].kind != Feed::Kind::kLink) return intake.extend(known, stop);
+  while (intake.to() < stop) intake.push(unpacked(known.at(intake.to()), neurons_));
 }
 
 void Inlets::starved(FeedId feed, Tick tick, Nanos since) {

@@ -18,7 +18,9 @@ class Inlets {
   // Opens the module's feeds, if need be, and forgets what ticks before `tick` took in.
   void need_from(ModuleId module, Tick tick);
   void close(ModuleId module);
-  const Raster& known(FeedId feed) const { return inlets_[feed].known; }
+  Tick known_until(FeedId feed) const { return inlets_[feed].known.to(); }
+  // Extends `intake` up to `stop`.
+  void hand_over(FeedId feed, Raster& intake, Tick stop);
 
   // The feed's module could have computed `tick` since the local time `since`, but for this feed.
   void starved(FeedId feed, Tick tick, Nanos since);
@@ -36,7 +38,7 @@ class Inlets {
   };
   struct Inlet {
     bool open = false;
-    Raster known;
+    Raster known;                     // a link's is packed
     std::vector<Supplier> suppliers;  // a link's preferred one is first
   };
 
@@ -54,6 +56,7 @@ class Inlets {
   std::int64_t placement_version_ = 0;
   Nanos sweep_at_ = kNever;
   Raster scratch_;
+  std::vector<NeuronId> neurons_;
 };
 
 }  // namespace myelin

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "protocol/dense_ticks.h"
 
 namespace myelin {
 namespace {
@@ -118,7 +119,8 @@ msg::Frames Outlets::gather(Peer peer, Subscriber& subscriber) {
     const Tick batch = context_.run->feeds[subscription.feed].batch;
     while (bytes < kFullMessage && unsent(peer, subscription) >= (own ? batch : batch / 2 + 1)) {
       const Frame& frame = message.frames.emplace_back(cut(subscription));
-      bytes += frame.data.size() + sizeof frame;
+      // Dense spikes take little room, but as long to code.
+      bytes += std::max(frame.data.size(), scratch_.count()) + sizeof frame;
       if (frame.data.empty() && !own) ++context_.sent.null_frames;
     }
   }
@@ -134,7 +136,8 @@ Frame Outlets::cut(Subscription& subscription) {
   scratch_.reset(from);
   for (Tick tick = from; tick < stop && scratch_.count() < kFullMessage; ++tick) {
     if (feed.kind == Feed::Kind::kLink) {
-      scratch_.push_within(ticks.at(tick), context_.run->wiring.links[feed.index].senders);
+      scratch_.push_within(unpacked(ticks.at(tick), neurons_),
+                           context_.run->wiring.links[feed.index].senders);
     } else {
       scratch_.push(ticks.at(tick));
     }

@@ -8,7 +8,7 @@ namespace myelin {
 
 // The recent ticks of a module, an actuator or a sensor, from which frames are cut.
 struct FeedSource {
-  Raster ticks;
+  Raster ticks;           // a module's are packed
   Tick computing_to = 0;  // past ticks.to() while a job is adding more
 };
 
@@ -56,6 +56,7 @@ class Outlets {
   bool overflowed_ = false;  // a message had no room for all that was due
   Nanos look_again_at_ = kNever;
   Raster scratch_;
+  std::vector<NeuronId> neurons_;
 };
 
 }  // namespace myelin

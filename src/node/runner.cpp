@@ -72,7 +72,9 @@ void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, st
         try {
           work(*stepper, parallel);
         } catch (const DecodeError& malformed) {
-          *error = malformed.what();
+          *error = fmt::format("its log cannot be used: {}", malformed.what());
+        } catch (const RunError& limit) {
+          *error = limit.what();
         }
       },
       lifeline_.guard([this, generation = generation_, done = std::move(done)] {
@@ -81,8 +83,7 @@ void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, st
         projected_.computing_to = 0;
         outlets_.touch();
         if (!error_->empty()) {
-          context_.failure = fmt::format("the log of module {} on {} cannot be used: {}",
-                                         context_.run->model.modules[module_].name,
+          context_.failure = fmt::format("module {} on {}: {}", context_.run->model.modules[module_].name,
                                          context_.run->nodes[context_.self].name, std::exchange(*error_, {}));
           start_over();
         }
@@ -134,7 +135,7 @@ Tick Runner::known_until() {
   Tick until = INT64_MAX;
   waiting_for_ = kNoFeed;
   for (const FeedId feed : context_.run->feeds.into(module_)) {
-    const Tick known = inlets_.known(feed).to() + context_.run->feeds[feed].reach;
+    const Tick known = inlets_.known_until(feed) + context_.run->feeds[feed].reach;
     until = std::min(until, known);
     if (known > tick_) continue;
     timekeeper_.waits_for(waiting_for_ = feed);
@@ -171,7 +172,7 @@ void Runner::compute(Tick stop, BlockPtr logged) {
   const bool is_logged = logged != nullptr;
   if (!is_logged) {
     for (std::size_t index = 0; const FeedId feed : context_.run->feeds.into(module_)) {
-      stepper_->intake()[index++].extend(inlets_.known(feed), stop - context_.run->feeds[feed].reach);
+      inlets_.hand_over(feed, stepper_->intake()[index++], stop - context_.run->feeds[feed].reach);
     }
     projected_.computing_to = stop;
   }

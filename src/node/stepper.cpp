@@ -1,12 +1,18 @@
 #include "node/stepper.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "protocol/dense_ticks.h"
 
 namespace myelin {
 namespace {
+
+// It is one record of the module log.
+constexpr std::size_t kMostStateBytes = std::size_t{4095} << 20U;
 
 // Once in every chunk, and at different ticks for different modules, so that the writes are spread out.
 bool checkpoint_due(ModuleId module, Tick tick) {
@@ -33,7 +39,7 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
     const std::vector<NeuronRange>& senders = run_->wiring.links[link].senders;
     hull = {std::min(hull.first, senders.front().first), std::max(hull.last, senders.back().last)};
   }
-  if (!wiring_.outgoing.empty()) projecting_.push_back(hull);
+  if (!wiring_.outgoing.empty()) projecting_ = hull;
   actuators.resize(wiring_.actuators.size());
   step_intake_.links.resize(wiring_.incoming.size());
   step_intake_.samples.resize(wiring_.sensors.size());
@@ -112,7 +118,7 @@ void Stepper::step(Parallel& parallel) {
 
   recorded_.push_within(output_.fired, recorded_ranges_);
   unrecorded_.push_within(output_.fired, unrecorded_ranges_);
-  projected.push_within(output_.fired, projecting_);
+  const std::span<const NeuronId> projecting = project(output_.fired);
   record_.probes.insert(record_.probes.end(), output_.probes.begin(), output_.probes.end());
   record_.actuators.insert(record_.actuators.end(), output_.actuators.begin(), output_.actuators.end());
   std::span<const float> values = output_.actuators;
@@ -125,11 +131,18 @@ void Stepper::step(Parallel& parallel) {
 
   std::uint64_t link_spikes = 0;
   for (const LinkId link : wiring_.outgoing) {
-    link_spikes += count_within(projected.at(tick() - 1), run_->wiring.links[link].senders);
+    link_spikes += count_within(projecting, run_->wiring.links[link].senders);
   }
   open_.spikes.push_back(output_.fired.size());
   open_.link_spikes.push_back(link_spikes);
   open_.synaptic_events.push_back(output_.synaptic_events);
+}
+
+std::span<const NeuronId> Stepper::project(std::span<const NeuronId> fired) {
+  fired = {std::ranges::lower_bound(fired, projecting_.first),
+           std::ranges::lower_bound(fired, projecting_.last)};
+  push_packed(projected, fired);
+  return fired;
 }
 
 void Stepper::close_block(Parallel& parallel) {
@@ -153,6 +166,10 @@ void Stepper::close_block(Parallel& parallel) {
     checkpoint = std::make_shared<Checkpoint>(
         Checkpoint{module_, tick(), digest_, engine_->save(std::move(checkpoint_room))});
     checkpoint_bytes_ = checkpoint->state.size();
+    if (checkpoint_bytes_ > kMostStateBytes) {
+      throw RunError(fmt::format("its state has {} MiB, and a checkpoint holds {}: split the module",
+                                 checkpoint_bytes_ >> 20U, kMostStateBytes >> 20U));
+    }
   }
   open_block();
 }
@@ -172,7 +189,7 @@ void Stepper::recall(const std::vector<BlockPtr>& blocks) {
     for (Tick at = past->from; at < past->to(); ++at) {
       fired.clear();
       std::ranges::merge(recorded.at(at), unrecorded.at(at), std::back_inserter(fired));
-      projected.push_within(fired, projecting_);
+      project(fired);
     }
   }
   for (Raster& actuator : actuators) actuator.reset(tick());

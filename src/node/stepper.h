@@ -33,7 +33,7 @@ class Stepper {
   Bytes checkpoint_room;  // memory for it, if any has been made ready
 
   // What the last call gave.
-  Raster projected;               // the spikes that may cross a link
+  Raster projected;               // the spikes that may cross a link, packed as in dense_ticks.h
   std::vector<Raster> actuators;  // for each of the module's
   std::shared_ptr<Block> block;   // if it ended one; without times
   CheckpointPtr checkpoint;       // if one is due at that block's end
@@ -41,6 +41,7 @@ class Stepper {
  private:
   void open_block();
   void step(Parallel& parallel);
+  std::span<const NeuronId> project(std::span<const NeuronId> fired);
   void close_block(Parallel& parallel);
 
   const std::shared_ptr<const Blueprint> run_;
@@ -50,7 +51,7 @@ class Stepper {
   const NeuronId size_;
   std::vector<NeuronRange> recorded_ranges_;
   std::vector<NeuronRange> unrecorded_ranges_;
-  std::vector<NeuronRange> projecting_;  // one range around all senders, or none
+  NeuronRange projecting_;  // around all senders
 
   std::shared_ptr<const SynapseLists> lists_;
   Bytes first_state_;  // of a module that cannot be built again without them

@@ -46,10 +46,10 @@ TEST_F(InletsTest, AFrameAfterAGapIsNotTakenAndTheRestIsAskedFor) {
   asked(5 * kMillisecond);
   frame(1, 0, 4);
   frame(1, 8, 12);
-  EXPECT_EQ(inlets.known(link).to(), 4);
+  EXPECT_EQ(inlets.known_until(link), 4);
   EXPECT_THAT(asked(kMillisecond), ElementsAre(Pair(1, 4)));
   frame(1, 2, 12);
-  EXPECT_EQ(inlets.known(link).to(), 12);
+  EXPECT_EQ(inlets.known_until(link), 12);
 }
 
 TEST_F(InletsTest, WithTheLeadInHandTheTwinIsAskedOnlyAfterASilence) {
