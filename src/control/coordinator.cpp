@@ -5,6 +5,7 @@
 
 #include "control/losses.h"
 #include "control/notes.h"
+#include "control/padding.h"
 #include "control/repair.h"
 #include "control/saving.h"
 
@@ -19,8 +20,7 @@ constexpr Nanos kSettleTime = 300 * kMillisecond;
 constexpr Nanos kStartNotice = 100 * kMillisecond;
 // A holder that is a little behind may still recompute what the others lost.
 constexpr Nanos kLossTime = 3 * kSecond;
-// Members keep a chunk of entries in memory, and a chunk is a count of them. A Save lists every late tick of
-// every module, so a large entry is made to take up more positions.
+// A Save lists every late tick of every module.
 constexpr std::size_t kBytesForEachPosition = 1024;
 
 bool is_none(const Entry& entry) { return std::holds_alternative<std::monostate>(entry); }
@@ -41,15 +41,25 @@ Coordinator::Coordinator(RunContext& context, const Ledger& ledger, ReplicatedLo
 
 void Coordinator::receive(NodeId from, msg::Reports& reports) {
   const msg::Report& own = reports.reports.front();
-  if (leads() && !context_.has_clock() && own.reading.clock != 0 &&
-      own.reading.clock == context_.progress.clock)
-    context_.clock.observe(own.reading, context_.now - own.round_trip, context_.now);
+  if (lacks_clock_of(own.reading)) context_.send(from, msg::ClockProbe{identity_, context_.now});
   bulletins_.heard(from, own);
   for (msg::Report& report : reports.reports) {
     const NodeId node = report.usage.node;
     if (detector_.receive(node, std::move(report), node != from)) bulletins_.reported(node, from);
   }
   reported_ = true;
+}
+
+bool Coordinator::lacks_clock_of(msg::ClockReading reading) const {
+  return leads() && !context_.has_clock() && reading.clock != 0 && reading.clock == context_.progress.clock;
+}
+
+// The reading counts as made when it was asked for. A clock that is set back would let late samples in.
+void Coordinator::receive(const msg::ClockProbe& answer) {
+  if (answer.asker != identity_ || !lacks_clock_of(*answer.reading)) return;
+  // One that was held up would set it far ahead. The longer the leader has had to ask, the more will do.
+  const Nanos allowed = answer.sent - leading_since_ + 4 * context_.run->options.link_delay;
+  if (context_.now - answer.sent <= allowed) context_.clock.start(*answer.reading, answer.sent);
 }
 
 void Coordinator::receive(const msg::Resume& resume) {
@@ -63,7 +73,7 @@ void Coordinator::receive(const msg::Stop& stop) {
 void Coordinator::applied(const Entry& entry) {
   if (const auto* prepare = std::get_if<entry::Prepare>(&entry);
       prepare != nullptr && prepare->clock == proposed_clock_) {
-    context_.clock.observe({prepare->clock, context_.now}, context_.now, context_.now);
+    context_.clock.start({prepare->clock, context_.now}, context_.now);
   }
   if (is_any_of<entry::Prepare>(entry)) {
     usage_at_ = 0;
@@ -121,10 +131,7 @@ void Coordinator::decide(const Entry& entry) {
   if (is_none(entry)) return;
   deciding_ = true;
   ending_ = is_any_of<entry::Prepare, entry::Stop, entry::Fail>(entry);
-  Bytes bytes = encode_entry(entry);
-  for (std::size_t filler = bytes.size() / kBytesForEachPosition; filler > 0; --filler)
-    log_.propose(encode_entry({}));
-  log_.propose(std::move(bytes));
+  propose_padded(log_, entry, kBytesForEachPosition);
 }
 
 bool Coordinator::halted() const {

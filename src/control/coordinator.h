@@ -14,6 +14,7 @@ class Coordinator {
   Coordinator(RunContext& context, const Ledger& ledger, ReplicatedLog& log);
 
   void receive(NodeId from, msg::Reports& reports);
+  void receive(const msg::ClockProbe& answer);
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
   void applied(const Entry& entry);
@@ -25,6 +26,7 @@ class Coordinator {
 
  private:
   bool leads() const { return leadership_ != 0 && leadership_ == log_.leadership(); }
+  bool lacks_clock_of(msg::ClockReading reading) const;
   bool halted() const;
   bool ready_to_start() const;
 
@@ -37,6 +39,7 @@ class Coordinator {
   RunContext& context_;
   const Ledger& ledger_;
   ReplicatedLog& log_;
+  const std::uint64_t identity_ = context_.host.random();
   FailureDetector detector_;
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};

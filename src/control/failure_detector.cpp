@@ -78,7 +78,9 @@ std::optional<Tick> FailureDetector::due_tick() const {
 bool FailureDetector::silent(NodeId node) const {
   const Entry& entry = nodes_[node];
   if (!entry.report) return context_.now >= patient_until_;
-  return context_.now >= entry.heard + kSilence + (preparing() ? kTimeToAppear : 0);
+  // After a stall of its own, this member reads its sockets before it judges.
+  const Nanos listened_until = std::min(context_.now, reviewed_ + kMissed);
+  return listened_until >= entry.heard + kSilence + (preparing() ? kTimeToAppear : 0);
 }
 
 void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
@@ -185,6 +187,7 @@ void FailureDetector::name_troubles() {
     if (trouble.empty() != entry.trouble.empty()) entry.since = context_.now;
     entry.trouble = std::move(trouble);
   }
+  reviewed_ = context_.now;
 }
 
 bool FailureDetector::swamped() const {

@@ -87,6 +87,7 @@ class FailureDetector {
   void name_troubles();
 
   RunContext& context_;
+  Nanos reviewed_ = context_.now;
   Nanos patient_until_;  // with nodes that have yet to be heard
   std::vector<Entry> nodes_;
 };

@@ -67,6 +67,15 @@ void InputLogMember::receive(Peer from, msg::Offers& offers) {
   if (seat_) seat_->sealers[offers.sensor].receive(from, offers);
 }
 
+void InputLogMember::receive(NodeId from, msg::ClockProbe probe) {
+  if (!probe.reading) {
+    probe.reading = context_.clock.read(context_.now);
+    context_.send(from, probe);
+  } else if (seat_) {
+    seat_->coordinator.receive(probe);
+  }
+}
+
 void InputLogMember::receive(const msg::Resume& resume) {
   if (resume.vouch) log_->vouch();
   if (seat_) seat_->coordinator.receive(resume);
@@ -102,9 +111,9 @@ void InputLogMember::archive() {
   }
   if (!snapshots_.empty() && chunk_store_.can_store()) {
     chunk_store_.store([entries = std::vector(recent_.begin(), recent_.begin() + kChunkPositions)] {
-      std::vector<Bytes> items;
+      std::vector<ByteView> items;
       items.reserve(entries.size());
-      for (const auto& entry : entries) items.push_back(*entry);
+      for (const auto& entry : entries) items.emplace_back(*entry);
       return items;
     });
   }
@@ -113,7 +122,8 @@ void InputLogMember::archive() {
 void InputLogMember::poll() {
   const Blueprint& run = *context_.run;
   const bool live = run.options.paced && !run.model.sensors.empty() && context_.running();
-  const Nanos patience = (live ? kLivePatience : kIdlePatience) + run.options.link_jitter;
+  backoff_.see(context_.now, log_->leader(), ledger_.progress().saved);
+  const Nanos patience = backoff_.stretch(live ? kLivePatience : kIdlePatience) + run.options.link_jitter;
   if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);
 
   follow_membership();

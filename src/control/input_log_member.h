@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/coordinator.h"
+#include "control/patience.h"
 #include "control/sample_sealer.h"
 #include "store/chunk_store.h"
 
@@ -17,6 +18,7 @@ class InputLogMember final : private LogUser {
   void receive(NodeId from, msg::Reports& reports);
   void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
   void receive(Peer from, msg::Offers& offers);
+  void receive(NodeId from, msg::ClockProbe probe);
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
   void poll();
@@ -56,6 +58,7 @@ class InputLogMember final : private LogUser {
   ChunkStore chunk_store_;
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Seat> seat_;
+  Patience backoff_;
   Nanos patience_ = 0;
 };
 

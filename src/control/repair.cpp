@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "placement/workload.h"
+
 namespace myelin {
 namespace {
 
@@ -47,7 +49,7 @@ class PlacementRepair {
 
     // The standby has the state already, so it computes.
     if (run_.options.copies == 1 && failed(nodes_[0]) && detector_.healthy(nodes_[1]) &&
-        relieves(nodes_[1], 0)) {
+        relieves(nodes_[1], 0) && has_memory(nodes_[1])) {
       std::swap(nodes_[0], nodes_[1]);
       load_[nodes_[0]] += work(module, true);
     }
@@ -62,7 +64,7 @@ class PlacementRepair {
                                                                   : returning.push_back(home);
     }
 
-    std::vector<Holder> holders{{nodes_[0], computes(0)}, {nodes_[1], computes(1)}};
+    std::vector<Holder> holders{holder_in(0), holder_in(1)};
     // With no allowance: one of the two may be dead already, and not yet missed.
     const bool redundant = complete(holders[0], 0) && complete(holders[1], 0);
     holders.insert(holders.end(), returning.begin(), returning.end());
@@ -96,6 +98,40 @@ class PlacementRepair {
            status->gap_from >= status->gap_to && status->lists_lacking == 0;
   }
 
+  double bytes_of(ModuleId module) const { return estimated_bytes(run_.model, run_.wiring, module); }
+  bool computes_on(ModuleId module, NodeId node) const {
+    const Holder* holder = context_.placement.find(module, node);
+    return holder != nullptr && holder->computes;
+  }
+  bool planned_on(ModuleId module, NodeId node) const {
+    const Homes& homes = run_.plan.homes[module];
+    return homes[0] == node || (computes(1) && homes[1] == node);
+  }
+  // What its computing copies take, with those that it has been given in this repair.
+  double& memory_used(NodeId node) {
+    const auto [used, is_new] = memory_used_.try_emplace(node);
+    if (!is_new) return used->second;
+    used->second = model_bytes(run_.model);
+    for (ModuleId module = 0; module < run_.model.modules.size(); ++module) {
+      if (computes_on(module, node) || planned_on(module, node)) used->second += bytes_of(module);
+    }
+    return used->second;
+  }
+  bool takes_memory(NodeId node) const { return !computes_on(module_, node) && !planned_on(module_, node); }
+  // To compute the module. One that exhausted a substitute would otherwise go on to the next, and the next.
+  bool has_memory(NodeId node) {
+    const msg::Report* report = detector_.report(node);
+    return !takes_memory(node) || report == nullptr || report->memory == 0 ||
+           memory_used(node) + bytes_of(module_) <= static_cast<double>(report->memory);
+  }
+  // Without the memory to compute, it still holds the blocks, so that saving goes on.
+  Holder holder_in(std::size_t slot) {
+    const NodeId node = nodes_[slot];
+    if (!computes(slot) || !has_memory(node)) return {node};
+    if (takes_memory(node)) memory_used(node) += bytes_of(module_);
+    return {node, true};
+  }
+
   double load_with_module(NodeId node, std::size_t slot) const {
     return (load_[node] + work(module_, computes(slot))) / run_.nodes[node].threads;
   }
@@ -117,12 +153,17 @@ class PlacementRepair {
       const double load = load_with_module(node, slot);
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
-      return std::tuple(!holds, same_zone, load > 1, alone_[node] || detector_.ever_slow(node),
-                        load > kFullLoad, is_member, load * effort(node));
+      return std::tuple(computes(slot) && !has_memory(node), !holds, same_zone, load > 1,
+                        alone_[node] || detector_.ever_slow(node), load > kFullLoad, is_member,
+                        load * effort(node));
     };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
       if (!detector_.healthy(node) || !apart(node, slot) || !relieves(node, slot)) continue;
+      // Holding alone is of use only beside a copy that computes.
+      const bool needed_to_compute =
+          computes(slot) && (!computes(1) || failed(nodes_[1 - slot]) || detector_.only_slow(nodes_[slot]));
+      if (needed_to_compute && !has_memory(node)) continue;
       if (best == kNoNode || cost(node) < cost(best)) best = node;
     }
     if (best == kNoNode) return best;
@@ -142,6 +183,7 @@ class PlacementRepair {
   const FailureDetector& detector_;
   std::vector<double> load_;
   std::vector<double> home_load_;
+  std::map<NodeId, double> memory_used_;
   std::vector<bool> alone_;  // by node: it has the only computing copy of some module
   ModuleId module_ = 0;
   std::vector<NodeId> nodes_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/padding.h"
 #include "protocol/sample_check.h"
 
 namespace myelin {
@@ -15,12 +16,23 @@ using Outcome = msg::Answer::Outcome;
 
 // Sealed ticks stay in memory until they are saved, so the seal may only get so far ahead.
 constexpr Tick kMaxUnsaved = 32'768;
+constexpr Tick kMaxUnsavedValues = 1 << 24;
+// Each chunk ends with a snapshot of the recent samples, which a chunk should outweigh.
+constexpr std::size_t kBytesForEachPosition = 8192;
 constexpr Tick kUnpacedStride = 1024;
 constexpr std::size_t kMaxWaiters = 64;
 // A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
-constexpr std::size_t kMaxValuesUnderWay = 1 << 15;
+// At the most channels this is 32 ticks, so the seal gains on the clock unless a commit takes as long.
+constexpr std::size_t kMaxValuesUnderWay = 1 << 17;
+constexpr std::size_t kMaxValuesForwarded = 1 << 15;
 // Longer than a take-over.
 constexpr Tick kMaxWitnessedTicks = 64;
+
+Tick most_unsaved(const Model& model) {
+  Tick channels = 0;
+  for (const Sensor& sensor : model.sensors) channels += sensor.channels;
+  return std::min(kMaxUnsaved, kMaxUnsavedValues / channels);
+}
 
 }  // namespace
 
@@ -34,7 +46,8 @@ SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, Replicated
       mode_(context.run->options.sensor_modes[sensor]),
       // Both cost a little of the sensor's slack. Fewer seals mean fewer messages and syncs.
       stride_(std::clamp<Tick>((spec_.delay - spec_.deadline) / 3, 1, 4)),
-      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)) {}
+      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)),
+      most_unsaved_(most_unsaved(context.run->model)) {}
 
 bool SampleSealer::paced_now() const { return context_.run->options.paced && context_.running(); }
 
@@ -174,7 +187,7 @@ void SampleSealer::resolve() {
       continue;
     }
     // The leader may never have got it, and it needs a marker.
-    const bool has_room = missed.offers.size() * spec_.channels < kMaxValuesUnderWay;
+    const bool has_room = missed.offers.size() * spec_.channels < kMaxValuesForwarded;
     if (has_room && !std::exchange(pending.forwarded, true)) missed.offers.push_back(pending.offer);
     ++next;
   }
@@ -208,7 +221,7 @@ void SampleSealer::bear_witness() {
   witnessed_ = overdue_.back();
   msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
   for (auto next = pending_.lower_bound(from); next != pending_.end() && next->first < witnessed_; ++next) {
-    const bool has_room = offers.offers.size() * spec_.channels < kMaxValuesUnderWay;
+    const bool has_room = offers.offers.size() * spec_.channels < kMaxValuesForwarded;
     if (has_room && next->second.certain) offers.offers.push_back(next->second.offer);
   }
   if (!offers.offers.empty()) context_.send(leader, std::move(offers));
@@ -217,7 +230,7 @@ void SampleSealer::bear_witness() {
 Tick SampleSealer::sealable() {
   const Progress& progress = ledger_.progress();
   if (progress.phase != Phase::kRunning || !context_.running()) return proposed_;
-  const Tick limit = std::min(offers_end(), progress.saved + kMaxUnsaved);
+  const Tick limit = std::min(offers_end(), progress.saved + most_unsaved_);
   const auto past_offers = [&](Tick tick, Tick stop) {
     for (auto next = pending_.find(tick); next != pending_.end() && next->first == tick && tick < stop;
          ++next, ++tick) {
@@ -260,7 +273,7 @@ void SampleSealer::propose(Tick to) {
   }
   if (seal.to == seal.from && seal.late.empty()) return;
   proposed_ = seal.to;
-  log_.propose(encode_entry(std::move(seal)));
+  propose_padded(log_, std::move(seal), kBytesForEachPosition);
 }
 
 void SampleSealer::poll(bool may_seal) {

@@ -64,6 +64,7 @@ class SampleSealer {
   const SensorMode mode_;
   const Tick stride_;  // of a paced run's seals
   const Tick grace_;   // how long the leader waits for witnesses
+  const Tick most_unsaved_;
 
   std::map<Tick, Pending> pending_;
   std::uint64_t clock_ = 0;  // under which they are held

@@ -84,7 +84,8 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
                            .self = static_cast<NodeId>(self - cluster.nodes.begin()),
                            .key = cluster.key,
                            .compute_threads = options.threads != 0 ? options.threads : self->threads,
-                           .data = std::filesystem::absolute(options.data).lexically_normal()};
+                           .data = std::filesystem::absolute(options.data).lexically_normal(),
+                           .memory_limit = static_cast<std::int64_t>(memory_limit())};
   if (host_options.compute_threads == 0) {
     host_options.compute_threads =
         default_threads(std::ranges::count(cluster.nodes, self->machine, &NodeSpec::machine));

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/shipping.h"
-
 namespace myelin {
 namespace {
 
@@ -102,9 +100,9 @@ void Copy::keep_record() {
     for (Tick tick = 0; tick < kChunkTicks; tick += kBlockTicks)
       blocks.push_back(tail().block_at(chunk_store_.archived() + tick));
     chunk_store_.store([blocks = std::move(blocks)] {
-      std::vector<Bytes> items;
+      std::vector<ByteView> items;
       items.reserve(blocks.size());
-      for (const BlockPtr& block : blocks) items.push_back(block->record);
+      for (const BlockPtr& block : blocks) items.emplace_back(block->record);
       return items;
     });
   }
@@ -158,10 +156,10 @@ void Copy::fetch() {
       Channel::kBulk);
 }
 
-void Copy::receive(NodeId from, const msg::Shipment& shipment) {
+void Copy::receive(NodeId from, msg::Shipment& shipment) {
   context_.progress.saved = std::max(context_.progress.saved, shipment.saved);
   expect(shipment.confirmed);
-  if (!needs_blocks() && !late_) return;
+  if (!pieces_.complete(from, shipment) || (!needs_blocks() && !late_)) return;
   const Tick start = shipment.blocks.front()->from;
   if (shipment.afresh && (tail().end() < start || !usable())) {
     // The old tail may hold the only other copy of a chunk.
@@ -194,7 +192,7 @@ BlockSummary Copy::summarize(Tick from, Tick to) const {
   return summary;
 }
 
-msg::CopyReport Copy::report() const {
+msg::CopyReport Copy::report(std::size_t most_blocks) const {
   msg::CopyReport report{
       {.module = module_,
        .computed = runner_ ? runner_->tick() : -1,
@@ -207,7 +205,8 @@ msg::CopyReport Copy::report() const {
        .held = tail().end(),
        .lists_lacking = lists_.lacking()}};
   const std::size_t when_paced = context_.now > heard_at_ + kStall ? kStalledSummaries : kPacedSummaries;
-  const std::size_t most = context_.run->options.paced ? when_paced : kUnpacedSummaries;
+  const std::size_t most =
+      std::min(most_blocks, context_.run->options.paced ? when_paced : kUnpacedSummaries);
   const Tick stop = log_.error().empty() && !wrong_ && lists_.lacking() == 0
                         ? std::min(report.status.durable, context_.progress.end)
                         : 0;

@@ -2,6 +2,7 @@
 
 #include "node/runner.h"
 #include "node/shipper.h"
+#include "node/shipping.h"
 #include "store/chunk_store.h"
 #include "store/list_store.h"
 
@@ -15,7 +16,8 @@ class Copy {
   Copy(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module);
 
   void receive(NodeId from, const msg::Fetch& fetch);
-  void receive(NodeId from, const msg::Shipment& shipment);
+  void receive(NodeId from, msg::Shipment& shipment);
+  void receive(NodeId from, const msg::StatePiece& piece) { pieces_.add(from, piece); }
   void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
   void receive(NodeId from, msg::ListPiece& piece) { lists_.receive(from, piece); }
   void fetch_from(NodeId source);
@@ -32,7 +34,7 @@ class Copy {
   }
   const std::string& error() const { return lists_.error().empty() ? chunk_store_.error() : lists_.error(); }
   ListStore& lists() { return lists_; }
-  msg::CopyReport report() const;
+  msg::CopyReport report(std::size_t most_blocks) const;
 
   // The saved mark says only that two copies agreed, and this may be a third. So it serves and archives no
   // more than what has matched the saved digests.
@@ -64,6 +66,7 @@ class Copy {
   ChunkStore chunk_store_;
   ListStore lists_{context_, module_};
   Shipper shipper_;
+  StateAssembly pieces_;
   std::optional<Runner> runner_;
 
   SavedDigest confirmed_;

@@ -60,9 +60,11 @@ void Participant::from_node(NodeId from, Message& message) {
                    MYELIN_WELL_FORMED(reports.reports.front().usage.node == from);
                    reports.to_relay ? reporter_.relay(from, reports) : member_.receive(from, reports);
                  },
+                 [&](const msg::ClockProbe& probe) { member_.receive(from, probe); },
+                 [&](const msg::StatePiece& piece) { to_copy(piece.module, piece); },
                  [&](const msg::Invite& /*invite*/) { reporter_.invited(from); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
-                 [&](const msg::Shipment& shipment) { to_copy(shipment.module, shipment); },
+                 [&](msg::Shipment& shipment) { to_copy(shipment.module, shipment); },
                  [&](msg::Items& items) {
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
@@ -170,10 +172,12 @@ Tick Participant::synced() const {
 }
 
 void Participant::report() {
+  constexpr std::size_t kBlocksInAReport = 8192;
+  const std::size_t most_blocks = kBlocksInAReport / std::max<std::size_t>(copies_.size(), 1);
   msg::Report report{.trouble = log_.error()};
   for (const auto& [module, copy] : copies_) {
     if (!copy.held()) continue;
-    report.copies.push_back(copy.report());
+    report.copies.push_back(copy.report(most_blocks));
     if (!copy.error().empty()) report.trouble = copy.error();
   }
   member_.describe(report);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Nanos kReportGap = 45 * kMillisecond;
 constexpr Nanos kLeastReportGap = 8 * kMillisecond;
+// Several times what it takes to write and read, or a node of thousands of copies would do nothing else.
+constexpr Nanos kRestForEachCopy = 40 * kMicrosecond;
 constexpr Nanos kLongBreak = 300 * kMillisecond;
 constexpr Nanos kDeafAfter = 750 * kMillisecond;
 constexpr Nanos kDeafAfterWhilePreparing = 3 * kSecond;
@@ -29,6 +31,7 @@ Reporter::Reporter(RunContext& context, bool founding)
       reported_(context.now - kSecond),
       pressed_(reported_),
       acknowledged_at_(context.now),
+      sent_to_(context.run->nodes.size(), context.now),
       branches_(context),
       usage_{context.self, context.host.random() | 1U} {
   const RelayTree tree(*context.run);
@@ -116,6 +119,7 @@ bool Reporter::due(Tick synced) {
   synced_ = synced;
   for (const auto& [node, child] : children_) synced_ = std::min(synced_, child.synced);
   pressing_ = synced_ != reported_synced_ || progress.phase == Phase::kPreparing;
+  if (!context_.reached(reported_ + rest_)) return false;
   return context_.reached(reported_ + kReportGap) ||
          (pressing_ && context_.reached(pressed_ + kLeastReportGap));
 }
@@ -138,6 +142,7 @@ void Reporter::send(msg::Report report) {
   count_usage();
   if (serial_ % kReportsForMemory == 0) usage_.peak_memory = context_.host.peak_memory();
   reported_ = report.sent = context_.now;
+  rest_ = std::ssize(report.copies) * kRestForEachCopy;
   if (pressing_) pressed_ = context_.now;
   reported_synced_ = synced_;
   report.serial = ++serial_;
@@ -145,6 +150,7 @@ void Reporter::send(msg::Report report) {
   report.round_trip = context_.clock.round_trip();
   usage_.round_trip = leader_ == context_.self ? 0 : report.round_trip;
   report.transit = transit_;
+  report.memory = context_.host.memory_limit();
   report.usage = usage_;
   report.placement_version = context_.placement.version;
   report.failure = context_.failure;
@@ -162,9 +168,12 @@ void Reporter::send(msg::Report report) {
   reports.to_relay = relay != kNoNode;
   std::vector<NodeId> receivers = reports.to_relay ? std::vector{relay} : context_.members;
   // The next report says it all again. In a queue this one would only grow old, and hold up the input log.
+  // But frames can keep a queue full for good, and this node must not pass for dead.
   std::erase_if(receivers, [&](NodeId node) {
-    return node != context_.self && context_.host.backlog(node, Channel::kUrgent) > kMostBacklog;
+    return node != context_.self && context_.host.backlog(node, Channel::kUrgent) > kMostBacklog &&
+           context_.now < sent_to_[node] + kLongBreak;
   });
+  for (const NodeId node : receivers) sent_to_[node] = context_.now;
   context_.send(receivers, std::move(reports));
   context_.wake_at(context_.now + kLeastReportGap);
 }

@@ -49,7 +49,8 @@ class Reporter {
   Nanos transit_ = 0;
 
   Nanos reported_;
-  Nanos pressed_;  // when a report last went early
+  Nanos rest_ = 0;  // after that report, before any other
+  Nanos pressed_;   // when a report last went early
   bool pressing_ = false;
   Tick synced_ = kMaxTick;
   Tick reported_synced_ = kMaxTick;
@@ -62,6 +63,7 @@ class Reporter {
   Nanos acknowledged_at_;
   NodeId shunned_ = kNoNode;
   Nanos shunned_until_ = 0;
+  std::vector<Nanos> sent_to_;  // by node: when it last got a report
 
   Branches branches_;
   std::map<NodeId, Child> children_;

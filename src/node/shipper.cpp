@@ -18,30 +18,53 @@ constexpr std::size_t kMostEncodedBetweenTicks = 256 << 10;
 void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
   Asker& asker = askers_[from];
   // A large shipment takes longer than the asker waits before it asks again.
-  const bool under_way = asker.encoding || context_.host.backlog(from, Channel::kBulk) > 0;
+  const bool under_way = asker.shipment || asker.encoding || context_.host.backlog(from, Channel::kBulk) > 0;
   if (under_way && fetch.fields() == std::as_const(asker.fetch).fields()) return;
   asker.fetch = fetch;
   asker.waiting = true;
 }
 
 void Shipper::poll(const Tail& tail, Tick confirmed) {
-  const Tick saved = context_.progress.saved;
   for (auto& [node, asker] : askers_) {
-    const Tick ahead = tail.end() - asker.fetch.from;
-    if (!asker.waiting || asker.encoding || ahead < (asker.fetch.only_if_ahead ? kFarAhead : 1)) continue;
-    const bool afresh = asker.fetch.from < tail.start();
-    if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) continue;
-    if (context_.host.backlog(node, Channel::kBulk) > kMaxBacklog) {
-      context_.wake_at(context_.now + kBacklogWait);
-    } else if (auto shipment = pack_shipment(tail, asker.fetch, saved, confirmed)) {
-      // After the ticks that are being computed now, but not after all later ones: saving may wait for it.
-      send(node, asker, std::move(*shipment), tail.end() + kBlockTicks);
-    }
+    if (asker.waiting && !asker.shipment && !asker.encoding) prepare(node, asker, tail, confirmed);
+    // After the ticks that are being computed now, but not after all later ones: saving may wait for it.
+    if (asker.shipment && send_pieces(node, asker))
+      send(node, asker, *std::exchange(asker.shipment, std::nullopt), tail.end() + kBlockTicks);
   }
 }
 
-void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, Tick rank) {
+bool Shipper::congested(NodeId to) {
+  if (context_.host.backlog(to, Channel::kBulk) <= kMaxBacklog) return false;
+  context_.wake_at(context_.now + kBacklogWait);
+  return true;
+}
+
+void Shipper::prepare(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) {
+  const Tick saved = context_.progress.saved;
+  if (tail.end() - asker.fetch.from < (asker.fetch.only_if_ahead ? kFarAhead : 1)) return;
+  const bool afresh = asker.fetch.from < tail.start();
+  if ((afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) || congested(to))
+    return;
+  asker.shipment = pack_shipment(tail, asker.fetch, saved, confirmed);
+  if (!asker.shipment) return;
   asker.waiting = false;
+  asker.large = split_off_state(*asker.shipment);
+  asker.offset = 0;
+}
+
+// One in each poll, so that ticks go on in between. True once all have gone.
+bool Shipper::send_pieces(NodeId to, Asker& asker) {
+  if (!asker.large) return true;
+  if (congested(to)) return false;
+  msg::StatePiece piece = piece_of(*asker.large, asker.offset);
+  asker.offset += piece.bytes.size();
+  context_.send(to, std::move(piece), Channel::kBulk);
+  if (asker.offset == asker.large->state.size()) asker.large.reset();
+  context_.wake_at(context_.now + 1);
+  return !asker.large;
+}
+
+void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, Tick rank) {
   std::size_t bytes = 0;
   for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
   for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();

@@ -21,8 +21,14 @@ class Shipper {
     msg::Fetch fetch;
     bool waiting = false;
     bool encoding = false;
+    std::optional<msg::Shipment> shipment;  // goes once `large` has
+    CheckpointPtr large;                    // its state goes in pieces
+    std::size_t offset = 0;
   };
 
+  bool congested(NodeId to);
+  void prepare(NodeId to, Asker& asker, const Tail& tail, Tick confirmed);
+  bool send_pieces(NodeId to, Asker& asker);
   void send(NodeId to, Asker& asker, msg::Shipment shipment, Tick rank);
 
   RunContext& context_;

@@ -1,10 +1,17 @@
 #include "node/shipping.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/run_context.h"
 
 namespace myelin {
+namespace {
+
+constexpr std::size_t kFullShipment = 2 << 20;
+constexpr std::size_t kPieceBytes = 256 << 10;
+
+}  // namespace
 
 bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved) {
   return tail.base() <= std::max(first_tick, saved - kLongestReach);
@@ -12,7 +19,6 @@ bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved) {
 
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
                                            Tick confirmed) {
-  constexpr std::size_t kFullShipment = 2 << 20;
   msg::Shipment shipment{.module = fetch.module, .afresh = fetch.from < tail.start(), .saved = saved};
   Tick tick = std::max(fetch.from, tail.start());
   if (tick >= tail.end()) return std::nullopt;
@@ -34,6 +40,45 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
   confirmed = std::min(confirmed, tick);
   if (confirmed > tail.start()) shipment.confirmed = {confirmed, tail.block_at(confirmed - 1)->digest};
   return shipment;
+}
+
+// One that fills a shipment is always its last.
+CheckpointPtr split_off_state(msg::Shipment& shipment) {
+  if (shipment.checkpoints.empty() || shipment.checkpoints.back()->state.size() < kFullShipment)
+    return nullptr;
+  CheckpointPtr& last = shipment.checkpoints.back();
+  shipment.pieced = true;
+  return std::exchange(last,
+                       std::make_shared<Checkpoint>(Checkpoint{last->module, last->tick, last->digest}));
+}
+
+msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset) {
+  const ByteView bytes =
+      ByteView(checkpoint.state).subspan(offset, std::min(kPieceBytes, checkpoint.state.size() - offset));
+  return {checkpoint.module, checkpoint.tick, static_cast<std::uint32_t>(checkpoint.state.size()),
+          static_cast<std::uint32_t>(offset), Bytes(bytes.begin(), bytes.end())};
+}
+
+void StateAssembly::add(NodeId from, const msg::StatePiece& piece) {
+  if (piece.offset == 0) {
+    from_ = from;
+    tick_ = piece.tick;
+    size_ = piece.size;
+    state_.clear();
+    state_.reserve(size_);
+  }
+  if (from == from_ && piece.tick == tick_ && piece.offset == state_.size()) append(state_, piece.bytes);
+}
+
+bool StateAssembly::complete(NodeId from, msg::Shipment& shipment) {
+  if (!shipment.pieced) return true;
+  if (from != from_) return false;
+  StateAssembly taken = std::exchange(*this, {});
+  CheckpointPtr& last = shipment.checkpoints.back();
+  if (last->tick != taken.tick_ || taken.state_.size() != taken.size_) return false;
+  last = std::make_shared<Checkpoint>(
+      Checkpoint{last->module, last->tick, last->digest, std::move(taken.state_)});
+  return true;
 }
 
 bool unpack_shipment(const msg::Shipment& shipment, Tail& tail) {

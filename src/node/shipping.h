@@ -17,6 +17,25 @@ bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved);
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
                                            Tick confirmed);
 
+// Takes the state out of the shipment's last checkpoint, if that is too large for one message, and returns
+// the checkpoint as it was. Otherwise null.
+CheckpointPtr split_off_state(msg::Shipment& shipment);
+msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset);
+
+// Puts such a state together again.
+class StateAssembly {
+ public:
+  void add(NodeId from, const msg::StatePiece& piece);
+  // Gives the shipment the state that it lacks, if any. False if a piece was lost.
+  bool complete(NodeId from, msg::Shipment& shipment);
+
+ private:
+  NodeId from_ = kNoNode;
+  Tick tick_ = 0;
+  std::size_t size_ = 0;
+  Bytes state_;
+};
+
 // Adds what fits. False if the shipment has another past than the tail.
 bool unpack_shipment(const msg::Shipment& shipment, Tail& tail);
 

@@ -42,6 +42,8 @@ class Host {
   virtual Nanos cpu_used() = 0;
   // The most bytes that this process has had resident, where there is one to ask.
   virtual std::int64_t peak_memory() { return 0; }
+  // The bytes that it may use, or 0 if that is not known.
+  virtual std::int64_t memory_limit() { return 0; }
 
   // Messages on one channel to one peer arrive whole, in order and at most once. Any may be lost: those to
   // an unreachable peer are dropped, not kept. A client has one connection, so its channel is ignored.

@@ -22,6 +22,7 @@ enum class FileKind : std::uint16_t {
 
 // `salt` seeds the checksums, so a file that was meant for another run or place reads as damaged.
 Bytes file_header(FileKind kind, Digest salt);
+inline constexpr std::size_t kRecordHeaderBytes = 16;
 void append_record(Bytes& file, ByteView record, Digest salt);
 
 struct ScannedFile {

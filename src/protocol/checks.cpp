@@ -101,10 +101,19 @@ void check(const Blueprint& run, const msg::Shipment& shipment) {
     check_logged(run, checkpoint);
     MYELIN_WELL_FORMED(checkpoint->module == shipment.module);
   }
+  MYELIN_WELL_FORMED(!shipment.pieced || !shipment.checkpoints.empty());
   if (!shipment.afresh) return;
   const Tick start = shipment.blocks.front()->from;
   MYELIN_WELL_FORMED(start % kChunkTicks == 0 && !shipment.checkpoints.empty());
   MYELIN_WELL_FORMED(shipment.checkpoints.front()->tick >= start);
+}
+
+void check(const Blueprint& run, const msg::StatePiece& piece) {
+  MYELIN_WELL_FORMED(is_module(run, piece.module) && piece.offset + piece.bytes.size() <= piece.size);
+}
+
+void check(const Blueprint& /*run*/, const msg::ClockProbe& probe) {
+  MYELIN_WELL_FORMED(is_time(probe.sent) && (!probe.reading || is_time(probe.reading->time)));
 }
 
 void check(const Blueprint& run, const msg::CopyReport& copy) {

@@ -155,7 +155,18 @@ struct Shipment {
   std::vector<CheckpointPtr> checkpoints;
   std::vector<BlockPtr> blocks;
   SavedDigest confirmed;  // as far as the sender's copy is, and these blocks reach
-  MYELIN_FIELDS(module, afresh, saved, checkpoints, blocks, confirmed)
+  bool pieced = false;    // the last checkpoint's state is left out, and went ahead in pieces
+  MYELIN_FIELDS(module, afresh, saved, checkpoints, blocks, confirmed, pieced)
+};
+
+// Part of a large checkpoint's state.
+struct StatePiece {
+  ModuleId module = 0;
+  Tick tick = 0;
+  std::uint32_t size = 0;  // of the whole
+  std::uint32_t offset = 0;
+  Bytes bytes;
+  MYELIN_FIELDS(module, tick, size, offset, bytes)
 };
 
 // --- Every node and the members of the input log.
@@ -185,8 +196,9 @@ struct Report {
   std::int64_t log_gap = 0;
   std::int64_t serial = 0;  // counts the reports of one process, which may overtake each other
   Nanos transit = 0;        // how long a bulletin takes from the leader to this node
+  std::int64_t memory = 0;  // the bytes that the node may use, or 0 if it does not know
   MYELIN_FIELDS(sent, reading, round_trip, usage, placement_version, trouble, failure, voting, copies,
-                log_gap, serial, transit)
+                log_gap, serial, transit, memory)
 };
 
 // Up the tree of control/relay_tree.h.
@@ -236,6 +248,14 @@ struct Bulletin {
   std::optional<Echo> echo;
   Nanos transit = 0;
   MYELIN_FIELDS(leader, progress, placement, members, notices, reading, echo, transit)
+};
+
+// From a leader that lacks the run's clock to a node that has it, and back with a reading.
+struct ClockProbe {
+  std::uint64_t asker = 0;  // tells its process from an earlier one, which had another clock
+  Nanos sent = 0;
+  std::optional<ClockReading> reading;
+  MYELIN_FIELDS(asker, sent, reading)
 };
 
 struct Consensus {
@@ -337,10 +357,11 @@ struct Status {
 }  // namespace msg
 
 // Sent by position: new kinds go last.
-using Message = std::variant<msg::Subscribe, msg::Frames, msg::Offers, msg::Answers, msg::Read, msg::Items,
-                             msg::Fetch, msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus,
-                             msg::Invite, msg::SetupRequest, msg::Open, msg::Opened, msg::Resume, msg::Stop,
-                             msg::StatusRequest, msg::Status, msg::ListRequest, msg::ListPiece>;
+using Message =
+    std::variant<msg::Subscribe, msg::Frames, msg::Offers, msg::Answers, msg::Read, msg::Items, msg::Fetch,
+                 msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
+                 msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
+                 msg::ListRequest, msg::ListPiece, msg::ClockProbe, msg::StatePiece>;
 
 struct Envelope {
   RunId run = 0;

@@ -20,6 +20,13 @@ void RunClock::note_round_trip(Nanos round_trip) {
   round_trip_ = std::ranges::min(round_trips_);
 }
 
+void RunClock::start(msg::ClockReading reading, Nanos local) {
+  *this = {};
+  clock_ = reading.clock;
+  offset_ = reading.time - local;
+  keep(local);
+}
+
 void RunClock::observe(msg::ClockReading reading, Nanos sent, Nanos received) {
   const Nanos round_trip = std::max<Nanos>(received - sent, 0);
   const Nanos middle = reading.time - (sent + received) / 2;

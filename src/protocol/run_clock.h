@@ -21,6 +21,8 @@ class RunClock {
   // A reading that was asked for at `sent` and came at `received`, both local. The caller makes sure that
   // it is of the current clock: one of another replaces all that was known.
   void observe(msg::ClockReading reading, Nanos sent, Nanos received);
+  // Sets it, for a machine that is to keep the time.
+  void start(msg::ClockReading reading, Nanos local);
   // This machine keeps the time, so its estimate is exact.
   void keep(Nanos local) { bound_ = {local, time(local)}; }
 

@@ -11,8 +11,8 @@ namespace myelin {
 // checks the older ones in the background, and copies those that are missing or damaged from other nodes.
 class ChunkStore {
  public:
-  // Gives a chunk's items. It is called on a disk thread.
-  using ChunkSource = std::function<std::vector<Bytes>()>;
+  // Gives a chunk's items, which it keeps alive. It is called on a disk thread.
+  using ChunkSource = std::function<std::vector<ByteView>()>;
 
   // The owner has the stream from `start` on.
   ChunkStore(RunContext& context, StreamId stream, std::int64_t start);

@@ -16,13 +16,21 @@ Digest salt_of(const std::string& path) {
 }  // namespace
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
-                 const std::vector<Bytes>& items) {
+                 const std::vector<ByteView>& items) {
   MYELIN_CHECK(start % kChunkPositions == 0 && items.size() == items_per_chunk(stream));
   const std::string path = layout::chunk(run, stream, start);
   const Digest salt = salt_of(path);
   Bytes file = file_header(FileKind::kChunk, salt);
-  for (const Bytes& item : items) append_record(file, item, salt);
+  std::size_t bytes = file.size();
+  for (const ByteView item : items) bytes += kRecordHeaderBytes + item.size();
+  file.reserve(bytes);
+  for (const ByteView item : items) append_record(file, item, salt);
   files.replace(path, file);
+}
+
+void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
+                 const std::vector<Bytes>& items) {
+  write_chunk(files, run, stream, start, std::vector<ByteView>(items.begin(), items.end()));
 }
 
 std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from) {

@@ -11,6 +11,8 @@ constexpr std::size_t items_per_chunk(StreamId stream) {
 }
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
+                 const std::vector<ByteView>& items);
+void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items);
 
 // The items from the one that holds `from` to the chunk's end, or as many as fill an answer. None if the

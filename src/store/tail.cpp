@@ -14,6 +14,12 @@ Tail Tail::at_first_tick(ModuleId module, Tick first_tick) {
   return {first_tick, std::make_shared<Checkpoint>(Checkpoint{.module = module, .tick = first_tick})};
 }
 
+std::size_t Tail::bytes() const {
+  std::size_t bytes = bytes_;
+  for (const CheckpointPtr& checkpoint : checkpoints_) bytes += checkpoint->state.size();
+  return bytes;
+}
+
 const BlockPtr& Tail::block_at(Tick tick) const {
   MYELIN_CHECK(tick >= start_ && tick < end());
   return blocks_[(tick - start_) / kBlockTicks];

@@ -17,7 +17,7 @@ class Tail {
   Tick start() const { return start_; }
   Tick end() const { return start_ + static_cast<Tick>(blocks_.size()) * kBlockTicks; }
   Tick base() const { return checkpoints_.front()->tick; }
-  std::size_t bytes() const { return bytes_; }
+  std::size_t bytes() const;
 
   const BlockPtr& block_at(Tick tick) const;
   const std::vector<CheckpointPtr>& checkpoints() const { return checkpoints_; }
@@ -42,7 +42,7 @@ class Tail {
   Tick start_;
   std::deque<BlockPtr> blocks_;
   std::vector<CheckpointPtr> checkpoints_;
-  std::size_t bytes_ = 0;
+  std::size_t bytes_ = 0;  // of the blocks
 };
 
 }  // namespace myelin

@@ -19,6 +19,8 @@ namespace {
 
 using Task = std::function<void()>;
 
+constexpr Nanos kLongTurn = kMillisecond;
+constexpr int kClientMessages = 64;  // one that floods the node gains little from a long turn
 constexpr std::array kDiskThreadNames = {"disk-inputs", "disk-modules", "disk-archive"};  // by DiskLane
 
 Nanos read_clock(clockid_t clock) {
@@ -45,7 +47,8 @@ void prepare_node_process() {
 class AsioHost final : public PosixHost {
  public:
   explicit AsioHost(const HostOptions& options)
-      : network_(io_, options, random_(), std::bind_front(&AsioHost::receive, this),
+      : memory_limit_(options.memory_limit),
+        network_(io_, options, random_(), std::bind_front(&AsioHost::receive, this),
                  std::bind_front(&AsioHost::disconnected, this)) {
     if (options.self == kNoNode) return;
     prepare_node_process();
@@ -62,6 +65,7 @@ class AsioHost final : public PosixHost {
   Nanos now() override { return read_clock(CLOCK_MONOTONIC); }
   std::uint64_t random() override { return random_(); }
   Nanos cpu_used() override { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
+  std::int64_t memory_limit() override { return memory_limit_; }
   std::int64_t peak_memory() override {
     // Not getrusage, whose figure begins at that of the process which started this one.
     std::ifstream status("/proc/self/status");
@@ -117,6 +121,7 @@ class AsioHost final : public PosixHost {
  private:
   void receive(Peer from, ByteView message) {
     request_turn();
+    if (is_client(from)) ++from_clients_;
     actor_->receive(from, message);
   }
 
@@ -140,12 +145,25 @@ class AsioHost final : public PosixHost {
     if (!turn_requested_.exchange(true)) asio::post(io_, [this] { turn(); });
   }
 
+  // A connection moves one slice between two turns. Where turns are long it would starve, and with it the
+  // reports and heartbeats behind a large message, so the sockets then get as long as the turn took.
+  void serve_sockets() {
+    if (last_turn_ < kLongTurn) return;
+    const Nanos until = now() + last_turn_;
+    while (now() < until && from_clients_ < kClientMessages && io_.poll_one() > 0) {
+    }
+  }
+
   void turn() {
+    serve_sockets();
+    const Nanos began = now();
+    from_clients_ = 0;
     turn_requested_ = false;
     run_all(completions_);
     run_all(posted_);
     const Nanos next_poll = actor_->poll();
     network_.flush();
+    last_turn_ = now() - began;
     stopping_ ? io_.stop() : set_alarm(next_poll);
   }
 
@@ -182,12 +200,15 @@ class AsioHost final : public PosixHost {
     io_.restart();
   }
 
+  const std::int64_t memory_limit_;
   asio::io_context io_{1};
   std::mt19937_64 random_{fresh_seed()};
   Network network_;
   Actor* actor_ = nullptr;
   Timer alarm_{io_};
   Nanos alarm_time_ = kNever;
+  int from_clients_ = 0;  // messages, since the last turn
+  Nanos last_turn_ = 0;   // how long it took
 
   std::atomic<bool> turn_requested_ = false;
   std::atomic<bool> stopping_ = false;

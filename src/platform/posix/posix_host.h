@@ -22,6 +22,7 @@ struct HostOptions {
   Bytes key;                   // any secret of at least 16 bytes
   unsigned compute_threads = 0;
   std::filesystem::path data;
+  std::int64_t memory_limit = 0;
 };
 
 class PosixHost : public Host {

@@ -322,5 +322,15 @@ TEST(PaceWatch, APunctualModuleDoesNotHideThatALateOneWaits) {
 
 TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllAreBusy) { EXPECT_THAT(play(3 * kSecond), IsEmpty()); }
 
+TEST_F(FailureDetectorTest, AMemberThatStoodStillListensBeforeItCallsOthersSilent) {
+  noted(detector, 100 * kMillisecond, {{1, 1}, {2, 1}});
+  run_for(5 * kSecond, [] {});
+  detector.review();
+  EXPECT_EQ(detector.trouble(1), "");
+  noted(detector, kMillisecond, {{1, 1}});
+  EXPECT_EQ(detector.trouble(1), "");
+  EXPECT_EQ(detector.trouble(2), "silent");
+}
+
 }  // namespace
 }  // namespace myelin

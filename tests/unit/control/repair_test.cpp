@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/losses.h"
+#include "placement/workload.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -31,7 +32,7 @@ class RepairTest : public ::testing::Test, protected testing::LoneNode {
   void wait(Nanos time) {
     run_for(time, [&] {
       for (const NodeId node : up) {
-        msg::Report report;
+        msg::Report report{.memory = memory[node]};
         for (const auto& [module, status] : copies[node]) report.copies.push_back({status});
         detector.receive(node, report);
       }
@@ -48,6 +49,7 @@ class RepairTest : public ::testing::Test, protected testing::LoneNode {
 
   FailureDetector detector{context};
   std::set<NodeId> up{0, 1, 2, 3};
+  std::map<NodeId, std::int64_t> memory;
   std::map<NodeId, std::map<ModuleId, CopyStatus>> copies;
 };
 
@@ -145,6 +147,29 @@ struct RepairWithOneCopyTest : RepairTest {
 TEST_F(RepairWithOneCopyTest, TheStandbyComputes) {
   up.erase(0);
   EXPECT_EQ(repaired(kSecond), (Holders{{1, true}, {3, false}, {0, false}}));
+}
+
+TEST_F(RepairTest, ASubstituteIsOneWithTheMemoryToCompute) {
+  memory[3] = 1;
+  up.erase(0);
+  EXPECT_EQ(repaired(kSecond).front(), (Holder{2, true}));
+}
+
+TEST_F(RepairTest, WithoutTheMemoryASubstituteHoldsButDoesNotCompute) {
+  const Blueprint& run = *context.run;
+  memory[3] = 1;
+  // It would do, but for node 2's own module.
+  memory[2] =
+      static_cast<std::int64_t>(model_bytes(run.model) + estimated_bytes(run.model, run.wiring, 0)) + 1;
+  up.erase(0);
+  EXPECT_EQ(repaired(kSecond), (Holders{{3, false}, {1, true}, {0, false}}));
+  EXPECT_TRUE(repair_placement(context, detector).moves.empty());
+}
+
+TEST_F(RepairWithOneCopyTest, AStandbyWithoutTheMemoryLeavesTheComputingToAnother) {
+  memory[1] = 1;
+  up.erase(0);
+  EXPECT_EQ(repaired(kSecond), (Holders{{3, true}, {1, false}, {0, false}}));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "unit/control/held_log.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -13,27 +14,6 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 constexpr Tick kGrace = 3;
-
-// Keeps proposals until the test commits them.
-struct HeldLog final : ReplicatedLog {
-  std::uint64_t leadership() const override { return reign; }
-  void propose(Bytes entry) override { proposals.push_back(decode_entry(entry)); }
-  NodeId leader() const override { return reign != 0 ? 0 : 1; }
-
-  void receive(NodeId /*from*/, ByteView /*message*/) override {}
-  Nanos poll() override { return kNever; }
-  bool replace_member(NodeId /*out*/, NodeId /*in*/) override { return false; }
-  const std::vector<NodeId>& members() const override { return nodes; }
-  bool voting() const override { return true; }
-  bool disk_failed() const override { return false; }
-  void compact(LogIndex /*next*/, Bytes /*snapshot*/) override {}
-  void set_patience(Nanos /*silence*/) override {}
-  void vouch() override {}
-
-  std::uint64_t reign = 1;
-  std::vector<Entry> proposals;
-  std::vector<NodeId> nodes{0, 1, 2};
-};
 
 // Tick k begins at k ms, and its sample is due 5 ms later.
 class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {

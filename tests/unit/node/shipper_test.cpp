@@ -1,5 +1,6 @@
 #include "node/shipper.h"
 
+#include "node/shipping.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -42,6 +43,35 @@ TEST_F(ShipperTest, AComputingTwinGetsBlocksOnlyOnceItIsTwoBehind) {
   ASSERT_EQ(sent.size(), 1);
   EXPECT_EQ(std::get<msg::Shipment>(sent[0].second).blocks.size(), 2);
   EXPECT_TRUE(std::get<msg::Shipment>(sent[0].second).checkpoints.empty());
+}
+
+TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  tail.extend(testing::block_at(0));
+  Checkpoint checkpoint = *testing::checkpoint_at(kBlockTicks);
+  for (int byte = 0; byte < 5'000'000; ++byte) checkpoint.state.push_back(byte % 251);
+  tail.add(std::make_shared<Checkpoint>(checkpoint));
+  Shipper shipper(context);
+  shipper.receive(1, {.module = 0, .from = 0});
+  run_for(5 * kMillisecond, [&] { shipper.poll(tail, 0); });
+  const std::size_t before_congestion = sent.size();
+  backlogs[1] = 8 << 20;
+  run_for(50 * kMillisecond, [&] { shipper.poll(tail, 0); });
+  EXPECT_EQ(sent.size(), before_congestion);
+  backlogs.clear();
+  run_for(50 * kMillisecond, [&] { shipper.poll(tail, 0); });
+  for (const auto& [to, message] : sent) EXPECT_LT(encode_envelope({0, message}).size(), 300'000);
+
+  for (const std::size_t lost : {std::size_t{0}, std::size_t{3}, sent.size() - 2, sent.size()}) {
+    StateAssembly assembly;
+    for (std::size_t index = 0; index + 1 < sent.size(); ++index) {
+      if (index != lost) assembly.add(0, std::get<msg::StatePiece>(sent[index].second));
+    }
+    auto shipment = std::get<msg::Shipment>(sent.back().second);
+    ASSERT_EQ(assembly.complete(0, shipment), lost == sent.size());
+    if (lost == sent.size())
+      EXPECT_TRUE(shipment.checkpoints.at(0)->fields() == std::as_const(checkpoint).fields());
+  }
 }
 
 }  // namespace

@@ -160,5 +160,23 @@ TEST_F(RealHost, AJobThatThrowsEndsTheProcess) {
   EXPECT_EXIT(read_missing_file(), testing::ExitedWithCode(1), "");
 }
 
+TEST_F(RealHost, ANodeWhoseTurnsAreLongStillReadsManySlicesBetweenThem) {
+  Process sender(options(0));
+  Process busy(options(1));
+  sender.send(1, text("hello"));
+  busy.await(0, 1);
+  // A message of 64 slices, which would take as many turns. These grow, so that the load does not matter.
+  int turns = 0;
+  busy.call([&] {
+    busy.on_poll = [&] {
+      if (busy.heard[0].size() == 1) std::this_thread::sleep_for(std::chrono::milliseconds(5 * ++turns));
+      return Nanos{0};
+    };
+  });
+  sender.send(1, pattern(4 << 20, 0));
+  busy.await(0, 2);
+  EXPECT_LT(busy.call([&] { return busy.on_poll = [] { return kNever; }, turns; }), 48);
+}
+
 }  // namespace
 }  // namespace myelin

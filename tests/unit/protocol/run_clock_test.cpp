@@ -78,5 +78,12 @@ TEST_F(RunClockTest, FollowsDriftThatIsSmallerThanTheRoundTrip) {
   }
 }
 
+TEST_F(RunClockTest, AFormerTimekeeperMeasuresItsRoundTrip) {
+  clock.start({1, local + offset - 300}, local);
+  ask(500, 500);
+  EXPECT_EQ(clock.round_trip(), 1000);
+  EXPECT_EQ(error(), 0);
+}
+
 }  // namespace
 }  // namespace myelin

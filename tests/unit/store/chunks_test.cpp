@@ -112,7 +112,7 @@ TEST_F(ChunkStoreTest, NamesTheLostTicksOnlyOnceEveryNodeIsSureThatItLacksThem) 
 
 TEST_F(ChunkStoreTest, AChunkThatCouldNotBeWrittenIsNotArchived) {
   files().full = true;
-  chunk_store.store([] { return chunk_items(); });
+  chunk_store.store([items = chunk_items()] { return std::vector<ByteView>(items.begin(), items.end()); });
   wait();
   EXPECT_NE(chunk_store.error(), "");
   EXPECT_EQ(chunk_store.archived(), 2 * kChunkTicks);
@@ -120,7 +120,7 @@ TEST_F(ChunkStoreTest, AChunkThatCouldNotBeWrittenIsNotArchived) {
   files().full = false;
   wait(3 * kSecond);
   ASSERT_TRUE(chunk_store.can_store());
-  chunk_store.store([] { return chunk_items(); });
+  chunk_store.store([items = chunk_items()] { return std::vector<ByteView>(items.begin(), items.end()); });
   wait();
   EXPECT_EQ(chunk_store.error(), "");
   EXPECT_EQ(chunk_store.archived(), 3 * kChunkTicks);

@@ -80,5 +80,15 @@ TEST(Tail, GivesLargeItemsAFewAtATime) {
   EXPECT_EQ(tail.items(64, 128).size(), 1);
 }
 
+TEST(Tail, CountsItsCheckpointsAmongItsBytes) {
+  Tail tail = tail_to(64);
+  const std::size_t blocks = tail.bytes();
+  tail.add(std::make_shared<Checkpoint>(Checkpoint{0, 32, 32, Bytes(5000)}));
+  tail.add(std::make_shared<Checkpoint>(Checkpoint{0, 64, 64, Bytes(700)}));
+  EXPECT_EQ(tail.bytes(), blocks + 5700);
+  tail.prune(64, 0);
+  EXPECT_EQ(tail.bytes(), blocks + 700);
+}
+
 }  // namespace
 }  // namespace myelin

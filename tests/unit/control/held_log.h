@@ -1,0 +1,29 @@
+#pragma once
+
+#include "consensus/replicated_log.h"
+#include "protocol/entries.h"
+
+namespace myelin {
+
+// Keeps proposals until the test commits them.
+struct HeldLog final : ReplicatedLog {
+  std::uint64_t leadership() const override { return reign; }
+  void propose(Bytes entry) override { proposals.push_back(decode_entry(entry)); }
+  NodeId leader() const override { return reign != 0 ? 0 : 1; }
+
+  void receive(NodeId /*from*/, ByteView /*message*/) override {}
+  Nanos poll() override { return kNever; }
+  bool replace_member(NodeId /*out*/, NodeId /*in*/) override { return false; }
+  const std::vector<NodeId>& members() const override { return nodes; }
+  bool voting() const override { return true; }
+  bool disk_failed() const override { return false; }
+  void compact(LogIndex /*next*/, Bytes /*snapshot*/) override {}
+  void set_patience(Nanos /*silence*/) override {}
+  void vouch() override {}
+
+  std::uint64_t reign = 1;
+  std::vector<Entry> proposals;
+  std::vector<NodeId> nodes{0, 1, 2};
+};
+
+}  // namespace myelin
