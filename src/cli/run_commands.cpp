@@ -14,6 +14,7 @@
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
+#include "launch/life_cycle.h"
 #include "launch/supervisor.h"
 #include "model/load.h"
 #include "model/toml_field.h"
@@ -133,18 +134,14 @@ void resume(Arguments& arguments) {
   catch_interrupts();
   const RunClaim claim(folder.path());
   start_nodes_again(folder);
+  if (!folder.manifest().local) fit_to_cluster(folder);
   exit_unless(Supervisor(std::move(folder), Supervisor::Mode::kResume, end).run());
 }
 
 void stop(Arguments& arguments) {
-  constexpr Nanos kPatience = 10 * kSecond;
-  Connection connection = connect(arguments.subject);
-  connection.progress();
-  connection.with_client([](Client& client) { client.commands().stop(); });
-  if (!connection.wait_until(&ClusterView::ended, kPatience)) {
-    throw RunError("the input log does not answer, so the run may still be going");
-  }
-  std::cerr << "stopped at saved tick " << connection.progress().saved << '\n';
+  const Stopped stopped = stop_run(RunFolder::open(arguments.subject));
+  std::cerr << "stopped at saved tick " << stopped.saved << '\n';
+  if (!stopped.caveat.empty()) std::cerr << stopped.caveat << '\n';
 }
 
 }  // namespace

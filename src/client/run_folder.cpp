@@ -93,6 +93,16 @@ void RunFolder::write_manifest(RunManifest manifest) {
   manifest_ = std::move(manifest);
 }
 
+void RunFolder::adopt(const msg::Roster& roster) {
+  if (roster.generation == setup_->generation) return;
+  Setup setup = *setup_;
+  setup.generation = roster.generation;
+  setup.nodes = roster.nodes;
+  setup.outsiders = 0;
+  open_files(path_)->replace(run_file::kSetup, setup_file(setup));
+  *this = open(path_);
+}
+
 void RunFolder::reread_manifest() {
   const std::string file = (path_ / run_file::kManifest).string();
   try {

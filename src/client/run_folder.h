@@ -8,7 +8,7 @@
 #include "client/run_files.h"
 #include "platform/posix/posix_files.h"
 #include "platform/posix/posix_host.h"
-#include "protocol/setup.h"
+#include "protocol/refounding_messages.h"
 
 namespace myelin {
 
@@ -60,6 +60,8 @@ class RunFolder {
   const RunManifest& manifest() const { return manifest_; }
   void write_manifest(RunManifest manifest);
   void reread_manifest();
+  // Stores the nodes that the run has now, if they are of another generation, and opens the folder again.
+  void adopt(const msg::Roster& roster);
 
   // Whether writing that file would harm the run.
   bool owns(const std::filesystem::path& file) const;

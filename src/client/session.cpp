@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "client/disk_host.h"
 #include "client/key_file.h"
+#include "client/present_cluster.h"
 
 namespace myelin {
 namespace {
@@ -19,6 +20,7 @@ constexpr Nanos kPatience = 60 * kSecond;
 
 Session::Session(RunFolder folder)
     : folder_(std::move(folder)),
+      addresses_(folder_.addresses()),
       patience_(folder_.manifest().local || RunClaim::stands(folder_.path()) ? kPatience
                                                                              : kPatienceWithoutSignOfLife) {
   pick_host();
@@ -54,7 +56,7 @@ void Session::pick_host() {
     stored = &disks->stored();
     host = std::move(disks);
   } else {
-    host = PosixHost::open({.nodes = folder_.addresses(), .key = read_key(folder_.key_file())});
+    host = PosixHost::open({.nodes = addresses_, .key = read_key(folder_.key_file())});
   }
   const std::lock_guard lock(mutex_);
   client_ ? client_->move_to(*host) : void(client_.emplace(*host, folder_.setup()));
@@ -90,14 +92,36 @@ void Session::disconnected(Peer peer) {
   client_->disconnected(peer);
 }
 
-bool Session::needs_another_host() {
-  if (!folder_.manifest().local || std::ranges::any_of(client_->cluster().nodes(), &NodeView::reachable)) {
+// A node that has gone silent may have been given another address.
+bool Session::cluster_has_moved() {
+  const auto lost = [](const NodeView& node) { return !node.reachable && node.disconnections > 0; };
+  if (host_->now() < next_look_at_file_ || std::ranges::none_of(client_->cluster().nodes(), lost))
     return false;
+  next_look_at_file_ = host_->now() + kSecond;
+  const std::filesystem::path file = folder_.manifest().cluster_file();
+  std::error_code missing;
+  const auto written = std::filesystem::last_write_time(file, missing);
+  if (missing || std::exchange(file_written_, written) == written) return false;
+  std::vector<NodeSpec> nodes = folder_.setup()->nodes;
+  try {
+    readdress(nodes, read_cluster_file(file));
+  } catch (const InputError&) {
+    return false;  // it is being edited
   }
+  // One that has left may serve until it is shut down.
+  std::vector<Address> addresses = addresses_of(nodes);
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].retired) addresses[node] = addresses_[node];
+  }
+  return std::exchange(addresses_, addresses) != addresses;
+}
+
+bool Session::needs_another_host() {
+  if (!folder_.manifest().local) return cluster_has_moved();
+  if (std::ranges::any_of(client_->cluster().nodes(), &NodeView::reachable)) return false;
   if (nodes_are_gone()) return true;
-  const std::vector<std::uint16_t> ports = folder_.manifest().ports;
   folder_.reread_manifest();
-  return ports != folder_.manifest().ports;
+  return std::exchange(addresses_, folder_.addresses()) != folder_.addresses();
 }
 
 // Counted in steps, so that a pause of this process is not held against the nodes.

@@ -61,11 +61,15 @@ class Session final : Actor {
   void wake();
   bool nodes_are_gone();
   void pick_host();
+  bool cluster_has_moved();
   bool needs_another_host();
   void count_silence();
   std::string silence_message();
 
   RunFolder folder_;
+  std::vector<Address> addresses_;
+  std::filesystem::file_time_type file_written_;  // of the cluster file
+  Nanos next_look_at_file_ = 0;
   std::recursive_mutex mutex_;  // hooks and a sensor's callbacks call back in
   std::condition_variable_any changed_;
   std::unique_ptr<PosixHost> host_;

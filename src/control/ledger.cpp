@@ -28,7 +28,7 @@ void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
   check_placement(setup, snapshot.placement);
   const std::vector<Tick>& sealed = snapshot.progress.sealed;
   MYELIN_WELL_FORMED(snapshot.samples.size() == sealed.size() && snapshot.outcomes.size() == sealed.size());
-  MYELIN_WELL_FORMED(snapshot.usage.size() == setup.nodes.size() && is_time(snapshot.timed_until));
+  MYELIN_WELL_FORMED(snapshot.usage.size() <= setup.nodes.size() && is_time(snapshot.timed_until));
   MYELIN_WELL_FORMED(snapshot.compared.size() == setup.model.modules.size());
   for (const Ledger::ComparedDigests& compared : snapshot.compared) {
     for (const auto& [node, last] : compared)
@@ -197,6 +197,7 @@ void Ledger::restore(ByteView bytes) {
   placement_ = std::move(snapshot.placement);
   outcomes_ = std::move(snapshot.outcomes);
   usage_ = std::move(snapshot.usage);
+  usage_.resize(setup_.nodes.size());  // the run may have gained nodes since
   timed_until_ = snapshot.timed_until;
   compared_ = std::move(snapshot.compared);
   standings_ = std::move(snapshot.standings);

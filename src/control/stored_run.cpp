@@ -82,7 +82,9 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
       MYELIN_WELL_FORMED(module < digests.size());
       digests[module].push_back(confirmed);
     }
-    if (outcome->progress.entries > progress().entries) state_->outcome = std::move(*outcome);
+    // A run that was ended without its members has no entry that says so.
+    const auto age = [](const Progress& progress) { return std::pair(progress.entries, progress.over()); };
+    if (age(outcome->progress) > age(progress())) state_->outcome = std::move(*outcome);
   }
   check_progress(run, progress());
   check_placement(run, placement());

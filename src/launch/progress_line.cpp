@@ -34,7 +34,7 @@ std::string trouble(std::span<const NodeHealth> health, const Setup& setup) {
   std::vector<std::string> parts;
   for (NodeId node = 0; node < health.size(); ++node) {
     const std::string& cause = health[node].trouble;
-    if (!cause.empty()) parts.push_back(setup.nodes[node].name + " " + cause);
+    if (!cause.empty() && !setup.nodes[node].retired) parts.push_back(setup.nodes[node].name + " " + cause);
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }

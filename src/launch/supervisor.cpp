@@ -18,11 +18,21 @@ constexpr Nanos kSurveyPeriod = 500 * kMillisecond;  // a survey takes time from
 constexpr Nanos kVouchAfter = 3 * kSecond;
 constexpr Nanos kTimeToReach = 8 * kSecond;  // for a cluster's nodes, which may be starting too
 constexpr Nanos kTimeToLead = 20 * kSecond;
+constexpr Nanos kLongestOutage = 300 * kSecond;  // for machines to boot again
 constexpr Nanos kTimeToStop = 5 * kSecond;
 constexpr Nanos kClientGrace = 3 * kSecond;
 constexpr std::size_t kQuorum = 2;
 
 const Nanos kCommandStarted = monotonic_now();
+
+// The name of a module with no holder up, if there is one.
+std::string stranded_module(const ClusterView& view, const Setup& setup) {
+  for (ModuleId module = 0; module < setup.model.modules.size(); ++module) {
+    const auto up = [&](const Holder& holder) { return view.health()[holder.node].up; };
+    if (std::ranges::none_of(view.placement().holders[module], up)) return setup.model.modules[module].name;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -93,7 +103,7 @@ void Supervisor::follow() {
       line_.note(news);
     }
     look();
-    if (!under_way_) check_start();
+    under_way_ ? check_going() : check_start();
     steer();
     if (startup_pending_ && under_way_ && last_.progress.phase != Phase::kPreparing) record_startup();
     if (under_way_ && last_.progress.over()) return;
@@ -111,9 +121,18 @@ void Supervisor::look() {
     const ClusterView& view = client.cluster();
     last_ = {.progress = view.progress(), .led = view.leader() != kNoNode, .halted = view.halted()};
     last_.clocked = last_.led && view.nodes()[view.leader()].status->reading.clock == last_.progress.clock;
+    // A stop that went without the lost members' last entries leaves a shorter log than this command has
+    // seen.
+    if (last_.led) {
+      const Progress& leaders = view.nodes()[view.leader()].status->progress;
+      if (leaders.over() && leaders.clock == last_.progress.clock) last_.progress = leaders;
+    }
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
       last_.members_reachable += node.reachable ? 1 : 0;
+      const bool has_log =
+          node.status && node.status->role >= msg::Status::Role::kWorker && node.status->progress.clock != 0;
+      last_.members_without_log += node.reachable && !has_log ? 1 : 0;
       last_.members_opened += node.opened && node.opened->refusal.empty() ? 1 : 0;
     }
     if (!took_root_ && (last_.members_opened >= kQuorum || last_.progress.entries > 0)) {
@@ -144,6 +163,21 @@ void Supervisor::check_start() {
     if (!error.empty()) message += fmt::format("\n  {}: {}", setup_.nodes[node].name, error);
   }
   throw RunError(message);
+}
+
+void Supervisor::check_going() {
+  const Nanos now = monotonic_now();
+  if (last_.led && stranded_.empty()) hopeful_ = now;
+  const bool lost = !last_.led && last_.members_without_log >= kQuorum;
+  lost_since_ = lost ? std::min(lost_since_, now) : kNever;
+  if (now - kTimeToLead > lost_since_)
+    throw RunError(
+        "two members of the input log no longer have it; `myelin stop` ends the run with what is left");
+  if (now - hopeful_ < kLongestOutage) return;
+  throw RunError(fmt::format(
+      "{} for {} minutes; once the nodes are back, `myelin resume` goes on",
+      last_.led ? "no holder of module " + stranded_ + " has answered" : "the input log has had no leader",
+      kLongestOutage / (60 * kSecond)));
 }
 
 // Decides from the log's state alone, so it does not matter how much an earlier command got done.
@@ -216,6 +250,7 @@ void Supervisor::report() {
     if (!view.health().empty()) {
       next_survey_ = now + kSurveyPeriod;
       trouble_ = trouble(view.health(), setup_);
+      stranded_ = stranded_module(view, setup_);
     }
     view.survey(!under_way_ || now >= next_survey_);
   });

@@ -30,12 +30,14 @@ class Supervisor {
     bool clocked = false;  // the leader knows the time
     std::size_t members_reachable = 0;
     std::size_t members_opened = 0;
+    std::size_t members_without_log = 0;
     std::string refusal;
   };
 
   void follow();
   void look();
   void check_start();
+  void check_going();
   void steer();
   void remember_end();
   void stop();
@@ -52,6 +54,7 @@ class Supervisor {
   ProgressLine line_;
   Nanos began_;
   Nanos hopeful_;  // when there was last a reason to expect a leader
+  Nanos lost_since_ = kNever;
   Look last_;
   std::optional<Progress> first_;  // as the leader first told it
   bool under_way_ = false;         // the log has taken on this command's end
@@ -62,6 +65,7 @@ class Supervisor {
   bool prepared_before_ = mode_ == Mode::kResume;
   Nanos next_survey_ = 0;
   std::string trouble_;
+  std::string stranded_;
   std::shared_ptr<RecordStream> log_;
 };
 

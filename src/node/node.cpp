@@ -6,11 +6,14 @@
 #include <set>
 #include <utility>
 
+#include "base/overloaded.h"
 #include "consensus/replicated_log.h"
+#include "control/generation_files.h"
 #include "node/participant.h"
 #include "node/past_runs.h"
 #include "node/run_host.h"
 #include "node/speed_probe.h"
+#include "node/tenure.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
 #include "store/list_files.h"
@@ -20,12 +23,27 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kSetupRequestGap = 200 * kMillisecond;
+// For a node that has restarted to hear that its run ended meanwhile.
+constexpr Nanos kTimeToHear = kSecond;
 
 struct Joined {
   std::shared_ptr<const Blueprint> run;
   RecoveredLog log;
   bool founding = false;
+  Tenure tenure;
 };
+
+Joined recover(Files& files, Setup setup, bool founding) {
+  RecoveredLog log = recover_log(files, setup);
+  const auto run = std::make_shared<const Blueprint>(std::move(setup));
+  return {run, std::move(log), founding, founding ? Tenure() : Tenure(files, run)};
+}
+
+// Nodes of different generations have different logs. What modules compute is the same in both.
+bool steers(const Message& message) {
+  return std::holds_alternative<msg::Consensus>(message) || std::holds_alternative<msg::Reports>(message) ||
+         std::holds_alternative<msg::Bulletin>(message) || std::holds_alternative<msg::Invite>(message);
+}
 
 void check_can_join(const Setup& setup, const NodeIdentity& identity, bool founding) {
   if (setup.numerics != kNumericsVersion) {
@@ -47,23 +65,22 @@ void check_can_join(const Setup& setup, const NodeIdentity& identity, bool found
 class NodeActor final : public Node {
  public:
   NodeActor(Host& host, NodeIdentity identity) : host_(host), identity_(std::move(identity)), past_(host) {
-    join(std::nullopt, [identity = identity_](Files& files) {
-      const auto current = read_current_run(files);
-      auto setup = current ? read_setup(files, *current) : std::nullopt;
-      if (!setup) return Joined{};
-      check_can_join(*setup, identity, false);
-      RecoveredLog log = recover_log(files, *setup);
-      return Joined{std::make_shared<Blueprint>(std::move(*setup)), std::move(log)};
-    });
+    rejoin();
   }
 
   void receive(Peer from, ByteView bytes) override {
-    auto [run, message] = decode_envelope(bytes, is_client(from) ? kMaxClientValues : kMaxValues);
+    auto [run, message, generation] = decode_envelope(bytes, is_client(from) ? kMaxClientValues : kMaxValues);
     const bool current = participant_ && participant_->id() == run;
+    if (current && steers(message) && generation != participant_->blueprint()->generation) {
+      if (generation > participant_->blueprint()->generation && !is_client(from)) request_setup(from, run);
+      return;
+    }
     if (current) check_message(*participant_->blueprint(), message);
-    if (auto* open = std::get_if<msg::Open>(&message)) return receive({from, run, std::move(*open)});
+    if (auto* open = std::get_if<msg::Open>(&message))
+      return receive({from, run, std::move(*open), generation});
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
     if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
+    if (take_life_cycle({from, run}, message)) return;
     if (current) {
       if (const auto sender = run_host_->in_run(from)) participant_->receive(*sender, message);
       return;
@@ -72,8 +89,9 @@ class NodeActor final : public Node {
     if (joining_) return;
     if (!is_client(from)) {
       const auto* invite = std::get_if<msg::Invite>(&message);
-      const bool free =
-          !participant_ || (invite != nullptr && invite->running && !participant_->in_progress());
+      if (steers(message)) tell_of_end({from, run});
+      if (left_ && left_->run == run) return;
+      const bool free = !participant_ || (invite != nullptr && invite->running && !running());
       // A node that reports may have just restarted, and then hands the setup to nobody.
       if (free && !std::holds_alternative<msg::Reports>(message)) request_setup(from, run);
     } else if (const auto* read = std::get_if<msg::Read>(&message)) {
@@ -86,7 +104,18 @@ class NodeActor final : public Node {
     if (const auto lost = run_host_->in_run(peer)) participant_->disconnected(*lost);
   }
 
-  Nanos poll() override { return participant_ ? participant_->poll() : kNever; }
+  Nanos poll() override {
+    if (left_ && !joining_ && host_.now() >= left_->until) {
+      left_.reset();
+      if (!participant_) rejoin();
+    }
+    if (!participant_) return left_ && !joining_ ? left_->until : kNever;
+    if (tenure_.missed_end(participant_->progress())) {
+      Message stop = msg::Stop{tenure_.ended_clock()};
+      participant_->receive(*run_host_->in_run(identity_.id), stop);
+    }
+    return participant_->poll();
+  }
   const Progress* progress() const override { return participant_ ? &participant_->progress() : nullptr; }
   bool settled() const override { return participant_ && participant_->settled(); }
 
@@ -95,11 +124,21 @@ class NodeActor final : public Node {
     Peer from;
     RunId run;
     msg::Open open;
+    std::uint32_t generation;  // the setup's, if the sender knows that its members have its log
   };
   struct Asker {
     Peer peer;
     RunId run;
   };
+  struct Left {
+    RunId run;
+    Nanos until;
+  };
+
+  bool in(RunId run) const { return participant_ && participant_->id() == run; }
+  bool running() const {
+    return participant_ && participant_->in_progress() && !tenure_.missed_end(participant_->progress());
+  }
 
   void send(Peer to, RunId run, Message message, Channel channel = Channel::kUrgent) {
     host_.send(to, channel, encode_envelope({run, std::move(message)}));
@@ -115,26 +154,131 @@ class NodeActor final : public Node {
       if (is_client(request.from)) deferred_ = std::move(request);
       return;
     }
-    if (participant_ && participant_->id() == request.run)
-      return store_lists(asker, std::move(request.open.lists));
-    if (participant_ && participant_->in_progress()) return reply(asker, "another run is in progress");
+    if (!is_client(request.from) && left_ && left_->run == request.run) return;
+    if (in(request.run) && request.generation > participant_->blueprint()->generation)
+      return leave(request.run, [this, request] { receive(request); });
+    if (in(request.run)) return store_lists(asker, std::move(request.open.lists));
+    if (running()) return reply(asker, "another run is in progress");
+    if (is_client(request.from) && participant_ && tenure_.keeps_cluster(participant_->progress())) {
+      if (host_.now() < joined_at_ + kTimeToHear) return;  // the command asks again
+      return reply(asker,
+                   fmt::format("another run is in progress, though halted: resume or stop it (its id is {})",
+                               layout::run_folder(participant_->id())));
+    }
+    if (left_ && left_->run == request.run) left_.reset();
     const bool founding = request.open.founding && is_client(request.from);
-    join(asker, [identity = identity_, id = request.run, founding, file = std::move(request.open.setup_file),
+    join(asker, [identity = identity_, id = request.run, founding, generation = request.generation,
+                 file = std::move(request.open.setup_file),
                  lists = std::move(request.open.lists)](Files& files) {
       Setup setup = read_setup_file(file);
       MYELIN_WELL_FORMED(setup.id == id);
       check_can_join(setup, identity, founding);
       const NodeId self =
           std::ranges::find(setup.nodes, identity.names[identity.id], &NodeSpec::name) - setup.nodes.begin();
+      if (generation != setup.generation && has_other_generation(files, setup)) return Joined{};
+      enter_generation(files, id, {setup.generation, setup.nodes});
       const bool is_new = files.list(layout::run_folder(id)).empty();
       const std::vector<NodeId>& founders = setup.plan.members;
       if (founding && is_new && std::ranges::count(founders, self) > 0)
         found_log(files, layout::input_log(id), id, founders);
       write_setup(files, id, file);
       write_list_pieces(files, id, lists);
-      RecoveredLog log = recover_log(files, setup);
-      return Joined{std::make_shared<Blueprint>(std::move(setup)), std::move(log), founding && is_new};
+      return recover(files, std::move(setup), founding && is_new);
     });
+  }
+
+  void rejoin() {
+    join(std::nullopt, [identity = identity_](Files& files) {
+      const auto current = read_current_run(files);
+      auto setup = current ? read_setup(files, *current) : std::nullopt;
+      if (!setup || has_other_generation(files, *setup)) return Joined{};
+      check_can_join(*setup, identity, false);
+      return recover(files, std::move(*setup), false);
+    });
+  }
+
+  // Calls `then` once nothing more of that run is being written.
+  void leave(RunId run, std::function<void()> then) {
+    if (in(run)) {
+      participant_->store_outcome();
+      participant_.reset();
+    }
+    joining_ = true;
+    const auto after = [this](DiskLane lane, std::function<void()> next) {
+      return [this, lane, next = std::move(next)] { host_.disk(lane, [](Files&) {}, lifeline_.guard(next)); };
+    };
+    after(DiskLane::kInputLog, after(DiskLane::kModuleLog, [this, then = std::move(then)] {
+            joining_ = false;
+            then();
+          }))();
+  }
+
+  // False for a message of any other kind.
+  bool take_life_cycle(const Asker& asker, Message& message) {
+    const RunId run = asker.run;
+    const auto obey = [&](std::function<void(Files&)> order) {
+      if (joining_) return true;
+      if (in(run) || !left_ || left_->run != run) {
+        reply(asker, "another command has taken the run over");
+        return true;
+      }
+      join(asker, [order = std::move(order)](Files& files) {
+        order(files);
+        return Joined{};
+      });
+      return true;
+    };
+    return std::visit(
+        Overloaded{
+            [&](const msg::HoldingsRequest& request) {
+              if (!joining_) tell_holdings(asker, request.leave);
+              return true;
+            },
+            [&](msg::Refound& order) {
+              return obey([run, order = std::move(order)](Files& files) { seed_member(files, run, order); });
+            },
+            [&](msg::Dismiss& order) {
+              return obey([run, order = std::move(order)](Files& files) { dismiss(files, run, order); });
+            },
+            [&](const msg::Ended& ended) {
+              if (in(run)) tenure_.hear(ended);
+              return true;
+            },
+            [](const auto& /*other*/) { return false; },
+        },
+        message);
+  }
+
+  void tell_holdings(const Asker& asker, bool leaving) {
+    if (!leaving && in(asker.run) && running() && participant_->led())
+      return send(asker.peer, asker.run, msg::Holdings{.running = true});
+    if (std::exchange(reading_holdings_, true)) return;
+    const auto read = [this, asker, leaving] {
+      lifeline_.on_disk(
+          host_, DiskLane::kArchive, [run = asker.run](Files& files) { return read_holdings(files, run); },
+          [this, asker, leaving](msg::Holdings holdings, const std::string& /*error*/) {
+            reading_holdings_ = false;
+            past_.forget();
+            holdings.left = leaving;
+            holdings.threads = identity_.threads;
+            send(asker.peer, asker.run, std::move(holdings));
+            if (deferred_ && !joining_) receive(*std::exchange(deferred_, std::nullopt));
+          });
+    };
+    if (!leaving) return read();
+    left_ = {asker.run, host_.now() + msg::kLongestLeave};
+    leave(asker.run, read);
+  }
+
+  void tell_of_end(const Asker& asker) {
+    if (host_.now() < tell_of_end_at_) return;
+    tell_of_end_at_ = host_.now() + kSetupRequestGap;
+    lifeline_.on_disk(
+        host_, DiskLane::kArchive, [run = asker.run](Files& files) { return read_outcome(files, run); },
+        [this, asker](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
+          if (outcome && outcome->progress.over())
+            send(asker.peer, asker.run, msg::Ended{outcome->progress.entries, outcome->progress.clock});
+        });
   }
 
   // Another node may have brought this one into the run, without them. If they cannot be stored, the copy
@@ -156,9 +300,11 @@ class NodeActor final : public Node {
                       [this, asker](Joined joined, const std::string& error) {
                         joining_ = false;
                         if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
+                        past_.forget();
                         if (joined.run) {
                           if (participant_) participant_->store_outcome();
-                          past_.forget();
+                          tenure_ = std::move(joined.tenure);
+                          joined_at_ = host_.now();
                           spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
                           participant_.reset();
                           run_host_.emplace(host_, identity_.names, *joined.run);
@@ -214,8 +360,8 @@ class NodeActor final : public Node {
     sending_setup_ = true;
     lifeline_.on_disk(
         host_, DiskLane::kArchive,
-        [run = participant_->blueprint()](Files& /*files*/) {
-          return encode_envelope({run->id, msg::Open{setup_file(*run)}});
+        [run = participant_->blueprint(), led = participant_->led()](Files& /*files*/) {
+          return encode_envelope({run->id, msg::Open{setup_file(*run)}, led ? run->generation : 0});
         },
         [this, to](Bytes message, const std::string& /*error*/) {
           sending_setup_ = false;
@@ -228,7 +374,12 @@ class NodeActor final : public Node {
   std::optional<RunHost> run_host_;
   std::optional<Participant> participant_;
   PastRuns past_;
+  Tenure tenure_;
+  Nanos joined_at_ = 0;
+  std::optional<Left> left_;  // at a command's request: until then only a command brings it back
   bool joining_ = false;
+  bool reading_holdings_ = false;
+  Nanos tell_of_end_at_ = INT64_MIN;
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
   bool sending_setup_ = false;

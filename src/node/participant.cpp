@@ -191,6 +191,8 @@ Participant::OutcomeVersion Participant::outcome_version() const {
 }
 
 void Participant::store_outcome() {
+  // A node that has heard no leader since it started knows less than the outcome that it may have.
+  if (!reporter_.informed()) return;
   if (const OutcomeVersion version = outcome_version(); std::exchange(stored_outcome_, version) == version)
     return;
   Outcome outcome{progress(), context_.placement, context_.members};

@@ -24,6 +24,8 @@ class Participant {
   const std::shared_ptr<const Blueprint>& blueprint() const { return context_.run; }
   const Progress& progress() const { return context_.progress; }
   bool in_progress() const { return context_.has_clock() && !progress().over(); }
+  // It has heard from a leader lately.
+  bool led() const { return context_.led_since != kNever; }
   bool settled() const;
 
  private:

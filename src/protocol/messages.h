@@ -8,6 +8,7 @@
 #include "protocol/blocks.h"
 #include "protocol/entries.h"
 #include "protocol/feeds.h"
+#include "protocol/refounding_messages.h"
 
 namespace myelin {
 
@@ -361,12 +362,14 @@ using Message =
     std::variant<msg::Subscribe, msg::Frames, msg::Offers, msg::Answers, msg::Read, msg::Items, msg::Fetch,
                  msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
-                 msg::ListRequest, msg::ListPiece, msg::ClockProbe, msg::StatePiece>;
+                 msg::ListRequest, msg::ListPiece, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
+                 msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended>;
 
 struct Envelope {
   RunId run = 0;
   Message message;
-  MYELIN_FIELDS(run, message)
+  std::uint32_t generation = 0;  // of the sender's setup, in what steers a run
+  MYELIN_FIELDS(run, message, generation)
 };
 
 Bytes encode_envelope(const Envelope& envelope);

@@ -14,7 +14,7 @@ RunContext::RunContext(Host& machine, NodeId id, std::shared_ptr<const Blueprint
 
 void RunContext::send(Peer to, Message message, Channel channel) {
   if (to == self) return to_self.push_back(std::move(message));
-  send_encoded(to, encode_envelope({run->id, std::move(message)}), channel);
+  send_encoded(to, encode_envelope({run->id, std::move(message), run->generation}), channel);
 }
 
 void RunContext::send_encoded(Peer to, Bytes message, Channel channel) {
@@ -23,7 +23,7 @@ void RunContext::send_encoded(Peer to, Bytes message, Channel channel) {
 }
 
 void RunContext::send(const std::vector<NodeId>& to, Message message) {
-  const Envelope envelope{run->id, std::move(message)};
+  const Envelope envelope{run->id, std::move(message), run->generation};
   const Bytes bytes = encode_envelope(envelope);
   for (const NodeId node : to) {
     if (node == self) {

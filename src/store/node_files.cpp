@@ -25,7 +25,11 @@ std::optional<T> read_value(Files& files, const std::string& path, FileKind kind
 void write_setup(Files& files, RunId run, ByteView setup_file) {
   // A full disk should not keep a node from a run that it already has.
   if (!read_setup(files, run)) files.replace(layout::setup(run), setup_file);
-  if (read_current_run(files) != run) write_value(files, layout::kCurrent, FileKind::kCurrentRun, 0, run);
+  if (read_current_run(files) != run) write_current_run(files, run);
+}
+
+void write_current_run(Files& files, RunId run) {
+  write_value(files, layout::kCurrent, FileKind::kCurrentRun, 0, run);
 }
 
 std::optional<Setup> read_setup(Files& files, RunId run) {

@@ -14,6 +14,7 @@ void write_setup(Files& files, RunId run, ByteView setup_file);
 // Nothing if the file is missing or damaged.
 std::optional<Setup> read_setup(Files& files, RunId run);
 std::optional<RunId> read_current_run(Files& files);
+void write_current_run(Files& files, RunId run);  // 0 for none
 
 // The last that a node knew of a run, so that it can serve the record without the input log.
 struct Outcome {

@@ -10,6 +10,11 @@ add_executable(test_sim_growth growth_test.cpp)
 target_link_libraries(test_sim_growth PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_growth DISCOVERY_MODE PRE_TEST)
 
+add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/site.cpp cluster/scenario.cpp
+               cluster/random_model.cpp)
+target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
+gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
+
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cpp)
 add_executable(myelin_sim main.cpp ${cluster_sources})
 target_link_libraries(myelin_sim PRIVATE sim_world node client CLI11::CLI11)

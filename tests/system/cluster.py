@@ -29,18 +29,20 @@ class Cluster:
         self.nodes = {}
         network = claim_network()
         self.addresses = [(f"{network}.{index + 1}", PORT) for index in range(size)]
+        self.listed = list(range(size))  # in the file, in this order
         myelin("keygen", "cluster.key")
         self.write(self.file, "cluster.key")
 
     def write(self, file, key_file):
         text = f'key_file = "{key_file}"\n'
-        for index, (host, port) in enumerate(self.addresses):
+        for index in self.listed:
+            host, port = self.addresses[index]
             text += f'\n[[node]]\nname = "n{index}"\naddress = "{host}:{port}"\nthreads = 1\n'
         return self.myelin.write(text, file)
 
     def start(self, *indices):
         """Starts these nodes, or all, and waits until they listen."""
-        for index in indices or range(len(self.addresses)):
+        for index in indices or self.listed:
             arguments = ["--cluster", self.file, "--name", f"n{index}", "--data", f"data{index}"]
             self.nodes[index] = self.myelin.start("node", *arguments)
         for node in self.nodes.values():

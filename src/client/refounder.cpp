@@ -1,0 +1,116 @@
+#include "client/refounder.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "base/errors.h"
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kPingGap = 100 * kMillisecond;
+constexpr Nanos kAskGap = 500 * kMillisecond;
+// A node answers pings while its disk works on the request.
+constexpr Nanos kSilence = 2 * kSecond;
+constexpr std::size_t kIdleBacklogBytes = 1 << 16;
+
+}  // namespace
+
+Refounder::Refounder(Host& host, const Setup& setup, Intent intent)
+    : host_(host), setup_(setup), intent_(intent) {
+  ask_all(intent == Intent::kResume ? Step::kLook : Step::kLeave);
+}
+
+void Refounder::begin(Step step, Message request, const std::vector<NodeId>& nodes) {
+  step_ = step;
+  request_ = std::move(request);
+  began_ = ping_at_ = host_.now();
+  for (const NodeId node : nodes) awaited_[node] = {began_, began_};
+}
+
+void Refounder::ask_all(Step step) {
+  holdings_.assign(setup_.nodes.size(), {});
+  begin(step, msg::HoldingsRequest{step == Step::kLeave}, silent());
+}
+
+std::vector<NodeId> Refounder::silent() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < holdings_.size(); ++node) {
+    if (!holdings_[node] && !setup_.nodes[node].retired) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+const std::optional<Refounding>& Refounder::result() const {
+  if (!failure_.empty()) throw RunError(failure_);
+  return plan_;
+}
+
+void Refounder::receive(Peer from, ByteView message) {
+  Envelope envelope = decode_envelope(message);
+  const auto awaited = awaited_.find(from);
+  if (awaited == awaited_.end()) return;
+  awaited->second.heard = host_.now();
+  auto* holdings = std::get_if<msg::Holdings>(&envelope.message);
+  const auto* answer = std::get_if<msg::Opened>(&envelope.message);
+  if (holdings != nullptr && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
+    holdings_[from] = std::move(*holdings);
+    awaited_.erase(awaited);
+  } else if (answer != nullptr && step_ == Step::kOrder) {
+    if (!answer->refusal.empty())
+      failure_ = fmt::format("node {}: {}", setup_.nodes[from].name, answer->refusal);
+    awaited_.erase(awaited);
+  }
+}
+
+NodeId Refounder::node_named(const std::string& name) const {
+  return std::ranges::find(setup_.nodes, name, &NodeSpec::name) - setup_.nodes.begin();
+}
+
+void Refounder::decide() {
+  const Step finished = std::exchange(step_, Step::kDone);
+  const auto running = [](const auto& holdings) { return holdings && holdings->running; };
+  if (finished == Step::kOrder || std::ranges::any_of(holdings_, running)) return;
+  plan_ = plan_refounding(setup_, holdings_, intent_, host_.random());
+  failure_ = plan_->obstacle;
+  if (plan_->order && finished == Step::kLook) return ask_all(Step::kLeave);
+  std::vector<NodeId> nodes;
+  if (plan_->order) {
+    for (const NodeId member : plan_->end.members)
+      nodes.push_back(node_named(plan_->roster.nodes[member].name));
+    begin(Step::kOrder, *plan_->order, nodes);
+  } else if (intent_ == Intent::kStop) {
+    for (NodeId node = 0; node < holdings_.size(); ++node) {
+      if (holdings_[node]) nodes.push_back(node);
+    }
+    if (nodes.empty()) failure_ = "no node answers, so the run may still be going";
+    begin(Step::kOrder, plan_->end, nodes);
+  }
+}
+
+Nanos Refounder::poll() {
+  if (done()) return kNever;
+  Outbox out{host_, setup_.id, host_.now()};
+  std::erase_if(awaited_, [&](const auto& entry) {
+    const bool given_up = out.due(std::min(entry.second.heard + kSilence, began_ + msg::kLongestLeave / 2));
+    if (given_up && step_ == Step::kOrder)
+      failure_ =
+          fmt::format("node {} stopped answering: try the command again", setup_.nodes[entry.first].name);
+    return given_up;
+  });
+  if (awaited_.empty()) {
+    decide();
+    return out.now;
+  }
+  const bool ping = out.every(kPingGap, ping_at_);
+  for (auto& [node, awaited] : awaited_) {
+    // No run has the id 0, so the answer needs no disk.
+    if (ping) host_.send(node, Channel::kUrgent, encode_envelope({0, msg::StatusRequest{}}));
+    if (out.every(kAskGap, awaited.ask_at) && host_.backlog(node, Channel::kUrgent) < kIdleBacklogBytes)
+      out.send(node, request_);
+  }
+  return out.wake;
+}
+
+}  // namespace myelin

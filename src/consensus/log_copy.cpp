@@ -1,0 +1,48 @@
+#include "consensus/log_copy.h"
+
+#include "consensus/log_file.h"
+
+namespace myelin {
+namespace {
+
+// An epoch's number begins with its generation, so every ballot of a new one outranks all earlier ones.
+constexpr unsigned kEpochBits = 32;
+
+void remove_all_but(Files& files, const std::string& folder, const std::string& kept) {
+  for (const std::string& name : files.list(folder)) {
+    if (const std::string path = (folder + "/").append(name); path != kept) files.remove(path);
+  }
+}
+
+}  // namespace
+
+std::optional<LogCopy> read_log_copy(Files& files, const std::string& folder, Digest salt) {
+  const std::optional<consensus::LogState> log = consensus::LogFile(folder, salt).load(files).state;
+  if (!log || (log->standing == consensus::Standing::kBlank && log->end() == 0)) return std::nullopt;
+  consensus::Suffix whole = log->suffix(-1);
+  return LogCopy{.generation = static_cast<std::uint32_t>(log->epoch.number >> kEpochBits),
+                 .members = log->epoch.members,
+                 .position = log->position(),
+                 .commit = log->commit,
+                 .first = whole.from,
+                 .snapshot = whole.snapshot ? *whole.snapshot : Bytes{},
+                 .entries = std::move(whole.entries)};
+}
+
+void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log) {
+  consensus::Suffix whole{.from = log.first, .entries = std::move(log.entries)};
+  if (log.first > 0) whole.snapshot = std::make_shared<const Bytes>(std::move(log.snapshot));
+  const consensus::Ballot ballot{.epoch = std::uint64_t{log.generation} << kEpochBits};
+  const consensus::Marks marks{.epoch = {ballot.epoch, std::move(log.members), whole.end()},
+                               .ceiling = ballot,
+                               .accepted = ballot,
+                               .standing = consensus::Standing::kVoter,
+                               .commit = whole.end()};
+  const consensus::LogFile file(folder, salt);
+  file.replace(files, {marks, std::move(whole)});
+  remove_all_but(files, folder, file.path());
+}
+
+void discard_log(Files& files, const std::string& folder) { remove_all_but(files, folder, {}); }
+
+}  // namespace myelin

@@ -1,0 +1,26 @@
+// One disk's log, whole, from which the log can be founded anew with other members.
+#pragma once
+
+#include "consensus/messages.h"
+
+namespace myelin {
+
+struct LogCopy {
+  std::uint32_t generation = 0;
+  std::vector<NodeId> members;
+  consensus::Position
+      position;  // within a generation, the greatest of two members' has every committed entry
+  LogIndex commit = 0;
+  LogIndex first = 0;  // the index of entries[0]
+  Bytes snapshot;      // the state before it; empty at 0
+  std::vector<Bytes> entries;
+  MYELIN_FIELDS(generation, members, position, commit, first, snapshot, entries)
+};
+
+// These throw DiskError. Nothing if the disk has no log.
+std::optional<LogCopy> read_log_copy(Files& files, const std::string& folder, Digest salt);
+// Makes this the disk's log, with every entry committed.
+void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log);
+void discard_log(Files& files, const std::string& folder);
+
+}  // namespace myelin

@@ -1,0 +1,96 @@
+#include "control/generation_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "consensus/log_copy.h"
+#include "store/layout.h"
+#include "store/log_segments.h"
+#include "store/node_files.h"
+
+namespace myelin {
+namespace {
+
+std::optional<LogCopy> log_of(Files& files, RunId run) {
+  try {
+    return read_log_copy(files, layout::input_log(run), run);
+  } catch (const DiskError&) {
+    return std::nullopt;  // nor can a member vote with it
+  }
+}
+
+void check_not_superseded(std::uint32_t stored, std::uint32_t wanted) {
+  if (stored > wanted) throw RunError("its input log has been founded anew since: try the command again");
+}
+
+void store_roster(Files& files, RunId run, const msg::Roster& roster) {
+  std::optional<Setup> setup = read_setup(files, run);
+  if (!setup || setup->generation == roster.generation) return;
+  check_not_superseded(setup->generation, roster.generation);
+  setup->generation = roster.generation;
+  setup->nodes = roster.nodes;
+  // It may count entries that the new log does not have.
+  files.remove(layout::outcome(run));
+  files.replace(layout::setup(run), setup_file(*setup));
+}
+
+}  // namespace
+
+msg::Holdings read_holdings(Files& files, RunId run) {
+  msg::Holdings holdings;
+  const auto attempt = [](const auto& read) {
+    try {
+      read();
+    } catch (const RunError& error) {
+      spdlog::warn("{}", error.what());
+    }
+  };
+  attempt([&] {
+    if (const auto log = log_of(files, run)) holdings.log = encode(*log);
+  });
+  attempt([&] {
+    if (auto outcome = read_outcome(files, run)) holdings.known = std::move(outcome->progress);
+  });
+  attempt([&] {
+    const std::optional<Setup> setup = read_setup(files, run);
+    if (!setup) return;
+    holdings.roster = {setup->generation, setup->nodes};
+    for (const auto& [module, tail] : recover_log(files, *setup, kMaxTick).tails)
+      holdings.states.push_back({module, tail.base(), tail.end()});
+  });
+  return holdings;
+}
+
+// The roster comes first, since the log's entries may name its new nodes.
+void seed_member(Files& files, RunId run, const msg::Refound& order) {
+  if (const auto log = log_of(files, run)) {
+    check_not_superseded(log->generation, order.roster.generation);
+    if (log->generation == order.roster.generation) return;
+  }
+  store_roster(files, run, order.roster);
+  seed_log(files, layout::input_log(run), run, decode<LogCopy>(order.log));
+}
+
+void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
+  const auto log = log_of(files, run);
+  if (log) check_not_superseded(log->generation, roster.generation);
+  store_roster(files, run, roster);
+  if (log && log->generation < roster.generation) discard_log(files, layout::input_log(run));
+}
+
+bool has_other_generation(Files& files, const Setup& setup) {
+  const auto log = log_of(files, setup.id);
+  return log && log->generation != setup.generation;
+}
+
+void dismiss(Files& files, RunId run, const msg::Dismiss& order) {
+  if (!files.list(layout::run_folder(run)).empty()) {
+    std::optional<Outcome> stored = read_outcome(files, run);
+    write_outcome(files, run,
+                  {order.progress, order.placement, order.members,
+                   stored ? std::move(stored->confirmed) : decltype(Outcome::confirmed)()});
+  }
+  if (read_current_run(files) == run) write_current_run(files, 0);
+}
+
+}  // namespace myelin

@@ -1,0 +1,82 @@
+#include "control/reseating.h"
+
+#include <numeric>
+
+#include "base/members.h"
+
+namespace myelin {
+namespace {
+
+std::vector<NodeId> answering(std::span<const Seat> seats) {
+  std::vector<NodeId> nodes(seats.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::erase_if(nodes, [&](NodeId node) { return seats[node].holdings == nullptr; });
+  return nodes;
+}
+
+std::vector<NodeId> first_apart(const Setup& setup, const std::vector<NodeId>& nodes, std::size_t count) {
+  const auto machine = [&](NodeId node) { return setup.nodes[node].machine; };
+  std::vector<NodeId> chosen;
+  for (const NodeId node : nodes) {
+    if (chosen.size() < count && std::ranges::count(chosen, machine(node), machine) == 0)
+      chosen.push_back(node);
+  }
+  return chosen;
+}
+
+}  // namespace
+
+bool Seat::has_state(ModuleId module, Tick saved) const {
+  if (holdings == nullptr) return false;
+  const auto state = std::ranges::lower_bound(holdings->states, module, {}, &msg::StateSpan::module);
+  return state != holdings->states.end() && state->module == module && state->base <= saved &&
+         state->end >= saved;
+}
+
+std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> seats,
+                                   const std::vector<NodeId>& old) {
+  std::vector<NodeId> nodes = answering(seats);
+  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+    return std::pair(std::ranges::count(old, node) == 0, seats[node].holdings->log.empty());
+  });
+  return first_apart(setup, nodes, kMembers);
+}
+
+entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, const Placement& placement,
+                           Tick saved) {
+  std::vector<double> load(seats.size());
+  for (ModuleId module = 0; module < placement.holders.size(); ++module) {
+    for (const Holder& holder : placement.holders[module]) load[holder.node] += setup.plan.work[module];
+  }
+  entry::Place place;
+  for (ModuleId module = 0; module < placement.holders.size(); ++module) {
+    const auto has_state = [&](NodeId node) { return seats[node].has_state(module, saved); };
+    const auto holds = [&](NodeId node) { return placement.find(module, node) != nullptr; };
+    const std::vector<Holder>& old = placement.holders[module];
+    std::vector<NodeId> nodes = answering(seats);
+    const bool any_retired =
+        std::ranges::any_of(old, [&](NodeId node) { return seats[node].retired; }, &Holder::node);
+    const auto placed_states = std::ranges::count_if(old, has_state, &Holder::node);
+    if (!any_retired && placed_states >= std::min<std::ptrdiff_t>(2, std::ranges::count_if(nodes, has_state)))
+      continue;
+
+    std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+      return std::tuple(!has_state(node), !holds(node), load[node] / setup.nodes[node].threads);
+    });
+    std::vector<Holder> holders;
+    for (const NodeId node : first_apart(setup, nodes, 2)) {
+      holders.push_back({node, holders.size() < setup.options.copies});
+      if (!holds(node)) load[node] += setup.plan.work[module];
+    }
+    if (holders.size() < 2) continue;
+    // They keep their data until the first two have everything.
+    for (const Holder& holder : old) {
+      if (!seats[holder.node].retired && std::ranges::count(holders, holder.node, &Holder::node) == 0)
+        holders.push_back({holder.node});
+    }
+    place.moves.push_back({module, std::move(holders)});
+  }
+  return place;
+}
+
+}  // namespace myelin

@@ -1,0 +1,26 @@
+// Chooses the members and holders of a run whose input log is founded anew.
+#pragma once
+
+#include "protocol/entries.h"
+#include "protocol/refounding_messages.h"
+
+namespace myelin {
+
+// One of the run's nodes, as the command found it.
+struct Seat {
+  bool retired = true;
+  const msg::Holdings* holdings = nullptr;  // null if it is silent
+
+  bool has_state(ModuleId module, Tick saved) const;
+};
+
+// Three that answer, on different machines, or fewer if there are not so many. Old members come first, so
+// that they cannot go on with the old log.
+std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> seats,
+                                   const std::vector<NodeId>& old);
+
+// Moves the modules that have a retired holder, or whose state lies on other nodes than their holders.
+entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, const Placement& placement,
+                           Tick saved);
+
+}  // namespace myelin

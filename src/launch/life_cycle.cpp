@@ -1,0 +1,138 @@
+#include "launch/life_cycle.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "base/errors.h"
+#include "client/connection.h"
+#include "client/key_file.h"
+#include "client/refounder.h"
+#include "control/generation_files.h"
+#include "launch/child.h"
+#include "launch/settling.h"
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kTimeToLead = 3 * kSecond;
+constexpr Nanos kTimeToStop = 10 * kSecond;
+
+class Refounded final : public Actor {
+ public:
+  Refounded(const RunFolder& folder, Intent intent)
+      : setup_(folder.setup()),
+        host_(PosixHost::open({.nodes = folder.addresses(), .key = read_key(folder.key_file())})),
+        refounder_(*host_, *setup_, intent) {
+    host_->run(*this);
+  }
+
+  const std::optional<Refounding>& plan() const { return refounder_.result(); }
+  std::vector<std::string> silent() const {
+    std::vector<std::string> names;
+    for (const NodeId node : refounder_.silent()) names.push_back(setup_->nodes[node].name);
+    return names;
+  }
+
+ private:
+  void receive(Peer from, ByteView message) override { refounder_.receive(from, message); }
+  void disconnected(Peer peer) override { refounder_.disconnected(peer); }
+  Nanos poll() override {
+    const Nanos wake = refounder_.poll();
+    if (refounder_.done()) host_->stop();
+    return wake;
+  }
+
+  std::shared_ptr<const Setup> setup_;
+  std::unique_ptr<PosixHost> host_;
+  Refounder refounder_;
+};
+
+bool is_over(const ClusterView& view) { return view.ended() && view.progress().over(); }
+
+// Nothing if the run has no leader to end it.
+std::optional<Tick> stop_through_log(const RunFolder& folder) {
+  Connection connection(folder);
+  connection.with_client([](Client& client) { client.commands().stop(); });
+  const auto answered = [](const ClusterView& view) { return view.ended() || view.leader() != kNoNode; };
+  // The command of a local run starts its nodes again.
+  const bool supervised = folder.manifest().local && RunClaim::stands(folder.path());
+  if (!connection.wait_until(answered, supervised ? kTimeToStop : kTimeToLead)) return std::nullopt;
+  connection.wait_until(&ClusterView::ended, kTimeToStop);
+  if (!connection.wait_until(is_over, 0)) return std::nullopt;
+  await_all_told(connection);
+  return connection.progress().saved;
+}
+
+Stopped stopped_as(const Refounding& plan) {
+  Stopped stopped{plan.end.progress.saved};
+  if (plan.known_saved > stopped.saved) {
+    stopped.caveat =
+        fmt::format("ticks {} to {} were saved, but every disk with their part of the input log is lost",
+                    stopped.saved, plan.known_saved - 1);
+  }
+  return stopped;
+}
+
+Stopped stop_on_disks(RunFolder& folder) {
+  const RunClaim claim(folder.path());
+  if (const auto logs = folder.path() / run_file::kProcessLogs; exists(logs)) end_orphans(logs);
+  if (folder.any_node_running()) throw RunError("a node of the run is still running, but does not answer");
+  const RunId run = folder.setup()->id;
+  std::vector<std::unique_ptr<Files>> disks;
+  std::vector<std::optional<msg::Holdings>> holdings;
+  for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node)
+    holdings.emplace_back(read_holdings(*disks.emplace_back(open_files(folder.node_data(node))), run));
+  const Refounding plan = plan_refounding(*folder.setup(), holdings, Intent::kStop, std::random_device()());
+  if (plan.order) {
+    for (const NodeId member : plan.end.members) seed_member(*disks[member], run, *plan.order);
+  }
+  folder.adopt(plan.roster);
+  for (const auto& disk : disks) {
+    enter_generation(*disk, run, plan.roster);
+    dismiss(*disk, run, plan.end);
+  }
+  return stopped_as(plan);
+}
+
+// So that every node hears of the new generation and of the end. Those that are in another run refuse.
+void open_once_more(const RunFolder& folder) {
+  Connection connection(folder);
+  connection.with_client([](Client& client) { client.commands().open(false); });
+  const auto settled = [](const ClusterView& view) {
+    const auto refused = [&](NodeId node) {
+      const std::optional<msg::Opened>& opened = view.nodes()[node].opened;
+      return opened && !opened->refusal.empty();
+    };
+    return view.leader() != kNoNode || std::ranges::any_of(view.members(), refused);
+  };
+  connection.wait_until(settled, kTimeToStop);
+  await_all_told(connection);
+  await_repairs(connection);
+}
+
+}  // namespace
+
+void fit_to_cluster(RunFolder& folder) {
+  const Refounded refounded(folder, Intent::kResume);
+  if (refounded.plan()) folder.adopt(refounded.plan()->roster);
+}
+
+Stopped stop_run(RunFolder folder) {
+  if (const std::optional<Tick> saved = stop_through_log(folder)) return {*saved};
+  if (folder.manifest().local) return stop_on_disks(folder);
+  const Refounded refounded(folder, Intent::kStop);
+  const Refounding& plan = refounded.plan().value();
+  folder.adopt(plan.roster);
+  Stopped stopped = stopped_as(plan);
+  if (plan.order) {
+    open_once_more(folder);
+  } else if (const std::vector<std::string> silent = refounded.silent(); !silent.empty()) {
+    stopped.caveat = fmt::format(
+        "{} did not answer, and may hold later ticks: start them, or take them out of the cluster file",
+        fmt::join(silent, ", "));
+  }
+  return stopped;
+}
+
+}  // namespace myelin

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "platform/files.h"
+#include "protocol/refounding_messages.h"
+
+namespace myelin {
+
+// Whether a node's run still keeps the cluster. It does from its beginning to its end, also while it is
+// halted.
+class Tenure {
+ public:
+  Tenure() = default;
+  // A node that has just restarted knows only what its disk says.
+  Tenure(Files& files, std::shared_ptr<const Setup> setup);
+
+  void hear(const msg::Ended& ended);
+  // Each takes the progress that the node has heard of since.
+  bool keeps_cluster(const Progress& heard) const;
+  // It was ended without this node, whose log does not say so yet.
+  bool missed_end(const Progress& heard) const;
+  std::uint64_t ended_clock() const { return ended_.value().clock; }
+
+ private:
+  const Progress& newest(const Progress& heard) const {
+    return heard.entries > stored_.entries ? heard : stored_;
+  }
+
+  Progress stored_;
+  std::optional<msg::Ended> ended_;
+};
+
+}  // namespace myelin

@@ -1,0 +1,68 @@
+// How a command founds a run's input log anew, or ends a run whose members can no longer do so.
+#pragma once
+
+#include <optional>
+
+#include "protocol/state.h"
+
+namespace myelin::msg {
+
+// A node that was asked to leave goes back to the run after this long, unless a command has said what
+// follows.
+inline constexpr Nanos kLongestLeave = 60 * kSecond;
+
+struct HoldingsRequest {
+  bool leave = false;  // the node first stops taking part in the run, so that the answer stays true
+  MYELIN_FIELDS(leave)
+};
+
+// The ticks at which a disk can rebuild a module's state: [base, end].
+struct StateSpan {
+  ModuleId module = 0;
+  Tick base = 0;
+  Tick end = 0;
+  MYELIN_FIELDS(module, base, end)
+};
+
+// The run's nodes under one founding of its input log.
+struct Roster {
+  std::uint32_t generation = 0;
+  std::vector<NodeSpec> nodes;
+  MYELIN_FIELDS(generation, nodes)
+};
+
+// What one node has to go on from.
+struct Holdings {
+  bool left = false;
+  bool running = false;  // under a leader: the rest is then left out
+  std::uint32_t threads = 0;
+  Roster roster;                  // without nodes if it lacks the run's setup
+  std::optional<Progress> known;  // the newest that it has stored
+  Bytes log;                      // a LogCopy, if it has one
+  std::vector<StateSpan> states;
+  MYELIN_FIELDS(left, running, threads, roster, known, log, states)
+};
+
+// To each new member, which must have left the run. Answered by Opened.
+struct Refound {
+  Roster roster;
+  Bytes log;  // a LogCopy
+  MYELIN_FIELDS(roster, log)
+};
+
+// To a node that has left the run: it stores this as the run's end, and is free. Answered by Opened.
+struct Dismiss {
+  Progress progress;
+  Placement placement;
+  std::vector<NodeId> members;
+  MYELIN_FIELDS(progress, placement, members)
+};
+
+// From a node that has left a run, to one that missed its end.
+struct Ended {
+  std::int64_t entries = 0;
+  std::uint64_t clock = 0;
+  MYELIN_FIELDS(entries, clock)
+};
+
+}  // namespace myelin::msg

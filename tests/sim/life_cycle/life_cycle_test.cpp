@@ -1,0 +1,130 @@
+// A run outlives edits of its cluster, keeps the cluster while it is halted, and can always be stopped.
+#include <gtest/gtest.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/life_cycle/site.h"
+
+namespace myelin::sim {
+namespace {
+
+constexpr Nanos kTimeToRepair = 8 * kSecond;
+
+class LifeCycle : public testing::TestWithParam<int> {
+ protected:
+  LifeCycle() {
+    spdlog::set_level(spdlog::level::off);
+    spdlog::cfg::load_env_levels();
+  }
+
+  // With no samples, the record depends on nothing that happens.
+  static Scenario draw(std::uint64_t seed) {
+    Scenario scenario = draw_scenario(seed, Mode::kStorm);
+    myelin::Setup setup = *scenario.setup;
+    setup.options.end = setup.options.first_tick + (seed % 4 == 0 ? kChunkTicks + 900 : 900);
+    setup.options.paced = true;  // so that there is time to interrupt it
+    std::ranges::fill(setup.options.sensor_modes, SensorMode::kLive);
+    for (NodeId node = 0; NodeSpec & spec : setup.nodes) spec.machine = node++;
+    scenario.setup = std::make_shared<const myelin::Setup>(std::move(setup));
+    return scenario;
+  }
+
+  void finish_and_compare(Tick last) {
+    site.resume(last, last);
+    const Progress progress = site.view().progress();
+    site.read_everything();
+
+    Site undisturbed(0, scenario);
+    undisturbed.found(end);
+    undisturbed.resume(last, last);
+    const Progress& expected = undisturbed.view().progress();
+    EXPECT_EQ(progress.saved, last);
+    EXPECT_EQ(progress.totals.activity.fields(), expected.totals.activity.fields());
+    EXPECT_TRUE(std::ranges::equal(progress.last_digests, expected.last_digests, {}, &SavedDigest::digest,
+                                   &SavedDigest::digest));
+  }
+
+  const Scenario scenario = draw(GetParam());
+  const Tick end = scenario.setup->options.end;
+  Site site{static_cast<std::uint64_t>(GetParam()), scenario};
+  Random& random = site.world().random();
+};
+
+TEST_P(LifeCycle, ARunGoesOnWhileEveryMachineIsReplaced) {
+  site.found(end - 600);
+  Tick last = end;
+  for (const NodeId machine : std::vector(site.listed())) {
+    site.add_machine();
+    site.resume(last, last);
+    site.world().run_for(kTimeToRepair);
+    site.retire(machine);
+    if (random.chance(0.5)) site.attempt(Intent::kResume, random.spread(1, 60) * kMillisecond);
+    if (random.chance(0.3)) site.cut_power();
+    last += 100;
+    site.resume(last, last);
+    site.world().run_for(kTimeToRepair);
+  }
+  finish_and_compare(last + 100);
+}
+
+TEST_P(LifeCycle, AHaltedRunKeepsItsClusterUntilItIsStopped) {
+  site.found(end - 800);
+  const Tick saved = site.view().progress().saved;
+  site.cut_power();
+  site.world().run_for(random.spread(1, 3000) * kMillisecond);
+  EXPECT_FALSE(site.takes_another_run());
+  EXPECT_GE(site.stop().saved, saved);
+  site.world().run_for(kSecond);
+  EXPECT_TRUE(site.takes_another_run());
+  finish_and_compare(end);
+}
+
+TEST_P(LifeCycle, ANodeThatMissedTheEndKeepsNoRunOut) {
+  site.add_machine();
+  site.found(end - 800);
+  const NodeId absent = site.machine_of(site.view().members()[random.below(3)]);
+  site.world()[absent].pause();
+  site.world().run_until([&] { return site.view().ended(); }, 60 * kSecond);
+  site.world()[absent].kill();
+  site.start(absent);
+  EXPECT_TRUE(site.takes_another_run());
+}
+
+TEST_P(LifeCycle, AStopEndsARunThatLostTwoMembersDisks) {
+  site.found(end - 800);
+  const std::vector<NodeId> members = site.view().members();
+  // Otherwise the one that stays may not have heard of the ticks that the command has.
+  site.world().run_for(50 * kMillisecond);
+  for (const NodeId member : {members[0], members[1]}) {
+    site.world()[member].lose_power();
+    site.world()[member].files() = Disk(site.world());
+  }
+  for (const NodeId member : {members[0], members[1]}) site.start(member);
+  if (random.chance(0.5)) site.cut_power();
+  if (random.chance(0.5)) site.attempt(Intent::kStop, random.spread(1, 60) * kMillisecond);
+  const Progress progress = site.stop();
+  EXPECT_TRUE(progress.over());
+  EXPECT_GE(progress.saved, end - 800);
+  site.world().run_for(kSecond);
+  EXPECT_TRUE(site.takes_another_run());
+}
+
+TEST_P(LifeCycle, AStopWithoutTwoMembersLosesNothingThatTheyHold) {
+  site.found(end - 800);
+  const std::vector<NodeId> members = site.view().members();
+  site.world()[members[2]].lose_power();
+  site.world().run_until([&] { return site.view().progress().saved >= end - 500; }, 60 * kSecond);
+  const Tick saved = site.view().progress().saved;
+  for (const NodeId member : {members[0], members[1]}) site.world()[member].lose_power();
+  site.start(members[2]);
+  EXPECT_TRUE(site.stop().over());
+  for (const NodeId member : {members[0], members[1]}) site.start(member);
+  site.world().run_for(3 * kSecond);
+  EXPECT_GE(site.stop().saved, saved);
+  finish_and_compare(end);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LifeCycle, testing::Range(0, 8));
+
+}  // namespace
+}  // namespace myelin::sim

@@ -1,0 +1,214 @@
+#include "sim/life_cycle/site.h"
+
+#include <fmt/format.h>
+
+#include "client/refounder.h"
+#include "node/node.h"
+#include "node/run_host.h"
+
+namespace myelin::sim {
+namespace {
+
+constexpr Nanos kPatience = 90 * kSecond;
+
+std::string name_of(NodeId machine) { return fmt::format("n{}", machine); }
+
+std::vector<std::string> all_names() {
+  std::vector<std::string> names;
+  for (NodeId machine = 0; machine < Site::kMachines; ++machine) names.push_back(name_of(machine));
+  return names;
+}
+
+// A process that knows only the nodes of `file`, by their places in it.
+class Renumbered final : public Actor {
+ public:
+  Renumbered(Host& host, const Setup& file, const std::function<std::unique_ptr<Actor>(Host&)>& make)
+      : host_(host, all_names(), file), actor_(make(host_)) {}
+
+  Actor& actor() { return *actor_; }
+  void receive(Peer from, ByteView message) override {
+    if (const auto peer = host_.in_run(from)) actor_->receive(*peer, message);
+  }
+  void disconnected(Peer lost) override {
+    if (const auto peer = host_.in_run(lost)) actor_->disconnected(*peer);
+  }
+  Nanos poll() override { return actor_->poll(); }
+
+ private:
+  RunHost host_;
+  std::unique_ptr<Actor> actor_;
+};
+
+}  // namespace
+
+Site::Site(std::uint64_t seed, const Scenario& scenario)
+    : world_(seed, kMachines),
+      command_(world_.add_client()),
+      stored_(*scenario.setup),
+      unused_(stored_.nodes.size()) {
+  world_.network().wires = scenario.wires;
+  world_.network().on_refusal = [](const Machine& from, const Machine& to, const DecodeError& error) {
+    throw RunError(fmt::format("machine {} refused a message from {}: {}", to.id(), from.id(), error.what()));
+  };
+  for (NodeId machine = 0; machine < kMachines; ++machine) world_[machine].speed = scenario.speed;
+  for (NodeId machine = 0; machine < unused_; ++machine) listed_.push_back(machine);
+  for (const NodeId machine : listed_) start(machine);
+}
+
+NodeId Site::machine_of(NodeId node) const { return std::stoi(setup_->nodes[node].name.substr(1)); }
+
+void Site::start(NodeId machine) {
+  Setup file;
+  for (const NodeId listed : listed_)
+    file.nodes.insert(file.nodes.begin() + world_.random().between(0, std::ssize(file.nodes)),
+                      {name_of(listed)});
+  NodeIdentity identity{.threads = 2};
+  for (const NodeSpec& node : file.nodes) identity.names.push_back(node.name);
+  identity.id = std::ranges::find(identity.names, name_of(machine)) - identity.names.begin();
+  if (world_[machine].running()) world_[machine].kill();
+  world_[machine].start([&](Host& host) {
+    return std::make_unique<Renumbered>(host, file, [&](Host& own) { return Node::open(own, identity); });
+  });
+}
+
+void Site::roll() {
+  for (const NodeId machine : listed_) {
+    start(machine);
+    world_.run_for(world_.random().spread(1, 500) * kMillisecond);
+  }
+}
+
+void Site::add_machine() {
+  if (unused_ == kMachines) return;
+  listed_.insert(listed_.begin() + world_.random().between(0, std::ssize(listed_)), unused_++);
+  roll();
+}
+
+void Site::retire(NodeId machine) {
+  std::erase(listed_, machine);
+  world_[machine].lose_power();
+  roll();
+}
+
+void Site::cut_power() {
+  command_.kill();
+  for (const NodeId machine : listed_) world_[machine].lose_power();
+  for (const NodeId machine : listed_) start(machine);
+}
+
+std::shared_ptr<const Setup> Site::present(Setup setup) const {
+  for (NodeSpec& node : setup.nodes) node.retired = std::ranges::count(listed_, node.name, name_of) == 0;
+  for (const NodeId machine : listed_) {
+    if (std::ranges::count(setup.nodes, name_of(machine), &NodeSpec::name) > 0) continue;
+    setup.nodes.push_back({.name = name_of(machine), .host = name_of(machine), .threads = 0});
+    ++setup.outsiders;
+  }
+  return std::make_shared<const Setup>(std::move(setup));
+}
+
+Actor& Site::command(const Setup& setup, const std::function<std::unique_ptr<Actor>(Host&)>& make) {
+  if (command_.running()) command_.kill();
+  setup_ = present(setup);
+  command_.start([&](Host& host) { return std::make_unique<Renumbered>(host, *setup_, make); });
+  return static_cast<Renumbered*>(command_.actor())->actor();
+}
+
+void Site::connect(const Setup& setup) {
+  client_ = &static_cast<Client&>(
+      command(setup, [&](Host& host) { return std::make_unique<Client>(host, setup_); }));
+}
+
+void Site::await(const char* what, const std::function<bool()>& done) {
+  for (const Nanos give_up = world_.now() + kPatience; !done(); world_.run_for(5 * kMillisecond)) {
+    if (world_.now() > give_up) throw RunError(fmt::format("waited in vain for {}", what));
+    command_.wake();
+  }
+}
+
+std::optional<Refounding> Site::refound(Intent intent, Nanos time) {
+  const auto& refounder = static_cast<Refounder&>(
+      command(stored_, [&](Host& host) { return std::make_unique<Refounder>(host, *setup_, intent); }));
+  if (!world_.run_until([&] { return refounder.done(); }, time)) return std::nullopt;
+  const std::optional<Refounding>& plan = refounder.result();
+  if (plan && time == kPatience) {
+    stored_.generation = plan->roster.generation;
+    stored_.nodes = plan->roster.nodes;
+  }
+  return plan;
+}
+
+void Site::attempt(Intent intent, Nanos time) {
+  refound(intent, time);
+  command_.kill();
+}
+
+void Site::found(Tick saved) {
+  connect(stored_);
+  client_->commands().open(true);
+  await("the first ticks", [&] { return view().progress().saved >= saved; });
+}
+
+void Site::resume(Tick end, Tick saved) {
+  refound(Intent::kResume, kPatience);
+  connect(stored_);
+  client_->commands().open(false);
+  await("the resumed run", [&] {
+    const Progress& progress = view().progress();
+    if (progress.phase == Phase::kFailed) throw RunError(progress.failure);
+    if (view().halted() || (view().leader() != kNoNode && progress.over() && progress.saved < saved))
+      client_->commands().resume({progress.clock, end, false, progress.over()});
+    return view().known() && progress.saved >= saved && (saved < end || progress.over());
+  });
+}
+
+Progress Site::stop() {
+  connect(stored_);
+  client_->commands().stop();
+  if (world_.run_until([&] { return view().ended(); }, 3 * kSecond)) return view().progress();
+  const Refounding plan = refound(Intent::kStop, kPatience).value();
+  connect(stored_);
+  if (plan.order) {
+    client_->commands().open(false);
+    await("a leader after the stop", [&] { return view().leader() != kNoNode; });
+  }
+  return plan.end.progress;
+}
+
+void Site::read_everything() {
+  connect(stored_);
+  std::vector<RecordStream::Request> requests{{kLogStream}};
+  for (ModuleId module = 0; module < stored_.model.modules.size(); ++module)
+    requests.push_back({module, stored_.options.first_tick});
+  for (const RecordStream::Request& request : requests) {
+    const auto stream = client_->read(request);
+    await("the record", [&] {
+      while (stream->take()) {
+      }
+      return stream->finished();
+    });
+  }
+}
+
+bool Site::takes_another_run() {
+  // Its members are the first three, and its modules lie on the first two.
+  Setup other = stored_;
+  other.id = world_.random().next() | 1U;
+  other.generation = 0;
+  other.nodes.clear();
+  for (const NodeId machine : listed_) other.nodes.push_back({.name = name_of(machine), .machine = machine});
+  other.plan.members = {0, 1, 2};
+  std::ranges::fill(other.plan.homes, Homes{0, 1});
+  other.options.end = other.options.first_tick + kBlockTicks;
+  connect(other);
+  client_->commands().open(true);
+  await("answers to a new run", [&] {
+    return std::ranges::all_of(view().nodes(), [](const NodeView& node) { return node.opened.has_value(); });
+  });
+  if (std::ranges::any_of(view().nodes(), [](const NodeView& node) { return !node.opened->refusal.empty(); }))
+    return false;
+  await("another run", [&] { return view().ended(); });
+  world_.run_for(kSecond);
+  return true;
+}
+
+}  // namespace myelin::sim

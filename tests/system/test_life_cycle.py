@@ -1,0 +1,136 @@
+"""Edits of the cluster file, and runs that are halted or have crashed."""
+
+import json
+import shutil
+import signal
+
+import pytest
+from cluster import Cluster
+from models import noisy_ring
+
+ENDLESS = 10**7
+
+
+@pytest.fixture
+def model(myelin):
+    return myelin.write(noisy_ring())
+
+
+def edit(cluster, listed):
+    """Restarts the nodes with a file that lists these, in this order."""
+    cluster.kill()
+    cluster.listed = listed
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+
+
+def start_run(myelin, model, *options):
+    command = myelin.start("run", model, "--out", "run", "--ticks", ENDLESS, *options)
+    return command, myelin.wait_for_saved("run", 300)
+
+
+def members_of(status):
+    return [int(node["name"][1:]) for node in status["nodes"] if "input_log" in node["roles"]]
+
+
+def assert_is_an_undisturbed_run(myelin, model, run):
+    ticks = myelin.status(run)["saved_ticks"]
+    assert myelin.digest(run) == myelin.digest(myelin.run(model, f"undisturbed-{ticks}", ticks))
+
+
+def test_a_run_is_resumed_while_every_machine_is_replaced(myelin, model):
+    cluster = Cluster(myelin, 6)
+    edit(cluster, [0, 1, 2])
+    myelin.run(model, "run", 300, "--cluster", cluster.file)
+    for ticks, listed in [(600, [3, 2, 1]), (900, [2, 4, 3]), (1200, [5, 3, 4])]:
+        edit(cluster, listed)
+        myelin("resume", "run", "--ticks", ticks)
+    assert myelin.status("run")["saved_ticks"] == 1200
+    assert_is_an_undisturbed_run(myelin, model, "run")
+
+
+@pytest.mark.parametrize("names_its_file", [True, False])
+def test_a_folder_finds_nodes_that_have_all_moved(myelin, model, tmp_path, names_its_file):
+    cluster = Cluster(myelin).start()
+    digest = myelin.digest(myelin.run(model, "run", 300, "--cluster", cluster.file))
+    if not names_its_file:
+        manifest = json.loads((tmp_path / "run/run.json").read_text())
+        del manifest["options"]["cluster"]
+        (tmp_path / "run/run.json").write_text(json.dumps(manifest))
+    cluster.addresses.append(cluster.addresses.pop(0))
+    edit(cluster, [2, 0, 1])
+    assert myelin.digest("run") == digest
+    myelin("resume", "run", "--ticks", 600)
+    assert_is_an_undisturbed_run(myelin, model, "run")
+
+
+def test_a_running_command_follows_nodes_to_new_addresses(myelin, model):
+    cluster = Cluster(myelin).start()
+    command, _ = start_run(myelin, model, "--cluster", cluster.file)
+    cluster.addresses.reverse()
+    edit(cluster, [0, 1, 2])
+    myelin.wait_for_saved("run", myelin.status("run")["saved_ticks"] + 300)
+    myelin("stop", "run")
+    assert "stopped with" in command.wait(1)
+
+
+def test_a_node_with_an_older_file_refuses_a_new_run_by_name(myelin, model):
+    cluster = Cluster(myelin, 4)
+    edit(cluster, [0, 1, 2])
+    cluster.listed = [3, 0, 1, 2]
+    cluster.write(cluster.file, "cluster.key")
+    result = myelin("run", model, "--out", "run", "--ticks", 50, "--cluster", cluster.file, status=1)
+    assert "its cluster file lacks n3" in result.stderr
+
+
+@pytest.mark.parametrize("back", [(0, 1, 2), (0, 1)])
+def test_a_halted_run_keeps_its_cluster_until_it_is_stopped(myelin, model, back):
+    cluster = Cluster(myelin).start()
+    _, status = start_run(myelin, model, "--cluster", cluster.file)
+    myelin.end_all()
+    cluster.nodes.clear()
+    cluster.start(*back)
+    result = myelin("run", model, "--out", "other", "--ticks", 50, "--cluster", cluster.file, status=1)
+    assert "halted" in result.stderr
+    myelin("stop", "run")
+    if 2 not in back:
+        cluster.start(2)
+    myelin.run(model, "other", 50, "--cluster", cluster.file)
+    assert myelin.status("run")["saved_ticks"] >= status["saved_ticks"]
+    assert_is_an_undisturbed_run(myelin, model, "run")
+
+
+def test_stop_ends_a_local_run_that_crashed(myelin, model):
+    _, status = start_run(myelin, model)
+    myelin.end_all()
+    myelin("stop", "run")
+    myelin("gather", "run", "--out", "gathered")
+    saved = myelin.status("gathered")["saved_ticks"]
+    assert saved >= status["saved_ticks"]
+    assert_is_an_undisturbed_run(myelin, model, "gathered")
+    myelin("resume", "run", "--ticks", saved + 100)
+    myelin("verify", "run")
+    assert_is_an_undisturbed_run(myelin, model, "run")
+
+
+def test_stop_ends_a_run_that_lost_two_members_disks(myelin, model, tmp_path):
+    cluster = Cluster(myelin, 5).start()
+    command, status = start_run(myelin, model, "--cluster", cluster.file)
+    myelin.wait_for_saved("run", status["saved_ticks"] + 100)
+    members = members_of(status)
+    held = {node["name"]: set(node["modules"]) for node in status["nodes"]}
+    pairs = [(one, other) for one in members for other in members if one < other]
+    lost = next(pair for pair in pairs if not held[f"n{pair[0]}"] & held[f"n{pair[1]}"])
+    command.signal(signal.SIGSTOP)
+    cluster.kill(*lost)
+    for index in lost:
+        shutil.rmtree(tmp_path / f"data{index}")
+    cluster.start(*lost)
+    command.signal(signal.SIGCONT)
+
+    myelin("stop", "run")
+    command.wait(1)
+    myelin.run(model, "other", 50, "--cluster", cluster.file)
+    myelin("gather", "run", "--out", "gathered")
+    assert myelin.status("gathered")["saved_ticks"] >= status["saved_ticks"]
+    assert_is_an_undisturbed_run(myelin, model, "gathered")
