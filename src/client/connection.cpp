@@ -1,7 +1,6 @@
 #include "client/connection.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
 #include "client/names.h"
@@ -19,7 +18,9 @@ auto once_known(Session& session, Look look) {
   return session.look([&](Client& client, Nanos now) { return look(client.cluster(), now); });
 }
 
-void log_warning(const std::string& warning) { spdlog::error(warning); }
+void log_warning(const std::string& warning) {
+  std::fputs(fmt::format("myelin: {}\n", warning).c_str(), stderr);
+}
 
 // Refuses what is certain to have no effect, since a loop seldom reads its receipts.
 void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span<const float> values) {
@@ -110,6 +111,11 @@ Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float
   const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
   check_sample(setup(), index, tick, values);
   for (const std::string& warning : refusals_->take_warnings(false)) warn_(warning);
+  return send_unchecked(sensor, tick, std::move(values));
+}
+
+Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values) {
+  const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
   const auto promise = std::make_shared<std::promise<std::optional<msg::Answer>>>();
   Receipt receipt;
   receipt.answer_ = promise->get_future();

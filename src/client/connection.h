@@ -63,6 +63,8 @@ class Connection {
 
   // Never blocks. Throws InputError for an unknown sensor, a malformed sample, or a run that takes none.
   Receipt send(const std::string& sensor, Tick tick, std::vector<float> values);
+  // Leaves every check to the input log, and so every error to the receipt.
+  Receipt send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values);
   // When samples keep being refused, send() and the destructor say so on standard error. `warn` takes that
   // over from send(), and must be given before the first.
   void on_warning(std::function<void(const std::string&)> warn) { warn_ = std::move(warn); }

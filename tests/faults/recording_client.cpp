@@ -86,7 +86,7 @@ class UnrulySensor {
       fmt::print("sent,{},{},{},{},{}\n", ++sent_, clock, sample.kind, sample.tick,
                  fmt::join(sample.values, " "));
       std::fflush(stdout);  // so that a kill cannot hide a sample that went out
-      unanswered_.emplace_back(sent_, run_.send(spec_.name, sample.tick, sample.values));
+      unanswered_.emplace_back(sent_, run_.send_unchecked(spec_.name, sample.tick, sample.values));
     }
   }
 
