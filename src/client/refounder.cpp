@@ -19,7 +19,7 @@ constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 Refounder::Refounder(Host& host, const Setup& setup, Intent intent)
     : host_(host), setup_(setup), intent_(intent) {
-  ask_all(intent == Intent::kResume ? Step::kLook : Step::kLeave);
+  ask_all(Step::kLook);
 }
 
 void Refounder::begin(Step step, Message request, const std::vector<NodeId>& nodes) {
@@ -71,10 +71,15 @@ NodeId Refounder::node_named(const std::string& name) const {
 void Refounder::decide() {
   const Step finished = std::exchange(step_, Step::kDone);
   const auto running = [](const auto& holdings) { return holdings && holdings->running; };
-  if (finished == Step::kOrder || std::ranges::any_of(holdings_, running)) return;
+  if (finished == Step::kOrder) return;
+  if (std::ranges::any_of(holdings_, running))
+    return intent_ == Intent::kStop ? ask_all(Step::kLeave) : void();
   plan_ = plan_refounding(setup_, holdings_, intent_, host_.random());
   failure_ = plan_->obstacle;
-  if (plan_->order && finished == Step::kLook) return ask_all(Step::kLeave);
+  if (finished == Step::kLook) {
+    const bool needed = intent_ == Intent::kStop ? !plan_->over : plan_->order.has_value();
+    return needed ? ask_all(Step::kLeave) : plan_->order.reset();
+  }
   std::vector<NodeId> nodes;
   if (plan_->order) {
     for (const NodeId member : plan_->end.members)

@@ -22,7 +22,7 @@ class Refounder final : public Actor {
   Nanos poll() override;
 
  private:
-  // A resume first looks without disturbing, since most need nothing more.
+  // It first looks without disturbing, since most runs need nothing more.
   enum class Step : std::uint8_t { kLook, kLeave, kOrder, kDone };
   struct Awaited {
     Nanos heard = 0;

@@ -47,6 +47,8 @@ class Planner {
     LogCopy log = *best;
     Ledger ledger = replay(log, log.position.end);
     const Tick saved = ledger.progress().saved;
+    plan.over =
+        replay(log, log.commit).progress().over() && ledger.progress().over() && plan.known_saved <= saved;
     log.members = choose_members(run_, seats_, best->members);
     if (log.members.size() < kMembers || may_be_outdated(*best, ledger.progress())) return plan;
     const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);

@@ -14,6 +14,7 @@ struct Refounding {
   // For a stop: how the run ends. Without an order the log stays as it is, since silent members may have
   // more.
   msg::Dismiss end;
+  bool over = false;     // the log says so already, and no node knows of more
   Tick known_saved = 0;  // the furthest that any node has seen
   std::string obstacle;  // to a resume
 };

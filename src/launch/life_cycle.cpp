@@ -48,8 +48,6 @@ class Refounded final : public Actor {
   Refounder refounder_;
 };
 
-bool is_over(const ClusterView& view) { return view.ended() && view.progress().over(); }
-
 // Nothing if the run has no leader to end it.
 std::optional<Tick> stop_through_log(const RunFolder& folder) {
   Connection connection(folder);
@@ -59,7 +57,11 @@ std::optional<Tick> stop_through_log(const RunFolder& folder) {
   const bool supervised = folder.manifest().local && RunClaim::stands(folder.path());
   if (!connection.wait_until(answered, supervised ? kTimeToStop : kTimeToLead)) return std::nullopt;
   connection.wait_until(&ClusterView::ended, kTimeToStop);
-  if (!connection.wait_until(is_over, 0)) return std::nullopt;
+  // Without a leader, the end may be that of an earlier stop which left the log as it was.
+  const auto confirmed = [&](const ClusterView& view) {
+    return view.ended() && view.progress().over() && (folder.manifest().local || view.leader() != kNoNode);
+  };
+  if (!connection.wait_until(confirmed, 0)) return std::nullopt;
   await_all_told(connection);
   return connection.progress().saved;
 }
@@ -127,9 +129,10 @@ Stopped stop_run(RunFolder folder) {
   Stopped stopped = stopped_as(plan);
   if (plan.order) {
     open_once_more(folder);
-  } else if (const std::vector<std::string> silent = refounded.silent(); !silent.empty()) {
+  } else if (const std::vector<std::string> silent = refounded.silent(); !silent.empty() && !plan.over) {
     stopped.caveat = fmt::format(
-        "{} did not answer, and may hold later ticks: start them, or take them out of the cluster file",
+        "{} did not answer, and may hold later ticks: start them or take them out of the cluster file, and "
+        "stop again",
         fmt::join(silent, ", "));
   }
   return stopped;

@@ -1,5 +1,6 @@
 """Edits of the cluster file, and runs that are halted or have crashed."""
 
+import itertools
 import json
 import shutil
 import signal
@@ -29,8 +30,11 @@ def start_run(myelin, model, *options):
     return command, myelin.wait_for_saved("run", 300)
 
 
-def members_of(status):
-    return [int(node["name"][1:]) for node in status["nodes"] if "input_log" in node["roles"]]
+def two_members_with_no_module_in_common(status):
+    members = [node for node in status["nodes"] if "input_log" in node["roles"]]
+    pairs = itertools.combinations(members, 2)
+    pair = next(pair for pair in pairs if not set(pair[0]["modules"]) & set(pair[1]["modules"]))
+    return [int(node["name"][1:]) for node in pair]
 
 
 def assert_is_an_undisturbed_run(myelin, model, run):
@@ -117,10 +121,7 @@ def test_stop_ends_a_run_that_lost_two_members_disks(myelin, model, tmp_path):
     cluster = Cluster(myelin, 5).start()
     command, status = start_run(myelin, model, "--cluster", cluster.file)
     myelin.wait_for_saved("run", status["saved_ticks"] + 100)
-    members = members_of(status)
-    held = {node["name"]: set(node["modules"]) for node in status["nodes"]}
-    pairs = [(one, other) for one in members for other in members if one < other]
-    lost = next(pair for pair in pairs if not held[f"n{pair[0]}"] & held[f"n{pair[1]}"])
+    lost = two_members_with_no_module_in_common(status)
     command.signal(signal.SIGSTOP)
     cluster.kill(*lost)
     for index in lost:
@@ -134,3 +135,20 @@ def test_stop_ends_a_run_that_lost_two_members_disks(myelin, model, tmp_path):
     myelin("gather", "run", "--out", "gathered")
     assert myelin.status("gathered")["saved_ticks"] >= status["saved_ticks"]
     assert_is_an_undisturbed_run(myelin, model, "gathered")
+
+
+def test_a_run_that_was_stopped_without_two_members_goes_on_once_they_are_retired(myelin, model):
+    cluster = Cluster(myelin, 5).start()
+    command, status = start_run(myelin, model, "--cluster", cluster.file)
+    myelin.wait_for_saved("run", status["saved_ticks"] + 100)
+    lost = two_members_with_no_module_in_common(status)
+    cluster.kill(*lost)
+    assert "did not answer" in myelin("stop", "run").stderr
+    command.wait(1)
+
+    edit(cluster, [index for index in range(5) if index not in lost])
+    assert "did not answer" not in myelin("stop", "run").stderr
+    saved = myelin.status("run")["saved_ticks"]
+    assert saved >= status["saved_ticks"]
+    myelin("resume", "run", "--ticks", saved + 100)
+    assert_is_an_undisturbed_run(myelin, model, "run")
