@@ -40,7 +40,7 @@ std::size_t unanswered(const OpenConnection& link) {
 
 py::dict progress(const OpenConnection& link) {
   using namespace py::literals;
-  const Progress progress = link.get()->progress();
+  const Progress progress = without_gil([connection = link.get()] { return connection->certain_progress(); });
   return py::dict("saved"_a = progress.saved, "end"_a = progress.end);
 }
 

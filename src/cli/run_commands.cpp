@@ -84,7 +84,7 @@ void replay(Arguments& arguments) {
   if (options.first_tick != 0 && options.first_tick != setup.options.first_tick) {
     throw InputError(fmt::format("a replay keeps the run's first tick, {}", setup.options.first_tick));
   }
-  const Progress progress = Connection(source).progress();
+  const Progress progress = Connection(source).certain_progress();
   options.paced = false;
   options.first_tick = setup.options.first_tick;
   options.ticks = options.ticks.value_or(progress.saved - options.first_tick);
@@ -106,7 +106,7 @@ void start_nodes_again(const RunFolder& folder) {
 
 void resume(Arguments& arguments) {
   RunFolder folder = RunFolder::open(arguments.subject);
-  if (is_gathered(folder)) {
+  if (folder.gathered()) {
     throw InputError(arguments.subject.string() +
                      " was gathered and has no checkpoints: resume the original, or replay this");
   }
@@ -129,7 +129,7 @@ void resume(Arguments& arguments) {
     }
   }
   if (!folder.manifest().source.empty() && !setup.model.sensors.empty()) {
-    check_inputs_reach(setup, Connection(source_of(folder)).progress(), end);
+    check_inputs_reach(setup, Connection(source_of(folder)).certain_progress(), end);
   }
   catch_interrupts();
   const RunClaim claim(folder.path());

@@ -46,6 +46,10 @@ void print_readable(const Json& status) {
   }
   for (const Json& line : status["degraded"]) fmt::print("degraded: {}\n", text(line));
   for (const Json& range : status["short_of_copies"]) {
+    if (range["copies"].is_null()) {
+      fmt::print("the copies of the saved ticks cannot be counted now\n");
+      break;
+    }
     fmt::print("{}: module {}, ticks {} to {}\n", range["copies"] == 1 ? "one copy" : "no copy within reach",
                text(range["module"]), text(range["from"]), range["to"].get<Tick>() - 1);
   }
@@ -60,7 +64,7 @@ void add_status_command(CLI::App& app) {
   const auto print = [as_json](const RunFolder& run) {
     const Json status = run_status(run);
     *as_json ? print_json(status) : print_readable(status);
-    if (status["phase"] == "unknown") throw RunError("no node that has this run answers");
+    if (status["phase"] == "unknown") throw RunError("too few nodes that have this run answer");
   };
   add_reading_command(app, "status", "Show how far a run is, and how its nodes are", print)
       .add_flag("--json", *as_json, "As one JSON object");

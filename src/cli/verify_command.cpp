@@ -8,90 +8,40 @@
 
 #include "base/errors.h"
 #include "cli/reading_options.h"
+#include "client/certain_progress.h"
 #include "client/record_check.h"
 #include "client/record_stream.h"
 #include "client/stored_disks.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "node/rebuild.h"
-#include "platform/posix/posix_files.h"
-#include "store/chunks.h"
-#include "store/layout.h"
 
 namespace myelin {
 namespace {
 
 using Problems = std::vector<std::string>;
 
-// Whether that disk alone has the module's state at the saved mark. Throws RunError.
-bool holds_state(const Setup& setup, const StoredRun& run, std::size_t disk, ModuleId module, bool rebuild) {
-  const StoredRun::Recovery recovery =
-      run.recovery(disk, module, rebuild ? StoredRun::kEverything : StoredRun::kNewestRecord);
-  if (!recovery.checkpoint) return false;
-  const Tick logged = recovery.blocks.empty() ? recovery.checkpoint->tick : recovery.blocks.back()->to();
-  return (rebuild ? rebuild_module(setup, module, recovery) : logged) >= run.progress().saved;
-}
-
-Problems check_state(const Setup& setup, const StoredDisks& disks, ModuleId module, bool rebuild) {
+// Each holder's disk that has the module's state must yield it.
+Problems rebuild_from_each_holder(const Setup& setup, const StoredDisks& disks, ModuleId module) {
   const StoredRun& run = disks.run();
   const std::string subject =
       fmt::format("module {}, state at tick {}", setup.model.modules[module].name, run.progress().saved);
   Problems problems;
-  std::vector<std::string> lacking;
   std::set<std::uint32_t> machines;
   for (const Holder& holder : run.placement().holders[module]) {
     const NodeSpec& node = setup.nodes[holder.node];
+    const auto disk = disks.disk_of(holder.node);
     try {
-      const auto disk = disks.disk_of(holder.node);
-      if (disk && holds_state(setup, run, *disk, module, rebuild)) {
+      const StoredRun::Recovery recovery = disk ? run.recovery(*disk, module) : StoredRun::Recovery{};
+      if (recovery.checkpoint && rebuild_module(setup, module, recovery) >= run.progress().saved)
         machines.insert(node.machine);
-      } else {
-        lacking.push_back(node.name);
-      }
     } catch (const RunError& error) {
       problems.push_back(fmt::format("{}: on {}, {}", subject, node.name, error.what()));
     }
   }
-  if (machines.size() < 2 && !lacking.empty()) {
-    problems.push_back(fmt::format("{}: missing or damaged on {}", subject, fmt::join(lacking, ", ")));
-  }
+  if (machines.size() < 2 && problems.empty())
+    problems.push_back(subject + ": fewer than two machines' disks rebuild it");
   return problems;
-}
-
-// Even a copy that the run can do without must be intact.
-Problems check_chunks(const RunFolder& folder, const Progress& progress, NodeId node) {
-  const Setup& setup = *folder.setup();
-  const auto files = open_files(folder.node_data(node));
-  Problems problems;
-  const auto check_stream = [&](StreamId stream, std::int64_t first, std::int64_t limit) {
-    for (std::int64_t from = first; from < limit; from += kChunkPositions) {
-      const std::string path = layout::chunk(setup.id, stream, from);
-      if (!files->exists(path) || !read_chunk(*files, setup.id, stream, from).empty()) continue;
-      problems.push_back(fmt::format("{}: on {}, {} is damaged",
-                                     describe(stream, from, from + kChunkPositions, setup.model),
-                                     setup.nodes[node].name, path));
-    }
-  };
-  check_stream(kLogStream, 0, progress.entries);
-  for (ModuleId module = 0; module < setup.model.modules.size(); ++module) {
-    check_stream(module, setup.options.first_tick, progress.saved);
-  }
-  return problems;
-}
-
-Problems check_logs(const RunFolder& folder, const StoredDisks& disks) {
-  Problems together = disks.run().problems();
-  if (together.empty()) return {};
-  // Read alone, each disk shows whose the damage is. What only shows together is a disagreement.
-  Problems problems;
-  for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node) {
-    if (!disks.disk_of(node)) continue;
-    const auto files = open_files(folder.node_data(node));
-    for (const std::string& problem : StoredRun(folder.setup(), {files.get()}).problems()) {
-      problems.push_back(fmt::format("on {}, {}", folder.setup()->nodes[node].name, problem));
-    }
-  }
-  return std::move(problems.empty() ? together : problems);
 }
 
 // The problems come in the order of the checks.
@@ -111,19 +61,30 @@ Problems run_side_by_side(const std::vector<std::function<Problems()>>& checks) 
   return problems;
 }
 
-Problems check_disks(const RunFolder& folder, bool rebuild) {
+Problems rebuild_all(const RunFolder& folder) {
   const Setup& setup = *folder.setup();
   const StoredDisks disks(folder);
-  const Progress& progress = disks.run().progress();
-  std::vector<std::function<Problems()>> checks{[&] { return check_logs(folder, disks); }};
-  for (NodeId node = 0; node < setup.nodes.size(); ++node) {
-    checks.emplace_back([&, node] { return check_chunks(folder, progress, node); });
-  }
-  for (ModuleId module = 0; module < setup.model.modules.size(); ++module) {
-    if (progress.saved == setup.options.first_tick) break;
-    checks.emplace_back([&, module] { return check_state(setup, disks, module, rebuild); });
-  }
+  if (disks.run().progress().saved == setup.options.first_tick) return {};
+  std::vector<std::function<Problems()>> checks;
+  checks.reserve(setup.model.modules.size());
+  for (ModuleId module = 0; module < setup.model.modules.size(); ++module)
+    checks.emplace_back([&, module] { return rebuild_from_each_holder(setup, disks, module); });
   return run_side_by_side(checks);
+}
+
+// A run whose end is in doubt is checked as far as it is known.
+RecordCheck check_through_nodes(const RunFolder& folder) {
+  Session session(folder);
+  session.change([](Client& client) { client.cluster().survey(true); });
+  await_certainty(session, RunClaim::stands(folder.path()));
+  session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
+  const std::string doubt = session.change([](Client& client) {
+    client.cluster().survey(false);
+    return client.cluster().certain() ? "" : client.cluster().doubt();
+  });
+  RecordCheck check = check_record(*folder.setup(), session);
+  if (!doubt.empty()) check.problems.push_back(doubt);
+  return check;
 }
 
 void fail_with(const Problems& problems) {
@@ -146,7 +107,7 @@ void verify_gathered(const RunFolder& folder, bool rebuild) {
 }
 
 void verify(const RunFolder& folder, bool rebuild) {
-  if (is_gathered(folder)) return verify_gathered(folder, rebuild);
+  if (folder.gathered()) return verify_gathered(folder, rebuild);
   const Setup& setup = *folder.setup();
   if (rebuild && (!folder.manifest().local || folder.any_node_running())) {
     throw InputError("--rebuild reads the nodes' data folders, so it needs a local run that is not running");
@@ -156,11 +117,15 @@ void verify(const RunFolder& folder, bool rebuild) {
         fmt::format("the run has numerics version {}, and this release can rebuild only version {}",
                     setup.numerics, kNumericsVersion));
   }
-  RecordCheck check = check_record(folder);
-  if (check.from_disks) std::ranges::move(check_disks(folder, rebuild), std::back_inserter(check.problems));
-  fail_with(check.problems);
+  const RecordCheck check = check_through_nodes(folder);
+  Problems problems;
+  for (const auto& [stream, from, to, copies, reason] : check.shortages)
+    problems.push_back(describe(stream, from, to, setup.model) + ": " + reason);
+  std::ranges::copy(check.problems, std::back_inserter(problems));
+  if (rebuild && check.from_disks) std::ranges::move(rebuild_all(folder), std::back_inserter(problems));
+  fail_with(problems);
   fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",
-             check.saved - setup.options.first_tick, check.bytes,
+             check.progress.saved - setup.options.first_tick, check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");
 }
 

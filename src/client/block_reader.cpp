@@ -7,7 +7,7 @@
 namespace myelin {
 
 BlockReader::BlockReader(const RunFolder& folder, std::vector<ModuleId> modules, const Selection& selection)
-    : reader_(folder),
+    : reader_(folder, selection.follow, selection.to),
       modules_(std::move(modules)),
       next_(std::max(selection.from, folder.setup()->options.first_tick)) {
   const Tick to = selection.follow ? selection.to : std::min(selection.to, reader_.progress().saved);

@@ -50,6 +50,8 @@ void Client::receive(Peer from, ByteView message) {
     cluster_.receive(from, std::move(*status), now);
   } else if (auto* opened = std::get_if<msg::Opened>(&envelope.message)) {
     cluster_.receive(from, std::move(*opened));
+  } else if (auto* inspection = std::get_if<msg::Inspection>(&envelope.message)) {
+    inspections_.receive(from, std::move(*inspection));
   } else if (auto* items = std::get_if<msg::Items>(&envelope.message)) {
     receive_items(from, std::move(*items));
   } else if (const auto* answers = std::get_if<msg::Answers>(&envelope.message)) {
@@ -69,6 +71,7 @@ Nanos Client::poll() {
   cluster_.poll(out);
   for (SensorSender& sensor : sensors_) sensor.poll(out);
   commands_.poll(out);
+  inspections_.poll(out);
   std::erase_if(actuators_, [&](const auto& actuator) {
     const bool dropped = actuator.use_count() == 1;
     dropped ? actuator->cancel(out) : actuator->poll(out);

@@ -4,6 +4,7 @@
 
 #include "client/actuator_stream.h"
 #include "client/commands.h"
+#include "client/inspections.h"
 #include "client/sensor_sender.h"
 
 namespace myelin {
@@ -14,6 +15,7 @@ class Client final : public Actor {
 
   ClusterView& cluster() { return cluster_; }
   Commands& commands() { return commands_; }
+  Inspections& inspections() { return inspections_; }
   SensorSender& sensor(std::uint32_t sensor) { return sensors_.at(sensor); }
   // A stream ends when its owner drops it, and must not be used after the client is gone.
   std::shared_ptr<RecordStream> read(RecordStream::Request request);
@@ -34,6 +36,7 @@ class Client final : public Actor {
   std::uint64_t spread_;
   ClusterView cluster_;
   Commands commands_;
+  Inspections inspections_;
   std::vector<SensorSender> sensors_;
   std::multimap<StreamId, std::shared_ptr<RecordStream>> streams_;
   std::vector<std::shared_ptr<ActuatorStream>> actuators_;

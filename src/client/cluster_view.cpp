@@ -1,9 +1,12 @@
 #include "client/cluster_view.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
 
 #include "base/errors.h"
+#include "client/witnesses.h"
 
 namespace myelin {
 namespace {
@@ -25,7 +28,24 @@ ClusterView::ClusterView(const Setup& setup)
       progress_(initial_progress(setup)),
       placement_(initial_placement(setup)),
       members_(setup.plan.members),
-      nodes_(setup.nodes.size()) {}
+      nodes_(setup.nodes.size()),
+      entries_known_(nodes_.size(), kCannotTell) {}
+
+std::string ClusterView::weigh_testimony() const {
+  return doubt_about({entries_known_, progress_, members_, ordered_end_, stored_}, setup_);
+}
+
+std::string ClusterView::doubt() const {
+  return fmt::format("cannot tell whether the run saved more than the ticks before {}: {}", progress_.saved,
+                     weigh_testimony());
+}
+
+bool ClusterView::shelved() const {
+  const auto takes_part = [](const NodeView& node) {
+    return node.status && node.status->role > Role::kArchive;
+  };
+  return known_ && !stored_ && std::ranges::none_of(nodes_, takes_part);
+}
 
 std::span<const NodeHealth> ClusterView::health() const {
   if (leader_ == kNoNode) return {};
@@ -52,7 +72,8 @@ void ClusterView::survey(bool on) {
 }
 
 void ClusterView::turn_to_disks(const Progress& progress, const Placement& placement,
-                                std::vector<NodeId> members) {
+                                std::vector<NodeId> members, std::vector<std::int64_t> entries_known) {
+  const bool heard_the_end = ended();
   // Disks that lack a tick which was once saved must cause an error, not a shorter record.
   const Tick saved = std::max(progress_.saved, progress.saved);
   progress_ = progress;
@@ -60,7 +81,9 @@ void ClusterView::turn_to_disks(const Progress& progress, const Placement& place
   placement_ = placement;
   members_ = std::move(members);
   leader_ = kNoNode;
+  entries_known_ = std::move(entries_known);
   known_ = stored_ = true;
+  certain_ = heard_the_end || weigh_testimony().empty();
 }
 
 void ClusterView::heard(NodeId node, std::size_t bytes, Nanos now) {
@@ -91,7 +114,6 @@ void ClusterView::follow_leader(NodeId node, const msg::Status& status) {
     return;
   }
   if (leader_ == kNoNode || status.progress.entries >= progress_.entries) leader_ = node;
-  known_ = true;
 }
 
 void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
@@ -114,6 +136,7 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
   if (of_this_clock && (node == leader_ || !clock_.knows(progress_.clock))) {
     clock_.observe(status.reading, status.request_sent, now);
   }
+  entries_known_[node] = status.entries_known;
   nodes_[node].status = std::move(status);
   nodes_[node].answered = now;
 }
@@ -135,8 +158,11 @@ bool ClusterView::surveyed() const {
 
 void ClusterView::poll(Outbox& out) {
   if (stored_) return;
-  if (!known_ && first_contact_ != kNever) {
-    known_ = (progress_.over() && surveyed()) || out.due(first_contact_ + kWaitForLeader);
+  if (!certain_ && first_contact_ != kNever) {
+    known_ = known_ || out.due(first_contact_ + kWaitForLeader);
+    const bool newest_had_a_say = known_ || leader_ != kNoNode || (progress_.over() && surveyed());
+    certain_ = newest_had_a_say && weigh_testimony().empty();
+    known_ = known_ || certain_;
   }
   const bool leaderless = leader_ == kNoNode || out.now > nodes_[leader_].answered + kLeaderSilence;
   const bool eager = surveying_ || !known_;

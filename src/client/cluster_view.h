@@ -20,8 +20,12 @@ class ClusterView {
  public:
   explicit ClusterView(const Setup& setup);
 
-  // Until the leader has answered, or everyone has had time to, the progress may be a stale node's.
+  // The progress is certain, or everyone has had time to answer.
   bool known() const { return known_; }
+  // The progress has all that was saved when this view was made. Otherwise it may be a stale node's.
+  bool certain() const { return certain_; }
+  // Says why it is not.
+  std::string doubt() const;
   // These only move forward.
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }
@@ -37,7 +41,9 @@ class ClusterView {
   // No node is running, and their disks answer for them.
   bool stored() const { return stored_; }
   // No more ticks will be saved, short of a resume.
-  bool ended() const { return stored_ || (known_ && progress_.over()); }
+  bool ended() const { return stored_ || (certain_ && progress_.over()); }
+  // Every node that has the run has left it, whether it was over or not.
+  bool shelved() const;
   // When a node that has the run last answered; kNever before that.
   Nanos last_contact() const { return last_contact_; }
 
@@ -51,7 +57,10 @@ class ClusterView {
   // Asks at the next poll.
   void refresh() { next_request_ = 0; }
   void ask(std::span<const NodeId> nodes, Outbox& out) const;
-  void turn_to_disks(const Progress& progress, const Placement& placement, std::vector<NodeId> members);
+  // As in Testimony.
+  void expect_end(Tick ordered_end) { ordered_end_ = ordered_end; }
+  void turn_to_disks(const Progress& progress, const Placement& placement, std::vector<NodeId> members,
+                     std::vector<std::int64_t> entries_known);
 
   void heard(NodeId node, std::size_t bytes, Nanos now);
   void receive(NodeId node, msg::Status status, Nanos now);
@@ -61,6 +70,7 @@ class ClusterView {
 
  private:
   void check(const msg::Status& status) const;
+  std::string weigh_testimony() const;
   void follow_leader(NodeId node, const msg::Status& status);
 
   const Setup& setup_;
@@ -68,9 +78,12 @@ class ClusterView {
   Placement placement_;
   std::vector<NodeId> members_;
   std::vector<NodeView> nodes_;
+  std::vector<std::int64_t> entries_known_;  // by node
+  Tick ordered_end_ = kMaxTick;
   RunClock clock_;
   NodeId leader_ = kNoNode;
   bool known_ = false;
+  bool certain_ = false;
   bool stored_ = false;
   bool surveying_ = false;
   Nanos first_contact_ = kNever;

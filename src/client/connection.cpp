@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "client/certain_progress.h"
 #include "client/names.h"
 #include "client/refusal_watch.h"
 #include "client/session.h"
@@ -77,6 +78,10 @@ void Connection::give_last_warnings() { std::ranges::for_each(refusals_->take_wa
 
 Progress Connection::progress() {
   return once_known(*session_, [](const ClusterView& cluster, Nanos) { return cluster.progress(); });
+}
+
+Progress Connection::certain_progress() {
+  return myelin::certain_progress(*session_, RunClaim::stands(folder_.path()));
 }
 
 Tick Connection::tick() {

@@ -52,6 +52,8 @@ class Connection {
 
   // These wait for the first word from the run. They throw RunError if no node of a cluster answers.
   Progress progress();
+  // The same, never from a stale node. Throws RunError if too few answer to be sure of that.
+  Progress certain_progress();
   // The tick that the run's clock is in now.
   Tick tick();
   // False if the run ended, or the time ran out, first.

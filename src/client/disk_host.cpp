@@ -1,6 +1,7 @@
 #include "client/disk_host.h"
 
 #include "base/errors.h"
+#include "control/disk_inspection.h"
 
 namespace myelin {
 
@@ -33,15 +34,23 @@ void DiskHost::post(std::function<void()> task) {
 }
 
 msg::Items DiskHost::answer(NodeId node, const msg::Read& request) const {
-  if (const auto disk = disks_.disk_of(node)) return stored().read(*disk, request);
+  if (const auto disk = disks_.disk_of(node)) return disks_.run().read(*disk, request);
   return {.stream = request.stream, .from = request.from};
+}
+
+msg::Inspection DiskHost::answer(NodeId node, const msg::Inspect& request) const {
+  if (const auto disk = disks_.disk_of(node)) return inspect_disk(disks_.files(*disk), run_, request);
+  return {.request = request};
 }
 
 void DiskHost::send(Peer to, Channel /*channel*/, Bytes message) {
   const Envelope envelope = decode_envelope(message);
-  if (const auto* read = std::get_if<msg::Read>(&envelope.message)) {
-    post([this, to, request = *read] { actor_->receive(to, encode_envelope({run_, answer(to, request)})); });
-  }
+  const auto serve = [&](const auto* request) {
+    if (request == nullptr) return;
+    post([this, to, asked = *request] { actor_->receive(to, encode_envelope({run_, answer(to, asked)})); });
+  };
+  serve(std::get_if<msg::Read>(&envelope.message));
+  serve(std::get_if<msg::Inspect>(&envelope.message));
 }
 
 void DiskHost::impair_links(const LinkConditions&) { MYELIN_CHECK(false); }

@@ -8,13 +8,13 @@
 
 namespace myelin {
 
-// Stands in for a client's connections once a local run's nodes are gone: it answers each Read from that
-// node's disk, and drops every other message.
+// Stands in for a client's connections once a local run's nodes are gone: it answers each Read and
+// Inspect from that node's disk, and drops every other message.
 class DiskHost final : public PosixHost {
  public:
   explicit DiskHost(const RunFolder& folder) : run_(folder.setup()->id), disks_(folder) {}
 
-  const StoredRun& stored() const { return disks_.run(); }
+  const StoredDisks& stored() const { return disks_; }
 
   void run(Actor& actor) override;
   void stop() override;
@@ -33,6 +33,7 @@ class DiskHost final : public PosixHost {
 
  private:
   msg::Items answer(NodeId node, const msg::Read& request) const;
+  msg::Inspection answer(NodeId node, const msg::Inspect& request) const;
 
   RunId run_;
   StoredDisks disks_;

@@ -7,7 +7,7 @@
 namespace myelin {
 
 LogReader::LogReader(const RunFolder& folder, bool follow)
-    : reader_(folder), stream_(reader_.open({kLogStream, 0, follow ? kNoEnd : progress().entries})) {}
+    : reader_(folder, follow), stream_(reader_.open({kLogStream, 0, follow ? kNoEnd : progress().entries})) {}
 
 std::optional<Entry> LogReader::next() {
   if (index_ == piece_.items.size()) {

@@ -1,18 +1,30 @@
 #pragma once
 
-#include "client/run_folder.h"
+#include "client/session.h"
 
 namespace myelin {
 
+// Positions [from, to) of a stream that fewer than two machines hold, or whose copies differ.
+struct Shortage {
+  StreamId stream = 0;
+  std::int64_t from = 0;
+  std::int64_t to = 0;
+  int copies = 0;  // 0 if they differ
+  std::string reason;
+};
+
 struct RecordCheck {
-  Tick saved = 0;
+  Progress progress;
   bool from_disks = false;
   std::uint64_t bytes = 0;  // of all copies
+  std::vector<Shortage> shortages;
+  // Damaged files, even where two good copies remain, and states that fewer than two machines hold.
   std::vector<std::string> problems;
 };
 
-// Reads every node's copy of every module's saved ticks and of the input log. Each must be the same on all
-// nodes that have it, and these must be on two machines at least. Throws RunError if no node answers.
-RecordCheck check_record(const RunFolder& folder);
+// Has every node read its disk's copy of every module's saved ticks and of the input log, and compares them.
+// Nodes then repair what they found damaged. After `reading_time`, a chunk counts if its file is there.
+// It asks the nodes that the session has heard from.
+RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time = kNever);
 
 }  // namespace myelin

@@ -55,7 +55,16 @@ std::int64_t RecordStream::limit() const {
 }
 
 bool RecordStream::fetched_all() const {
-  return next_ >= request_.to || (cluster_.ended() && next_ >= limit());
+  return next_ >= request_.to || (next_ >= limit() && cluster_.certain() && ended());
+}
+
+// A leader tells the nodes itself, and one that has yet to hear from it should wait and not refuse.
+SavedDigest RecordStream::known_limit() const {
+  const Progress& progress = cluster_.progress();
+  if (cluster_.leader() != kNoNode) return {};
+  if (request_.stream == kLogStream) return {progress.entries};
+  return request_.stream < progress.last_digests.size() ? progress.last_digests[request_.stream]
+                                                        : SavedDigest{progress.saved};
 }
 
 void RecordStream::accept(NodeId node, msg::Items items) {
@@ -126,10 +135,10 @@ bool RecordStream::gave_up_on_asked(Outbox& out) {
 Nanos RecordStream::patience_for_a_copy() const {
   if (cluster_.stored()) return 0;
   const auto lacks = [&](NodeId node) { return lacking_.contains(node); };
-  if (cluster_.ended() || request_.only != kNoNode) {
+  if (ended() || request_.only != kNoNode) {
     return std::ranges::all_of(candidates(), lacks) ? 0 : 10 * kSecond;
   }
-  return std::ranges::all_of(holders(), lacks) ? 30 * kSecond : kNever;
+  return !request_.waits_with_run || std::ranges::all_of(holders(), lacks) ? 30 * kSecond : kNever;
 }
 
 void RecordStream::end_round(Outbox& out) {
@@ -149,6 +158,10 @@ void RecordStream::end_round(Outbox& out) {
   if (missed_for_ < patience_for_a_copy()) return;
   const std::int64_t stop = std::min(round_down(next_, kChunkPositions) + kChunkPositions, limit());
   error_ = "no node has a good copy of " + describe(request_.stream, next_, stop, setup_.model);
+  for (const NodeId node : holders()) {
+    if (!lacking_.contains(node))
+      error_ += fmt::format("; {} may, but does not give it", setup_.nodes[node].name);
+  }
 }
 
 void RecordStream::ask_next(Outbox& out) {
@@ -164,7 +177,7 @@ void RecordStream::ask_next(Outbox& out) {
     asked_disconnections_ = cluster_.nodes()[asked_].disconnections;
     asked_for_backlog_ = limit() - next_ > kBacklog;
     expected_ = kNever;
-    out.send(asked_, msg::Read{request_.stream, next_});
+    out.send(asked_, msg::Read{request_.stream, next_, known_limit()});
     gave_up_on_asked(out);  // starts the wait
     return;
   }
@@ -180,6 +193,7 @@ void RecordStream::search_afresh() {
 }
 
 void RecordStream::poll(Outbox& out) {
+  if (cluster_.stored() && next_ >= limit() && !fetched_all()) error_ = cluster_.doubt();
   // Never asking past the limit keeps two streams of one client from displacing each other's waiting Read.
   if (!cluster_.known() || fetched_all() || next_ > limit() || bytes_ >= kBytesAhead) return;
   if (asked_ != kNoNode && !gave_up_on_asked(out)) return;

@@ -22,8 +22,9 @@ class RecordStream {
   struct Request {
     StreamId stream = 0;
     std::int64_t from = 0;
-    std::int64_t to = kNoEnd;  // or the run's end, whichever is first
-    NodeId only = kNoNode;     // to read one node's copy
+    std::int64_t to = kNoEnd;    // or the run's end, whichever is first
+    NodeId only = kNoNode;       // to read one node's copy
+    bool waits_with_run = true;  // for a holder that is down, as long as the run itself does
   };
 
   // `spread` picks the holder to ask first.
@@ -44,7 +45,9 @@ class RecordStream {
   void search_afresh();
 
  private:
+  bool ended() const { return cluster_.ended() || cluster_.shelved(); }
   bool fetched_all() const;
+  SavedDigest known_limit() const;
   std::int64_t limit() const;
   std::vector<NodeId> candidates() const;
   bool gave_up_on_asked(Outbox& out);

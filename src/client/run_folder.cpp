@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/errors.h"
 #include "base/text.h"
@@ -40,6 +41,13 @@ RunClaim::RunClaim(const fs::path& folder) {
   make_output_folder(folder);
   lock_ = lock_path(folder);
   if (!lock_) throw InputError(folder.string() + " is in use by another command");
+}
+
+Tick RunManifest::ordered_end() const {
+  Tick end = kMaxTick;
+  if (const auto found = options.find(kEndOption); found != options.end())
+    std::from_chars(found->second.data(), found->second.data() + found->second.size(), end);
+  return end;
 }
 
 bool RunFolder::holds_run(const fs::path& path) {

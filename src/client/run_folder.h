@@ -12,7 +12,10 @@
 
 namespace myelin {
 
-inline constexpr const char* kClusterOption = "cluster";  // a key of RunManifest::options: the cluster file
+// Keys of RunManifest::options.
+inline constexpr const char* kClusterOption = "cluster";    // the cluster file
+inline constexpr const char* kEndOption = "end";            // as last asked for: a stop moves the log's
+inline constexpr const char* kGatheredOption = "gathered";  // present in a folder that `gather` made
 
 // What `run.json` holds beside the format's version and the run's id.
 struct RunManifest {
@@ -24,6 +27,7 @@ struct RunManifest {
   std::map<std::string, std::string> options;  // of the command that started the run, for a resume
 
   std::filesystem::path cluster_file() const;  // empty if none is known
+  Tick ordered_end() const;                    // kMaxTick if none is known
 };
 
 // A key of RunManifest::options: when the run was made, in UTC and as ISO 8601. Version 0.1.0 left it out.
@@ -58,6 +62,7 @@ class RunFolder {
   const std::filesystem::path& path() const { return path_; }  // absolute
   const std::shared_ptr<const Setup>& setup() const { return setup_; }
   const RunManifest& manifest() const { return manifest_; }
+  bool gathered() const { return manifest_.options.contains(kGatheredOption); }
   void write_manifest(RunManifest manifest);
   void reread_manifest();
   // Stores the nodes that the run has now, if they are of another generation, and opens the folder again.

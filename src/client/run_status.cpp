@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "client/diagnosis.h"
+#include "client/record_check.h"
 #include "client/session.h"
 
 namespace myelin {
@@ -18,12 +19,18 @@ constexpr Nanos kFresh = kSecond;
 constexpr Tick kNoticeablyLate = 100;
 constexpr Tick kNoticeablyUnsaved = 500;
 
+// Of a run that is going on, even a node that may be behind tells something.
+bool can_tell(const ClusterView& cluster) {
+  const bool at_rest = cluster.progress().over() || cluster.stored() || cluster.shelved();
+  return cluster.certain() || (cluster.known() && !at_rest);
+}
+
 std::string phase_of(const ClusterView& cluster) {
   const Phase phase = cluster.progress().phase;
-  if (!cluster.known()) return "unknown";
+  if (!can_tell(cluster)) return "unknown";
   if (phase == Phase::kFinished) return "finished";
   if (phase == Phase::kFailed) return "failed";
-  if (cluster.stored() || cluster.halted()) return "halted";
+  if (cluster.stored() || cluster.shelved() || cluster.halted()) return "halted";
   return phase == Phase::kRunning ? "running" : "preparing";
 }
 
@@ -56,6 +63,8 @@ Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId i
 
   if (cluster.stored()) {
     if (!std::filesystem::is_directory(folder.node_data(id))) node["trouble"] = "its data folder is missing";
+  } else if (answered && !view.status->trouble.empty()) {
+    node["trouble"] = view.status->trouble;
   } else if (health && !health->trouble.empty()) {
     node["trouble"] = health->trouble;
   } else if (!answered && !cluster.ended()) {
@@ -89,6 +98,33 @@ Json waiting_for(const Setup& setup, const ClusterView& cluster, const std::vect
   return describe_wait(slowest, slowest->computed, describe(feeds[slowest->waiting_for], setup.model));
 }
 
+Json describe_range(const std::string& module, Tick from, Tick to, Json copies) {
+  return {{"module", module}, {"from", from}, {"to", to}, {"copies", std::move(copies)}};
+}
+
+// An empty list is the go-ahead for losing the next disk, so what nobody has counted is listed.
+void add_ignorance(const Setup& setup, const ClusterView& cluster, Json& status) {
+  const Tick to = cluster.certain() ? cluster.progress().saved : cluster.progress().end;
+  if (to == setup.options.first_tick) return;
+  for (const ModuleSpec& module : setup.model.modules)
+    status["short_of_copies"].push_back(describe_range(module.name, setup.options.first_tick, to, nullptr));
+}
+
+void add_check(const RunFolder& folder, const RecordCheck& check, Json& status) {
+  const Setup& setup = *folder.setup();
+  status["short_of_copies"] = Json::array();
+  for (const auto& [stream, from, to, copies, reason] : check.shortages) {
+    if (stream == kLogStream) {
+      if (folder.gathered() && copies == 1) continue;
+      status["degraded"].push_back(describe(stream, from, to, setup.model) + ": " + reason);
+    } else {
+      status["short_of_copies"].push_back(describe_range(setup.model.modules[stream].name, from, to, copies));
+    }
+  }
+  if (folder.gathered()) return;  // it is not meant to have checkpoints
+  for (const std::string& problem : check.problems) status["degraded"].push_back(problem);
+}
+
 void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Json& status) {
   const Tick saved = cluster.nodes()[cluster.leader()].status->progress.saved;
   const std::vector<ModuleHealth> modules = diagnose(setup, cluster.health(), saved);
@@ -102,8 +138,7 @@ void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Js
                                                health.computing, setup.options.copies));
     }
     for (const ThinRange& range : health.thin) {
-      status["short_of_copies"].push_back(
-          {{"module", name}, {"from", range.from}, {"to", range.to}, {"copies", range.copies}});
+      status["short_of_copies"].push_back(describe_range(name, range.from, range.to, range.copies));
     }
   }
   if (running) status["waiting"] = waiting_for(setup, cluster, modules, now);
@@ -118,7 +153,7 @@ bool survey_is_complete(const ClusterView& cluster) {
 Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now) {
   const Setup& setup = *folder.setup();
   const Progress& progress = cluster.progress();
-  const auto if_known = [&](const Json& value) { return cluster.known() ? value : Json(); };
+  const auto if_known = [&](const Json& value) { return can_tell(cluster) ? value : Json(); };
   Json status = {{"phase", phase_of(cluster)},
                  {"tick", if_known(cluster.tick(now))},
                  {"saved_ticks", if_known(progress.saved)},
@@ -137,8 +172,10 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
     }
     status["nodes"].push_back(std::move(node));
   }
-  if (!cluster.health().empty()) add_diagnosis(setup, cluster, now, status);
-  if (cluster.known() && !cluster.ended() && cluster.leader() == kNoNode) {
+  cluster.health().empty() ? add_ignorance(setup, cluster, status)
+                           : add_diagnosis(setup, cluster, now, status);
+  if (cluster.known() && !cluster.certain()) status["degraded"].push_back(cluster.doubt());
+  if (cluster.known() && !cluster.ended() && !cluster.shelved() && cluster.leader() == kNoNode) {
     status["degraded"].push_back("the input log has no leader");
   }
   return status;
@@ -147,13 +184,23 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
 Json run_status(const RunFolder& folder) {
   constexpr Nanos kWaitForRun = 5 * kSecond;
   constexpr Nanos kWaitForStragglers = 300 * kMillisecond;
+  constexpr Nanos kReadingTime = kSecond;
   constexpr auto kEndure = Session::Silence::kIsEndured;
   Session session(folder);
   session.change([](Client& client) { client.cluster().survey(true); });
   session.wait([](Client& client) { return client.cluster().known(); }, kWaitForRun, kEndure);
   session.wait([](Client& client) { return survey_is_complete(client.cluster()); }, kWaitForStragglers,
                kEndure);
-  return session.look([&](Client& client, Nanos now) { return describe_run(folder, client.cluster(), now); });
+  Json status =
+      session.look([&](Client& client, Nanos now) { return describe_run(folder, client.cluster(), now); });
+  const bool at_rest = session.change([](Client& client) {
+    ClusterView& cluster = client.cluster();
+    cluster.survey(false);
+    return cluster.certain() && (cluster.ended() || cluster.shelved());
+  });
+  // Nothing reads such a run's files any more, so the nodes' memory says little about them.
+  if (at_rest) add_check(folder, check_record(*folder.setup(), session, kReadingTime), status);
+  return status;
 }
 
 }  // namespace myelin

@@ -11,7 +11,8 @@ namespace myelin {
 // answers, the phase is "unknown".
 nlohmann::ordered_json run_status(const RunFolder& folder);
 
-// The same from a view that has been surveying, at a local time.
+// The same from a view that has been surveying, at a local time. It reads no disk, so without a leader the
+// copies are not counted.
 nlohmann::ordered_json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now);
 
 }  // namespace myelin

@@ -50,7 +50,7 @@ bool Session::nodes_are_gone() {
 
 void Session::pick_host() {
   std::unique_ptr<PosixHost> host;
-  const StoredRun* stored = nullptr;
+  const StoredDisks* stored = nullptr;
   if (nodes_are_gone()) {
     auto disks = std::make_unique<DiskHost>(folder_);
     stored = &disks->stored();
@@ -60,7 +60,11 @@ void Session::pick_host() {
   }
   const std::lock_guard lock(mutex_);
   client_ ? client_->move_to(*host) : void(client_.emplace(*host, folder_.setup()));
-  if (stored) client_->cluster().turn_to_disks(stored->progress(), stored->placement(), stored->members());
+  client_->cluster().expect_end(folder_.manifest().ordered_end());
+  if (stored) {
+    const StoredRun& run = stored->run();
+    client_->cluster().turn_to_disks(run.progress(), run.placement(), run.members(), stored->entries_known());
+  }
   host_ = std::move(host);
 }
 

@@ -17,4 +17,11 @@ StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nod
   run_.emplace(folder.setup(), std::move(disks));
 }
 
+std::vector<std::int64_t> StoredDisks::entries_known() const {
+  std::vector<std::int64_t> known;
+  known.reserve(disk_of_.size());
+  for (const auto& disk : disk_of_) known.push_back(disk ? run_->entries_known(*disk) : kCannotTell);
+  return known;
+}
+
 }  // namespace myelin

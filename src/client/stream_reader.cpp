@@ -3,6 +3,7 @@
 #include <numeric>
 #include <set>
 
+#include "client/certain_progress.h"
 #include "client/names.h"
 #include "client/session.h"
 
@@ -17,15 +18,13 @@ std::vector<ModuleId> select_modules(const Model& model, const std::vector<std::
   return all;
 }
 
-StreamReader::StreamReader(const RunFolder& folder) : session_(std::make_shared<Session>(folder)) {
-  session_->wait([&](Client& client) {
-    if (!client.cluster().known()) return false;
-    progress_ = client.cluster().progress();
-    return true;
-  });
-}
+StreamReader::StreamReader(const RunFolder& folder, bool follow, Tick to)
+    : session_(std::make_shared<Session>(folder)),
+      follow_(follow),
+      progress_(certain_progress(*session_, follow || RunClaim::stands(folder.path()), to)) {}
 
 StreamReader::Handle StreamReader::open(RecordStream::Request request) {
+  request.waits_with_run = follow_;
   return session_->change([&](Client& client) { return client.read(request); });
 }
 

@@ -21,8 +21,9 @@ std::vector<ModuleId> select_modules(const Model& model, const std::vector<std::
 
 class StreamReader {
  public:
-  // Waits for the first word from the run. Throws RunError if no node of a cluster answers.
-  explicit StreamReader(const RunFolder& folder);
+  // Throws RunError if too few nodes answer to tell how far the run is, unless they know that it has saved
+  // the ticks before `to`.
+  explicit StreamReader(const RunFolder& folder, bool follow = false, Tick to = kNoEnd);
 
   // As it was when the reader was made.
   const Progress& progress() const { return progress_; }
@@ -36,6 +37,7 @@ class StreamReader {
 
  private:
   std::shared_ptr<Session> session_;
+  bool follow_;
   Progress progress_;
 };
 

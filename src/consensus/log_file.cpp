@@ -47,7 +47,9 @@ LoadedLog LogFile::load(Files& files, NodeId nodes) const {
   const ByteView last = scanned.records.back();
   const ByteView rest(last.data() + last.size(), file.data() + file.size());
   const ByteView beyond = rest.subspan(std::min(rest.size(), spoiled_opening.size()));
-  return {.state = std::move(state), .damaged = !std::ranges::search(beyond, marker_).empty()};
+  return {.state = std::move(state),
+          .damaged = !std::ranges::search(beyond, marker_).empty(),
+          .spoiled = !scanned.whole && !scanned.torn};
 }
 
 void LogFile::replace(Files& files, const LogRecord& whole) const {

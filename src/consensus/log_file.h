@@ -16,6 +16,7 @@ struct LogRecord {
 struct LoadedLog {
   std::optional<LogState> state;  // up to the first damage
   bool damaged = false;           // more is unreadable than a crash explains
+  bool spoiled = false;           // more than a write that was cut short explains
 };
 
 // All calls block, and throw DiskError.

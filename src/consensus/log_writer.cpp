@@ -24,14 +24,14 @@ LogWriter::LogWriter(Host& host, const LogOptions& options, std::function<void(L
 
 Nanos LogWriter::poll(LogState& state, Nanos now) {
   if (busy_) return kNever;
-  if (failed_ && now < retry_at_) return retry_at_;
+  if (failed() && now < retry_at_) return retry_at_;
   if (loaded_) {
     load();
     return kNever;
   }
   if (state.commit > synced_.commit) commit_due_at_ = std::min(commit_due_at_, now + kCommitMarkWait);
   const Nanos due = std::min(commit_due_at_, rewrite_at_);
-  if (!touched_ && !state.changed() && !failed_ && now < due) return due;
+  if (!touched_ && !state.changed() && !failed() && now < due) return due;
   write(state, !appendable_ || now >= rewrite_at_);
   return kNever;
 }
@@ -68,11 +68,11 @@ void LogWriter::write(LogState& state, bool whole) {
 
 bool LogWriter::finish(const std::string& error) {
   busy_ = false;
-  const bool had_failed = std::exchange(failed_, !error.empty());
-  if (failed_ && !had_failed) spdlog::error("input log: node {} stops voting: {}", self_, error);
-  if (!failed_ && had_failed) spdlog::info("input log: the disk of node {} works again", self_);
-  if (failed_) retry_at_ = host_.now() + kRetryAfter;
-  return !failed_;
+  const bool had_failed = !std::exchange(error_, error).empty();
+  if (failed() && !had_failed) spdlog::error("input log: node {} stops voting: {}", self_, error);
+  if (!failed() && had_failed) spdlog::info("input log: the disk of node {} works again", self_);
+  if (failed()) retry_at_ = host_.now() + kRetryAfter;
+  return !failed();
 }
 
 }  // namespace myelin::consensus

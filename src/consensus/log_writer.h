@@ -19,7 +19,8 @@ class LogWriter {
   void rewrite_by(Nanos time) { rewrite_at_ = std::min(rewrite_at_, time); }
 
   const Marks& synced() const { return synced_; }
-  bool failed() const { return failed_; }
+  bool failed() const { return !error_.empty(); }
+  const std::string& error() const { return error_; }
 
  private:
   void load();
@@ -38,7 +39,7 @@ class LogWriter {
   bool busy_ = false;
   bool touched_ = false;
   bool appendable_ = false;  // this process wrote the file, and no write to it has failed
-  bool failed_ = false;
+  std::string error_;
   Nanos retry_at_ = 0;
   Nanos rewrite_at_ = kNever;
   Nanos commit_due_at_ = kNever;

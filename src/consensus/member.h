@@ -23,11 +23,13 @@ class Member final : public ReplicatedLog {
   const std::vector<NodeId>& members() const override { return log_.epoch.members; }
   NodeId leader() const override { return leader_; }
   bool voting() const override;
-  bool disk_failed() const override { return disk_.failed(); }
+  bool intact() const override { return started_ && log_.standing >= Standing::kIntact; }
+  std::string disk_error() const override { return disk_.error(); }
 
   void compact(LogIndex next, Bytes snapshot) override;
   void set_patience(Nanos silence) override;
   void vouch() override;
+  void rewrite() override { disk_.rewrite_by(host_.now()); }
 
  private:
   struct Contact {

@@ -56,10 +56,15 @@ class ReplicatedLog {
   virtual const std::vector<NodeId>& members() const = 0;  // as far as this node knows
   virtual NodeId leader() const = 0;                       // a guess, or kNoNode
   virtual bool voting() const = 0;
-  virtual bool disk_failed() const = 0;  // it then does not vote, and keeps trying to start a fresh file
+  virtual bool intact() const = 0;  // it has a log, and knows of no loss from it
+  // While it is not empty, the member does not vote, and keeps trying to start a fresh file.
+  virtual std::string disk_error() const = 0;
+  bool disk_failed() const { return !disk_error().empty(); }
 
   // Lets the log forget the entries before `next`, all applied. `snapshot` is the state after them.
   virtual void compact(LogIndex next, Bytes snapshot) = 0;
+  // Writes the file afresh from memory.
+  virtual void rewrite() = 0;
   // How long a leader may be silent before another takes over. Heartbeats follow from it.
   virtual void set_patience(Nanos silence) = 0;
   // For a cold start without one member: the operator vouches that this disk, if not empty, is not old.
@@ -76,6 +81,7 @@ struct StoredLog {
   Bytes snapshot;      // the state before it; empty at 0
   std::vector<Bytes> entries;
   std::vector<NodeId> members;
+  std::vector<std::size_t> intact;    // the disks that have a log, and show no loss from it
   std::vector<std::string> problems;  // damage, and disagreement between members
 };
 

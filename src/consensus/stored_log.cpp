@@ -12,6 +12,7 @@ using consensus::LogState;
 struct Copy {
   std::size_t disk = 0;
   LogState log;
+  bool damaged = false;
 };
 
 std::vector<Copy> load_copies(std::span<Files* const> disks, const LogFile& file,
@@ -21,7 +22,7 @@ std::vector<Copy> load_copies(std::span<Files* const> disks, const LogFile& file
     try {
       auto loaded = file.load(*disks[disk]);
       if (loaded.damaged) problems.push_back(fmt::format("{} on disk {} is damaged", file.path(), disk));
-      if (loaded.state) copies.push_back({disk, std::move(*loaded.state)});
+      if (loaded.state) copies.push_back({disk, std::move(*loaded.state), loaded.damaged});
     } catch (const DiskError& error) {
       problems.push_back(fmt::format("{} on disk {} cannot be read: {}", file.path(), disk, error.what()));
     }
@@ -66,6 +67,8 @@ StoredLog read_stored_log(std::span<Files* const> disks, const std::string& fold
 
   LogIndex commit = 0;
   for (const Copy& copy : copies) {
+    if (!copy.damaged && copy.log.standing >= consensus::Standing::kIntact)
+      stored.intact.push_back(copy.disk);
     commit = std::max(commit, copy.log.commit);
     for (const Copy& other : copies) {
       if (other.disk < copy.disk) commit = std::max(commit, committed_by_votes(copy.log, other.log));

@@ -141,6 +141,7 @@ void InputLogMember::poll() {
 
 void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& status) const {
   if (!seat_) return;
+  if (log_->intact()) status.entries_known = std::max(status.entries_known, status.progress.entries);
   if (log_->leader() != kNoNode) status.leader = log_->leader();
   seat_->coordinator.describe(request, status);
 }
@@ -149,8 +150,12 @@ void InputLogMember::describe(msg::Report& report) const {
   if (!seat_) return;
   report.voting = log_->voting();
   report.log_gap = chunk_store_.archived() - chunk_store_.checked();
-  if (log_->disk_failed()) report.trouble = "its input log cannot be written";
-  if (!chunk_store_.error().empty()) report.trouble = chunk_store_.error();
+}
+
+std::string InputLogMember::trouble() const {
+  if (!seat_) return {};
+  if (!chunk_store_.error().empty()) return chunk_store_.error();
+  return log_->disk_failed() ? "its input log cannot be written: " + log_->disk_error() : "";
 }
 
 std::optional<std::vector<Bytes>> InputLogMember::recent_items(LogIndex from) const {

@@ -26,6 +26,8 @@ class InputLogMember final : private LogUser {
 
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
   void describe(msg::Report& report) const;
+  std::string trouble() const;  // with the disk
+  void rewrite() { log_->rewrite(); }
   bool settled() const { return !seat_ || chunk_store_.idle(); }
 
   // The entries that this node can answer for.

@@ -13,10 +13,27 @@
 #include "store/node_files.h"
 
 namespace myelin {
+namespace {
+
+// Module logs are large. Many commands need none of them, and most others only what links their blocks and
+// the record after the last chunk.
+enum Extent : std::uint8_t { kNewestRecord, kEverything };
+
+// The other disks, and this one's input log, may say the same.
+std::optional<Outcome> outcome_if_readable(Files& files, RunId run) {
+  try {
+    return read_outcome(files, run);
+  } catch (const DiskError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
 
 struct StoredRun::State {
   struct Disk {
     Files* files = nullptr;
+    std::int64_t entries_known = kCannotTell;
     std::array<std::once_flag, 2> recovered;  // by extent
     std::array<RecoveredLog, 2> logs;
   };
@@ -38,8 +55,8 @@ struct StoredRun::State {
   }
 
   // A disk may have a copy that was never compared.
-  Tick confirmed(const Tail& tail, ModuleId module) const {
-    Tick tick = 0;
+  Tick confirmed(const Tail& tail, ModuleId module, const SavedDigest& vouched = {}) const {
+    Tick tick = tail.matches(vouched) ? vouched.tick : 0;
     for (const SavedDigest& saved : digests[module]) {
       if (tail.matches(saved)) tick = std::max(tick, saved.tick);
     }
@@ -76,8 +93,10 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
 
   for (std::size_t index = 0; index < disks.size(); ++index) {
     state_->disks[index].files = disks[index];
-    auto outcome = read_outcome(*disks[index], run.id);
+    auto outcome = outcome_if_readable(*disks[index], run.id);
     if (!outcome) continue;
+    // Nodes have stored an empty one on leaving a run of which they had heard nothing.
+    if (outcome->progress.entries > 0) state_->disks[index].entries_known = outcome->progress.entries;
     for (const auto& [module, confirmed] : outcome->confirmed) {
       MYELIN_WELL_FORMED(module < digests.size());
       digests[module].push_back(confirmed);
@@ -85,6 +104,10 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
     // A run that was ended without its members has no entry that says so.
     const auto age = [](const Progress& progress) { return std::pair(progress.entries, progress.over()); };
     if (age(outcome->progress) > age(progress())) state_->outcome = std::move(*outcome);
+  }
+  for (const std::size_t disk : log.intact) {
+    std::int64_t& known = state_->disks[disk].entries_known;
+    known = std::max(known, ledger.progress().entries);
   }
   check_progress(run, progress());
   check_placement(run, placement());
@@ -98,10 +121,12 @@ StoredRun::~StoredRun() = default;
 const Progress& StoredRun::progress() const { return state_->outcome.progress; }
 const Placement& StoredRun::placement() const { return state_->outcome.placement; }
 const std::vector<NodeId>& StoredRun::members() const { return state_->outcome.members; }
+std::int64_t StoredRun::entries_known(std::size_t disk) const { return state_->disks.at(disk).entries_known; }
 
 msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
-  const auto [stream, from] = request;
-  msg::Items answer{stream, from, {}, stream == kLogStream ? progress().entries : progress().saved, true};
+  const auto [stream, from, known] = request;
+  const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
+  msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
   if (from < 0 || from >= answer.limit) return answer;
   answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, stream, from);
   if (!answer.items.empty()) return answer;
@@ -110,7 +135,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
     const Tail* tail = state_->tail(disk, stream, kNewestRecord);
     if (tail != nullptr && from < state_->last_chunk()) tail = state_->tail(disk, stream, kEverything);
     if (tail != nullptr)
-      answer.items = tail->items(from, std::min(answer.limit, state_->confirmed(*tail, stream)));
+      answer.items = tail->items(from, std::min(answer.limit, state_->confirmed(*tail, stream, known)));
     return answer;
   }
   const StoredLog& log = state_->input_log;
@@ -122,15 +147,15 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   return answer;
 }
 
-StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module, Extent extent) const {
-  const Tail* tail = state_->tail(disk, module, extent);
+StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const {
+  const Tail* tail = state_->tail(disk, module, kEverything);
   if (tail == nullptr) return {};
   // One that ends before the saved mark is given as far as it goes.
   if (tail->end() >= progress().saved &&
       std::max(tail->start(), state_->confirmed(*tail, module)) < progress().saved)
     return {};
   Recovery recovery{tail->checkpoint_by(progress().saved)};
-  if (extent == kEverything) recovery.lists = std::make_shared<SynapseLists>();
+  recovery.lists = std::make_shared<SynapseLists>();
   if (!recovery.checkpoint ||
       !read_lists(*state_->disks[disk].files, *state_->setup, module, recovery.lists.get()))
     return {};
@@ -138,15 +163,6 @@ StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module, Exten
     recovery.blocks.push_back(tail->block_at(tick));
   }
   return recovery;
-}
-
-std::vector<std::string> StoredRun::problems() const {
-  std::vector<std::string> problems = state_->input_log.problems;
-  for (std::size_t disk = 0; disk < state_->disks.size(); ++disk) {
-    const auto& found = state_->module_log(disk, kNewestRecord).problems;
-    problems.insert(problems.end(), found.begin(), found.end());
-  }
-  return problems;
 }
 
 }  // namespace myelin

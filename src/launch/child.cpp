@@ -39,6 +39,17 @@ void end_all(const Survivors& survivors) {
   while (!survivors().empty()) std::this_thread::sleep_for(std::chrono::milliseconds(2));
 }
 
+// A process cannot say in its log that the disk is full.
+std::string last_words(const std::filesystem::path& log) {
+  constexpr std::uintmax_t kAsGoodAsFull = 64 << 10;
+  const std::string lines = last_lines(log);
+  std::string words = log.string() + (lines.empty() ? " is empty" : " ends with:\n" + lines);
+  std::error_code unknown;
+  if (std::filesystem::space(log.parent_path(), unknown).available < kAsGoodAsFull)
+    words = fmt::format("The disk of {} is full, and {}", log.parent_path().string(), words);
+  return words;
+}
+
 }  // namespace
 
 Child::Child(std::string name, std::vector<std::string> arguments, std::filesystem::path log, bool essential)
@@ -64,8 +75,7 @@ std::string Child::bury(const Exit& exit, Tick saved) {
   saved_at_death_ = saved;
   const bool stuck = essential_ || fruitless_deaths_ >= kMostFailures;
   if ((failures_ >= kMostFailures && stuck) || fruitless_deaths_ >= kMostKills) {
-    throw RunError(fmt::format("{} keeps dying ({}). {} ends with:\n{}", name_, exit.description,
-                               log_.string(), last_lines(log_)));
+    throw RunError(fmt::format("{} keeps dying ({}). {}", name_, exit.description, last_words(log_)));
   }
   due_ = now + (kFirstBackoff << std::min(failures_, kMostFailures + 1));
   return fmt::format("{} ended ({}) and will be started again", name_, exit.description);

@@ -19,7 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kGatheredOption = "gathered";  // a key of RunManifest::options
 constexpr std::size_t kWritesAtOnce = 8;
 
 // Positions [from, to) of a stream, and the node in whose folder readers look first.
@@ -40,7 +39,7 @@ std::vector<Extent> extents(const Setup& setup, const Outcome& outcome) {
 
 Outcome outcome_of(const RunFolder& run) {
   Connection connection(run);
-  connection.progress();
+  connection.certain_progress();
   Outcome outcome;
   connection.with_client([&](Client& client) {
     outcome = {client.cluster().progress(), client.cluster().placement(), client.cluster().members()};
@@ -157,7 +156,8 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   const Outcome outcome = outcome_of(run);
   const fs::path whole = (fs::weakly_canonical(fs::absolute(out)) / "").parent_path();
   const PartialFolder partial(whole);
-  RunManifest manifest{.options = {{kGatheredOption, "yes"}}};
+  RunManifest manifest{
+      .options = {{kGatheredOption, "yes"}, {kEndOption, std::to_string(outcome.progress.saved)}}};
   const auto& options = run.manifest().options;
   if (const auto started = options.find(kStartedOption); started != options.end())
     manifest.options.insert(*started);
@@ -176,8 +176,6 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   sync_into_parent(whole);
   return {outcome.progress.saved - setup.options.first_tick, copier.bytes()};
 }
-
-bool is_gathered(const RunFolder& folder) { return folder.manifest().options.contains(kGatheredOption); }
 
 Gathered check_gathered(const RunFolder& folder) {
   const Setup& setup = *folder.setup();

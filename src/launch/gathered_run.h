@@ -18,7 +18,6 @@ void check_new_folder(const std::filesystem::path& out);
 // `out` gets its name only once it is whole and synced. Throws InputError and RunError.
 Gathered gather(const RunFolder& run, const std::filesystem::path& out);
 
-bool is_gathered(const RunFolder& folder);
 // Reads every file that gather() wrote for the record and the input log.
 Gathered check_gathered(const RunFolder& folder);
 

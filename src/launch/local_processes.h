@@ -10,7 +10,6 @@ namespace myelin {
 
 // Keys of RunManifest::options.
 inline constexpr const char* kRoverOption = "rover";         // present if the run has the rover
-inline constexpr const char* kEndOption = "end";             // as last asked for: a stop moves the log's
 inline constexpr const char* kSourceIdOption = "source_id";  // of a replay
 
 class LocalProcesses {

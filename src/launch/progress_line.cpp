@@ -30,10 +30,14 @@ std::size_t terminal_columns() {
 
 }  // namespace
 
-std::string trouble(std::span<const NodeHealth> health, const Setup& setup) {
+std::string trouble(const ClusterView& cluster, const Setup& setup) {
   std::vector<std::string> parts;
-  for (NodeId node = 0; node < health.size(); ++node) {
-    const std::string& cause = health[node].trouble;
+  // Disks that are full together leave no leader to tell of it.
+  if (cluster.leader() == kNoNode) parts.emplace_back("waiting for the input log");
+  for (NodeId node = 0; node < setup.nodes.size(); ++node) {
+    const NodeView& view = cluster.nodes()[node];
+    std::string cause = cluster.health().empty() ? "" : cluster.health()[node].trouble;
+    if (cause.empty() && view.reachable && view.status) cause = view.status->trouble;
     if (!cause.empty() && !setup.nodes[node].retired) parts.push_back(setup.nodes[node].name + " " + cause);
   }
   return fmt::format("{}", fmt::join(parts, ", "));

@@ -3,12 +3,12 @@
 #include <deque>
 #include <filesystem>
 
-#include "protocol/messages.h"
+#include "client/cluster_view.h"
 
 namespace myelin {
 
 // What is wrong with the run at the moment, such as "n2 silent". Empty if nothing is.
-std::string trouble(std::span<const NodeHealth> health, const Setup& setup);
+std::string trouble(const ClusterView& cluster, const Setup& setup);
 
 // One line on a run that is complete.
 std::string summary(const Progress& progress, const Setup& setup);

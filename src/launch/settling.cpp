@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/diagnosis.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
 
@@ -44,7 +45,7 @@ void await_all_told(Connection& connection) {
   connection.wait_until(all_told, kTimeToTell);
 }
 
-bool await_repairs(Connection& connection) {
+void await_repairs(Connection& connection) {
   survey_now(connection);
   std::optional<std::int64_t> least;
   Nanos shrank = monotonic_now();
@@ -57,7 +58,26 @@ bool await_repairs(Connection& connection) {
     return least == 0 || impatient() || monotonic_now() - shrank > kRepairStall;
   };
   connection.wait_until(done, kTimeToRepair);
-  return least.value_or(0) == 0;
+}
+
+bool short_of_copies(Connection& connection) {
+  survey_now(connection);
+  bool is_short = false;
+  const auto counted = [&](const ClusterView& view) {
+    if (view.health().empty()) return impatient();
+    std::vector<NodeHealth> health(view.health().begin(), view.health().end());
+    // The leader takes a while to miss a node.
+    for (NodeId node = 0; node < health.size(); ++node) {
+      if (!view.nodes()[node].reachable && view.nodes()[node].disconnections > 0) health[node].up = false;
+    }
+    const auto thin = [](const ModuleHealth& module) { return !module.thin.empty(); };
+    const auto has_log = [&](NodeId node) { return health[node].up && health[node].log_gap == 0; };
+    is_short = std::ranges::any_of(diagnose(connection.setup(), health, view.progress().saved), thin) ||
+               std::ranges::count_if(view.members(), has_log) < 2;
+    return true;
+  };
+  connection.wait_until(counted, kTimeToTell);
+  return is_short;
 }
 
 }  // namespace myelin

@@ -72,9 +72,10 @@ bool Supervisor::run(std::function<void()> on_root) {
   if (interrupted()) stop();
   const Progress& progress = last_.progress;
   if (progress.over()) await_all_told(connection_);
-  if (progress.phase == Phase::kFinished && folder_.manifest().local && !await_repairs(connection_)) {
-    line_.note("a repair is unfinished, so some ticks have only one copy; `myelin verify` lists them");
-  }
+  // A cluster's nodes go on repairing after the command has ended.
+  if (progress.phase == Phase::kFinished && folder_.manifest().local) await_repairs(connection_);
+  if (progress.over() && short_of_copies(connection_))
+    line_.note("some saved ticks have only one copy for now; `myelin verify` lists them");
   print_notes();
   processes_.end(progress.over() ? kClientGrace : 0);
 
@@ -249,13 +250,13 @@ void Supervisor::report() {
     tick = view.tick(now);
     if (!view.health().empty()) {
       next_survey_ = now + kSurveyPeriod;
-      trouble_ = trouble(view.health(), setup_);
       stranded_ = stranded_module(view, setup_);
     }
+    if (!view.health().empty() || view.leader() == kNoNode) trouble_ = trouble(view, setup_);
     view.survey(!under_way_ || now >= next_survey_);
   });
   if (!line_.due(now)) return;
-  line_.update(last_.progress, tick, last_.led ? trouble_ : "waiting for the input log", now);
+  line_.update(last_.progress, tick, trouble_, now);
 }
 
 void Supervisor::print_notes() {

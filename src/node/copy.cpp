@@ -219,9 +219,10 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
   return report;
 }
 
-std::optional<std::vector<Bytes>> Copy::recent_items(Tick from) const {
+std::optional<std::vector<Bytes>> Copy::recent_items(Tick from, const SavedDigest& vouched) const {
   if (from < tail().start() || from >= tail().end()) return std::nullopt;
-  return tail().items(from, std::min(context_.progress.saved, confirmed_.tick));
+  const Tick own = std::min(context_.progress.saved, confirmed_.tick);
+  return tail().items(from, std::max(own, tail().matches(vouched) ? vouched.tick : 0));
 }
 
 }  // namespace myelin

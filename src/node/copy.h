@@ -39,8 +39,8 @@ class Copy {
   // The saved mark says only that two copies agreed, and this may be a third. So it serves and archives no
   // more than what has matched the saved digests.
   const SavedDigest& confirmed() const { return confirmed_; }
-  // Items from that tick on, if they are still in memory. None if they are not confirmed.
-  std::optional<std::vector<Bytes>> recent_items(Tick from) const;
+  // Items from that tick on, if they are still in memory. None unless they are confirmed or vouched for.
+  std::optional<std::vector<Bytes>> recent_items(Tick from, const SavedDigest& vouched = {}) const;
   void doubt(Tick position) { chunk_store_.doubt(position); }
 
  private:

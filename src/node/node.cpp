@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "consensus/replicated_log.h"
 #include "control/generation_files.h"
+#include "node/inspection_server.h"
 #include "node/participant.h"
 #include "node/past_runs.h"
 #include "node/run_host.h"
@@ -79,6 +80,8 @@ class NodeActor final : public Node {
     if (auto* open = std::get_if<msg::Open>(&message))
       return receive({from, run, std::move(*open), generation});
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
+    if (const auto* inspect = std::get_if<msg::Inspect>(&message))
+      return inspections_.receive(from, run, *inspect);
     if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
     if (take_life_cycle({from, run}, message)) return;
     if (current) {
@@ -332,6 +335,10 @@ class NodeActor final : public Node {
     send(to, run, std::move(status));
   }
 
+  void repair(RunId run, const msg::Inspection& found) {
+    if (!joining_ && participant_ && participant_->id() == run) participant_->repair(found);
+  }
+
   void probe() {
     constexpr Nanos kFresh = 10 * kSecond;
     if (host_.now() < probe_at_ || joining_ || (participant_ && participant_->in_progress())) return;
@@ -374,6 +381,7 @@ class NodeActor final : public Node {
   std::optional<RunHost> run_host_;
   std::optional<Participant> participant_;
   PastRuns past_;
+  InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
   Tenure tenure_;
   Nanos joined_at_ = 0;
   std::optional<Left> left_;  // at a command's request: until then only a command brings it back

@@ -21,6 +21,11 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
   const RunOptions& options = context_.run->options;
   host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
   for (const ModuleId module : log_.modules()) open_copy(module);
+  lifeline_.on_disk(
+      host, DiskLane::kArchive, [run = id()](Files& files) { return read_outcome(files, run); },
+      [this](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
+        recalled_entries_ = outcome ? outcome->progress.entries : kCannotTell;
+      });
 }
 
 Copy& Participant::open_copy(ModuleId module) {
@@ -143,7 +148,7 @@ void Participant::poll_parts() {
   log_.poll();
   server_.poll();
   if (report_due) report();
-  if (progress().over() && reporter_.informed()) store_outcome();
+  if (progress().over()) store_outcome();
 }
 
 void Participant::poll_copies(Tick limit) {
@@ -171,14 +176,20 @@ Tick Participant::synced() const {
   return least;
 }
 
+std::string Participant::trouble() const {
+  if (!log_.error().empty()) return log_.error();
+  for (const auto& [module, copy] : copies_) {
+    if (!copy.error().empty() && copy.held()) return copy.error();
+  }
+  return member_.trouble();
+}
+
 void Participant::report() {
   constexpr std::size_t kBlocksInAReport = 8192;
   const std::size_t most_blocks = kBlocksInAReport / std::max<std::size_t>(copies_.size(), 1);
-  msg::Report report{.trouble = log_.error()};
+  msg::Report report{.trouble = trouble()};
   for (const auto& [module, copy] : copies_) {
-    if (!copy.held()) continue;
-    report.copies.push_back(copy.report(most_blocks));
-    if (!copy.error().empty()) report.trouble = copy.error();
+    if (copy.held()) report.copies.push_back(copy.report(most_blocks));
   }
   member_.describe(report);
   reporter_.send(std::move(report));
@@ -208,6 +219,46 @@ void Participant::store_outcome() {
       [this](bool /*written*/, const std::string& /*error*/) { --outcome_writes_; });
 }
 
+void Participant::repair(const msg::Inspection& found) {
+  if (found.request.of_logs()) return repair_logs(found);
+  std::set<StreamId> intact;
+  for (const HeldItems& held : found.held) intact.insert(held.stream);
+  if (!intact.contains(kLogStream)) member_.doubt(found.request.entry);
+  for (auto& [module, copy] : copies_) {
+    if (!intact.contains(module) && found.request.tick >= context_.run->options.first_tick)
+      copy.doubt(found.request.tick);
+  }
+}
+
+void Participant::repair_logs(const msg::Inspection& found) {
+  std::map<StreamId, std::int64_t> reach;
+  for (const HeldItems& held : found.held) reach[held.stream] = held.to();
+  // A live run moves on while its disk is read, but never by a chunk's length.
+  const std::int64_t slack = progress().over() ? 0 : kChunkPositions;
+  const auto falls_short = [&](StreamId stream, std::int64_t synced) {
+    return !reach.contains(stream) || reach[stream] + slack < synced;
+  };
+  const auto lost = [&](ModuleId module) { return falls_short(module, log_.durable(module)); };
+  if (found.module_log_damaged || std::ranges::any_of(log_.modules(), lost)) log_.rewrite();
+  const bool is_member = std::ranges::count(context_.members, context_.self) > 0;
+  if (found.input_log_damaged || (is_member && falls_short(kLogStream, member_.entries()))) member_.rewrite();
+  std::set<ModuleId> rebuildable;
+  for (const StreamRange& state : found.states) rebuildable.insert(state.stream);
+  for (auto& [module, copy] : copies_) {
+    if (!rebuildable.contains(module)) copy.lists().doubt(0);
+  }
+  if (!found.has_outcome) stored_outcome_ = {-1, 0};
+  if (found.has_setup && found.problems.empty()) return;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run](Files& files) {
+        write_setup(files, run->id, setup_file(*run));
+        return true;
+      },
+      // The next inspection shows whether it worked.
+      [](bool /*written*/, const std::string& /*error*/) {});
+}
+
 bool Participant::settled() const {
   return progress().over() && stored_outcome_ == outcome_version() && outcome_writes_ == 0 && log_.idle() &&
          member_.settled() &&
@@ -222,7 +273,10 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   if (context_.placement.version > request.placement_version) status.placement = context_.placement;
   status.members = context_.members;
   status.leader = reporter_.leader();
+  status.trouble = trouble();
+  status.entries_known = reporter_.informed() ? progress().entries : recalled_entries_.value_or(kCannotTell);
   member_.describe(request, status);
+  if (!reporter_.informed() && !recalled_entries_) status.entries_known = kCannotTell;
 }
 
 }  // namespace myelin

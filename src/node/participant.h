@@ -17,6 +17,8 @@ class Participant {
   void disconnected(Peer peer);
   Nanos poll();
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
+  // Writes again, from memory or from other nodes, what an inspection of this disk found wanting.
+  void repair(const msg::Inspection& found);
   // So that the run can be read after the node has left it.
   void store_outcome();
 
@@ -41,7 +43,9 @@ class Participant {
   void poll_parts();
   void poll_copies(Tick limit);
   Tick synced() const;
+  std::string trouble() const;
   void report();
+  void repair_logs(const msg::Inspection& found);
   OutcomeVersion outcome_version() const;
 
   RunContext context_;
@@ -57,6 +61,7 @@ class Participant {
 
   std::int64_t placement_version_ = -1;
   OutcomeVersion stored_outcome_{-1, 0};
+  std::optional<std::int64_t> recalled_entries_;  // of the outcome on disk at the start, once that is read
   Tick ledger_saved_ = 0;
   unsigned outcome_writes_ = 0;  // under way
   Lifeline lifeline_;

@@ -35,6 +35,7 @@ void PastRuns::answer(Peer client, RunId run, std::function<std::optional<Messag
 
 void PastRuns::describe(Peer client, RunId run, msg::Status status) {
   answer(client, run, [status = std::move(status)](const StoredRun* stored) mutable {
+    status.entries_known = stored == nullptr ? kLacksRun : stored->entries_known(0);
     if (stored != nullptr) {
       status.role = msg::Status::Role::kArchive;
       status.progress = stored->progress();

@@ -23,11 +23,12 @@ RecordServer::RecordServer(RunContext& context, InputLogMember& member, std::map
 
 msg::Items RecordServer::empty_answer(const msg::Read& read) const {
   const Progress& progress = context_.progress;
-  if (read.stream != kLogStream) return {read.stream, read.from, {}, progress.saved, progress.over()};
+  if (read.stream != kLogStream)
+    return {read.stream, read.from, {}, std::max(progress.saved, read.known.tick), progress.over()};
   return {read.stream,
           read.from,
           {},
-          member_.entries(),
+          std::max(member_.entries(), read.known.tick),
           progress.over() && member_.entries() == progress.entries};
 }
 
@@ -38,7 +39,9 @@ bool RecordServer::answerable(const msg::Read& read) const {
 
 void RecordServer::receive(Peer from, const msg::Read& read) {
   Reader& reader = readers_[from];
-  const auto same = [&](const msg::Read& other) { return other.fields() == read.fields(); };
+  const auto same = [&](const msg::Read& other) {
+    return other.stream == read.stream && other.from == read.from;
+  };
   if (!answerable(read)) {
     reader.waiting[read.stream] = read.from;
   } else if (reader.ready.size() < kMaxReady && std::ranges::none_of(reader.ready, same)) {
@@ -88,7 +91,7 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   } else if (read.stream == kLogStream) {
     items = member_.recent_items(read.from);
   } else if (const auto copy = copies_.find(read.stream); copy != copies_.end()) {
-    items = copy->second.recent_items(read.from);
+    items = copy->second.recent_items(read.from, read.known);
     // The asker turns to another holder, but must not conclude that these ticks are lost.
     if (items && items->empty()) answer.limit = copy->second.confirmed().tick;
   }

@@ -71,6 +71,7 @@ void check(const Setup& setup, const entry::Note& note) {
 
 void check(const Blueprint& run, const msg::Read& read) {
   MYELIN_WELL_FORMED(read.from >= 0 && (read.stream == kLogStream || is_module(run, read.stream)));
+  MYELIN_WELL_FORMED(is_count(read.known.tick));
 }
 
 void check(const Blueprint& run, const msg::ListRequest& request) {

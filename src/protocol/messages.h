@@ -8,6 +8,7 @@
 #include "protocol/blocks.h"
 #include "protocol/entries.h"
 #include "protocol/feeds.h"
+#include "protocol/inspection.h"
 #include "protocol/refounding_messages.h"
 
 namespace myelin {
@@ -50,6 +51,10 @@ struct NodeHealth {
   std::int64_t log_gap = 0;  // of a member: old entries that it has yet to check or copy
   MYELIN_FIELDS(up, trouble, voting, copies, log_gap)
 };
+
+// For msg::Status::entries_known.
+inline constexpr std::int64_t kCannotTell = -1;
+inline constexpr std::int64_t kLacksRun = -2;
 
 namespace msg {
 
@@ -123,7 +128,9 @@ struct Answers {
 struct Read {
   StreamId stream = 0;
   std::int64_t from = 0;
-  MYELIN_FIELDS(stream, from)
+  // The limit as the reader knows it, if no leader will tell the node. Its digest vouches for a tail.
+  SavedDigest known;
+  MYELIN_FIELDS(stream, from, known)
 };
 
 // The items from the one that holds `from` on, at most to the end of its chunk. With none and `from` below
@@ -351,8 +358,12 @@ struct Status {
   std::uint32_t threads = 0;       // for computing
   float speed = 0;                 // as probe_speed last found it, or 0
   bool probing = false;
+  // The most entries that it has ever known of, which damage may have put beyond `progress`. kCannotTell
+  // while it opens the run, or if it has lost all trace of that.
+  std::int64_t entries_known = kCannotTell;
+  std::string trouble;  // with its own disk
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
-                threads, speed, probing)
+                threads, speed, probing, entries_known, trouble)
 };
 
 }  // namespace msg
@@ -363,7 +374,7 @@ using Message =
                  msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
                  msg::ListRequest, msg::ListPiece, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
-                 msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended>;
+                 msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection>;
 
 struct Envelope {
   RunId run = 0;

@@ -33,7 +33,8 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
   write_chunk(files, run, stream, start, std::vector<ByteView>(items.begin(), items.end()));
 }
 
-std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from) {
+std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from,
+                              std::size_t answer_bytes) {
   const std::string path = layout::chunk(run, stream, from);
   Bytes file;
   try {
@@ -48,7 +49,7 @@ std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int
   for (const ByteView item :
        std::span(scanned.records).subspan(from % kChunkPositions / positions_per_item(stream))) {
     bytes += items.emplace_back(item.begin(), item.end()).size();
-    if (bytes >= kAnswerBytesFromDisk) break;
+    if (bytes >= answer_bytes) break;
   }
   return items;
 }

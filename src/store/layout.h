@@ -20,12 +20,16 @@ inline std::string list_piece(RunId run, ModuleId module, std::uint32_t piece) {
   return fmt::format("{}/lists/{}/{:04}", run_folder(run), module, piece);
 }
 
+inline constexpr const char* kInputs = "inputs";
+inline std::string record(RunId run) { return run_folder(run) + "/record"; }
+inline std::string record(RunId run, StreamId stream) {
+  return record(run) + "/" + (stream == kLogStream ? kInputs : std::to_string(stream));
+}
+
 inline std::string chunk(RunId run, StreamId stream, std::int64_t position) {
   constexpr std::int64_t kChunksInFolder = 1024;
   const std::int64_t number = position / kChunkPositions;
-  return fmt::format("{}/record/{}/{:04}/{:08}", run_folder(run),
-                     stream == kLogStream ? "inputs" : std::to_string(stream), number / kChunksInFolder,
-                     number);
+  return fmt::format("{}/{:04}/{:08}", record(run, stream), number / kChunksInFolder, number);
 }
 
 }  // namespace myelin::layout

@@ -118,7 +118,11 @@ void ModuleLog::write() {
         writing_ = false;
         if (error_.empty() && !synced) spdlog::error("the module log failed: {}", error);
         error_ = error;
-        if (!synced) return start_over();
+        if (!synced) {
+          // The kernel may now report success for pages that it never wrote, so the file is abandoned.
+          retry_at_ = context_.host.now() + kRetryTime;
+          return rewrite();
+        }
         for (const SegmentNumber old : removed) segments_.erase(old);
         for (const Mark& mark : marks) {
           const auto logged = logged_.find(mark.module);
@@ -129,15 +133,14 @@ void ModuleLog::write() {
       });
 }
 
-// After a failed sync the kernel may report success for pages that it never wrote, so the file is abandoned.
-void ModuleLog::start_over() {
+void ModuleLog::rewrite() {
   for (auto& [module, logged] : logged_) {
     logged.written = logged.tail.start();
     logged.written_checkpoint = -1;
   }
   for (auto& [number, segment] : segments_) segment = {};
   needs_new_segment_ = true;
-  retry_at_ = context_.host.now() + kRetryTime;
+  written_starts_ = -1;  // so that there is a write even without a tail
 }
 
 }  // namespace myelin

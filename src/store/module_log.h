@@ -23,6 +23,9 @@ class ModuleLog {
   // Not empty from a failed write until the whole of every tail is in a new segment.
   const std::string& error() const { return error_; }
 
+  // Writes every tail to a new segment, after which the old ones go.
+  void rewrite();
+
   void poll();
 
  private:
@@ -50,7 +53,6 @@ class ModuleLog {
   void write();
   std::vector<LogRecord> take_unwritten(Segment& segment);
   std::vector<SegmentNumber> obsolete() const;
-  void start_over();
 
   RunContext& context_;
   std::map<ModuleId, Logged> logged_;

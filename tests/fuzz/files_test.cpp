@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "control/disk_inspection.h"
 #include "fuzz/mutate.h"
 #include "fuzz/small_run.h"
 #include "node/rebuild.h"
@@ -64,8 +65,9 @@ class FuzzFiles : public ::testing::Test {
   void read_offline(SmallRun& run) const {
     try {
       const StoredRun files = stored(run);
-      files.problems();
       for (std::size_t disk = 0; disk < 3; ++disk) {
+        for (const msg::Inspect request : {msg::Inspect{}, msg::Inspect{0, 0}})
+          inspect_disk(*run.disks()[disk], setup_.id, request);
         for (const Bytes& item : files.read(disk, {kLogStream, 0}).items) decode_entry(item);
         for (const ModuleId module : {0, 1}) {
           for (const Bytes& item : files.read(disk, {module, 0}).items) decode_record_block(item);

@@ -25,7 +25,8 @@ function nodeRow({ name, up, trouble, roles, modules, computes }) {
   return row;
 }
 
-export function showNodes({ phase, nodes, degraded, short_of_copies: thin }) {
+export function showNodes({ phase, nodes, degraded, short_of_copies: ranges }) {
+  const thin = ranges.filter(({ copies }) => copies !== null);
   byId("nodes").replaceChildren(...nodes.map(nodeRow));
   const shortages = thin.map(({ module, from, to, copies }) => {
     const left = copies ? "one copy" : "no copy within reach";
@@ -35,6 +36,7 @@ export function showNodes({ phase, nodes, degraded, short_of_copies: thin }) {
   // Only the input log's leader knows where the copies are.
   const led = phase === "running" && nodes.some(({ roles }) => roles.includes("input_leader"));
   if (thin.length) show("copies", "some saved ticks are short of copies", "bad");
+  else if (ranges.length) show("copies", "copies are not counted here; `myelin verify` does that", "dim");
   else show("copies", led ? "every saved tick is on two machines" : "", "good");
 }
 

@@ -83,13 +83,16 @@ class ClientTest : public ::testing::Test {
             .request_sent = host.time,
             .reading = {progress.clock, host.time + kRunClockAhead},
             .progress = progress,
-            .members = setup->plan.members};
+            .members = setup->plan.members,
+            .entries_known = progress.entries};
   }
   void announce(Tick saved, Phase phase = Phase::kRunning) {
     ++progress.entries;
     progress.saved = saved;
     progress.phase = phase;
     if (progress.over()) progress.end = saved;
+    if (!client.cluster().certain())
+      client.receive(1, encode_envelope({setup->id, status(msg::Status::Role::kWorker)}));
     from(kLeader, status(msg::Status::Role::kLeader));
   }
 

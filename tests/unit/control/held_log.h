@@ -16,7 +16,9 @@ struct HeldLog final : ReplicatedLog {
   bool replace_member(NodeId /*out*/, NodeId /*in*/) override { return false; }
   const std::vector<NodeId>& members() const override { return nodes; }
   bool voting() const override { return true; }
-  bool disk_failed() const override { return false; }
+  bool intact() const override { return true; }
+  std::string disk_error() const override { return {}; }
+  void rewrite() override {}
   void compact(LogIndex /*next*/, Bytes /*snapshot*/) override {}
   void set_patience(Nanos /*silence*/) override {}
   void vouch() override {}

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <set>
+
+#include "platform/lifeline.h"
+#include "protocol/inspection.h"
+
+namespace myelin {
+
+// Tells clients what this node's disk holds of a run.
+class InspectionServer {
+ public:
+  // It gets every answer too, to have the damage in it repaired.
+  using Findings = std::function<void(RunId, const msg::Inspection&)>;
+
+  InspectionServer(Host& host, Findings findings) : host_(host), findings_(std::move(findings)) {}
+
+  // Throws DecodeError.
+  void receive(Peer client, RunId run, const msg::Inspect& request);
+
+ private:
+  Host& host_;
+  Findings findings_;
+  std::set<Peer> served_;  // a client asks again until it is answered, and gets one job at a time
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin
