@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/errors.h"
+#include "cli/stored_runs.h"
 #include "client/roll_call.h"
 #include "launch/interrupts.h"
 #include "launch/launch_order.h"
@@ -18,9 +19,15 @@ void fail_with(const std::vector<std::string>& failures) {
   if (!failures.empty()) throw RunError(fmt::format("{}", fmt::join(failures, "\n")));
 }
 
-void up(const ClusterFile& cluster) { fail_with(start_nodes(cluster)); }
+void up(const ClusterFile& cluster) {
+  catch_interrupts();
+  fail_with(start_nodes(cluster));
+}
 
-void down(const ClusterFile& cluster) { fail_with(stop_nodes(cluster)); }
+void down(const ClusterFile& cluster) {
+  catch_interrupts();
+  fail_with(stop_nodes(cluster));
+}
 
 void status(const ClusterFile& cluster) {
   const std::vector<Presence> nodes = call_roll(cluster);
@@ -33,25 +40,28 @@ void status(const ClusterFile& cluster) {
   if (!std::ranges::all_of(nodes, &Presence::up)) throw CLI::RuntimeError(1);
 }
 
-void add_action(CLI::App& group, const char* name, const char* help, void (*perform)(const ClusterFile&)) {
+CLI::App& add_action(CLI::App& group, const char* name, const char* help,
+                     const std::function<void(const ClusterFile&)>& perform) {
   const auto file = std::make_shared<std::filesystem::path>();
   CLI::App& command = *group.add_subcommand(name, help);
   command.add_option("FILE", *file, "The cluster file")->type_name("")->required();
-  command.callback([=] {
-    const ClusterFile cluster = read_cluster_file(*file);
-    catch_interrupts();
-    perform(cluster);
-  });
+  command.callback([=] { perform(read_cluster_file(*file)); });
+  return command;
 }
 
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
-  CLI::App& group = *app.add_subcommand("cluster", "Start, stop or list a cluster's nodes");
+  CLI::App& group =
+      *app.add_subcommand("cluster", "Start or stop a cluster's nodes, or list them or its runs");
   group.require_subcommand(1);
   add_action(group, "up", "Start the nodes that are not running, through the file's launch template", up);
   add_action(group, "down", "Stop the nodes that were started in that way", down);
   add_action(group, "status", "Say which nodes answer", status);
+  const auto json = std::make_shared<bool>(false);
+  add_action(group, "runs", "List the runs that the nodes hold, and whether each has two good copies",
+             [json](const ClusterFile& cluster) { print_stored_runs(cluster, *json); })
+      .add_flag("--json", *json, "As JSON");
   app.add_subcommand(kLaunchedCommand, "Carry out the order on standard input")->group("")->callback([] {
     spdlog::set_level(spdlog::level::info);
     obey_order();

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "cli/cluster_command.h"
+#include "cli/delete_command.h"
 #include "cli/demo_command.h"
 #include "cli/digest_command.h"
 #include "cli/export_command.h"
@@ -42,8 +43,8 @@ int main(int argc, char** argv) {
   for (const auto add :
        {add_demo_command, add_check_command, add_run_command, add_replay_command, add_resume_command,
         add_stop_command, add_status_command, add_export_command, add_digest_command, add_verify_command,
-        add_report_command, add_view_command, add_gather_command, add_cluster_command, add_node_command,
-        add_keygen_command, add_rover_command, add_feeder_command}) {
+        add_report_command, add_view_command, add_gather_command, add_delete_command, add_cluster_command,
+        add_node_command, add_keygen_command, add_rover_command, add_feeder_command}) {
     add(app);
   }
 

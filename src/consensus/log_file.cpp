@@ -18,16 +18,44 @@ void replay(LogRecord record, NodeId nodes, LogState& state) {
   static_cast<Marks&>(state) = std::move(record.marks);
 }
 
+// A log that supersedes the kept one has all that it committed.
+void catch_up(LogState& own, LogState kept) {
+  if (kept.commit <= own.commit && kept.epoch.number <= own.epoch.number) return;
+  if (own.position() >= kept.position()) {
+    own.commit = std::max(own.commit, std::min(kept.commit, own.end()));
+    return;
+  }
+  if (own.epoch.number >= kept.epoch.number) {
+    kept.epoch = own.epoch;
+    kept.standing = std::max(kept.standing, own.standing);
+  }
+  kept.ceiling = std::max(kept.ceiling, own.ceiling);
+  own = std::move(kept);
+}
+
 }  // namespace
 
 LogFile::LogFile(const std::string& folder, Digest salt)
-    : path_(folder.empty() ? "input.log" : folder + "/input.log"), salt_(salt) {
+    : path_(folder.empty() ? "input.log" : folder + "/input.log"),
+      kept_path_(folder.empty() ? "kept.log" : folder + "/kept.log"),
+      salt_(salt) {
   append(marker_, bytes_of(std::vector{hash({}, salt)}));
 }
 
 LoadedLog LogFile::load(Files& files, NodeId nodes) const {
-  if (!files.exists(path_)) return {};
-  const Bytes file = files.read(path_);
+  LoadedLog own = files.exists(path_) ? parse(files.read(path_), nodes) : LoadedLog{};
+  if (!files.exists(kept_path_)) return own;
+  LoadedLog kept = parse(files.read(kept_path_), nodes);
+  kept.damaged |= own.damaged;
+  kept.spoiled |= own.spoiled;
+  if (!own.state) return kept;
+  if (kept.state) catch_up(*own.state, std::move(*kept.state));
+  own.damaged = kept.damaged;
+  own.spoiled = kept.spoiled;
+  return own;
+}
+
+LoadedLog LogFile::parse(ByteView file, NodeId nodes) const {
   const ScannedFile scanned = scan_records(file, FileKind::kInputLog, salt_);
   if (scanned.records.empty()) return {.damaged = true};
 
@@ -52,11 +80,13 @@ LoadedLog LogFile::load(Files& files, NodeId nodes) const {
           .spoiled = !scanned.whole && !scanned.torn};
 }
 
-void LogFile::replace(Files& files, const LogRecord& whole) const {
+Bytes LogFile::file_of(const LogRecord& whole) const {
   Bytes file = file_header(FileKind::kInputLog, salt_);
   frame(file, whole);
-  files.replace(path_, file);
+  return file;
 }
+
+void LogFile::replace(Files& files, const LogRecord& whole) const { files.replace(path_, file_of(whole)); }
 
 void LogFile::extend(Files& files, const LogRecord& change) const {
   Bytes tail;

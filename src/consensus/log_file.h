@@ -25,8 +25,11 @@ class LogFile {
   LogFile(const std::string& folder, Digest salt);
 
   const std::string& path() const { return path_; }
+  const std::string& kept_path() const { return kept_path_; }  // see kept_log.h
   // A file that names a member from `nodes` up is damaged.
   LoadedLog load(Files& files, NodeId nodes = kNoNode) const;
+  LoadedLog parse(ByteView file, NodeId nodes = kNoNode) const;
+  Bytes file_of(const LogRecord& whole) const;
   // Both are durable on return.
   void replace(Files& files, const LogRecord& whole) const;
   void extend(Files& files, const LogRecord& change) const;
@@ -35,6 +38,7 @@ class LogFile {
   void frame(Bytes& file, const LogRecord& record) const;
 
   std::string path_;
+  std::string kept_path_;
   Digest salt_;
   Bytes marker_;  // opens every record, so that records beyond a damaged one can be seen
 };

@@ -15,9 +15,9 @@
 namespace myelin {
 namespace {
 
-// Module logs are large. Many commands need none of them, and most others only what links their blocks and
-// the record after the last chunk.
-enum Extent : std::uint8_t { kNewestRecord, kEverything };
+// Module logs are large. Many commands need none of them, and most others only what links their blocks,
+// and where those are.
+enum Extent : std::uint8_t { kOutline, kEverything };
 
 // The other disks, and this one's input log, may say the same.
 std::optional<Outcome> outcome_if_readable(Files& files, RunId run) {
@@ -38,11 +38,9 @@ struct StoredRun::State {
     std::array<RecoveredLog, 2> logs;
   };
 
-  Tick last_chunk() const { return round_down(outcome.progress.saved - 1, kChunkTicks); }
-
   const RecoveredLog& module_log(std::size_t index, Extent extent) {
     Disk& disk = disks.at(index);
-    const auto record_from = extent == kEverything ? std::nullopt : std::optional(last_chunk());
+    const auto record_from = extent == kEverything ? std::nullopt : std::optional(kMaxTick);
     std::call_once(disk.recovered[extent],
                    [&] { disk.logs[extent] = recover_log(*disk.files, *setup, record_from); });
     return disk.logs[extent];
@@ -52,6 +50,23 @@ struct StoredRun::State {
     const auto& tails = module_log(disk, extent).tails;
     const auto found = tails.find(module);
     return found == tails.end() ? nullptr : &found->second;
+  }
+
+  // As Tail::items, for an outline.
+  std::vector<Bytes> items(std::size_t disk, const Tail& tail, Tick from, Tick limit) {
+    std::vector<Bytes> items;
+    if (from < tail.start() || from >= limit) return items;
+    const Tick stop = std::min({limit, tail.end(), round_down(from, kChunkTicks) + kChunkTicks});
+    std::size_t bytes = 0;
+    for (Tick tick = round_down(from, kBlockTicks); tick < stop && bytes < kAnswerBytesFromMemory;
+         tick += kBlockTicks) {
+      const Block& link = *tail.block_at(tick);
+      const RecordPlace& place = module_log(disk, kOutline).places.at(link.module).at(tick);
+      const BlockPtr block = read_block(*disks[disk].files, setup->id, place);
+      if (!block || block->digest != link.digest) break;
+      bytes += items.emplace_back(block->record).size();
+    }
+    return items;
   }
 
   // A disk may have a copy that was never compared.
@@ -122,6 +137,9 @@ const Progress& StoredRun::progress() const { return state_->outcome.progress; }
 const Placement& StoredRun::placement() const { return state_->outcome.placement; }
 const std::vector<NodeId>& StoredRun::members() const { return state_->outcome.members; }
 std::int64_t StoredRun::entries_known(std::size_t disk) const { return state_->disks.at(disk).entries_known; }
+const std::vector<SavedDigest>& StoredRun::digests(ModuleId module) const {
+  return state_->digests.at(module);
+}
 
 msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   const auto [stream, from, known] = request;
@@ -132,10 +150,10 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   if (!answer.items.empty()) return answer;
 
   if (stream != kLogStream) {
-    const Tail* tail = state_->tail(disk, stream, kNewestRecord);
-    if (tail != nullptr && from < state_->last_chunk()) tail = state_->tail(disk, stream, kEverything);
-    if (tail != nullptr)
-      answer.items = tail->items(from, std::min(answer.limit, state_->confirmed(*tail, stream, known)));
+    if (const Tail* tail = state_->tail(disk, stream, kOutline)) {
+      const Tick stop = std::min(answer.limit, state_->confirmed(*tail, stream, known));
+      answer.items = state_->items(disk, *tail, from, stop);
+    }
     return answer;
   }
   const StoredLog& log = state_->input_log;

@@ -19,6 +19,8 @@ class StoredRun {
   const std::vector<NodeId>& members() const;
   // As in msg::Status.
   std::int64_t entries_known(std::size_t disk) const;
+  // Those that the disks know to be saved, in no order.
+  const std::vector<SavedDigest>& digests(ModuleId module) const;
 
   // What a node with that disk would answer, without waiting. May be called from several threads.
   msg::Items read(std::size_t disk, const msg::Read& request) const;

@@ -95,6 +95,7 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
                         .data = host_options.data,
                         .threads = host_options.compute_threads};
   for (const NodeSpec& node : cluster.nodes) identity.names.push_back(node.name);
+  identity.specs = cluster.nodes;
 
   catch_interrupts();
   const posix::BackgroundLog log;

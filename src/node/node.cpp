@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "archive/keeper.h"
 #include "base/overloaded.h"
 #include "consensus/replicated_log.h"
 #include "control/generation_files.h"
@@ -63,14 +64,23 @@ void check_can_join(const Setup& setup, const NodeIdentity& identity, bool found
   }
 }
 
+std::vector<archive::Machine> machines_of(const NodeIdentity& identity) {
+  std::vector<archive::Machine> machines;
+  for (Peer peer = 0; peer < identity.names.size(); ++peer) {
+    const NodeSpec spec = identity.specs.empty() ? NodeSpec{.machine = peer} : identity.specs[peer];
+    machines.push_back({identity.names[peer], spec.machine, spec.zone});
+  }
+  return machines;
+}
+
 class NodeActor final : public Node {
  public:
-  NodeActor(Host& host, NodeIdentity identity) : host_(host), identity_(std::move(identity)), past_(host) {
-    rejoin();
-  }
+  NodeActor(Host& host, NodeIdentity identity) : host_(host), identity_(std::move(identity)) { rejoin(); }
 
   void receive(Peer from, ByteView bytes) override {
     auto [run, message, generation] = decode_envelope(bytes, is_client(from) ? kMaxClientValues : kMaxValues);
+    if (const auto* stored = std::get_if<msg::Archive>(&message))
+      return keeper_.receive(from, run, stored->message);
     const bool current = participant_ && participant_->id() == run;
     if (current && steers(message) && generation != participant_->blueprint()->generation) {
       if (generation > participant_->blueprint()->generation && !is_client(from)) request_setup(from, run);
@@ -108,16 +118,12 @@ class NodeActor final : public Node {
   }
 
   Nanos poll() override {
-    if (left_ && !joining_ && host_.now() >= left_->until) {
-      left_.reset();
-      if (!participant_) rejoin();
-    }
-    if (!participant_) return left_ && !joining_ ? left_->until : kNever;
-    if (tenure_.missed_end(participant_->progress())) {
-      Message stop = msg::Stop{tenure_.ended_clock()};
-      participant_->receive(*run_host_->in_run(identity_.id), stop);
-    }
-    return participant_->poll();
+    const Nanos wake = poll_run();
+    // A command that has taken the node out of a run is about to change that run's files.
+    if (left_ && !participant_) return std::min(wake, keeper_.poll({left_->run, true}, {}));
+    if (!participant_) return std::min(wake, keeper_.poll({}, {}));
+    return std::min(wake, keeper_.poll({participant_->id(), running()},
+                                       {participant_->progress().entries, participant_->settled()}));
   }
   const Progress* progress() const override { return participant_ ? &participant_->progress() : nullptr; }
   bool settled() const override { return participant_ && participant_->settled(); }
@@ -137,6 +143,19 @@ class NodeActor final : public Node {
     RunId run;
     Nanos until;
   };
+
+  Nanos poll_run() {
+    if (left_ && !joining_ && host_.now() >= left_->until) {
+      left_.reset();
+      if (!participant_) rejoin();
+    }
+    if (!participant_) return left_ && !joining_ ? left_->until : kNever;
+    if (tenure_.missed_end(participant_->progress())) {
+      Message stop = msg::Stop{tenure_.ended_clock()};
+      participant_->receive(*run_host_->in_run(identity_.id), stop);
+    }
+    return participant_->poll();
+  }
 
   bool in(RunId run) const { return participant_ && participant_->id() == run; }
   bool running() const {
@@ -175,6 +194,7 @@ class NodeActor final : public Node {
                  lists = std::move(request.open.lists)](Files& files) {
       Setup setup = read_setup_file(file);
       MYELIN_WELL_FORMED(setup.id == id);
+      if (files.exists(layout::tombstone(id))) throw RunError("the run has been deleted");
       check_can_join(setup, identity, founding);
       const NodeId self =
           std::ranges::find(setup.nodes, identity.names[identity.id], &NodeSpec::name) - setup.nodes.begin();
@@ -336,7 +356,8 @@ class NodeActor final : public Node {
   }
 
   void repair(RunId run, const msg::Inspection& found) {
-    if (!joining_ && participant_ && participant_->id() == run) participant_->repair(found);
+    if (!joining_ && in(run)) participant_->repair(found);
+    keeper_.doubt(run);
   }
 
   void probe() {
@@ -380,7 +401,10 @@ class NodeActor final : public Node {
   const NodeIdentity identity_;
   std::optional<RunHost> run_host_;
   std::optional<Participant> participant_;
-  PastRuns past_;
+  archive::Keeper keeper_{host_, identity_.id, machines_of(identity_), [this](RunId run) {
+                            if (in(run)) participant_.reset();
+                          }};
+  PastRuns past_{host_, keeper_};
   InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
   Tenure tenure_;
   Nanos joined_at_ = 0;

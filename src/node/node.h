@@ -16,6 +16,8 @@ struct NodeIdentity {
   std::int64_t pid = 0;
   std::string data;           // the data folder, for `status`
   std::uint32_t threads = 0;  // for placement
+  // By Peer, for placing the copies of stored runs. If empty, each node is a machine of its own.
+  std::vector<NodeSpec> specs;
 };
 
 class Node : public Actor {

@@ -1,16 +1,36 @@
 #include "node/past_runs.h"
 
+#include "store/layout.h"
 #include "store/node_files.h"
 
 namespace myelin {
+namespace {
 
-const StoredRun* PastRuns::Cache::open(Files& files, RunId id) {
-  if (run == id) return stored.get();
-  auto setup = read_setup(files, id);
+constexpr std::int64_t kMostBytes = 256 << 20;
+
+// About what an open run takes. Of its module log, only the places of the blocks are in memory.
+std::int64_t memory_of(Files& files, const Setup& setup) {
+  constexpr std::int64_t kForEachModule = 64 << 10;
+  constexpr std::int64_t kLeast = 1 << 20;
+  return kLeast + kForEachModule * std::ssize(setup.model.modules) + files.size(layout::setup(setup.id)) +
+         files.size_of_folder(layout::input_log(setup.id));
+}
+
+}  // namespace
+
+const StoredRun* PastRuns::Cache::open(Files& files, RunId run, Digest version) {
+  entries.remove_if([&](const Entry& entry) { return entry.run == run && entry.version != version; });
+  if (const auto found = std::ranges::find(entries, run, &Entry::run); found != entries.end()) {
+    entries.splice(entries.begin(), entries, found);
+    return found->stored.get();
+  }
+  auto setup = read_setup(files, run);
   if (!setup) return nullptr;
-  stored = std::make_unique<StoredRun>(std::make_shared<Setup>(std::move(*setup)), std::vector{&files});
-  run = id;
-  return stored.get();
+  const std::int64_t bytes = memory_of(files, *setup);
+  std::int64_t total = bytes;
+  entries.remove_if([&](const Entry& entry) { return (total += entry.bytes) > kMostBytes; });
+  auto stored = std::make_unique<StoredRun>(std::make_shared<Setup>(std::move(*setup)), std::vector{&files});
+  return entries.emplace_front(Entry{run, version, bytes, std::move(stored)}).stored.get();
 }
 
 void PastRuns::forget() { cache_ = std::make_shared<Cache>(); }
@@ -23,8 +43,8 @@ void PastRuns::answer(Peer client, RunId run, std::function<std::optional<Messag
   ++queued_;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [cache = cache_, run, make = std::move(make)](Files& files) {
-        auto message = make(cache->open(files, run));
+      [cache = cache_, run, version = keeper_.version(run), make = std::move(make)](Files& files) {
+        auto message = make(cache->open(files, run, version));
         return message ? encode_envelope({run, std::move(*message)}) : Bytes{};
       },
       [this, client](Bytes message, const std::string& /*error*/) {

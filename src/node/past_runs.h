@@ -1,5 +1,8 @@
 #pragma once
 
+#include <list>
+
+#include "archive/keeper.h"
 #include "control/stored_run.h"
 #include "platform/lifeline.h"
 
@@ -8,7 +11,7 @@ namespace myelin {
 // Answers clients about runs that this node has left, from its disk.
 class PastRuns {
  public:
-  explicit PastRuns(Host& host) : host_(host) {}
+  PastRuns(Host& host, const archive::Keeper& keeper) : host_(host), keeper_(keeper) {}
 
   // `status` says who this node is.
   void describe(Peer client, RunId run, msg::Status status);
@@ -19,14 +22,20 @@ class PastRuns {
  private:
   // Used only on the archive's disk lane.
   struct Cache {
-    const StoredRun* open(Files& files, RunId id);
-    RunId run = 0;
-    std::unique_ptr<StoredRun> stored;
+    struct Entry {
+      RunId run = 0;
+      Digest version = 0;
+      std::int64_t bytes = 0;
+      std::unique_ptr<StoredRun> stored;
+    };
+    const StoredRun* open(Files& files, RunId run, Digest version);
+    std::list<Entry> entries;  // the last used comes first
   };
 
   void answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make);
 
   Host& host_;
+  const archive::Keeper& keeper_;
   std::shared_ptr<Cache> cache_ = std::make_shared<Cache>();
   std::size_t queued_ = 0;
   Lifeline lifeline_;

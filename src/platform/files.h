@@ -24,6 +24,14 @@ class Files {
     const ByteView part = rest.first(std::min(size, rest.size()));
     return {part.begin(), part.end()};
   }
+  // 0 for a missing file.
+  virtual std::int64_t size(const std::string& path) { return exists(path) ? std::ssize(read(path)) : 0; }
+  // Of the files directly in it.
+  std::int64_t size_of_folder(const std::string& folder) {
+    std::int64_t bytes = 0;
+    for (const std::string& name : list(folder)) bytes += size(folder + '/' + name);
+    return bytes;
+  }
 
   // Creates the file and its folders if need be. Until sync() returns, a crash may lose or damage what was
   // appended since the last one.
@@ -34,6 +42,11 @@ class Files {
   virtual void replace(const std::string& path, ByteView bytes) = 0;
   // A missing file is no error. A crash may bring the file back.
   virtual void remove(const std::string& path) = 0;
+  // Likewise, with all that is in it.
+  virtual void remove_folder(const std::string& folder) {
+    for (const std::string& name : list(folder)) remove_folder(folder + '/' + name);
+    remove(folder);
+  }
 };
 
 }  // namespace myelin

@@ -21,8 +21,8 @@ enum class Channel : std::uint8_t { kUrgent, kBulk, kDatagram };
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
 
-// Each disk lane runs its jobs one at a time, in order.
-enum class DiskLane : std::uint8_t { kInputLog, kModuleLog, kArchive };
+// Each disk lane runs its jobs one at a time, in order. The last gives way to all other work.
+enum class DiskLane : std::uint8_t { kInputLog, kModuleLog, kArchive, kUpkeep };
 
 // A worse network between nodes than the real one, for trying a model out.
 struct LinkConditions {

@@ -366,6 +366,12 @@ struct Status {
                 threads, speed, probing, entries_known, trouble)
 };
 
+// About stored runs: see archive/messages.h.
+struct Archive {
+  Bytes message;
+  MYELIN_FIELDS(message)
+};
+
 }  // namespace msg
 
 // Sent by position: new kinds go last.
@@ -374,7 +380,8 @@ using Message =
                  msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
                  msg::ListRequest, msg::ListPiece, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
-                 msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection>;
+                 msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
+                 msg::Archive>;
 
 struct Envelope {
   RunId run = 0;

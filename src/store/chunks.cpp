@@ -13,7 +13,18 @@ Digest salt_of(const std::string& path) {
   return hash({reinterpret_cast<const std::uint8_t*>(path.data()), path.size()});
 }
 
+// None unless it is whole.
+std::vector<ByteView> items_in(ByteView file, const std::string& path, StreamId stream) {
+  ScannedFile scanned = scan_records(file, FileKind::kChunk, salt_of(path));
+  if (!scanned.whole || scanned.records.size() != items_per_chunk(stream)) return {};
+  return std::move(scanned.records);
+}
+
 }  // namespace
+
+bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start) {
+  return !items_in(file, layout::chunk(run, stream, start), stream).empty();
+}
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<ByteView>& items) {
@@ -42,12 +53,11 @@ std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int
   } catch (const DiskError&) {
     return {};
   }
-  const ScannedFile scanned = scan_records(file, FileKind::kChunk, salt_of(path));
-  if (!scanned.whole || scanned.records.size() != items_per_chunk(stream)) return {};
+  const std::vector<ByteView> all = items_in(file, path, stream);
+  if (all.empty()) return {};
   std::vector<Bytes> items;
   std::size_t bytes = 0;
-  for (const ByteView item :
-       std::span(scanned.records).subspan(from % kChunkPositions / positions_per_item(stream))) {
+  for (const ByteView item : std::span(all).subspan(from % kChunkPositions / positions_per_item(stream))) {
     bytes += items.emplace_back(item.begin(), item.end()).size();
     if (bytes >= answer_bytes) break;
   }

@@ -15,6 +15,8 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items);
 
+bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
+
 // The items from the one that holds `from` to the chunk's end, or as many as fill an answer. None if the
 // file is missing or damaged.
 std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from,

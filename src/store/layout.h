@@ -9,15 +9,20 @@ namespace myelin::layout {
 
 // Names the run that the node takes part in.
 inline constexpr const char* kCurrent = "current";
+// Has an empty file for each run that was deleted.
+inline constexpr const char* kDeleted = "deleted";
+inline constexpr const char* kKeptPrefix = "kept-";  // see kept_tails.h
 
 inline std::string run_folder(RunId run) { return fmt::format("{:016x}", run); }
 inline std::string setup(RunId run) { return run_folder(run) + "/setup"; }
 inline std::string outcome(RunId run) { return run_folder(run) + "/outcome"; }
 inline std::string input_log(RunId run) { return run_folder(run) + "/input-log"; }
 inline std::string module_log(RunId run) { return run_folder(run) + "/module-log"; }
+inline std::string lists(RunId run) { return run_folder(run) + "/lists"; }
+inline std::string tombstone(RunId run) { return fmt::format("{}/{}", kDeleted, run_folder(run)); }
 
 inline std::string list_piece(RunId run, ModuleId module, std::uint32_t piece) {
-  return fmt::format("{}/lists/{}/{:04}", run_folder(run), module, piece);
+  return fmt::format("{}/{}/{:04}", lists(run), module, piece);
 }
 
 inline constexpr const char* kInputs = "inputs";

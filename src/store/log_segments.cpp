@@ -1,7 +1,7 @@
 #include "store/log_segments.h"
 
 #include <charconv>
-#include <functional>
+#include <utility>
 
 #include "base/codec.h"
 #include "platform/record_file.h"
@@ -14,7 +14,8 @@ namespace {
 struct Found {
   std::map<Tick, BlockPtr> blocks;
   std::map<Tick, CheckpointPtr> checkpoints;
-  Tick last_written = -1;  // a block's first tick
+  std::map<Tick, RecordPlace> places;  // of the blocks
+  Tick last_written = -1;              // a block's first tick
 };
 
 // The chain through `base`, if its blocks are there from the start of its chunk.
@@ -46,7 +47,38 @@ LogRecord strip(const LogRecord& record, Tick record_from) {
                                        block.from < record_from ? Bytes() : block.record});
 }
 
-// Reads a part at a time, since a segment may have hundreds of megabytes. False unless it is whole or torn.
+// Kept tails were compared before they were copied, so they count before what this node wrote.
+void collect(const LogRecord& record, const RecordPlace& place, bool kept, std::map<ModuleId, Found>& found) {
+  const auto put = [&](auto& by_tick, Tick tick, const auto& logged) {
+    if (kept || !by_tick.contains(tick)) by_tick[tick] = logged;
+  };
+  if (const auto* block = std::get_if<BlockPtr>(&record)) {
+    Found& pieces = found[(*block)->module];
+    put(pieces.blocks, (*block)->from, *block);
+    put(pieces.places, (*block)->from, place);
+    pieces.last_written = kept ? std::max(pieces.last_written, (*block)->from) : (*block)->from;
+  } else {
+    const auto& checkpoint = std::get<CheckpointPtr>(record);
+    put(found[checkpoint->module].checkpoints, checkpoint->tick, checkpoint);
+  }
+}
+
+std::optional<SegmentNumber> number_of(const std::string& name) {
+  SegmentNumber segment = 0;
+  const char* end = name.data() + name.size();
+  return std::from_chars(name.data(), end, segment).ptr == end ? std::optional(segment) : std::nullopt;
+}
+
+}  // namespace
+
+std::string segment_path(RunId run, SegmentNumber segment) {
+  return fmt::format("{}/{:010}", layout::module_log(run), segment);
+}
+
+bool is_segment_name(const std::string& name) {
+  return number_of(name) || name.starts_with(layout::kKeptPrefix);
+}
+
 bool read_segment(Files& files, const std::string& path, RunId run,
                   const std::function<void(ByteView)>& visit) {
   constexpr std::size_t kPartBytes = 4 << 20;
@@ -66,22 +98,6 @@ bool read_segment(Files& files, const std::string& path, RunId run,
   }
 }
 
-void collect(const LogRecord& record, std::map<ModuleId, Found>& found) {
-  if (const auto* block = std::get_if<BlockPtr>(&record)) {
-    found[(*block)->module].blocks.emplace((*block)->from, *block);
-    found[(*block)->module].last_written = (*block)->from;
-  } else {
-    const auto& checkpoint = std::get<CheckpointPtr>(record);
-    found[checkpoint->module].checkpoints.emplace(checkpoint->tick, checkpoint);
-  }
-}
-
-}  // namespace
-
-std::string segment_path(RunId run, SegmentNumber segment) {
-  return fmt::format("{}/{:010}", layout::module_log(run), segment);
-}
-
 void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
                        const std::vector<LogRecord>& records) {
   constexpr std::size_t kWriteBytes = 1 << 20;
@@ -97,34 +113,53 @@ void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_n
   files.sync(path);
 }
 
-RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from) {
+BlockPtr read_block(Files& files, RunId run, const RecordPlace& place) {
+  Bytes file = file_header(FileKind::kModuleLog, run);
+  try {
+    append(file, files.read_part(*place.path, place.offset, place.size));
+  } catch (const DiskError&) {
+    return nullptr;
+  }
+  const auto bytes = single_record(file, FileKind::kModuleLog, run);
+  const LogRecord record = bytes ? decode<LogRecord>(*bytes) : LogRecord();
+  return std::holds_alternative<BlockPtr>(record) ? std::get<BlockPtr>(record) : nullptr;
+}
+
+RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from,
+                         std::span<const ModuleId> only_modules) {
   RecoveredLog log;
   std::map<ModuleId, Found> found;
-  const auto take = [&](ByteView bytes) {
+  Bytes framing;
+  append_record(framing, {}, setup.id);
+  RecordPlace place;
+  const auto take = [&](bool kept, ByteView bytes) {
+    place.offset += std::exchange(place.size, framing.size() + bytes.size());
     const auto record = decode<LogRecord>(bytes);
     std::visit([&](const auto& logged) { check_logged(setup, logged); }, record);
-    collect(only_record_from ? strip(record, *only_record_from) : record, found);
+    const ModuleId module = std::visit([](const auto& logged) { return logged->module; }, record);
+    if (!only_modules.empty() && !std::ranges::binary_search(only_modules, module)) return;
+    collect(only_record_from ? strip(record, *only_record_from) : record, place, kept, found);
   };
   for (const std::string& name : files.list(layout::module_log(setup.id))) {
-    SegmentNumber segment = 0;
-    if (std::from_chars(name.data(), name.data() + name.size(), segment).ptr != name.data() + name.size())
-      continue;
-    log.next_segment = std::max(log.next_segment, segment + 1);
-    const std::string path = segment_path(setup.id, segment);
+    if (!is_segment_name(name)) continue;
+    const std::optional<SegmentNumber> segment = number_of(name);  // kept tails have none, and sort last
+    if (segment) log.next_segment = std::max(log.next_segment, *segment + 1);
+    const std::string path = layout::module_log(setup.id) + '/' + name;
+    place = {std::make_shared<std::string>(path), file_header(FileKind::kModuleLog, setup.id).size()};
     try {
       // Nothing in a segment shows where its last sync ended, and unsynced pages are written in any order.
-      if (!read_segment(files, path, setup.id, take))
+      if (!read_segment(files, path, setup.id, std::bind_front(take, !segment)))
         log.problems.push_back(path + " is damaged, or a power cut left a gap in its last write");
-      log.segments.push_back(segment);
+      if (segment) log.segments.push_back(*segment);
     } catch (const DecodeError&) {
       log.problems.push_back(path + " is damaged");
-      log.segments.push_back(segment);
+      if (segment) log.segments.push_back(*segment);
     } catch (const DiskError& error) {
       // A running node may have pruned it since the listing.
       if (files.exists(path)) log.problems.emplace_back(error.what());
     }
   }
-  for (const auto& [module, pieces] : found) {
+  for (auto& [module, pieces] : found) {
     std::optional<Tail> best;
     for (const auto& [tick, checkpoint] : pieces.checkpoints) {
       // A chain further on is one that the node gave up for starting too late.
@@ -133,6 +168,7 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
       if (auto tail = chain_through(checkpoint, pieces)) best = std::move(tail);
     }
     if (best) log.tails.emplace(module, std::move(*best));
+    log.places[module] = std::move(pieces.places);
   }
   return log;
 }

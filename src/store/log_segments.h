@@ -1,6 +1,7 @@
 // The files of the module log: numbered segments of blocks and checkpoints, of all of a node's modules.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <variant>
@@ -14,10 +15,26 @@ using LogRecord = std::variant<BlockPtr, CheckpointPtr>;
 using SegmentNumber = std::uint64_t;
 
 std::string segment_path(RunId run, SegmentNumber segment);
+// Also true of a file of kept tails.
+bool is_segment_name(const std::string& name);
+
+// Reads a part at a time, since a segment may have hundreds of megabytes. False unless it is whole or torn.
+bool read_segment(Files& files, const std::string& path, RunId run,
+                  const std::function<void(ByteView)>& visit);
 
 // Returns once the records are synced.
 void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
                        const std::vector<LogRecord>& records);
+
+// Where a record is, with its framing.
+struct RecordPlace {
+  std::shared_ptr<const std::string> path;
+  std::size_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Null if it is no longer there, or is damaged.
+BlockPtr read_block(Files& files, RunId run, const RecordPlace& place);
 
 struct RecoveredLog {
   // For each module, the chain written last, or else the one that reaches furthest.
@@ -25,9 +42,12 @@ struct RecoveredLog {
   std::vector<SegmentNumber> segments;  // those that could be read
   SegmentNumber next_segment = 0;
   std::vector<std::string> problems;  // anything wrong but a last write that was cut short
+  std::map<ModuleId, std::map<Tick, RecordPlace>> places;  // of the blocks
 };
 
 // With `only_record_from`, the tails have nothing to compute from, and no record before that tick.
-RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from = {});
+// `only_modules`, if there are any, are in order.
+RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from = {},
+                         std::span<const ModuleId> only_modules = {});
 
 }  // namespace myelin

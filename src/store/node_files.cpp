@@ -8,16 +8,13 @@ namespace myelin {
 namespace {
 
 template <class T>
-void write_value(Files& files, const std::string& path, FileKind kind, Digest salt, const T& value) {
-  files.replace(path, single_record_file(kind, encode(value), salt));
-}
-
-template <class T>
-std::optional<T> read_value(Files& files, const std::string& path, FileKind kind, Digest salt) {
-  if (!files.exists(path)) return std::nullopt;
-  const Bytes file = files.read(path);
+std::optional<T> value_in(ByteView file, FileKind kind, Digest salt) {
   const auto record = single_record(file, kind, salt);
   return record ? std::optional(decode<T>(*record)) : std::nullopt;
+}
+
+Bytes read_if_there(Files& files, const std::string& path) {
+  return files.exists(path) ? files.read(path) : Bytes{};
 }
 
 }  // namespace
@@ -29,7 +26,7 @@ void write_setup(Files& files, RunId run, ByteView setup_file) {
 }
 
 void write_current_run(Files& files, RunId run) {
-  write_value(files, layout::kCurrent, FileKind::kCurrentRun, 0, run);
+  files.replace(layout::kCurrent, single_record_file(FileKind::kCurrentRun, encode(run), 0));
 }
 
 std::optional<Setup> read_setup(Files& files, RunId run) {
@@ -44,15 +41,23 @@ std::optional<Setup> read_setup(Files& files, RunId run) {
 }
 
 std::optional<RunId> read_current_run(Files& files) {
-  return read_value<RunId>(files, layout::kCurrent, FileKind::kCurrentRun, 0);
+  return value_in<RunId>(read_if_there(files, layout::kCurrent), FileKind::kCurrentRun, 0);
+}
+
+Bytes outcome_file(RunId run, const Outcome& outcome) {
+  return single_record_file(FileKind::kOutcome, encode(outcome), run);
+}
+
+std::optional<Outcome> read_outcome_file(ByteView file, RunId run) {
+  return value_in<Outcome>(file, FileKind::kOutcome, run);
 }
 
 void write_outcome(Files& files, RunId run, const Outcome& outcome) {
-  write_value(files, layout::outcome(run), FileKind::kOutcome, run, outcome);
+  files.replace(layout::outcome(run), outcome_file(run, outcome));
 }
 
 std::optional<Outcome> read_outcome(Files& files, RunId run) {
-  return read_value<Outcome>(files, layout::outcome(run), FileKind::kOutcome, run);
+  return read_outcome_file(read_if_there(files, layout::outcome(run)), run);
 }
 
 }  // namespace myelin

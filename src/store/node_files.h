@@ -25,6 +25,8 @@ struct Outcome {
   MYELIN_FIELDS(progress, placement, members, confirmed)
 };
 
+Bytes outcome_file(RunId run, const Outcome& outcome);
+std::optional<Outcome> read_outcome_file(ByteView file, RunId run);
 void write_outcome(Files& files, RunId run, const Outcome& outcome);
 std::optional<Outcome> read_outcome(Files& files, RunId run);
 

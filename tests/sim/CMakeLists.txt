@@ -15,7 +15,7 @@ add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/sit
 target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
-file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cpp)
+file(GLOB cluster_sources CONFIGURE_DEPENDS archive/*.cpp cluster/*.cpp)
 add_executable(myelin_sim main.cpp ${cluster_sources})
 target_link_libraries(myelin_sim PRIVATE sim_world node client CLI11::CLI11)
 
@@ -34,6 +34,7 @@ foreach(shard RANGE 7)
   math(EXPR last "${first} + ${seeds_in_shard} - 1")
   add_test(NAME sim.seeds_${first}_to_${last} COMMAND myelin_sim --seeds ${first}..${last})
 endforeach()
+add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.a_seed_repeats_itself COMMAND myelin_sim --seeds 400..419 --twice)
 

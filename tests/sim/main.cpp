@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/archive/cluster_life.h"
 #include "sim/cluster/trial.h"
 #include "sim/cluster/violation.h"
 
@@ -19,6 +20,7 @@ struct Options {
   unsigned jobs = 1;
   std::optional<Mode> mode;
   Plant plant = Plant::kNone;
+  bool many_runs = false;
   bool twice = false;
   bool fail_fast = false;
   int verbose = 0;
@@ -28,8 +30,10 @@ struct Options {
 class SimulatedLog final : public spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& line) override {
     Cluster* cluster = Cluster::current();
-    if (cluster == nullptr) return;
     const Machine* machine = Machine::current();
+    if (cluster == nullptr)
+      return fmt::print("{:3} {}\n", machine != nullptr ? fmt::format("n{}", machine->id()) : "",
+                        line.payload);
     const char kind = machine != nullptr && machine->id() < cluster->nodes() ? 'n' : 'c';
     fmt::print("{:10.3f} ms {:3} {}\n", static_cast<double>(cluster->world().now()) / kMillisecond,
                machine != nullptr ? fmt::format("{}{}", kind, machine->id()) : "", line.payload);
@@ -42,20 +46,28 @@ struct Outcome {
   Digest trace = 0;
 };
 
-Outcome run_once(std::uint64_t seed, const Options& options, Tally& tally) {
-  Trial trial(seed, options.mode.value_or(usual_mode(seed)), options.plant, tally);
-  spdlog::debug("{}", trial.scenario().model_file);
-  spdlog::info("{}", describe(trial.scenario()));
+Outcome outcome_of(World& world, const std::function<void()>& run) {
   std::string failure;
   try {
-    trial.run();
+    run();
   } catch (const Violation& violation) {
     failure = violation.what;
   } catch (const std::exception& error) {
     failure = fmt::format("exception: {}", error.what());
   }
-  if (!failure.empty()) failure += fmt::format(" (at {} ms)", trial.world().now() / kMillisecond);
-  return {failure, trial.world().trace()};
+  if (!failure.empty()) failure += fmt::format(" (at {} ms)", world.now() / kMillisecond);
+  return {failure, world.trace()};
+}
+
+Outcome run_once(std::uint64_t seed, const Options& options, Tally& tally) {
+  if (options.many_runs) {
+    ClusterLife life(seed);
+    return outcome_of(life.world(), [&] { life.live(); });
+  }
+  Trial trial(seed, options.mode.value_or(usual_mode(seed)), options.plant, tally);
+  spdlog::debug("{}", trial.scenario().model_file);
+  spdlog::info("{}", describe(trial.scenario()));
+  return outcome_of(trial.world(), [&] { trial.run(); });
 }
 
 std::string run_seed(std::uint64_t seed, const Options& options, Tally& tally) {
@@ -132,6 +144,7 @@ void add_options(CLI::App& app, Options& options) {
                                             {"early-spike", Plant::kEarlySpike},
                                             {"empty-disk-vote", Plant::kEmptyDiskVote}};
   app.add_option("--plant", options.plant, "A bug to plant")->transform(CLI::CheckedTransformer(plants));
+  app.add_flag("--many-runs", options.many_runs, "A cluster's life through many runs, and their repair");
   app.add_flag("--fail-fast", options.fail_fast, "Stop after the first failure");
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare the traces");
   app.add_flag("-v,--verbose", options.verbose, "Print the faults and the nodes' logs; twice for more");

@@ -1,7 +1,5 @@
 #include "platform/posix/compute_pool.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -15,8 +13,6 @@ constexpr Nanos kLongestUnannounced = 300 * kMicrosecond;
 // The threads of a loop end up to one index apart. This outlasts a usual one, so that the early threads are
 // still awake for the next loop, and the owner when the last index ends.
 constexpr std::chrono::microseconds kSpinForNextLoop{120};
-// A tenth of a usual thread's share of a busy core: enough to finish on a crowded machine.
-constexpr int kLowNiceness = 10;
 
 }  // namespace
 
@@ -28,8 +24,7 @@ ComputePool::ComputePool(std::size_t threads, Complete complete, std::function<v
   for (Worker& worker : workers_) {
     worker.thread =
         start_thread((low ? "aside-" : "compute-") + std::to_string(worker.id), [this, &worker, low] {
-          // On Linux this is the thread's own.
-          if (low) std::ignore = ::nice(kLowNiceness);
+          if (low) give_way();
           serve(worker);
         });
   }

@@ -82,6 +82,12 @@ class PosixFiles final : public Files {
     return Descriptor(locate(path), O_RDONLY).read_part(offset, size);
   }
 
+  std::int64_t size(const std::string& path) override {
+    std::error_code missing;
+    const std::uintmax_t bytes = fs::file_size(locate(path), missing);
+    return missing ? 0 : static_cast<std::int64_t>(bytes);
+  }
+
   void append(const std::string& path, ByteView bytes) override {
     open(path, O_CREAT)->descriptor.write(bytes);
   }
@@ -89,13 +95,20 @@ class PosixFiles final : public Files {
   void sync(const std::string& path) override {
     const auto file = open(path, 0);
     file->descriptor.sync_data();
+    // What is written to a file that was removed, perhaps with its folder, is lost.
+    if (!file->descriptor.still_at_path()) {
+      forget(path);
+      fail_disk("sync", locate(path), std::make_error_code(std::errc::no_such_file_or_directory));
+    }
     if (!file->name_is_durable) sync_name(path);
     file->name_is_durable = true;
   }
 
   void replace(const std::string& path, ByteView bytes) override {
     const fs::path target = locate(path);
-    const fs::path temporary = target.parent_path() / (kTemporaryPrefix + target.filename().string());
+    // Two lanes may each have a good copy to put in one place.
+    const fs::path temporary = target.parent_path() / fmt::format("{}{}-{}", kTemporaryPrefix, ::gettid(),
+                                                                  target.filename().string());
     make_folders_for(target);
     try {
       Descriptor file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
@@ -117,6 +130,14 @@ class PosixFiles final : public Files {
     attempt("remove", file, [&] { fs::remove(file); });
   }
 
+  void remove_folder(const std::string& folder) override {
+    std::unique_lock lock(mutex_);
+    const auto closing = open_files_;  // after the lock has gone
+    std::erase_if(open_files_, [&](const auto& file) { return file.first.starts_with(folder + '/'); });
+    lock.unlock();
+    attempt("remove", locate(folder), [&] { fs::remove_all(locate(folder)); });
+  }
+
  private:
   struct OpenFile {
     OpenFile(const fs::path& path, int flags) : descriptor(path, flags) {}
@@ -133,9 +154,14 @@ class PosixFiles final : public Files {
     return root_ / relative;
   }
 
-  void make_folders_for(const fs::path& file) const {
+  void make_folders_for(const fs::path& file) {
     if (!attempt("find", root_, [&] { return fs::is_directory(root_); })) make_durable_folder(root_);
-    attempt("create", file.parent_path(), [&] { fs::create_directories(file.parent_path()); });
+    if (!attempt("create", file.parent_path(), [&] { return fs::create_directories(file.parent_path()); }))
+      return;
+    // They may stand in the place of folders that were removed.
+    const std::lock_guard lock(mutex_);
+    for (fs::path folder = file.lexically_relative(root_); !folder.empty(); folder = folder.parent_path())
+      durable_folders_.erase(folder);
   }
 
   // The mutex is never held across a call to the disk, so one lane cannot hold up another.

@@ -21,7 +21,8 @@ using Task = std::function<void()>;
 
 constexpr Nanos kLongTurn = kMillisecond;
 constexpr int kClientMessages = 64;  // one that floods the node gains little from a long turn
-constexpr std::array kDiskThreadNames = {"disk-inputs", "disk-modules", "disk-archive"};  // by DiskLane
+constexpr std::array kDiskThreadNames = {"disk-inputs", "disk-modules", "disk-archive",
+                                         "disk-upkeep"};  // by DiskLane
 
 Nanos read_clock(clockid_t clock) {
   timespec time{};
@@ -60,6 +61,7 @@ class AsioHost final : public PosixHost {
     pool_.emplace(threads, complete, announce);
     aside_pool_.emplace(threads, complete, announce, ComputePool::Priority::kLow);
     for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name);
+    disk_threads_[static_cast<std::size_t>(DiskLane::kUpkeep)].submit(give_way);
   }
 
   Nanos now() override { return read_clock(CLOCK_MONOTONIC); }

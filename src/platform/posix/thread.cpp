@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 namespace myelin::posix {
 
@@ -16,6 +17,12 @@ std::thread start_thread(std::string name, std::function<void()> body) {
       std::_Exit(1);  // other threads are still using what exit() would destroy
     }
   });
+}
+
+void give_way() {
+  // A tenth of a usual thread's share of a busy core: enough to finish on a crowded machine.
+  constexpr int kLowNiceness = 10;
+  std::ignore = ::nice(kLowNiceness);  // on Linux this is the thread's own
 }
 
 }  // namespace myelin::posix

@@ -13,4 +13,7 @@ using Complete = std::function<void(std::function<void()>)>;
 // If `body` throws, the process logs the cause and exits with status 1.
 std::thread start_thread(std::string name, std::function<void()> body);
 
+// Lowers the calling thread's priority, for the processor and so for the disk.
+void give_way();
+
 }  // namespace myelin::posix

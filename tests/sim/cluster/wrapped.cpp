@@ -46,14 +46,15 @@ std::unique_ptr<Engine> build_engine(const Model& model, const Wiring& wiring, M
                                      const EngineOptions& options, Parallel& parallel) {
   auto engine = real_build_engine(model, wiring, module, options, parallel);
   if (Machine::current() == nullptr) return engine;  // the oracle's, or an audit's
+  if (Cluster::current() == nullptr) return engine;  // one of many runs, which are judged by their disks
   return std::make_unique<WatchedEngine>(std::move(engine), module);
 }
 
 std::unique_ptr<ReplicatedLog> open_log(Host& host, LogUser& user, LogOptions options) {
-  Cluster& cluster = *Cluster::current();
-  if (cluster.plant() == Plant::kEmptyDiskVote && cluster.emptied == options.self) {
+  Cluster* cluster = Cluster::current();
+  if (cluster != nullptr && cluster->plant() == Plant::kEmptyDiskVote && cluster->emptied == options.self) {
     options.founding = true;
-    cluster.emptied = kNoNode;
+    cluster->emptied = kNoNode;
   }
   return real_open_log(host, user, std::move(options));
 }

@@ -130,7 +130,7 @@ class Machine final : public Host {
   std::map<std::uint64_t, ComputeJob> computing_;
   std::uint64_t compute_jobs_ = 0;
   Nanos spent_ = 0;  // by the job that runs
-  std::array<std::deque<DiskJob>, 3> lanes_;
+  std::array<std::deque<DiskJob>, 4> lanes_;
   std::function<void()> strike_;
   std::unique_ptr<Actor> actor_;
 };

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "archive/messages.h"
+#include "platform/lifeline.h"
+
+namespace myelin::archive {
+
+struct Machine {
+  std::string name;
+  std::uint32_t number = 0;  // nodes with the same one fail together
+  std::string zone;
+};
+
+// What the parts of a node's keeper share: the cluster, and one paced queue for all their disk jobs.
+class Context {
+ public:
+  Context(Host& machine, Peer id, std::vector<Machine> cluster)
+      : host(machine), self(id), peers(std::move(cluster)) {}
+
+  Host& host;
+  const Peer self;
+  const std::vector<Machine> peers;
+  OpenRun open;
+  Nanos now = 0;
+  Nanos wake = kNever;
+  std::vector<std::pair<RunId, Message>> to_self;
+
+  void send(Peer to, RunId run, Message message);
+  // If not, it asks for a poll then.
+  bool reached(Nanos time) {
+    if (now < time) wake = std::min(wake, time);
+    return now >= time;
+  }
+
+  // As Lifeline::on_disk. Jobs run in order, each after a rest that grows with the bytes of the one before.
+  template <class Work, class Done>
+  void on_disk(Work work, Done done, DiskLane lane = DiskLane::kUpkeep) {
+    const auto result = std::make_shared<std::invoke_result_t<Work, Files&>>();
+    jobs_.push_back(
+        {lane, [result, work = std::move(work)](Files& files) { *result = work(files); },
+         [result, done = std::move(done)](const std::string& error) { done(std::move(*result), error); }});
+  }
+  void poll_disk();
+  // Of the last job, with an allowance for each file.
+  std::int64_t last_cost() const { return last_cost_; }
+  // A job has taken so long that the disk counts as lost.
+  bool stuck() const;
+
+ private:
+  struct Job {
+    DiskLane lane;
+    std::function<void(Files&)> work;
+    std::function<void(const std::string&)> done;
+  };
+
+  std::deque<Job> jobs_;
+  Nanos busy_since_ = kNever;
+  Nanos rest_until_ = INT64_MIN;
+  std::int64_t last_cost_ = 0;
+  Lifeline lifeline_;
+};
+
+constexpr Nanos time_for(std::int64_t bytes, std::int64_t megabytes_a_second) {
+  return bytes * kMicrosecond / megabytes_a_second;
+}
+
+}  // namespace myelin::archive

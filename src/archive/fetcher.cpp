@@ -1,0 +1,132 @@
+#include "archive/fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/pieces.h"
+#include "base/hash.h"
+#include "store/layout.h"
+
+namespace myelin::archive {
+namespace {
+
+constexpr std::size_t kMostOrders = 64;
+constexpr Nanos kAskAgain = 250 * kMillisecond;
+constexpr unsigned kMostUnanswered = 12;
+constexpr Nanos kDistrustDisk = 10 * kSecond;
+
+}  // namespace
+
+void Fetcher::receive(RunId run, Order order) {
+  if (orders_.size() < kMostOrders || orders_.contains(run)) orders_[run] = std::move(order);
+}
+
+bool Fetcher::called_off() const { return shelf_.deleted(run_) || context_.open.is_live(run_); }
+
+void Fetcher::poll() {
+  if (step_ == Step::kAsking && context_.reached(ask_at_))
+    unanswered_ < kMostUnanswered ? ask() : give_up_on_source();
+  while (step_ == Step::kIdle && !orders_.empty()) {
+    const auto after = orders_.upper_bound(run_);
+    auto order = orders_.extract(after == orders_.end() ? orders_.begin() : after);
+    run_ = order.key();
+    transfers_ = {order.mapped().transfers.begin(), order.mapped().transfers.end()};
+    tidy_ = order.mapped().tidy;
+    if (!called_off()) look();
+  }
+}
+
+// The steward went by what this node saw a while ago.
+void Fetcher::look() {
+  step_ = Step::kOnDisk;
+  shelf_.look(run_, [this](const Inventory& inventory) {
+    std::erase_if(transfers_, [&](const Transfer& transfer) { return inventory.holds(transfer.piece); });
+    tidy_ &= !inventory.problems.empty();
+    unseen_ = false;
+    next();
+  });
+}
+
+void Fetcher::next() {
+  step_ = Step::kIdle;
+  file_ = {};
+  if (called_off()) return;
+  if (transfers_.empty() && unseen_) return look();
+  if (transfers_.empty()) return tidy_ ? tidy_up() : void();
+  const auto source = std::ranges::find(context_.peers, transfers_.front().source, &Machine::name);
+  if (source == context_.peers.end()) return give_up_on_source();
+  source_ = source - context_.peers.begin();
+  unanswered_ = 0;
+  step_ = Step::kAsking;
+  ask();
+}
+
+void Fetcher::ask() {
+  ++unanswered_;
+  context_.reached(ask_at_ = context_.now + kAskAgain);
+  context_.send(source_, run_, PartRequest{transfers_.front().piece, file_.size()});
+}
+
+void Fetcher::give_up_on_source() {
+  const std::string source = transfers_.front().source;
+  std::erase_if(transfers_, [&](const Transfer& transfer) { return transfer.source == source; });
+  next();
+}
+
+void Fetcher::receive(Peer from, RunId run, const Part& part) {
+  if (step_ != Step::kAsking || from != source_ || run != run_ ||
+      part.request.piece != transfers_.front().piece || part.request.offset != file_.size())
+    return;
+  unanswered_ = 0;
+  if (part.state == Part::State::kWait) return;
+  if (part.state != Part::State::kHere || called_off()) {
+    transfers_.pop_front();
+    return next();
+  }
+  MYELIN_WELL_FORMED(!part.bytes.empty() && part.size <= UINT32_MAX);
+  file_.reserve(part.size);
+  append(file_, part.bytes);
+  file_.size() < part.size ? ask() : store(part.digest);
+}
+
+void Fetcher::store(Digest digest) {
+  step_ = Step::kOnDisk;
+  const Piece piece = std::move(transfers_.front().piece);
+  transfers_.pop_front();
+  context_.on_disk(
+      [run = run_, piece, digest, file = std::make_shared<Bytes>(std::move(file_))](Files& files) {
+        // The source may have packed it anew between two parts.
+        if (hash(*file) == digest && !files.exists(layout::tombstone(run))) install(files, run, piece, *file);
+        return true;
+      },
+      [this, piece](bool stored, const std::string& error) {
+        unseen_ = true;
+        if (!stored) return fail(error);
+        // With these, the disk may turn out to have the rest.
+        const bool described = !transfers_.empty() && piece.kind <= Piece::Kind::kOutcome &&
+                               transfers_.front().piece.kind > Piece::Kind::kOutcome;
+        described ? look() : next();
+      });
+}
+
+// On the lane that opens runs, so that the node cannot be back in this one before it is done.
+void Fetcher::tidy_up() {
+  step_ = Step::kOnDisk;
+  tidy_ = false;
+  leave_(run_);
+  context_.on_disk(
+      [run = run_](Files& files) {
+        tidy(files, run);
+        return true;
+      },
+      [this](bool done, const std::string& error) { done ? look() : fail(error); }, DiskLane::kArchive);
+}
+
+void Fetcher::fail(const std::string& error) {
+  spdlog::error("run {} cannot be repaired here: {}", layout::run_folder(run_), error);
+  unwritable_until_ = context_.now + kDistrustDisk;
+  transfers_.clear();
+  tidy_ = false;
+  look();
+}
+
+}  // namespace myelin::archive

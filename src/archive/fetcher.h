@@ -1,0 +1,51 @@
+#pragma once
+
+#include "archive/shelf.h"
+
+namespace myelin::archive {
+
+// Carries out the steward's orders: it copies pieces of stored runs to this node's disk, one at a time. What
+// fails is left for the next order.
+class Fetcher {
+ public:
+  // `leave` takes the node out of a run that it has open.
+  Fetcher(Context& context, Shelf& shelf, std::function<void(RunId)> leave)
+      : context_(context), shelf_(shelf), leave_(std::move(leave)) {}
+
+  void receive(RunId run, Order order);
+  void receive(Peer from, RunId run, const Part& part);
+  // No write has failed of late.
+  bool writable() const { return context_.now >= unwritable_until_; }
+  void poll();
+
+ private:
+  enum class Step : std::uint8_t { kIdle, kOnDisk, kAsking };
+
+  bool called_off() const;
+  void look();
+  void next();
+  void ask();
+  void give_up_on_source();
+  void store(Digest digest);
+  void tidy_up();
+  void fail(const std::string& error);
+
+  Context& context_;
+  Shelf& shelf_;
+  std::function<void(RunId)> leave_;
+  std::map<RunId, Order> orders_;
+  Nanos unwritable_until_ = INT64_MIN;
+
+  Step step_ = Step::kIdle;
+  RunId run_ = 0;
+  std::deque<Transfer> transfers_;
+  bool tidy_ = false;
+  bool unseen_ = false;  // the disk has changed since the last look
+
+  Peer source_ = 0;
+  Bytes file_;
+  Nanos ask_at_ = 0;
+  unsigned unanswered_ = 0;
+};
+
+}  // namespace myelin::archive

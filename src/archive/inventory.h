@@ -1,0 +1,71 @@
+// What one disk holds of one stored run.
+#pragma once
+
+#include <compare>
+
+#include "protocol/blocks.h"
+
+namespace myelin::archive {
+
+// What is checked, and copied, as one.
+struct Piece {
+  enum class Kind : std::uint8_t { kSetup, kOutcome, kInputLog, kTails, kChunk, kList };
+  Kind kind = Kind::kSetup;
+  StreamId stream = 0;        // of a chunk or a list
+  std::int64_t position = 0;  // where a chunk begins, a list's number, or how far any other kind has to reach
+  std::vector<ModuleId> modules;  // of tails, in order
+  MYELIN_FIELDS(kind, stream, position, modules)
+  auto operator<=>(const Piece&) const = default;
+
+  // The same on every disk.
+  bool is_immutable() const { return kind >= Kind::kChunk; }
+};
+
+// Of two outcomes of one generation the greater is newer. A run can be ended without an entry that says so.
+constexpr std::int64_t edition(std::int64_t entries, bool over) { return 2 * entries + (over ? 1 : 0); }
+
+struct Span {
+  std::int64_t from = 0;
+  std::int64_t to = 0;
+  MYELIN_FIELDS(from, to)
+};
+
+struct Holding {
+  StreamId stream = 0;
+  std::vector<Span> chunks;  // in order
+  // The disk's logs have the stream from its last whole chunk up to here, and a module's state there.
+  std::int64_t reach = -1;
+  std::vector<std::uint32_t> lists;  // the pieces of a module's synapse lists, in order
+  MYELIN_FIELDS(stream, chunks, reach, lists)
+
+  bool has_anything() const { return reach >= 0 || !chunks.empty() || !lists.empty(); }
+  bool has_chunk(std::int64_t position) const;
+};
+
+struct Inventory {
+  std::int64_t bytes = 0;
+  std::int64_t module_log_bytes = 0;
+  // The generation of the setup, and the edition of the outcome. -1 if missing or damaged.
+  std::int64_t setup = -1;
+  std::int64_t outcome = -1;
+  std::vector<Holding> holdings;      // by stream
+  std::vector<Piece> damaged;         // chunks and lists, in order
+  std::vector<std::string> problems;  // damage in the logs
+  // The rest is the run as this disk knows it, and needs the setup.
+  std::int64_t entries = -1;
+  bool over = false;
+  Tick first_tick = 0;
+  Tick saved = 0;
+  std::vector<std::string> nodes;          // which the next two number
+  std::vector<Homes> holders;              // by module
+  std::vector<NodeId> members;             // of the input log
+  std::vector<std::string> modules;        // their names
+  std::vector<std::uint32_t> list_pieces;  // by module
+  MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, problems, entries, over,
+                first_tick, saved, nodes, holders, members, modules, list_pieces)
+
+  const Holding& holding(StreamId stream) const;
+  bool holds(const Piece& piece) const;
+};
+
+}  // namespace myelin::archive

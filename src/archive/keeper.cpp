@@ -1,0 +1,91 @@
+#include "archive/keeper.h"
+
+#include "base/overloaded.h"
+
+namespace myelin::archive {
+
+Keeper::Keeper(Host& host, Peer self, std::vector<Machine> peers, const std::function<void(RunId)>& leave)
+    : context_(host, self, std::move(peers)), leave_(leave), fetcher_(context_, shelf_, leave) {
+  context_.wake = INT64_MIN;
+}
+
+void Keeper::receive(Peer from, RunId run, ByteView bytes) {
+  context_.wake = context_.now = context_.host.now();
+  handle(from, run, decode_message(bytes, is_client(from)));
+}
+
+void Keeper::handle(Peer from, RunId run, Message message) {
+  MYELIN_WELL_FORMED(!is_client(from) || std::holds_alternative<CatalogRequest>(message) ||
+                     std::holds_alternative<InventoryRequest>(message) ||
+                     std::holds_alternative<Delete>(message));
+  std::visit(Overloaded{
+                 [&](const CatalogRequest& request) { send_catalog(from, request); },
+                 [&](Catalog& catalog) { steward_.receive(from, std::move(catalog)); },
+                 [&](const InventoryRequest& request) { send_inventory(from, run, request); },
+                 [&](InventoryAnswer& answer) { steward_.receive(from, run, std::move(answer)); },
+                 [&](Order& order) { fetcher_.receive(run, std::move(order)); },
+                 [&](const PartRequest& request) { supplier_.receive(from, run, request); },
+                 [&](const Part& part) { fetcher_.receive(from, run, part); },
+                 [&](const Delete& /*request*/) { erase(run); },
+             },
+             message);
+}
+
+void Keeper::send_catalog(Peer to, const CatalogRequest& request) {
+  if (!shelf_.contents() || context_.stuck()) return;
+  if (!is_client(to)) steward_.heard(to);
+  Catalog catalog{.version = shelf_.version(), .open = context_.open, .writable = fetcher_.writable()};
+  if (request.known != catalog.version) catalog.contents = shelf_.contents();
+  context_.send(to, 0, std::move(catalog));
+}
+
+void Keeper::send_inventory(Peer to, RunId run, const InventoryRequest& request) {
+  if (context_.open.is_live(run)) return;
+  if (const Bytes* seen = shelf_.inventory(run); seen != nullptr && (seen->empty() || !request.afresh))
+    return context_.send(to, run, InventoryAnswer{*seen});
+  constexpr std::size_t kMostAskers = 16;
+  if (askers_.size() >= kMostAskers || !askers_.insert(to).second) return;
+  shelf_.look(run, [this, to, run](const Inventory& inventory) {
+    askers_.erase(to);
+    context_.send(to, run, InventoryAnswer{encode_inventory(inventory)});
+  });
+}
+
+void Keeper::erase(RunId run) {
+  if (run == 0 || shelf_.deleted(run) || context_.open.is_live(run)) return;
+  leave_(run);
+  shelf_.erase(run);
+}
+
+void Keeper::doubt(RunId run) {
+  shelf_.doubt(run);
+  context_.wake = INT64_MIN;
+}
+
+Nanos Keeper::poll(OpenRun open, Stage stage) {
+  if (open.live) stage = {-1, false};
+  if (open.run != context_.open.run || stage != stage_) {
+    shelf_.expire(context_.open.run);
+    shelf_.expire(open.run);
+    context_.open = open;
+    stage_ = stage;
+    context_.wake = INT64_MIN;
+  }
+  // It may have opened the run just before the run was deleted.
+  if (shelf_.deleted(open.run)) leave_(open.run);
+  // Most polls are for a live run's ticks.
+  context_.now = context_.host.now();
+  if (context_.now < context_.wake) return context_.wake;
+
+  context_.wake = kNever;
+  for (auto& [run, message] : std::exchange(context_.to_self, {}))
+    handle(context_.self, run, std::move(message));
+  shelf_.poll();
+  supplier_.poll();
+  fetcher_.poll();
+  steward_.poll(shelf_.has_anything());
+  context_.poll_disk();
+  return context_.wake;
+}
+
+}  // namespace myelin::archive

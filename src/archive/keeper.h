@@ -1,0 +1,41 @@
+#pragma once
+
+#include "archive/fetcher.h"
+#include "archive/steward.h"
+#include "archive/supplier.h"
+
+namespace myelin::archive {
+
+// A node's part in keeping every stored run on two machines, whatever run it takes part in.
+class Keeper {
+ public:
+  // `leave` takes the node out of that run, if it is in it, before files are removed or rewritten.
+  Keeper(Host& host, Peer self, std::vector<Machine> peers, const std::function<void(RunId)>& leave);
+
+  // Throws DecodeError.
+  void receive(Peer from, RunId run, ByteView bytes);
+  // Some of the run's files may be damaged.
+  void doubt(RunId run);
+  // Changes soon after the run's files do. 0 while that is not known.
+  Digest version(RunId run) const { return shelf_.digest(run); }
+  // Of the open run: the entries of its log, and whether this node has written all that it has.
+  using Stage = std::pair<std::int64_t, bool>;
+  Nanos poll(OpenRun open, Stage stage);
+
+ private:
+  void handle(Peer from, RunId run, Message message);
+  void send_catalog(Peer to, const CatalogRequest& request);
+  void send_inventory(Peer to, RunId run, const InventoryRequest& request);
+  void erase(RunId run);
+
+  Context context_;
+  std::function<void(RunId)> leave_;
+  Shelf shelf_{context_};
+  Supplier supplier_{context_, shelf_};
+  Fetcher fetcher_;
+  Steward steward_{context_};
+  Stage stage_;
+  std::set<Peer> askers_;  // that wait for a look
+};
+
+}  // namespace myelin::archive

@@ -1,0 +1,108 @@
+// What nodes and commands say about stored runs. It travels as msg::Archive, and names machines by name.
+// Any message may be lost, so whoever needs something asks again.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "archive/inventory.h"
+
+namespace myelin::archive {
+
+struct CatalogRequest {
+  Digest known = 0;  // the version that the asker has
+  MYELIN_FIELDS(known)
+};
+
+struct Listing {
+  RunId run = 0;
+  Digest inventory = 0;  // changes with it; 0 until the node has looked
+  MYELIN_FIELDS(run, inventory)
+};
+
+struct Contents {
+  std::vector<Listing> runs;  // both in order
+  std::vector<RunId> deleted;
+  MYELIN_FIELDS(runs, deleted)
+};
+
+// The run that a node takes part in.
+struct OpenRun {
+  RunId run = 0;
+  bool live = false;  // in progress, and so the business of its own leader
+  MYELIN_FIELDS(run, live)
+
+  bool is_live(RunId id) const { return live && run == id; }
+};
+
+struct Catalog {
+  Digest version = 0;
+  std::optional<Contents> contents;  // unless the asker has them
+  OpenRun open;
+  bool writable = true;
+  MYELIN_FIELDS(version, contents, open, writable)
+};
+
+// The others are about the envelope's run.
+
+struct InventoryRequest {
+  bool afresh = false;  // and not as the node last saw it
+  MYELIN_FIELDS(afresh)
+};
+
+// None is sent until the node has looked, which it does not while the run is live.
+struct InventoryAnswer {
+  Bytes inventory;  // for decode_inventory; empty if the disk has nothing of the run
+  MYELIN_FIELDS(inventory)
+};
+
+struct Transfer {
+  std::string source;
+  Piece piece;
+  MYELIN_FIELDS(source, piece)
+};
+
+// From the steward. It replaces any that the node has not begun.
+struct Order {
+  std::vector<Transfer> transfers;
+  bool tidy = false;  // everything has two good copies, so the damaged part of a log can go
+  MYELIN_FIELDS(transfers, tidy)
+};
+
+struct PartRequest {
+  Piece piece;
+  std::uint64_t offset = 0;
+  MYELIN_FIELDS(piece, offset)
+};
+
+struct Part {
+  enum class State : std::uint8_t { kWait, kLacking, kHere };
+  PartRequest request;
+  State state = State::kWait;
+  std::uint64_t size = 0;  // of the whole file, as is the next
+  Digest digest = 0;
+  Bytes bytes;
+  MYELIN_FIELDS(request, state, size, digest, bytes)
+};
+
+// Done once the node's catalog lists the run as deleted, and no longer as held. A live run ignores it.
+struct Delete {
+  MYELIN_FIELDS()
+};
+
+using Message = std::variant<CatalogRequest, Catalog, InventoryRequest, InventoryAnswer, Order, PartRequest,
+                             Part, Delete>;
+
+// A whole envelope.
+Bytes encode_message(RunId run, const Message& message);
+// The content of a msg::Archive. Throws DecodeError.
+Message decode_message(ByteView bytes, bool from_client = false);
+
+Bytes encode_inventory(const Inventory& inventory);
+// No bytes give an empty one. Throws DecodeError.
+Inventory decode_inventory(ByteView bytes);
+// Keeps the contents that `answer` leaves out. False if it answers a request for others.
+bool update(std::optional<Catalog>& known, Catalog answer);
+Digest version_of(const Contents& contents);
+
+}  // namespace myelin::archive

@@ -1,0 +1,116 @@
+#include "archive/pieces.h"
+
+#include "base/errors.h"
+#include "consensus/kept_log.h"
+#include "control/stored_run.h"
+#include "protocol/list_file.h"
+#include "store/chunks.h"
+#include "store/kept_tails.h"
+#include "store/layout.h"
+#include "store/node_files.h"
+
+namespace myelin::archive {
+namespace {
+
+using Kind = Piece::Kind;
+
+bool is_intact(ByteView file, RunId run, const Piece& piece) {
+  return piece.kind == Kind::kList ? is_list_file(file, run, piece.stream, piece.position)
+                                   : is_whole_chunk(file, run, piece.stream, piece.position);
+}
+
+Outcome outcome_of(const StoredRun& stored) {
+  Outcome outcome{stored.progress(), stored.placement(), stored.members()};
+  // The progress of a run that is not over has no digests, and without one a tail counts for nothing.
+  for (ModuleId module = 0; !outcome.progress.over() && module < outcome.placement.holders.size(); ++module) {
+    const auto& digests = stored.digests(module);
+    if (!digests.empty()) outcome.confirmed[module] = std::ranges::max(digests, {}, &SavedDigest::tick);
+  }
+  return outcome;
+}
+
+std::optional<Bytes> pack_tails(Files& files, const Setup& setup, const StoredRun& stored,
+                                const Piece& piece) {
+  const RecoveredLog log = recover_log(files, setup, std::nullopt, piece.modules);
+  if (log.tails.size() != piece.modules.size()) return std::nullopt;
+  for (const auto& [module, tail] : log.tails) {
+    const auto confirms = [&, &held = tail](const SavedDigest& saved) {
+      return saved.tick >= piece.position && held.matches(saved);
+    };
+    if (std::ranges::none_of(stored.digests(module), confirms)) return std::nullopt;
+  }
+  return kept_tails_file(setup.id, log.tails);
+}
+
+void install_outcome(Files& files, RunId run, ByteView file) {
+  std::optional<Outcome> outcome = read_outcome_file(file, run);
+  MYELIN_WELL_FORMED(outcome.has_value());
+  if (auto old = read_outcome(files, run)) {
+    const auto age = [](const Progress& progress) { return edition(progress.entries, progress.over()); };
+    if (age(old->progress) >= age(outcome->progress)) return;
+    outcome->confirmed.merge(old->confirmed);
+  }
+  write_outcome(files, run, *outcome);
+}
+
+void install_setup(Files& files, RunId run, ByteView file) {
+  const Setup setup = read_setup_file(file);
+  MYELIN_WELL_FORMED(setup.id == run);
+  const auto old = read_setup(files, run);
+  if (old && old->generation >= setup.generation) return;
+  if (old) files.remove(layout::outcome(run));  // it may count entries that the new log does not have
+  files.replace(layout::setup(run), file);
+}
+
+}  // namespace
+
+std::string path_of(RunId run, const Piece& piece) {
+  return (piece.kind == Kind::kList) ? layout::list_piece(run, piece.stream, piece.position)
+                                     : layout::chunk(run, piece.stream, piece.position);
+}
+
+std::optional<Bytes> read_intact(Files& files, RunId run, const Piece& piece) {
+  try {
+    Bytes file = files.read(path_of(run, piece));
+    if (is_intact(file, run, piece)) return file;
+  } catch (const DiskError&) {
+    return std::nullopt;
+  }
+  return std::nullopt;
+}
+
+std::optional<Bytes> pack(Files& files, RunId run, const Piece& piece) {
+  if (piece.is_immutable()) return read_intact(files, run, piece);
+  if (piece.kind == Kind::kInputLog) return kept_log_file(files, layout::input_log(run), run, piece.position);
+  auto found = read_setup(files, run);
+  if (!found) return std::nullopt;
+  if (piece.kind == Kind::kSetup) return files.read(layout::setup(run));
+  const auto setup = std::make_shared<const Setup>(std::move(*found));
+  const StoredRun stored(setup, {&files});
+  if (piece.kind == Kind::kTails) return pack_tails(files, *setup, stored, piece);
+  return outcome_file(run, outcome_of(stored));
+}
+
+void install(Files& files, RunId run, const Piece& piece, ByteView file) {
+  switch (piece.kind) {
+    case Kind::kSetup:
+      return install_setup(files, run, file);
+    case Kind::kOutcome:
+      return install_outcome(files, run, file);
+    case Kind::kInputLog:
+      return keep_log(files, layout::input_log(run), run, file);
+    case Kind::kTails:
+      return keep_tails(files, run, file);
+    case Kind::kChunk:
+    case Kind::kList:
+      MYELIN_WELL_FORMED(is_intact(file, run, piece));
+      return files.replace(path_of(run, piece), file);
+  }
+}
+
+void tidy(Files& files, RunId run) {
+  cut_damaged_segments(files, run);
+  cut_damaged_log(files, layout::input_log(run), run);
+}
+
+}  // namespace myelin::archive

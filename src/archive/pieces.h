@@ -1,0 +1,21 @@
+// A piece of a stored run as a file's bytes: read on one disk, and written to another. All calls block.
+#pragma once
+
+#include "archive/inventory.h"
+#include "platform/files.h"
+
+namespace myelin::archive {
+
+// These two are for immutable pieces. Nothing if it is missing or damaged.
+std::string path_of(RunId run, const Piece& piece);
+std::optional<Bytes> read_intact(Files& files, RunId run, const Piece& piece);
+
+// Nothing unless the disk has a good copy that reaches as far as the piece says. Throws RunError.
+std::optional<Bytes> pack(Files& files, RunId run, const Piece& piece);
+// Durable on return, and never in a file that a node in the run appends to. Throws RunError.
+void install(Files& files, RunId run, const Piece& piece, ByteView file);
+
+// Cuts the damaged ends off the run's logs, which no node may have open. All that could be read stays.
+void tidy(Files& files, RunId run);
+
+}  // namespace myelin::archive

@@ -1,0 +1,196 @@
+#include "archive/redundancy.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/hash.h"
+
+namespace myelin::archive {
+namespace {
+
+using Kind = Piece::Kind;
+using Disks = std::vector<const Disk*>;
+
+constexpr std::size_t kMostTransfers = 1024;  // in one order
+constexpr std::int64_t kTailBytesAtOnce = 32 << 20;
+
+bool any_on(const Disks& disks, std::uint32_t machine) {
+  return std::ranges::any_of(disks, [&](const Disk* disk) { return disk->machine.number == machine; });
+}
+
+unsigned machines_of(const Disks& disks) {
+  if (disks.empty()) return 0;
+  const auto apart = [&](const Disk* disk) { return disk->machine.number != disks[0]->machine.number; };
+  return std::ranges::any_of(disks, apart) ? 2 : 1;
+}
+
+class Assessor {
+ public:
+  Assessor(RunId run, const std::vector<Disk>& disks, const Inventory& newest)
+      : run_(run), disks_(disks), newest_(newest) {
+    for (const Disk& disk : disks) {
+      by_name_[disk.machine.name] = &disk;
+      if (disk.inventory.bytes > 0 || &disk.inventory == &newest) involved_.push_back(&disk);
+      result.unfinished |= disk.open && !newest.over;
+    }
+    for (const Disk* disk : involved_) describe_to(disk);
+    secure(setup_, {}, involved_);
+    secure_stream(kLogStream, 0, newest.entries, newest.members);
+    for (ModuleId module = 0; module < newest.holders.size(); ++module)
+      secure_stream(module, newest.first_tick, newest.saved, newest.holders[module]);
+    for (const Disk& disk : disks) {
+      if (result.copies == 2 && !disk.inventory.problems.empty())
+        result.orders[disk.machine.name].tidy = true;
+    }
+    for (auto& [name, order] : result.orders) batch_tails(order);
+  }
+
+  Assessment result{.copies = 2};
+
+ private:
+  void secure_stream(StreamId stream, std::int64_t first, std::int64_t end, const std::vector<NodeId>& own) {
+    Disks homes;
+    for (const NodeId node : own) {
+      const auto found = by_name_.find(newest_.nodes[node]);
+      if (found != by_name_.end()) homes.push_back(found->second);
+    }
+    Disks known;
+    for (const Disk* disk : involved_) {
+      if (disk->inventory.holding(stream).has_anything() || !disk->inventory.damaged.empty())
+        known.push_back(disk);
+    }
+    if (end == first) return;
+    if (stream == kLogStream) {
+      secure({Kind::kInputLog, stream, end}, homes, known);
+    } else {
+      // A module's state is rebuilt from one disk, so the lists go wherever the tail is.
+      Disks with_state = secure({Kind::kTails, stream, end, {stream}}, homes, known);
+      for (std::uint32_t number = 0; number < newest_.list_pieces[stream]; ++number)
+        secure({Kind::kList, stream, number}, with_state, known);
+    }
+    for (std::int64_t start = first; start + kChunkPositions <= end; start += kChunkPositions)
+      secure({Kind::kChunk, stream, start}, homes, known);
+  }
+
+  // The run's own nodes come first, so that it resumes and reads as it was left. Only `known` may have it.
+  // Gives those that will.
+  Disks secure(const Piece& piece, const Disks& homes, const Disks& known) {
+    Disks having;
+    Disks wanting = homes;
+    for (const Disk* disk : known) {
+      if (disk->inventory.holds(piece)) having.push_back(disk);
+      if (std::ranges::binary_search(disk->inventory.damaged, piece)) wanting.push_back(disk);
+    }
+    if (const unsigned copies = machines_of(having); copies < result.copies) {
+      result.copies = copies;
+      result.shortfall = name_of(piece);
+    }
+    if (having.empty()) return {};
+    const Disk* source = having[piece.stream % having.size()];
+    const auto add = [&](const Disk* target) {
+      if (target == nullptr || !target->writable || std::ranges::count(having, target) > 0) return;
+      having.push_back(target);
+      describe_to(target);
+      if (piece.kind != Kind::kSetup) order(target, source, piece);
+    };
+    for (const Disk* disk : wanting) add(disk);
+    if (machines_of(having) < 2) add(substitute(piece.stream, having));
+    return having;
+  }
+
+  // The same for all of a stream's pieces, and whichever node asks.
+  const Disk* substitute(StreamId stream, const Disks& having) const {
+    const auto merit = [&](const Disk& disk) {
+      const std::string& zone = disk.machine.zone;
+      const std::vector<char> name(disk.machine.name.begin(), disk.machine.name.end());
+      return std::tuple(zone.empty() || zone != having[0]->machine.zone,
+                        disk.inventory.holding(stream).has_anything(), hash(bytes_of(name), run_ + stream));
+    };
+    const Disk* best = nullptr;
+    for (const Disk& disk : disks_) {
+      if (!disk.writable || any_on(having, disk.machine.number)) continue;
+      if (best == nullptr || merit(disk) > merit(*best)) best = &disk;
+    }
+    return best;
+  }
+
+  // A disk with any of the run gets all that it takes to read that.
+  void describe_to(const Disk* target) {
+    // An outcome fits only its own generation.
+    if (!target->writable || target->inventory.setup > newest_.setup || !described_.insert(target).second)
+      return;
+    const Disk* source =
+        *std::ranges::find(involved_, &newest_, [](const Disk* disk) { return &disk->inventory; });
+    const Piece outcome{Kind::kOutcome, 0, edition(newest_.entries, newest_.over)};
+    const bool has_setup = target->inventory.holds(setup_);
+    if (!has_setup) order(target, source, setup_);
+    if (!has_setup || !target->inventory.holds(outcome)) order(target, source, outcome);
+  }
+
+  void order(const Disk* target, const Disk* source, const Piece& piece) {
+    std::vector<Transfer>& transfers = result.orders[target->machine.name].transfers;
+    if (transfers.size() < kMostTransfers) transfers.push_back({source->machine.name, piece});
+  }
+
+  // Packing any tails costs a source a pass over its whole module log.
+  void batch_tails(Order& order) const {
+    std::vector<Transfer> batched;
+    std::map<std::string, std::size_t> filling;  // by source
+    for (Transfer& transfer : order.transfers) {
+      if (transfer.piece.kind == Kind::kTails) {
+        const Inventory& source = by_name_.at(transfer.source)->inventory;
+        const auto [batch, is_new] = filling.try_emplace(transfer.source, batched.size());
+        const std::int64_t each = source.module_log_bytes / std::ssize(source.holdings);
+        if (!is_new && (std::ssize(batched[batch->second].piece.modules) + 1) * each <= kTailBytesAtOnce) {
+          batched[batch->second].piece.modules.push_back(transfer.piece.stream);
+          continue;
+        }
+        batch->second = batched.size();
+      }
+      batched.push_back(std::move(transfer));
+    }
+    order.transfers = std::move(batched);
+  }
+
+  std::string name_of(const Piece& piece) const {
+    if (piece.kind == Kind::kSetup) return "the setup";
+    const std::string stream =
+        piece.stream == kLogStream ? "the input log" : "module " + newest_.modules[piece.stream];
+    if (piece.kind == Kind::kList) return "the synapse lists of " + stream;
+    if (piece.kind != Kind::kChunk) return "the end of " + stream;
+    return fmt::format("{} {} to {} of {}", piece.stream == kLogStream ? "entries" : "ticks", piece.position,
+                       piece.position + kChunkPositions - 1, stream);
+  }
+
+  const RunId run_;
+  const std::vector<Disk>& disks_;
+  const Inventory& newest_;
+  const Piece setup_{Kind::kSetup, 0, newest_.setup};
+  std::map<std::string, const Disk*> by_name_;
+  Disks involved_;
+  std::set<const Disk*> described_;
+};
+
+}  // namespace
+
+std::string Assessment::verdict() const {
+  if (copies == 2) return "two good copies";
+  return (copies == 0 ? "no good copy of " : "only one good copy of ") + shortfall;
+}
+
+const Inventory* newest_of(const std::vector<Disk>& disks) {
+  const auto newest = std::ranges::max_element(disks, {}, [](const Disk& disk) {
+    const Inventory& known = disk.inventory;
+    return std::tuple(known.entries > 0, known.setup, edition(known.entries, known.over));
+  });
+  return newest == disks.end() || newest->inventory.entries < 0 ? nullptr : &newest->inventory;
+}
+
+Assessment assess(RunId run, const std::vector<Disk>& disks) {
+  const Inventory* newest = newest_of(disks);
+  if (newest == nullptr) return {.shortfall = "the setup"};
+  return Assessor(run, disks, *newest).result;
+}
+
+}  // namespace myelin::archive

@@ -1,0 +1,33 @@
+// Judges a stored run by what the cluster's disks hold of it, and plans its repair.
+#pragma once
+
+#include <map>
+
+#include "archive/context.h"
+
+namespace myelin::archive {
+
+// A node that answers.
+struct Disk {
+  Machine machine;
+  bool writable = true;
+  bool open = false;  // the node takes part in the run
+  Inventory inventory;
+};
+
+struct Assessment {
+  // Of the piece that has the fewest, on different machines, and at most 2.
+  unsigned copies = 0;
+  std::string shortfall;  // names that piece, unless there are two
+  // It is not over, and a node has it open, so it is left to its own leader.
+  bool unfinished = false;
+  std::map<std::string, Order> orders;  // by node; a long repair takes several rounds
+
+  std::string verdict() const;
+};
+
+Assessment assess(RunId run, const std::vector<Disk>& disks);
+// The one that knows the run best, if any has its setup.
+const Inventory* newest_of(const std::vector<Disk>& disks);
+
+}  // namespace myelin::archive

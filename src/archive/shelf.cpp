@@ -1,0 +1,193 @@
+#include "archive/shelf.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "base/hash.h"
+#include "store/layout.h"
+
+namespace myelin::archive {
+namespace {
+
+constexpr Nanos kListGap = kSecond;
+// In megabytes a second: a terabyte in three days.
+constexpr std::int64_t kPatrolRate = 4;
+constexpr Nanos kShortestRound = 3 * kSecond;
+
+std::vector<RunId> runs_in(Files& files, const std::string& folder) {
+  std::vector<RunId> runs;
+  for (const std::string& name : files.list(folder)) {
+    RunId run = 0;
+    std::from_chars(name.data(), name.data() + name.size(), run, 16);
+    if (run != 0 && name == layout::run_folder(run)) runs.push_back(run);
+  }
+  return runs;
+}
+
+}  // namespace
+
+const Bytes* Shelf::inventory(RunId run) const {
+  static const Bytes nothing;
+  const auto found = runs_.find(run);
+  if (found == runs_.end()) return contents_ ? &nothing : nullptr;
+  return found->second.digest == 0 ? nullptr : &found->second.inventory;
+}
+
+void Shelf::look(RunId run, std::function<void(const Inventory&)> then) {
+  expired_.erase(run);
+  ++looks_;
+  const auto found = runs_.find(run);
+  const auto asked = found == runs_.end() ? std::vector<Piece>() : found->second.suspects;
+  // A node that is in the run writes its chunks itself.
+  const auto take = run == context_.open.run ? take_stock : complete_and_take_stock;
+  context_.on_disk([=](Files& files) { return take(files, run, asked); },
+                   [this, run, asked, then = std::move(then)](Inventory inventory, const std::string& error) {
+                     --looks_;
+                     if (!error.empty()) inventory.problems.push_back(error);
+                     if (!deleted(run) && (inventory.bytes > 0 || runs_.contains(run))) {
+                       Entry& entry = runs_[run];
+                       std::erase_if(entry.suspects, [&](const Piece& piece) {
+                         return std::ranges::count(asked, piece) > 0 &&
+                                std::ranges::count(inventory.damaged, piece) == 0;
+                       });
+                       entry.inventory = encode_inventory(inventory);
+                       const Digest digest = hash(entry.inventory) | 1U;
+                       changed_ |= std::exchange(entry.digest, digest) != digest;
+                     }
+                     if (then) then(inventory);
+                   });
+}
+
+void Shelf::doubt(RunId run) {
+  doubted_.insert(run);
+  if (patrol_at_ != kNever) patrol_at_ = INT64_MIN;
+}
+
+void Shelf::suspect(RunId run, const Piece& piece) {
+  const auto found = runs_.find(run);
+  if (found == runs_.end()) return;
+  if (std::ranges::count(found->second.suspects, piece) == 0) found->second.suspects.push_back(piece);
+  expired_.insert(run);
+}
+
+void Shelf::expire(RunId run) {
+  if (run == 0 || deleted(run)) return;
+  changed_ |= std::exchange(runs_[run].digest, 0) != 0;
+  expired_.insert(run);
+}
+
+// On the lane that opens runs, so that none is opened halfway.
+void Shelf::erase(RunId run) {
+  if (!erasing_.insert(run).second) return;
+  context_.on_disk(
+      [run](Files& files) {
+        const auto bury = [&] {
+          if (!files.exists(layout::tombstone(run))) files.replace(layout::tombstone(run), {});
+        };
+        try {
+          bury();
+        } catch (const DiskError&) {
+          // Deleting is how a full disk gets room.
+          files.remove_folder(layout::record(run));
+          files.remove_folder(layout::module_log(run));
+          bury();
+        }
+        files.remove_folder(layout::run_folder(run));
+        return true;
+      },
+      [this, run](bool erased, const std::string& error) {
+        erasing_.erase(run);
+        if (!erased) return spdlog::error("run {} cannot be deleted: {}", layout::run_folder(run), error);
+        spdlog::info("deleted run {}", layout::run_folder(run));
+        runs_.erase(run);
+        deleted_.insert(run);
+        changed_ = true;
+      },
+      DiskLane::kArchive);
+}
+
+void Shelf::list() {
+  list_at_ = kNever;
+  context_.on_disk(
+      [](Files& files) {
+        Contents listed{.deleted = runs_in(files, layout::kDeleted)};
+        for (const RunId run : runs_in(files, "")) listed.runs.push_back({run});
+        return listed;
+      },
+      [this](const Contents& listed, const std::string& error) {
+        list_at_ = context_.now + kListGap;
+        // A disk that cannot be listed has nothing to count on, and its node falls silent.
+        error.empty() ? take_listing(listed) : contents_.reset();
+      });
+}
+
+void Shelf::take_listing(const Contents& listed) {
+  changed_ |= !std::ranges::equal(deleted_, listed.deleted);
+  deleted_ = {listed.deleted.begin(), listed.deleted.end()};
+  changed_ |= 0 < std::erase_if(runs_, [&](const auto& entry) {
+                return !std::ranges::binary_search(listed.runs, entry.first, {}, &Listing::run);
+              });
+  for (const Listing& listing : listed.runs) {
+    if (deleted(listing.run)) erase(listing.run);  // a crash, or a late write, has left some of it
+    if (!runs_.try_emplace(listing.run).second) continue;
+    expired_.insert(listing.run);
+    changed_ = true;
+  }
+  if (!contents_) publish();
+}
+
+void Shelf::publish() {
+  contents_ = {.deleted = {deleted_.begin(), deleted_.end()}};
+  for (const auto& [run, entry] : runs_) contents_->runs.push_back({run, entry.digest});
+  version_ = version_of(*contents_);
+  changed_ = false;
+}
+
+void Shelf::rest() {
+  patrol_at_ = context_.now + (hurried_ ? 0 : time_for(context_.last_cost(), kPatrolRate));
+}
+
+void Shelf::patrol() {
+  if (scrub_) return scrub();
+  hurried_ = !doubted_.empty();
+  RunId run = 0;
+  if (hurried_) {
+    run = doubted_.extract(doubted_.begin()).value();
+  } else if (const auto next = runs_.upper_bound(patrolled_); next != runs_.end()) {
+    run = patrolled_ = next->first;
+  } else {
+    // A node that often restarts must not always begin with the same runs.
+    patrolled_ = round_began_ == INT64_MIN ? context_.host.random() : 0;
+    patrol_at_ = round_began_ = std::max(context_.now, round_began_ + kShortestRound);
+    return;
+  }
+  if (context_.open.is_live(run)) return;
+  patrol_at_ = kNever;
+  look(run, [this, run](const Inventory& inventory) {
+    scrub_ = std::make_shared<Scrub>(run, inventory);
+    rest();
+  });
+}
+
+void Shelf::scrub() {
+  patrol_at_ = kNever;
+  hurried_ |= !doubted_.empty();
+  context_.on_disk([scrub = scrub_](Files& files) { return scrub->check_next(files); },
+                   [this](bool more, const std::string& /*error*/) {
+                     for (const Piece& piece : scrub_->take_damaged()) suspect(scrub_->run(), piece);
+                     if (!more) scrub_.reset();
+                     rest();
+                   });
+}
+
+void Shelf::poll() {
+  if (context_.reached(list_at_)) list();
+  if (!contents_) return;
+  if (changed_) publish();
+  const auto next = std::ranges::find_if_not(expired_, [&](RunId run) { return context_.open.is_live(run); });
+  if (looks_ == 0 && next != expired_.end()) look(*next);
+  while (context_.reached(patrol_at_)) patrol();
+}
+
+}  // namespace myelin::archive

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "archive/context.h"
+#include "archive/stock.h"
+
+namespace myelin::archive {
+
+// Knows what this node's disk holds. It looks at a run whenever that may have changed, and patrols them all,
+// reading every byte, to find what has rotted or gone.
+class Shelf {
+ public:
+  explicit Shelf(Context& context) : context_(context) {}
+
+  // Nothing until the disk has been listed.
+  const std::optional<Contents>& contents() const { return contents_; }
+  Digest version() const { return version_; }
+  bool deleted(RunId run) const { return deleted_.contains(run); }
+  // Of any run but a live one.
+  bool has_anything() const { return !deleted_.empty() || runs_.size() > (is_held_live() ? 1 : 0); }
+  // Null until it has looked, and empty if the disk has nothing of the run.
+  const Bytes* inventory(RunId run) const;
+  Digest digest(RunId run) const { return runs_.contains(run) ? runs_.at(run).digest : 0; }
+
+  // Looks at the run now.
+  void look(RunId run, std::function<void(const Inventory&)> then = {});
+  // Makes it the next that the patrol reads, without resting.
+  void doubt(RunId run);
+  // It is read at the next look.
+  void suspect(RunId run, const Piece& piece);
+  // Its files may have changed.
+  void expire(RunId run);
+  void erase(RunId run);
+  void poll();
+
+ private:
+  struct Entry {
+    Bytes inventory;
+    Digest digest = 0;
+    std::vector<Piece> suspects;
+  };
+
+  bool is_held_live() const { return context_.open.live && runs_.contains(context_.open.run); }
+  void list();
+  void take_listing(const Contents& listed);
+  void publish();
+  void patrol();
+  void scrub();
+  void rest();
+
+  Context& context_;
+  std::map<RunId, Entry> runs_;
+  std::set<RunId> deleted_;
+  std::set<RunId> erasing_;
+  std::optional<Contents> contents_;
+  Digest version_ = 0;
+  bool changed_ = false;
+
+  Nanos list_at_ = INT64_MIN;  // kNever while under way, as is patrol_at_
+  std::set<RunId> expired_;
+  unsigned looks_ = 0;  // under way
+
+  std::set<RunId> doubted_;
+  bool hurried_ = false;
+  RunId patrolled_ = 0;
+  std::shared_ptr<Scrub> scrub_;
+  Nanos patrol_at_ = INT64_MIN;
+  Nanos round_began_ = INT64_MIN;
+};
+
+}  // namespace myelin::archive

@@ -1,0 +1,177 @@
+#include "archive/steward.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "store/layout.h"
+
+namespace myelin::archive {
+namespace {
+
+constexpr Nanos kRoundTime = kSecond;
+// Counted in calls and not in time, so that a steward that was paused blames nobody.
+constexpr unsigned kMostUnanswered = 4;
+constexpr Nanos kOrderAgain = 3 * kSecond;
+constexpr Nanos kSweepGap = 2 * kMillisecond;
+
+const Listing* find(const Catalog& catalog, RunId run) {
+  const auto& runs = catalog.contents->runs;
+  const auto found = std::ranges::lower_bound(runs, run, {}, &Listing::run);
+  return found != runs.end() && found->run == run ? &*found : nullptr;
+}
+
+}  // namespace
+
+Steward::Steward(Context& context) : context_(context), takes_over_at_(context.host.now() + patience()) {}
+
+bool Steward::Contact::present() const { return unanswered <= kMostUnanswered; }
+
+// Nodes take over in turn, so that they do not all call each other at once.
+Nanos Steward::patience() const {
+  const auto& own = context_.peers[context_.self].name;
+  const auto earlier =
+      std::ranges::count_if(context_.peers, [&](const Machine& peer) { return peer.name < own; });
+  return earlier == 0 ? 0 : 2 * kRoundTime + earlier * kRoundTime / 10;
+}
+
+void Steward::heard(Peer steward) {
+  if (context_.peers[steward].name < context_.peers[context_.self].name)
+    takes_over_at_ = context_.now + patience();
+}
+
+void Steward::receive(Peer from, Catalog catalog) {
+  if (contacts_.empty()) return;
+  if (catalog.contents) deleted_.insert(catalog.contents->deleted.begin(), catalog.contents->deleted.end());
+  if (!update(contacts_[from].catalog, std::move(catalog))) return;
+  contacts_[from].unanswered = 0;
+  spread_deletions(from);
+}
+
+void Steward::spread_deletions(Peer to) {
+  constexpr std::size_t kMostAtOnce = 64;
+  const std::vector<RunId>& known = contacts_[to].catalog->contents->deleted;
+  if (known.size() == deleted_.size()) return;
+  std::vector<RunId> unknown;
+  std::ranges::set_difference(deleted_, known, std::back_inserter(unknown));
+  // First those that it still holds.
+  std::ranges::stable_partition(unknown,
+                                [&](RunId run) { return find(*contacts_[to].catalog, run) != nullptr; });
+  unknown.resize(std::min(unknown.size(), kMostAtOnce));
+  for (const RunId run : unknown) context_.send(to, run, Delete{});
+}
+
+// One at a time, so that the answers of a large cluster do not come at once.
+void Steward::call_next() {
+  Contact& contact = contacts_[next_called_];
+  if (contact.present()) ++contact.unanswered;
+  context_.send(next_called_, 0, CatalogRequest{contact.catalog ? contact.catalog->version : 0});
+  call_at_ = context_.now + kRoundTime / std::ssize(contacts_);
+  next_called_ = (next_called_ + 1) % contacts_.size();
+  sweep_due_ |= next_called_ == 0;
+}
+
+RunId Steward::next_run() const {
+  RunId next = 0;
+  for (const Contact& contact : contacts_) {
+    if (!contact.present() || !contact.catalog) continue;
+    const auto& runs = contact.catalog->contents->runs;
+    const auto after = std::ranges::upper_bound(runs, swept_, {}, &Listing::run);
+    if (after != runs.end() && (next == 0 || after->run < next)) next = after->run;
+  }
+  return next;
+}
+
+// Changes with anything that an assessment depends on. Nothing while the run cannot be judged.
+std::optional<Digest> Steward::state_of(RunId run) const {
+  std::vector<Digest> state;
+  for (const Contact& contact : contacts_) {
+    state.push_back(contact.present() ? 1 : 0);
+    if (!contact.present()) continue;
+    if (!contact.catalog) return std::nullopt;
+    const Catalog& catalog = *contact.catalog;
+    const Listing* listing = find(catalog, run);
+    const bool open = catalog.open.run == run;
+    if (catalog.open.is_live(run) || (listing != nullptr && listing->inventory == 0)) return std::nullopt;
+    state.insert(state.end(), {listing != nullptr ? listing->inventory : 0, open, catalog.writable});
+  }
+  return hash(bytes_of(state));
+}
+
+void Steward::consider(RunId run) {
+  if (deleted_.contains(run)) return void(verdicts_.erase(run));
+  const std::optional<Digest> state = state_of(run);
+  const auto verdict = verdicts_.find(run);
+  if (!state ||
+      (verdict != verdicts_.end() && verdict->second.state == *state && context_.now < verdict->second.until))
+    return;
+  review_ = {.run = run, .state = *state, .until = context_.now + kRoundTime};
+  for (Peer peer = 0; peer < contacts_.size(); ++peer) {
+    if (!contacts_[peer].present()) continue;
+    review_->inventories[peer];
+    if (find(*contacts_[peer].catalog, run) == nullptr) continue;
+    review_->awaited.insert(peer);
+    context_.send(peer, run, InventoryRequest{});
+  }
+}
+
+void Steward::receive(Peer from, RunId run, InventoryAnswer answer) {
+  if (!review_ || review_->run != run || review_->awaited.erase(from) == 0) return;
+  review_->inventories[from] = std::move(answer.inventory);
+  if (review_->awaited.empty()) conclude();
+}
+
+// Off the node's thread, since a long run has millions of pieces.
+void Steward::conclude() {
+  const RunId run = review_->run;
+  std::vector<std::pair<Disk, Bytes>> answers;
+  for (auto& [peer, inventory] : review_->inventories) {
+    const Catalog& catalog = *contacts_[peer].catalog;
+    answers.emplace_back(Disk{context_.peers[peer], catalog.writable, catalog.open.run == run},
+                         std::move(inventory));
+  }
+  review_->until = kNever;
+  context_.on_disk(
+      [run, answers = std::move(answers)](Files& /*files*/) {
+        std::vector<Disk> disks;
+        for (const auto& [disk, bytes] : answers)
+          disks.emplace_back(disk).inventory = decode_inventory(bytes);
+        return assess(run, disks);
+      },
+      [this, run](Assessment assessment, const std::string& /*error*/) {
+        if (review_ && review_->run == run) give_orders(run, std::move(assessment));
+      });
+}
+
+void Steward::give_orders(RunId run, Assessment assessment) {
+  if (assessment.unfinished) assessment.orders.clear();
+  Verdict& verdict = verdicts_[run];
+  if (!assessment.unfinished && assessment.copies < 2 && verdict.state != review_->state) {
+    spdlog::warn("run {} has {}", layout::run_folder(run), assessment.verdict());
+  }
+  verdict = {review_->state, assessment.orders.empty() ? kNever : context_.now + kOrderAgain};
+  review_.reset();
+  for (auto& [name, order] : assessment.orders) {
+    const auto peer = std::ranges::find(context_.peers, name, &Machine::name);
+    context_.send(peer - context_.peers.begin(), run, std::move(order));
+  }
+}
+
+void Steward::poll(bool has_anything) {
+  if (!has_anything || !context_.reached(takes_over_at_)) {
+    contacts_.clear();
+    review_.reset();
+    return;
+  }
+  contacts_.resize(context_.peers.size());
+  while (context_.reached(call_at_)) call_next();
+  if (review_ && context_.reached(review_->until)) review_.reset();
+  if (review_ || (swept_ == 0 && !sweep_due_) || !context_.reached(sweep_at_)) return;
+
+  // One run at a time, with the node's ticks in between.
+  if (swept_ == 0) sweep_due_ = false;
+  swept_ = next_run();
+  if (swept_ != 0) consider(swept_);
+  context_.reached(sweep_at_ = context_.now + kSweepGap);
+}
+
+}  // namespace myelin::archive

@@ -1,0 +1,214 @@
+#include "archive/stock.h"
+
+#include <charconv>
+
+#include "archive/pieces.h"
+#include "base/errors.h"
+#include "consensus/kept_log.h"
+#include "consensus/replicated_log.h"
+#include "control/generation_files.h"
+#include "control/stored_run.h"
+#include "protocol/list_file.h"
+#include "store/chunks.h"
+#include "store/layout.h"
+#include "store/log_segments.h"
+#include "store/node_files.h"
+
+namespace myelin::archive {
+namespace {
+
+std::optional<std::uint32_t> number_in(const std::string& name) {
+  std::uint32_t number = 0;
+  const char* end = name.data() + name.size();
+  const auto [stop, error] = std::from_chars(name.data(), end, number);
+  return stop == end && error == std::errc() ? std::optional(number) : std::nullopt;
+}
+
+class Stocktaker {
+ public:
+  Stocktaker(Files& files, RunId run, const std::vector<Piece>& suspects) : files_(files), run_(run) {
+    for (const Piece& piece : suspects) {
+      if (files.exists(path_of(run, piece)) && !read_intact(files, run, piece))
+        found_.damaged.push_back(piece);
+    }
+    std::ranges::sort(found_.damaged);
+    found_.damaged.erase(std::unique(found_.damaged.begin(), found_.damaged.end()), found_.damaged.end());
+    list_chunks();
+    list_lists();
+    found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
+    found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
+                    files.size(layout::setup(run)) + files.size(layout::outcome(run));
+    try {
+      if (auto setup = read_setup(files, run)) read_logs(std::make_shared<Setup>(std::move(*setup)));
+    } catch (const DiskError& error) {
+      found_.problems.emplace_back(error.what());
+    } catch (const DecodeError& error) {
+      found_.problems.emplace_back(error.what());
+    }
+  }
+
+  // True if there were any.
+  bool write_leftovers() {
+    bool wrote = false;
+    for (const auto& [stream, start] : leftovers_) {
+      std::vector<Bytes> items;
+      while (items.size() < items_per_chunk(stream)) {
+        auto more = stored_->read(0, {stream, start + std::ssize(items) * positions_per_item(stream)}).items;
+        if (more.empty()) break;
+        std::ranges::move(more, std::back_inserter(items));
+      }
+      if (items.size() != items_per_chunk(stream)) continue;
+      write_chunk(files_, run_, stream, start, items);
+      wrote = true;
+    }
+    return wrote;
+  }
+
+  Inventory inventory() const {
+    Inventory inventory = found_;
+    for (const auto& [stream, holding] : holdings_) inventory.holdings.emplace_back(holding).stream = stream;
+    return inventory;
+  }
+
+ private:
+  void list_chunks() {
+    for (const std::string& name : files_.list(layout::record(run_))) {
+      const auto stream = name == layout::kInputs ? kLogStream : number_in(name);
+      if (!stream) continue;
+      const std::string folder = layout::record(run_) + '/' + name + '/';
+      for (const auto& [group_number, group] : numbered_in(folder)) {
+        for (const auto& [number, chunk] : numbered_in(folder + group))
+          add_chunk(*stream, number * kChunkPositions);
+      }
+    }
+  }
+
+  void list_lists() {
+    for (const auto& [module, folder] : numbered_in(layout::lists(run_))) {
+      for (const auto& [number, name] : numbered_in(layout::lists(run_) + '/' + folder)) {
+        if (count({Piece::Kind::kList, module, number})) holdings_[module].lists.push_back(number);
+      }
+    }
+  }
+
+  std::map<std::uint32_t, std::string> numbered_in(const std::string& folder) {
+    std::map<std::uint32_t, std::string> names;
+    for (const std::string& name : files_.list(folder)) {
+      if (const auto number = number_in(name)) names[*number] = name;
+    }
+    return names;
+  }
+
+  // Whether it passes for good.
+  bool count(const Piece& piece) {
+    found_.bytes += files_.size(path_of(run_, piece));
+    return !std::ranges::binary_search(found_.damaged, piece);
+  }
+
+  void add_chunk(StreamId stream, std::int64_t start) {
+    if (!count({Piece::Kind::kChunk, stream, start})) return;
+    std::vector<Span>& spans = holdings_[stream].chunks;
+    if (spans.empty() || spans.back().to < start) spans.push_back({start});
+    spans.back().to = start + kChunkPositions;
+  }
+
+  void note_leftovers(StreamId stream, std::int64_t from, std::int64_t to) {
+    for (; from + kChunkPositions <= to; from += kChunkPositions) {
+      if (!holdings_[stream].has_chunk(from)) leftovers_.emplace_back(stream, from);
+    }
+  }
+
+  void read_logs(const std::shared_ptr<const Setup>& setup) {
+    found_.setup = setup->generation;
+    const StoredRun& stored = stored_.emplace(setup, std::vector{&files_});
+    describe(*setup);
+    if (const auto outcome = read_outcome(files_, run_))
+      found_.outcome = edition(outcome->progress.entries, outcome->progress.over());
+
+    const StoredLog log = read_stored_log(std::array{&files_}, layout::input_log(run_), run_);
+    found_.problems = log.problems;
+    if (log.problems.empty() && has_spoiled_end(files_, layout::input_log(run_), run_))
+      found_.problems.emplace_back("the input log's last record is damaged");
+    if (has_other_generation(files_, *setup)) {
+      if (found_.outcome < 0) found_.entries = 0;  // they may be entries that the run no longer has
+    } else if (!log.members.empty()) {
+      holdings_[kLogStream].reach = log.first + std::ssize(log.entries);
+      note_leftovers(kLogStream, log.first, holdings_[kLogStream].reach);
+    }
+    const RecoveredLog recovered = recover_log(files_, *setup, kMaxTick);
+    std::ranges::copy(recovered.problems, std::back_inserter(found_.problems));
+    for (const auto& [module, tail] : recovered.tails) {
+      Tick confirmed = 0;
+      for (const SavedDigest& saved : stored.digests(module)) {
+        if (tail.matches(saved)) confirmed = std::max(confirmed, saved.tick);
+      }
+      if (tail.base() <= confirmed) holdings_[module].reach = confirmed;
+      note_leftovers(module, tail.start(), confirmed);
+    }
+  }
+
+  void describe(const Setup& setup) {
+    const Progress& progress = stored_->progress();
+    found_.entries = progress.entries;
+    found_.over = progress.over();
+    found_.first_tick = setup.options.first_tick;
+    found_.saved = progress.saved;
+    found_.members = stored_->members();
+    for (const NodeSpec& node : setup.nodes) found_.nodes.push_back(node.name);
+    for (const ModuleSpec& module : setup.model.modules) {
+      found_.list_pieces.push_back(list_pieces(setup, found_.modules.size()));
+      found_.modules.push_back(module.name);
+    }
+    for (const auto& holders : stored_->placement().holders)
+      found_.holders.push_back({holders[0].node, holders[1].node});
+  }
+
+  Files& files_;
+  const RunId run_;
+  Inventory found_;
+  std::map<StreamId, Holding> holdings_;
+  std::optional<StoredRun> stored_;
+  std::vector<std::pair<StreamId, std::int64_t>> leftovers_;
+};
+
+}  // namespace
+
+Inventory take_stock(Files& files, RunId run, const std::vector<Piece>& suspects) {
+  return Stocktaker(files, run, suspects).inventory();
+}
+
+Inventory complete_and_take_stock(Files& files, RunId run, const std::vector<Piece>& suspects) {
+  {
+    Stocktaker stock(files, run, suspects);
+    try {
+      if (!stock.write_leftovers()) return stock.inventory();
+    } catch (const DiskError&) {
+      return stock.inventory();  // a full disk still has what it has
+    }
+  }
+  return take_stock(files, run, suspects);
+}
+
+std::optional<Piece> Scrub::take_next() {
+  for (; !holdings_.empty(); holdings_.pop_back()) {
+    auto& [stream, spans, reach, lists] = holdings_.back();
+    if (!lists.empty()) {
+      const Piece piece{Piece::Kind::kList, stream, lists.back()};
+      lists.pop_back();
+      return piece;
+    }
+    if (spans.empty()) continue;
+    const Piece piece{Piece::Kind::kChunk, stream, spans.back().to -= kChunkPositions};
+    if (spans.back().to <= spans.back().from) spans.pop_back();
+    return piece;
+  }
+  return std::nullopt;
+}
+
+bool Scrub::check_next(Files& files) {
+  const std::optional<Piece> piece = take_next();
+  if (piece && !read_intact(files, run_, *piece)) damaged_.push_back(*piece);
+  return piece.has_value();
+}
+
+}  // namespace myelin::archive

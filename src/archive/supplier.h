@@ -1,0 +1,35 @@
+#pragma once
+
+#include "archive/shelf.h"
+
+namespace myelin::archive {
+
+// Hands pieces of stored runs to other nodes, a part at a time. It has only a few in memory.
+class Supplier {
+ public:
+  Supplier(Context& context, Shelf& shelf) : context_(context), shelf_(shelf) {}
+
+  void receive(Peer from, RunId run, const PartRequest& request);
+  void poll();
+
+ private:
+  struct Packed {
+    std::optional<Bytes> file;
+    Digest digest = 0;
+  };
+  struct Parcel {
+    RunId run = 0;
+    PartRequest request;
+    Nanos asked = 0;
+    std::optional<Packed> packed;
+  };
+
+  void load(Peer asker, RunId run, const Piece& piece);
+  void answer(Peer asker);
+
+  Context& context_;
+  Shelf& shelf_;
+  std::map<Peer, Parcel> parcels_;
+};
+
+}  // namespace myelin::archive

@@ -1,0 +1,133 @@
+#include "cli/delete_command.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <iostream>
+
+#include "base/errors.h"
+#include "client/archive_survey.h"
+#include "client/cluster_file.h"
+#include "client/key_file.h"
+#include "client/run_folder.h"
+#include "store/layout.h"
+
+namespace myelin {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Arguments {
+  std::string run;
+  fs::path cluster;
+  bool yes = false;
+};
+
+[[noreturn]] void refuse_in_progress(const Arguments& arguments) {
+  throw InputError(arguments.run + " is in progress: wait for it, or end it with `myelin stop`");
+}
+
+void confirm(const Arguments& arguments, const char* what) {
+  if (arguments.yes) return;
+  fmt::print(stderr, "Delete {}{}? It cannot be brought back. [y/N] ", arguments.run, what);
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = CLI::detail::to_lower(CLI::detail::trim_copy(answer));
+  if (answer != "y" && answer != "yes") throw RunError("nothing was deleted; --yes deletes without asking");
+}
+
+// One machine's word could be lost with its disk, and a node that was down would then bring the run back.
+void require_two_machines(const ArchiveSurvey& survey, std::size_t machines, const char* consequence) {
+  if (machines >= 2) return;
+  const std::vector<std::string> silent = survey.silent();
+  throw RunError(fmt::format("two machines must store a deletion, so {}{}{}", consequence,
+                             silent.empty() ? "" : "; not answering: ", fmt::join(silent, ", ")));
+}
+
+void check_deletable(const Arguments& arguments, ArchiveSurvey& survey, RunId run) {
+  require_two_machines(survey, survey.machines_answering(), "nothing was deleted");
+  if (archive::assess(run, survey.disks(run, false)).unfinished || survey.is_live(run))
+    refuse_in_progress(arguments);
+}
+
+void delete_from_cluster(const Arguments& arguments, const std::vector<NodeSpec>& nodes, const Bytes& key,
+                         RunId run) {
+  if (!arguments.yes) {
+    ArchiveSurvey before(nodes, key);
+    check_deletable(arguments, before, run);
+    confirm(arguments, " and its record on every node");
+  }
+  ArchiveSurvey survey(nodes, key);
+  check_deletable(arguments, survey, run);
+  require_two_machines(survey, survey.erase(run), "give the command again once they can");
+  if (const auto silent = survey.silent(); !silent.empty())
+    fmt::print(stderr, "to be removed once they are back from: {}\n", fmt::join(silent, ", "));
+}
+
+// By name, so that a user's own files stay. Until the manifest goes, the command can be given again.
+void remove_own_files(const RunFolder& folder) {
+  const fs::path& path = folder.path();
+  for (const char* name : run_file::kDescriptive) fs::remove(path / name);
+  fs::remove_all(path / run_file::kNodes);
+  fs::remove_all(path / run_file::kProcessLogs);
+  // A cluster's key and file are the user's, wherever they are.
+  if (folder.manifest().local) {
+    fs::remove(path / RunManifest().key_file);
+    fs::remove(path / run_file::kCluster);
+  }
+  fs::remove(path / run_file::kRoverLock);
+  fs::remove(path / run_file::kManifest);
+  fs::remove(path / run_file::kSetup);
+}
+
+void delete_by_folder(const Arguments& arguments) {
+  const RunFolder folder = RunFolder::open(arguments.run);
+  const Setup& setup = *folder.setup();
+  if (RunClaim::stands(folder.path())) refuse_in_progress(arguments);
+  {
+    const RunClaim claim(folder.path());
+    if (!folder.manifest().local) {
+      delete_from_cluster(arguments, setup.nodes, read_key(folder.key_file()), setup.id);
+    } else {
+      if (folder.any_node_running()) refuse_in_progress(arguments);
+      confirm(arguments, " and its record");
+    }
+    remove_own_files(folder);
+  }
+  fs::remove(folder.path() / kLockFile);
+  std::error_code not_empty;
+  const bool gone = fs::remove(folder.path(), not_empty);
+  fmt::print(stderr, "deleted {}{}\n", arguments.run,
+             gone ? "" : "; the folder stays, with your other files");
+}
+
+void delete_by_id(const Arguments& arguments) {
+  const ClusterFile cluster = read_cluster_file(arguments.cluster);
+  const Bytes key = read_key(cluster.key_file);
+  RunId run = 0;
+  std::from_chars(arguments.run.data(), arguments.run.data() + arguments.run.size(), run, 16);
+  if (layout::run_folder(run) != arguments.run)
+    throw InputError("with --cluster, RUN is an id of 16 digits, as `myelin cluster runs` gives it");
+  const ArchiveSurvey survey(cluster.nodes, key);
+  require_two_machines(survey, survey.machines_answering(), "nothing was deleted");
+  if (!std::ranges::binary_search(survey.runs(), run))
+    throw InputError("no node that answers holds a run " + arguments.run);
+  delete_from_cluster(arguments, cluster.nodes, key, run);
+  fmt::print(stderr, "deleted {}\n", arguments.run);
+}
+
+}  // namespace
+
+void add_delete_command(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("delete", "Remove a run and every copy of its record, for good");
+  command.add_option("RUN", arguments->run, "The run's folder")->type_name("")->required();
+  command.add_flag("--yes", arguments->yes, "Do not ask first");
+  command.add_option("--cluster", arguments->cluster, "For a run whose folder is lost: RUN is then its id")
+      ->type_name("FILE");
+  command.callback(
+      [=] { arguments->cluster.empty() ? delete_by_folder(*arguments) : delete_by_id(*arguments); });
+}
+
+}  // namespace myelin

@@ -1,0 +1,77 @@
+#include "cli/stored_runs.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "cli/reading_options.h"
+#include "client/archive_survey.h"
+#include "client/key_file.h"
+#include "store/layout.h"
+
+namespace myelin {
+namespace {
+
+struct Row {
+  RunId run = 0;
+  bool live = false;
+  bool over = false;
+  Tick ticks = 0;
+  std::int64_t bytes = 0;
+  archive::Assessment assessment;
+};
+
+Row examine(ArchiveSurvey& survey, RunId run, bool afresh) {
+  const std::vector<archive::Disk> disks = survey.disks(run, afresh);
+  Row row{.run = run, .live = survey.is_live(run), .assessment = archive::assess(run, disks)};
+  for (const archive::Disk& disk : disks) row.bytes += disk.inventory.bytes;
+  if (const archive::Inventory* newest = archive::newest_of(disks)) {
+    row.over = newest->over;
+    row.ticks = newest->saved - newest->first_tick;
+  }
+  return row;
+}
+
+const char* state_of(const Row& row) {
+  if (row.live) return "running";
+  return row.over ? "over" : "unfinished";
+}
+
+nlohmann::ordered_json json_of(const Row& row) {
+  const auto unless_live = [&](const auto& value) {
+    return row.live ? nullptr : nlohmann::ordered_json(value);
+  };
+  return {{"id", layout::run_folder(row.run)},
+          {"state", state_of(row)},
+          {"saved_ticks", unless_live(row.ticks)},
+          {"bytes", unless_live(row.bytes)},
+          {"two_copies", unless_live(row.assessment.copies == 2)},
+          {"shortfall", unless_live(row.assessment.shortfall)}};
+}
+
+void print_row(const Row& row) {
+  fmt::print("{}  {:<10}", layout::run_folder(row.run), state_of(row));
+  if (row.live) return fmt::print("  `myelin status` tells of it\n");
+  fmt::print("  {:>10} ticks  {:>10.1f} MB  {}\n", row.ticks, static_cast<double>(row.bytes) / 1e6,
+             row.assessment.verdict());
+}
+
+}  // namespace
+
+void print_stored_runs(const ClusterFile& cluster, bool as_json) {
+  ArchiveSurvey survey(cluster.nodes, read_key(cluster.key_file));
+  if (survey.machines_answering() == 0) throw RunError("no node answers");
+  auto rows = nlohmann::ordered_json::array();
+  for (const RunId run : survey.runs()) {
+    Row row = examine(survey, run, false);
+    // A copy may have been made since its node last looked.
+    if (!row.live && row.assessment.copies < 2) row = examine(survey, run, true);
+    as_json ? rows.push_back(json_of(row)) : print_row(row);
+  }
+  const std::vector<std::string> silent = survey.silent();
+  if (as_json) return print_json({{"runs", rows}, {"not_answering", silent}});
+  if (!silent.empty()) fmt::print(stderr, "not answering, so not counted: {}\n", fmt::join(silent, ", "));
+}
+
+}  // namespace myelin

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "archive/redundancy.h"
+#include "placement/placement.h"
+#include "platform/posix/posix_host.h"
+
+namespace myelin {
+
+// Asks a cluster's nodes about the runs that they store. Calls block, and do without the nodes that are down.
+class ArchiveSurvey : Actor {
+ public:
+  ArchiveSurvey(std::vector<NodeSpec> nodes, Bytes key);
+
+  // The names of those that do not answer, and are not retired.
+  std::vector<std::string> silent() const;
+  // That any node holds, and none knows to be deleted.
+  std::vector<RunId> runs() const;
+  bool is_live(RunId run) const;
+  // As the nodes last saw them, unless `afresh`. Not for a live run.
+  std::vector<archive::Disk> disks(RunId run, bool afresh);
+  // Gives the number of machines that now know the run to be deleted, and will tell the others.
+  std::size_t erase(RunId run);
+  std::size_t machines_answering() const;
+
+ private:
+  struct Contact {
+    std::optional<archive::Catalog> catalog;  // with its contents; none once the node is given up
+    std::optional<archive::Inventory> inventory;
+    Nanos heard = 0;
+    bool down = false;
+  };
+  using Test = std::function<bool(const Contact&)>;
+
+  void ask(RunId run, const archive::Message& request, Test done, Nanos patience);
+  std::size_t machines_where(const Test& test) const;
+  void receive(Peer from, ByteView bytes) override;
+  void disconnected(Peer peer) override { contacts_[peer] = {.down = true}; }
+  Nanos poll() override;
+
+  std::vector<NodeSpec> nodes_;
+  std::vector<Contact> contacts_;
+  std::unique_ptr<PosixHost> host_;
+
+  RunId run_ = 0;
+  Bytes request_;
+  Test done_;
+  Nanos ask_at_ = 0;
+  Nanos deadline_ = 0;
+};
+
+}  // namespace myelin

@@ -1,0 +1,49 @@
+#include "consensus/kept_log.h"
+
+#include "base/errors.h"
+#include "consensus/log_file.h"
+
+namespace myelin {
+namespace {
+
+using consensus::LogFile;
+using consensus::LogRecord;
+
+// It may have forgotten promises, or never have made them, so it votes only once it has been admitted.
+LogRecord as_copy(const consensus::LogState& state) {
+  LogRecord whole{state, state.suffix(-1)};
+  whole.marks.standing = std::min(whole.marks.standing, consensus::Standing::kCopy);
+  return whole;
+}
+
+}  // namespace
+
+std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Digest salt,
+                                   std::int64_t entries) {
+  const LogFile log(folder, salt);
+  const auto state = log.load(files).state;
+  if (!state || state->commit < entries) return std::nullopt;
+  LogRecord whole = as_copy(*state);
+  whole.marks.votes.clear();  // on two disks, one member's vote would pass for a commit
+  return log.file_of(whole);
+}
+
+void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file) {
+  const LogFile log(folder, salt);
+  MYELIN_WELL_FORMED(log.parse(file).state.has_value());
+  files.replace(log.kept_path(), file);
+}
+
+bool has_spoiled_end(Files& files, const std::string& folder, Digest salt) {
+  return LogFile(folder, salt).load(files).spoiled;
+}
+
+void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {
+  const LogFile log(folder, salt);
+  const consensus::LoadedLog loaded = log.load(files);
+  if (!loaded.damaged && !loaded.spoiled) return;
+  loaded.state ? log.replace(files, as_copy(*loaded.state)) : files.remove(log.path());
+  files.remove(log.kept_path());
+}
+
+}  // namespace myelin

@@ -1,0 +1,21 @@
+// A log that is copied to a disk after its run has ended. It lies beside the member's own file, if there is
+// one, and counts in its place once it has committed more. All calls block, and throw RunError.
+#pragma once
+
+#include <optional>
+
+#include "platform/files.h"
+
+namespace myelin {
+
+// Nothing unless the disk's log has that many committed entries.
+std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Digest salt,
+                                   std::int64_t entries);
+void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file);
+
+// A power cut may explain that, so read_stored_log does not count it as a problem.
+bool has_spoiled_end(Files& files, const std::string& folder, Digest salt);
+// Leaves of a damaged log what can be read. No member may have it open.
+void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
+
+}  // namespace myelin

@@ -1,0 +1,22 @@
+// Judges stored runs by reading and rebuilding them from single disks, without the code that repairs them.
+#pragma once
+
+#include <map>
+
+#include "protocol/blocks.h"
+#include "sim/world/disk.h"
+
+namespace myelin::sim {
+
+// What a run was seen to have saved.
+struct SavedRun {
+  std::shared_ptr<const Setup> setup;
+  Progress progress;
+  std::map<std::pair<StreamId, std::int64_t>, Digest> items;  // by position, once a disk has given them
+};
+
+// Empty if two of the disks can each give every item and rebuild every module, and none has a damaged file.
+// Throws Violation if a disk gives a wrong item.
+std::string shortfall(SavedRun& run, std::vector<Disk>& disks, bool rebuild);
+
+}  // namespace myelin::sim

@@ -1,0 +1,156 @@
+"""A cluster keeps all its runs on two machines, lists them, and deletes one only when told to."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from cluster import Cluster
+from harness import wait_until
+from models import listed, noisy_ring
+
+TICKS = 4500  # a whole chunk, and some that stay in the logs
+ENDLESS = 10**7
+ON_CLUSTER = ("--cluster", "cluster.toml")
+
+
+@pytest.fixture
+def model(myelin):
+    text = noisy_ring()
+    name = text.split('name = "')[1].split('"')[0]
+    return myelin.write(text + listed(name, name, [[0, 1, 0.5, 4]]))
+
+
+def id_of(myelin, run):
+    return json.loads((myelin.folder / run / "run.json").read_text())["id"]
+
+
+def listing(myelin):
+    runs = json.loads(myelin("cluster", "runs", "cluster.toml", "--json").stdout)["runs"]
+    return {run["id"]: run for run in runs}
+
+
+def wait_for_two_copies(myelin):
+    wait_until(lambda: all(run["two_copies"] for run in listing(myelin).values()), "two copies of every run")
+
+
+def lose_disk(cluster, index):
+    cluster.kill(index)
+    shutil.rmtree(cluster.myelin.folder / f"data{index}")
+
+
+def test_an_earlier_run_outlives_every_disk_and_resumes(myelin, model):
+    cluster = Cluster(myelin).start()
+    myelin.run(model, "old", TICKS, *ON_CLUSTER)
+    myelin.run(model, "new", TICKS + 200, *ON_CLUSTER)
+    digest = myelin.digest("old")
+    for index in range(3):
+        lose_disk(cluster, index)
+        assert not listing(myelin)[id_of(myelin, "old")]["two_copies"]
+        cluster.start(index)
+        wait_for_two_copies(myelin)
+    assert myelin.digest("old") == digest
+    myelin("verify", "old")
+    myelin("resume", "old", "--ticks", TICKS + 200)
+    assert myelin.digest("old") == myelin.digest("new")
+
+
+def test_a_node_that_never_heard_of_a_run_becomes_its_holder(myelin, model):
+    cluster = Cluster(myelin, 5)
+    everyone = cluster.addresses
+    cluster.addresses = everyone[:3]
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+    myelin.run(model, "run", TICKS, *ON_CLUSTER)
+    digest = myelin.digest("run")
+    cluster.kill()
+    cluster.addresses = everyone
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+    for index in range(3):
+        lose_disk(cluster, index)
+        wait_for_two_copies(myelin)
+    assert myelin.digest("run") == digest
+
+
+@pytest.mark.parametrize("run", ["old", "new"])
+def test_rot_and_a_removed_folder_are_mended_under_running_nodes(myelin, model, tmp_path, run):
+    Cluster(myelin).start()
+    myelin.run(model, "old", TICKS, *ON_CLUSTER)
+    myelin.run(model, "new", TICKS, *ON_CLUSTER)
+    folders = [tmp_path / f"data{index}" / id_of(myelin, run) for index in range(3)]
+    wait_for_two_copies(myelin)
+
+    def intact(folder):
+        return {path: path.read_bytes() for path in folder.glob("record/*/*/[0-9]*")}
+
+    chunks = intact(folders[0])
+    for path in [*chunks, folders[0] / "setup", *folders[0].glob("*-log/*")]:
+        with path.open("r+b") as file:
+            file.seek(40)
+            file.write(b"rotten")
+    wait_until(lambda: intact(folders[0]) == chunks, "good chunks")
+    wait_for_two_copies(myelin)
+
+    chunks = intact(folders[1])
+    folders[1].rename(tmp_path / "elsewhere")
+    wait_until(lambda: intact(folders[1]) == chunks, "the folder")
+    wait_for_two_copies(myelin)
+    wait_until(lambda: myelin("verify", run, status=None).returncode == 0, "verify to pass")
+
+
+def test_a_deleted_run_does_not_come_back_with_a_node_that_was_down(myelin, model, tmp_path):
+    cluster = Cluster(myelin).start()
+    myelin.run(model, "kept", 100, *ON_CLUSTER)
+    myelin.run(model, "gone", 100, *ON_CLUSTER)
+    kept, gone = id_of(myelin, "kept"), id_of(myelin, "gone")
+    runs = listing(myelin)
+    assert set(runs) == {kept, gone} and runs[kept]["saved_ticks"] == 100
+    assert runs[kept]["bytes"] > 0 and kept in myelin("cluster", "runs", cluster.file).stdout
+
+    cluster.kill(0, 1)
+    assert "nothing was deleted" in myelin("delete", "gone", "--yes", status=1).stderr
+    cluster.start(1)
+    wait_until(lambda: myelin("delete", "gone", "--yes", status=None).returncode == 0, "the deletion")
+    assert not (tmp_path / "gone").exists() and not (tmp_path / "data1" / gone).exists()
+    cluster.start(0)
+    assert set(listing(myelin)) == {kept}
+    wait_until(lambda: not list(tmp_path.glob(f"data*/{gone}")), "the last copy to go")
+    myelin("verify", "kept")
+
+    shutil.rmtree(tmp_path / "kept")
+    assert "holds a run" in myelin("delete", gone, *ON_CLUSTER, "--yes", status=2).stderr
+    myelin("delete", kept, *ON_CLUSTER, "--yes")
+    assert listing(myelin) == {}
+    myelin.run(model, "next", 100, *ON_CLUSTER)
+
+
+@pytest.mark.parametrize("where", [(), ON_CLUSTER], ids=["local", "cluster"])
+def test_a_run_in_progress_is_not_deleted(myelin, model, where):
+    if where:
+        Cluster(myelin).start()
+    command = myelin.start("run", model, "--out", "run", "--ticks", ENDLESS, *where)
+    myelin.wait_for_saved("run", 32)
+    assert "in progress" in myelin("delete", "run", "--yes", status=2).stderr
+    command.process.kill()
+    command.process.wait()
+    assert "in progress" in myelin("delete", "run", "--yes", status=2).stderr
+    myelin("stop", "run")
+    myelin.digest("run")
+
+
+def test_delete_asks_first_and_leaves_the_users_own_files(myelin, model, tmp_path):
+    myelin.run(model, "run", 100)
+    myelin("gather", "run", "--out", "gathered")
+    (tmp_path / "run" / "notes.txt").write_text("mine")
+
+    def answer(run, text):
+        command = [myelin.program, "delete", tmp_path / run]
+        return subprocess.run(command, input=text, text=True, capture_output=True, check=False).returncode
+
+    assert [answer("gathered", text) for text in ("", "\n", "no\n", "yes\n")] == [1, 1, 1, 0]
+    assert not (tmp_path / "gathered").exists()
+    myelin("verify", "run")
+    myelin("delete", "run", "--yes")
+    assert [path.name for path in (tmp_path / "run").iterdir()] == ["notes.txt"]
+    myelin("delete", "run", "--yes", status=2)
