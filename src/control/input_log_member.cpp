@@ -36,12 +36,22 @@ void InputLogMember::apply(LogIndex index, ByteView bytes) {
   const Entry entry = decode_entry(bytes);
   ledger_.apply(entry);
   recent_.push_back(std::make_shared<Bytes>(bytes.begin(), bytes.end()));
-  if ((index + 1) % kChunkPositions == 0) snapshots_.push_back(ledger_.snapshot());
+  bytes_since_snapshot_ += bytes.size();
+  if ((index + 1) % kChunkPositions == 0) end_chunk();
   context_.now = context_.host.now();
   context_.wake_at(context_.now);
   context_.adopt(ledger_.progress(), &ledger_.placement());
   outlets_.touch();
   if (seat_) seat_->coordinator.applied(entry);
+}
+
+// Hundreds of sensors fill a chunk in a few ticks, and a snapshot has the recent past of them all.
+void InputLogMember::end_chunk() {
+  constexpr std::size_t kSmallSnapshot = 1 << 20;
+  std::optional<Bytes>& snapshot = snapshots_.emplace_back();
+  if (snapshot_bytes_ > std::max(kSmallSnapshot, 2 * bytes_since_snapshot_)) return;
+  snapshot_bytes_ = snapshot.emplace(ledger_.snapshot()).size();
+  bytes_since_snapshot_ = 0;
 }
 
 void InputLogMember::restore(LogIndex next, ByteView snapshot) {
@@ -106,7 +116,7 @@ void InputLogMember::archive() {
   if (chunk_store_.archived() > recent_from_ && !snapshots_.empty()) {
     recent_from_ += kChunkPositions;
     recent_.erase(recent_.begin(), recent_.begin() + kChunkPositions);
-    log_->compact(recent_from_, std::move(snapshots_.front()));
+    if (snapshots_.front()) log_->compact(recent_from_, std::move(*snapshots_.front()));
     snapshots_.pop_front();
   }
   if (!snapshots_.empty() && chunk_store_.can_store()) {

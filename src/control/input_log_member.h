@@ -48,6 +48,7 @@ class InputLogMember final : private LogUser {
   void send(NodeId to, Channel channel, Bytes message) override;
 
   void follow_membership();
+  void end_chunk();
   void archive();
 
   RunContext& context_;
@@ -56,10 +57,12 @@ class InputLogMember final : private LogUser {
   // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them.
   LogIndex recent_from_ = 0;
   std::deque<std::shared_ptr<const Bytes>> recent_;
-  std::deque<Bytes> snapshots_;
+  std::deque<std::optional<Bytes>> snapshots_;
   ChunkStore chunk_store_;
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Seat> seat_;
+  std::size_t snapshot_bytes_ = 0;  // of the last
+  std::size_t bytes_since_snapshot_ = 0;
   Patience backoff_;
   Nanos patience_ = 0;
 };

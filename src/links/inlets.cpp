@@ -14,6 +14,8 @@ constexpr Nanos kFirstAskGap = 3 * kMillisecond;
 constexpr Nanos kStarvedAskGap = 20 * kMillisecond;
 constexpr Nanos kAskGap = 100 * kMillisecond;
 constexpr Nanos kSweepGap = 20 * kMillisecond;
+// Several times what an ask costs both sides, or a node with very many feeds would do nothing but ask.
+constexpr Nanos kRestForEachFeed = 10 * kMicrosecond;
 constexpr Tick kStaleTicks = 32;
 
 }  // namespace
@@ -49,8 +51,8 @@ void Inlets::close(ModuleId module) {
     for (const Supplier& supplier : inlets_[feed].suppliers)
       wants_[supplier.node].wants.push_back({feed, msg::kCancel});
     inlets_[feed] = Inlet();
-    std::erase(open_, feed);
   }
+  std::erase_if(open_, [this](FeedId feed) { return !inlets_[feed].open; });
 }
 
 void Inlets::receive(NodeId from, const msg::Frames& frames) {
@@ -96,13 +98,15 @@ void Inlets::starved(FeedId feed, Tick tick, Nanos since) {
   if (inlet.suppliers.empty()) return;
   for (Supplier& supplier : inlet.suppliers) {
     const Nanos last = std::max(since, supplier.contact);
-    if (context_.reached(last + std::clamp(2 * (last - since), kFirstAskGap, kStarvedAskGap)))
+    if (context_.reached(last + rested(std::clamp(2 * (last - since), kFirstAskGap, kStarvedAskGap))))
       ask(feed, supplier);
   }
   context_.wake_at(context_.now + kStarvedAskGap);
   if (context_.run->feeds[feed].kind == Feed::Kind::kLink)
     hedging_.starved(inlet.suppliers.front().node, tick, since);
 }
+
+Nanos Inlets::rested(Nanos gap) const { return std::max(gap, std::ssize(open_) * kRestForEachFeed); }
 
 void Inlets::ask(FeedId feed, Supplier& supplier) {
   supplier.asked = supplier.contact = context_.now;
@@ -128,7 +132,7 @@ void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const {
 
 void Inlets::sweep() {
   const bool over = context_.progress.over();
-  sweep_at_ = context_.now + (over ? kAskGap : kSweepGap);
+  sweep_at_ = context_.now + rested(over ? kAskGap : kSweepGap);
   std::vector<NodeId> nodes;
   std::vector<Supplier> suppliers;
   for (const FeedId feed : open_) {
@@ -146,7 +150,7 @@ void Inlets::sweep() {
     inlet.suppliers = suppliers;
 
     for (Supplier& supplier : inlet.suppliers) {
-      if (!over && context_.now >= supplier.contact + kAskGap) ask(feed, supplier);
+      if (!over && context_.now >= supplier.contact + rested(kAskGap)) ask(feed, supplier);
     }
   }
 }

@@ -44,6 +44,7 @@ class Inlets {
 
   void take(NodeId from, const Frame& frame);
   void greet_other_copies(FeedId id);
+  Nanos rested(Nanos gap) const;
   void ask(FeedId feed, Supplier& supplier);
   void sweep();
   void choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const;

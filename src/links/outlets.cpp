@@ -30,13 +30,21 @@ void Outlets::receive(Peer from, const msg::Subscribe& subscribe) {
   for (const msg::Want& want : subscribe.wants) {
     MYELIN_WELL_FORMED(want.feed < sources_.size() && want.from >= msg::kCancel && want.from <= kMaxTick);
     MYELIN_WELL_FORMED(is_client(from) == (context_.run->feeds[want.feed].kind == Feed::Kind::kActuator));
-    auto place = std::ranges::lower_bound(subscriptions, want.feed, {}, &Subscription::feed);
-    if (place != subscriptions.end() && place->feed == want.feed) place = subscriptions.erase(place);
-    if (want.from == msg::kCancel) continue;
+  }
+  // One message may name 100,000 feeds, so the list is put in order once.
+  std::map<FeedId, Tick> added;
+  for (const msg::Want& want : subscribe.wants) {
     const FeedSource* source = sources_[want.feed];
     const Tick newest = std::max(context_.progress.saved, source == nullptr ? 0 : source->ticks.to());
-    subscriptions.insert(place, {want.feed, want.from == msg::kFromNow ? newest : want.from});
+    const auto place = std::ranges::lower_bound(subscriptions, want.feed, {}, &Subscription::feed);
+    Tick& next = place != subscriptions.end() && place->feed == want.feed ? place->next : added[want.feed];
+    next = want.from == msg::kFromNow ? newest : want.from;
   }
+  const auto before = std::ssize(subscriptions);
+  for (const auto& [feed, next] : added) subscriptions.push_back({feed, next});
+  std::ranges::inplace_merge(subscriptions, subscriptions.begin() + before, {}, &Subscription::feed);
+  std::erase_if(subscriptions,
+                [](const Subscription& subscription) { return subscription.next == msg::kCancel; });
   touch();
 }
 
