@@ -157,5 +157,8 @@ Of 91000000 to 91099999, two failed. Both also fail at 137e284.
 - 91019376: a restarted holder had a tail of over 32,768 ticks, and never caught up, so a module's last ticks kept one copy. A tail is archived and pruned only once a saved digest has confirmed it.
   The digests that it heard were past its end, so only a shipment could do that, and a full tail fetched none. Since af6656d it fetches while a whole chunk of it is unconfirmed.
   After that fix, 91010000 to 91024999 pass. The rest were not repeated.
-- 91003236: a sample was accepted 1.16 ms after its deadline, where the check allows 1 ms. It came at the end of about a second without a leader, with two take-overs in 30 ms and 0.8 ms one way. Each take-over
-  may shift the clock by that much, which is my guess at the cause; I did not trace it. The log and the answers agree, so results are not affected. **It still fails**, and the check is unchanged.
+- 91003236: a sample was accepted 1.16 ms after its deadline, where the check allows 1 ms. The first guess, two take-overs that each shifted the clock, was wrong.
+  A member restarted, won the lead and had no clock. It took one from a report, and allowed for the report's way by the reporter's own round trip. The reporter had been the
+  timekeeper, whose round trip was 0, so the clock went back by the whole way, 1.16 ms. That 0 also stayed the new leader's best round trip, so later readings did not correct it.
+  Such a leader now measures a round trip of its own, and takes the latest time that it allows. The midpoint would be closer on average, but can still set the clock back.
+  The seed runs differently now; the `RestartedLeader` tests stand for it, and the check is unchanged.

@@ -123,7 +123,8 @@ void Participant::hear_own_ledger() {
 Nanos Participant::poll() {
   // Messages to this node itself may enable more work. A few rounds keep that from starving the sockets.
   constexpr int kRounds = 4;
-  for (int round = 0; round < kRounds; ++round) {
+  const Nanos enough_at = context_.host.now() + kTickLength;
+  for (int round = 0; round < kRounds && (round == 0 || context_.host.now() < enough_at); ++round) {
     for (Message& message : std::exchange(context_.to_self, {})) receive(context_.self, message);
     context_.now = context_.host.now();
     context_.past_stalls = context_.stalled();
