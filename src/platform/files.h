@@ -40,6 +40,12 @@ class Files {
   virtual void sync(const std::string& path) = 0;
   // Durable on return. After a crash the file is the old one or the new one, whole.
   virtual void replace(const std::string& path, ByteView bytes) = 0;
+  // The same for content that is too large to copy together first.
+  virtual void replace_with_parts(const std::string& path, std::span<const ByteView> parts) {
+    Bytes whole;
+    for (const ByteView part : parts) myelin::append(whole, part);
+    replace(path, whole);
+  }
   // A missing file is no error. A crash may bring the file back.
   virtual void remove(const std::string& path) = 0;
   // Likewise, with all that is in it.

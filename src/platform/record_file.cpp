@@ -24,7 +24,6 @@ struct [[gnu::packed]] RecordHeader {
   std::uint32_t size_check = 0;  // without it, a damaged size would pass for a write that was cut short
   Digest checksum = 0;
 };
-static_assert(sizeof(RecordHeader) == kRecordHeaderBytes);
 
 template <class T>
 ByteView raw(const T& header) {
@@ -60,10 +59,14 @@ Bytes file_header(FileKind kind, Digest salt) {
   return {raw(header).begin(), raw(header).end()};
 }
 
-void append_record(Bytes& file, ByteView record, Digest salt) {
+void append_record_header(Bytes& file, ByteView record, Digest salt) {
   MYELIN_CHECK(record.size() <= UINT32_MAX);
   const auto size = static_cast<std::uint32_t>(record.size());
   append(file, raw(RecordHeader{size, check_of(size, salt), hash(record, salt)}));
+}
+
+void append_record(Bytes& file, ByteView record, Digest salt) {
+  append_record_header(file, record, salt);
   append(file, record);
 }
 

@@ -1,5 +1,7 @@
 #include "store/chunks.h"
 
+#include <deque>
+
 #include "base/errors.h"
 #include "base/hash.h"
 #include "platform/record_file.h"
@@ -31,12 +33,21 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
   MYELIN_CHECK(start % kChunkPositions == 0 && items.size() == items_per_chunk(stream));
   const std::string path = layout::chunk(run, stream, start);
   const Digest salt = salt_of(path);
-  Bytes file = file_header(FileKind::kChunk, salt);
-  std::size_t bytes = file.size();
-  for (const ByteView item : items) bytes += kRecordHeaderBytes + item.size();
-  file.reserve(bytes);
-  for (const ByteView item : items) append_record(file, item, salt);
-  files.replace(path, file);
+  // Small items are gathered, to spare writes. Large ones go from where they are, to spare memory.
+  constexpr std::size_t kLargeItem = 64 << 10;
+  std::deque<Bytes> gathered{file_header(FileKind::kChunk, salt)};
+  std::vector<ByteView> parts;
+  for (const ByteView item : items) {
+    append_record_header(gathered.back(), item, salt);
+    if (item.size() < kLargeItem) {
+      append(gathered.back(), item);
+    } else {
+      parts.insert(parts.end(), {gathered.back(), item});
+      gathered.emplace_back();
+    }
+  }
+  parts.emplace_back(gathered.back());
+  files.replace_with_parts(path, parts);
 }
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,

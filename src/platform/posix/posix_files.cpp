@@ -104,7 +104,9 @@ class PosixFiles final : public Files {
     file->name_is_durable = true;
   }
 
-  void replace(const std::string& path, ByteView bytes) override {
+  void replace(const std::string& path, ByteView bytes) override { replace_with_parts(path, {&bytes, 1}); }
+
+  void replace_with_parts(const std::string& path, std::span<const ByteView> parts) override {
     const fs::path target = locate(path);
     // Two lanes may each have a good copy to put in one place.
     const fs::path temporary = target.parent_path() / fmt::format("{}{}-{}", kTemporaryPrefix, ::gettid(),
@@ -112,7 +114,7 @@ class PosixFiles final : public Files {
     make_folders_for(target);
     try {
       Descriptor file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
-      file.write(bytes);
+      for (const ByteView part : parts) file.write(part);
       file.sync_data();
       attempt("replace", target, [&] { fs::rename(temporary, target); });
     } catch (const DiskError&) {

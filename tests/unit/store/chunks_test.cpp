@@ -126,5 +126,12 @@ TEST_F(ChunkStoreTest, AChunkThatCouldNotBeWrittenIsNotArchived) {
   EXPECT_EQ(chunk_store.archived(), 3 * kChunkTicks);
 }
 
+TEST_F(ChunksTest, LargeItemsAmongSmallOnesReadBackInOrder) {
+  std::vector<Bytes> items = chunk_items();
+  for (const std::size_t index : {0, 5, 6, 127}) items.at(index).assign(100'000, index);
+  write_chunk(files(), run, 0, 0, items);
+  EXPECT_TRUE(read(0, 0) == items);
+}
+
 }  // namespace
 }  // namespace myelin
