@@ -59,7 +59,7 @@ bool Shipper::send_pieces(NodeId to, Asker& asker) {
   msg::StatePiece piece = piece_of(*asker.large, asker.offset);
   asker.offset += piece.bytes.size();
   context_.send(to, std::move(piece), Channel::kBulk);
-  if (asker.offset == asker.large->state.size()) asker.large.reset();
+  if (asker.offset == bytes_in_pieces(*asker.large)) asker.large.reset();
   context_.wake_at(context_.now + 1);
   return !asker.large;
 }

@@ -48,8 +48,13 @@ CheckpointPtr split_off_state(msg::Shipment& shipment) {
     return nullptr;
   CheckpointPtr& last = shipment.checkpoints.back();
   shipment.pieced = true;
-  return std::exchange(last,
-                       std::make_shared<Checkpoint>(Checkpoint{last->module, last->tick, last->digest}));
+  Bytes rest = piece_of(*last, bytes_in_pieces(*last)).bytes;
+  return std::exchange(last, std::make_shared<Checkpoint>(
+                                 Checkpoint{last->module, last->tick, last->digest, std::move(rest)}));
+}
+
+std::size_t bytes_in_pieces(const Checkpoint& checkpoint) {
+  return (checkpoint.state.size() - 1) / kPieceBytes * kPieceBytes;
 }
 
 msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset) {
@@ -75,6 +80,7 @@ bool StateAssembly::complete(NodeId from, msg::Shipment& shipment) {
   if (from != from_) return false;
   StateAssembly taken = std::exchange(*this, {});
   CheckpointPtr& last = shipment.checkpoints.back();
+  append(taken.state_, last->state);
   if (last->tick != taken.tick_ || taken.state_.size() != taken.size_) return false;
   last = std::make_shared<Checkpoint>(
       Checkpoint{last->module, last->tick, last->digest, std::move(taken.state_)});

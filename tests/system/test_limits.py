@@ -31,3 +31,13 @@ def test_a_module_that_fires_in_every_tick_delivers_every_spike(myelin):
     text += projection("storm", "echo", "one_to_one", 100.0, delay)
     run = myelin.run(myelin.write(text), "run", ticks)
     assert myelin.report(run)["spikes"] == size * (2 * ticks - delay)
+
+
+def test_a_standby_takes_a_checkpoint_that_is_too_large_for_one_message(myelin):
+    # The second module's first checkpoint, of several megabytes, is at tick 1,184.
+    text = module("small", cells("cell", 1, "IF_curr_exp")) + module(
+        "large", cells("cells", 400_000, "IF_curr_exp")
+    )
+    run = myelin.run(myelin.write(text), "run", 1280, "--copies", 1, "--threads", 2)
+    assert myelin.status(run)["saved_ticks"] == 1280
+    myelin("verify", run)

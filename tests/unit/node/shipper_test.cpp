@@ -1,6 +1,7 @@
 #include "node/shipper.h"
 
 #include "node/shipping.h"
+#include "protocol/checks.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -47,7 +48,9 @@ TEST_F(ShipperTest, AComputingTwinGetsBlocksOnlyOnceItIsTwoBehind) {
 
 TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
   Tail tail = Tail::at_first_tick(0, 0);
-  tail.extend(testing::block_at(0));
+  Block block = testing::example_block(0);
+  block.intake.resize(context.run->feeds.into(0).size());
+  tail.extend(std::make_shared<Block>(block));
   Checkpoint checkpoint = *testing::checkpoint_at(kBlockTicks);
   for (int byte = 0; byte < 5'000'000; ++byte) checkpoint.state.push_back(byte % 251);
   tail.add(std::make_shared<Checkpoint>(checkpoint));
@@ -60,7 +63,10 @@ TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
   EXPECT_EQ(sent.size(), before_congestion);
   backlogs.clear();
   run_for(50 * kMillisecond, [&] { shipper.poll(tail, 0); });
-  for (const auto& [to, message] : sent) EXPECT_LT(encode_envelope({0, message}).size(), 300'000);
+  for (const auto& [to, message] : sent) {
+    EXPECT_LT(encode_envelope({0, message}).size(), 300'000);
+    EXPECT_NO_THROW(check_message(*context.run, message));
+  }
 
   for (const std::size_t lost : {std::size_t{0}, std::size_t{3}, sent.size() - 2, sent.size()}) {
     StateAssembly assembly;
