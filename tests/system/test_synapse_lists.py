@@ -100,3 +100,27 @@ def test_they_outlive_both_homes_and_the_command(myelin, model, tmp_path, copies
     assert_equals_its_replay(myelin)
     myelin("gather", "run", "--out", "kept")
     assert myelin.export("kept", "synapses") == myelin.export("again", "synapses")
+
+
+def test_an_earlier_runs_lists_are_repaired_in_the_background(myelin, model, tmp_path):
+    cluster = Cluster(myelin).start()
+    myelin.run(model("n"), "run", 200, "--cluster", cluster.file)
+    later = myelin.write(module("other", cells("cells", 1, "IF_curr_exp")), "later.toml")
+    myelin.run(later, "later", 50, "--cluster", cluster.file)
+    intact = [path.read_bytes() for path in pieces_in(tmp_path / "data0")]
+
+    def restore(home):
+        cluster.start(home)
+        wait_until(lambda: len(pieces_in(tmp_path / f"data{home}")) == PIECES, "the pieces are back")
+        wait_until(lambda: myelin("verify", "run", status=None).returncode == 0, "verify passes")
+        assert [path.read_bytes() for path in pieces_in(tmp_path / f"data{home}")] == intact
+
+    for home in (0, 1):
+        cluster.kill(home)
+        shutil.rmtree(tmp_path / f"data{home}")
+        restore(home)
+    cluster.kill(0)
+    shutil.copy(*pieces_in(tmp_path / "data0")[:2])
+    restore(0)
+    myelin("resume", "run", "--ticks", 400)
+    assert_equals_its_replay(myelin)
