@@ -57,8 +57,13 @@ void Keeper::erase(RunId run) {
   shelf_.erase(run);
 }
 
-void Keeper::doubt(RunId run) {
-  shelf_.doubt(run);
+void Keeper::hear(RunId run, const msg::Inspection& found) {
+  if (context_.open.is_live(run)) return;
+  const auto tails =
+      std::ranges::count_if(found.held, [](const HeldItems& held) { return held.stream != kLogStream; });
+  const bool lacks_lists = found.request.of_logs() && std::ssize(found.states) < tails;
+  if (lacks_lists || !found.damaged_chunks.empty()) shelf_.doubt(run);
+  if (found.request.of_logs()) shelf_.look_soon(run);
   context_.wake = INT64_MIN;
 }
 

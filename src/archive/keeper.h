@@ -3,6 +3,7 @@
 #include "archive/fetcher.h"
 #include "archive/steward.h"
 #include "archive/supplier.h"
+#include "protocol/inspection.h"
 
 namespace myelin::archive {
 
@@ -14,8 +15,8 @@ class Keeper {
 
   // Throws DecodeError.
   void receive(Peer from, RunId run, ByteView bytes);
-  // Some of the run's files may be damaged.
-  void doubt(RunId run);
+  // What `verify` or `status` has just found on this disk.
+  void hear(RunId run, const msg::Inspection& found);
   // Changes soon after the run's files do. 0 while that is not known.
   Digest version(RunId run) const { return shelf_.digest(run); }
   // Of the open run: the entries of its log, and whether this node has written all that it has.

@@ -1,6 +1,5 @@
 #include "archive/pieces.h"
 
-#include "base/errors.h"
 #include "consensus/kept_log.h"
 #include "control/stored_run.h"
 #include "protocol/list_file.h"
@@ -45,7 +44,7 @@ std::optional<Bytes> pack_tails(Files& files, const Setup& setup, const StoredRu
 void install_outcome(Files& files, RunId run, ByteView file) {
   std::optional<Outcome> outcome = read_outcome_file(file, run);
   MYELIN_WELL_FORMED(outcome.has_value());
-  if (auto old = read_outcome(files, run)) {
+  if (auto old = if_readable([&] { return read_outcome(files, run); })) {
     const auto age = [](const Progress& progress) { return edition(progress.entries, progress.over()); };
     if (age(old->progress) >= age(outcome->progress)) return;
     outcome->confirmed.merge(old->confirmed);
@@ -56,7 +55,7 @@ void install_outcome(Files& files, RunId run, ByteView file) {
 void install_setup(Files& files, RunId run, ByteView file) {
   const Setup setup = read_setup_file(file);
   MYELIN_WELL_FORMED(setup.id == run);
-  const auto old = read_setup(files, run);
+  const auto old = if_readable([&] { return read_setup(files, run); });
   if (old && old->generation >= setup.generation) return;
   if (old) files.remove(layout::outcome(run));  // it may count entries that the new log does not have
   files.replace(layout::setup(run), file);
@@ -70,13 +69,9 @@ std::string path_of(RunId run, const Piece& piece) {
 }
 
 std::optional<Bytes> read_intact(Files& files, RunId run, const Piece& piece) {
-  try {
-    Bytes file = files.read(path_of(run, piece));
-    if (is_intact(file, run, piece)) return file;
-  } catch (const DiskError&) {
-    return std::nullopt;
-  }
-  return std::nullopt;
+  Bytes file = if_readable([&] { return files.read(path_of(run, piece)); });
+  if (!is_intact(file, run, piece)) return std::nullopt;
+  return file;
 }
 
 std::optional<Bytes> pack(Files& files, RunId run, const Piece& piece) {

@@ -2,9 +2,20 @@
 #pragma once
 
 #include "archive/inventory.h"
+#include "base/errors.h"
 #include "platform/files.h"
 
 namespace myelin::archive {
+
+// For a file that may have a bad sector: nothing in place of a DiskError.
+template <class Read>
+std::invoke_result_t<Read> if_readable(const Read& read) {
+  try {
+    return read();
+  } catch (const DiskError&) {
+    return {};
+  }
+}
 
 // These two are for immutable pieces. Nothing if it is missing or damaged.
 std::string path_of(RunId run, const Piece& piece);

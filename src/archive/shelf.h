@@ -26,6 +26,7 @@ class Shelf {
 
   // Looks at the run now.
   void look(RunId run, std::function<void(const Inventory&)> then = {});
+  void look_soon(RunId run) { expired_.insert(run); }
   // Makes it the next that the patrol reads, without resting.
   void doubt(RunId run);
   // It is read at the next look.

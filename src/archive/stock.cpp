@@ -122,7 +122,7 @@ class Stocktaker {
     found_.setup = setup->generation;
     const StoredRun& stored = stored_.emplace(setup, std::vector{&files_});
     describe(*setup);
-    if (const auto outcome = read_outcome(files_, run_))
+    if (const auto outcome = if_readable([&] { return read_outcome(files_, run_); }))
       found_.outcome = edition(outcome->progress.entries, outcome->progress.over());
 
     const StoredLog log = read_stored_log(std::array{&files_}, layout::input_log(run_), run_);

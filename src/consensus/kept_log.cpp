@@ -1,5 +1,7 @@
 #include "consensus/kept_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/errors.h"
 #include "consensus/log_file.h"
 
@@ -40,7 +42,12 @@ bool has_spoiled_end(Files& files, const std::string& folder, Digest salt) {
 
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {
   const LogFile log(folder, salt);
-  const consensus::LoadedLog loaded = log.load(files);
+  consensus::LoadedLog loaded{.damaged = true};
+  try {
+    loaded = log.load(files);
+  } catch (const DiskError& error) {
+    spdlog::warn("{}", error.what());
+  }
   if (!loaded.damaged && !loaded.spoiled) return;
   loaded.state ? log.replace(files, as_copy(*loaded.state)) : files.remove(log.path());
   files.remove(log.kept_path());

@@ -357,7 +357,7 @@ class NodeActor final : public Node {
 
   void repair(RunId run, const msg::Inspection& found) {
     if (!joining_ && in(run)) participant_->repair(found);
-    keeper_.doubt(run);
+    keeper_.hear(run, found);
   }
 
   void probe() {

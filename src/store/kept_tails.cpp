@@ -6,6 +6,18 @@
 #include "store/layout.h"
 
 namespace myelin {
+namespace {
+
+bool read_until_damage(Files& files, const std::string& path, RunId run,
+                       const std::function<void(ByteView)>& visit) {
+  try {
+    return read_segment(files, path, run, visit);
+  } catch (const DiskError&) {
+    return false;
+  }
+}
+
+}  // namespace
 
 Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails) {
   Bytes file = file_header(FileKind::kModuleLog, run);
@@ -26,9 +38,9 @@ void keep_tails(Files& files, RunId run, ByteView file) {
 void cut_damaged_segments(Files& files, RunId run) {
   for (const std::string& name : files.list(layout::module_log(run))) {
     const std::string path = layout::module_log(run) + '/' + name;
-    if (!is_segment_name(name) || read_segment(files, path, run, [](ByteView) {})) continue;
+    if (!is_segment_name(name) || read_until_damage(files, path, run, [](ByteView) {})) continue;
     Bytes intact = file_header(FileKind::kModuleLog, run);
-    read_segment(files, path, run, [&](ByteView record) { append_record(intact, record, run); });
+    read_until_damage(files, path, run, [&](ByteView record) { append_record(intact, record, run); });
     files.replace(path, intact);
   }
 }
