@@ -68,6 +68,7 @@ void Keeper::hear(RunId run, const msg::Inspection& found) {
 }
 
 Nanos Keeper::poll(OpenRun open, Stage stage) {
+  context_.now = context_.host.now();
   if (open.live) stage = {-1, false};
   if (open.run != context_.open.run || stage != stage_) {
     shelf_.expire(context_.open.run);
@@ -79,7 +80,6 @@ Nanos Keeper::poll(OpenRun open, Stage stage) {
   // It may have opened the run just before the run was deleted.
   if (shelf_.deleted(open.run)) leave_(open.run);
   // Most polls are for a live run's ticks.
-  context_.now = context_.host.now();
   if (context_.now < context_.wake) return context_.wake;
 
   context_.wake = kNever;

@@ -61,13 +61,21 @@ class Assessor {
         known.push_back(disk);
     }
     if (end == first) return;
-    if (stream == kLogStream) {
-      secure({Kind::kInputLog, stream, end}, homes, known);
-    } else {
+    const Piece last = stream == kLogStream ? Piece{Kind::kInputLog, stream, end}
+                                            : Piece{Kind::kTails, stream, end, {stream}};
+    Disks with_last = secure(last, homes, known);
+    if (with_last.empty()) {
+      // What is left of it is no less worth keeping.
+      Piece shorter = last;
+      shorter.position = first;
+      for (const Disk* disk : known)
+        shorter.position = std::max(shorter.position, disk->inventory.holding(stream).reach);
+      if (shorter.position > first) with_last = secure(shorter, homes, known);
+    }
+    if (stream != kLogStream) {
       // A module's state is rebuilt from one disk, so the lists go wherever the tail is.
-      Disks with_state = secure({Kind::kTails, stream, end, {stream}}, homes, known);
       for (std::uint32_t number = 0; number < newest_.list_pieces[stream]; ++number)
-        secure({Kind::kList, stream, number}, with_state, known);
+        secure({Kind::kList, stream, number}, with_last, known);
     }
     for (std::int64_t start = first; start + kChunkPositions <= end; start += kChunkPositions)
       secure({Kind::kChunk, stream, start}, homes, known);

@@ -74,6 +74,7 @@ void Shelf::suspect(RunId run, const Piece& piece) {
 void Shelf::expire(RunId run) {
   if (run == 0 || deleted(run)) return;
   changed_ |= std::exchange(runs_[run].digest, 0) != 0;
+  settling_[run] = context_.now + kListGap;
   expired_.insert(run);
 }
 
@@ -134,6 +135,10 @@ void Shelf::take_listing(const Contents& listed) {
     expired_.insert(listing.run);
     changed_ = true;
   }
+  std::erase_if(settling_, [&](const auto& entry) {
+    if (context_.now >= entry.second) look_soon(entry.first);
+    return context_.now >= entry.second;
+  });
   if (!contents_) publish();
 }
 

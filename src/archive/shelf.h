@@ -61,7 +61,8 @@ class Shelf {
 
   Nanos list_at_ = INT64_MIN;  // kNever while under way, as is patrol_at_
   std::set<RunId> expired_;
-  unsigned looks_ = 0;  // under way
+  std::map<RunId, Nanos> settling_;  // other lanes may be writing these until then
+  unsigned looks_ = 0;               // under way
 
   std::set<RunId> doubted_;
   bool hurried_ = false;

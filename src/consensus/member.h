@@ -29,6 +29,7 @@ class Member final : public ReplicatedLog {
   void compact(LogIndex next, Bytes snapshot) override;
   void set_patience(Nanos silence) override;
   void vouch() override;
+  void store_commit_mark() override { disk_.store_commit_mark(log_); }
   void rewrite() override { disk_.rewrite_by(host_.now()); }
 
  private:

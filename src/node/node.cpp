@@ -223,7 +223,7 @@ class NodeActor final : public Node {
   // Calls `then` once nothing more of that run is being written.
   void leave(RunId run, std::function<void()> then) {
     if (in(run)) {
-      participant_->store_outcome();
+      participant_->leave();
       participant_.reset();
     }
     joining_ = true;
@@ -325,7 +325,7 @@ class NodeActor final : public Node {
                         if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
                         past_.forget();
                         if (joined.run) {
-                          if (participant_) participant_->store_outcome();
+                          if (participant_) participant_->leave();
                           tenure_ = std::move(joined.tenure);
                           joined_at_ = host_.now();
                           spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));

@@ -202,6 +202,11 @@ Participant::OutcomeVersion Participant::outcome_version() const {
   return {progress().entries, confirmed};
 }
 
+void Participant::leave() {
+  member_.store_commit_mark();
+  store_outcome();
+}
+
 void Participant::store_outcome() {
   // A node that has heard no leader since it started knows less than the outcome that it may have.
   if (!reporter_.informed()) return;

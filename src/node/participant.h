@@ -20,7 +20,7 @@ class Participant {
   // Writes again, from memory or from other nodes, what an inspection of this disk found wanting.
   void repair(const msg::Inspection& found);
   // So that the run can be read after the node has left it.
-  void store_outcome();
+  void leave();
 
   RunId id() const { return context_.run->id; }
   const std::shared_ptr<const Blueprint>& blueprint() const { return context_.run; }
@@ -45,6 +45,7 @@ class Participant {
   Tick synced() const;
   std::string trouble() const;
   void report();
+  void store_outcome();
   void repair_logs(const msg::Inspection& found);
   OutcomeVersion outcome_version() const;
 

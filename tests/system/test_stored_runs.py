@@ -56,21 +56,29 @@ def test_an_earlier_run_outlives_every_disk_and_resumes(myelin, model):
 
 
 def test_a_node_that_never_heard_of_a_run_becomes_its_holder(myelin, model):
-    cluster = Cluster(myelin, 5)
-    everyone = cluster.addresses
-    cluster.addresses = everyone[:3]
+    cluster = Cluster(myelin, 6)
+    cluster.listed = [0, 1, 2]
     cluster.write(cluster.file, "cluster.key")
     cluster.start()
     myelin.run(model, "run", TICKS, *ON_CLUSTER)
     digest = myelin.digest("run")
     cluster.kill()
-    cluster.addresses = everyone
+    cluster.listed = [0, 1, 2, 3, 4]
     cluster.write(cluster.file, "cluster.key")
     cluster.start()
     for index in range(3):
         lose_disk(cluster, index)
         wait_for_two_copies(myelin)
     assert myelin.digest("run") == digest
+
+    cluster.kill()
+    cluster.listed = [3, 4, 5]
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+    myelin("verify", "run")
+    myelin("resume", "run", "--ticks", TICKS + 200)
+    myelin("replay", "run", "--out", "again")
+    assert myelin.digest("again") == myelin.digest("run") != digest
 
 
 @pytest.mark.parametrize("run", ["old", "new"])

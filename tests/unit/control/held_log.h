@@ -18,6 +18,7 @@ struct HeldLog final : ReplicatedLog {
   bool voting() const override { return true; }
   bool intact() const override { return true; }
   std::string disk_error() const override { return {}; }
+  void store_commit_mark() override {}
   void rewrite() override {}
   void compact(LogIndex /*next*/, Bytes /*snapshot*/) override {}
   void set_patience(Nanos /*silence*/) override {}
