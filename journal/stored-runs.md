@@ -25,3 +25,15 @@ and `resume` needed no change. The copied log has its votes removed: on two disk
 machines before the command succeeds, and spread to all.
 
 **Rates.** 4 MB/s for the patrol is 126 TB a year. The other two rates, 256 and 16 MB/s, are judgements and have not been tuned.
+
+## What the simulation found
+
+Seeds 86, 226 and 350 of `--many-runs` never regained two copies. A member stores its commit mark up to 5 ms late, and a node that went
+straight on to the next run never did. Its outcome then counted entries that no single disk showed to be committed, so there seemed to be no copy to
+make a second from. Nodes now store the mark as they leave, and the longest end that is left is copied even if it falls short.
+
+## Serving several earlier runs
+
+A node kept one earlier run open, with the record of its tails in memory, and two readers made it parse both module logs again for every answer.
+Keeping several open cured that (two digests of 40 modules of 200,000 neurons: 1.6 s in turn, 0.8 s together), but at about 100 MB a run any bound
+on memory would have brought the thrashing back with a few more readers. So an open run now holds only where each block lies in its segment.

@@ -69,12 +69,12 @@ def test_a_node_that_never_heard_of_a_run_becomes_its_holder(myelin, model):
     for index in range(3):
         lose_disk(cluster, index)
         wait_for_two_copies(myelin)
-    assert myelin.digest("run") == digest
 
     cluster.kill()
     cluster.listed = [3, 4, 5]
     cluster.write(cluster.file, "cluster.key")
     cluster.start()
+    assert myelin.digest("run") == digest
     myelin("verify", "run")
     myelin("resume", "run", "--ticks", TICKS + 200)
     myelin("replay", "run", "--out", "again")
