@@ -67,7 +67,7 @@ Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId i
     node["trouble"] = view.status->trouble;
   } else if (health && !health->trouble.empty()) {
     node["trouble"] = health->trouble;
-  } else if (!answered && !cluster.ended()) {
+  } else if (!answered && !cluster.ended() && id < setup.own_nodes()) {
     node["trouble"] =
         up ? "it does not answer, but the leader has heard from it lately" : "it does not answer";
   } else if (up && health && member && !health->voting) {
@@ -166,6 +166,7 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
                  {"nodes", Json::array()}};
   for (NodeId id = 0; id < setup.nodes.size(); ++id) {
     Json node = describe_node(folder, cluster, id, now);
+    if (setup.nodes[id].retired && node["modules"].empty() && node["roles"].empty()) continue;
     if (node["trouble"].is_string()) {
       status["degraded"].push_back(
           fmt::format("node {}: {}", setup.nodes[id].name, node["trouble"].get<std::string>()));

@@ -49,7 +49,9 @@ def test_a_run_is_resumed_while_every_machine_is_replaced(myelin, model):
     for ticks, listed in [(600, [3, 2, 1]), (900, [2, 4, 3]), (1200, [5, 3, 4])]:
         edit(cluster, listed)
         myelin("resume", "run", "--ticks", ticks)
-    assert myelin.status("run")["saved_ticks"] == 1200
+    status = myelin.status("run")
+    assert status["saved_ticks"] == 1200
+    assert [node["name"] for node in status["nodes"]] == ["n3", "n4", "n5"]
     assert_is_an_undisturbed_run(myelin, model, "run")
 
 
