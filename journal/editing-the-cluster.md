@@ -40,6 +40,8 @@ keep every later run out. So nodes that have moved on answer its messages with `
 
 ## Wrong guesses
 
+- `stop` first founded no generation unless three machines answered, and took one log's commit mark as the end. The third member then came back
+  with one more `Save` that the others had voted for, and its ticks could not be read. Two members that answer now suffice, and their whole log counts.
 - A port of 0 was first the mark of a retired node. Local runs' setups have it too.
 - Now and then a read failed after a node was retired, with the chunk intact on disk. Founding anew was the first suspect. In
   fact a node that had restarted and heard no leader overwrote its good outcome with its empty progress when it went on to the next run.

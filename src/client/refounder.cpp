@@ -57,21 +57,37 @@ void Refounder::receive(Peer from, ByteView message) {
   if (holdings != nullptr && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
     holdings_[from] = std::move(*holdings);
     awaited_.erase(awaited);
-  } else if (answer != nullptr && step_ == Step::kOrder) {
+  } else if (answer != nullptr && step_ >= Step::kSeed) {
     if (!answer->refusal.empty())
       failure_ = fmt::format("node {}: {}", setup_.nodes[from].name, answer->refusal);
     awaited_.erase(awaited);
   }
 }
 
-NodeId Refounder::node_named(const std::string& name) const {
-  return std::ranges::find(setup_.nodes, name, &NodeSpec::name) - setup_.nodes.begin();
+void Refounder::seed() {
+  const auto name_of = [&](NodeId member) { return plan_->roster.nodes[member].name; };
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < holdings_.size(); ++node) {
+    if (holdings_[node] && std::ranges::count(plan_->end.members, setup_.nodes[node].name, name_of) > 0)
+      nodes.push_back(node);
+  }
+  begin(Step::kSeed, *plan_->order, nodes);
+}
+
+void Refounder::dismiss() {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < holdings_.size(); ++node) {
+    if (holdings_[node]) nodes.push_back(node);
+  }
+  if (nodes.empty()) failure_ = "no node answers, so the run may still be going";
+  begin(Step::kDismiss, plan_->end, nodes);
 }
 
 void Refounder::decide() {
   const Step finished = std::exchange(step_, Step::kDone);
   const auto running = [](const auto& holdings) { return holdings && holdings->running; };
-  if (finished == Step::kOrder) return;
+  if (finished == Step::kDismiss || !failure_.empty()) return;
+  if (finished == Step::kSeed) return intent_ == Intent::kStop ? dismiss() : void();
   if (std::ranges::any_of(holdings_, running))
     return intent_ == Intent::kStop ? ask_all(Step::kLeave) : void();
   plan_ = plan_refounding(setup_, holdings_, intent_, host_.random());
@@ -80,18 +96,8 @@ void Refounder::decide() {
     const bool needed = intent_ == Intent::kStop ? !plan_->over : plan_->order.has_value();
     return needed ? ask_all(Step::kLeave) : plan_->order.reset();
   }
-  std::vector<NodeId> nodes;
-  if (plan_->order) {
-    for (const NodeId member : plan_->end.members)
-      nodes.push_back(node_named(plan_->roster.nodes[member].name));
-    begin(Step::kOrder, *plan_->order, nodes);
-  } else if (intent_ == Intent::kStop) {
-    for (NodeId node = 0; node < holdings_.size(); ++node) {
-      if (holdings_[node]) nodes.push_back(node);
-    }
-    if (nodes.empty()) failure_ = "no node answers, so the run may still be going";
-    begin(Step::kOrder, plan_->end, nodes);
-  }
+  if (plan_->order) return seed();
+  if (intent_ == Intent::kStop) dismiss();
 }
 
 Nanos Refounder::poll() {
@@ -99,7 +105,7 @@ Nanos Refounder::poll() {
   Outbox out{host_, setup_.id, host_.now()};
   std::erase_if(awaited_, [&](const auto& entry) {
     const bool given_up = out.due(std::min(entry.second.heard + kSilence, began_ + msg::kLongestLeave / 2));
-    if (given_up && step_ == Step::kOrder)
+    if (given_up && step_ >= Step::kSeed)
       failure_ =
           fmt::format("node {} stopped answering: try the command again", setup_.nodes[entry.first].name);
     return given_up;

@@ -23,7 +23,7 @@ class Refounder final : public Actor {
 
  private:
   // It first looks without disturbing, since most runs need nothing more.
-  enum class Step : std::uint8_t { kLook, kLeave, kOrder, kDone };
+  enum class Step : std::uint8_t { kLook, kLeave, kSeed, kDismiss, kDone };
   struct Awaited {
     Nanos heard = 0;
     Nanos ask_at = 0;
@@ -32,7 +32,8 @@ class Refounder final : public Actor {
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
   void ask_all(Step step);
   void decide();
-  NodeId node_named(const std::string& name) const;
+  void seed();
+  void dismiss();
 
   Host& host_;
   const Setup& setup_;

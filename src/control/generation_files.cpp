@@ -84,6 +84,7 @@ bool has_other_generation(Files& files, const Setup& setup) {
 }
 
 void dismiss(Files& files, RunId run, const msg::Dismiss& order) {
+  if (order.roster) enter_generation(files, run, *order.roster);
   if (!files.list(layout::run_folder(run)).empty()) {
     std::optional<Outcome> stored = read_outcome(files, run);
     write_outcome(files, run,

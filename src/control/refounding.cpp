@@ -50,7 +50,12 @@ class Planner {
     plan.over =
         replay(log, log.commit).progress().over() && ledger.progress().over() && plan.known_saved <= saved;
     log.members = choose_members(run_, seats_, best->members);
-    if (log.members.size() < kMembers || may_be_outdated(*best, ledger.progress())) return plan;
+    // A stop needs no leader afterwards, so two copies of the log will do.
+    const auto answering =
+        std::ranges::count_if(log.members, [&](NodeId node) { return !seats_[node].silent(); });
+    if (log.members.size() < kMembers || answering < (intent == Intent::kStop ? 2 : 3) ||
+        may_be_outdated(*best, ledger.progress()))
+      return plan;
     const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
     if (intent == Intent::kResume) {
       if (place.moves.empty() && fits_the_cluster(*best, plan.roster)) return plan;
@@ -66,7 +71,7 @@ class Planner {
     log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
     plan.roster = {log.generation, run_.nodes};
     plan.order = {plan.roster, encode(log)};
-    plan.end = {ledger.progress(), ledger.placement(), log.members};
+    plan.end = {ledger.progress(), ledger.placement(), log.members, plan.roster};
     return plan;
   }
 
@@ -148,8 +153,8 @@ class Planner {
     if (silent_ == 0) return false;
     if (known_ && known_->saved > progress.saved) return true;
     if (members_with(log) >= 2) return false;
-    const bool member_silent = std::ranges::any_of(
-        log.members, [&](NodeId node) { return !seats_[node].retired && seats_[node].holdings == nullptr; });
+    const bool member_silent =
+        std::ranges::any_of(log.members, [&](NodeId node) { return seats_[node].silent(); });
     return silent_ > 1 || (member_silent && !progress.over());
   }
 

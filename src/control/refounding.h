@@ -10,7 +10,7 @@ enum class Intent : std::uint8_t { kResume, kStop };
 
 struct Refounding {
   msg::Roster roster;                 // to go on with, also if nothing is founded
-  std::optional<msg::Refound> order;  // for each of end.members
+  std::optional<msg::Refound> order;  // for each of end.members that answers
   // For a stop: how the run ends. Without an order the log stays as it is, since silent members may have
   // more.
   msg::Dismiss end;

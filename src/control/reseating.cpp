@@ -39,6 +39,7 @@ std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> sea
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
     return std::pair(std::ranges::count(old, node) == 0, seats[node].holdings->log.empty());
   });
+  std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].silent(); });
   return first_apart(setup, nodes, kMembers);
 }
 

@@ -11,11 +11,12 @@ struct Seat {
   bool retired = true;
   const msg::Holdings* holdings = nullptr;  // null if it is silent
 
+  bool silent() const { return !retired && holdings == nullptr; }
   bool has_state(ModuleId module, Tick saved) const;
 };
 
-// Three that answer, on different machines, or fewer if there are not so many. Old members come first, so
-// that they cannot go on with the old log.
+// Three on different machines, or fewer if there are not so many. Of those that answer, old members come
+// first, so that they cannot go on with the old log. A silent one comes last.
 std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> seats,
                                    const std::vector<NodeId>& old);
 

@@ -83,6 +83,7 @@ Stopped stop_on_disks(RunFolder& folder) {
   const RunId run = folder.setup()->id;
   std::vector<std::unique_ptr<Files>> disks;
   std::vector<std::optional<msg::Holdings>> holdings;
+  holdings.reserve(folder.setup()->nodes.size());
   for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node)
     holdings.emplace_back(read_holdings(*disks.emplace_back(open_files(folder.node_data(node))), run));
   const Refounding plan = plan_refounding(*folder.setup(), holdings, Intent::kStop, std::random_device()());
@@ -90,27 +91,8 @@ Stopped stop_on_disks(RunFolder& folder) {
     for (const NodeId member : plan.end.members) seed_member(*disks[member], run, *plan.order);
   }
   folder.adopt(plan.roster);
-  for (const auto& disk : disks) {
-    enter_generation(*disk, run, plan.roster);
-    dismiss(*disk, run, plan.end);
-  }
+  for (const auto& disk : disks) dismiss(*disk, run, plan.end);
   return stopped_as(plan);
-}
-
-// So that every node hears of the new generation and of the end. Those that are in another run refuse.
-void open_once_more(const RunFolder& folder) {
-  Connection connection(folder);
-  connection.with_client([](Client& client) { client.commands().open(false); });
-  const auto settled = [](const ClusterView& view) {
-    const auto refused = [&](NodeId node) {
-      const std::optional<msg::Opened>& opened = view.nodes()[node].opened;
-      return opened && !opened->refusal.empty();
-    };
-    return view.leader() != kNoNode || std::ranges::any_of(view.members(), refused);
-  };
-  connection.wait_until(settled, kTimeToStop);
-  await_all_told(connection);
-  await_repairs(connection);
 }
 
 }  // namespace
@@ -127,9 +109,8 @@ Stopped stop_run(RunFolder folder) {
   const Refounding& plan = refounded.plan().value();
   folder.adopt(plan.roster);
   Stopped stopped = stopped_as(plan);
-  if (plan.order) {
-    open_once_more(folder);
-  } else if (const std::vector<std::string> silent = refounded.silent(); !silent.empty() && !plan.over) {
+  if (const std::vector<std::string> silent = refounded.silent();
+      !silent.empty() && !plan.order && !plan.over) {
     stopped.caveat = fmt::format(
         "{} did not answer, and may hold later ticks: start them or take them out of the cluster file, and "
         "stop again",

@@ -3,19 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "archive/keeper.h"
-#include "base/overloaded.h"
-#include "consensus/replicated_log.h"
-#include "control/generation_files.h"
 #include "node/inspection_server.h"
+#include "node/joining.h"
 #include "node/participant.h"
 #include "node/past_runs.h"
+#include "node/refounding_server.h"
 #include "node/run_host.h"
 #include "node/speed_probe.h"
-#include "node/tenure.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
 #include "store/list_files.h"
@@ -28,40 +25,10 @@ constexpr Nanos kSetupRequestGap = 200 * kMillisecond;
 // For a node that has restarted to hear that its run ended meanwhile.
 constexpr Nanos kTimeToHear = kSecond;
 
-struct Joined {
-  std::shared_ptr<const Blueprint> run;
-  RecoveredLog log;
-  bool founding = false;
-  Tenure tenure;
-};
-
-Joined recover(Files& files, Setup setup, bool founding) {
-  RecoveredLog log = recover_log(files, setup);
-  const auto run = std::make_shared<const Blueprint>(std::move(setup));
-  return {run, std::move(log), founding, founding ? Tenure() : Tenure(files, run)};
-}
-
 // Nodes of different generations have different logs. What modules compute is the same in both.
 bool steers(const Message& message) {
   return std::holds_alternative<msg::Consensus>(message) || std::holds_alternative<msg::Reports>(message) ||
          std::holds_alternative<msg::Bulletin>(message) || std::holds_alternative<msg::Invite>(message);
-}
-
-void check_can_join(const Setup& setup, const NodeIdentity& identity, bool founding) {
-  if (setup.numerics != kNumericsVersion) {
-    throw RunError(fmt::format("the run needs numerics version {}, and this node has {}", setup.numerics,
-                               kNumericsVersion));
-  }
-  const std::string& name = identity.names[identity.id];
-  if (std::ranges::count(setup.nodes, name, &NodeSpec::name) == 0)
-    throw RunError("the run has no node " + name);
-  // An older run does without the nodes that have left.
-  if (!founding) return;
-  const std::set<std::string_view> known(identity.names.begin(), identity.names.end());
-  for (const NodeSpec& node : setup.nodes) {
-    if (known.contains(node.name)) continue;
-    throw RunError(fmt::format("its cluster file lacks {}: start it again with the present file", node.name));
-  }
 }
 
 std::vector<archive::Machine> machines_of(const NodeIdentity& identity) {
@@ -84,6 +51,7 @@ class NodeActor final : public Node {
     const bool current = participant_ && participant_->id() == run;
     if (current && steers(message) && generation != participant_->blueprint()->generation) {
       if (generation > participant_->blueprint()->generation && !is_client(from)) request_setup(from, run);
+      if (generation < participant_->blueprint()->generation) refounding_.tell_of_end(from, run);
       return;
     }
     if (current) check_message(*participant_->blueprint(), message);
@@ -93,7 +61,11 @@ class NodeActor final : public Node {
     if (const auto* inspect = std::get_if<msg::Inspect>(&message))
       return inspections_.receive(from, run, *inspect);
     if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
-    if (take_life_cycle({from, run}, message)) return;
+    if (const auto* ended = std::get_if<msg::Ended>(&message)) return current ? tenure_.hear(*ended) : void();
+    if (RefoundingServer::takes(message)) {
+      if (!joining_) refounding_.receive(from, run, message, current && running() && participant_->led());
+      return;
+    }
     if (current) {
       if (const auto sender = run_host_->in_run(from)) participant_->receive(*sender, message);
       return;
@@ -102,8 +74,8 @@ class NodeActor final : public Node {
     if (joining_) return;
     if (!is_client(from)) {
       const auto* invite = std::get_if<msg::Invite>(&message);
-      if (steers(message)) tell_of_end({from, run});
-      if (left_ && left_->run == run) return;
+      if (steers(message)) refounding_.tell_of_end(from, run);
+      if (refounding_.left() == run) return;
       const bool free = !participant_ || (invite != nullptr && invite->running && !running());
       // A node that reports may have just restarted, and then hands the setup to nobody.
       if (free && !std::holds_alternative<msg::Reports>(message)) request_setup(from, run);
@@ -120,7 +92,8 @@ class NodeActor final : public Node {
   Nanos poll() override {
     const Nanos wake = poll_run();
     // A command that has taken the node out of a run is about to change that run's files.
-    if (left_ && !participant_) return std::min(wake, keeper_.poll({left_->run, true}, {}));
+    if (refounding_.left() != 0 && !participant_)
+      return std::min(wake, keeper_.poll({refounding_.left(), true}, {}));
     if (!participant_) return std::min(wake, keeper_.poll({}, {}));
     return std::min(wake, keeper_.poll({participant_->id(), running()},
                                        {participant_->progress().entries, participant_->settled()}));
@@ -133,23 +106,19 @@ class NodeActor final : public Node {
     Peer from;
     RunId run;
     msg::Open open;
-    std::uint32_t generation;  // the setup's, if the sender knows that its members have its log
+    std::uint32_t generation;
   };
   struct Asker {
     Peer peer;
     RunId run;
   };
-  struct Left {
-    RunId run;
-    Nanos until;
-  };
 
   Nanos poll_run() {
-    if (left_ && !joining_ && host_.now() >= left_->until) {
-      left_.reset();
+    if (!joining_ && host_.now() >= refounding_.left_until()) {
+      refounding_.come_back();
       if (!participant_) rejoin();
     }
-    if (!participant_) return left_ && !joining_ ? left_->until : kNever;
+    if (!participant_) return joining_ ? kNever : refounding_.left_until();
     if (tenure_.missed_end(participant_->progress())) {
       Message stop = msg::Stop{tenure_.ended_clock()};
       participant_->receive(*run_host_->in_run(identity_.id), stop);
@@ -176,9 +145,15 @@ class NodeActor final : public Node {
       if (is_client(request.from)) deferred_ = std::move(request);
       return;
     }
-    if (!is_client(request.from) && left_ && left_->run == request.run) return;
-    if (in(request.run) && request.generation > participant_->blueprint()->generation)
-      return leave(request.run, [this, request] { receive(request); });
+    if (refounding_.left() == request.run && (!is_client(request.from) || refounding_.busy())) return;
+    if (in(request.run) && request.generation > participant_->blueprint()->generation) {
+      leave(request.run);
+      joining_ = true;
+      return after_writes(host_, lifeline_, [this, request] {
+        joining_ = false;
+        receive(request);
+      });
+    }
     if (in(request.run)) return store_lists(asker, std::move(request.open.lists));
     if (running()) return reply(asker, "another run is in progress");
     if (is_client(request.from) && participant_ && tenure_.keeps_cluster(participant_->progress())) {
@@ -187,121 +162,21 @@ class NodeActor final : public Node {
                    fmt::format("another run is in progress, though halted: resume or stop it (its id is {})",
                                layout::run_folder(participant_->id())));
     }
-    if (left_ && left_->run == request.run) left_.reset();
-    const bool founding = request.open.founding && is_client(request.from);
-    join(asker, [identity = identity_, id = request.run, founding, generation = request.generation,
-                 file = std::move(request.open.setup_file),
-                 lists = std::move(request.open.lists)](Files& files) {
-      Setup setup = read_setup_file(file);
-      MYELIN_WELL_FORMED(setup.id == id);
-      if (files.exists(layout::tombstone(id))) throw RunError("the run has been deleted");
-      check_can_join(setup, identity, founding);
-      const NodeId self =
-          std::ranges::find(setup.nodes, identity.names[identity.id], &NodeSpec::name) - setup.nodes.begin();
-      if (generation != setup.generation && has_other_generation(files, setup)) return Joined{};
-      enter_generation(files, id, {setup.generation, setup.nodes});
-      const bool is_new = files.list(layout::run_folder(id)).empty();
-      const std::vector<NodeId>& founders = setup.plan.members;
-      if (founding && is_new && std::ranges::count(founders, self) > 0)
-        found_log(files, layout::input_log(id), id, founders);
-      write_setup(files, id, file);
-      write_list_pieces(files, id, lists);
-      return recover(files, std::move(setup), founding && is_new);
+    if (refounding_.left() == request.run) refounding_.come_back();
+    request.open.founding = request.open.founding && is_client(request.from);
+    join(asker, [identity = identity_, request = std::move(request)](Files& files) {
+      return join_opened(files, identity, request.run, request.open, request.generation);
     });
   }
 
   void rejoin() {
-    join(std::nullopt, [identity = identity_](Files& files) {
-      const auto current = read_current_run(files);
-      auto setup = current ? read_setup(files, *current) : std::nullopt;
-      if (!setup || has_other_generation(files, *setup)) return Joined{};
-      check_can_join(*setup, identity, false);
-      return recover(files, std::move(*setup), false);
-    });
+    join(std::nullopt, [identity = identity_](Files& files) { return join_current(files, identity); });
   }
 
-  // Calls `then` once nothing more of that run is being written.
-  void leave(RunId run, std::function<void()> then) {
-    if (in(run)) {
-      participant_->leave();
-      participant_.reset();
-    }
-    joining_ = true;
-    const auto after = [this](DiskLane lane, std::function<void()> next) {
-      return [this, lane, next = std::move(next)] { host_.disk(lane, [](Files&) {}, lifeline_.guard(next)); };
-    };
-    after(DiskLane::kInputLog, after(DiskLane::kModuleLog, [this, then = std::move(then)] {
-            joining_ = false;
-            then();
-          }))();
-  }
-
-  // False for a message of any other kind.
-  bool take_life_cycle(const Asker& asker, Message& message) {
-    const RunId run = asker.run;
-    const auto obey = [&](std::function<void(Files&)> order) {
-      if (joining_) return true;
-      if (in(run) || !left_ || left_->run != run) {
-        reply(asker, "another command has taken the run over");
-        return true;
-      }
-      join(asker, [order = std::move(order)](Files& files) {
-        order(files);
-        return Joined{};
-      });
-      return true;
-    };
-    return std::visit(
-        Overloaded{
-            [&](const msg::HoldingsRequest& request) {
-              if (!joining_) tell_holdings(asker, request.leave);
-              return true;
-            },
-            [&](msg::Refound& order) {
-              return obey([run, order = std::move(order)](Files& files) { seed_member(files, run, order); });
-            },
-            [&](msg::Dismiss& order) {
-              return obey([run, order = std::move(order)](Files& files) { dismiss(files, run, order); });
-            },
-            [&](const msg::Ended& ended) {
-              if (in(run)) tenure_.hear(ended);
-              return true;
-            },
-            [](const auto& /*other*/) { return false; },
-        },
-        message);
-  }
-
-  void tell_holdings(const Asker& asker, bool leaving) {
-    if (!leaving && in(asker.run) && running() && participant_->led())
-      return send(asker.peer, asker.run, msg::Holdings{.running = true});
-    if (std::exchange(reading_holdings_, true)) return;
-    const auto read = [this, asker, leaving] {
-      lifeline_.on_disk(
-          host_, DiskLane::kArchive, [run = asker.run](Files& files) { return read_holdings(files, run); },
-          [this, asker, leaving](msg::Holdings holdings, const std::string& /*error*/) {
-            reading_holdings_ = false;
-            past_.forget();
-            holdings.left = leaving;
-            holdings.threads = identity_.threads;
-            send(asker.peer, asker.run, std::move(holdings));
-            if (deferred_ && !joining_) receive(*std::exchange(deferred_, std::nullopt));
-          });
-    };
-    if (!leaving) return read();
-    left_ = {asker.run, host_.now() + msg::kLongestLeave};
-    leave(asker.run, read);
-  }
-
-  void tell_of_end(const Asker& asker) {
-    if (host_.now() < tell_of_end_at_) return;
-    tell_of_end_at_ = host_.now() + kSetupRequestGap;
-    lifeline_.on_disk(
-        host_, DiskLane::kArchive, [run = asker.run](Files& files) { return read_outcome(files, run); },
-        [this, asker](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
-          if (outcome && outcome->progress.over())
-            send(asker.peer, asker.run, msg::Ended{outcome->progress.entries, outcome->progress.clock});
-        });
+  void leave(RunId run) {
+    if (!in(run)) return;
+    participant_->leave();
+    participant_.reset();
   }
 
   // Another node may have brought this one into the run, without them. If they cannot be stored, the copy
@@ -408,10 +283,9 @@ class NodeActor final : public Node {
   InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
   Tenure tenure_;
   Nanos joined_at_ = 0;
-  std::optional<Left> left_;  // at a command's request: until then only a command brings it back
+  RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&NodeActor::leave, this),
+                               [this] { past_.forget(); }};
   bool joining_ = false;
-  bool reading_holdings_ = false;
-  Nanos tell_of_end_at_ = INT64_MIN;
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
   bool sending_setup_ = false;

@@ -55,7 +55,8 @@ struct Dismiss {
   Progress progress;
   Placement placement;
   std::vector<NodeId> members;
-  MYELIN_FIELDS(progress, placement, members)
+  std::optional<Roster> roster;  // if the log has just been founded anew
+  MYELIN_FIELDS(progress, placement, members, roster)
 };
 
 // From a node that has left a run, to one that missed its end.

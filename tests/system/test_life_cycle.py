@@ -7,6 +7,7 @@ import signal
 
 import pytest
 from cluster import Cluster
+from harness import wait_until
 from models import noisy_ring
 
 ENDLESS = 10**7
@@ -52,6 +53,17 @@ def test_a_run_is_resumed_while_every_machine_is_replaced(myelin, model):
     status = myelin.status("run")
     assert status["saved_ticks"] == 1200
     assert [node["name"] for node in status["nodes"]] == ["n3", "n4", "n5"]
+    assert_is_an_undisturbed_run(myelin, model, "run")
+
+
+def test_an_earlier_run_is_resumed_from_the_copies_on_added_machines(myelin, model):
+    cluster = Cluster(myelin, 6)
+    edit(cluster, [0, 1, 2])
+    myelin.run(model, "run", 4500, "--cluster", cluster.file)
+    for listed in [[3, 2, 1], [2, 4, 3], [5, 3, 4]]:
+        edit(cluster, listed)
+        wait_until(lambda: myelin("verify", "run", status=None).returncode == 0, "it has two copies again")
+    myelin("resume", "run", "--ticks", 4600)
     assert_is_an_undisturbed_run(myelin, model, "run")
 
 

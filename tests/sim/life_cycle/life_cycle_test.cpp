@@ -9,6 +9,7 @@ namespace myelin::sim {
 namespace {
 
 constexpr Nanos kTimeToRepair = 8 * kSecond;
+constexpr Nanos kTimeToCopy = 120 * kSecond;  // in the background
 
 class LifeCycle : public testing::TestWithParam<int> {
  protected:
@@ -65,6 +66,20 @@ TEST_P(LifeCycle, ARunGoesOnWhileEveryMachineIsReplaced) {
     site.world().run_for(kTimeToRepair);
   }
   finish_and_compare(last + 100);
+}
+
+TEST_P(LifeCycle, AnEarlierRunIsResumedFromTheCopiesOnAddedMachines) {
+  site.found(end);
+  site.resume(end, end);
+  site.world().run_for(kSecond);
+  for (const NodeId machine : std::vector(site.listed())) {
+    site.add_machine();
+    if (random.chance(0.5)) EXPECT_TRUE(site.takes_another_run());
+    site.retire(machine);
+    site.world().run_for(kTimeToCopy);
+  }
+  site.read_everything();
+  finish_and_compare(end + 100);
 }
 
 TEST_P(LifeCycle, AHaltedRunKeepsItsClusterUntilItIsStopped) {

@@ -165,13 +165,7 @@ Progress Site::stop() {
   connect(stored_);
   client_->commands().stop();
   if (world_.run_until([&] { return view().ended(); }, 3 * kSecond)) return view().progress();
-  const Refounding plan = refound(Intent::kStop, kPatience).value();
-  connect(stored_);
-  if (plan.order) {
-    client_->commands().open(false);
-    await("a leader after the stop", [&] { return view().leader() != kNoNode; });
-  }
-  return plan.end.progress;
+  return refound(Intent::kStop, kPatience).value().end.progress;
 }
 
 void Site::read_everything() {

@@ -1,0 +1,67 @@
+#include "node/joining.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "consensus/replicated_log.h"
+#include "control/generation_files.h"
+#include "engine/engine.h"
+#include "store/layout.h"
+#include "store/list_files.h"
+#include "store/node_files.h"
+
+namespace myelin {
+namespace {
+
+void check_can_join(const Setup& setup, const NodeIdentity& identity, bool founding) {
+  if (setup.numerics != kNumericsVersion) {
+    throw RunError(fmt::format("the run needs numerics version {}, and this node has {}", setup.numerics,
+                               kNumericsVersion));
+  }
+  const std::string& name = identity.names[identity.id];
+  if (std::ranges::count(setup.nodes, name, &NodeSpec::name) == 0)
+    throw RunError("the run has no node " + name);
+  // An older run does without the nodes that have left.
+  if (!founding) return;
+  const std::set<std::string_view> known(identity.names.begin(), identity.names.end());
+  for (const NodeSpec& node : setup.nodes) {
+    if (known.contains(node.name)) continue;
+    throw RunError(fmt::format("its cluster file lacks {}: start it again with the present file", node.name));
+  }
+}
+
+Joined recover(Files& files, Setup setup, bool founding) {
+  RecoveredLog log = recover_log(files, setup);
+  const auto run = std::make_shared<const Blueprint>(std::move(setup));
+  return {run, std::move(log), founding, founding ? Tenure() : Tenure(files, run)};
+}
+
+}  // namespace
+
+Joined join_current(Files& files, const NodeIdentity& identity) {
+  const auto current = read_current_run(files);
+  auto setup = current ? read_setup(files, *current) : std::nullopt;
+  if (!setup || has_other_generation(files, *setup)) return {};
+  check_can_join(*setup, identity, false);
+  return recover(files, std::move(*setup), false);
+}
+
+Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open,
+                   std::uint32_t generation) {
+  Setup setup = read_setup_file(open.setup_file);
+  MYELIN_WELL_FORMED(setup.id == run);
+  if (files.exists(layout::tombstone(run))) throw RunError("the run has been deleted");
+  check_can_join(setup, identity, open.founding);
+  if (generation != setup.generation && has_other_generation(files, setup)) return {};
+  enter_generation(files, run, {setup.generation, setup.nodes});
+  const bool founding = open.founding && files.list(layout::run_folder(run)).empty();
+  const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };
+  if (founding && std::ranges::count(setup.plan.members, identity.names[identity.id], name_of) > 0)
+    found_log(files, layout::input_log(run), run, setup.plan.members);
+  write_setup(files, run, open.setup_file);
+  write_list_pieces(files, run, open.lists);
+  return recover(files, std::move(setup), founding);
+}
+
+}  // namespace myelin

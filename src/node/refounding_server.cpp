@@ -1,0 +1,94 @@
+#include "node/refounding_server.h"
+
+#include "control/generation_files.h"
+#include "store/node_files.h"
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kEndedGap = 200 * kMillisecond;
+constexpr Nanos kTimeToDismissAll = kSecond;
+
+}  // namespace
+
+void after_writes(Host& host, const Lifeline& lifeline, std::function<void()> then) {
+  const auto nothing = [](Files& /*files*/) {};
+  host.disk(DiskLane::kInputLog, nothing, lifeline.guard([&, nothing, then = std::move(then)] {
+    host.disk(DiskLane::kModuleLog, nothing, lifeline.guard(then));
+  }));
+}
+
+bool RefoundingServer::takes(const Message& message) {
+  return std::holds_alternative<msg::HoldingsRequest>(message) ||
+         std::holds_alternative<msg::Refound>(message) || std::holds_alternative<msg::Dismiss>(message);
+}
+
+void RefoundingServer::send(Peer to, RunId run, Message message) {
+  host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(message)}));
+}
+
+void RefoundingServer::receive(Peer from, RunId run, Message& message, bool running) {
+  if (busy_) return;
+  if (auto* order = std::get_if<msg::Refound>(&message))
+    return obey(from, run,
+                [run, order = std::move(*order)](Files& files) { seed_member(files, run, order); });
+  if (auto* order = std::get_if<msg::Dismiss>(&message)) {
+    obey(from, run, [run, order = std::move(*order)](Files& files) { dismiss(files, run, order); });
+    if (left_ == run) left_until_ = host_.now() + kTimeToDismissAll;
+    return;
+  }
+  if (!std::get<msg::HoldingsRequest>(message).leave)
+    return running ? send(from, run, msg::Holdings{.running = true}) : tell_holdings(from, run, false);
+  leave_(run);
+  left_ = run;
+  left_until_ = host_.now() + msg::kLongestLeave;
+  busy_ = true;
+  after_writes(host_, lifeline_, [this, from, run] { tell_holdings(from, run, true); });
+}
+
+void RefoundingServer::come_back() {
+  left_ = 0;
+  left_until_ = kNever;
+}
+
+void RefoundingServer::tell_holdings(Peer to, RunId run, bool left) {
+  busy_ = true;
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive, [run](Files& files) { return read_holdings(files, run); },
+      [this, to, run, left](msg::Holdings holdings, const std::string& /*error*/) {
+        busy_ = false;
+        if (left) changed_();
+        holdings.left = left;
+        holdings.threads = threads_;
+        send(to, run, std::move(holdings));
+      });
+}
+
+void RefoundingServer::obey(Peer from, RunId run, std::function<void(Files&)> order) {
+  if (run == 0 || left_ != run) return send(from, run, msg::Opened{"another command has taken the run over"});
+  busy_ = true;
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive,
+      [order = std::move(order)](Files& files) {
+        order(files);
+        return true;
+      },
+      [this, from, run](bool /*done*/, const std::string& error) {
+        busy_ = false;
+        changed_();
+        send(from, run, msg::Opened{error});
+      });
+}
+
+void RefoundingServer::tell_of_end(Peer to, RunId run) {
+  if (host_.now() < tell_of_end_at_) return;
+  tell_of_end_at_ = host_.now() + kEndedGap;
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive, [run](Files& files) { return read_outcome(files, run); },
+      [this, to, run](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
+        if (outcome && outcome->progress.over())
+          send(to, run, msg::Ended{outcome->progress.entries, outcome->progress.clock});
+      });
+}
+
+}  // namespace myelin

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "platform/lifeline.h"
+#include "protocol/messages.h"
+
+namespace myelin {
+
+// Calls `then` once the writes of a Participant that has just gone are done, or queued on the archive's lane.
+void after_writes(Host& host, const Lifeline& lifeline, std::function<void()> then);
+
+// A node's side of protocol/refounding_messages.h.
+class RefoundingServer {
+ public:
+  // `leave` ends the node's part in that run, if it has one. `changed` follows each change of a run's files.
+  RefoundingServer(Host& host, std::uint32_t threads, std::function<void(RunId)> leave,
+                   std::function<void()> changed)
+      : host_(host), threads_(threads), leave_(std::move(leave)), changed_(std::move(changed)) {}
+
+  static bool takes(const Message& message);
+  // `running` is whether the node sees that run going on under a leader.
+  void receive(Peer from, RunId run, Message& message, bool running);
+  // For a node that still steers a run which this one is not in.
+  void tell_of_end(Peer to, RunId run);
+
+  // The run that a command has taken the node out of, or 0. Until the time is up, only a command brings it
+  // back.
+  RunId left() const { return left_; }
+  Nanos left_until() const { return left_until_; }
+  void come_back();
+  bool busy() const { return busy_; }
+
+ private:
+  void send(Peer to, RunId run, Message message);
+  void tell_holdings(Peer to, RunId run, bool left);
+  void obey(Peer from, RunId run, std::function<void(Files&)> order);
+
+  Host& host_;
+  std::uint32_t threads_;
+  std::function<void(RunId)> leave_;
+  std::function<void()> changed_;
+  RunId left_ = 0;
+  Nanos left_until_ = kNever;
+  bool busy_ = false;  // requests are dropped meanwhile, and come again
+  Nanos tell_of_end_at_ = INT64_MIN;
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin
