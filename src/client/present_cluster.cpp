@@ -74,11 +74,19 @@ void readdress(std::vector<NodeSpec>& nodes, const ClusterFile& cluster) {
 }
 
 void add_outsiders(Setup& setup, const ClusterFile& cluster) {
+  // The run and the file number their machines apart.
   std::set<std::string> names;
-  for (const NodeSpec& node : setup.nodes) names.insert(node.name);
+  std::map<std::string, std::uint32_t> machine_at;
+  std::uint32_t unused_machine = 0;
+  for (const NodeSpec& node : setup.nodes) {
+    names.insert(node.name);
+    if (!node.retired) machine_at[node.host] = node.machine;
+    unused_machine = std::max(unused_machine, node.machine + 1);
+  }
   for (const NodeSpec& node : cluster.nodes) {
     if (names.contains(node.name)) continue;
-    setup.nodes.push_back(node);
+    setup.nodes.emplace_back(node).machine =
+        machine_at.try_emplace(node.host, unused_machine++).first->second;
     ++setup.outsiders;
   }
 }
