@@ -15,6 +15,7 @@ std::string name_of(NodeId machine) { return fmt::format("n{}", machine); }
 
 std::vector<std::string> all_names() {
   std::vector<std::string> names;
+  names.reserve(Site::kMachines);
   for (NodeId machine = 0; machine < Site::kMachines; ++machine) names.push_back(name_of(machine));
   return names;
 }
