@@ -98,7 +98,8 @@ void fail_with(const Problems& problems) {
 void verify_gathered(const RunFolder& folder, bool rebuild) {
   if (rebuild)
     throw InputError("a gathered run has no checkpoints to rebuild from; `myelin replay` recomputes it");
-  const Gathered check = check_gathered(folder);
+  Gathered check = check_gathered(folder);
+  std::ranges::move(folder.damaged_setups(), std::back_inserter(check.problems));
   fail_with(check.problems);
   fmt::print(
       "ok: {} saved ticks and the input log are whole and match their checksums ({} bytes read); a gathered "
@@ -118,7 +119,7 @@ void verify(const RunFolder& folder, bool rebuild) {
                     setup.numerics, kNumericsVersion));
   }
   const RecordCheck check = check_through_nodes(folder);
-  Problems problems;
+  Problems problems = folder.damaged_setups();
   for (const auto& [stream, from, to, copies, reason] : check.shortages)
     problems.push_back(describe(stream, from, to, setup.model) + ": " + reason);
   std::ranges::copy(check.problems, std::back_inserter(problems));

@@ -7,12 +7,14 @@ namespace myelin::run_file {
 
 inline constexpr const char* kManifest = "run.json";
 inline constexpr const char* kSetup = "setup";
+inline constexpr const char* kSpareSetup = "setup.spare";  // nothing of the run can be read without one
 inline constexpr const char* kCluster = "cluster.toml";
 inline constexpr const char* kNodes = "nodes";
 inline constexpr const char* kProcessLogs = "logs";
 inline constexpr const char* kRoverLock = ".rover-lock";
 // What the run and its processes need, beside the key.
-inline constexpr std::array kWorking{kManifest, kSetup, kCluster, kNodes, kProcessLogs, kRoverLock};
+inline constexpr std::array kWorking{kManifest, kSetup,       kSpareSetup, kCluster,
+                                     kNodes,    kProcessLogs, kRoverLock};
 
 inline constexpr const char* kModel = "model.toml";
 inline constexpr const char* kLog = "run.log";

@@ -22,6 +22,29 @@ constexpr int kFormatVersion = 1;
 
 std::string name_of(RunId id) { return fmt::format("{:016x}", id); }
 
+void write_setups(const fs::path& folder, const Setup& setup) {
+  const Bytes file = setup_file(setup);
+  for (const char* name : {run_file::kSpareSetup, run_file::kSetup}) open_files(folder)->replace(name, file);
+}
+
+// Throws RunError, which names the file.
+Setup read_setup_in(const fs::path& folder, const char* name) {
+  try {
+    return read_setup_file(open_files(folder)->read(name));
+  } catch (const DecodeError& error) {
+    throw RunError(fmt::format("{} is damaged: {}", (folder / name).string(), error.what()));
+  }
+}
+
+Setup read_either_setup(const fs::path& folder) {
+  try {
+    return read_setup_in(folder, run_file::kSetup);
+  } catch (const RunError&) {
+    if (!open_files(folder)->exists(run_file::kSpareSetup)) throw;
+    return read_setup_in(folder, run_file::kSpareSetup);
+  }
+}
+
 }  // namespace
 
 fs::path RunManifest::cluster_file() const {
@@ -60,7 +83,7 @@ RunFolder RunFolder::create(const fs::path& path, Setup setup, RunManifest manif
   RunFolder folder;
   folder.path_ = fs::weakly_canonical(fs::absolute(path));
   folder.setup_ = std::make_shared<const Setup>(std::move(setup));
-  open_files(folder.path_)->replace(run_file::kSetup, setup_file(*folder.setup_));
+  write_setups(folder.path_, *folder.setup_);
   if (manifest.local) {
     fs::remove(folder.path_ / manifest.key_file);  // of a creation that was cut short
     write_new_key(folder.path_ / manifest.key_file);
@@ -76,12 +99,7 @@ RunFolder RunFolder::open(const fs::path& path) {
   }
   RunFolder folder;
   folder.path_ = fs::canonical(path);
-  const auto setup = std::make_shared<Setup>();
-  try {
-    *setup = read_setup_file(open_files(folder.path_)->read(run_file::kSetup));
-  } catch (const DecodeError& error) {
-    throw RunError(fmt::format("{} is damaged: {}", (path / run_file::kSetup).string(), error.what()));
-  }
+  const auto setup = std::make_shared<Setup>(read_either_setup(folder.path_));
   folder.setup_ = setup;
   folder.reread_manifest();
   if (folder.manifest_.local) return folder;
@@ -91,6 +109,20 @@ RunFolder RunFolder::open(const fs::path& path) {
   readdress(setup->nodes, *cluster);
   add_outsiders(*setup, *cluster);
   return folder;
+}
+
+std::vector<std::string> RunFolder::damaged_setups() const {
+  std::vector<std::string> problems;
+  for (const char* name : {run_file::kSetup, run_file::kSpareSetup}) {
+    try {
+      // Folders of store format 1 have no spare.
+      if (name == run_file::kSetup || fs::exists(path_ / name)) read_setup_in(path_, name);
+    } catch (const RunError& error) {
+      problems.push_back(fmt::format("{}; `{}` and `{}` are the same, so copy the good one", error.what(),
+                                     run_file::kSetup, run_file::kSpareSetup));
+    }
+  }
+  return problems;
 }
 
 void RunFolder::write_manifest(RunManifest manifest) {
@@ -107,7 +139,7 @@ void RunFolder::adopt(const msg::Roster& roster) {
   setup.generation = roster.generation;
   setup.nodes = roster.nodes;
   setup.outsiders = 0;
-  open_files(path_)->replace(run_file::kSetup, setup_file(setup));
+  write_setups(path_, setup);
   *this = open(path_);
 }
 

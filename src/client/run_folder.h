@@ -63,6 +63,8 @@ class RunFolder {
   const std::shared_ptr<const Setup>& setup() const { return setup_; }
   const RunManifest& manifest() const { return manifest_; }
   bool gathered() const { return manifest_.options.contains(kGatheredOption); }
+  // A line for each of the folder's two copies of the setup that cannot be read.
+  std::vector<std::string> damaged_setups() const;
   void write_manifest(RunManifest manifest);
   void reread_manifest();
   // Stores the nodes that the run has now, if they are of another generation, and opens the folder again.

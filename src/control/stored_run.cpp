@@ -11,6 +11,7 @@
 #include "store/list_files.h"
 #include "store/log_segments.h"
 #include "store/node_files.h"
+#include "store/salvage.h"
 
 namespace myelin {
 namespace {
@@ -146,6 +147,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
   if (from < 0 || from >= answer.limit) return answer;
+  if (stream != kLogStream && stream >= state_->digests.size()) return answer;
   answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, stream, from);
   if (!answer.items.empty()) return answer;
 
@@ -153,6 +155,11 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
     if (const Tail* tail = state_->tail(disk, stream, kOutline)) {
       const Tick stop = std::min(answer.limit, state_->confirmed(*tail, stream, known));
       answer.items = state_->items(disk, *tail, from, stop);
+    }
+    if (answer.items.empty() && !state_->module_log(disk, kOutline).problems.empty()) {
+      std::vector<SavedDigest> saved = state_->digests.at(stream);
+      saved.push_back(known);
+      answer.items = salvage_items(*state_->disks[disk].files, state_->setup->id, stream, from, saved);
     }
     return answer;
   }

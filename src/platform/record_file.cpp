@@ -99,6 +99,19 @@ ScannedFile scan_records(ByteView file, FileKind kind, Digest salt) {
   return scanned;
 }
 
+std::vector<ByteView> salvage_records(ByteView file, Digest salt) {
+  std::vector<ByteView> records;
+  while (file.size() >= sizeof(RecordHeader)) {
+    const auto record = peek<RecordHeader>(file);
+    const ByteView rest = file.subspan(sizeof record);
+    const bool intact = record.size <= rest.size() && record.size_check == check_of(record.size, salt) &&
+                        hash(rest.first(record.size), salt) == record.checksum;
+    if (intact) records.push_back(rest.first(record.size));
+    file = intact ? rest.subspan(record.size) : file.subspan(1);
+  }
+  return records;
+}
+
 Bytes single_record_file(FileKind kind, ByteView record, Digest salt) {
   Bytes file = file_header(kind, salt);
   append_record(file, record, salt);

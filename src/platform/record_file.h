@@ -35,6 +35,9 @@ struct ScannedFile {
 // Throws RunError for an intact header of a version that this release does not know.
 ScannedFile scan_records(ByteView file, FileKind kind, Digest salt);
 
+// Every record that is intact, also beyond damage. They point into the file's bytes.
+std::vector<ByteView> salvage_records(ByteView file, Digest salt);
+
 // Files of one record. It counts only if the file is whole.
 Bytes single_record_file(FileKind kind, ByteView record, Digest salt);
 std::optional<ByteView> single_record(ByteView file, FileKind kind, Digest salt);

@@ -222,6 +222,7 @@ def test_nothing_is_saved_while_only_one_disk_has_room(launch):
     unwritten = rig.myelin.status("run")["tick"] + 500
     time.sleep(3)
     assert rig.myelin.status("run")["saved_ticks"] < unwritten
+    assert "File too large" in rig.myelin("status", "run").stdout
     assert rig.newest("reader:hashes") < unwritten
     for index in [0, 1]:
         limit_files(rig, index, resource.RLIM_INFINITY)

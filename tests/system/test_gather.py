@@ -64,9 +64,12 @@ def test_a_stopped_run_is_gathered_without_one_node(myelin, tmp_path):
 
 
 def test_an_interrupted_gather_leaves_nothing(myelin, tmp_path):
-    cluster = Cluster(myelin).start()
+    cluster = Cluster(myelin, 4).start()
     myelin.run(myelin.write(noisy_ring()), "run", 100, "--cluster", cluster.file)
-    cluster.kill(0, 1)  # some modules are now out of reach, so it has to wait
+    nodes = myelin.status("run")["nodes"]
+    module = next(node["modules"][0] for node in nodes if not node["roles"])
+    # Two members can tell the run's end, but that module is out of reach, so it has to wait.
+    cluster.kill(*(index for index, node in enumerate(nodes) if module in node["modules"]))
     command = myelin.start("gather", "run", "--out", "gathered")
     wait_until(lambda: list(tmp_path.glob("gathered.partial-*")), "it has begun")
     assert not (tmp_path / "gathered").exists()

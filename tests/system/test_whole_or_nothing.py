@@ -104,13 +104,49 @@ def test_damage_to_one_kind_of_file_hides_no_other_in_a_local_run(myelin, local)
     assert myelin.status("run")["short_of_copies"] == []
     for kinds in itertools.product(KINDS, repeat=2):
         if kinds in (("module log", "module log"), ("chunks", "chunks")):
-            continue  # both copies of the same ticks
+            continue  # may be both copies of the same ticks
         before = damage(local[0], kinds[0]) | damage(local[1], kinds[1])
         assert record(myelin, "run") == whole, kinds
         problems = myelin("verify", "run", status=1).stdout
         assert all(f"on {data.name}, " in problems for data in local[:2]), kinds
         for path, content in before.items():
             path.write_bytes(content)
+
+
+def test_the_folders_own_setup_has_a_spare(myelin, local, tmp_path):
+    whole = record(myelin, "run")
+    (tmp_path / "run" / "setup").write_bytes(b"rubbish")
+    assert record(myelin, "run") == whole
+    assert "setup is damaged" in myelin("verify", "run", status=1).stdout
+    (tmp_path / "run" / "setup.spare").write_bytes(b"")
+    assert "is damaged" in myelin("digest", "run", status=1).stderr
+
+
+def test_damage_in_both_holders_module_logs_costs_only_the_blocks_that_both_lost(myelin, local):
+    whole = record(myelin, "run")
+    for quarter, data in enumerate(local, 1):
+        segment = max(data.glob(KINDS["module log"]), key=lambda path: (path.stat().st_size > 10_000, path))
+        content = bytearray(segment.read_bytes())
+        content[len(content) * quarter // 4] ^= 1
+        segment.write_bytes(content)
+    assert record(myelin, "run") == whole
+
+
+def test_a_run_that_ends_short_of_copies_says_so(myelin, cluster, tmp_path):
+    assert "one copy" not in (tmp_path / "run" / "run.log").read_text()
+    # No node can take over another's chunks while a file stands in the way of their folder.
+    for folder, module in itertools.product(tmp_path.glob("data*/*/record"), range(3)):
+        if not (folder / str(module)).exists():
+            (folder / str(module)).touch()
+    cluster.kill(2)
+    assert "only one copy" in myelin("resume", "run").stderr
+
+
+def test_resume_repairs_a_local_run_that_is_over(myelin, local):
+    shutil.rmtree(local[0])
+    assert not verifies(myelin, "run")
+    myelin("resume", "run")
+    myelin("verify", "run")
 
 
 def test_a_gathered_run_reads_while_one_outcome_is_left(myelin, local, tmp_path):

@@ -52,6 +52,17 @@ TEST_F(RecordFile, EveryFlippedBitIsDamageAndNotATornWrite) {
   }
 }
 
+TEST_F(RecordFile, AFlippedBitCostsASalvageOnlyItsOwnRecord) {
+  for (std::size_t byte = 0; byte < file.size(); ++byte) {
+    Bytes damaged = file;
+    damaged[byte] ^= 1;
+    std::vector<Bytes> others = records;
+    if (byte >= header_size)
+      others.erase(others.begin() + (std::ranges::upper_bound(ends, byte) - ends.begin()));
+    EXPECT_TRUE(std::ranges::equal(salvage_records(damaged, kSalt), others, std::ranges::equal)) << byte;
+  }
+}
+
 TEST_F(RecordFile, ATailOfZerosIsNoRecord) {
   file.resize(file.size() + 4096);
   EXPECT_FALSE(scan(file, ends.back()).whole);
