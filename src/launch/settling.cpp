@@ -20,8 +20,17 @@ void survey_now(Connection& connection) {
   });
 }
 
-std::int64_t total_gap(std::span<const NodeHealth> health) {
+std::int64_t total_gap(const ClusterView& view) {
+  const std::span<const NodeHealth> health = view.health();
   std::int64_t gap = 0;
+  // A node that came back empty has no gap to report until it has a tail.
+  for (ModuleId module = 0; module < view.placement().holders.size(); ++module) {
+    for (const Holder& holder : std::span(view.placement().holders[module]).first(2)) {
+      const std::vector<CopyStatus>& copies = health[holder.node].copies;
+      const auto copy = std::ranges::find(copies, module, &CopyStatus::module);
+      gap += std::max<Tick>(view.progress().saved - (copy == copies.end() ? 0 : copy->durable), 0);
+    }
+  }
   for (const NodeHealth& node : health) {
     if (!node.up) continue;
     gap += node.log_gap;
@@ -50,9 +59,8 @@ void await_repairs(Connection& connection) {
   std::optional<std::int64_t> least;
   Nanos shrank = monotonic_now();
   const auto done = [&](const ClusterView& view) {
-    const std::int64_t gap = total_gap(view.health());
-    if (!view.health().empty() && (!least || gap < least)) {
-      least = gap;
+    if (!view.health().empty() && (!least || total_gap(view) < least)) {
+      least = total_gap(view);
       shrank = monotonic_now();
     }
     return least == 0 || impatient() || monotonic_now() - shrank > kRepairStall;
