@@ -19,8 +19,8 @@ which a node serves from memory.
 | Write the end into the run's folder | the command may die first, and folders are copied to other machines |
 | **Two members of the newest known membership** | any two have every committed entry between them |
 
-Two members alone would lose old runs, whose members get retired or wiped. So a run that is over is also believed from two nodes once every node of the
-cluster has answered, and from fewer if it ends where the folder's last command meant it to. The price: the one survivor of three no longer serves a whole
+Two members alone would lose old runs, whose members get retired or wiped. So a run that is over is also believed from two nodes once all but one of the
+cluster have answered, and from fewer if it ends where the folder's last command meant it to. The price: the one survivor of three no longer serves a whole
 run unasked, only ticks up to a `--to` that it knows to be saved.
 
 A member whose log is cut short by damage looks like a stale one, and two such would make a quorum. Each node therefore tells the most entries that it ever

@@ -1,7 +1,5 @@
 #include "archive/stock.h"
 
-#include <charconv>
-
 #include "archive/pieces.h"
 #include "base/errors.h"
 #include "consensus/kept_log.h"
@@ -10,19 +8,13 @@
 #include "control/stored_run.h"
 #include "protocol/list_file.h"
 #include "store/chunks.h"
+#include "store/file_numbers.h"
 #include "store/layout.h"
 #include "store/log_segments.h"
 #include "store/node_files.h"
 
 namespace myelin::archive {
 namespace {
-
-std::optional<std::uint32_t> number_in(const std::string& name) {
-  std::uint32_t number = 0;
-  const char* end = name.data() + name.size();
-  const auto [stop, error] = std::from_chars(name.data(), end, number);
-  return stop == end && error == std::errc() ? std::optional(number) : std::nullopt;
-}
 
 class Stocktaker {
  public:
@@ -73,7 +65,7 @@ class Stocktaker {
  private:
   void list_chunks() {
     for (const std::string& name : files_.list(layout::record(run_))) {
-      const auto stream = name == layout::kInputs ? kLogStream : number_in(name);
+      const auto stream = name == layout::kInputs ? kLogStream : number_named(name);
       if (!stream) continue;
       const std::string folder = layout::record(run_) + '/' + name + '/';
       for (const auto& [group_number, group] : numbered_in(folder)) {
@@ -94,7 +86,7 @@ class Stocktaker {
   std::map<std::uint32_t, std::string> numbered_in(const std::string& folder) {
     std::map<std::uint32_t, std::string> names;
     for (const std::string& name : files_.list(folder)) {
-      if (const auto number = number_in(name)) names[*number] = name;
+      if (const auto number = number_named(name)) names[*number] = name;
     }
     return names;
   }

@@ -10,6 +10,7 @@
 #include "cli/check_report.h"
 #include "cli/launch.h"
 #include "client/roll_call.h"
+#include "client/run_status.h"
 #include "engine/engine.h"
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
@@ -123,7 +124,8 @@ void resume(Arguments& arguments) {
   if (folder.manifest().local) {
     const Progress progress = Connection(folder).progress();
     check_not_past(setup, progress, end);
-    if (progress.saved == end) {
+    // Only running nodes restore copies.
+    if (progress.saved == end && run_status(folder)["short_of_copies"].empty()) {
       std::cerr << summary(progress, setup) << '\n';
       return;
     }

@@ -20,8 +20,10 @@ std::string doubt_about(const Testimony& testimony, const Setup& setup) {
   }
   // Two members have every entry, so any two have it between them.
   if (std::ranges::count_if(members, is_witness) >= 2) return {};
-  // The members of an old run may be gone. Its end reached two nodes at least, and only a resume undoes it.
-  if (progress.over() && witnesses >= 2 && unheard.empty()) return {};
+  // The members of an old run may be gone. Only a resume undoes its end, and that reaches two nodes at least.
+  const auto lost_it = [&](NodeId node) { return testimony.entries_known[node] == kLacksRun; };
+  const std::size_t may_be_unheard = std::ranges::any_of(members, lost_it) ? 0 : 1;
+  if (progress.over() && witnesses >= 2 && unheard.size() <= may_be_unheard) return {};
   const bool as_ordered = progress.over() && progress.saved >= ordered_end;
   if (as_ordered && (from_disks || witnesses > unheard.size())) return {};
 

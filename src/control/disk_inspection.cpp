@@ -1,11 +1,10 @@
 #include "control/disk_inspection.h"
 
-#include <charconv>
-
 #include "base/errors.h"
 #include "base/hash.h"
 #include "consensus/log_file.h"
 #include "store/chunks.h"
+#include "store/file_numbers.h"
 #include "store/layout.h"
 #include "store/list_files.h"
 #include "store/log_segments.h"
@@ -13,12 +12,6 @@
 
 namespace myelin {
 namespace {
-
-std::optional<std::uint32_t> number_in(const std::string& name) {
-  std::uint32_t number = 0;
-  const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number);
-  return error == std::errc() && end == name.data() + name.size() ? std::optional(number) : std::nullopt;
-}
 
 void add_item(HeldItems& held, ByteView item) {
   held.hashes.push_back(hash(item));
@@ -39,7 +32,7 @@ class Inspector {
     }
     attempt([&] {
       for (const std::string& name : files_.list(layout::record(run_))) {
-        const auto stream = name == layout::kInputs ? kLogStream : number_in(name);
+        const auto stream = name == layout::kInputs ? kLogStream : number_named(name);
         if (stream)
           attempt([&] { found_.request.of_logs() ? list_chunks(*stream) : read_one_chunk(*stream); });
       }
@@ -108,7 +101,7 @@ class Inspector {
     std::vector<StreamRange>& listed = found_.listed;
     for (const std::string& folder : files_.list(record)) {
       for (const std::string& name : files_.list(fmt::format("{}/{}", record, folder))) {
-        const auto number = number_in(name);
+        const auto number = number_named(name);
         if (!number) continue;
         const std::int64_t from = *number * kChunkPositions;
         if (listed.empty() || listed.back().stream != stream || listed.back().to != from)

@@ -1,5 +1,6 @@
 """Readers give the whole record or a reason, and verify and status speak for the disks."""
 
+import contextlib
 import itertools
 import json
 import shutil
@@ -181,13 +182,16 @@ def test_verify_reads_the_newest_ticks_of_a_live_run_from_disk(myelin, tmp_path)
         "run", myelin.write(noisy_ring()), "--out", "run", "--ticks", 10**7, "--cluster", cluster.file
     )
     myelin.wait_for_saved("run", 500)
-    myelin("verify", "run")
-    for node in cluster.nodes.values():
-        node.signal(signal.SIGSTOP)
-    shutil.rmtree(next((tmp_path / "data0").glob("*/module-log")))
-    for node in cluster.nodes.values():
-        node.signal(signal.SIGCONT)
-    assert "missing or damaged on n0" in myelin("verify", "run", status=1).stdout
+    wait_until(lambda: verifies(myelin, "run"), "the sound run verifies")
+
+    def damage_is_found():
+        """The run goes on, and may be done with a segment before verify reads it."""
+        for segment in (tmp_path / "data0").glob(KINDS["module log"]):
+            with contextlib.suppress(FileNotFoundError), segment.open("r+b") as file:
+                file.write(b"\xff" * 64)
+        return "on n0, " in myelin("verify", "run", status=None).stdout
+
+    wait_until(damage_is_found, "verify names the damage")
     wait_until(lambda: verifies(myelin, "run"), "the module log is written again")
 
 

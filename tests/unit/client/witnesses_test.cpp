@@ -34,6 +34,16 @@ TEST(Witnesses, AnEndOutlivesTheMembersOnceEveryoneHasAnswered) {
   EXPECT_EQ(doubt({kLacksRun, kLacksRun, 50, 50}, Phase::kFinished), "");
 }
 
+TEST(Witnesses, AnEndOutlivesRetiredMembersAndOneSilentNode) {
+  myelin::Setup setup = small_setup();
+  setup.nodes.resize(6);
+  for (const NodeId member : {0, 1, 2}) setup.nodes[member].retired = true;
+  Testimony testimony{{kSilent, kSilent, kSilent, kSilent, 50, 50}, {50, Phase::kFinished}, {0, 1, 2}};
+  EXPECT_EQ(doubt_about(testimony, setup), "");
+  testimony.entries_known[4] = kSilent;
+  EXPECT_NE(doubt_about(testimony, setup), "");
+}
+
 TEST(Witnesses, ALoneNodeNeedsTheRunsFolderToAgree) {
   EXPECT_NE(doubt({kLacksRun, kLacksRun, 50, kLacksRun}, Phase::kFinished, 2000), "");
   EXPECT_EQ(doubt({kLacksRun, kLacksRun, 50, kLacksRun}, Phase::kFinished, 1000), "");
