@@ -113,7 +113,10 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
         if (const auto asker = readers_.find(peer); asker != readers_.end()) asker->second.on_disk = false;
         if (!message.empty()) return context_.send_encoded(peer, std::move(message), Channel::kBulk);
         doubt(answer);
-        context_.send(peer, answer, Channel::kBulk);
+        msg::Items none = answer;
+        // A member that has restarted may yet learn that these entries are committed.
+        if (none.stream == kLogStream) none.limit = member_.entries();
+        context_.send(peer, std::move(none), Channel::kBulk);
       });
 }
 
