@@ -185,12 +185,12 @@ std::optional<Piece> Scrub::take_next() {
   for (; !holdings_.empty(); holdings_.pop_back()) {
     auto& [stream, spans, reach, lists] = holdings_.back();
     if (!lists.empty()) {
-      const Piece piece{Piece::Kind::kList, stream, lists.back()};
+      Piece piece{Piece::Kind::kList, stream, lists.back()};
       lists.pop_back();
       return piece;
     }
     if (spans.empty()) continue;
-    const Piece piece{Piece::Kind::kChunk, stream, spans.back().to -= kChunkPositions};
+    Piece piece{Piece::Kind::kChunk, stream, spans.back().to -= kChunkPositions};
     if (spans.back().to <= spans.back().from) spans.pop_back();
     return piece;
   }
