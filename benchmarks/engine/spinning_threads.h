@@ -35,6 +35,7 @@ class SpinningThreads final : public Parallel {
     work(0);
     while (working_.load(std::memory_order_acquire) != 0) __builtin_ia32_pause();
   }
+  unsigned width() const override { return threads_; }
 
  private:
   void work(std::size_t first) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <memory>
 #include <string>
 
@@ -13,6 +14,9 @@ namespace myelin {
 
 // Changes whenever any model could give other bits. Runs of another version are refused.
 inline constexpr std::uint32_t kNumericsVersion = 1;
+
+// In place of LinkSpikes::sent, for Engine::prepare: the link's frame has not come.
+inline constexpr Tick kNotYet = std::numeric_limits<Tick>::min();
 
 struct LinkSpikes {
   Tick sent = 0;                  // the engine checks that this is its tick minus the link's reach
@@ -49,6 +53,9 @@ class Engine {
 
   // The tick that the next step computes.
   virtual Tick tick() const = 0;
+  // Optional, at most once before a step: does the part of it that needs neither the links that are kNotYet
+  // nor the samples. The step must bring the same spikes on the other links. The state does not change.
+  virtual void prepare(const Intake& /*intake*/, Parallel& /*parallel*/) {}
   // Overwrites `output`. May be called from a different thread each time.
   virtual void step(const Intake& intake, TickOutput& output, Parallel& parallel) = 0;
 

@@ -38,6 +38,7 @@ class ComputePool {
     Worker(ComputePool& owner, std::size_t index, std::size_t threads)
         : pool(owner), id(index), loop(threads) {}
     void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override;
+    unsigned width() const override { return pool.workers_.size(); }
     void expect_more(bool more) override { more_loops.store(more, std::memory_order_relaxed); }
 
     ComputePool& pool;

@@ -56,9 +56,7 @@ void Misdelivery::tamper(Key step, LinkSpikes& spikes) {
 
 void Misdelivery::step(Engine& engine, ModuleId module, const Intake& intake, TickOutput& output,
                        Parallel& parallel) {
-  if (plant_ != Plant::kDuplicatedFrame && plant_ != Plant::kEarlySpike) {
-    return engine.step(intake, output, parallel);
-  }
+  if (!tampers()) return engine.step(intake, output, parallel);
   const Key step{module, engine.tick()};
   const auto [delivered, first] = delivered_.try_emplace(step, intake);
   if (first && !intake.links.empty()) tamper(step, delivered->second.links[0]);

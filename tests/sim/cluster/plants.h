@@ -24,6 +24,7 @@ std::function<void(Files&)> without_sync(std::function<void(Files&)> work);
 class Misdelivery {
  public:
   Misdelivery(Plant plant, const Wiring& wiring) : plant_(plant), wiring_(wiring) {}
+  bool tampers() const { return plant_ == Plant::kDuplicatedFrame || plant_ == Plant::kEarlySpike; }
   void step(Engine& engine, ModuleId module, const Intake& intake, TickOutput& output, Parallel& parallel);
 
  private:

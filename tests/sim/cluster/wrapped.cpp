@@ -20,6 +20,9 @@ class WatchedEngine final : public Engine {
   WatchedEngine(std::unique_ptr<Engine> engine, ModuleId module)
       : engine_(std::move(engine)), module_(module) {}
 
+  void prepare(const Intake& intake, Parallel& parallel) override {
+    if (!Cluster::current()->misdelivery().tampers()) engine_->prepare(intake, parallel);
+  }
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override {
     Cluster& cluster = *Cluster::current();
     const Cluster::Step now{Machine::current()->id(), module_, tick(), Machine::current()->spend_step()};

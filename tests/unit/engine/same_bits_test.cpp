@@ -196,6 +196,7 @@ TEST(Tasks, GiveTheSameBitsInWhateverOrderTheyRun) {
     void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {
       while (count > 0) body(--count);
     }
+    unsigned width() const override { return 4; }
   };
   const std::string drive = "i_offset = {uniform = [0, 0.8]}";
   const std::string start = "v = {uniform = [-65, -49.9]}";

@@ -18,6 +18,7 @@ class Threads final : public Parallel {
     threads.reserve(count);
     for (std::size_t index = 0; index < count; ++index) threads.emplace_back(body, index);
   }
+  unsigned width() const override { return 64; }
 };
 
 inline std::string module(std::string_view name) { return fmt::format("[[module]]\nname = '{}'\n", name); }
