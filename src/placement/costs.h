@@ -1,0 +1,45 @@
+// What a model costs, as a trial measured it. Cores are threads of the usual node.
+#pragma once
+
+#include "base/types.h"
+
+namespace myelin {
+
+// Stretches of a run in which each module is about equally busy.
+struct Phase {
+  Tick first = 0;    // where one of them begins
+  double share = 1;  // of all ticks
+  MYELIN_FIELDS(first, share)
+};
+
+struct ModuleCost {
+  double cores = 0;             // that one copy takes in real time, on average
+  std::vector<float> by_phase;  // and at most in each phase
+  double serial = 0;            // the share of that work which more threads do not shorten
+  double bytes = 0;             // of a computing copy
+  MYELIN_FIELDS(cores, by_phase, serial, bytes)
+
+  double peak() const;
+  // Its longest tick, with that many threads to itself.
+  double tick_ms(double threads) const { return peak() * (serial + (1 - serial) / threads); }
+};
+
+// In a second, on average.
+struct Activity {
+  std::vector<std::vector<float>> spikes;  // by module, then population
+  std::vector<float> events;               // by projection
+  std::vector<float> link_spikes;          // by link
+  MYELIN_FIELDS(spikes, events, link_spikes)
+};
+
+struct Costs {
+  std::vector<Phase> phases;
+  std::vector<ModuleCost> modules;
+  Activity activity;
+  MYELIN_FIELDS(phases, modules, activity)
+
+  // For nodes that take that many times as long.
+  void scale(double factor);
+};
+
+}  // namespace myelin
