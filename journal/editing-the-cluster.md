@@ -40,6 +40,7 @@ keep every later run out. So nodes that have moved on answer its messages with `
 
 ## Wrong guesses
 
+- Only commands were refused at first. In 2 of 48 simulated seeds the halted run's workers founded the new run, and its invitations drew the members in.
 - `stop` first founded no generation unless three machines answered, and took one log's commit mark as the end. The third member then came back
   with one more `Save` that the others had voted for, and its ticks could not be read. Two members that answer now suffice, and their whole log counts.
 - A port of 0 was first the mark of a retired node. Local runs' setups have it too.

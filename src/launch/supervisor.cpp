@@ -134,6 +134,7 @@ void Supervisor::look() {
       const bool has_log =
           node.status && node.status->role >= msg::Status::Role::kWorker && node.status->progress.clock != 0;
       last_.members_without_log += node.reachable && !has_log ? 1 : 0;
+      last_.members_opening += node.reachable && !node.opened ? 1 : 0;
       last_.members_opened += node.opened && node.opened->refusal.empty() ? 1 : 0;
     }
     if (!took_root_ && (last_.members_opened >= kQuorum || last_.progress.entries > 0)) {
@@ -149,8 +150,10 @@ void Supervisor::look() {
 }
 
 void Supervisor::check_start() {
-  if (!last_.refusal.empty()) throw RunError(last_.refusal);
   const Nanos now = monotonic_now();
+  // Members that are still opening a new run may begin it, and it must then be stopped.
+  const bool may_take_root = !took_root_ && last_.members_opening > 0 && now - began_ < kTimeToReach;
+  if (!last_.refusal.empty() && !may_take_root) throw RunError(last_.refusal);
   // Opening a large run takes as long as it takes, and tending notices local nodes that cannot start.
   const bool starting = folder_.manifest().local && last_.members_reachable < kQuorum;
   if (last_.led || starting || last_.members_opened < last_.members_reachable) hopeful_ = now;

@@ -29,6 +29,7 @@ class Supervisor {
     bool halted = false;
     bool clocked = false;  // the leader knows the time
     std::size_t members_reachable = 0;
+    std::size_t members_opening = 0;
     std::size_t members_opened = 0;
     std::size_t members_without_log = 0;
     std::string refusal;

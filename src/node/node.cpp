@@ -76,7 +76,7 @@ class NodeActor final : public Node {
       const auto* invite = std::get_if<msg::Invite>(&message);
       if (steers(message)) refounding_.tell_of_end(from, run);
       if (refounding_.left() == run) return;
-      const bool free = !participant_ || (invite != nullptr && invite->running && !running());
+      const bool free = !participant_ || (invite != nullptr && invite->running && !running() && !kept());
       // A node that reports may have just restarted, and then hands the setup to nobody.
       if (free && !std::holds_alternative<msg::Reports>(message)) request_setup(from, run);
     } else if (const auto* read = std::get_if<msg::Read>(&message)) {
@@ -127,6 +127,7 @@ class NodeActor final : public Node {
   }
 
   bool in(RunId run) const { return participant_ && participant_->id() == run; }
+  bool kept() const { return participant_ && tenure_.keeps_cluster(participant_->progress()); }
   bool running() const {
     return participant_ && participant_->in_progress() && !tenure_.missed_end(participant_->progress());
   }
@@ -156,7 +157,7 @@ class NodeActor final : public Node {
     }
     if (in(request.run)) return store_lists(asker, std::move(request.open.lists));
     if (running()) return reply(asker, "another run is in progress");
-    if (is_client(request.from) && participant_ && tenure_.keeps_cluster(participant_->progress())) {
+    if (kept()) {
       if (host_.now() < joined_at_ + kTimeToHear) return;  // the command asks again
       return reply(asker,
                    fmt::format("another run is in progress, though halted: resume or stop it (its id is {})",

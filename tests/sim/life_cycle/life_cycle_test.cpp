@@ -100,6 +100,7 @@ TEST_P(LifeCycle, ANodeThatMissedTheEndKeepsNoRunOut) {
   const NodeId absent = site.machine_of(site.view().members()[random.below(3)]);
   site.world()[absent].pause();
   site.world().run_until([&] { return site.view().ended(); }, 60 * kSecond);
+  site.world().run_for(kSecond);  // for the others to hear of it
   site.world()[absent].kill();
   site.start(absent);
   EXPECT_TRUE(site.takes_another_run());

@@ -199,8 +199,14 @@ bool Site::takes_another_run() {
   await("answers to a new run", [&] {
     return std::ranges::all_of(view().nodes(), [](const NodeView& node) { return node.opened.has_value(); });
   });
-  if (std::ranges::any_of(view().nodes(), [](const NodeView& node) { return !node.opened->refusal.empty(); }))
+  if (std::ranges::any_of(view().nodes(),
+                          [](const NodeView& node) { return !node.opened->refusal.empty(); })) {
+    // As the command does, for the nodes that took it.
+    client_->commands().stop();
+    command_.wake();
+    world_.run_for(5 * kSecond);
     return false;
+  }
   await("another run", [&] { return view().ended(); });
   world_.run_for(kSecond);
   return true;
