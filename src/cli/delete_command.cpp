@@ -79,6 +79,7 @@ void remove_own_files(const RunFolder& folder) {
   fs::remove(path / run_file::kRoverLock);
   fs::remove(path / run_file::kManifest);
   fs::remove(path / run_file::kSetup);
+  fs::remove(path / run_file::kSpareSetup);
 }
 
 void delete_by_folder(const Arguments& arguments) {
