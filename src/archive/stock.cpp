@@ -147,9 +147,9 @@ class Stocktaker {
     found_.saved = progress.saved;
     found_.members = stored_->members();
     for (const NodeSpec& node : setup.nodes) found_.nodes.push_back(node.name);
-    for (const ModuleSpec& module : setup.model.modules) {
-      found_.list_pieces.push_back(list_pieces(setup, found_.modules.size()));
-      found_.modules.push_back(module.name);
+    for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
+      found_.list_pieces.push_back(list_pieces(setup, module));
+      found_.modules.push_back(setup.model.part_name(module));
     }
     for (const auto& holders : stored_->placement().holders)
       found_.holders.push_back({holders[0].node, holders[1].node});

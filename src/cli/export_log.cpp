@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "cli/exporters.h"
 #include "client/log_reader.h"
+#include "client/module_overruns.h"
 
 namespace myelin {
 namespace {
@@ -41,13 +42,13 @@ std::string quoted_for_csv(std::string_view text) {
 }
 
 std::string describe(const entry::Move& move, const Setup& setup) {
-  MYELIN_WELL_FORMED(move.module < setup.model.modules.size());
+  MYELIN_WELL_FORMED(move.module < setup.model.part_count());
   std::vector<std::string> holders;
   for (const Holder& holder : move.holders) {
     MYELIN_WELL_FORMED(holder.node < setup.nodes.size());
     holders.push_back(setup.nodes[holder.node].name + (holder.computes ? " (computing)" : ""));
   }
-  return fmt::format("module {} is on {}", setup.model.modules[move.module].name, fmt::join(holders, ", "));
+  return fmt::format("module {} is on {}", setup.model.part_name(move.module), fmt::join(holders, ", "));
 }
 
 }  // namespace
@@ -92,11 +93,12 @@ void export_overruns_csv(const RunFolder& run, const Selection& selection, Outpu
   const Model& model = run.setup()->model;
   const Filter filter(model, selection);
   LogReader log(run, selection.follow);
+  const ModuleOverruns overruns(model);
   out.write("tick,module,lateness_ms\n");
   visit_log(log, *run.setup(), selection.to, out, [&](const Entry& entry, Tick) {
     const auto* save = std::get_if<entry::Save>(&entry);
     if (!save) return;
-    for (const Overrun& overrun : save->overruns) {
+    for (const Overrun& overrun : overruns.in(*save)) {
       if (!filter.takes(overrun.tick, overrun.module)) continue;
       out.print(FMT_COMPILE("{},{},{}.{:03}\n"), overrun.tick, model.modules[overrun.module].name,
                 overrun.lateness_us / 1000, overrun.lateness_us % 1000);

@@ -25,7 +25,7 @@ using Problems = std::vector<std::string>;
 Problems rebuild_from_each_holder(const Setup& setup, const StoredDisks& disks, ModuleId module) {
   const StoredRun& run = disks.run();
   const std::string subject =
-      fmt::format("module {}, state at tick {}", setup.model.modules[module].name, run.progress().saved);
+      fmt::format("module {}, state at tick {}", setup.model.part_name(module), run.progress().saved);
   Problems problems;
   std::set<std::uint32_t> machines;
   for (const Holder& holder : run.placement().holders[module]) {
@@ -66,8 +66,8 @@ Problems rebuild_all(const RunFolder& folder) {
   const StoredDisks disks(folder);
   if (disks.run().progress().saved == setup.options.first_tick) return {};
   std::vector<std::function<Problems()>> checks;
-  checks.reserve(setup.model.modules.size());
-  for (ModuleId module = 0; module < setup.model.modules.size(); ++module)
+  checks.reserve(setup.model.part_count());
+  for (ModuleId module = 0; module < setup.model.part_count(); ++module)
     checks.emplace_back([&, module] { return rebuild_from_each_holder(setup, disks, module); });
   return run_side_by_side(checks);
 }

@@ -17,11 +17,12 @@ ActuatorStream::ActuatorStream(const Setup& setup, const ClusterView& cluster, s
     : setup_(setup),
       cluster_(cluster),
       actuator_(setup.model.actuators.at(actuator)),
+      part_(part_of(setup.model, actuator_)),
       capacity_(kQueueBytes / (sizeof(ActuatorValue) + actuator_.channels * sizeof(float))),
       next_(from == msg::kFromNow ? from : std::max(from, setup.options.first_tick)) {
   const Wiring wiring(setup.model);
   feed_ = Feeds(setup.model, wiring).of_actuator(actuator);
-  const ModuleWiring& module = wiring.modules[actuator_.from.module];
+  const ModuleWiring& module = wiring.modules[part_];
   stride_ = module.actuator_values;
   for (const std::uint32_t other : module.actuators) {
     if (other < actuator) offset_ += setup.model.actuators[other].channels;
@@ -77,7 +78,7 @@ void ActuatorStream::receive(NodeId node, const Frame& frame, Nanos now) {
 }
 
 void ActuatorStream::receive(NodeId node, const msg::Items& items) {
-  if (filler_ && items.stream == actuator_.from.module) filler_->receive(node, items);
+  if (filler_ && items.stream == part_) filler_->receive(node, items);
 }
 
 void ActuatorStream::fill_from_record(Outbox& out) {
@@ -89,14 +90,14 @@ void ActuatorStream::fill_from_record(Outbox& out) {
   if (next_ >= saved) {
     filler_.reset();
   } else if (!filler_ && (cluster_.ended() || out.due(advanced_ + kSilence))) {
-    filler_.emplace(setup_, cluster_, RecordStream::Request{actuator_.from.module, next_, saved}, 0);
+    filler_.emplace(setup_, cluster_, RecordStream::Request{part_, next_, saved}, 0);
   }
   if (filler_) filler_->poll(out);
 }
 
 void ActuatorStream::subscribe(Outbox& out) {
   std::vector<Source> sources;
-  for (const Holder& holder : cluster_.placement().holders[actuator_.from.module]) {
+  for (const Holder& holder : cluster_.placement().holders[part_]) {
     if (!holder.computes) continue;
     const auto known = std::ranges::find(sources_, holder.node, &Source::node);
     Source& source = sources.emplace_back(known == sources_.end() ? Source{holder.node} : *known);

@@ -43,6 +43,7 @@ class ActuatorStream {
   const Setup& setup_;
   const ClusterView& cluster_;
   const Actuator& actuator_;
+  ModuleId part_;
   FeedId feed_;
   std::size_t offset_ = 0;  // of its channels, among the module's in each tick
   std::size_t stride_ = 0;

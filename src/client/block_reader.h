@@ -12,7 +12,7 @@ struct BlockRow {
   Tick first() const { return round_down(from, kBlockTicks); }  // the tick that the blocks begin with
 };
 
-// Steps through several modules' records side by side.
+// Steps through the records of several modules, or parts of them, side by side.
 class BlockReader {
  public:
   // Reads `modules` over the selection's ticks.

@@ -16,7 +16,7 @@ Client::Client(Host& host, std::shared_ptr<const Setup> setup)
 }
 
 std::shared_ptr<RecordStream> Client::read(RecordStream::Request request) {
-  MYELIN_CHECK(request.stream == kLogStream || request.stream < setup_->model.modules.size());
+  MYELIN_CHECK(request.stream == kLogStream || request.stream < setup_->model.part_count());
   const auto stream = std::make_shared<RecordStream>(*setup_, cluster_, request, spread_);
   return streams_.emplace(request.stream, stream)->second;
 }

@@ -93,7 +93,7 @@ void ClusterView::heard(NodeId node, std::size_t bytes, Nanos now) {
 
 void ClusterView::check(const msg::Status& status) const {
   const auto is_node = [&](NodeId node) { return node < nodes_.size(); };
-  const auto is_of_module = [&](const CopyStatus& copy) { return copy.module < setup_.model.modules.size(); };
+  const auto is_of_module = [&](const CopyStatus& copy) { return copy.module < setup_.model.part_count(); };
   MYELIN_WELL_FORMED(status.progress.sealed.size() == setup_.model.sensors.size());
   MYELIN_WELL_FORMED(std::ranges::all_of(status.members, is_node));
   MYELIN_WELL_FORMED(status.leader == kNoNode || is_node(status.leader));
@@ -102,7 +102,7 @@ void ClusterView::check(const msg::Status& status) const {
     MYELIN_WELL_FORMED(std::ranges::all_of(node.copies, is_of_module));
   }
   if (!status.placement) return;
-  MYELIN_WELL_FORMED(status.placement->holders.size() == setup_.model.modules.size());
+  MYELIN_WELL_FORMED(status.placement->holders.size() == setup_.model.part_count());
   for (const auto& holders : status.placement->holders) {
     MYELIN_WELL_FORMED(std::ranges::all_of(holders, is_node, &Holder::node));
   }

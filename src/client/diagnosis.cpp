@@ -41,7 +41,7 @@ std::vector<ThinRange> thin_ranges(ModuleId module, const std::vector<Copy>& cop
 }  // namespace
 
 std::vector<ModuleHealth> diagnose(const Setup& setup, std::span<const NodeHealth> nodes, Tick saved) {
-  std::vector<std::vector<Copy>> copies(setup.model.modules.size());
+  std::vector<std::vector<Copy>> copies(setup.model.part_count());
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (!nodes[node].up || !nodes[node].trouble.empty()) continue;
     for (const CopyStatus& copy : nodes[node].copies) {

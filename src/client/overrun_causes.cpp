@@ -34,7 +34,7 @@ void OverrunCauses::add(const Entry& entry) {
   const auto* save = std::get_if<entry::Save>(&entry);
   if (save == nullptr) return;
   for (const auto& [cause, ticks] : save->blames) {
-    const std::size_t count = cause.kind == Kind::kFeed ? feeds_.size() : setup_.model.modules.size();
+    const std::size_t count = cause.kind == Kind::kFeed ? feeds_.size() : setup_.model.part_count();
     MYELIN_WELL_FORMED(cause.kind <= Kind::kGap && cause.index < count && cause.node < setup_.nodes.size());
     blamed_[cause] += ticks;
   }

@@ -21,7 +21,7 @@ class OverrunCauses {
  private:
   nlohmann::ordered_json describe(const OverrunCause& cause) const;
   nlohmann::ordered_json describe(const std::vector<LinkId>& loop) const;
-  const std::string& name(ModuleId module) const { return setup_.model.modules[module].name; }
+  const std::string& name(ModuleId module) const { return setup_.model.module_of(module).name; }
 
   const Setup& setup_;
   Wiring wiring_;

@@ -96,7 +96,7 @@ void Checker::read_chunks(const msg::Inspect& request) {
   for (auto& [node, found] : inspect(request)) {
     for (HeldItems& held : found.held) streams_[held.stream].chunk.emplace_back(node, std::move(held));
     for (const StreamId stream : found.damaged_chunks) {
-      if (stream != kLogStream && stream >= setup_.model.modules.size()) continue;
+      if (stream != kLogStream && stream >= setup_.model.part_count()) continue;
       const std::int64_t from = stream == kLogStream ? request.entry : request.tick;
       result_.problems.push_back(fmt::format(
           "{}: on {}, {} is damaged", describe(stream, from, from + kChunkPositions, setup_.model),
@@ -186,13 +186,13 @@ void Checker::judge_state(ModuleId module) {
   const std::vector<NodeId>& have = streams_[module].states;
   if (machines(have) >= 2 || result_.progress.saved == setup_.options.first_tick) return;
   result_.problems.push_back(fmt::format("module {}, state at tick {}: missing or damaged on {}",
-                                         setup_.model.modules[module].name, result_.progress.saved,
+                                         setup_.model.part_name(module), result_.progress.saved,
                                          names(lacking(module, have))));
 }
 
 RecordCheck Checker::check_all(Nanos reading_time) {
   const auto began = std::chrono::steady_clock::now();
-  const ModuleId modules = setup_.model.modules.size();
+  const ModuleId modules = setup_.model.part_count();
   read_logs();
   for (msg::Inspect chunk{setup_.options.first_tick, 0};
        chunk.tick < result_.progress.saved || chunk.entry < result_.progress.entries;

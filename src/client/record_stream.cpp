@@ -28,7 +28,7 @@ std::size_t memory_of(const Piece& piece) {
 
 std::string describe(StreamId stream, std::int64_t from, std::int64_t to, const Model& model) {
   if (stream == kLogStream) return fmt::format("the input log, entries {} to {}", from, to - 1);
-  return fmt::format("module {}, ticks {} to {}", model.modules[stream].name, from, to - 1);
+  return fmt::format("module {}, ticks {} to {}", model.part_name(stream), from, to - 1);
 }
 
 RecordStream::RecordStream(const Setup& setup, const ClusterView& cluster, Request request,

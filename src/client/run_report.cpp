@@ -37,13 +37,10 @@ Json most_overruns(const Model& model, const std::vector<std::int64_t>& overruns
 }  // namespace
 
 LoggedTiming::LoggedTiming(const Setup& setup)
-    : lead_(setup.options.lead), overruns_(setup.model.modules.size()) {}
+    : by_module_(setup.model), lead_(setup.options.lead), overruns_(setup.model.modules.size()) {}
 
 void LoggedTiming::add_save(const entry::Save& save) {
-  for (const Overrun& overrun : save.overruns) {
-    MYELIN_WELL_FORMED(overrun.module < overruns_.size());
-    ++overruns_[overrun.module];
-  }
+  for (const Overrun& overrun : by_module_.in(save)) ++overruns_[overrun.module];
   if (save.lateness_us.empty() && start_ && save.finished != 0) {
     for (Tick tick = save.from; tick < save.to; ++tick) unpublished_.push_back({tick, save.finished});
   }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/histogram.h"
+#include "client/module_overruns.h"
 #include "client/run_folder.h"
 #include "protocol/entries.h"
 
@@ -27,6 +28,7 @@ class LoggedTiming {
     Nanos at;
   };
 
+  ModuleOverruns by_module_;
   Nanos lead_;
   std::optional<entry::Start> start_;  // of the current clock
   std::deque<Finished> unpublished_;

@@ -53,9 +53,17 @@ Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId i
   if (view.status) node.update({{"pid", view.status->pid}, {"data", view.status->data}});
   if (folder.manifest().local) node["data"] = folder.node_data(id).string();
   for (ModuleId module = 0; module < setup.model.modules.size(); ++module) {
-    const Holder* holder = cluster.placement().find(module, id);
-    if (holder) node["modules"].push_back(setup.model.modules[module].name);
-    if (holder && holder->computes) node["computes"].push_back(setup.model.modules[module].name);
+    bool holds = false;
+    bool computes = false;
+    for (const ModuleId part : parts_of(setup.model, module)) {
+      const Holder* holder = cluster.placement().find(part, id);
+      if (holder == nullptr) continue;
+      holds = true;
+      computes |= holder->computes;
+      if (parts_of(setup.model, module).size() > 1) node["parts"].push_back(setup.model.part_name(part));
+    }
+    if (holds) node["modules"].push_back(setup.model.modules[module].name);
+    if (computes) node["computes"].push_back(setup.model.modules[module].name);
   }
   const bool member = std::ranges::count(cluster.members(), id) > 0;
   if (member) node["roles"].push_back("input_log");
@@ -81,7 +89,7 @@ Json waiting_for(const Setup& setup, const ClusterView& cluster, const std::vect
                  Nanos now) {
   const auto describe_wait = [&](auto module, Tick tick, const std::string& what) {
     return Json{
-        {"module", setup.model.modules[module - modules.begin()].name}, {"tick", tick}, {"for", what}};
+        {"module", setup.model.module_of(module - modules.begin()).name}, {"tick", tick}, {"for", what}};
   };
   const Progress& progress = cluster.progress();
   const auto slowest = std::ranges::min_element(modules, {}, &ModuleHealth::computed);
@@ -98,8 +106,11 @@ Json waiting_for(const Setup& setup, const ClusterView& cluster, const std::vect
   return describe_wait(slowest, slowest->computed, describe(feeds[slowest->waiting_for], setup.model));
 }
 
-Json describe_range(const std::string& module, Tick from, Tick to, Json copies) {
-  return {{"module", module}, {"from", from}, {"to", to}, {"copies", std::move(copies)}};
+// A module's parts come one after another, and often lack the same.
+void add_short_range(const std::string& module, Tick from, Tick to, Json copies, Json& status) {
+  Json range = {{"module", module}, {"from", from}, {"to", to}, {"copies", std::move(copies)}};
+  Json& ranges = status["short_of_copies"];
+  if (ranges.empty() || ranges.back() != range) ranges.push_back(std::move(range));
 }
 
 // An empty list is the go-ahead for losing the next disk, so what nobody has counted is listed.
@@ -107,7 +118,7 @@ void add_ignorance(const Setup& setup, const ClusterView& cluster, Json& status)
   const Tick to = cluster.certain() ? cluster.progress().saved : cluster.progress().end;
   if (to == setup.options.first_tick) return;
   for (const ModuleSpec& module : setup.model.modules)
-    status["short_of_copies"].push_back(describe_range(module.name, setup.options.first_tick, to, nullptr));
+    add_short_range(module.name, setup.options.first_tick, to, nullptr, status);
 }
 
 void add_check(const RunFolder& folder, const RecordCheck& check, Json& status) {
@@ -118,7 +129,7 @@ void add_check(const RunFolder& folder, const RecordCheck& check, Json& status) 
       if (folder.gathered() && copies == 1) continue;
       status["degraded"].push_back(describe(stream, from, to, setup.model) + ": " + reason);
     } else {
-      status["short_of_copies"].push_back(describe_range(setup.model.modules[stream].name, from, to, copies));
+      add_short_range(setup.model.module_of(stream).name, from, to, copies, status);
     }
   }
   if (folder.gathered()) return;  // it is not meant to have checkpoints
@@ -130,15 +141,15 @@ void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Js
   const std::vector<ModuleHealth> modules = diagnose(setup, cluster.health(), saved);
   const bool running = status["phase"] == "running";
   for (ModuleId module = 0; module < modules.size(); ++module) {
-    const std::string& name = setup.model.modules[module].name;
     const ModuleHealth& health = modules[module];
     if (running && health.computed < cluster.progress().end &&
         std::cmp_less(health.computing, setup.options.copies)) {
-      status["degraded"].push_back(fmt::format("module {} has {} of {} computing copies", name,
-                                               health.computing, setup.options.copies));
+      status["degraded"].push_back(fmt::format("module {} has {} of {} computing copies",
+                                               setup.model.part_name(module), health.computing,
+                                               setup.options.copies));
     }
     for (const ThinRange& range : health.thin) {
-      status["short_of_copies"].push_back(describe_range(name, range.from, range.to, range.copies));
+      add_short_range(setup.model.module_of(module).name, range.from, range.to, range.copies, status);
     }
   }
   if (running) status["waiting"] = waiting_for(setup, cluster, modules, now);

@@ -4,17 +4,25 @@ namespace myelin {
 
 SpikeReader::SpikeReader(const RunFolder& folder, const Selection& selection)
     : setup_(folder.setup()),
-      blocks_(folder, select_modules(setup_->model, selection.modules), selection),
+      modules_(select_modules(setup_->model, selection.modules)),
+      blocks_(folder, parts_of(setup_->model, modules_), selection),
       rasters_(blocks_.modules().size()) {}
 
 bool SpikeReader::decode_next() {
   if (!blocks_.next(row_)) return false;
   for (std::size_t index = 0; index < rasters_.size(); ++index) {
-    const NeuronId width = setup_->model.modules[blocks_.modules()[index]].size();
+    const NeuronId width = setup_->model.module_of(blocks_.modules()[index]).size();
     decode_spikes(row_.blocks[index].spikes, row_.first(), row_.first() + kBlockTicks, width,
                   rasters_[index]);
   }
   return true;
+}
+
+std::span<const NeuronId> SpikeReader::joined(std::span<const Raster> parts, Tick tick) {
+  if (parts.size() == 1) return parts.front().at(tick);
+  joined_.clear();
+  for (const Raster& part : parts) joined_.insert(joined_.end(), part.at(tick).begin(), part.at(tick).end());
+  return joined_;
 }
 
 bool SpikeReader::next(SpikeBatch& batch) {

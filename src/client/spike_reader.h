@@ -33,8 +33,11 @@ class SpikeReader {
   bool visit_next(Visit&& visit) {
     if (!decode_next()) return false;
     for (Tick tick = row_.from; tick < row_.to; ++tick) {
-      for (std::size_t index = 0; index < rasters_.size(); ++index) {
-        visit(tick, blocks_.modules()[index], rasters_[index].at(tick));
+      std::span<const Raster> rest = rasters_;
+      for (const ModuleId module : modules_) {
+        const std::size_t parts = parts_of(setup_->model, module).size();
+        visit(tick, module, joined(rest.first(parts), tick));
+        rest = rest.subspan(parts);
       }
     }
     return true;
@@ -44,11 +47,14 @@ class SpikeReader {
 
  private:
   bool decode_next();
+  std::span<const NeuronId> joined(std::span<const Raster> parts, Tick tick);
 
   std::shared_ptr<const Setup> setup_;
+  std::vector<ModuleId> modules_;
   BlockReader blocks_;
   BlockRow row_;
-  std::vector<Raster> rasters_;
+  std::vector<Raster> rasters_;  // by part
+  std::vector<NeuronId> joined_;
 };
 
 }  // namespace myelin

@@ -1,48 +1,62 @@
 #include "client/value_reader.h"
 
-#include <ranges>
+#include <set>
 
 #include "base/errors.h"
 
 namespace myelin {
 
 ValueReader::Sources ValueReader::sources_of(const Model& model, Kind kind, const Selection& selection) {
-  const Wiring wiring(model);
-  Sources sources;
-  for (const ModuleId module : select_modules(model, selection.modules)) {
-    const bool probes = kind == Kind::kProbes;
-    for (const std::uint32_t index :
-         probes ? wiring.modules[module].probes : wiring.modules[module].actuators) {
-      sources[module].push_back(
-          {index, probes ? model.probes[index].of.size() : model.actuators[index].channels});
+  const bool probes = kind == Kind::kProbes;
+  std::vector<Sources> by_module(model.modules.size());
+  std::vector<std::size_t> recorded(model.part_count());
+  for (std::uint32_t index = 0; index < (probes ? model.probes.size() : model.actuators.size()); ++index) {
+    const Group& group = probes ? model.probes[index].of : model.actuators[index].from;
+    Source& source = by_module[group.module].emplace_back(Source{index});
+    for (const auto& [part, neurons] : shares_of(model, group)) {
+      const std::size_t width = probes ? neurons.size() : model.actuators[index].channels;
+      source.shares.push_back({part, recorded[part], width});
+      recorded[part] += width;
     }
   }
+  Sources sources;
+  for (const ModuleId module : select_modules(model, selection.modules))
+    std::ranges::move(by_module[module], std::back_inserter(sources));
   return sources;
 }
 
-std::vector<ModuleId> ValueReader::modules_of(const Sources& sources) {
-  const auto modules = std::views::keys(sources);
-  return {modules.begin(), modules.end()};
+std::vector<ModuleId> ValueReader::parts_holding(const Sources& sources) {
+  std::set<ModuleId> parts;
+  for (const Source& source : sources) {
+    for (const Share& share : source.shares) parts.insert(share.part);
+  }
+  return {parts.begin(), parts.end()};
 }
 
 ValueReader::ValueReader(const RunFolder& folder, Kind kind, const Selection& selection)
     : kind_(kind),
       sources_(sources_of(folder.setup()->model, kind, selection)),
-      blocks_(folder, modules_of(sources_), selection) {}
+      blocks_(folder, parts_holding(sources_), selection) {}
+
+std::span<const float> ValueReader::values_of(const Share& share, Tick tick) const {
+  const std::vector<ModuleId>& parts = blocks_.modules();
+  const RecordBlock& block = row_.blocks[std::ranges::lower_bound(parts, share.part) - parts.begin()];
+  const std::span<const float> all = kind_ == Kind::kProbes ? block.probes : block.actuators;
+  const std::size_t stride = all.size() / kBlockTicks;
+  MYELIN_WELL_FORMED(share.offset + share.width <= stride);
+  return all.subspan((tick - row_.first()) * stride + share.offset, share.width);
+}
 
 bool ValueReader::visit_next(const Visit& visit) {
   if (!blocks_.next(row_)) return false;
   for (Tick tick = row_.from; tick < row_.to; ++tick) {
-    for (auto block = row_.blocks.begin(); const auto& [module, sources] : sources_) {
-      const std::span<const float> all = kind_ == Kind::kProbes ? block->probes : block->actuators;
-      const std::size_t stride = all.size() / kBlockTicks;
-      std::span<const float> rest = all.subspan((tick - row_.first()) * stride, stride);
-      for (const Source& source : sources) {
-        MYELIN_WELL_FORMED(rest.size() >= source.width);
-        visit(tick, source.index, rest.first(source.width));
-        rest = rest.subspan(source.width);
+    for (const Source& source : sources_) {
+      joined_.clear();
+      for (const Share& share : source.shares) {
+        const std::span<const float> values = values_of(share, tick);
+        joined_.insert(joined_.end(), values.begin(), values.end());
       }
-      ++block;
+      visit(tick, source.index, joined_);
     }
   }
   return true;

@@ -20,19 +20,27 @@ class ValueReader {
   bool wait(Nanos timeout) { return blocks_.wait(timeout); }
 
  private:
-  struct Source {
-    std::uint32_t index;
+  // The values of a probe or an actuator that one part records.
+  struct Share {
+    ModuleId part;
+    std::size_t offset;  // within a tick of the part's values
     std::size_t width;
   };
-  using Sources = std::map<ModuleId, std::vector<Source>>;
+  struct Source {
+    std::uint32_t index;
+    std::vector<Share> shares;
+  };
+  using Sources = std::vector<Source>;
 
   static Sources sources_of(const Model& model, Kind kind, const Selection& selection);
-  static std::vector<ModuleId> modules_of(const Sources& sources);
+  static std::vector<ModuleId> parts_holding(const Sources& sources);
+  std::span<const float> values_of(const Share& share, Tick tick) const;
 
   Kind kind_;
   Sources sources_;
   BlockReader blocks_;
   BlockRow row_;
+  std::vector<float> joined_;
 };
 
 }  // namespace myelin

@@ -109,7 +109,7 @@ std::string FailureDetector::lag_of(const Entry& entry) const {
   for (const auto& [module, watch] : entry.lags) {
     if (!watch.saves_late() && !watch.computes_late()) continue;
     return fmt::format("it {} module {} later than the other holder",
-                       watch.saves_late() ? "saves" : "computes", context_.run->model.modules[module].name);
+                       watch.saves_late() ? "saves" : "computes", context_.run->model.part_name(module));
   }
   return {};
 }

@@ -27,7 +27,8 @@ InputLogMember::InputLogMember(RunContext& context, Outlets& outlets, bool found
                                 .founding = founding,
                                 .nodes = static_cast<NodeId>(context.run->nodes.size())})) {
   for (std::uint32_t sensor = 0; sensor < context.run->model.sensors.size(); ++sensor) {
-    outlets.offer(context.run->feeds.of_sensor(sensor), &ledger_.samples(sensor));
+    for (const FeedId feed : context.run->feeds.of_sensor(sensor))
+      outlets.offer(feed, &ledger_.samples(sensor));
   }
 }
 

@@ -29,7 +29,7 @@ void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
   const std::vector<Tick>& sealed = snapshot.progress.sealed;
   MYELIN_WELL_FORMED(snapshot.samples.size() == sealed.size() && snapshot.outcomes.size() == sealed.size());
   MYELIN_WELL_FORMED(snapshot.usage.size() <= setup.nodes.size() && is_time(snapshot.timed_until));
-  MYELIN_WELL_FORMED(snapshot.compared.size() == setup.model.modules.size());
+  MYELIN_WELL_FORMED(snapshot.compared.size() == setup.model.part_count());
   for (const Ledger::ComparedDigests& compared : snapshot.compared) {
     for (const auto& [node, last] : compared)
       MYELIN_WELL_FORMED(last.tick >= 0 && last.tick <= snapshot.progress.saved);
@@ -51,7 +51,7 @@ Ledger::Ledger(const Setup& setup)
       samples_(setup.model.sensors.size(), {Raster(setup.options.first_tick)}),
       outcomes_(setup.model.sensors.size()),
       usage_(setup.nodes.size()),
-      compared_(setup.model.modules.size()),
+      compared_(setup.model.part_count()),
       standings_(setup.nodes.size()),
       noted_members_(setup.plan.members) {}
 

@@ -17,7 +17,7 @@ std::string find_loss(const RunContext& context, const FailureDetector& detector
     });
     if (!lost) continue;
     return fmt::format("no good copy is left of the state of module {} in ticks {} to {}",
-                       context.run->model.modules[module].name, reached, saved - 1);
+                       context.run->model.part_name(module), reached, saved - 1);
   }
   return {};
 }

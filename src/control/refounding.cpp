@@ -182,14 +182,13 @@ class Planner {
              "`myelin stop` "
              "ends the run with what is left";
     }
-    for (ModuleId module = 0; module < run_.model.modules.size() && saved > run_.options.first_tick;
-         ++module) {
+    for (ModuleId module = 0; module < run_.model.part_count() && saved > run_.options.first_tick; ++module) {
       const auto& holders = ledger.placement().holders[module];
       if (std::ranges::any_of(seats_, [&](const Seat& seat) { return seat.has_state(module, saved); }) ||
           std::ranges::any_of(holders, [&](const Holder& holder) { return !seats_[holder.node].retired; }))
         continue;
       return fmt::format("no node that answers has the state of module {}, whose holders have been retired",
-                         run_.model.modules[module].name);
+                         run_.model.part_name(module));
     }
     return {};
   }
@@ -200,7 +199,7 @@ class Planner {
       check_members(log->members, roster.nodes.size());
       const Ledger ledger = replay(*log, log->commit);
       end = {ledger.progress(), ledger.placement(), log->members};
-      for (ModuleId module = end.progress.last_digests.size(); module < run_.model.modules.size(); ++module)
+      for (ModuleId module = end.progress.last_digests.size(); module < run_.model.part_count(); ++module)
         end.progress.last_digests.push_back(ledger.digests_for(module, kNoNode).newest);
       // Those entries are on the silent members, who may come back.
       if (known_ && known_->saved > end.progress.saved) end.progress = *known_;

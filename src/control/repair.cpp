@@ -26,7 +26,7 @@ class PlacementRepair {
         load_(run_.nodes.size()),
         home_load_(load_.size()),
         alone_(load_.size()) {
-    for (ModuleId module = 0; module < run_.model.modules.size(); ++module) {
+    for (ModuleId module = 0; module < run_.model.part_count(); ++module) {
       const auto& holders = context.placement.holders[module];
       for (const Holder& holder : holders) load_[holder.node] += work(module, holder.computes);
       for (const std::size_t slot : {0, 1}) {
@@ -112,7 +112,7 @@ class PlacementRepair {
     const auto [used, is_new] = memory_used_.try_emplace(node);
     if (!is_new) return used->second;
     used->second = model_bytes(run_.model);
-    for (ModuleId module = 0; module < run_.model.modules.size(); ++module) {
+    for (ModuleId module = 0; module < run_.model.part_count(); ++module) {
       if (computes_on(module, node) || planned_on(module, node)) used->second += bytes_of(module);
     }
     return used->second;

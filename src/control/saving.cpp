@@ -66,7 +66,7 @@ Entry save_block(const RunContext& context, const FailureDetector& detector, Ove
       two_machines |= nodes[witness.node].machine != nodes[first.node].machine;
       if (witness.block->digest == first.block->digest) continue;
       return entry::Fail{fmt::format("the copies of module {} on {} and {} differ in ticks {} to {}",
-                                     context.run->model.modules[module].name, nodes[first.node].name,
+                                     context.run->model.part_name(module), nodes[first.node].name,
                                      nodes[witness.node].name, from, to - 1)};
     }
     if (!two_machines) return {};

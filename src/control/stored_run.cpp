@@ -93,7 +93,7 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
   Ledger ledger(run);
   if (log.first > 0) ledger.restore(log.snapshot);
   auto& digests = state_->digests;
-  digests.resize(run.model.modules.size());
+  digests.resize(run.model.part_count());
   for (ModuleId module = 0; module < digests.size(); ++module) {
     for (const auto& [node, last] : ledger.compared(module)) digests[module].push_back(last);
   }

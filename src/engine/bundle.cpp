@@ -77,9 +77,10 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
   const Key key = weight_key(model, index, Purpose::kSynapses);
+  const auto is_own = [&](const Bundle& bundle) { return !is_empty(layout.own_among(bundle.targets)); };
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, projection.synapses(), layout, key, weights_of(projection.weight)));
-    connect_by_rule(model, index, bundles.back(), parallel);
+    if (is_own(bundles.back())) connect_by_rule(model, index, bundles.back(), parallel);
     return bundles;
   }
   MYELIN_CHECK(projection.rows_apart == 0 || apart != nullptr);
@@ -87,7 +88,7 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const WeightBands bands(list);
   for (std::size_t band = 0; band < bands.bands().size(); ++band) {
     bundles.push_back(outline(projection, bands.members(band), layout, key, bands.bands()[band]));
-    connect_listed(list, bands, band, bundles.back(), parallel);
+    if (is_own(bundles.back())) connect_listed(list, bands, band, bundles.back(), parallel);
   }
   return bundles;
 }

@@ -97,6 +97,7 @@ class StripFinder {
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,
                    const std::function<void(NeuronRange)>& body);
 
+// A bundle that misses the layout's own slots gets no synapses.
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const SlotLayout& layout,
                                   Parallel& parallel, const SynapseLists* apart = nullptr);
 

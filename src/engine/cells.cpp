@@ -190,11 +190,12 @@ float CellGroup::potential(const CellState& state, std::uint32_t slot) const {
   return (held ? *terms[Term::kReset].at(slot) : v) + *terms[Term::kRest].at(slot);
 }
 
-CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, NeuronRange slots,
+CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, const SlotLayout& layout,
                       CellState& state) {
   const Population& spec = model.modules[module].populations[population];
-  const Parameters parameters(model, module, population);
-  CellGroup group{spec.cell, slots, spec.neurons.first};
+  const Parameters parameters(model, module, population, layout.own_neurons());
+  CellGroup group{spec.cell, layout.own_among(layout.slots_of_population(population)),
+                  overlap(spec.neurons, layout.own_neurons()).first};
   const TermWriter terms(parameters, group);
   terms.copy(Term::kOffset, "i_offset");
   if (spec.cell == Cell::kIzhikevich) {

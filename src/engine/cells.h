@@ -105,8 +105,8 @@ struct CellGroup {
   float potential(const CellState& state, std::uint32_t slot) const;
 };
 
-// Also sets the population's initial state.
-CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, NeuronRange slots,
+// Of the population's own slots, which must be some. Also sets their initial state.
+CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, const SlotLayout& layout,
                       CellState& state);
 
 }  // namespace myelin::engine

@@ -34,17 +34,18 @@ Bytes ModuleEngine::save(Bytes room) const {
   const std::vector<std::uint64_t> length = {encoded.size()};
   Bytes bytes = std::move(room);
   bytes.clear();
-  bytes.reserve(sizeof length[0] + encoded.size() + state_.arrays() * layout_.slots() * sizeof(float));
+  bytes.reserve(sizeof length[0] + encoded.size() +
+                state_.arrays() * layout_.own_slots().size() * sizeof(float));
   append(bytes, bytes_of(length));
   append(bytes, encoded);
   for (std::size_t array = 0; array < state_.arrays(); ++array) {
-    append(bytes, bytes_at(state_, array, {0, layout_.slots()}));
+    append(bytes, bytes_at(state_, array, layout_.own_slots()));
   }
   return bytes;
 }
 
 void ModuleEngine::load(ByteView state) {
-  const std::size_t array_bytes = layout_.slots() * sizeof(float);
+  const std::size_t array_bytes = layout_.own_slots().size() * sizeof(float);
   std::uint64_t length = 0;
   MYELIN_WELL_FORMED(state.size() >= sizeof length + state_.arrays() * array_bytes);
   std::memcpy(&length, state.data(), sizeof length);
@@ -70,8 +71,8 @@ void ModuleEngine::load(ByteView state) {
     histories_[index].ticks() = std::move(header.histories[index]);
   }
   for (std::size_t array = 0; array < state_.arrays(); ++array) {
-    std::memcpy(state_.array(array), state.data() + sizeof length + length + array * array_bytes,
-                array_bytes);
+    std::memcpy(state_.array(array) + layout_.own_slots().first,
+                state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
   const FloatMode mode;
   for (Task& task : tasks_) delivery_.restore(tick_, task.delivery);
@@ -84,7 +85,8 @@ Digest ModuleEngine::digest(Parallel& parallel) const {
     const NeuronRange bands = tasks_[task].delivery.bands;
     for (std::uint32_t band = bands.first; band < bands.last; ++band) {
       for (std::size_t array = 0; array < state_.arrays(); ++array) {
-        parts[band] = hash(bytes_at(state_, array, layout_.slots_of_bands(band, band + 1)), parts[band]);
+        parts[band] = hash(bytes_at(state_, array, layout_.own_among(layout_.slots_of_bands(band, band + 1))),
+                           parts[band]);
       }
     }
   });

@@ -11,8 +11,8 @@ constexpr std::size_t kRowsWorthSharing = 1024;  // fewer take less time than an
 constexpr std::size_t kRowsLikeARoute = 32;      // what it costs to begin on one
 
 // Whether the largest weight stays within its bits when it is counted in the channel's unit.
-bool fits(const Bundle& bundle, const InputChannel& channel) {
-  return std::bit_width(bundle.weights.largest) + channel.shift_of(bundle) <= kSummedWeightBits;
+bool fits(const InputChannel& single, const InputChannel& channel) {
+  return std::bit_width(single.largest) + single.exponent - channel.exponent <= kSummedWeightBits;
 }
 
 void clear(Window& window, NeuronRange slots, std::uint32_t origin) {
@@ -39,17 +39,19 @@ bool Delivery::has_lag(NeuronRange slots, Tick lag) const {
   return first.lag == lag || slots.last > first.slots.last;
 }
 
-void Delivery::add(const Bundle& bundle, History& history, Tick reach) {
-  bands_stand_alone_ &= bundle.strip_bands == 1 && !bundle.is_queued();
+void Delivery::add(const Bundle& bundle, std::span<const Origin> origins) {
   for (const Tick lag : {0, 1}) {
     if (!has_lag(bundle.targets, lag)) continue;
-    MYELIN_CHECK(bundle.min_delay + lag >= reach);
-    history.keep(reach, bundle.min_delay + bundle.delays() - 1 + lag);
-    channels_.push_back({lag,
-                         bundle.weights.inhibitory,
-                         bundle.weights.exponent,
-                         bundle.strip_bands,
-                         {Route(bundle, history, lag, routes_++)}});
+    const Weights& weights = bundle.weights;
+    channels_.push_back({lag, weights.inhibitory, weights.exponent, weights.largest});
+    if (!has_lag(layout_.own_among(bundle.targets), lag)) continue;
+    bands_stand_alone_ &= bundle.strip_bands == 1 && !bundle.is_queued();
+    channels_.back().window_bands = bundle.strip_bands;
+    for (const auto [history, reach] : origins) {
+      MYELIN_CHECK(bundle.min_delay + lag >= reach);
+      history->keep(reach, bundle.min_delay + bundle.delays() - 1 + lag);
+      channels_.back().routes.emplace_back(bundle, *history, lag, routes_++);
+    }
   }
 }
 
@@ -61,12 +63,12 @@ void Delivery::plan_channels() {
   for (InputChannel& single : channels_) {
     InputChannel* last = merged.empty() ? nullptr : &merged.back();
     if (last == nullptr || last->lag != single.lag || last->inhibitory != single.inhibitory ||
-        !fits(single.routes.front().bundle(), *last)) {
+        !fits(single, *last)) {
       merged.push_back(std::move(single));
       continue;
     }
     last->window_bands = std::max(last->window_bands, single.window_bands);
-    last->routes.push_back(single.routes.front());
+    std::ranges::move(single.routes, std::back_inserter(last->routes));
   }
   channels_ = std::move(merged);
 }
@@ -136,7 +138,7 @@ void Delivery::restore(Tick tick, Workspace& workspace) {
 }
 
 NeuronRange Delivery::slots_of(const Workspace& workspace) const {
-  return layout_.slots_of_bands(workspace.bands.first, workspace.bands.last);
+  return layout_.own_among(layout_.slots_of_bands(workspace.bands.first, workspace.bands.last));
 }
 
 std::uint32_t Delivery::origin_of(const InputChannel& channel, std::uint32_t band) const {
@@ -149,7 +151,7 @@ std::uint64_t Delivery::sum_routes(const InputChannel& channel, std::uint32_t ba
   std::uint64_t events = 0;
   for (const Route* route : channel.busy) {
     const Bundle& bundle = route->bundle();
-    if ((band & (bundle.strip_bands - 1)) != 0 && band * layout_.band_width() != owned.first) continue;
+    if ((band & (bundle.strip_bands - 1)) != 0 && band != owned.first / layout_.band_width()) continue;
     const std::uint32_t strip = (band >> std::countr_zero(bundle.strip_bands)) - bundle.first_strip;
     if (strip >= bundle.strips) continue;
     const NeuronRange slots = bundle.slots_of_strip(strip);
@@ -169,7 +171,8 @@ std::uint64_t Delivery::sum_routes(const InputChannel& channel, std::uint32_t ba
 
 void Delivery::fold(const InputChannel& channel, std::uint32_t band, Window& window, CellState& state) const {
   const std::uint32_t origin = origin_of(channel, band);
-  const NeuronRange touched = overlap(window.touched, layout_.slots_of_bands(band, band + 1));
+  const NeuronRange touched =
+      overlap(window.touched, layout_.own_among(layout_.slots_of_bands(band, band + 1)));
   const auto unit = std::bit_cast<float>((channel.exponent + 127) << 23);
   float* inputs = state.input(channel.inhibitory);
   for (const LagRun& run : runs_) {
@@ -187,7 +190,7 @@ void Delivery::fold(const InputChannel& channel, std::uint32_t band, Window& win
 }
 
 std::uint64_t Delivery::deliver(std::uint32_t band, Workspace& workspace, CellState& state) const {
-  const NeuronRange slots = layout_.slots_of_bands(band, band + 1);
+  const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
   const NeuronRange owned = bands_stand_alone_ ? slots : slots_of(workspace);
   Upcoming upcoming(state.v() + slots.first, slots.size() * sizeof(float), state.arrays(),
                     (state.array(1) - state.array(0)) * sizeof(float));

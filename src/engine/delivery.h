@@ -24,6 +24,7 @@ struct InputChannel {
   Tick lag = 0;
   bool inhibitory = false;
   int exponent = 0;
+  std::uint32_t largest = 0;       // weight of its first bundle
   std::uint32_t window_bands = 1;  // the widest strip of any route
   std::vector<Route> routes;
   std::vector<Route*> busy;  // in this tick
@@ -51,8 +52,14 @@ class Delivery {
 
   Delivery(const ModuleSpec& module, const SlotLayout& layout);
 
-  // `history` gets the spikes of the bundle's source module `reach` ticks after they are fired.
-  void add(const Bundle& bundle, History& history, Tick reach);
+  // `history` gets the spikes of one part `reach` ticks after they are fired.
+  struct Origin {
+    History* history;
+    Tick reach;
+  };
+  // With each part that holds some of its sources. A bundle that misses the own slots still shapes the
+  // channels.
+  void add(const Bundle& bundle, std::span<const Origin> origins);
   // After the last bundle.
   void plan_channels();
   const std::vector<InputChannel>& channels() const { return channels_; }

@@ -1,5 +1,5 @@
-// Steps one module. Knows no socket, disk or clock: what comes out is a pure function of the model and of
-// what went in, the same bits on every instruction set and thread count.
+// Steps one module, or one part of it. Knows no socket, disk or clock: what comes out is a pure function of
+// the model and of what went in, the same bits on every instruction set and thread count.
 #pragma once
 
 #include <functional>

@@ -23,8 +23,8 @@ std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const S
                                     CellState& state) {
   std::vector<CellGroup> groups(model.modules[module].populations.size());
   for (std::uint32_t index = 0; index < groups.size(); ++index) {
-    const NeuronRange slots = layout.slots_of_population(index);
-    if (!is_empty(slots)) groups[index] = build_cells(model, module, index, slots, state);
+    const NeuronRange slots = layout.own_among(layout.slots_of_population(index));
+    if (!is_empty(slots)) groups[index] = build_cells(model, module, index, layout, state);
   }
   return groups;
 }
@@ -46,13 +46,13 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
                            const EngineOptions& options, Parallel& parallel)
     : tick_(options.first_tick),
       first_tick_(options.first_tick),
-      layout_(model.modules.at(module)),
-      state_(model.modules[module], layout_),
-      groups_(build_groups(model, module, layout_, state_)),
-      sources_(model, module),
-      stimuli_(model, wiring.modules[module], module, layout_),
+      layout_(model.module_of(module), model.part(module).neurons),
+      state_(model.module_of(module), layout_),
+      groups_(build_groups(model, model.part(module).module, layout_, state_)),
+      sources_(model, model.part(module)),
+      stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
       readout_(model, wiring.modules[module], layout_, groups_),
-      delivery_(model.modules[module], layout_) {
+      delivery_(model.module_of(module), layout_) {
   MYELIN_CHECK(tick_ >= 0);
   connect(model, wiring, module, options.lists, parallel);
   divide(options.threads);
@@ -63,19 +63,23 @@ void ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId mo
   for (const LinkId link : wiring.modules[module].incoming) links_.push_back(&wiring.links[link]);
   histories_.resize(links_.size() + 1);
   for (const std::uint32_t projection : wiring.modules[module].projections) {
-    const ModuleId source = model.projections[projection].from.module;
-    const std::size_t link = std::ranges::find(links_, source, &Link::source) - links_.begin();
-    for (Bundle& bundle : build_bundles(model, projection, layout_, parallel, lists)) {
-      delivery_.add(bundles_.emplace_back(std::move(bundle)), histories_[link],
-                    source == module ? 1 : links_[link]->reach);
+    std::vector<Delivery::Origin> origins;
+    for (const Share& sources : shares_of(model, model.projections[projection].from)) {
+      const std::size_t link = std::ranges::find(links_, sources.part, &Link::source) - links_.begin();
+      if (sources.part == module) origins.push_back({&histories_.back(), 1});
+      if (link < links_.size()) origins.push_back({&histories_[link], links_[link]->reach});
     }
+    for (Bundle& bundle : build_bundles(model, projection, layout_, parallel, lists))
+      delivery_.add(bundles_.emplace_back(std::move(bundle)), origins);
   }
   delivery_.plan_channels();
 }
 
 void ModuleEngine::divide(unsigned threads) {
   bands_.resize(layout_.bands());
-  for (Band& band : bands_) band.fired = Buffer<NeuronId>(layout_.band_width());
+  const NeuronRange own = layout_.own_bands();
+  for (Band& band : std::span(bands_).subspan(own.first, own.size()))
+    band.fired = Buffer<NeuronId>(layout_.band_width());
   for (const CellGroup& group : groups_) {
     for (std::uint32_t slot = group.slots.first; slot < group.slots.last;) {
       const std::uint32_t band = slot / layout_.band_width();
@@ -85,9 +89,9 @@ void ModuleEngine::divide(unsigned threads) {
     }
   }
   // No more tasks than it takes to make the longest as short as it can be.
-  const std::uint32_t longest = (layout_.bands() - 1) / std::max(threads, 1U) + 1;
-  for (std::uint32_t first = 0; first < layout_.bands(); first += longest) {
-    const NeuronRange bands = {first, std::min(first + longest, layout_.bands())};
+  const std::uint32_t longest = (own.size() - 1) / std::max(threads, 1U) + 1;
+  for (std::uint32_t first = own.first; first < own.last; first += longest) {
+    const NeuronRange bands = {first, std::min(first + longest, own.last)};
     tasks_.push_back({delivery_.workspace(bands), Buffer<float>(layout_.band_width())});
   }
 }

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "engine/random.h"
+#include "engine/slot_layout.h"
 #include "model/cells.h"
 
 namespace myelin::engine {
@@ -25,21 +26,28 @@ Parameters::Values draw(const Distribution& distribution, const Key& key, Neuron
 
 }  // namespace
 
-Parameters::Parameters(const Model& model, ModuleId module, std::uint32_t population)
+Parameters::Parameters(const Model& model, ModuleId module, std::uint32_t population, NeuronRange own)
     : population_(model.modules[module].populations[population]),
+      own_(overlap(own, population_.neurons)),
       seed_(model.seed),
       module_(module),
       index_(population) {
   for (const Parameter& parameter : spec_of(population_.cell).params) {
     if (const auto listed = population_.listed.find(std::string(parameter.name));
         listed != population_.listed.end()) {
-      values_.push_back({listed->second});
+      values_.push_back(of_own({listed->second}));
       continue;
     }
     const Key key(seed_, Purpose::kParameter, module, population, number_of(parameter.name));
-    values_.push_back(draw(population_.params.at(std::string(parameter.name)), key,
-                           population_.neurons.size(), parameter.bounds));
+    values_.push_back(of_own(draw(population_.params.at(std::string(parameter.name)), key,
+                                  population_.neurons.size(), parameter.bounds)));
   }
+}
+
+Parameters::Values Parameters::of_own(Values all) const {
+  if (all.drawn.size() == 1 || all.drawn.size() == own_.size()) return all;
+  const auto first = all.drawn.begin() + (own_.first - population_.neurons.first);
+  return {{first, first + own_.size()}};
 }
 
 const Parameters::Values& Parameters::operator[](std::string_view name) const {
@@ -50,9 +58,9 @@ const Parameters::Values& Parameters::operator[](std::string_view name) const {
 Parameters::Values Parameters::initial(const std::string& variable) const {
   const auto given = population_.initial.find(variable);
   if (given == population_.initial.end()) return {};
-  if (population_.listed.contains(variable)) return {population_.listed.at(variable)};
+  if (population_.listed.contains(variable)) return of_own({population_.listed.at(variable)});
   const Key key(seed_, Purpose::kInitial, module_, index_, number_of(variable));
-  return draw(given->second, key, population_.neurons.size(), limits::kVoltage);
+  return of_own(draw(given->second, key, population_.neurons.size(), limits::kVoltage));
 }
 
 }  // namespace myelin::engine

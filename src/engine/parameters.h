@@ -15,14 +15,19 @@ class Parameters {
     double operator[](std::size_t neuron) const { return drawn[drawn.size() == 1 ? 0 : neuron]; }
   };
 
-  Parameters(const Model& model, ModuleId module, std::uint32_t population);
+  // Of those of its neurons that lie in `own`, counting from the first of them.
+  Parameters(const Model& model, ModuleId module, std::uint32_t population,
+             NeuronRange own = {0, UINT32_MAX});
 
   const Values& operator[](std::string_view name) const;
   // Has nothing drawn if the model gives no initial value.
   Values initial(const std::string& variable) const;
 
  private:
+  Values of_own(Values all) const;
+
   const Population& population_;
+  NeuronRange own_;
   std::uint64_t seed_;
   ModuleId module_;
   std::uint32_t index_;

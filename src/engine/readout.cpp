@@ -17,7 +17,8 @@ Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayou
   }
   for (const std::uint32_t index : wiring.probes) {
     const Probe& probe = model.probes[index];
-    for (const NeuronRange& neurons : probe.of.ranges) {
+    const Group probed = clipped(probe.of, layout.own_neurons());
+    for (const NeuronRange& neurons : probed.ranges) {
       const std::uint32_t first = layout.slot_of(neurons.first);
       sampled_.push_back(
           {&groups[layout.population_at(first)], {first, first + neurons.size()}, probe.variable == "v"});

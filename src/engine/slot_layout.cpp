@@ -13,12 +13,23 @@ constexpr std::uint32_t kWidestBand = 16'384;
 
 }  // namespace
 
-SlotLayout::SlotLayout(const ModuleSpec& module) : module_(module), first_slots_{0} {
+SlotLayout::SlotLayout(const ModuleSpec& module, NeuronRange own)
+    : module_(module), first_slots_{0}, own_neurons_(own) {
   for (const Population& population : module.populations) {
     first_slots_.push_back(slots() + (is_source(population.cell) ? 0 : population.neurons.size()));
+    if (is_source(population.cell)) continue;
+    const auto [first, last] = population.neurons;
+    own_slots_.first += std::clamp(own.first, first, last) - first;
+    own_slots_.last += std::clamp(own.last, first, last) - first;
   }
   bands_ = std::bit_ceil((slots() + kWidestBand - 1) / kWidestBand);
   band_width_ = round_up((slots() + bands_ - 1) / bands_, kLanes);
+}
+
+NeuronRange SlotLayout::own_bands() const {
+  if (is_empty(own_slots_)) return {0, 1};
+  return {own_slots_.first / band_width_,
+          own_slots_.last == slots() ? bands_ : (own_slots_.last - 1) / band_width_ + 1};
 }
 
 std::uint32_t SlotLayout::slot_of(NeuronId neuron) const {

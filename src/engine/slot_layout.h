@@ -24,7 +24,9 @@ inline NeuronRange extent(const Group& group) {
 // cut is part of the format, and depends on nothing but the module's populations.
 class SlotLayout {
  public:
-  explicit SlotLayout(const ModuleSpec& module);
+  explicit SlotLayout(const ModuleSpec& module) : SlotLayout(module, {0, module.size()}) {}
+  // For a part, which computes only its `own` neurons and keeps the whole module's layout.
+  SlotLayout(const ModuleSpec& module, NeuronRange own);
 
   std::uint32_t slots() const { return first_slots_.back(); }
   std::uint32_t bands() const { return bands_; }
@@ -32,6 +34,16 @@ class SlotLayout {
   // Of the bands from `first` up to `last`.
   NeuronRange slots_of_bands(std::uint32_t first, std::uint32_t last) const {
     return {std::min(first * band_width_, slots()), std::min(last * band_width_, slots())};
+  }
+
+  NeuronRange own_neurons() const { return own_neurons_; }
+  NeuronRange own_slots() const { return own_slots_; }
+  // At least one, even if there are no own slots.
+  NeuronRange own_bands() const;
+  // Never inside out.
+  NeuronRange own_among(NeuronRange slots) const {
+    return {std::clamp(slots.first, own_slots_.first, own_slots_.last),
+            std::clamp(slots.last, own_slots_.first, own_slots_.last)};
   }
 
   NeuronRange slots_of_population(std::size_t index) const {
@@ -44,6 +56,8 @@ class SlotLayout {
  private:
   const ModuleSpec& module_;
   std::vector<std::uint32_t> first_slots_;  // of each population, and the end
+  NeuronRange own_neurons_;
+  NeuronRange own_slots_;
   std::uint32_t bands_;
   std::uint32_t band_width_;
 };

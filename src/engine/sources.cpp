@@ -5,15 +5,17 @@
 
 #include "engine/noise_kernels.h"
 #include "engine/parameters.h"
+#include "engine/slot_layout.h"
 
 namespace myelin::engine {
 
-Sources::Sources(const Model& model, ModuleId module) {
+Sources::Sources(const Model& model, const Part& part) : own_(part.neurons) {
+  const ModuleId module = part.module;
   const std::vector<Population>& populations = model.modules[module].populations;
   std::size_t neurons = 0;
   for (std::uint32_t index = 0; index < populations.size(); ++index) {
     const Population& population = populations[index];
-    if (!is_source(population.cell)) continue;
+    if (!is_source(population.cell) || is_empty(overlap(population.neurons, own_))) continue;
     neurons += population.neurons.size();
     if (population.cell == Cell::kPoissonSource) {
       sources_.push_back(poisson_source(model, module, index));
@@ -69,7 +71,7 @@ std::span<const NeuronId> Sources::fire(Tick tick) {
       *end++ = spike.second;
     }
   }
-  return {fired_.data(), end};
+  return {std::lower_bound(fired_.data(), end, own_.first), std::lower_bound(fired_.data(), end, own_.last)};
 }
 
 }  // namespace myelin::engine

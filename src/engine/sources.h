@@ -8,7 +8,7 @@ namespace myelin::engine {
 // A module's spike sources. They have no state: what they fire depends on the tick alone.
 class Sources {
  public:
-  Sources(const Model& model, ModuleId module);
+  Sources(const Model& model, const Part& part);
 
   // Ascending. Valid until the next call.
   std::span<const NeuronId> fire(Tick tick);
@@ -31,6 +31,7 @@ class Sources {
   static Source poisson_source(const Model& model, ModuleId module, std::uint32_t population);
   static NeuronId* fire_poisson(const Source& source, Tick tick, NeuronId* fired);
 
+  NeuronRange own_;
   std::vector<Source> sources_;
   Buffer<NeuronId> fired_;
 };

@@ -27,9 +27,9 @@ const Nanos kCommandStarted = monotonic_now();
 
 // The name of a module with no holder up, if there is one.
 std::string stranded_module(const ClusterView& view, const Setup& setup) {
-  for (ModuleId module = 0; module < setup.model.modules.size(); ++module) {
+  for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
     const auto up = [&](const Holder& holder) { return view.health()[holder.node].up; };
-    if (std::ranges::none_of(view.placement().holders[module], up)) return setup.model.modules[module].name;
+    if (std::ranges::none_of(view.placement().holders[module], up)) return setup.model.part_name(module);
   }
   return {};
 }

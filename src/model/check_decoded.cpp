@@ -4,6 +4,7 @@
 #include "base/errors.h"
 #include "model/cells.h"
 #include "model/load.h"
+#include "model/parts.h"
 #include "model/wiring.h"
 
 namespace myelin {
@@ -173,6 +174,7 @@ void check_decoded(const Model& model) {
   for (const Stimulus& stimulus : model.stimuli) check_stimulus(model, stimulus);
   check_sensors(model);
   check_outputs(model);
+  check_parts(model);
 }
 
 }  // namespace myelin

@@ -167,6 +167,13 @@ struct Probe {
   MYELIN_FIELDS(of, variable)
 };
 
+// Neurons of one module that are computed, placed and saved together. They keep their module's numbers.
+struct Part {
+  ModuleId module = 0;
+  NeuronRange neurons;
+  MYELIN_FIELDS(module, neurons)
+};
+
 struct Model {
   std::uint64_t seed = 0;
   std::vector<ModuleSpec> modules;
@@ -175,7 +182,16 @@ struct Model {
   std::vector<Sensor> sensors;
   std::vector<Actuator> actuators;
   std::vector<Probe> probes;
-  MYELIN_FIELDS(seed, modules, projections, stimuli, sensors, actuators, probes)
+  // By module and neuron, or empty if every module is one part. A run chooses them, and no result depends on
+  // them. What the wiring, the plan, the nodes and the store call a module is a part.
+  std::vector<Part> parts;
+  MYELIN_FIELDS(seed, modules, projections, stimuli, sensors, actuators, probes, parts)
+
+  ModuleId part_count() const { return parts.empty() ? modules.size() : parts.size(); }
+  Part part(ModuleId id) const { return parts.empty() ? Part{id, {0, modules[id].size()}} : parts[id]; }
+  const ModuleSpec& module_of(ModuleId id) const { return modules[part(id).module]; }
+  // Such as "v1" for a whole module, or "v1[0:5000]".
+  std::string part_name(ModuleId id) const;
 };
 
 }  // namespace myelin

@@ -5,13 +5,6 @@
 namespace myelin {
 namespace {
 
-Tick reach_of(const Model& model, const Projection& projection) {
-  const bool next_tick = std::ranges::all_of(projection.to.ranges, [&](const NeuronRange& range) {
-    return responds_next_tick(population_of(model.modules[projection.to.module], range.first).cell);
-  });
-  return projection.min_delay + (next_tick ? 1 : 0);
-}
-
 std::vector<NeuronRange> united(std::vector<NeuronRange> ranges) {
   std::ranges::sort(ranges, {}, &NeuronRange::first);
   std::vector<NeuronRange> disjoint;
@@ -22,45 +15,77 @@ std::vector<NeuronRange> united(std::vector<NeuronRange> ranges) {
   return disjoint;
 }
 
+// `divide` gives a group's shares.
+std::vector<Link> links_of(const Model& model, const auto& divide) {
+  std::map<std::pair<ModuleId, ModuleId>, Link> by_ends;
+  for (const Projection& projection : model.projections) {
+    const std::vector<Share> sources = divide(projection.from);
+    for (const auto& [target, targets] : divide(projection.to)) {
+      const Tick reach = reach_of(model, projection, targets);
+      for (const auto& [source, senders] : sources) {
+        if (source == target) continue;
+        Link& link =
+            by_ends.try_emplace({source, target}, Link{source, target, INT64_MAX, INT64_MAX}).first->second;
+        link.lookahead = std::min<Tick>(link.lookahead, projection.min_delay);
+        link.reach = std::min(link.reach, reach);
+        link.senders.insert(link.senders.end(), senders.ranges.begin(), senders.ranges.end());
+      }
+    }
+  }
+  std::vector<Link> links;
+  for (auto& [ends, link] : by_ends) {
+    link.senders = united(std::move(link.senders));
+    links.push_back(std::move(link));
+  }
+  return links;
+}
+
 }  // namespace
+
+Tick reach_of(const Model& model, const Projection& projection, const Group& targets) {
+  const bool next_tick = std::ranges::all_of(targets.ranges, [&](const NeuronRange& range) {
+    return responds_next_tick(population_of(model.modules[targets.module], range.first).cell);
+  });
+  return projection.min_delay + (next_tick ? 1 : 0);
+}
 
 const Population& population_of(const ModuleSpec& module, NeuronId neuron) {
   return *std::ranges::partition_point(
       module.populations, [&](const Population& population) { return population.neurons.last <= neuron; });
 }
 
-Wiring::Wiring(const Model& model) : modules(model.modules.size()) {
-  std::map<std::pair<ModuleId, ModuleId>, Link> by_ends;
-  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
-    const Projection& projection = model.projections[index];
-    const ModuleId source = projection.from.module;
-    const ModuleId target = projection.to.module;
-    modules[target].projections.push_back(index);
-    if (source == target) continue;
-    Link& link =
-        by_ends.try_emplace({source, target}, Link{source, target, INT64_MAX, INT64_MAX}).first->second;
-    link.lookahead = std::min<Tick>(link.lookahead, projection.min_delay);
-    link.reach = std::min(link.reach, reach_of(model, projection));
-    link.senders.insert(link.senders.end(), projection.from.ranges.begin(), projection.from.ranges.end());
+Wiring::Wiring(const Model& model)
+    : links(links_of(model, [&](const Group& group) { return shares_of(model, group); })),
+      tracts(model.parts.empty()
+                 ? links
+                 : links_of(model,
+                            [](const Group& group) { return std::vector<Share>{{group.module, group}}; })),
+      modules(model.part_count()) {
+  for (LinkId link = 0; link < links.size(); ++link) {
+    modules[links[link].source].outgoing.push_back(link);
+    modules[links[link].target].incoming.push_back(link);
   }
-  for (auto& [ends, link] : by_ends) {
-    link.senders = united(std::move(link.senders));
-    modules[link.source].outgoing.push_back(links.size());
-    modules[link.target].incoming.push_back(links.size());
-    links.push_back(std::move(link));
+  for (LinkId tract = 0; tract < tracts.size(); ++tract) {
+    for (const ModuleId part : parts_of(model, tracts[tract].source)) modules[part].tracts.push_back(tract);
+  }
+  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
+    for (const ModuleId part : parts_of(model, model.projections[index].to.module))
+      modules[part].projections.push_back(index);
   }
   for (std::uint32_t index = 0; index < model.sensors.size(); ++index) {
-    modules[model.sensors[index].to.module].sensors.push_back(index);
+    for (const Share& share : shares_of(model, model.sensors[index].to))
+      modules[share.part].sensors.push_back(index);
   }
   for (std::uint32_t index = 0; index < model.actuators.size(); ++index) {
-    ModuleWiring& module = modules[model.actuators[index].from.module];
+    ModuleWiring& module = modules[part_of(model, model.actuators[index])];
     module.actuators.push_back(index);
     module.actuator_values += model.actuators[index].channels;
   }
   for (std::uint32_t index = 0; index < model.probes.size(); ++index) {
-    ModuleWiring& module = modules[model.probes[index].of.module];
-    module.probes.push_back(index);
-    module.probe_values += model.probes[index].of.size();
+    for (const auto& [part, probed] : shares_of(model, model.probes[index].of)) {
+      modules[part].probes.push_back(index);
+      modules[part].probe_values += probed.size();
+    }
   }
 }
 

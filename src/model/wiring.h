@@ -1,7 +1,7 @@
-// What each module needs from, and owes to, the rest of the model.
+// What each module needs from, and owes to, the rest of the model. Here each part counts as a module.
 #pragma once
 
-#include "model/model.h"
+#include "model/parts.h"
 
 namespace myelin {
 
@@ -22,7 +22,8 @@ struct Link {
 struct ModuleWiring {
   std::vector<LinkId> incoming;
   std::vector<LinkId> outgoing;
-  std::vector<std::uint32_t> projections;  // those that end here, the module's own included
+  std::vector<LinkId> tracts;              // those that leave the whole module
+  std::vector<std::uint32_t> projections;  // those that end anywhere in the whole module, its own included
   std::vector<std::uint32_t> sensors;
   std::vector<std::uint32_t> actuators;
   std::vector<std::uint32_t> probes;
@@ -33,8 +34,12 @@ struct ModuleWiring {
 struct Wiring {
   explicit Wiring(const Model& model);
   std::vector<Link> links;
+  std::vector<Link> tracts;  // the links between whole modules, as users know them
   std::vector<ModuleWiring> modules;
 };
+
+// The reach of a projection into some of its targets.
+Tick reach_of(const Model& model, const Projection& projection, const Group& targets);
 
 // The population that holds a neuron.
 const Population& population_of(const ModuleSpec& module, NeuronId neuron);

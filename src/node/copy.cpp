@@ -64,7 +64,7 @@ void Copy::confirm() {
       wrong_ = true;
       context_.failure =
           fmt::format("the copy of module {} on {} differs from the saved one in ticks {} to {}",
-                      context_.run->model.modules[module_].name, context_.run->nodes[context_.self].name,
+                      context_.run->model.part_name(module_), context_.run->nodes[context_.self].name,
                       confirmed_.tick, saved.tick - 1);
     }
   }
@@ -173,7 +173,7 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
   if (!unpack_shipment(shipment, tail())) {
     const std::vector<NodeSpec>& nodes = context_.run->nodes;
     context_.failure = fmt::format("the copies of module {} on {} and {} differ before tick {}",
-                                   context_.run->model.modules[module_].name, nodes[context_.self].name,
+                                   context_.run->model.part_name(module_), nodes[context_.self].name,
                                    nodes[from].name, tail().end());
   }
   expect(shipment.confirmed);

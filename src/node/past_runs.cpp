@@ -12,7 +12,7 @@ constexpr std::int64_t kMostBytes = 256 << 20;
 std::int64_t memory_of(Files& files, const Setup& setup) {
   constexpr std::int64_t kForEachModule = 64 << 10;
   constexpr std::int64_t kLeast = 1 << 20;
-  return kLeast + kForEachModule * std::ssize(setup.model.modules) + files.size(layout::setup(setup.id)) +
+  return kLeast + kForEachModule * setup.model.part_count() + files.size(layout::setup(setup.id)) +
          files.size_of_folder(layout::input_log(setup.id));
 }
 

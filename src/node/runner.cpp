@@ -83,7 +83,7 @@ void Runner::submit(Tick rank, std::function<void(Stepper&, Parallel&)> work, st
         projected_.computing_to = 0;
         outlets_.touch();
         if (!error_->empty()) {
-          context_.failure = fmt::format("module {} on {}: {}", context_.run->model.modules[module_].name,
+          context_.failure = fmt::format("module {} on {}: {}", context_.run->model.part_name(module_),
                                          context_.run->nodes[context_.self].name, std::exchange(*error_, {}));
           start_over();
         }
@@ -219,7 +219,7 @@ void Runner::take_block() {
   const bool is_new = block.from == tail.end();
   if (is_new ? !tail.continues_with(block) : tail.block_at(block.from)->digest != block.digest) {
     context_.failure = fmt::format("module {} on {} differs from its log in ticks {} to {}",
-                                   context_.run->model.modules[module_].name,
+                                   context_.run->model.part_name(module_),
                                    context_.run->nodes[context_.self].name, block.from, block.to() - 1);
     return start_over();
   }

@@ -28,10 +28,10 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
       module_(module),
       threads_(threads),
       wiring_(run_->wiring.modules[module]),
-      size_(run_->model.modules[module].size()),
+      size_(run_->model.module_of(module).size()),
       lists_(std::move(lists)),
       intake_(run_->feeds.into(module).size()) {
-  for (const Population& population : run_->model.modules[module].populations) {
+  for (const Population& population : run_->model.module_of(module).populations) {
     (population.record ? recorded_ranges_ : unrecorded_ranges_).push_back(population.neurons);
   }
   NeuronRange hull{size_, 0};
@@ -130,8 +130,8 @@ void Stepper::step(Parallel& parallel) {
   }
 
   std::uint64_t link_spikes = 0;
-  for (const LinkId link : wiring_.outgoing) {
-    link_spikes += count_within(projecting, run_->wiring.links[link].senders);
+  for (const LinkId tract : wiring_.tracts) {
+    link_spikes += count_within(projecting, run_->wiring.tracts[tract].senders);
   }
   open_.spikes.push_back(output_.fired.size());
   open_.link_spikes.push_back(link_spikes);

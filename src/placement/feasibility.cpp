@@ -51,9 +51,11 @@ Limit tightest_path(const Problem& problem, const Timing& timing) {
   // A seal goes to a second member and back, is synced, and goes on to the module.
   const double agreement_ms = 3 * timing.transit_ms() + kSyncMs;
   for (const Sensor& sensor : problem.model.sensors) {
-    for (unsigned copy = 0; copy < problem.copies; ++copy) {
-      edges.push_back({clock, timing.vertex_of(sensor.to.module, copy), agreement_ms,
-                       static_cast<double>(sensor.delay - sensor.deadline)});
+    for (const Share& share : shares_of(problem.model, sensor.to)) {
+      for (unsigned copy = 0; copy < problem.copies; ++copy) {
+        edges.push_back({clock, timing.vertex_of(share.part, copy), agreement_ms,
+                         static_cast<double>(sensor.delay - sensor.deadline)});
+      }
     }
   }
   Cycle cycle = critical_cycle(clock + 1, edges);
@@ -106,7 +108,7 @@ std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const
     for (NodeId peer = 0; peer < nodes.size(); ++peer)
       loads[node].peers += arrangement.batch(node, peer) != 0 ? 1 : 0;
   }
-  for (ModuleId module = 0; module < model.modules.size(); ++module) {
+  for (ModuleId module = 0; module < model.part_count(); ++module) {
     for (const NodeId node : std::span(plan.homes[module]).first(copies)) {
       loads[node].computes.push_back(module);
       loads[node].bytes += estimated_bytes(model, wiring, module);

@@ -48,7 +48,8 @@ Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
 class Planner {
  public:
   explicit Planner(const Problem& problem) : problem_(problem), separation_(problem.nodes) {
-    for (const ModuleSpec& module : problem.model.modules) pins_.push_back(read_pins(module, problem.nodes));
+    for (ModuleId part = 0; part < problem.model.part_count(); ++part)
+      pins_.push_back(read_pins(problem.model.module_of(part), problem.nodes));
   }
 
   std::vector<Pair> homes() const {
@@ -245,7 +246,7 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<
                                  machines.size()));
   }
   Plan plan;
-  for (ModuleId module = 0; module < model.modules.size(); ++module)
+  for (ModuleId module = 0; module < model.part_count(); ++module)
     plan.work.push_back(estimated_cores(model, wiring, module));
   const Problem problem{model, wiring, nodes, plan.work, copies, options};
   const Planner planner(problem);

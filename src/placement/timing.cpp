@@ -15,7 +15,7 @@ Timing::Timing(const Arrangement& arrangement, double one_way_ms)
     : arrangement_(arrangement), copies_(arrangement.problem().copies), one_way_ms_(one_way_ms) {
   const Problem& problem = arrangement.problem();
   for (ModuleId module = 0; module < problem.work.size(); ++module) {
-    const double threads = std::ceil(problem.model.modules[module].size() / kNeuronsPerThread);
+    const double threads = std::ceil(problem.model.part(module).neurons.size() / kNeuronsPerThread);
     alone_ms_.push_back(problem.work[module] * kThreadsPerCore / threads);
   }
 }

@@ -55,6 +55,8 @@ double projection_bytes(const Projection& projection) {
          (projection.rule == Rule::kList ? 5 + kListRowBytes : 2) * projection.synapses();
 }
 
+double held(const Group& group, const Part& part) { return clipped(group, part.neurons).size(); }
+
 double rate_hz(const Population& population) {
   if (population.cell == Cell::kPoissonSource) return population.params.at("rate").mean();
   return kAssumedRateHz;
@@ -76,23 +78,28 @@ double delivery_ns(const Model& model, const Projection& projection) {
 
 double estimated_cores(const Model& model, const Wiring& wiring, ModuleId module) {
   const ModuleWiring& wired = wiring.modules[module];
-  const auto populations = static_cast<double>(model.modules[module].populations.size());
+  const Part part = model.part(module);
+  const auto populations = static_cast<double>(model.module_of(module).populations.size());
   double ns = std::max(kTickNs, kPopulationNs * populations) +
               kLinkTickNs * static_cast<double>(wired.incoming.size() + wired.outgoing.size());
-  for (const Population& population : model.modules[module].populations) {
-    ns += population.neurons.size() * kUpdateNs.at(static_cast<std::size_t>(population.cell));
+  for (const Population& population : model.module_of(module).populations) {
+    ns += held({part.module, {population.neurons}}, part) *
+          kUpdateNs.at(static_cast<std::size_t>(population.cell));
   }
   for (const Stimulus& stimulus : model.stimuli) {
-    if (stimulus.to.module == module && stimulus.kind == Stimulus::Kind::kPoisson)
-      ns += stimulus.to.size() * kPoissonDrawNs;
+    if (stimulus.to.module == part.module && stimulus.kind == Stimulus::Kind::kPoisson)
+      ns += held(stimulus.to, part) * kPoissonDrawNs;
   }
-  for (const std::uint32_t index : wired.projections) ns += delivery_ns(model, model.projections[index]);
+  for (const std::uint32_t index : wired.projections) {
+    const Projection& projection = model.projections[index];
+    ns += delivery_ns(model, projection) * held(projection.to, part) / projection.to.size();
+  }
   return ns / kTickLength;
 }
 
 double estimated_bytes(const Model& model, const Wiring& wiring, ModuleId module) {
   double bytes = 0;
-  for (const Population& population : model.modules[module].populations) {
+  for (const Population& population : model.module_of(module).populations) {
     const auto drawn = std::ranges::count_if(population.params, [](const auto& param) {
       return param.second.kind != Distribution::Kind::kConstant;
     });

@@ -15,7 +15,7 @@ bool is_count(std::int64_t count) { return count >= 0 && count < std::int64_t{1}
 bool is_origin(Nanos origin) { return origin >= -kMaxTime - kMaxTick * kTickLength && origin <= kMaxTime; }
 
 bool is_node(const Setup& setup, NodeId node) { return node < setup.nodes.size(); }
-bool is_module(const Setup& setup, ModuleId module) { return module < setup.model.modules.size(); }
+bool is_module(const Setup& setup, ModuleId module) { return module < setup.model.part_count(); }
 bool is_block_start(const Setup& setup, Tick tick) {
   return is_tick(tick) && tick >= setup.options.first_tick && tick % kBlockTicks == 0;
 }
@@ -51,7 +51,7 @@ void check(const Setup& setup, const entry::Seal& seal) {
 
 void check(const Setup& setup, const entry::Save& save) {
   MYELIN_WELL_FORMED(save.from < save.to && is_time(save.finished));
-  MYELIN_WELL_FORMED(save.digests.size() == setup.model.modules.size());
+  MYELIN_WELL_FORMED(save.digests.size() == setup.model.part_count());
   for (const NodeUsage& usage : save.usage)
     MYELIN_WELL_FORMED(is_node(setup, usage.node) && is_time(usage.round_trip));
   for (const TimeLoss& loss : save.losses) MYELIN_WELL_FORMED(is_time(loss.us));
@@ -186,7 +186,7 @@ void check_progress(const Setup& setup, const Progress& progress) {
   MYELIN_WELL_FORMED(is_in_run(progress.hold) && is_in_run(progress.end) && is_in_run(progress.saved));
   MYELIN_WELL_FORMED(progress.sealed.size() == setup.model.sensors.size() &&
                      std::ranges::all_of(progress.sealed, is_in_run));
-  MYELIN_WELL_FORMED(progress.last_digests.size() <= setup.model.modules.size() &&
+  MYELIN_WELL_FORMED(progress.last_digests.size() <= setup.model.part_count() &&
                      std::ranges::all_of(progress.last_digests, is_tick, &SavedDigest::tick));
   for (const std::int64_t count :
        {progress.entries, totals.wall, totals.overrun_ticks, totals.inputs_accepted, totals.inputs_late})
@@ -194,7 +194,7 @@ void check_progress(const Setup& setup, const Progress& progress) {
 }
 
 void check_placement(const Setup& setup, const Placement& placement) {
-  MYELIN_WELL_FORMED(placement.holders.size() == setup.model.modules.size());
+  MYELIN_WELL_FORMED(placement.holders.size() == setup.model.part_count());
   for (const auto& holders : placement.holders) check_holders(setup, holders);
 }
 

@@ -17,10 +17,7 @@ void Feed::decode(ByteView data, Tick from, Tick to, Raster& raster) const {
   }
 }
 
-Feeds::Feeds(const Model& model, const Wiring& wiring)
-    : into_(model.modules.size()),
-      first_sensor_(wiring.links.size()),
-      first_actuator_(first_sensor_ + model.sensors.size()) {
+Feeds::Feeds(const Model& model, const Wiring& wiring) : into_(wiring.modules.size()) {
   for (const Link& link : wiring.links) {
     into_[link.target].push_back(feeds_.size());
     feeds_.push_back({.kind = Feed::Kind::kLink,
@@ -30,29 +27,38 @@ Feeds::Feeds(const Model& model, const Wiring& wiring)
                       .reach = link.reach,
                       .batch = batch_ticks(link.reach),
                       .calm_batch = calm_batch_ticks(link.reach),
-                      .width = model.modules[link.source].size(),
+                      .width = model.module_of(link.source).size(),
                       .senders = link.senders});
   }
   for (std::uint32_t index = 0; const Sensor& sensor : model.sensors) {
-    into_[sensor.to.module].push_back(feeds_.size());
-    feeds_.push_back({.kind = Feed::Kind::kSensor,
-                      .index = index++,
-                      .target = sensor.to.module,
-                      .reach = sensor.delay,
-                      .width = sensor.channels});
+    first_of_sensor_.push_back(feeds_.size());
+    for (const Share& share : shares_of(model, sensor.to)) {
+      into_[share.part].push_back(feeds_.size());
+      feeds_.push_back({.kind = Feed::Kind::kSensor,
+                        .index = index,
+                        .target = share.part,
+                        .reach = sensor.delay,
+                        .width = sensor.channels});
+    }
+    ++index;
   }
+  first_of_sensor_.push_back(feeds_.size());
   for (std::uint32_t index = 0; const Actuator& actuator : model.actuators) {
     feeds_.push_back({.kind = Feed::Kind::kActuator,
                       .index = index++,
-                      .source = actuator.from.module,
+                      .source = part_of(model, actuator),
                       .width = actuator.channels});
   }
+}
+
+std::string describe_link(const ModuleSpec& source, const ModuleSpec& target) {
+  return "link " + source.name + " -> " + target.name;
 }
 
 std::string describe(const Feed& feed, const Model& model) {
   if (feed.kind == Feed::Kind::kSensor) return "sensor " + model.sensors[feed.index].name;
   if (feed.kind == Feed::Kind::kActuator) return "actuator " + model.actuators[feed.index].name;
-  return "link " + model.modules[feed.source].name + " -> " + model.modules[feed.target].name;
+  return describe_link(model.module_of(feed.source), model.module_of(feed.target));
 }
 
 }  // namespace myelin

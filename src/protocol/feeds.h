@@ -42,18 +42,21 @@ class Feeds {
 
   std::size_t size() const { return feeds_.size(); }
   const Feed& operator[](FeedId feed) const { return feeds_[feed]; }
-  FeedId of_sensor(std::uint32_t sensor) const { return first_sensor_ + sensor; }
-  FeedId of_actuator(std::uint32_t actuator) const { return first_actuator_ + actuator; }
+  // One for each part that it drives.
+  auto of_sensor(std::uint32_t sensor) const {
+    return std::views::iota(first_of_sensor_[sensor], first_of_sensor_[sensor + 1]);
+  }
+  FeedId of_actuator(std::uint32_t actuator) const { return first_of_sensor_.back() + actuator; }
   // A module's incoming links, then its sensors.
   const std::vector<FeedId>& into(ModuleId module) const { return into_[module]; }
 
  private:
   std::vector<Feed> feeds_;
   std::vector<std::vector<FeedId>> into_;
-  FeedId first_sensor_;
-  FeedId first_actuator_;
+  std::vector<FeedId> first_of_sensor_;  // and the end
 };
 
+std::string describe_link(const ModuleSpec& source, const ModuleSpec& target);
 // Such as "link v1 -> v2" or "sensor range".
 std::string describe(const Feed& feed, const Model& model);
 

@@ -16,7 +16,7 @@ Digest salt_of(RunId run, ModuleId module, std::uint32_t piece) {
 }  // namespace
 
 std::uint32_t list_pieces(const Setup& setup, ModuleId module) {
-  return setup.lists_apart ? count_pieces(setup.model, module) : 0;
+  return setup.lists_apart ? count_pieces(setup.model, setup.model.part(module).module) : 0;
 }
 
 std::vector<msg::ListPiece> list_files_for(const Setup& setup, NodeId node) {
@@ -24,7 +24,7 @@ std::vector<msg::ListPiece> list_files_for(const Setup& setup, NodeId node) {
   for (ModuleId module = 0; module < setup.plan.homes.size(); ++module) {
     if (std::ranges::count(setup.plan.homes[module], node) == 0) continue;
     for (std::uint32_t piece = 0, pieces = list_pieces(setup, module); piece < pieces; ++piece) {
-      const Bytes record = encode(cut_piece(setup.model, module, piece));
+      const Bytes record = encode(cut_piece(setup.model, setup.model.part(module).module, piece));
       files.push_back(
           {module, piece, single_record_file(FileKind::kLists, record, salt_of(setup.id, module, piece))});
     }
@@ -40,7 +40,7 @@ void join_list_file(const Setup& setup, ModuleId module, std::uint32_t piece, By
                     SynapseLists& lists) {
   const auto record = single_record(file, FileKind::kLists, salt_of(setup.id, module, piece));
   MYELIN_WELL_FORMED(record);
-  join_piece(setup.model, module, piece, decode<SynapseLists>(*record), lists);
+  join_piece(setup.model, setup.model.part(module).module, piece, decode<SynapseLists>(*record), lists);
 }
 
 }  // namespace myelin

@@ -29,7 +29,7 @@ void check_options(const RunOptions& options, std::size_t sensors) {
 }
 
 void check_fit(const Setup& setup) {
-  const std::size_t modules = setup.model.modules.size();
+  const std::size_t modules = setup.model.part_count();
   MYELIN_WELL_FORMED(setup.id != 0 && setup.plan.homes.size() == modules &&
                      setup.plan.work.size() == modules);
   for (const NodeSpec& node : setup.nodes) {

@@ -123,8 +123,7 @@ void ChunkStore::receive(NodeId from, msg::Items& items) {
 std::string ChunkStore::name_chunk() const {
   const std::int64_t last = checked_ + kChunkPositions - 1;
   if (stream_ == kLogStream) return fmt::format("entries {} to {} of the input log", checked_, last);
-  return fmt::format("ticks {} to {} of module {}", checked_, last,
-                     context_.run->model.modules[stream_].name);
+  return fmt::format("ticks {} to {} of module {}", checked_, last, context_.run->model.part_name(stream_));
 }
 
 }  // namespace myelin

@@ -77,7 +77,7 @@ void ListStore::visit(Bytes copied) {
 
 void ListStore::visited(bool good, const std::string& error) {
   on_disk_ = false;
-  const std::string& name = context_.run->model.modules[module_].name;
+  const std::string name = context_.run->model.part_name(module_);
   if (good) {
     error_.clear();
     go_to(next_ + 1);

@@ -22,13 +22,12 @@ Json describe_arena(const Arena& arena) {
 // `label` is what a status calls the link when a module waits for it.
 Json describe_links(const Model& model) {
   const Wiring wiring(model);
-  const Feeds feeds(model, wiring);
   Json links = Json::array();
-  for (FeedId feed = 0; const Link& link : wiring.links) {
+  for (const Link& link : wiring.tracts) {
     links.push_back({{"source", link.source},
                      {"target", link.target},
                      {"lookahead", link.lookahead},
-                     {"label", describe(feeds[feed++], model)}});
+                     {"label", describe_link(model.modules[link.source], model.modules[link.target])}});
   }
   return links;
 }

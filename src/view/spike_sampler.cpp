@@ -21,7 +21,8 @@ constexpr ModuleId kChunksAtOnce = 8;
 
 }  // namespace
 
-SpikeSampler::SpikeSampler(std::shared_ptr<const Setup> setup) : setup_(std::move(setup)) {
+SpikeSampler::SpikeSampler(std::shared_ptr<const Setup> setup)
+    : setup_(std::move(setup)), parts_(setup_->model.part_count()) {
   const std::size_t most = std::clamp<std::size_t>(kRasterRows / setup_->model.modules.size(), 1, kMostRows);
   for (const ModuleSpec& spec : setup_->model.modules) {
     Module& module = modules_.emplace_back();
@@ -41,8 +42,10 @@ SpikeSampler::SpikeSampler(std::shared_ptr<const Setup> setup) : setup_(std::mov
   }
 }
 
-void SpikeSampler::keep(ModuleId module, const Piece& piece) {
+void SpikeSampler::keep(ModuleId part, const Piece& piece) {
+  const auto [module, neurons] = setup_->model.part(part);
   const std::vector<NeuronId>& rows = modules_[module].shown;
+  const std::size_t own_rows = count_within(rows, {&neurons, 1});
   for (Tick first = piece.from; const Bytes& item : piece.items) {
     bytes_read_ += item.size();
     decode_spikes(decode_record_block(item).spikes, first, first + kBlockTicks,
@@ -57,10 +60,10 @@ void SpikeSampler::keep(ModuleId module, const Piece& piece) {
           dots.push_back({static_cast<std::uint8_t>(tick), static_cast<std::uint8_t>(row)});
       }
     }
-    const std::size_t kept = std::min(dots.size(), kDotsPerRow * rows.size());
+    const std::size_t kept = std::min(dots.size(), kDotsPerRow * own_rows);
     for (std::size_t index = 0; index < kept; ++index)
       sample.dots.push_back(dots[index * dots.size() / kept]);
-    blocks_.try_emplace(first, modules_.size()).first->second[module] = std::move(sample);
+    blocks_.try_emplace(first, parts_).first->second[part] = std::move(sample);
     first += kBlockTicks;
   }
 }
@@ -68,18 +71,18 @@ void SpikeSampler::keep(ModuleId module, const Piece& piece) {
 // False if the time ran out. What is left out is asked for again later.
 bool SpikeSampler::read(Session& session, Tick from, Tick to, ModuleId at_once, Nanos patience) {
   const Nanos deadline = monotonic_now() + patience;
-  for (ModuleId first = 0; first < modules_.size() && monotonic_now() < deadline; first += at_once) {
+  for (ModuleId first = 0; first < parts_ && monotonic_now() < deadline; first += at_once) {
     std::map<ModuleId, std::shared_ptr<RecordStream>> streams;
     session.change([&](Client& client) {
-      for (ModuleId module = first; module < std::min<ModuleId>(first + at_once, modules_.size()); ++module) {
-        const Tick lacking = first_lacking(module, from, to);
-        if (lacking < to) streams[module] = client.read({module, lacking, to});
+      for (ModuleId part = first; part < std::min(first + at_once, parts_); ++part) {
+        const Tick lacking = first_lacking(part, from, to);
+        if (lacking < to) streams[part] = client.read({part, lacking, to});
       }
     });
-    for (const auto& [module, stream] : streams) {
+    for (const auto& [part, stream] : streams) {
       while (const auto piece =
                  session.take(*stream, deadline - monotonic_now(), Session::Silence::kIsEndured)) {
-        keep(module, *piece);
+        keep(part, *piece);
       }
     }
   }
@@ -94,9 +97,8 @@ void SpikeSampler::read_newest(Session& session, Tick saved) {
   if (now < next_live_read_ || blocks == 0) return;
   const std::uint64_t before = bytes_read_;
   // Slow answers mean busy nodes, and hide how much they sent.
-  const bool prompt = read(session, from, saved, modules_.size(), kLivePatience);
-  const auto bytes =
-      static_cast<std::int64_t>(bytes_read_ - before) + kBytesPerRequest * std::ssize(modules_);
+  const bool prompt = read(session, from, saved, parts_, kLivePatience);
+  const auto bytes = static_cast<std::int64_t>(bytes_read_ - before) + kBytesPerRequest * parts_;
   const Tick most = prompt ? std::min(4 * affordable_blocks_, kWindowTicks / kBlockTicks) : 1;
   affordable_blocks_ = std::clamp<Tick>(kLiveBytesAtOnce * blocks / bytes, 1, most);
   const Nanos pause = prompt ? kLivePeriod : 3 * kLivePatience;
@@ -104,17 +106,17 @@ void SpikeSampler::read_newest(Session& session, Tick saved) {
 }
 
 // `from` begins a block. Gives `to` if nothing is lacking.
-Tick SpikeSampler::first_lacking(ModuleId module, Tick from, Tick to) const {
+Tick SpikeSampler::first_lacking(ModuleId part, Tick from, Tick to) const {
   for (; from < to; from += kBlockTicks) {
     const auto block = blocks_.find(from);
-    if (block == blocks_.end() || block->second[module].ticks < std::min(kBlockTicks, to - from)) break;
+    if (block == blocks_.end() || block->second[part].ticks < std::min(kBlockTicks, to - from)) break;
   }
   return std::min(from, to);
 }
 
 void SpikeSampler::forget_far_from(Tick tick) {
   constexpr std::size_t kLeastBlocks = (kWindowTicks + 2 * kChunkTicks) / kBlockTicks;
-  while (blocks_.size() > std::max(kMostSamples / modules_.size(), kLeastBlocks)) {
+  while (blocks_.size() > std::max(kMostSamples / parts_, kLeastBlocks)) {
     const auto last = std::prev(blocks_.end());
     blocks_.erase(tick - blocks_.begin()->first > last->first - tick ? blocks_.begin() : last);
   }
@@ -125,16 +127,22 @@ Json SpikeSampler::describe(ModuleId module, Tick from, Tick to) const {
   std::vector<Tick> dots;
   for (Tick first = from; first < to; first += kBlockTicks) {
     const auto block = blocks_.find(first);
-    const Sample* sample = block == blocks_.end() ? nullptr : &block->second[module];
-    if (sample == nullptr || sample->ticks == 0) {
+    const PartIds parts = parts_of(setup_->model, module);
+    if (block == blocks_.end() ||
+        std::ranges::any_of(parts, [&](ModuleId part) { return block->second[part].ticks == 0; })) {
       rates.push_back(nullptr);
       continue;
     }
-    const double neuron_seconds = std::max<double>(modules_[module].recorded, 1) * sample->ticks / 1000;
-    rates.push_back(std::round(1000 * static_cast<double>(sample->spikes) / neuron_seconds) / 1000);
-    for (const Dot& dot : sample->dots) {
-      if (first + dot.tick < to) dots.insert(dots.end(), {first - from + dot.tick, dot.row});
+    double rate = 0;
+    for (const ModuleId part : parts) {
+      const Sample& sample = block->second[part];
+      const double neuron_seconds = std::max<double>(modules_[module].recorded, 1) * sample.ticks / 1000;
+      rate += static_cast<double>(sample.spikes) / neuron_seconds;
+      for (const Dot& dot : sample.dots) {
+        if (first + dot.tick < to) dots.insert(dots.end(), {first - from + dot.tick, dot.row});
+      }
     }
+    rates.push_back(std::round(1000 * rate) / 1000);
   }
   return {{"rates", std::move(rates)}, {"dots", dots}};
 }

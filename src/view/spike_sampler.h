@@ -31,7 +31,7 @@ class SpikeSampler {
     std::uint8_t tick;  // within the block
     std::uint8_t row;   // within `shown`
   };
-  // What is kept of a module's block.
+  // What is kept of a part's block.
   struct Sample {
     Tick ticks = 0;  // 0: not read
     std::uint64_t spikes = 0;
@@ -40,15 +40,16 @@ class SpikeSampler {
 
   void read_newest(Session& session, Tick saved);
   bool read(Session& session, Tick from, Tick to, ModuleId at_once, Nanos patience);
-  void keep(ModuleId module, const Piece& piece);
-  Tick first_lacking(ModuleId module, Tick from, Tick to) const;
+  void keep(ModuleId part, const Piece& piece);
+  Tick first_lacking(ModuleId part, Tick from, Tick to) const;
   void forget_far_from(Tick tick);
   nlohmann::ordered_json describe(ModuleId module, Tick from, Tick to) const;
 
   std::shared_ptr<const Setup> setup_;
   std::vector<Module> modules_;
+  ModuleId parts_;
   std::mutex mutex_;
-  std::map<Tick, std::vector<Sample>> blocks_;  // by first tick, then module
+  std::map<Tick, std::vector<Sample>> blocks_;  // by first tick, then part
   Raster decoded_;
   std::atomic<std::uint64_t> bytes_read_ = 0;
   Tick affordable_blocks_ = 1;

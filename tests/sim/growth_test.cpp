@@ -50,9 +50,9 @@ Setup brains_setup(std::uint32_t brains, std::uint32_t fan_out) {
     setup.nodes.push_back({.name = fmt::format("n{}", node), .threads = 3, .machine = node});
   // Four modules on each node of a brain's two mirror sides, whatever the planner would make of so few
   // neurons.
-  for (ModuleId module = 0; module < setup.model.modules.size(); ++module)
+  for (ModuleId module = 0; module < setup.model.part_count(); ++module)
     setup.plan.homes.push_back({module / 4 * 2, module / 4 * 2 + 1});
-  setup.plan.work.assign(setup.model.modules.size(), 0.1);
+  setup.plan.work.assign(setup.model.part_count(), 0.1);
   setup.plan.members = {0, 3, 4};
   return setup;
 }
@@ -174,9 +174,9 @@ TEST(Growth, TheInputLogOfARunThatStaysLateIsCutIntoSmallChunks) {
   setup.options = {.end = 6000, .copies = 1};
   for (NodeId node = 0; node < kNodes; ++node)
     setup.nodes.push_back({.name = fmt::format("n{}", node), .threads = 1, .machine = node});
-  for (ModuleId module = 0; module < setup.model.modules.size(); ++module)
+  for (ModuleId module = 0; module < setup.model.part_count(); ++module)
     setup.plan.homes.push_back({module % kNodes, (module + 1) % kNodes});
-  setup.plan.work.assign(setup.model.modules.size(), 0.05);
+  setup.plan.work.assign(setup.model.part_count(), 0.05);
   setup.plan.members = {0, 1, 2};
 
   Brains late(std::move(setup), {.compute = 600 * kMicrosecond, .compute_threads = 1});

@@ -23,7 +23,7 @@ struct Extent {
 
 std::vector<Extent> extents_of(const SavedRun& run) {
   std::vector<Extent> extents{{kLogStream, 0, run.progress.entries}};
-  for (ModuleId module = 0; module < run.setup->model.modules.size(); ++module)
+  for (ModuleId module = 0; module < run.setup->model.part_count(); ++module)
     extents.push_back({module, run.setup->options.first_tick, run.progress.saved});
   return extents;
 }

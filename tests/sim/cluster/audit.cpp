@@ -37,8 +37,8 @@ void Audit::check_saved(bool rebuild) {
   require(saved >= cluster_.history().saved() || cluster_.degraded != kNoNode,
           "{} ticks were saved, but the synced logs show {}", cluster_.history().saved(), saved);
   if (saved == cluster_.setup().options.first_tick || saved < cluster_.history().saved()) return;
-  const ModuleId rebuilt = cluster_.random().below(cluster_.setup().model.modules.size());
-  for (ModuleId module = 0; module < cluster_.setup().model.modules.size(); ++module) {
+  const ModuleId rebuilt = cluster_.random().below(cluster_.setup().model.part_count());
+  for (ModuleId module = 0; module < cluster_.setup().model.part_count(); ++module) {
     Machines holders;
     for (std::size_t disk = 0; disk < disks_.size(); ++disk) {
       if (holds_state(disk, module, rebuild && module == rebuilt)) holders.set(machine_of(disk));
@@ -75,7 +75,7 @@ void Audit::check_stream(StreamId stream, std::int64_t from, std::int64_t to) {
 
 void Audit::check_archive() {
   const Tick saved = std::min(progress().saved, cluster_.history().saved());
-  for (ModuleId module = 0; module < cluster_.setup().model.modules.size(); ++module) {
+  for (ModuleId module = 0; module < cluster_.setup().model.part_count(); ++module) {
     check_stream(module, cluster_.setup().options.first_tick, saved);
   }
   check_stream(kLogStream, 0, progress().entries);

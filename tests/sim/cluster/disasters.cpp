@@ -23,7 +23,7 @@ void Trial::ruin_every_copy() {
   cluster_.may_fail = true;
   cluster_.note("every copy damaged");
   const RunId run = cluster_.setup().id;
-  const ModuleId module = random.below(cluster_.setup().model.modules.size());
+  const ModuleId module = random.below(cluster_.setup().model.part_count());
   std::vector ruined{layout::module_log(run),
                      layout::chunk(run, module, cluster_.setup().options.first_tick)};
   if (random.chance(0.7)) ruined.erase(ruined.begin() + random.between(0, 1));
@@ -57,7 +57,7 @@ void Trial::ruin_every_copy() {
 
 void Trial::diverge() {
   Random& random = cluster_.random();
-  const ModuleId faulty = random.below(cluster_.setup().model.modules.size());
+  const ModuleId faulty = random.below(cluster_.setup().model.part_count());
   const NodeId faulty_node = random.pick(cluster_.setup().plan.homes[faulty]);
   if (random.chance(0.5)) return diverge_unseen(faulty, faulty_node);
   const Tick wrong = random.between(cluster_.progress().saved, operator_.wanted - 1);

@@ -37,7 +37,7 @@ std::function<void()> strike(Cluster& cluster, NodeId node, const std::string& f
 // Times ticks at the engines, not by what the nodes report.
 class Stopwatch {
  public:
-  explicit Stopwatch(Cluster& cluster) : cluster_(cluster), finished_(cluster.setup().model.modules.size()) {}
+  explicit Stopwatch(Cluster& cluster) : cluster_(cluster), finished_(cluster.setup().model.part_count()) {}
 
   void see(const Cluster::Step& step) {
     std::vector<Nanos>& times = finished_[step.module];

@@ -67,7 +67,7 @@ bool Operator::is_redundant(const ClusterView& view) const {
     if (health.voting && std::ranges::count(view.members(), node) > 0)
       voting.insert(cluster_.setup().nodes[node].machine);
   }
-  for (ModuleId module = 0; module < cluster_.setup().model.modules.size(); ++module) {
+  for (ModuleId module = 0; module < cluster_.setup().model.part_count(); ++module) {
     if (!has_two_copies(view, module)) return false;
   }
   return voting.size() >= std::min<std::size_t>(3, cluster_.machines_left());

@@ -39,7 +39,7 @@ void Trial::run() {
 }
 
 std::vector<StreamId> Trial::all_streams() const {
-  std::vector<StreamId> streams(cluster_.setup().model.modules.size());
+  std::vector<StreamId> streams(cluster_.setup().model.part_count());
   std::iota(streams.begin(), streams.end(), 0);
   streams.push_back(kLogStream);
   return streams;

@@ -172,7 +172,7 @@ Progress Site::stop() {
 void Site::read_everything() {
   connect(stored_);
   std::vector<RecordStream::Request> requests{{kLogStream}};
-  for (ModuleId module = 0; module < stored_.model.modules.size(); ++module)
+  for (ModuleId module = 0; module < stored_.model.part_count(); ++module)
     requests.push_back({module, stored_.options.first_tick});
   for (const RecordStream::Request& request : requests) {
     const auto stream = client_->read(request);

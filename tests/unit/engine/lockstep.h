@@ -14,9 +14,9 @@ class Lockstep {
       : wiring_(model),
         across_(across),
         within_(within),
-        engines_(model.modules.size()),
-        intakes_(model.modules.size()),
-        outputs_(model.modules.size()),
+        engines_(model.part_count()),
+        intakes_(model.part_count()),
+        outputs_(model.part_count()),
         sent_(wiring_.links.size()),
         tick_(options.first_tick) {
     across.for_each(engines_.size(), [&](std::size_t module) {

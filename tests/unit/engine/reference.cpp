@@ -91,7 +91,7 @@ Reference::Module::Module(const Model& model, const Wiring& wiring, ModuleId id)
   CellState initial(model.modules[id], layout);
   for (std::uint32_t index = 0; index < groups.size(); ++index) {
     const NeuronRange slots = layout.slots_of_population(index);
-    if (!is_empty(slots)) groups[index] = build_cells(model, id, index, slots, initial);
+    if (!is_empty(slots)) groups[index] = build_cells(model, id, index, layout, initial);
   }
   for (std::uint32_t slot = 0; slot < layout.slots(); ++slot) {
     neurons.push_back(
@@ -101,7 +101,7 @@ Reference::Module::Module(const Model& model, const Wiring& wiring, ModuleId id)
   History unused;
   for (const std::uint32_t projection : wiring.modules[id].projections) {
     for (Bundle& bundle : build_bundles(model, projection, layout, serial)) {
-      plan.add(bundles.emplace_back(std::move(bundle)), unused, 1);
+      plan.add(bundles.emplace_back(std::move(bundle)), std::array{Delivery::Origin{&unused, 1}});
     }
   }
   plan.plan_channels();

@@ -1,0 +1,70 @@
+#include "model/parts.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "model/limits.h"
+
+namespace myelin {
+
+std::string Model::part_name(ModuleId id) const {
+  const auto [module, neurons] = part(id);
+  const std::string& name = modules[module].name;
+  if (neurons.size() == modules[module].size()) return name;
+  return fmt::format("{}[{}:{}]", name, neurons.first, neurons.last);
+}
+
+PartIds parts_of(const Model& model, ModuleId module) {
+  if (model.parts.empty()) return {module, module + 1};
+  const auto found = std::ranges::equal_range(model.parts, module, {}, &Part::module);
+  const auto id_of = [&](auto part) { return static_cast<ModuleId>(part - model.parts.begin()); };
+  return {id_of(found.begin()), id_of(found.end())};
+}
+
+std::vector<ModuleId> parts_of(const Model& model, std::span<const ModuleId> modules) {
+  std::vector<ModuleId> parts;
+  for (const ModuleId module : modules) std::ranges::copy(parts_of(model, module), std::back_inserter(parts));
+  return parts;
+}
+
+std::vector<Share> shares_of(const Model& model, const Group& group) {
+  std::vector<Share> shares;
+  for (const ModuleId part : parts_of(model, group.module)) {
+    Group within = clipped(group, model.part(part).neurons);
+    if (!within.ranges.empty()) shares.push_back({part, std::move(within)});
+  }
+  return shares;
+}
+
+Group clipped(const Group& group, NeuronRange neurons) {
+  Group within{group.module};
+  for (const NeuronRange& range : group.ranges) {
+    const NeuronRange both{std::max(range.first, neurons.first), std::min(range.last, neurons.last)};
+    if (both.first < both.last) within.ranges.push_back(both);
+  }
+  return within;
+}
+
+ModuleId part_of(const Model& model, const Actuator& actuator) {
+  return shares_of(model, actuator.from).front().part;
+}
+
+void check_parts(const Model& model) {
+  if (model.parts.empty()) return;
+  MYELIN_WELL_FORMED(model.parts.size() <= limits::kModules);
+  ModuleId module = 0;
+  NeuronId next = 0;
+  for (const Part& part : model.parts) {
+    MYELIN_WELL_FORMED(module < model.modules.size() && part.module == module && part.neurons.first == next);
+    MYELIN_WELL_FORMED(part.neurons.last > next && part.neurons.last <= model.modules[module].size());
+    next = part.neurons.last % model.modules[module].size();
+    if (next == 0) ++module;
+  }
+  MYELIN_WELL_FORMED(module == model.modules.size());
+  for (const Actuator& actuator : model.actuators)
+    MYELIN_WELL_FORMED(shares_of(model, actuator.from).size() == 1);
+}
+
+}  // namespace myelin

@@ -1,0 +1,105 @@
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "unit/engine/random_model.h"
+#include "unit/engine/simulation.h"
+
+namespace myelin::engine {
+namespace {
+
+constexpr Tick kTicks = 30;
+
+// Anywhere but within an actuator: at random, at the edge of a population, and next to one.
+Model cut_at_random(Model model, std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  for (ModuleId module = 0; module < model.modules.size(); ++module) {
+    const ModuleSpec& spec = model.modules[module];
+    std::set<NeuronId> cuts{spec.size()};
+    for (NeuronId count = 0; count <= seed % 3; ++count) {
+      cuts.insert(random() % spec.size());
+      cuts.insert(spec.populations[random() % spec.populations.size()].neurons.first + count * 2);
+    }
+    const NeuronRange moved = model.actuators[module].from.ranges.front();
+    std::erase_if(cuts, [&](NeuronId cut) { return cut == 0 || (cut > moved.first && cut < moved.last); });
+    for (NeuronId first = 0; const NeuronId cut : cuts) {
+      if (cut <= spec.size()) model.parts.push_back({module, {std::exchange(first, cut), cut}});
+    }
+  }
+  check_decoded(model);
+  return model;
+}
+
+void step(Lockstep& run) {
+  for (ModuleId part = 0; part < run.outputs().size(); ++part) {
+    for (std::vector<float>& sample : run.samples(part)) sample = {0.1F * (run.tick() % 11), -1, 2};
+  }
+  run.step();
+}
+
+void expect_the_same(const Model& model, const Lockstep& whole, const Lockstep& split) {
+  for (ModuleId module = 0; module < model.modules.size(); ++module) {
+    SCOPED_TRACE(fmt::format("tick {}, module {}", whole.tick() - 1, module));
+    TickOutput joined;
+    for (const ModuleId part : parts_of(model, module)) {
+      const TickOutput& output = split.outputs()[part];
+      std::ranges::copy(output.fired, std::back_inserter(joined.fired));
+      std::ranges::copy(output.actuators, std::back_inserter(joined.actuators));
+      joined.synaptic_events += output.synaptic_events;
+    }
+    std::vector<std::size_t> taken(model.part_count());
+    for (const std::uint32_t probe : whole.wiring().modules[module].probes) {
+      for (const auto& [part, neurons] : shares_of(model, model.probes[probe].of)) {
+        for (NeuronId index = 0; index < neurons.size(); ++index)
+          joined.probes.push_back(split.outputs()[part].probes.at(taken[part]++));
+      }
+    }
+    const TickOutput& expected = whole.outputs()[module];
+    ASSERT_EQ(joined.fired, expected.fired);
+    ASSERT_TRUE(std::ranges::equal(bytes_of(joined.probes), bytes_of(expected.probes)));
+    ASSERT_EQ(joined.actuators, expected.actuators);
+    ASSERT_EQ(joined.synaptic_events, expected.synaptic_events);
+  }
+}
+
+class Parts : public testing::TestWithParam<std::pair<std::uint64_t, NeuronId>> {};
+
+TEST_P(Parts, GiveTheWholeModulesBitsAlsoAfterLoading) {
+  const auto [seed, largest] = GetParam();
+  const Model uncut = random_model(seed, largest, 0);
+  const Model model = cut_at_random(uncut, seed);
+  Serial serial;
+  Threads threads;
+  Lockstep whole(uncut, {}, serial, serial);
+  Lockstep split(model, {.threads = 1 + static_cast<unsigned>(seed % 3)}, serial, threads);
+  for (Tick tick = 0; tick < kTicks && !HasFailure(); ++tick) {
+    step(whole);
+    step(split);
+    expect_the_same(model, whole, split);
+    if (tick != kTicks / 2) continue;
+    const std::vector<Digest> digests = split.digests();
+    for (ModuleId part = 0; part < model.part_count(); ++part) {
+      const Bytes state = split.engine(part)->save({});
+      split.engine(part) = Engine::build(model, split.wiring(), part, {.threads = 2}, serial);
+      split.engine(part)->load(state);
+    }
+    EXPECT_EQ(split.digests(), digests);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, Parts,
+                         testing::Values(std::pair(1, 200), std::pair(2, 200), std::pair(3, 2000),
+                                         std::pair(4, 2000), std::pair(5, 30'000), std::pair(6, 70'000),
+                                         std::pair(7, 150'000), std::pair(8, 300'000)));
+
+TEST(Part, SavesOnlyItsOwnState) {
+  Model model = seeded(module("m") + integrator("cells", 40'000));
+  model.parts = {{0, {0, 10'000}}, {0, {10'000, 40'000}}};
+  Serial serial;
+  Lockstep run(model, {}, serial, serial);
+  EXPECT_NEAR(run.engine(0)->save({}).size(), 10'000 * 3 * sizeof(float), 100);
+}
+
+}  // namespace
+}  // namespace myelin::engine
