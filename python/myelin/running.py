@@ -28,6 +28,7 @@ class MachineOptions(TypedDict, total=False):
     threads: int
     copies: Literal[1, 2]
     even: bool
+    split: int | str
     link_delay: float | str
     link_loss: float
 

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/text.h"
+#include "cli/split_option.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
@@ -126,6 +127,8 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   check_packed_size(setup);
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, replayed != nullptr);
+  split_modules(setup.model, setup.nodes, options.machines, plan_options(options.machines).one_way_ms,
+                setup.options.paced);
   const Wiring wiring(setup.model);
   setup.plan =
       plan_placement(setup.model, wiring, setup.nodes, setup.options.copies, plan_options(options.machines));

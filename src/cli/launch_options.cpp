@@ -53,6 +53,10 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
   command.add_flag_callback(
       "--even", [&options] { options.fill = Fill::kEven; },
       "Give every node its share of the work, even where fuller nodes would be faster");
+  command.add_option("--split", options.split, "Into how many parts to cut modules (default: off)")
+      ->type_name("auto|off|[MODULE=]N,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   const auto store_delay = [&options](const std::string& text) {
     const std::size_t plus = text.find('+');
     options.link_delay = parse_milliseconds("--link-delay", text.substr(0, plus));

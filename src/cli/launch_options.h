@@ -18,6 +18,7 @@ struct MachineOptions {
   unsigned threads = 0;           // of each node; 0: the cluster file's, or a share of this machine's cores
   unsigned copies = 2;
   Fill fill = Fill::kFitted;
+  std::vector<std::string> split;   // as given
   std::optional<Nanos> round_trip;  // that `check` is to assume
   Nanos link_delay = 0;
   Nanos link_jitter = 0;

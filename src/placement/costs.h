@@ -6,7 +6,7 @@
 namespace myelin {
 
 // Stretches of a run in which each module is about equally busy.
-struct Phase {
+struct LoadPhase {
   Tick first = 0;    // where one of them begins
   double share = 1;  // of all ticks
   MYELIN_FIELDS(first, share)
@@ -25,7 +25,7 @@ struct ModuleCost {
 };
 
 // In a second, on average.
-struct Activity {
+struct MeanActivity {
   std::vector<std::vector<float>> spikes;  // by module, then population
   std::vector<float> events;               // by projection
   std::vector<float> link_spikes;          // by link
@@ -33,9 +33,9 @@ struct Activity {
 };
 
 struct Costs {
-  std::vector<Phase> phases;
+  std::vector<LoadPhase> phases;
   std::vector<ModuleCost> modules;
-  Activity activity;
+  MeanActivity activity;
   MYELIN_FIELDS(phases, modules, activity)
 
   // For nodes that take that many times as long.

@@ -32,10 +32,11 @@ void Agreed::see(Tick tick, Digest value, const char* observer) {
 
 History::History(const Setup& setup)
     : setup_(setup), wiring_(setup.model), log_(setup), saved_(setup.options.first_tick) {
-  for (const ModuleSpec& module : setup.model.modules) {
-    records_.emplace_back("the record of " + module.name, saved_);
-    digests_.emplace_back("the digest of " + module.name, saved_);
-    intakes_.emplace_back("the intake of " + module.name, saved_);
+  for (ModuleId part = 0; part < setup.model.part_count(); ++part) {
+    const std::string name = setup.model.part_name(part);
+    records_.emplace_back("the record of " + name, saved_);
+    digests_.emplace_back("the digest of " + name, saved_);
+    intakes_.emplace_back("the intake of " + name, saved_);
   }
   for (const Actuator& actuator : setup.model.actuators) {
     actuators_.emplace_back("the value of " + actuator.name, saved_);
@@ -53,7 +54,7 @@ void History::see_block(ModuleId module, Tick from, Tick to, ByteView item, cons
   const Tick first = round_down(from, kBlockTicks);
   const RecordBlock block = decode_record_block(item);
   Raster spikes;
-  decode_spikes(block.spikes, first, first + kBlockTicks, setup_.model.modules[module].size(), spikes);
+  decode_spikes(block.spikes, first, first + kBlockTicks, setup_.model.module_of(module).size(), spikes);
   const ModuleWiring& wiring = wiring_.modules[module];
   const auto row = [&](const std::vector<float>& values, std::size_t width, Tick tick) {
     require(values.size() == width * kBlockTicks, "{} has a block of the wrong size", observer);
@@ -83,7 +84,7 @@ void History::see_oracle(ModuleId module, Tick tick, const Intake& intake, const
   constexpr const char* kObserver = "the oracle";
   std::vector<NeuronId> recorded = output.fired;
   std::erase_if(recorded,
-                [&](NeuronId id) { return !population_of(setup_.model.modules[module], id).record; });
+                [&](NeuronId id) { return !population_of(setup_.model.module_of(module), id).record; });
   see_tick(module, tick, recorded, output.probes, output.actuators, kObserver);
   see_intake(module, tick, intake, kObserver);
   std::span<const float> values = output.actuators;

@@ -11,6 +11,28 @@ std::vector<float> sample_for(const InputLog::Sensor& sensor, Tick tick) {
   return found == sensor.accepted.end() ? std::vector<float>() : found->second;
 }
 
+// What those neurons add to their module's output.
+TickOutput share_of(const TickOutput& output, const Model& model, const ModuleWiring& wiring,
+                    NeuronRange own) {
+  const auto is_own = [&](NeuronId neuron) { return neuron >= own.first && neuron < own.last; };
+  TickOutput share;
+  std::ranges::copy_if(output.fired, std::back_inserter(share.fired), is_own);
+  for (auto value = output.probes.begin(); const std::uint32_t probe : wiring.probes) {
+    for (const NeuronRange& range : model.probes[probe].of.ranges) {
+      for (NeuronId neuron = range.first; neuron < range.last; ++neuron, ++value) {
+        if (is_own(neuron)) share.probes.push_back(*value);
+      }
+    }
+  }
+  for (auto values = output.actuators.begin(); const std::uint32_t index : wiring.actuators) {
+    const Actuator& actuator = model.actuators[index];
+    if (is_own(actuator.from.ranges.front().first))
+      share.actuators.insert(share.actuators.end(), values, values + actuator.channels);
+    values += actuator.channels;
+  }
+  return share;
+}
+
 }  // namespace
 
 std::vector<NeuronId> crossing(const Link& link, std::vector<NeuronId> fired) {
@@ -23,31 +45,43 @@ std::vector<NeuronId> crossing(const Link& link, std::vector<NeuronId> fired) {
 
 Activity run_oracle(const Setup& setup, const Wiring& wiring, const InputLog& log, const OracleVisit& visit) {
   const Tick first = setup.options.first_tick;
+  Model whole = setup.model;
+  whole.parts.clear();
+  const Wiring whole_wiring(whole);
   Serial serial;
   std::vector<std::unique_ptr<Engine>> engines;
-  engines.reserve(wiring.modules.size());
-  for (ModuleId module = 0; module < wiring.modules.size(); ++module) {
-    engines.push_back(Engine::build(setup.model, wiring, module, {.first_tick = first}, serial));
+  engines.reserve(whole.modules.size());
+  for (ModuleId module = 0; module < whole.modules.size(); ++module) {
+    engines.push_back(Engine::build(whole, whole_wiring, module, {.first_tick = first}, serial));
   }
 
-  std::vector<std::vector<std::vector<NeuronId>>> sent(wiring.links.size());  // by link, then tick
+  std::vector<std::vector<std::vector<NeuronId>>> fired(engines.size());  // by module, then tick
+  const auto intake_of = [&](const Model& model, const Wiring& wired, ModuleId part, Tick tick) {
+    Intake intake;
+    for (const LinkId id : wired.modules[part].incoming) {
+      const Link& link = wired.links[id];
+      LinkSpikes& spikes = intake.links.emplace_back(LinkSpikes{tick - link.reach});
+      if (spikes.sent >= first)
+        spikes.neurons = crossing(link, fired[model.part(link.source).module].at(spikes.sent - first));
+    }
+    for (const std::uint32_t sensor : wired.modules[part].sensors) {
+      intake.samples.push_back(sample_for(log.sensors()[sensor], tick - model.sensors[sensor].delay));
+    }
+    return intake;
+  };
   Activity activity;
   TickOutput output;
   for (Tick tick = first; tick < log.saved(); ++tick) {
     for (ModuleId module = 0; module < engines.size(); ++module) {
-      Intake intake;
-      for (const LinkId link : wiring.modules[module].incoming) {
-        const Tick then = tick - wiring.links[link].reach;
-        intake.links.push_back({then, then < first ? std::vector<NeuronId>() : sent[link].at(then - first)});
+      engines[module]->step(intake_of(whole, whole_wiring, module, tick), output, serial);
+      fired[module].push_back(output.fired);
+      for (const ModuleId part : parts_of(setup.model, module)) {
+        visit(part, tick, intake_of(setup.model, wiring, part, tick),
+              share_of(output, whole, whole_wiring.modules[module], setup.model.part(part).neurons));
       }
-      for (const std::uint32_t sensor : wiring.modules[module].sensors) {
-        intake.samples.push_back(sample_for(log.sensors()[sensor], tick - setup.model.sensors[sensor].delay));
-      }
-      engines[module]->step(intake, output, serial);
-      visit(module, tick, intake, output);
       activity += {.spikes = output.fired.size(), .synaptic_events = output.synaptic_events};
-      for (const LinkId link : wiring.modules[module].outgoing) {
-        activity.link_spikes += sent[link].emplace_back(crossing(wiring.links[link], output.fired)).size();
+      for (const LinkId link : whole_wiring.modules[module].outgoing) {
+        activity.link_spikes += crossing(whole_wiring.links[link], output.fired).size();
       }
     }
   }

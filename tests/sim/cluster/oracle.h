@@ -10,7 +10,8 @@ std::vector<NeuronId> crossing(const Link& link, std::vector<NeuronId> fired);
 
 using OracleVisit = std::function<void(ModuleId, Tick, const Intake&, const TickOutput&)>;
 
-// Computes the log's saved ticks with every module in lock step. It shares only the engine with the nodes.
+// Computes the log's saved ticks with every module whole and in lock step, and visits each part's share. It
+// shares only the engine with the nodes.
 Activity run_oracle(const Setup& setup, const Wiring& wiring, const InputLog& log, const OracleVisit& visit);
 
 }  // namespace myelin::sim

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <set>
+#include <utility>
+
 #include <array>
 
 namespace myelin::sim {
@@ -127,6 +130,23 @@ std::string random_lists(Random& random, const Model& model) {
     }
   }
   return text;
+}
+
+std::vector<Part> random_parts(Random& random, const Model& model) {
+  std::vector<Part> parts;
+  for (ModuleId module = 0; module < model.modules.size(); ++module) {
+    const NeuronId size = model.modules[module].size();
+    std::set<NeuronId> cuts{size};
+    for (auto left = random.between(0, 2); left > 0; --left) cuts.insert(random.between(1, size));
+    for (const Actuator& actuator : model.actuators) {
+      const NeuronRange whole = actuator.from.ranges.front();
+      if (actuator.from.module == module)
+        cuts.erase(cuts.upper_bound(whole.first), cuts.lower_bound(whole.last));
+    }
+    for (NeuronId first = 0; const NeuronId cut : cuts)
+      parts.push_back({module, {std::exchange(first, cut), cut}});
+  }
+  return parts;
 }
 
 }  // namespace myelin::sim

@@ -16,4 +16,7 @@ std::string random_model(Random& random, Tick first_tick, bool lab_timing);
 // Listed projections to append to that model's file.
 std::string random_lists(Random& random, const Model& model);
 
+// Cuts some of its modules anywhere but within an actuator.
+std::vector<Part> random_parts(Random& random, const Model& model);
+
 }  // namespace myelin::sim

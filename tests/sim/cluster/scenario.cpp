@@ -57,6 +57,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   if (seed % 3 != 0) scenario.model_file += random_lists(for_lists, parse_model(scenario.model_file));
   setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
+  Random for_parts(seed ^ 0x9a275U);
+  if (seed / 1000 % 2 == 1) setup.model.parts = random_parts(for_parts, setup.model);
   draw_options(random, mode, setup);
 
   const auto nodes = static_cast<NodeId>(random.one_of({3, 3, 4, 4, 5, 5, 6, 7}));

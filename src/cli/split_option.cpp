@@ -1,0 +1,53 @@
+#include "cli/split_option.h"
+
+#include "cli/number_option.h"
+#include "client/names.h"
+#include "placement/workload.h"
+
+namespace myelin {
+namespace {
+
+constexpr std::size_t kMostParts = 256;
+
+// Such as "4", or "dg=4,ca1=1,auto".
+SplitRequest read_request(const Model& model, const std::vector<std::string>& items) {
+  SplitRequest request{.others = 1};
+  const auto count = [](std::string_view text) {
+    return number_within("the number of parts in --split", text, std::size_t{1}, kMostParts);
+  };
+  for (const std::string& item : items) {
+    if (const std::size_t sign = item.find('='); sign != std::string::npos) {
+      request.parts[index_by_name(model.modules, "module", item.substr(0, sign))] =
+          count(item.substr(sign + 1));
+    } else {
+      request.others = item == "auto" ? std::nullopt : std::optional(item == "off" ? 1 : count(item));
+    }
+  }
+  return request;
+}
+
+Costs estimated_costs(const Model& model) {
+  const Wiring wiring(model);
+  Costs costs{.phases = {{}}};
+  for (ModuleId module = 0; module < model.modules.size(); ++module) {
+    const double cores = estimated_cores(model, wiring, module) * kThreadsPerCore;
+    costs.modules.push_back({cores, {static_cast<float>(cores)}, 0, estimated_bytes(model, wiring, module)});
+  }
+  for (const Projection& projection : model.projections)
+    costs.activity.events.push_back(static_cast<float>(projection.synapses() * kAssumedRateHz));
+  return costs;
+}
+
+}  // namespace
+
+Splitting split_modules(Model& model, const std::vector<NodeSpec>& nodes, const MachineOptions& options,
+                        double one_way_ms, bool paced) {
+  model.parts.clear();
+  const SplitRequest request = read_request(model, options.split);
+  Splitting splitting =
+      choose_parts(model, estimated_costs(model), {nodes, options.copies, one_way_ms, paced}, request);
+  model.parts = splitting.parts;
+  return splitting;
+}
+
+}  // namespace myelin

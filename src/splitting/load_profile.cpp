@@ -1,0 +1,129 @@
+#include "splitting/load_profile.h"
+
+#include <set>
+
+#include "engine/bundle.h"
+#include "model/wiring.h"
+
+namespace myelin {
+namespace {
+
+using engine::SlotLayout;
+
+// Work is counted in synaptic events. journal/modules-in-parts.md has the measurements.
+constexpr double kSubrowWork = 10;
+constexpr double kSimpleCellWork = 1;
+constexpr double kConductanceCellWork = 4;
+constexpr double kAdaptiveCellWork = 8;
+
+constexpr NeuronId kEvenEdges = 64;
+constexpr int kBisections = 40;
+
+double work_of(Cell cell) {
+  if (cell == Cell::kEifCondExp) return kAdaptiveCellWork;
+  return cell == Cell::kIfCondExp ? kConductanceCellWork : kSimpleCellWork;
+}
+
+NeuronId neuron_at(const ModuleSpec& module, const SlotLayout& layout, std::uint32_t slot) {
+  const std::size_t population = layout.population_at(slot);
+  return module.populations[population].neurons.first + (slot - layout.slots_of_population(population).first);
+}
+
+// Strips end at the edges of bands and of groups, so cuts there are free. Others suit a module of few bands.
+std::set<NeuronId> possible_cuts(const Model& model, ModuleId module, const SlotLayout& layout) {
+  const ModuleSpec& spec = model.modules[module];
+  std::set<NeuronId> cuts;
+  for (NeuronId edge = 0; edge <= kEvenEdges; ++edge) cuts.insert(spec.size() * edge / kEvenEdges);
+  for (const Population& population : spec.populations) cuts.insert(population.neurons.first);
+  for (std::uint32_t slot = 0; slot < layout.slots(); slot += layout.band_width())
+    cuts.insert(neuron_at(spec, layout, slot));
+  for (const Actuator& actuator : model.actuators) {
+    if (actuator.from.module == module)
+      cuts.insert({engine::extent(actuator.from).first, engine::extent(actuator.from).last});
+  }
+  for (const Actuator& actuator : model.actuators) {
+    const NeuronRange whole = engine::extent(actuator.from);
+    if (actuator.from.module == module)
+      cuts.erase(cuts.upper_bound(whole.first), cuts.lower_bound(whole.last));
+  }
+  return cuts;
+}
+
+}  // namespace
+
+LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const float> events) {
+  const ModuleSpec& spec = model.modules[module];
+  const SlotLayout layout(spec, {});  // with no neurons of its own, so that no synapse is drawn
+  for (const NeuronId neuron : possible_cuts(model, module, layout)) edges_.push_back({neuron});
+  Serial serial;
+  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
+    const Projection& projection = model.projections[index];
+    if (projection.to.module != module) continue;
+    const std::vector<engine::Bundle> bundles = engine::build_bundles(model, index, layout, serial);
+    for (const engine::Bundle& bundle : bundles) {
+      const double events_a_tick = events[index] / 1000.0;
+      const double rows = events_a_tick / projection.synapses() * bundle.rows();
+      for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) {
+        const NeuronRange slots = bundle.slots_of_strip(strip);
+        add_strip({neuron_at(spec, layout, slots.first), neuron_at(spec, layout, slots.last - 1) + 1},
+                  events_a_tick * slots.size() / bundle.targets.size() / bundles.size() + rows * kSubrowWork);
+      }
+    }
+  }
+  add_cells(spec);
+  for (std::size_t edge = 1; edge < edges_.size(); ++edge) {
+    edges_[edge].begun += edges_[edge - 1].begun;
+    edges_[edge].ended += edges_[edge - 1].ended;
+  }
+}
+
+std::size_t LoadProfile::edge_from(NeuronId neuron) const {
+  return std::ranges::lower_bound(edges_, neuron, {}, &Edge::neuron) - edges_.begin();
+}
+
+void LoadProfile::add_strip(NeuronRange targets, double work) {
+  edges_[edge_from(targets.first + 1)].begun += work;
+  edges_[edge_from(targets.last)].ended += work;
+}
+
+void LoadProfile::add_cells(const ModuleSpec& module) {
+  for (const Population& population : module.populations) {
+    for (NeuronId first = population.neurons.first; first < population.neurons.last;) {
+      const NeuronId last = std::min(edges_[edge_from(first + 1)].neuron, population.neurons.last);
+      add_strip({first, last}, (last - first) * work_of(population.cell));
+      first = last;
+    }
+  }
+}
+
+double LoadProfile::share(NeuronRange part) const {
+  return (edges_[edge_from(part.last)].begun - edges_[edge_from(part.first)].ended) / edges_.back().begun;
+}
+
+// Each part but the last is as long as `most` allows, and leaves an edge for each of the others.
+std::vector<NeuronRange> LoadProfile::cut_within(double most, std::size_t parts) const {
+  std::vector<NeuronRange> cut;
+  auto first = edges_.begin();
+  for (std::ptrdiff_t left = parts - 1; left > 0; --left) {
+    const auto fits = [&](const Edge& last) { return share({first->neuron, last.neuron}) <= most; };
+    const auto last = std::partition_point(first + 2, edges_.end() - left, fits) - 1;
+    cut.push_back({first->neuron, last->neuron});
+    first = last;
+  }
+  cut.push_back({first->neuron, edges_.back().neuron});
+  return cut;
+}
+
+std::vector<NeuronRange> LoadProfile::cut(std::size_t parts) const {
+  parts = std::min(parts, edges_.size() - 1);
+  double too_little = 0;
+  double enough = 1;
+  for (int round = 0; round < kBisections; ++round) {
+    const double most = (too_little + enough) / 2;
+    const auto fits = [&](NeuronRange part) { return share(part) <= most; };
+    (std::ranges::all_of(cut_within(most, parts), fits) ? enough : too_little) = most;
+  }
+  return cut_within(enough, parts);
+}
+
+}  // namespace myelin

@@ -1,0 +1,35 @@
+// How a module's work lies along its neurons, and so where to cut it.
+#pragma once
+
+#include "model/model.h"
+
+namespace myelin {
+
+// Only its proportions count: the whole module's cost is measured.
+class LoadProfile {
+ public:
+  // `events` has each projection's synaptic events in a second.
+  LoadProfile(const Model& model, ModuleId module, std::span<const float> events);
+
+  // Into that many parts, or as many as it can have, so that the heaviest is as light as can be.
+  std::vector<NeuronRange> cut(std::size_t parts) const;
+  // Of the module's work, for one of those parts. A strip of targets is summed whole by every part that holds
+  // some of it, so shares may add up to more than 1.
+  double share(NeuronRange part) const;
+
+ private:
+  struct Edge {
+    NeuronId neuron = 0;
+    double begun = 0;  // the work that a part which ends here has a hand in, if it began at the start
+    double ended = 0;  // and the work that a part which begins here has none in
+  };
+
+  void add_cells(const ModuleSpec& module);
+  void add_strip(NeuronRange targets, double work);
+  std::size_t edge_from(NeuronId neuron) const;
+  std::vector<NeuronRange> cut_within(double most, std::size_t parts) const;
+
+  std::vector<Edge> edges_;  // where it may be cut, with both ends
+};
+
+}  // namespace myelin

@@ -1,0 +1,50 @@
+// Which modules to compute in parts, and in how many.
+#pragma once
+
+#include "placement/costs.h"
+#include "placement/placement.h"
+
+namespace myelin {
+
+// What the user has fixed. The rest is chosen.
+struct SplitRequest {
+  std::map<ModuleId, std::size_t> parts;
+  std::optional<std::size_t> others;
+};
+
+struct SplitConditions {
+  const std::vector<NodeSpec>& nodes;
+  unsigned copies = 2;
+  double one_way_ms = 0;
+  bool paced = true;
+};
+
+// What becomes of a module that is split, or that would need to be.
+struct Verdict {
+  enum class Limit : std::uint8_t {
+    kNone,
+    kLoop,      // between its parts: more of them would only wait for each other
+    kMachines,  // there are no more, or it is pinned to some
+    kCuts,      // its work lies in an actuator's neurons, or in one strip of targets
+  };
+  ModuleId module = 0;
+  std::size_t parts = 1;
+  double whole_ms = 0;  // its longest tick on the best machine
+  double tick_ms = 0;   // and in those parts
+  Limit limit = Limit::kNone;
+  // With kLoop: the ticks that a hop of the tightest loop has, and the ms that it needs, in enough parts.
+  double hop_ticks = 0;
+  double hop_ms = 0;
+};
+
+struct Splitting {
+  std::vector<Part> parts;  // for Model::parts
+  Costs costs;              // by part
+  std::vector<Verdict> verdicts;
+};
+
+// `model` and its `costs` are of whole modules. Throws InputError for a request of too many parts.
+Splitting choose_parts(const Model& model, const Costs& costs, const SplitConditions& conditions,
+                       const SplitRequest& request);
+
+}  // namespace myelin
