@@ -48,7 +48,7 @@ Bundle outline(const Projection& projection, double synapses, const SlotLayout& 
                 .weights = weights,
                 .key = key};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
-  const double degree = synapses / bundle.sources.size();
+  const double degree = bundle.degree = synapses / bundle.sources.size();
   const std::uint32_t widest =
       projection.is_redrawn() && bundle.delays() > 1 ? kWidestRedrawnStrip : kWidestStrip;
   if (choose_strips(bundle, layout, degree, widest) < kLeastSubrow && degree <= kMostQueuedDegree) {

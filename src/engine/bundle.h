@@ -64,6 +64,7 @@ struct Bundle {
   std::uint32_t first_strip = 0;  // of the module's, which start at slot 0
   std::uint32_t strips = 1;
   std::uint32_t usual_subrow = 0;  // few are larger
+  double degree = 0;               // a source's synapses, on average
   Weights weights;
   Key key;
   SubrowTable subrows;

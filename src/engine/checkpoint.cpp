@@ -68,21 +68,23 @@ void ModuleEngine::load(ByteView state) {
   stimuli_.held() = std::move(header.sensor_currents);
   readout_.rates() = std::move(header.actuator_rates);
   for (std::size_t index = 0; index < histories_.size(); ++index) {
-    histories_[index].ticks() = std::move(header.histories[index]);
+    histories_[index].load(std::move(header.histories[index]));
   }
   for (std::size_t array = 0; array < state_.arrays(); ++array) {
     std::memcpy(state_.array(array) + layout_.own_slots().first,
                 state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
   const FloatMode mode;
-  for (Task& task : tasks_) delivery_.restore(tick_, task.delivery);
+  ahead_ = false;
+  delivery_.restore(tick_);
 }
 
 Digest ModuleEngine::digest(Parallel& parallel) const {
   // By band, so that each thread reads what it last wrote and the result does not depend on their number.
   std::vector<Digest> parts(layout_.bands());
-  for_each_task(parallel, [&](std::size_t task) {
-    const NeuronRange bands = tasks_[task].delivery.bands;
+  const std::size_t threads = std::min<std::size_t>(width_of(parallel), layout_.own_bands().size());
+  parallel.for_each(threads, [&](std::size_t thread) {
+    const NeuronRange bands = home_of(thread, threads);
     for (std::uint32_t band = bands.first; band < bands.last; ++band) {
       for (std::size_t array = 0; array < state_.arrays(); ++array) {
         parts[band] = hash(bytes_at(state_, array, layout_.own_among(layout_.slots_of_bands(band, band + 1))),

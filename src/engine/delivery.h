@@ -1,95 +1,91 @@
-// Turns the spikes that are due into synaptic input, one band of targets at a time.
+// Turns the spikes that are due into synaptic input.
 //
 // No input waits in a ring of per-neuron buffers. What is remembered is spikes, and a row is delivered in the
 // tick when it is due. So the sums are scratch space, the size of a strip, and stay in cache.
+//
+// In a pass, threads locate the due rows, and then sum them window by window. A *window* holds the strips, of
+// all routes, that have the same bands. A band's input can be folded once the windows over it are complete.
 #pragma once
 
 #include "engine/cells.h"
-#include "engine/route.h"
+#include "engine/input_channels.h"
+#include "engine/partial_sums.h"
 
 namespace myelin::engine {
 
-// How many ticks after input is taken in it is added to a cell's state. Cells that respond in the next tick
-// add it at the start of that one, which is the same arithmetic and lets their module run a tick further.
-constexpr Tick lag_of(Cell cell) { return responds_next_tick(cell) ? 1 : 0; }
-
-// Slots whose cells have the same lag.
-struct LagRun {
-  NeuronRange slots;
-  Tick lag;
-};
-
-// Routes whose weights are summed together, as whole numbers of one unit.
-struct InputChannel {
-  Tick lag = 0;
-  bool inhibitory = false;
-  int exponent = 0;
-  std::uint32_t largest = 0;       // weight of its first bundle
-  std::uint32_t window_bands = 1;  // the widest strip of any route
-  std::vector<Route> routes;
-  std::vector<Route*> busy;  // in this tick
-
-  // From a bundle's unit to this one.
-  int shift_of(const Bundle& bundle) const { return bundle.weights.exponent - exponent; }
-};
-
-// Sums for an aligned run of bands. All zero between uses.
-struct Window {
-  Buffer<std::uint32_t> sums;
-  NeuronRange touched;
-  std::vector<std::uint32_t> carries;
-};
-
 class Delivery {
  public:
-  // What one thread needs to deliver to its bands.
+  // What one thread needs.
   struct Workspace {
-    NeuronRange bands;
-    Window shared;               // for the channels whose window is one band
-    std::vector<Window> others;  // by channel
-    std::vector<RouteWork> routes;
+    SumSpace space;
+    std::vector<const PartialSums*> parts;  // of one band, by channel
+    std::uint64_t events = 0;
   };
 
-  Delivery(const ModuleSpec& module, const SlotLayout& layout);
+  Delivery(InputChannels channels, const SlotLayout& layout);
 
-  // `history` gets the spikes of one part `reach` ticks after they are fired.
-  struct Origin {
-    History* history;
-    Tick reach;
-  };
-  // With each part that holds some of its sources. A bundle that misses the own slots still shapes the
-  // channels.
-  void add(const Bundle& bundle, std::span<const Origin> origins);
-  // After the last bundle.
-  void plan_channels();
-  const std::vector<InputChannel>& channels() const { return channels_; }
-  Workspace workspace(NeuronRange bands) const;
+  // Finds the rows that are due, and returns the cost of delivering them. A pass `ahead` of its step leaves
+  // out those that are not known yet, and keeps its sums for the step's own.
+  Cost begin_pass(Tick tick, bool ahead, unsigned threads);
+  // How many of those threads will work on it.
+  void share_among(unsigned threads);
 
-  // Finds the rows that are due.
-  void begin_tick(Tick tick);
-  // Every task needs what the tables say of all due rows. If those are many, the tasks look them up together.
-  void locate_together(std::size_t tasks, Parallel& parallel);
-  // Whether any workspace can deliver to any band: no strip spans bands, and nothing is queued.
-  bool bands_stand_alone() const { return bands_stand_alone_; }
-  // Otherwise for each of the workspace's bands in order. Returns the number of synaptic events.
-  std::uint64_t deliver(std::uint32_t band, Workspace& workspace, CellState& state) const;
+  // These are for all threads at once, in this order.
+  void locate(Workspace& workspace);
+  bool is_located() const { return locating_.is_complete(); }
+  // Works on the windows over a band that no thread has begun, and if it `helps`, on any with enough left.
+  // Says whether there was one. `upcoming` is fetched meanwhile.
+  bool sum(std::uint32_t band, bool helps, Workspace& workspace, Upcoming& upcoming);
+  bool is_summed(std::uint32_t band) const;
+  // Chooses the band whose slots the thread folds next.
+  void collect(std::uint32_t band, Workspace& workspace) const;
+  void fold(NeuronRange slots, Workspace& workspace, CellState& state) const;
 
   // Puts the routes as they were at the start of `tick`, once the histories are.
-  void restore(Tick tick, Workspace& workspace);
+  void restore(Tick tick);
 
  private:
-  bool has_lag(NeuronRange slots, Tick lag) const;
-  NeuronRange slots_of(const Workspace& workspace) const;
-  std::uint64_t sum_routes(const InputChannel& channel, std::uint32_t band, NeuronRange owned,
-                           Workspace& workspace, Window& window, Upcoming& upcoming) const;
-  void fold(const InputChannel& channel, std::uint32_t band, Window& window, CellState& state) const;
-  std::uint32_t origin_of(const InputChannel& channel, std::uint32_t band) const;
+  struct Inflow {
+    Route& route;
+    std::uint32_t index;
+    std::uint32_t channel;
+    int shift;
+    Cost locating_cost;
+    Cost summing_cost = 0;  // of a row, in all strips
+    std::vector<std::uint32_t> strips;
+  };
+  struct Strip {
+    std::uint32_t inflow;
+    std::uint32_t strip;
+    Cost row_cost;
+    NeuronRange slots;
+    bool counted;  // its events: once, for the lag of its first target
+  };
+  struct Window {
+    NeuronRange slots;
+    NeuronRange targets;
+    std::vector<Strip> strips;  // by channel
+    SharedWork work;
+    std::atomic<const PartialSums*> partials = nullptr;
 
-  const SlotLayout& layout_;
-  std::vector<LagRun> runs_;
-  std::vector<InputChannel> channels_;
-  std::size_t routes_ = 0;
-  bool bands_stand_alone_ = true;
+    void publish(PartialSums& partial);
+  };
+
+  void lay_windows(Inflow& inflow, const SlotLayout& layout);
+  void sum(Window& window, Workspace& workspace, Upcoming& upcoming);
+
+  InputChannels channels_;
+  std::vector<Inflow> inflows_;
+  std::vector<RoutePass> passes_;  // by inflow
+  std::deque<Window> windows_;
+  std::vector<std::vector<Window*>> windows_over_;  // each band, the widest first
+  std::uint64_t step_ = 0;                          // counts them
+  bool ahead_ = false;
+  Cost locating_cost_ = 0;
+  Cost summing_cost_ = 0;
+  Cost longest_to_locate_ = 0;  // piece
+  Cost longest_to_sum_ = 0;
+  SharedWork locating_;
 };
 
 }  // namespace myelin::engine

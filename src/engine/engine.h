@@ -55,7 +55,7 @@ class Engine {
   virtual Tick tick() const = 0;
   // Optional, at most once before a step: does the part of it that needs neither the links that are kNotYet
   // nor the samples. The step must bring the same spikes on the other links. The state does not change.
-  virtual void prepare(const Intake& /*intake*/, Parallel& /*parallel*/) {}
+  virtual void prepare(const Intake& intake, Parallel& parallel) = 0;
   // Overwrites `output`. May be called from a different thread each time.
   virtual void step(const Intake& intake, TickOutput& output, Parallel& parallel) = 0;
 

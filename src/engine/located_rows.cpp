@@ -3,7 +3,6 @@
 namespace myelin::engine {
 namespace {
 
-constexpr std::uint32_t kStripsAtOnce = 16;
 constexpr std::size_t kRowsAtOnce = 256;
 
 }  // namespace

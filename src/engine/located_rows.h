@@ -12,12 +12,19 @@ struct LocatedSubrows {
   // Only if synapses are stored.
   const std::uint64_t* entries;
   const std::uint64_t* first;  // of the row's source
+
+  LocatedSubrows from(std::size_t row) const {
+    if (entries == nullptr) return {reader, sizes + row};
+    return {reader, sizes + row, entries + row, first + row};
+  }
 };
 
 // What the tables say about some rows. They are scattered over a large table, and looking them up afresh for
 // every strip would push the input sums out of the cache.
 class LocatedRows {
  public:
+  static constexpr std::uint32_t kStripsAtOnce = 16;
+
   // Other rows will come.
   void forget() { gathered_ = {}; }
 

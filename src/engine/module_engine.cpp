@@ -1,9 +1,6 @@
 #include "engine/module_engine.h"
 
-#include <atomic>
-
 #include "base/errors.h"
-#include "engine/cell_kernels.h"
 #include "engine/isa.h"
 #include "engine/numerics.h"
 
@@ -29,17 +26,6 @@ std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const S
   return groups;
 }
 
-bool ascend_within(const std::vector<NeuronId>& neurons, const std::vector<NeuronRange>& ranges) {
-  auto range = ranges.begin();
-  NeuronId least = 0;
-  for (const NeuronId neuron : neurons) {
-    while (range != ranges.end() && neuron >= range->last) ++range;
-    if (range == ranges.end() || neuron < std::max(least, range->first)) return false;
-    least = neuron + 1;
-  }
-  return true;
-}
-
 }  // namespace
 
 ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId module,
@@ -52,34 +38,35 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       sources_(model, model.part(module)),
       stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
       readout_(model, wiring.modules[module], layout_, groups_),
-      delivery_(model.module_of(module), layout_) {
+      delivery_(connect(model, wiring, module, options, parallel), layout_),
+      bands_(layout_.bands()) {
   MYELIN_CHECK(tick_ >= 0);
-  connect(model, wiring, module, options.lists, parallel);
   divide(options.threads);
 }
 
-void ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module,
-                           const SynapseLists* lists, Parallel& parallel) {
+InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module,
+                                    const EngineOptions& options, Parallel& parallel) {
+  InputChannels channels(model.module_of(module), layout_, std::max(options.threads, 1U));
   for (const LinkId link : wiring.modules[module].incoming) links_.push_back(&wiring.links[link]);
   histories_.resize(links_.size() + 1);
   for (const std::uint32_t projection : wiring.modules[module].projections) {
-    std::vector<Delivery::Origin> origins;
+    std::vector<InputChannels::Origin> origins;
     for (const Share& sources : shares_of(model, model.projections[projection].from)) {
       const std::size_t link = std::ranges::find(links_, sources.part, &Link::source) - links_.begin();
       if (sources.part == module) origins.push_back({&histories_.back(), 1});
       if (link < links_.size()) origins.push_back({&histories_[link], links_[link]->reach});
     }
-    for (Bundle& bundle : build_bundles(model, projection, layout_, parallel, lists))
-      delivery_.add(bundles_.emplace_back(std::move(bundle)), origins);
+    for (Bundle& bundle : build_bundles(model, projection, layout_, parallel, options.lists))
+      channels.add(bundles_.emplace_back(std::move(bundle)), origins);
   }
-  delivery_.plan_channels();
+  channels.plan_channels();
+  return channels;
 }
 
 void ModuleEngine::divide(unsigned threads) {
-  bands_.resize(layout_.bands());
-  const NeuronRange own = layout_.own_bands();
-  for (Band& band : std::span(bands_).subspan(own.first, own.size()))
-    band.fired = Buffer<NeuronId>(layout_.band_width());
+  for (std::uint32_t band = 0; band < bands_.size(); ++band) {
+    bands_[band].slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
+  }
   for (const CellGroup& group : groups_) {
     for (std::uint32_t slot = group.slots.first; slot < group.slots.last;) {
       const std::uint32_t band = slot / layout_.band_width();
@@ -88,83 +75,22 @@ void ModuleEngine::divide(unsigned threads) {
       slot = slots.last;
     }
   }
-  // No more tasks than it takes to make the longest as short as it can be.
-  const std::uint32_t longest = (own.size() - 1) / std::max(threads, 1U) + 1;
-  for (std::uint32_t first = own.first; first < own.last; first += longest) {
-    const NeuronRange bands = {first, std::min(first + longest, own.last)};
-    tasks_.push_back({delivery_.workspace(bands), Buffer<float>(layout_.band_width())});
+  const std::uint32_t width = layout_.band_width();
+  while (workers_.size() < std::max(threads, 1U)) {
+    workers_.push_back({{SumSpace(width)}, Buffer<float>(width), Buffer<NeuronId>(width)});
   }
 }
 
-void ModuleEngine::take_in(const Intake& intake) {
-  MYELIN_CHECK(intake.links.size() == links_.size());
-  for (std::size_t index = 0; index < links_.size(); ++index) {
-    const LinkSpikes& spikes = intake.links[index];
-    MYELIN_CHECK(spikes.sent == tick_ - links_[index]->reach);
-    MYELIN_WELL_FORMED(spikes.sent >= first_tick_ || spikes.neurons.empty());
-    MYELIN_CHECK(ascend_within(spikes.neurons, links_[index]->senders));
-    histories_[index].put(spikes.sent, spikes.neurons);
-  }
-  stimuli_.hold(intake.samples);
+unsigned ModuleEngine::width_of(const Parallel& parallel) const {
+  return std::clamp<std::size_t>(parallel.width(), 1, workers_.size());
 }
 
-void ModuleEngine::advance(std::uint32_t index, Task& task) {
-  Band& band = bands_[index];
-  band.events = delivery_.deliver(index, task.delivery, state_);
-  NeuronId* fired = band.fired.data();
-  for (const auto& [group, slots, stimuli] : band.segments) {
-    const Tick taken_in = tick_ - lag_of(group->cell);
-    if (taken_in >= first_tick_) stimuli_.add_noise(stimuli, taken_in, slots, state_);
-    const Column currents =
-        stimuli_.currents(stimuli, tick_, slots, group->terms[Term::kOffset], task.currents.data());
-    fired = advance_cells(*group, slots, currents, state_, fired);
-  }
-  band.fired_count = fired - band.fired.data();
-}
-
-// A core can be half as fast as the next, or start late. So a task that is done takes over others' bands.
-void ModuleEngine::run(std::size_t task) {
-  const FloatMode mode;
-  const std::size_t helped = delivery_.bands_stand_alone() ? tasks_.size() : 1;
-  for (std::size_t step = 0; step < helped; ++step) {
-    Task& owner = tasks_[(task + step) % tasks_.size()];
-    const std::atomic_ref next(owner.next_band);
-    while (next.load(std::memory_order_relaxed) < owner.delivery.bands.last) {
-      const std::uint32_t band = next.fetch_add(1, std::memory_order_relaxed);
-      if (band < owner.delivery.bands.last) advance(band, tasks_[task]);
-    }
-  }
-}
-
-void ModuleEngine::for_each_task(Parallel& parallel, const std::function<void(std::size_t)>& body) const {
-  tasks_.size() == 1 ? body(0) : parallel.for_each(tasks_.size(), body);
-}
-
-void ModuleEngine::gather_spikes(std::vector<NeuronId>& fired) {
-  const std::span<const NeuronId> of_sources = sources_.fire(tick_);
-  std::vector<NeuronId>& of_cells = of_sources.empty() ? fired : cell_spikes_;
-  of_cells.clear();
-  for (const Band& band : bands_) {
-    of_cells.insert(of_cells.end(), band.fired.data(), band.fired.data() + band.fired_count);
-  }
-  if (of_sources.empty()) return;
-  fired.resize(of_cells.size() + of_sources.size());
-  std::ranges::merge(of_cells, of_sources, fired.begin());
-}
-
-void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& parallel) {
-  const FloatMode mode;
-  take_in(intake);
-  delivery_.begin_tick(tick_);
-  delivery_.locate_together(tasks_.size(), parallel);
-  for (Task& task : tasks_) task.next_band = task.delivery.bands.first;
-  for_each_task(parallel, [this](std::size_t task) { run(task); });
-  gather_spikes(output.fired);
-  output.synaptic_events = 0;
-  for (const Band& band : bands_) output.synaptic_events += band.events;
-  histories_.back().put(tick_, output.fired);
-  readout_.read(state_, output);
-  ++tick_;
+NeuronRange ModuleEngine::home_of(std::size_t thread, std::size_t threads) const {
+  const NeuronRange own = layout_.own_bands();
+  const auto edge = [&](std::size_t part) -> std::uint32_t {
+    return own.first + own.size() * part / threads;
+  };
+  return {edge(thread), std::max(edge(thread + 1), edge(thread) + 1)};
 }
 
 }  // namespace engine

@@ -15,6 +15,9 @@ class ModuleEngine final : public Engine {
                Parallel& parallel);
 
   Tick tick() const override { return tick_; }
+
+  // In module_step.cpp.
+  void prepare(const Intake& intake, Parallel& parallel) override;
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
 
   // In checkpoint.cpp.
@@ -29,27 +32,41 @@ class ModuleEngine final : public Engine {
     NeuronRange slots;
     Stimuli::Selection stimuli;
   };
-  struct alignas(64) Band {
+  struct Band {
+    NeuronRange slots;
     std::vector<Segment> segments;
-    Buffer<NeuronId> fired;
-    std::size_t fired_count = 0;
-    std::uint64_t events = 0;
+    alignas(64) std::atomic<std::uint32_t> next_slot = 0;  // the first that no thread has taken
   };
-  // A thread's share of a step: a run of bands, from their input to their spikes.
-  struct Task {
+  // What one thread works with.
+  struct alignas(64) Worker {
+    // Neurons that it advanced in one go, and where their spikes are.
+    struct Run {
+      NeuronRange neurons;
+      std::size_t first_spike;
+      std::size_t spikes = 0;
+    };
     Delivery::Workspace delivery;
     Buffer<float> currents;
-    alignas(64) std::uint32_t next_band = 0;  // taken atomically
+    Buffer<NeuronId> fired;
+    std::vector<NeuronId> spikes;
+    std::vector<Run> runs;
+
+    void note(NeuronRange neurons, std::span<const NeuronId> those_fired);
   };
 
-  void connect(const Model& model, const Wiring& wiring, ModuleId module, const SynapseLists* lists,
-               Parallel& parallel);
+  InputChannels connect(const Model& model, const Wiring& wiring, ModuleId module,
+                        const EngineOptions& options, Parallel& parallel);
   void divide(unsigned threads);
-  void take_in(const Intake& intake);
-  void run(std::size_t task);
-  void advance(std::uint32_t band, Task& task);
+  unsigned width_of(const Parallel& parallel) const;
+  // The bands that one of some threads begins with.
+  NeuronRange home_of(std::size_t thread, std::size_t threads) const;
+
+  void check(std::size_t link, const LinkSpikes& spikes) const;
+  void run_pass(bool ahead, Parallel& parallel);
+  void work(Worker& worker, NeuronRange home);
+  bool visit(std::uint32_t index, bool helps, Worker& worker);
+  void advance(const Band& band, NeuronRange slice, Worker& worker);
   void gather_spikes(std::vector<NeuronId>& fired);
-  void for_each_task(Parallel& parallel, const std::function<void(std::size_t)>& body) const;
 
   Tick tick_;
   Tick first_tick_;
@@ -64,7 +81,14 @@ class ModuleEngine final : public Engine {
   std::deque<Bundle> bundles_;
   Delivery delivery_;
   std::vector<Band> bands_;
-  std::vector<Task> tasks_;
+  std::deque<Worker> workers_;
+
+  // Of the present pass.
+  bool ahead_ = false;  // of its step
+  unsigned working_ = 1;
+  std::atomic<bool> failed_ = false;
+  std::uint64_t events_ = 0;
+  std::vector<std::span<const NeuronId>> gathered_;
   std::vector<NeuronId> cell_spikes_;
 };
 

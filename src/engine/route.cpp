@@ -5,6 +5,11 @@
 namespace myelin::engine {
 namespace {
 
+constexpr Cost kSubrowCost = 6;
+constexpr Cost kCacheMissCost = 10;  // with others under way
+constexpr double kQueuedEventCost = 5;
+constexpr Cost kLeastLaneCost = 16'384;
+
 // A lower bound without branches, which would be mispredicted half the time.
 const NeuronId* first_from(const std::vector<NeuronId>& spikes, NeuronId neuron) {
   const NeuronId* first = spikes.data();
@@ -18,110 +23,176 @@ std::uint32_t rows_worth_keeping(const Bundle& bundle) {
   return !bundle.is_stored() && rows >= 2 && bundle.rows_per_source >= 2 * rows ? rows : 0;
 }
 
+// Two for each thread, among all strips.
+std::uint32_t lanes_for(const Bundle& bundle, unsigned threads) {
+  return threads == 1 ? 1 : (2 * threads - 1) / bundle.strips + 1;
+}
+
 }  // namespace
 
-Route::Route(const Bundle& bundle, const History& history, Tick lag, std::size_t index)
+Route::Route(const Bundle& bundle, const History& history, Tick lag, unsigned threads)
     : bundle_(&bundle),
       history_(&history),
       lag_(lag),
-      index_(index),
-      arrivals_(bundle.rows_per_source),
-      rows_in_word_(rows_worth_keeping(bundle)) {}
-
-bool Route::advance_to(Tick tick) {
-  tick_ = tick;
-  shared_.forget();
-  const std::vector<NeuronId>& spikes = history_->at(tick - lag_ - bundle_->min_delay);
-  const NeuronId* first = first_from(spikes, bundle_->sources.first);
-  const NeuronId* last = first_from(spikes, bundle_->sources.last);
-  // A spike is due in its source's first row, a tick later in the next, and so on.
-  const std::uint32_t rows = bundle_->rows_per_source;
-  const std::size_t finished = std::exchange(arrivals_[rows == 1 ? 0 : tick % rows], last - first);
-  const std::size_t kept = due_.size() - finished;
-  std::transform(due_.begin() + finished, due_.end(), due_.begin(),
-                 [](std::uint32_t row) { return row + 1; });
-  due_.resize(kept + (last - first));
-  std::transform(first, last, due_.begin() + kept, [rows, origin = bundle_->sources.first](NeuronId neuron) {
-    return (neuron - origin) * rows;
-  });
-  if (rows_in_word_ != 0) advance_sizes(finished);
-  if (!due_.empty()) busy_until_ = tick + bundle_->waits - 1;
-  return tick <= busy_until_;
+      arrivals_(bundle.delays()),
+      rows_in_word_(rows_worth_keeping(bundle)) {
+  if (rows_in_word_ == 0) located_.resize((bundle.strips - 1) / LocatedRows::kStripsAtOnce + 1);
+  if (!bundle.is_queued()) return;
+  lane_busy_until_.resize(lanes_for(bundle, threads), -1);
+  queues_.resize(lane_busy_until_.size() * bundle.strips * bundle.waits);
 }
 
-void Route::advance_sizes(std::size_t finished) {
+Cost Route::row_cost(std::uint32_t strip) const {
+  const double synapses = bundle_->degree / bundle_->rows_per_source * bundle_->slots_of_strip(strip).size() /
+                          bundle_->targets.size();
+  return kSubrowCost + (bundle_->is_stored() ? kCacheMissCost : 0) +
+         static_cast<Cost>(synapses * (bundle_->is_queued() ? kQueuedEventCost : 1));
+}
+
+Cost Route::locating_cost() const { return rows_in_word_ != 0 ? 2 : kCacheMissCost + bundle_->strips / 2; }
+
+// A spike is due in its source's first row, a tick later in the next, and so on.
+void Route::age() {
+  now_ = now_ + 1 == arrivals_.size() ? 0 : now_ + 1;
+  const std::uint32_t finished = std::exchange(arrivals_[now_], 0);
+  under_way_ -= finished;
+  head_ = bundle_->is_queued() ? end_ : head_ + finished;
+  first_new_ = end_;
+  admitted_ = false;
+}
+
+void Route::make_room(std::size_t rows) {
+  const std::uint32_t kept = end_ - head_;
+  if (head_ > kept / 2) {
+    std::copy(due_.data() + head_, due_.data() + end_, due_.data());
+    if (rows_in_word_ != 0) std::copy(sizes_.data() + head_, sizes_.data() + end_, sizes_.data());
+    first_of_pass_ -= head_;
+    first_new_ = end_ = kept;
+    head_ = 0;
+  }
+  if (due_.size() >= end_ + rows) return;
+  due_.resize(end_ + rows);
+  if (rows_in_word_ != 0) sizes_.resize(due_.size());
+}
+
+void Route::admit(const std::vector<NeuronId>& spikes) {
+  admitted_ = true;
+  if (spikes.empty()) return;
+  newest_ = first_from(spikes, bundle_->sources.first);
+  const std::uint32_t count = first_from(spikes, bundle_->sources.last) - newest_;
+  if (count == 0) return;
+  make_room(count);
+  arrivals_[now_] = count;
+  under_way_ += count;
+  end_ += count;
+}
+
+RoutePass Route::begin_pass(Tick tick, unsigned threads) {
+  const bool first = std::exchange(tick_, tick) != tick;
+  if (first) age();
+  if (admitted_) return {};
+  first_of_pass_ = first ? head_ : end_;
+  if (const std::vector<NeuronId>* spikes = history_->find(tick - lag_ - bundle_->min_delay)) admit(*spikes);
+  if (under_way_ == 0) return {};
+  const std::uint32_t rows = end_ - first_of_pass_;
+  for (std::uint32_t run = 0; run < located_.size(); ++run) {
+    located_[run].make_room(*bundle_, rows, run * LocatedRows::kStripsAtOnce);
+  }
+  if (!bundle_->is_queued()) return {rows, rows, rows};
+  return admitted_ ? choose_lanes(threads) : RoutePass{};
+}
+
+RoutePass Route::choose_lanes(unsigned threads) {
+  const std::uint32_t rows = end_ - first_of_pass_;
+  filled_lanes_ = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / kLeastLaneCost + 1);
+  if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled_lanes_, tick_ + bundle_->waits - 1);
+  const std::uint32_t lanes =
+      std::ranges::count_if(lane_busy_until_, [&](Tick last) { return last >= tick_; });
+  // Filling the queues is about two thirds of the work.
+  return {rows, lanes, (2 * rows + under_way_ / bundle_->waits) / 3 + 1};
+}
+
+void Route::locate(NeuronRange rows) {
+  const NeuronRange places = {first_of_pass_ + rows.first, first_of_pass_ + rows.last};
+  const std::uint32_t first_new = std::clamp(first_new_, places.first, places.last);
+  std::uint32_t* due = due_.data();
+  std::transform(due + places.first, due + first_new, due + places.first,
+                 [](std::uint32_t row) { return row + 1; });
+  if (first_new < places.last) {
+    std::transform(newest_ + (first_new - first_new_), newest_ + (places.last - first_new_), due + first_new,
+                   [each = bundle_->rows_per_source, origin = bundle_->sources.first](NeuronId neuron) {
+                     return (neuron - origin) * each;
+                   });
+  }
+  if (rows_in_word_ != 0) advance_sizes(places);
+  for (LocatedRows& located : located_) located.gather(*bundle_, {due + first_of_pass_, due + end_}, rows);
+}
+
+void Route::advance_sizes(NeuronRange places) {
   const SubrowTable::Words table = bundle_->subrows.words_from(0);
   const std::size_t row_bits = 8 * table.row_bytes;
-  const std::uint32_t rows = bundle_->rows_per_source;
-  if (sizes_.size() < due_.size()) sizes_.resize(due_.size());
-  std::uint64_t* sizes = sizes_.data();
-  const std::uint32_t* due = due_.data();
-  for (std::uint32_t age = rows; age-- > 0;) {
-    const std::span<const std::uint32_t> arrived(due, arrivals_[(tick_ + rows - age) % rows]);
+  std::uint32_t place = head_;
+  std::uint32_t ring = now_;
+  for (std::uint32_t age = arrivals_.size(); age-- > 0 && place < places.last; place += arrivals_[ring]) {
+    ring = ring + 1 == arrivals_.size() ? 0 : ring + 1;
+    const NeuronRange part = overlap(places, {place, place + arrivals_[ring]});
+    if (is_empty(part)) continue;
+    std::uint64_t* sizes = sizes_.data() + part.first;
     if (age % rows_in_word_ == 0) {
-      table.prefetch(arrived, bundle_->subrows.strips_in_word());
-      std::ranges::transform(arrived, sizes, [table](std::uint32_t row) { return table.sizes(row, 0); });
+      const std::span<const std::uint32_t> rows(due_.data() + part.first, part.size());
+      table.prefetch(rows, bundle_->subrows.strips_in_word());
+      std::ranges::transform(rows, sizes, [table](std::uint32_t row) { return table.sizes(row, 0); });
     } else {
-      std::transform(sizes + finished, sizes + finished + arrived.size(), sizes,
+      std::transform(sizes, sizes + part.size(), sizes,
                      [row_bits](std::uint64_t word) { return word >> row_bits; });
     }
-    due += arrived.size();
-    sizes += arrived.size();
   }
 }
 
-void Route::share_locating() {
-  if (rows_in_word_ == 0) shared_.make_room(*bundle_, due_.size(), 0);
-}
-
-void Route::locate(NeuronRange part) {
-  if (!is_empty(part)) shared_.gather(*bundle_, due_, part);
-}
-
-std::optional<LocatedSubrows> Route::kept_subrows(std::uint32_t strip) const {
-  if (shared_.has(strip)) return shared_.subrows(*bundle_, due_.size(), strip);
-  if (rows_in_word_ == 0) return std::nullopt;
-  return LocatedSubrows{bundle_->subrows.reader(strip), sizes_.data()};
-}
-
-void Route::reset() {
-  busy_until_ = -1;
-  due_.clear();
-  std::ranges::fill(arrivals_, 0);
-}
-
-void RouteWork::reset(const Bundle& bundle) {
-  tick_ = -1;
-  queues_.assign(bundle.is_queued() ? bundle.strips * bundle.waits : 0, {});
-}
-
-Subrows RouteWork::due_subrows(const Route& route, std::uint32_t strip, int shift) {
-  if (std::exchange(tick_, route.tick()) != route.tick()) located_.forget();
-  const std::optional<LocatedSubrows> kept = route.kept_subrows(strip);
-  return {route.bundle(), strip, route.due(),
-          kept ? *kept : located_.locate(route.bundle(), route.due(), strip), shift};
+Subrows Route::subrows(std::uint32_t strip, NeuronRange rows, int shift) const {
+  const LocatedSubrows located =
+      rows_in_word_ != 0
+          ? LocatedSubrows{bundle_->subrows.reader(strip), sizes_.data() + first_of_pass_}
+          : located_[strip / LocatedRows::kStripsAtOnce].subrows(*bundle_, end_ - first_of_pass_, strip);
+  return {*bundle_,
+          strip,
+          {due_.data() + first_of_pass_ + rows.first, rows.size()},
+          located.from(rows.first),
+          shift};
 }
 
 // Returns the queue whose turn it is.
-std::vector<Event>& RouteWork::advance_queues(const Subrows& subrows) {
-  std::vector<Event>* ring = &queues_[subrows.strip * subrows.bundle.waits];
-  const std::uint32_t now = tick_ % subrows.bundle.waits;
-  queue_subrows(subrows, ring, now);
-  return ring[now];
+std::vector<Event>& Route::advance_queues(std::uint32_t strip, std::uint32_t lane, int shift) {
+  std::vector<Event>* ring = &queues_[(lane * bundle_->strips + strip) * bundle_->waits];
+  const auto edge = [&](std::uint64_t lanes) -> std::uint32_t {
+    return (end_ - first_of_pass_) * lanes / filled_lanes_;
+  };
+  if (lane < filled_lanes_) queue_subrows(subrows(strip, {edge(lane), edge(lane + 1)}, shift), ring, now_);
+  return ring[now_];
 }
 
-std::uint64_t RouteWork::sum(const Route& route, std::uint32_t strip, int shift, const StripSums& to) {
-  const Subrows subrows = due_subrows(route, strip, shift);
-  if (!route.bundle().is_queued()) return sum_subrows(subrows, to);
-  std::vector<Event>& queue = advance_queues(subrows);
-  sum_events(queue, to);
-  const std::size_t events = queue.size();
-  queue.clear();
+std::uint64_t Route::sum(std::uint32_t strip, NeuronRange items, int shift, const StripSums& to) {
+  if (!bundle_->is_queued()) return sum_subrows(subrows(strip, items, shift), to);
+  std::uint64_t events = 0;
+  for (std::uint32_t lane = items.first; lane < items.last; ++lane) {
+    std::vector<Event>& queue = advance_queues(strip, lane, shift);
+    sum_events(queue, to);
+    events += queue.size();
+    queue.clear();
+  }
   return events;
 }
 
-void RouteWork::skip(const Route& route, std::uint32_t strip, int shift) {
-  if (route.bundle().is_queued()) advance_queues(due_subrows(route, strip, shift)).clear();
+void Route::skip(std::uint32_t strip, int shift) {
+  if (bundle_->is_queued()) advance_queues(strip, 0, shift).clear();
+}
+
+void Route::reset() {
+  tick_ = -1;
+  under_way_ = head_ = end_ = 0;
+  std::ranges::fill(arrivals_, 0);
+  std::ranges::fill(lane_busy_until_, -1);
+  for (std::vector<Event>& queue : queues_) queue.clear();
 }
 
 }  // namespace myelin::engine

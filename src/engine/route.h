@@ -1,72 +1,81 @@
 // A bundle as seen by its targets of one lag: which of its rows are due, and what waits in its queues. All of
 // that follows from the history of spikes, so none of it is part of the state.
+//
+// A tick's rows come in one *pass*, or in two if the newest spikes are not known at the first.
 #pragma once
 
-#include <optional>
-
 #include "engine/history.h"
+#include "engine/shared_work.h"
 #include "engine/synapse_kernels.h"
 
 namespace myelin::engine {
 
+// What a route has to do in a pass.
+struct RoutePass {
+  std::uint32_t rows = 0;    // to locate
+  std::uint32_t items = 0;   // to sum in each strip: those rows, or the lanes of a queued bundle
+  std::uint32_t weight = 0;  // that work, counted in rows
+};
+
 class Route {
  public:
-  Route(const Bundle& bundle, const History& history, Tick lag, std::size_t index);
+  // `threads` is the most that will share a pass.
+  Route(const Bundle& bundle, const History& history, Tick lag, unsigned threads);
 
   const Bundle& bundle() const { return *bundle_; }
-  // Among the module's routes.
-  std::size_t index() const { return index_; }
+  // Of summing one row's synapses in a strip, and of locating a row.
+  Cost row_cost(std::uint32_t strip) const;
+  Cost locating_cost() const;
 
-  // For each tick in turn. Says whether any synapse can be due.
-  bool advance_to(Tick tick);
-  // Forgets every spike. Advancing through the ticks of one spread of delays then catches up.
+  // For each tick in turn, once or twice.
+  RoutePass begin_pass(Tick tick, unsigned threads);
+  // Then this for every part of the rows, on any threads,
+  void locate(NeuronRange rows);
+  // and then this for every part of the items in every strip. It adds the weights that are due, in a unit
+  // 2^shift times smaller than the bundle's, and returns their number.
+  std::uint64_t sum(std::uint32_t strip, NeuronRange items, int shift, const StripSums& to);
+  // Or this, which drops what is due in a strip.
+  void skip(std::uint32_t strip, int shift);
+
+  // Forgets every spike. Passes for the ticks of one spread of delays then catch up.
   void reset();
 
-  Tick tick() const { return tick_; }
-  std::span<const std::uint32_t> due() const { return due_; }
-
-  // After advance_to(), threads can look the due rows up together, and not each for itself: this once, and
-  // then locate() for every part of those rows.
-  std::size_t rows_to_locate() const { return rows_in_word_ == 0 ? due_.size() : 0; }
-  void share_locating();
-  void locate(NeuronRange part);
-  // What the table says of the due rows, if that was shared or is kept from tick to tick.
-  std::optional<LocatedSubrows> kept_subrows(std::uint32_t strip) const;
-
  private:
-  void advance_sizes(std::size_t finished);
+  void age();
+  void admit(const std::vector<NeuronId>& spikes);
+  void make_room(std::size_t rows);
+  RoutePass choose_lanes(unsigned threads);
+  void advance_sizes(NeuronRange rows);
+  Subrows subrows(std::uint32_t strip, NeuronRange rows, int shift) const;
+  std::vector<Event>& advance_queues(std::uint32_t strip, std::uint32_t lane, int shift);
 
   const Bundle* bundle_;
   const History* history_;
   Tick lag_;
-  std::size_t index_;
-  Tick tick_ = 0;
-  Tick busy_until_ = -1;
-  std::vector<std::uint32_t> due_;       // rows, those of the oldest spikes first
+  Tick tick_ = -1;
+  bool admitted_ = false;                // the spikes that are new in this tick
   std::vector<std::uint32_t> arrivals_;  // how many spikes came in each tick, as a ring
+  std::uint32_t now_ = 0;                // the place in that ring
+  std::uint32_t under_way_ = 0;          // the sum of it
+  const NeuronId* newest_ = nullptr;
+
+  // The due rows are due_[head_, end_), those of the oldest spikes first. A row stays in its place from tick
+  // to tick, so that threads can advance any parts at once.
+  std::vector<std::uint32_t> due_;
+  std::uint32_t head_ = 0;
+  std::uint32_t first_new_ = 0;
+  std::uint32_t end_ = 0;
+  std::uint32_t first_of_pass_ = 0;
+  std::vector<LocatedRows> located_;  // for each run of strips that is gathered at once
   // With many delays and few strips, a word of the table serves a spike for several ticks. Keeping it saves a
   // cache miss in all but the first.
   std::uint32_t rows_in_word_;  // or 0 if none is kept
   std::vector<std::uint64_t> sizes_;
-  LocatedRows shared_;
-};
 
-// One thread's work on a route. `shift` is from the bundle's unit to that of the sums.
-class RouteWork {
- public:
-  void reset(const Bundle& bundle);
-  // Adds the weights that are due in a strip, and returns their number.
-  std::uint64_t sum(const Route& route, std::uint32_t strip, int shift, const StripSums& to);
-  // The same for the queues, but drops what is due.
-  void skip(const Route& route, std::uint32_t strip, int shift);
-
- private:
-  Subrows due_subrows(const Route& route, std::uint32_t strip, int shift);
-  std::vector<Event>& advance_queues(const Subrows& subrows);
-
-  Tick tick_ = -1;
-  LocatedRows located_;
-  std::vector<std::vector<Event>> queues_;  // by strip and tick
+  // A strip's queues come in *lanes*, which threads fill and empty side by side.
+  std::vector<Tick> lane_busy_until_;
+  std::uint32_t filled_lanes_ = 1;          // in this pass
+  std::vector<std::vector<Event>> queues_;  // by lane, strip and tick
 };
 
 }  // namespace myelin::engine

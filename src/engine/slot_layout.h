@@ -14,6 +14,11 @@ inline NeuronRange overlap(NeuronRange a, NeuronRange b) {
   return {std::max(a.first, b.first), std::min(a.last, b.last)};
 }
 
+// The least range that holds both. Only `a` may be empty.
+inline NeuronRange hull(NeuronRange a, NeuronRange b) {
+  return is_empty(a) ? b : NeuronRange{std::min(a.first, b.first), std::max(a.last, b.last)};
+}
+
 // From a group's first neuron to its last.
 inline NeuronRange extent(const Group& group) {
   return {group.ranges.front().first, group.ranges.back().last};

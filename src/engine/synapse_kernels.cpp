@@ -131,15 +131,6 @@ void sum_queued(std::span<const Event> events, const StripSums& to) {
   }
 }
 
-void fold(NeuronRange slots, std::uint32_t* sums, std::uint32_t origin, float unit, float* inputs) {
-  for_each_vector(slots, [=](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
-    std::uint32_t* place = sums + (slot - origin);
-    const Words words = hn::Load(kWord, place);
-    lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(words) * splat(unit), inputs + slot);
-    hn::Store(hn::IfThenZeroElse(hn::RebindMask(kWord, lanes.mask()), words), kWord, place);
-  });
-}
-
 }  // namespace myelin::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -149,7 +140,6 @@ namespace myelin::engine {
 HWY_EXPORT(sum);
 HWY_EXPORT(queue);
 HWY_EXPORT(sum_queued);
-HWY_EXPORT(fold);
 
 std::uint64_t sum_subrows(const Subrows& subrows, const StripSums& to) {
   return HWY_DYNAMIC_DISPATCH(sum)(subrows, to);
@@ -161,10 +151,6 @@ void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint
 
 void sum_events(std::span<const Event> events, const StripSums& to) {
   HWY_DYNAMIC_DISPATCH(sum_queued)(events, to);
-}
-
-void fold_sums(NeuronRange slots, std::uint32_t* sums, std::uint32_t origin, float unit, float* inputs) {
-  HWY_DYNAMIC_DISPATCH(fold)(slots, sums, origin, unit, inputs);
 }
 
 }  // namespace myelin::engine

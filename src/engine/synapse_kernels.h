@@ -64,7 +64,4 @@ void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint
 
 void sum_events(std::span<const Event> events, const StripSums& to);
 
-// Adds sums[slot - origin] * unit to inputs[slot] for a range of slots, and clears those sums.
-void fold_sums(NeuronRange slots, std::uint32_t* sums, std::uint32_t origin, float unit, float* inputs);
-
 }  // namespace myelin::engine

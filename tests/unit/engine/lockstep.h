@@ -27,6 +27,20 @@ class Lockstep {
     for (LinkId link = 0; link < sent_.size(); ++link) sent_[link].resize(wiring_.links[link].reach + 1);
   }
 
+  // Before step(): prepares every module with the links for which has_come(link) holds.
+  template <class HasCome>
+  void prepare(const HasCome& has_come) {
+    across_.for_each(engines_.size(), [&](std::size_t module) {
+      receive(module);
+      LinkSpikes* next = intakes_[module].links.data();
+      for (const LinkId link : wiring_.modules[module].incoming) {
+        if (!has_come(link)) *next = {kNotYet};
+        ++next;
+      }
+      engines_[module]->prepare(intakes_[module], within_);
+    });
+  }
+
   void step() {
     across_.for_each(engines_.size(), [this](std::size_t module) {
       receive(module);

@@ -101,7 +101,7 @@ Reference::Module::Module(const Model& model, const Wiring& wiring, ModuleId id)
   History unused;
   for (const std::uint32_t projection : wiring.modules[id].projections) {
     for (Bundle& bundle : build_bundles(model, projection, layout, serial)) {
-      plan.add(bundles.emplace_back(std::move(bundle)), std::array{Delivery::Origin{&unused, 1}});
+      plan.add(bundles.emplace_back(std::move(bundle)), std::array{InputChannels::Origin{&unused, 1}});
     }
   }
   plan.plan_channels();

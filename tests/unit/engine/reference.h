@@ -6,8 +6,9 @@
 #include <deque>
 #include <map>
 
-#include "engine/delivery.h"
+#include "engine/cells.h"
 #include "engine/engine.h"
+#include "engine/input_channels.h"
 #include "engine/poisson.h"
 
 namespace myelin::engine {
@@ -49,7 +50,7 @@ class Reference {
     std::vector<CellGroup> groups;
     std::vector<Neuron> neurons;  // by slot
     std::deque<Bundle> bundles;
-    Delivery plan;
+    InputChannels plan;
     std::map<Tick, std::map<std::pair<std::uint32_t, std::size_t>, std::uint64_t>>
         arriving;  // by slot, channel
   };

@@ -2,6 +2,7 @@
 #include <xmmintrin.h>
 
 #include <cmath>
+#include <random>
 #include <set>
 
 #include "base/errors.h"
@@ -50,6 +51,45 @@ std::set<std::string> instruction_sets() {
     sets.insert(instruction_set());
   }
   return sets;
+}
+
+// As many threads as a test chooses.
+struct SomeThreads final : Parallel {
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {
+    EXPECT_LE(count, threads);
+    Threads().for_each(count, body);
+  }
+  unsigned width() const override { return threads; }
+  unsigned threads = 64;
+};
+
+// Against plain steps on one thread, with chance deciding the links that have come, the number of threads in
+// each call, and whether a checkpoint is loaded between the two.
+void expect_same_bits_however_divided(const Model& model, Tick first_tick, std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Serial serial;
+  SomeThreads some;
+  Lockstep plain(model, {first_tick, 1}, serial, serial);
+  Lockstep divided(model, {first_tick, 7}, serial, some);
+  const auto step_with_any_samples = [&](Lockstep& run) { model.sensors.empty() ? run.step() : step(run); };
+  for (Tick tick = 0; tick < 2 * kTicks; ++tick) {
+    SCOPED_TRACE(fmt::format("tick {}", tick));
+    some.threads = 1 + random() % 8;
+    if (random() % 5 != 0)
+      divided.prepare([come = random()](LinkId link) { return (come >> link & 1) != 0; });
+    ASSERT_EQ(divided.digests(), plain.digests());
+    const ModuleId module = random() % model.modules.size();
+    const Bytes saved = divided.engine(module)->save({});
+    ASSERT_EQ(saved, plain.engine(module)->save({}));
+    if (random() % 8 == 0) divided.engine(module)->load(saved);
+    some.threads = 1 + random() % 8;
+    step_with_any_samples(plain);
+    step_with_any_samples(divided);
+    for (ModuleId id = 0; id < model.modules.size(); ++id) {
+      ASSERT_EQ(divided.outputs()[id].fired, plain.outputs()[id].fired);
+      ASSERT_EQ(divided.outputs()[id].synaptic_events, plain.outputs()[id].synaptic_events);
+    }
+  }
 }
 
 struct Case {
@@ -110,6 +150,11 @@ TEST_P(SameBits, AfterLoadingACheckpointIntoAnyEngine) {
   }
 }
 
+TEST_P(SameBits, HoweverAStepIsDivided) {
+  const auto [seed, largest, first_tick] = GetParam();
+  expect_same_bits_however_divided(random_model(seed, largest, first_tick), first_tick, seed);
+}
+
 TEST_P(SameBits, InTheListedSynapsesAsInTheReference) {
   const Model model = random_model(GetParam().seed, GetParam().largest, 0);
   Serial serial;
@@ -139,6 +184,33 @@ INSTANTIATE_TEST_SUITE_P(RandomModels, SameBits,
                                          Case{3, 3000, 0}, Case{4, 500, Tick{1} << 50}, Case{5, 20'000, 5},
                                          Case{6, 40'000, 0}, Case{7, 70'000, 0}),
                          [](const auto& test) { return fmt::format("{}Neurons", test.param.largest); });
+
+// Each has work enough for several threads in one strip, from a link whose newest spikes are due at once.
+TEST(SharedStrips, GiveTheSameBitsHoweverAStepIsDivided) {
+  struct Shape {
+    NeuronId targets;
+    const char* rule;
+    const char* weight;
+    int longest_delay;
+  };
+  const char* const drawn = "{normal = [0.01, 0.001]}";
+  for (const auto [targets, rule, weight, longest_delay] : {
+           Shape{40, "{fixed_outdegree = 400}", "0.01", 3},  // sums that carry, also when they are joined
+           {300, "{probability = 0.3}", drawn, 3},
+           {9000, "{fixed_outdegree = 60}", drawn, 60},  // queued
+           {40'000, "{fixed_indegree = 9}", drawn, 2},
+           {70'000, "{fixed_outdegree = 300}", drawn, 100},  // one strip, whose table's words are kept
+       }) {
+    SCOPED_TRACE(rule);
+    const std::string delays = fmt::format("{{uniform = [1, {}]}}", longest_delay);
+    const Model model =
+        seeded(module("a") + population("s", 5000, "SpikeSourcePoisson", "rate = 300, duration = 45") +
+               module("b") + integrator("t", targets + 3) + population("u", targets / 2, "IF_curr_exp") +
+               projection("a.s", "b", rule, weight, delays) +
+               projection("a.s[0:900]", "b.u", "{fixed_outdegree = 50}", -0.01, 1));
+    expect_same_bits_however_divided(model, 0, targets);
+  }
+}
 
 // Tasks look the due rows up together if they are many. Here those are 10,000 or more in every tick.
 TEST(Tasks, GiveTheSameBitsInABurst) {

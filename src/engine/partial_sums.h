@@ -1,0 +1,66 @@
+// One thread's input sums. They are integers, so any thread may sum any rows, at any time before they are
+// needed, and joining the parts gives the same bits.
+#pragma once
+
+#include <deque>
+
+#include "engine/buffer.h"
+#include "engine/fold_kernels.h"
+
+namespace myelin::engine {
+
+class SumSpace;
+
+// Some of a channel's input to a run of slots.
+struct PartialSums {
+  std::uint32_t channel = 0;
+  std::uint32_t origin = 0;  // the slot of the first sum
+  std::uint32_t* sums = nullptr;
+  NeuronRange touched;
+  std::vector<std::uint32_t> carries;
+  const SumSpace* in_cache_of = nullptr;  // unless they were made ahead of the step
+  std::size_t index = 0;                  // in their space
+  const PartialSums* next = nullptr;      // in whichever list they are put
+};
+
+// A thread clears its own sums as it reads them, and uses their memory again while that is in its cache. It
+// only reads those of other threads, which clear them before their next use.
+class SumSpace {
+ public:
+  explicit SumSpace(std::uint32_t band_width) : scratch_(band_width) {}
+
+  // Ends all partial sums that were made for another step.
+  void begin(std::uint64_t step);
+  // Zero sums for `slots`, which last until the next step.
+  PartialSums& open(std::uint32_t channel, NeuronRange slots, bool ahead);
+  // For sums that have stayed untouched.
+  void drop(const PartialSums& part) { note_cleared(part, 0); }
+  // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to `inputs`.
+  void fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit, float* inputs);
+
+ private:
+  struct Memory {
+    Buffer<std::uint32_t> sums;
+    NeuronRange stale;  // indices
+  };
+  struct Use {
+    PartialSums partial;
+    Memory memory;
+    std::uint32_t cleared = 0;
+  };
+
+  std::vector<Memory>& spare(std::size_t size);
+  SumsView view_of(const PartialSums& part) const {
+    return {part.sums, part.origin, part.in_cache_of == this};
+  }
+  void note_cleared(const PartialSums& part, std::uint32_t slots);
+
+  std::uint64_t step_ = 0;
+  std::deque<Use> uses_;
+  std::size_t used_ = 0;
+  std::vector<std::pair<std::size_t, std::vector<Memory>>> spare_;  // by size
+  Buffer<std::uint32_t> scratch_;                                   // zero between uses
+  std::vector<std::uint32_t> carries_;
+};
+
+}  // namespace myelin::engine
