@@ -47,12 +47,17 @@ Joined join_current(Files& files, const NodeIdentity& identity) {
   return recover(files, std::move(*setup), false);
 }
 
-Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open,
-                   std::uint32_t generation) {
+Setup check_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open) {
   Setup setup = read_setup_file(open.setup_file);
   MYELIN_WELL_FORMED(setup.id == run);
   if (files.exists(layout::tombstone(run))) throw RunError("the run has been deleted");
   check_can_join(setup, identity, open.founding);
+  return setup;
+}
+
+Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open,
+                   std::uint32_t generation) {
+  Setup setup = check_opened(files, identity, run, open);
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
   enter_generation(files, run, {setup.generation, setup.nodes});
   const bool founding = open.founding && files.list(layout::run_folder(run)).empty();

@@ -15,8 +15,10 @@ struct Joined {
   Tenure tenure;
 };
 
-// Both throw RunError. The first is for the run that the disk names as current.
+// All throw RunError. The first is for the run that the disk names as current.
 Joined join_current(Files& files, const NodeIdentity& identity);
+// The setup in it, if this node may take part. It changes nothing.
+Setup check_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open);
 // `generation` is the setup's if the sender knows that its members have its log.
 Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open,
                    std::uint32_t generation);

@@ -147,14 +147,8 @@ class NodeActor final : public Node {
       return;
     }
     if (refounding_.left() == request.run && (!is_client(request.from) || refounding_.busy())) return;
-    if (in(request.run) && request.generation > participant_->blueprint()->generation) {
-      leave(request.run);
-      joining_ = true;
-      return after_writes(host_, lifeline_, [this, request] {
-        joining_ = false;
-        receive(request);
-      });
-    }
+    if (in(request.run) && request.generation > participant_->blueprint()->generation)
+      return supersede(request);
     if (in(request.run)) return store_lists(asker, std::move(request.open.lists));
     if (running()) return reply(asker, "another run is in progress");
     if (kept()) {
@@ -168,6 +162,35 @@ class NodeActor final : public Node {
     join(asker, [identity = identity_, request = std::move(request)](Files& files) {
       return join_opened(files, identity, request.run, request.open, request.generation);
     });
+  }
+
+  // The node leaves its run only for a setup that it can take part in.
+  void supersede(const OpenRequest& request) {
+    joining_ = true;
+    lifeline_.on_disk(
+        host_, DiskLane::kArchive,
+        [identity = identity_, request](Files& files) {
+          const Setup setup = check_opened(files, identity, request.run, request.open);
+          MYELIN_WELL_FORMED(setup.generation == request.generation);
+          return true;
+        },
+        [this, request](bool sound, const std::string& error) {
+          if (!sound) {
+            reply({request.from, request.run}, error);
+            return end_joining();
+          }
+          leave(request.run);
+          after_writes(host_, lifeline_, [this, request] {
+            joining_ = false;
+            receive(request);
+            if (!joining_) end_joining();
+          });
+        });
+  }
+
+  void end_joining() {
+    joining_ = false;
+    if (deferred_) receive(*std::exchange(deferred_, std::nullopt));
   }
 
   void rejoin() {
@@ -197,7 +220,6 @@ class NodeActor final : public Node {
     joining_ = true;
     lifeline_.on_disk(host_, DiskLane::kArchive, std::move(work),
                       [this, asker](Joined joined, const std::string& error) {
-                        joining_ = false;
                         if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
                         past_.forget();
                         if (joined.run) {
@@ -211,7 +233,7 @@ class NodeActor final : public Node {
                                                std::move(joined.run), std::move(joined.log), joined.founding);
                         }
                         if (asker) reply(*asker, error);
-                        if (deferred_) receive(*std::exchange(deferred_, std::nullopt));
+                        end_joining();
                       });
   }
 
