@@ -30,7 +30,7 @@ class RedrawnSupply {
       : table_(subrows.located.reader),
         sizes_(subrows.located.sizes),
         rows_(subrows.rows.data()),
-        generator_(subrows.bundle.key, {0, 0, subrows.strip, 0}) {}
+        generator_(subrows.bundle.key, {0, 0, subrows.bundle.strips_before() + subrows.strip, 0}) {}
 
   HWY_INLINE void fetch(std::size_t /*index*/) const {}
   HWY_INLINE std::uint32_t size(std::size_t index) const { return table_.size(sizes_[index]); }

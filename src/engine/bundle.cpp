@@ -58,6 +58,15 @@ Bundle outline(const Projection& projection, double synapses, const SlotLayout& 
   return bundle;
 }
 
+// False if there are none. Redrawn synapses take no memory, and their sizes are drawn for all strips at once.
+bool keep_own_strips(const Projection& projection, const SlotLayout& layout, Bundle& bundle) {
+  const NeuronRange own = layout.own_among(bundle.targets);
+  if (is_empty(own) || projection.is_redrawn()) return !is_empty(own);
+  bundle.first_strip = own.first / bundle.strip_width;
+  bundle.strips = (own.last - 1) / bundle.strip_width - bundle.first_strip + 1;
+  return true;
+}
+
 }  // namespace
 
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,
@@ -77,10 +86,10 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
   const Key key = weight_key(model, index, Purpose::kSynapses);
-  const auto is_own = [&](const Bundle& bundle) { return !is_empty(layout.own_among(bundle.targets)); };
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, projection.synapses(), layout, key, weights_of(projection.weight)));
-    if (is_own(bundles.back())) connect_by_rule(model, index, bundles.back(), parallel);
+    if (keep_own_strips(projection, layout, bundles.back()))
+      connect_by_rule(model, index, bundles.back(), parallel);
     return bundles;
   }
   MYELIN_CHECK(projection.rows_apart == 0 || apart != nullptr);
@@ -88,7 +97,8 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const WeightBands bands(list);
   for (std::size_t band = 0; band < bands.bands().size(); ++band) {
     bundles.push_back(outline(projection, bands.members(band), layout, key, bands.bands()[band]));
-    if (is_own(bundles.back())) connect_listed(list, bands, band, bundles.back(), parallel);
+    if (keep_own_strips(projection, layout, bundles.back()))
+      connect_listed(list, bands, band, bundles.back(), parallel);
   }
   return bundles;
 }

@@ -61,6 +61,7 @@ struct Bundle {
   std::uint32_t waits = 1;
   std::uint32_t strip_bands = 1;  // a power of two
   std::uint32_t strip_width = 0;
+  // The strips that are kept: a part stores only those with some of its own slots.
   std::uint32_t first_strip = 0;  // of the module's, which start at slot 0
   std::uint32_t strips = 1;
   std::uint32_t usual_subrow = 0;  // few are larger
@@ -75,6 +76,15 @@ struct Bundle {
   std::uint32_t delays() const { return rows_per_source * waits; }
   std::uint32_t rows() const { return sources.size() * rows_per_source; }
   std::uint32_t subrows_per_source() const { return rows_per_source * strips; }
+  // Draws go by all of the targets' strips, kept or not.
+  std::uint32_t strips_before() const { return first_strip - targets.first / strip_width; }
+  std::uint32_t all_strips() const {
+    return (targets.last - 1) / strip_width - targets.first / strip_width + 1;
+  }
+  // Counting within the group.
+  NeuronRange kept_targets() const {
+    return {slots_of_strip(0).first - targets.first, slots_of_strip(strips - 1).last - targets.first};
+  }
   // The share of the targets in the fullest strip, or more.
   double strip_share() const { return std::min(1.0, 1.0 * strip_width / targets.size()); }
   NeuronRange slots_of_strip(std::uint32_t strip) const {
@@ -86,7 +96,7 @@ class StripFinder {
  public:
   explicit StripFinder(const Bundle& bundle)
       : offset_(bundle.targets.first % bundle.strip_width), divided_(bundle.strip_width) {}
-  // `target` counts within the group.
+  // `target` counts within the group, and the strip among all.
   std::uint32_t operator()(std::uint32_t target) const { return divided_(offset_ + target); }
 
  private:
@@ -98,7 +108,7 @@ class StripFinder {
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,
                    const std::function<void(NeuronRange)>& body);
 
-// A bundle that misses the layout's own slots gets no synapses.
+// A bundle that misses the layout's own slots has all of its strips, and no synapses.
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const SlotLayout& layout,
                                   Parallel& parallel, const SynapseLists* apart = nullptr);
 

@@ -20,8 +20,8 @@ class Bins {
       : degree_(degree),
         bundle_(bundle),
         mean_degree_(1.0 * degree * bundle.targets.size() / bundle.sources.size()) {
-    const double sources =
-        std::max(kUsualBin / (mean_degree_ + bundle.subrows_per_source()), bundle.sources.size() / kMostBins);
+    const double sources = std::max(kUsualBin / (mean_degree_ + bundle.rows_per_source * bundle.all_strips()),
+                                    bundle.sources.size() / kMostBins);
     bits_ = std::bit_width(static_cast<std::uint32_t>(sources));
     count_ = ((bundle.sources.size() - 1) >> bits_) + 1;
     starts_.resize(std::size_t{count_} * bundle.strips + 1);
@@ -39,7 +39,8 @@ class Bins {
   void allocate() {
     std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
     const auto largest = static_cast<std::uint64_t>(sure_bound(mean_degree_));
-    make_room(bundle_, starts_.back(), std::min(largest, starts_.back()));
+    make_room(bundle_, starts_.back(), std::uint64_t{degree_} * bundle_.targets.size(),
+              std::min(largest, starts_.back()));
   }
 
   void fill(std::uint32_t strip, const Key& key) {
@@ -65,7 +66,9 @@ class Bins {
         const auto draw = [next = places.data() + (starts_[at] - before),
                            rows = sources.size() * bundle_.rows_per_source, strips = bundle_.strips, strip](
                               std::uint32_t word) mutable { *next++ = choose(word, rows) * strips + strip; };
-        for_each_word(key, at, starts_[at + 1] - starts_[at], draw);
+        const std::size_t among_all =
+            std::size_t{bin} * bundle_.all_strips() + bundle_.strips_before() + strip;
+        for_each_word(key, among_all, starts_[at + 1] - starts_[at], draw);
       }
       sorter.sort(sources, before, places);
       std::uint16_t* const first = &bundle_.stored.target[before];
@@ -89,7 +92,8 @@ class Bins {
       left = degree;
       ++target;
     };
-    for_each_word(key, strip, std::uint64_t{degree_} * bundle_.slots_of_strip(strip).size(), next);
+    for_each_word(key, bundle_.strips_before() + strip,
+                  std::uint64_t{degree_} * bundle_.slots_of_strip(strip).size(), next);
   }
 
   std::uint32_t degree_;
@@ -104,7 +108,7 @@ class Bins {
 
 void connect_indegree(std::uint32_t degree, const Key& for_bins, const Key& for_rows, Bundle& bundle,
                       Parallel& parallel) {
-  const double work = 1.0 * degree * bundle.targets.size();
+  const double work = 1.0 * degree * bundle.kept_targets().size();
   Bins bins(degree, bundle);
   const auto for_each_strip = [&](auto step) {
     for_each_part(bundle.strips, work, parallel, [&](NeuronRange part) {

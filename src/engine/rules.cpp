@@ -49,9 +49,9 @@ std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t so
 template <class TargetsOf>
 void connect_pairs(const Key& key, double work, Bundle& bundle, Parallel& parallel,
                    const TargetsOf& targets_of) {
-  const auto degree_of = [&](std::uint32_t source) {
-    std::uint32_t degree = 0;
-    targets_of(source, [&](std::uint32_t /*target*/) { ++degree; });
+  const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
+    Degree degree;
+    targets_of(source, [&](std::uint32_t target) { degree.count(target, kept); });
     return degree;
   };
   store_by_source(bundle, work, parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
@@ -123,8 +123,12 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
 void connect_listed(const SynapseList& list, const WeightBands& bands, std::size_t band, Bundle& bundle,
                     Parallel& parallel) {
   const auto in_band = [&](std::uint64_t packed) { return bands.band_of(unpacked(packed).weight) == band; };
-  const auto degree_of = [&](std::uint32_t source) {
-    return std::ranges::count_if(list.of(source), in_band);
+  const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
+    Degree degree;
+    for (const std::uint64_t packed : list.of(source)) {
+      if (in_band(packed)) degree.count(unpacked(packed).target, kept);
+    }
+    return degree;
   };
   const float per_unit = std::ldexp(1.0F, -bundle.weights.exponent);
   store_by_source(bundle, list.size(), parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {

@@ -15,17 +15,29 @@ constexpr std::uint64_t kLeastCompactList = 65'536;
 // `size` is not negative. Adding a half first would round twice.
 std::uint32_t nearest(float size) { return (static_cast<std::uint32_t>(2 * size) + 1) / 2; }
 
+void keep_only(NeuronRange targets, NewSynapses& synapses) {
+  // The targets go last, since they say what to keep.
+  for (std::vector<std::uint32_t>* column : {&synapses.row, &synapses.listed, &synapses.target}) {
+    std::size_t kept = 0;
+    for (std::size_t index = 0; index < column->size(); ++index) {
+      if (synapses.target[index] - targets.first < targets.size()) (*column)[kept++] = (*column)[index];
+    }
+    column->resize(kept);
+  }
+}
+
 void store_source(std::uint32_t source, std::uint64_t before, NewSynapses& synapses, SubrowSorter& sorter,
                   Bundle& bundle) {
   const StripFinder strip_of(bundle);
   const std::uint32_t strips = bundle.strips;
+  const std::uint32_t dropped = bundle.strips_before();
   const std::uint32_t width = bundle.strip_width;
   const std::uint32_t offset = bundle.targets.first % width;
   const std::span targets(synapses.target);
   const std::span places(synapses.row);
   for (std::size_t index = 0; index < targets.size(); ++index) {
     const std::uint32_t strip = strip_of(targets[index]);
-    places[index] = places[index] * strips + strip;
+    places[index] = places[index] * strips + (strip - dropped);
     targets[index] -= std::max(strip * width, offset) - offset;
   }
   sorter.sort({source, source + 1}, before, places);
@@ -44,7 +56,7 @@ void store_source(std::uint32_t source, std::uint64_t before, NewSynapses& synap
 
 }  // namespace
 
-void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_degree) {
+void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t of_all, std::uint64_t largest_degree) {
   MYELIN_CHECK(largest_degree <= UINT32_MAX);
   bundle.subrows = SubrowTable(bundle.rows(), bundle.strips, largest_degree);
   StoredSynapses& stored = bundle.stored;
@@ -56,7 +68,7 @@ void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_deg
   stored.weight_low = Buffer<std::uint16_t>(synapses);
   stored.weight_high = Buffer<std::uint8_t>(synapses);
   if (!bundle.is_queued()) return;
-  stored.compact = synapses >= kLeastCompactList && bundle.waits <= 1U << (24 - kCompactWeightBits);
+  stored.compact = of_all >= kLeastCompactList && bundle.waits <= 1U << (24 - kCompactWeightBits);
   if (!stored.compact) stored.wait = Buffer<std::uint8_t>(synapses);
 }
 
@@ -83,28 +95,35 @@ std::uint32_t listed_word(const StoredSynapses& stored, float weight, std::uint3
 }
 
 void store_by_source(Bundle& bundle, double work, Parallel& parallel,
-                     const std::function<std::uint32_t(std::uint32_t)>& degree_of,
+                     const std::function<Degree(std::uint32_t)>& degree_of,
                      const std::function<void(std::uint32_t, NewSynapses&)>& write) {
   const std::uint32_t sources = bundle.sources.size();
   work += 1.0 * sources * bundle.subrows_per_source();
   std::vector<std::uint64_t> before(sources + 1);
+  std::vector<std::uint32_t> degrees(sources);
   for_each_part(sources, work, parallel, [&](NeuronRange part) {
-    for (std::uint32_t source = part.first; source < part.last; ++source)
-      before[source + 1] = degree_of(source);
+    for (std::uint32_t source = part.first; source < part.last; ++source) {
+      const Degree degree = degree_of(source);
+      degrees[source] = degree.all;
+      before[source + 1] = degree.kept;
+    }
   });
   const std::uint64_t largest_degree = std::ranges::max(before);
   std::partial_sum(before.begin(), before.end(), before.begin());
-  make_room(bundle, before.back(), largest_degree);
+  make_room(bundle, before.back(), std::reduce(degrees.begin(), degrees.end(), std::uint64_t{0}),
+            largest_degree);
 
   for_each_part(sources, work, parallel, [&](NeuronRange part) {
     SubrowSorter sorter(bundle);
     NewSynapses synapses;
     for (std::uint32_t source = part.first; source < part.last; ++source) {
-      const std::size_t degree = before[source + 1] - before[source];
+      const std::size_t kept = before[source + 1] - before[source];
+      const std::size_t degree = kept > 0 ? degrees[source] : 0;
       synapses.target.resize(degree);
       synapses.row.resize(degree);
       if (bundle.weights.kind == Weights::Kind::kListed) synapses.listed.resize(degree);
       if (degree > 0) write(source, synapses);
+      if (kept < degree) keep_only(bundle.kept_targets(), synapses);
       store_source(source, before[source], synapses, sorter, bundle);
     }
   });

@@ -5,8 +5,8 @@
 
 namespace myelin::engine {
 
-// Makes the bundle's empty table and columns.
-void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t largest_degree);
+// Makes the bundle's empty table and columns, for the synapses that are kept of all that it has.
+void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t of_all, std::uint64_t largest_degree);
 
 // Fills in the table. Each thread needs its own.
 class SubrowSorter {
@@ -32,9 +32,19 @@ struct NewSynapses {
 // `weight` is in the bundle's unit.
 std::uint32_t listed_word(const StoredSynapses& stored, float weight, std::uint32_t wait);
 
-// For rules that can give any source's synapses: `write` sets as many as `degree_of` says.
+// How many synapses a source has.
+struct Degree {
+  std::uint32_t all = 0;
+  std::uint32_t kept = 0;
+  void count(std::uint32_t target, NeuronRange kept_targets) {
+    ++all;
+    kept += target - kept_targets.first < kept_targets.size() ? 1 : 0;
+  }
+};
+
+// For rules that can give any source's synapses: `write` sets all that `degree_of` says.
 void store_by_source(Bundle& bundle, double work, Parallel& parallel,
-                     const std::function<std::uint32_t(std::uint32_t source)>& degree_of,
+                     const std::function<Degree(std::uint32_t source)>& degree_of,
                      const std::function<void(std::uint32_t source, NewSynapses&)>& write);
 
 }  // namespace myelin::engine

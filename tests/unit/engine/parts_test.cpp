@@ -93,6 +93,27 @@ INSTANTIATE_TEST_SUITE_P(Sizes, Parts,
                                          std::pair(4, 2000), std::pair(5, 30'000), std::pair(6, 70'000),
                                          std::pair(7, 150'000), std::pair(8, 300'000)));
 
+// So many that their weights are stored compactly, which a part's share alone would not be.
+TEST(Part, RoundsALongListAsTheWholeModuleDoes) {
+  std::string rows;
+  for (std::uint64_t row = 0; row < 70'000; ++row)
+    rows += fmt::format("[{}, {}, {}, {}],", row % 50'000, row * 7919 % 140'000, 1 + 1e-5 * row, 1 + row % 9);
+  const Model uncut = seeded(module("m") + integrator("cells", 140'000) +
+                             population("noise", 50'000, "SpikeSourcePoisson", "rate = 100") +
+                             listed("m.noise", "m.cells", rows) + probe("m.cells[135000:140000]"));
+  Model model = uncut;
+  model.parts = {{0, {0, 137'000}}, {0, {137'000, 190'000}}};
+  Serial serial;
+  Lockstep whole(uncut, {}, serial, serial);
+  Lockstep split(model, {}, serial, serial);
+  for (Tick tick = 0; tick < kTicks && !HasFailure(); ++tick) {
+    whole.step();
+    split.step();
+    expect_the_same(model, whole, split);
+  }
+  EXPECT_GT(std::ranges::max(whole.outputs()[0].probes), 1);
+}
+
 TEST(Part, SavesOnlyItsOwnState) {
   Model model = seeded(module("m") + integrator("cells", 40'000));
   model.parts = {{0, {0, 10'000}}, {0, {10'000, 40'000}}};
