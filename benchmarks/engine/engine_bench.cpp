@@ -4,10 +4,11 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <future>
 
 #include "base/hash.h"
-#include "engine/spinning_threads.h"
 #include "model/load.h"
+#include "platform/posix/compute_pool.h"
 #include "unit/engine/lockstep.h"
 
 namespace {
@@ -15,24 +16,73 @@ namespace {
 using namespace myelin;
 
 constexpr Tick kDigestTicks = 32;
+constexpr Tick kTurnTicks = 16;
 
 struct Options {
   std::string model;
   unsigned threads = 1;
   Tick warm_up = 500;
   Tick ticks = 2000;
+  bool split = false;
+  bool compare = false;
+  std::optional<Tick> late_reach;
 };
 
 double seconds() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
-void measure(const Options& options) {
+// Sorts them.
+double quantile(std::vector<double>& values, double share) {
+  std::ranges::sort(values);
+  return values.at(static_cast<std::size_t>(share * values.size()));
+}
+
+// The pool's threads, or for a while only the caller's.
+struct Narrowed final : Parallel {
+  explicit Narrowed(Parallel& all) : pool(all) {}
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {
+    alone ? Serial().for_each(count, body) : pool.for_each(count, body);
+  }
+  unsigned width() const override { return alone ? 1 : pool.width(); }
+
+  Parallel& pool;
+  bool alone = false;
+};
+
+// Ways of stepping take turns in one process, so that a busy machine slows them alike.
+void compare(const Options& options, Lockstep& run, Narrowed& threads) {
+  std::vector<double> alone;
+  std::vector<double> together;
+  std::vector<double> ahead;
+  std::vector<double> rest;
+  for (Tick tick = 0; tick < options.ticks; ++tick) {
+    const Tick turn = tick / kTurnTicks % (options.late_reach ? 3 : 2);
+    threads.alone = turn == 0;
+    const double begun = seconds();
+    if (turn == 2)
+      run.prepare([&](LinkId link) { return run.wiring().links[link].reach > *options.late_reach; });
+    const double prepared = seconds();
+    run.step();
+    (turn == 0 ? alone : turn == 1 ? together : rest).push_back((seconds() - prepared) * 1000);
+    if (turn == 2) ahead.push_back((prepared - begun) * 1000);
+  }
+  const double step = quantile(together, 0.5);
+  fmt::print("median step {:.3f} ms on one thread, {:.3f} on {}: {:.2f} times as fast", quantile(alone, 0.5),
+             step, options.threads, quantile(alone, 0.5) / step);
+  if (options.late_reach) {
+    fmt::print("; of that step, prepare takes {:.2f} and the rest {:.2f}", quantile(ahead, 0.5) / step,
+               quantile(rest, 0.5) / step);
+  }
+  fmt::print("\n");
+}
+
+void measure(const Options& options, Parallel& pool) {
   const Model model = load_model(options.model);
-  SpinningThreads threads(options.threads);
+  Narrowed threads(pool);
   Serial serial;
-  // Threads share out the modules if there are several, and otherwise split the one.
-  const bool split = model.modules.size() == 1;
+  pool.expect_more(true);
+  const bool split = options.split || model.modules.size() == 1;
   const double begun = seconds();
   Lockstep run(model, {.threads = split ? options.threads : 1},
                split ? static_cast<Parallel&>(serial) : threads,
@@ -40,6 +90,7 @@ void measure(const Options& options) {
   const double start_up = seconds() - begun;
 
   for (Tick tick = 0; tick < options.warm_up; ++tick) run.step();
+  if (options.compare) return compare(options, run, threads);
   double spikes = 0;
   double events = 0;
   Digest digest = 0;
@@ -57,7 +108,6 @@ void measure(const Options& options) {
   }
   const double took = seconds() - start;
 
-  std::ranges::sort(steps);
   double neurons = 0;
   for (const ModuleSpec& module : model.modules) neurons += module.size();
   rusage usage{};
@@ -66,7 +116,7 @@ void measure(const Options& options) {
       "{:.4f} s/s, step p5 {:.3f} p50 {:.3f} ms, {:.3f} ns/event, {:.2f} Hz, start-up {:.2f} s, {} MB, {}, "
       "digest "
       "{:016x}\n",
-      took * 1000 / options.ticks, steps[steps.size() / 20], steps[steps.size() / 2],
+      took * 1000 / options.ticks, quantile(steps, 0.05), quantile(steps, 0.5),
       events > 0 ? took * 1e9 / events : 0, spikes * 1000 / options.ticks / neurons, start_up,
       usage.ru_maxrss / 1024, instruction_set(), digest);
 }
@@ -80,6 +130,16 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--warm-up", options.warm_up, "Ticks that are not timed");
   app.add_option("--ticks", options.ticks)->check(CLI::PositiveNumber);
+  app.add_flag("--split", options.split, "Threads share each module in turn, not one module each");
+  auto* compare = app.add_flag("--compare", options.compare, "Compare all threads with one");
+  app.add_option("--late-reach", options.late_reach,
+                 "Also prepare steps, without the links of at most this reach")
+      ->needs(compare);
   CLI11_PARSE(app, argc, argv);
-  measure(options);
+  options.ticks = std::max(options.ticks, options.compare ? 3 * kTurnTicks : 1);
+  std::packaged_task<void(Parallel&)> job([&](Parallel& pool) { measure(options, pool); });
+  posix::ComputePool pool(options.threads, [](const std::function<void()>& /*done*/) {}, [] {});
+  std::future<void> ended = job.get_future();
+  pool.submit(0, std::ref(job), nullptr);
+  ended.get();
 }

@@ -7,6 +7,7 @@ the number of synaptic events does not depend on what the cells do.
 
 import argparse
 import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -30,7 +31,9 @@ def projection(
     return f"[[projection]]\n{ends}\nconnect = {connect}\nweight = {weight}\ndelay = {delay}\n"
 
 
-def driven(projections: str = projection(), cell: str = "IF_curr_exp", params: str = "") -> str:
+def driven(
+    projections: str = projection(), cell: str = "IF_curr_exp", params: str = "", cells: int = NEURONS
+) -> str:
     weight = {"IF_curr_exp": 0.02, "IF_curr_delta": 0.15, "Izhikevich": 0.7}.get(cell, 0.0004)
     if "cond" in cell:
         projections = projections.replace("0.01, 0.001", "0.0002, 0.00002")
@@ -44,7 +47,7 @@ cell = "SpikeSourcePoisson"
 params = {{rate = 4.75}}
 [[module.population]]
 name = "cells"
-size = {NEURONS}
+size = {cells}
 cell = "{cell}"
 params = {{{params}}}
 [[stimulus]]
@@ -56,6 +59,25 @@ poisson = {{rate = 4660, weight = {weight}}}
 def workload(*arguments: str) -> str:
     script = Path(__file__).parent.parent / "make_model.py"
     return subprocess.check_output([sys.executable, script, *arguments], text=True)
+
+
+def pair(tight: bool) -> str:
+    """Two regions whose projecting neurons drive each other, after 2 ms in all or one of 15 projections."""
+    seed, region = workload("region").split("\n", 1)
+    tract = r'(out\[\d+:\d+\]"\nto = )"cortex"(\n.*\n.*\ndelay = )\d+'
+    region = re.sub(tract, r'\1"other"\g<2>2', region, count=0 if tight else 1)
+    region = re.sub(tract, lambda found: found[0].replace('"cortex"', '"other"'), region)
+    return seed + "".join(region.replace("cortex", a).replace("other", b) for a, b in ("ab", "ba"))
+
+
+def uneven() -> str:
+    """Nearly all cells have a few inputs, and nearly all synapses end on the last few."""
+    return driven(
+        projection("{fixed_indegree = 4}", source="m.sources[0:20000]", target="m.cells[0:600000]")
+        + projection("{fixed_total = 30_000_000}", target="m.cells[600000:620000]")
+        + projection("{probability = 0.35}", "0.0001", "{uniform = [1, 6]}", target="m.cells[620000:622000]"),
+        cells=622_000,
+    )
 
 
 def fan_out(count: int, delay: str = "{uniform = [1, 3]}") -> str:
@@ -113,16 +135,24 @@ def models(folder: Path) -> dict[str, Callable[[], str]]:
         "probability": lambda: driven(projection("{probability = 0.005}")),
         "all_to_all": lambda: driven(projection('"all_to_all"', source="m.sources[0:1000]")),
         "one_to_one": lambda: driven(projection('"one_to_one"')),
+        "80,000 inputs each": lambda: driven(projection("{probability = 0.4}", "0.0001"), cells=2000),
+        "one band": lambda: driven(cells=16_000),
+        "one band, queued": lambda: driven(
+            projection("{fixed_outdegree = 250}", delay="{uniform = [1, 200]}"), cells=16_000
+        ),
+        "uneven": uneven,
+        "1.5 million": lambda: driven(projection("{fixed_outdegree = 3000}"), cells=1_500_000),
+        "pair": lambda: pair(tight=False),
+        "tight pair": lambda: pair(tight=True),
         "file of 10 million": lambda: from_file(folder),
     }
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the program.")
     parser.add_argument("engine_bench", help="the program, in the build folder")
     parser.add_argument("--only", nargs="*", help="names of models; default: all")
-    parser.add_argument("--threads", default="1")
-    args = parser.parse_args()
+    args, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as folder:
         model = Path(folder) / "model.toml"
         for name, write in models(Path(folder)).items():
@@ -130,9 +160,7 @@ def main() -> None:
                 continue
             model.write_text(write())
             length = ["--warm-up", "64", "--ticks", "96"] if name == "burst" else []
-            figures = subprocess.check_output(
-                [args.engine_bench, model, "--threads", args.threads, *length], text=True
-            )
+            figures = subprocess.check_output([args.engine_bench, model, *options, *length], text=True)
             print(f"{name:28} {figures}", end="", flush=True)
 
 

@@ -39,7 +39,8 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
       readout_(model, wiring.modules[module], layout_, groups_),
       delivery_(connect(model, wiring, module, options, parallel), layout_),
-      bands_(layout_.bands()) {
+      bands_(layout_.bands()),
+      source_claims_(sources_.pieces().size()) {
   MYELIN_CHECK(tick_ >= 0);
   divide(options.threads);
 }
@@ -76,8 +77,9 @@ void ModuleEngine::divide(unsigned threads) {
     }
   }
   const std::uint32_t width = layout_.band_width();
+  const std::uint32_t most_fired = std::max(width, source_claims_.empty() ? 0 : Sources::kLargestPiece);
   while (workers_.size() < std::max(threads, 1U)) {
-    workers_.push_back({{SumSpace(width)}, Buffer<float>(width), Buffer<NeuronId>(width)});
+    workers_.push_back({{SumSpace(width)}, Buffer<float>(width), Buffer<NeuronId>(most_fired)});
   }
 }
 

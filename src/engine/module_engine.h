@@ -37,6 +37,9 @@ class ModuleEngine final : public Engine {
     std::vector<Segment> segments;
     alignas(64) std::atomic<std::uint32_t> next_slot = 0;  // the first that no thread has taken
   };
+  struct alignas(64) SourceClaim {
+    std::atomic<bool> taken = false;
+  };
   // What one thread works with.
   struct alignas(64) Worker {
     // Neurons that it advanced in one go, and where their spikes are.
@@ -63,7 +66,8 @@ class ModuleEngine final : public Engine {
 
   void check(std::size_t link, const LinkSpikes& spikes) const;
   void run_pass(bool ahead, Parallel& parallel);
-  void work(Worker& worker, NeuronRange home);
+  void work(std::size_t thread);
+  void fire_sources(NeuronRange pieces, Worker& worker);
   bool visit(std::uint32_t index, bool helps, Worker& worker);
   void advance(const Band& band, NeuronRange slice, Worker& worker);
   void gather_spikes(std::vector<NeuronId>& fired);
@@ -81,6 +85,7 @@ class ModuleEngine final : public Engine {
   std::deque<Bundle> bundles_;
   Delivery delivery_;
   std::vector<Band> bands_;
+  std::vector<SourceClaim> source_claims_;  // for each of the sources' pieces
   std::deque<Worker> workers_;
 
   // Of the present pass.
@@ -89,7 +94,6 @@ class ModuleEngine final : public Engine {
   std::atomic<bool> failed_ = false;
   std::uint64_t events_ = 0;
   std::vector<std::span<const NeuronId>> gathered_;
-  std::vector<NeuronId> cell_spikes_;
 };
 
 }  // namespace myelin::engine

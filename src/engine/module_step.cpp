@@ -70,7 +70,9 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
 void ModuleEngine::run_pass(bool ahead, Parallel& parallel) {
   if (!std::exchange(ahead_, ahead)) events_ = 0;
   const unsigned width = width_of(parallel);
-  const Cost cost = delivery_.begin_pass(tick_, ahead, width) + (ahead ? 0 : layout_.own_slots().size());
+  const Cost cells = layout_.own_slots().size();
+  const Cost neurons_cost = cells + (layout_.own_neurons().size() - cells) / 4;
+  const Cost cost = delivery_.begin_pass(tick_, ahead, width) + (ahead ? 0 : neurons_cost);
   working_ = std::clamp<Cost>(cost / kWorthAThread, 1, width);
   delivery_.share_among(working_);
   failed_.store(false, std::memory_order_relaxed);
@@ -78,10 +80,11 @@ void ModuleEngine::run_pass(bool ahead, Parallel& parallel) {
     const std::uint32_t first = is_empty(band.slots) ? band.slots.last : round_down(band.slots.first, kLanes);
     band.next_slot.store(first, std::memory_order_relaxed);
   }
+  for (SourceClaim& claim : source_claims_) claim.taken.store(false, std::memory_order_relaxed);
   const auto work = [this](std::size_t index) {
     try {
       const FloatMode mode;
-      this->work(workers_[index], home_of(index, working_));
+      this->work(index);
     } catch (...) {
       failed_.store(true, std::memory_order_relaxed);
       throw;
@@ -93,17 +96,24 @@ void ModuleEngine::run_pass(bool ahead, Parallel& parallel) {
 
 // A thread begins with the same bands in every tick, since their state is in its cache. Then it goes backward
 // through the others', takes what they have not begun, and at last helps with what they have.
-void ModuleEngine::work(Worker& worker, NeuronRange home) {
+void ModuleEngine::work(std::size_t thread) {
+  Worker& worker = workers_[thread];
   worker.delivery.events = 0;
   worker.spikes.clear();
   worker.runs.clear();
   delivery_.locate(worker.delivery);
+  const std::uint32_t pieces = ahead_ ? 0 : source_claims_.size();
+  const auto edge = [&](std::size_t part) -> std::uint32_t { return pieces * part / working_; };
+  fire_sources({edge(thread), edge(thread + 1)}, worker);
   unsigned pauses = 0;
   for (; !delivery_.is_located(); wait_a_little(pauses)) {
     if (failed_.load(std::memory_order_relaxed)) return;
   }
+  const NeuronRange home = home_of(thread, working_);
   for (std::uint32_t band = home.first; band < home.last; ++band) visit(band, true, worker);
   if (working_ == 1) return;
+  fire_sources({edge(thread + 1), pieces}, worker);
+  fire_sources({0, edge(thread)}, worker);
   const NeuronRange own = layout_.own_bands();
   for (bool helps = false; !failed_.load(std::memory_order_relaxed); helps = true) {
     bool unfinished = !helps;
@@ -112,6 +122,15 @@ void ModuleEngine::work(Worker& worker, NeuronRange home) {
     }
     if (!unfinished) return;
     if (helps) wait_a_little(pauses);
+  }
+}
+
+void ModuleEngine::fire_sources(NeuronRange pieces, Worker& worker) {
+  for (std::uint32_t index = pieces.first; index < pieces.last; ++index) {
+    std::atomic<bool>& taken = source_claims_[index].taken;
+    if (taken.load(std::memory_order_relaxed) || taken.exchange(true, std::memory_order_relaxed)) continue;
+    const Sources::Piece& piece = sources_.pieces()[index];
+    worker.note(piece.neurons, sources_.fire(piece, tick_, worker.fired));
   }
 }
 
@@ -157,8 +176,6 @@ void ModuleEngine::Worker::note(NeuronRange neurons, std::span<const NeuronId> t
 }
 
 void ModuleEngine::gather_spikes(std::vector<NeuronId>& fired) {
-  const std::span<const NeuronId> of_sources = sources_.fire(tick_);
-  std::vector<NeuronId>& of_cells = of_sources.empty() ? fired : cell_spikes_;
   gathered_.clear();
   for (unsigned index = 0; index < working_; ++index) {
     const Worker& worker = workers_[index];
@@ -167,12 +184,8 @@ void ModuleEngine::gather_spikes(std::vector<NeuronId>& fired) {
     }
   }
   std::ranges::sort(gathered_, {}, [](std::span<const NeuronId> run) { return run.front(); });
-  of_cells.clear();
-  for (const std::span<const NeuronId> run : gathered_)
-    of_cells.insert(of_cells.end(), run.begin(), run.end());
-  if (of_sources.empty()) return;
-  fired.resize(of_cells.size() + of_sources.size());
-  std::ranges::merge(of_cells, of_sources, fired.begin());
+  fired.clear();
+  for (const std::span<const NeuronId> run : gathered_) fired.insert(fired.end(), run.begin(), run.end());
 }
 
 }  // namespace myelin::engine

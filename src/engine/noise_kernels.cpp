@@ -65,11 +65,11 @@ void poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange s
   kernel(table, key, tick, slots, weight, inputs);
 }
 
-NeuronId* fire(const std::int32_t* limits, std::uint32_t count, const Key& key, Tick tick, NeuronId first,
+NeuronId* fire(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick, NeuronId first,
                NeuronId* fired) {
   alignas(64) std::uint32_t drawn[kChunk];
-  for_each_chunk({0, count}, [&](NeuronRange part, std::uint32_t start) MYELIN_INLINE {
-    fill(key, counter_of(start, 0, tick), drawn, part.size());
+  for_each_chunk(indices, [&](NeuronRange part, std::uint32_t start) MYELIN_INLINE {
+    fill(key, counter_of(start, 0, tick), drawn, part.last - start);
     for_each_vector(part, [&](std::uint32_t index, const auto& lanes) MYELIN_INLINE {
       const Ints halved = hn::BitCast(kInt, hn::ShiftRight<1>(hn::Load(kWord, drawn + (index - start))));
       const Mask fires = hn::Not(hn::RebindMask(kFloat, halved > hn::Load(kInt, limits + index)));
@@ -117,9 +117,9 @@ void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRan
   HWY_DYNAMIC_DISPATCH(poisson)(table, key, tick, slots, weight, inputs);
 }
 
-NeuronId* fire_at_random(const std::int32_t* limits, std::uint32_t count, const Key& key, Tick tick,
+NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,
                          NeuronId first, NeuronId* fired) {
-  return HWY_DYNAMIC_DISPATCH(fire)(limits, count, key, tick, first, fired);
+  return HWY_DYNAMIC_DISPATCH(fire)(limits, indices, key, tick, first, fired);
 }
 
 void draw_gaps(const Key& key, const Quad& counter, double scale, double* out) {

@@ -11,9 +11,9 @@ namespace myelin::engine {
 void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
                  float* inputs);
 
-// Appends first + i for each i below `count` whose word, halved, is at most limits[i]. `fired` has room for
+// Appends first + i for each i in `indices` whose word, halved, is at most limits[i]. `fired` has room for
 // 16 more than can. Returns its new end.
-NeuronId* fire_at_random(const std::int32_t* limits, std::uint32_t count, const Key& key, Tick tick,
+NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,
                          NeuronId first, NeuronId* fired);
 
 inline constexpr std::size_t kGapsAtOnce = 64;

@@ -9,14 +9,17 @@
 
 namespace myelin::engine {
 
-Sources::Sources(const Model& model, const Part& part) : own_(part.neurons) {
+Sources::Sources(const Model& model, const Part& part) {
   const ModuleId module = part.module;
   const std::vector<Population>& populations = model.modules[module].populations;
-  std::size_t neurons = 0;
   for (std::uint32_t index = 0; index < populations.size(); ++index) {
     const Population& population = populations[index];
-    if (!is_source(population.cell) || is_empty(overlap(population.neurons, own_))) continue;
-    neurons += population.neurons.size();
+    const NeuronRange own = overlap(population.neurons, part.neurons);
+    if (!is_source(population.cell) || is_empty(own)) continue;
+    for (NeuronId first = population.neurons.first; first < own.last; first += kLargestPiece) {
+      const NeuronRange neurons = overlap(own, {first, first + kLargestPiece});
+      if (!is_empty(neurons)) pieces_.push_back({static_cast<std::uint32_t>(sources_.size()), neurons});
+    }
     if (population.cell == Cell::kPoissonSource) {
       sources_.push_back(poisson_source(model, module, index));
       continue;
@@ -29,7 +32,6 @@ Sources::Sources(const Model& model, const Part& part) : own_(part.neurons) {
     }
     std::ranges::sort(source.spikes);
   }
-  fired_ = Buffer<NeuronId>(neurons);
 }
 
 Sources::Source Sources::poisson_source(const Model& model, ModuleId module, std::uint32_t population) {
@@ -50,28 +52,27 @@ Sources::Source Sources::poisson_source(const Model& model, ModuleId module, std
   return source;
 }
 
-NeuronId* Sources::fire_poisson(const Source& source, Tick tick, NeuronId* fired) {
+NeuronId* Sources::fire_poisson(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired) {
   const auto is_off = [&](NeuronId neuron) {
     const Window& window = source.windows[neuron - source.neurons.first];
     return tick < window.start || tick >= window.stop;
   };
   const bool shared = source.windows.size() == 1;
   if (shared && is_off(source.neurons.first)) return fired;
-  NeuronId* end = fire_at_random(source.limits.data(), source.neurons.size(), source.key, tick,
-                                 source.neurons.first, fired);
+  const NeuronId origin = source.neurons.first;
+  NeuronId* end = fire_at_random(source.limits.data(), {neurons.first - origin, neurons.last - origin},
+                                 source.key, tick, origin, fired);
   return shared ? end : std::remove_if(fired, end, is_off);
 }
 
-std::span<const NeuronId> Sources::fire(Tick tick) {
-  NeuronId* end = fired_.data();
-  for (const Source& source : sources_) {
-    if (!source.windows.empty()) end = fire_poisson(source, tick, end);
-    for (const auto& spike :
-         std::ranges::equal_range(source.spikes, tick, {}, &std::pair<Tick, NeuronId>::first)) {
-      *end++ = spike.second;
-    }
-  }
-  return {std::lower_bound(fired_.data(), end, own_.first), std::lower_bound(fired_.data(), end, own_.last)};
+std::span<const NeuronId> Sources::fire(const Piece& piece, Tick tick, Buffer<NeuronId>& room) const {
+  const Source& source = sources_[piece.source];
+  if (!source.windows.empty()) return {room.data(), fire_poisson(source, piece.neurons, tick, room.data())};
+  const auto from = [&](NeuronId neuron) {
+    return std::ranges::lower_bound(source.spikes, std::pair(tick, neuron));
+  };
+  return {room.data(), std::transform(from(piece.neurons.first), from(piece.neurons.last), room.data(),
+                                      [](const auto& spike) { return spike.second; })};
 }
 
 }  // namespace myelin::engine

@@ -10,8 +10,16 @@ class Sources {
  public:
   Sources(const Model& model, const Part& part);
 
-  // Ascending. Valid until the next call.
-  std::span<const NeuronId> fire(Tick tick);
+  // Neurons of one population, for one thread at a time. They are in order, and cover the own sources.
+  struct Piece {
+    std::uint32_t source;
+    NeuronRange neurons;
+  };
+  static constexpr NeuronId kLargestPiece = 8192;
+  const std::vector<Piece>& pieces() const { return pieces_; }
+
+  // Ascending, in `room` for kLargestPiece.
+  std::span<const NeuronId> fire(const Piece& piece, Tick tick, Buffer<NeuronId>& room) const;
 
  private:
   struct Window {
@@ -29,11 +37,10 @@ class Sources {
   };
 
   static Source poisson_source(const Model& model, ModuleId module, std::uint32_t population);
-  static NeuronId* fire_poisson(const Source& source, Tick tick, NeuronId* fired);
+  static NeuronId* fire_poisson(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired);
 
-  NeuronRange own_;
   std::vector<Source> sources_;
-  Buffer<NeuronId> fired_;
+  std::vector<Piece> pieces_;
 };
 
 }  // namespace myelin::engine
