@@ -88,6 +88,10 @@ void LoadProfile::add_strip(NeuronRange targets, double work) {
 
 void LoadProfile::add_cells(const ModuleSpec& module) {
   for (const Population& population : module.populations) {
+    if (is_source(population.cell)) {  // drawn whole, like a strip
+      add_strip(population.neurons, population.neurons.size() * kSimpleCellWork);
+      continue;
+    }
     for (NeuronId first = population.neurons.first; first < population.neurons.last;) {
       const NeuronId last = std::min(edges_[edge_from(first + 1)].neuron, population.neurons.last);
       add_strip({first, last}, (last - first) * work_of(population.cell));

@@ -28,7 +28,7 @@ def launch(tmp_path):
 
     with contextlib.ExitStack() as stack:
 
-        def start(where, nodes, copies, whole_brain=False, network=(), more_model=""):
+        def start(where, nodes, copies, whole_brain=False, network=(), more_model="", split=None):
             cluster, options = None, ["--nodes", nodes, "--threads", 1]
             if where != "local":
                 cluster = (RelayedCluster if where == "relayed" else Cluster)(myelin, nodes)
@@ -40,6 +40,7 @@ def launch(tmp_path):
                 cluster.start()
             names = [f"n{index}" if cluster else f"node{index}" for index in range(nodes)]
             model = witness.model(names, whole_brain=whole_brain) + more_model
+            options += ["--split", split] if split else []
             rig = Rig(myelin, program, cluster, [*options, "--copies", copies, *network], model)
             stack.callback(rig.recorder.abort)
             return rig

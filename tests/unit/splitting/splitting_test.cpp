@@ -1,0 +1,124 @@
+#include "splitting/splitting.h"
+
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "splitting/load_profile.h"
+#include "unit/engine/simulation.h"
+
+namespace myelin {
+namespace {
+
+using Limit = Verdict::Limit;
+
+// Sixteen bands of cells that excite each other after that delay.
+std::string area(std::string_view name, std::string_view cell = "IF_curr_exp", int delay = 1) {
+  return module(name) + population("cells", 262'144, cell) +
+         projection(name, name, "{fixed_outdegree = 1000}", 0.01, delay);
+}
+
+Costs costs_of(const Model& model, const std::vector<float>& cores) {
+  Costs costs{.phases = {{}}};
+  for (const float module : cores) costs.modules.push_back({module, {module}, 0, 1e9});
+  for (const Projection& projection : model.projections)
+    costs.activity.events.push_back(static_cast<float>(4 * projection.synapses()));
+  return costs;
+}
+
+struct Cluster {
+  std::size_t machines = 40;
+  double one_way_ms = 0.8;
+  bool paced = true;
+  SplitRequest request;
+};
+
+// On machines of 8 threads, with two copies.
+Splitting split(const std::string& text, const std::vector<float>& cores, const Cluster& cluster = {}) {
+  Model model = seeded(text);
+  const std::vector<NodeSpec> nodes(cluster.machines, {.threads = 8});
+  Splitting splitting = choose_parts(model, costs_of(model, cores),
+                                     {nodes, 2, cluster.one_way_ms, cluster.paced}, cluster.request);
+  model.parts = splitting.parts;
+  check_decoded(model);
+  EXPECT_EQ(splitting.costs.modules.size(), model.part_count());
+  return splitting;
+}
+
+TEST(LoadProfile, CutsByWorkAndNotByNeurons) {
+  const Model model = seeded(module("m") + population("quiet", 7 * 16'384, "IF_curr_exp") +
+                             population("busy", 16'384, "IF_curr_exp") +
+                             projection("m.quiet", "m.busy", "{fixed_outdegree = 250}", 0.01, 1));
+  const LoadProfile profile(model, 0, costs_of(model, {1}).activity.events);
+  const std::vector<NeuronRange> parts = profile.cut(2);
+  EXPECT_EQ(parts.back().size(), 16'384);
+  EXPECT_NEAR(profile.share(parts.front()) + profile.share(parts.back()), 1, 1e-9);
+}
+
+TEST(LoadProfile, ChargesAStripToEveryPartThatHoldsSomeOfIt) {
+  const Model model = seeded(module("m") + population("cells", 1000, "IF_curr_exp") +
+                             projection("m", "m", "{fixed_outdegree = 100000}", 0.01, 1));
+  const LoadProfile profile(model, 0, costs_of(model, {1}).activity.events);
+  for (const NeuronRange part : profile.cut(2)) EXPECT_GT(profile.share(part), 0.99);
+}
+
+TEST(Splitting, LeavesWholeWhatOneMachineCanDo) {
+  const Splitting splitting = split(area("a") + area("b"), {5, 0.1F});
+  EXPECT_TRUE(splitting.parts.empty());
+  EXPECT_TRUE(splitting.verdicts.empty());
+}
+
+TEST(Splitting, TakesTheFewestPartsThatLeaveTimeToSpare) {
+  const Splitting splitting = split(area("a") + area("b"), {1, 20});
+  ASSERT_EQ(splitting.verdicts.size(), 1);
+  EXPECT_EQ(splitting.verdicts[0].module, 1);
+  EXPECT_EQ(splitting.verdicts[0].parts, 4);
+  EXPECT_EQ(splitting.verdicts[0].limit, Limit::kNone);
+  EXPECT_NEAR(splitting.costs.modules[2].cores, 5, 0.1);
+}
+
+TEST(Splitting, KeepsAModuleWholeIfItsPartsWouldWaitLongerThanItComputes) {
+  const Splitting splitting = split(area("a", "Izhikevich"), {9});
+  EXPECT_TRUE(splitting.parts.empty());
+  ASSERT_EQ(splitting.verdicts.size(), 1);
+  EXPECT_EQ(splitting.verdicts[0].limit, Limit::kLoop);
+  EXPECT_EQ(splitting.verdicts[0].hop_ticks, 1);
+  EXPECT_GT(splitting.verdicts[0].hop_ms, 1);
+  // Either cure works.
+  EXPECT_EQ(split(area("a", "Izhikevich", 2), {9}).parts.size(), 2);
+  EXPECT_EQ(split(area("a", "Izhikevich"), {9}, {.one_way_ms = 0.3}).parts.size(), 2);
+}
+
+TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
+  const Splitting splitting = split(area("a", "Izhikevich") + area("b"), {40, 8.5});
+  ASSERT_EQ(splitting.verdicts.size(), 1);
+  EXPECT_GT(splitting.verdicts[0].parts, 3);
+  EXPECT_THAT(splitting.verdicts[0].tick_ms, testing::AllOf(testing::Gt(1), testing::Lt(1.3)));
+}
+
+TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
+  EXPECT_TRUE(split(area("a") + area("b"), {20, 20}, {.machines = 4}).parts.empty());
+}
+
+TEST(Splitting, GoesOnUnpacedUntilTheWorkIsEven) {
+  const Cluster local{.machines = 8, .one_way_ms = 0, .paced = false};
+  EXPECT_EQ(split(area("a"), {4}, local).parts.size(), 4);
+}
+
+TEST(Splitting, NeverDividesAnActuatorOrMovesAPinnedModule) {
+  const std::string actuator = "[[actuator]]\nname = 'x'\nfrom = 'a'\nchannels = 2\ntau = 5\n";
+  const Splitting read = split(area("a") + actuator, {20});
+  EXPECT_TRUE(read.parts.empty());
+  EXPECT_EQ(read.verdicts.at(0).limit, Limit::kCuts);
+  std::string pinned = area("a");
+  pinned.insert(module("a").size(), "nodes = ['n1']\n");
+  EXPECT_EQ(split(pinned, {20}).verdicts.at(0).limit, Limit::kMachines);
+}
+
+TEST(Splitting, DoesAsItIsAskedAsFarAsThereAreNeurons) {
+  const std::string text = area("a") + area("b") + module("c") + integrator("cells", 2);
+  const Splitting splitting = split(text, {0.1F, 20, 0.1F}, {.request = {{{1, 1}}, 5}});
+  EXPECT_EQ(splitting.parts.size(), 5 + 1 + 2);
+}
+
+}  // namespace
+}  // namespace myelin
