@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "placement/delays.h"
 #include "placement/feasibility.h"
 #include "placement/loops.h"
 #include "placement/workload.h"
@@ -62,7 +63,7 @@ void print_table(const std::vector<Row>& rows, std::ostream& out) {
 
 template <class MakeRow>
 void print_heaviest(const Row& header, const std::vector<double>& weights, const MakeRow& make_row,
-                    std::ostream& out) {
+                    std::ostream& out, std::string_view weight = "work") {
   std::vector<std::uint32_t> ids(weights.size());
   std::iota(ids.begin(), ids.end(), 0);
   if (ids.size() > kMostRows) {
@@ -73,7 +74,7 @@ void print_heaviest(const Row& header, const std::vector<double>& weights, const
   for (const std::uint32_t id : ids) rows.push_back(make_row(id));
   print_table(rows, out);
   if (ids.size() < weights.size())
-    out << fmt::format("  and {} more, none with more work\n", weights.size() - ids.size());
+    out << fmt::format("  and {} more, none with more {}\n", weights.size() - ids.size(), weight);
 }
 
 class Report {
@@ -172,6 +173,24 @@ class Report {
     out_ << fmt::format("  input log on {}\n", listed(nodes_, plan_.members, ", "));
   }
 
+  void machines() const {
+    if (!usual_conditions(nodes_)) return;
+    out_ << "\nMachines under load, in ms:\n";
+    const auto row = [&](NodeId id) -> Row {
+      const Conditions& own = nodes_[id].conditions;
+      if (!own.measured()) return {nodes_[id].name, "", "", "", "", "", "not measured"};
+      return {nodes_[id].name,
+              fmt::format("{:.2f}", own.round_trip_ms),
+              fmt::format("{:.2f}", own.tail_ms),
+              fmt::format("{:.2f}", own.from_command_ms),
+              fmt::format("{:.2f}", own.wake_ms),
+              fmt::format("{:.0f}%", 100 * own.stolen),
+              feasibility_.nodes[id].computes.empty() ? "spare" : ""};
+    };
+    print_heaviest({"node", "round trip", "its p90", "from here", "waking p90", "stolen", ""},
+                   extra_delays(nodes_), row, out_, "delay");
+  }
+
   void verdict() const {
     const Limit& tightest = feasibility_.limits.front();
     const std::string_view margin =
@@ -235,6 +254,7 @@ void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigne
   report.sizes();
   report.links();
   report.loops();
+  report.machines();
   report.placement();
   report.verdict();
 }

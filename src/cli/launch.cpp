@@ -127,11 +127,11 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   check_packed_size(setup);
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, replayed != nullptr);
-  split_modules(setup.model, setup.nodes, options.machines, plan_options(options.machines).one_way_ms,
-                setup.options.paced);
+  split_modules(setup.model, setup.nodes, options.machines,
+                plan_options(options.machines, setup.nodes).one_way_ms, setup.options.paced);
   const Wiring wiring(setup.model);
-  setup.plan =
-      plan_placement(setup.model, wiring, setup.nodes, setup.options.copies, plan_options(options.machines));
+  setup.plan = plan_placement(setup.model, wiring, setup.nodes, setup.options.copies,
+                              plan_options(options.machines, setup.nodes));
   const RunManifest manifest = manifest_for(setup, options, cluster, replayed);
   if (manifest.local) check_memory(setup, wiring);
 

@@ -12,6 +12,7 @@
 #include "launch/survey.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"
+#include "placement/delays.h"
 
 namespace myelin {
 namespace {
@@ -57,6 +58,8 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
       ->type_name("auto|off|[MODULE=]N,...")
       ->delimiter(',')
       ->allow_extra_args(false);
+  add_number(command, "--compute-nodes", options.compute_nodes, 2U, unsigned{kNoNode},
+             "Compute on at most this many nodes, the best ones, and keep the rest as spares");
   const auto store_delay = [&options](const std::string& text) {
     const std::size_t plus = text.find('+');
     options.link_delay = parse_milliseconds("--link-delay", text.substr(0, plus));
@@ -94,9 +97,10 @@ void add_round_trip_option(CLI::App& command, MachineOptions& options) {
                    "Between nodes (default: measured, if a cluster's nodes are running)");
 }
 
-PlanOptions plan_options(const MachineOptions& options) {
-  PlanOptions plan{.fill = options.fill};
+PlanOptions plan_options(const MachineOptions& options, const std::vector<NodeSpec>& nodes) {
+  PlanOptions plan{.fill = options.fill, .most_computing = options.compute_nodes.value_or(kNoNode)};
   if (options.cluster.empty()) plan.one_way_ms = 0;
+  if (const auto usual = usual_conditions(nodes)) plan.one_way_ms = usual->round_trip_ms / 2;
   plan.one_way_ms += static_cast<double>(options.link_delay + options.link_jitter) / kMillisecond;
   return plan;
 }

@@ -18,8 +18,9 @@ struct MachineOptions {
   unsigned threads = 0;           // of each node; 0: the cluster file's, or a share of this machine's cores
   unsigned copies = 2;
   Fill fill = Fill::kFitted;
-  std::vector<std::string> split;   // as given
-  std::optional<Nanos> round_trip;  // that `check` is to assume
+  std::vector<std::string> split;         // as given
+  std::optional<unsigned> compute_nodes;  // the most that may compute
+  std::optional<Nanos> round_trip;        // that `check` is to assume
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
   double link_loss_percent = 0;
@@ -49,14 +50,15 @@ CLI::Option* add_ticks_option(CLI::App& command, std::optional<Tick>& ticks, con
 // What `check` alone has.
 void add_round_trip_option(CLI::App& command, MachineOptions& options);
 
-// Local nodes are planned for their link delay, and a cluster for the usual one on top of that.
-PlanOptions plan_options(const MachineOptions& options);
+// Local nodes are planned for their link delay, and a cluster for its own on top of that: as
+// measured, or a usual one.
+PlanOptions plan_options(const MachineOptions& options, const std::vector<NodeSpec>& nodes);
 
 // The compute threads that each local node gets.
 unsigned local_threads(const MachineOptions& options);
 
-// The local nodes, or those of the cluster file. Running nodes are asked for their threads and speed. Throws
-// InputError.
+// The local nodes, or those of the cluster file. Running nodes are asked for their threads, and surveyed.
+// Throws InputError.
 ClusterFile choose_nodes(const MachineOptions& options);
 
 }  // namespace myelin

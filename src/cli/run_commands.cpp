@@ -19,6 +19,7 @@
 #include "launch/supervisor.h"
 #include "model/load.h"
 #include "model/toml_field.h"
+#include "placement/delays.h"
 
 namespace myelin {
 namespace {
@@ -53,9 +54,9 @@ RoundTrip round_trip_of(const MachineOptions& machines, const ClusterFile& clust
   };
   if (machines.round_trip) return {with_link_delay(*machines.round_trip)};
   if (machines.cluster.empty()) return {with_link_delay(0), "on one machine"};
-  if (const auto measured = cluster.key.empty() ? std::nullopt : measure_round_trip(cluster))
-    return {with_link_delay(*measured), "measured from here to the nodes"};
-  return {2 * plan_options(machines).one_way_ms, "assumed, since no node answers; see --round-trip"};
+  return {2 * plan_options(machines, cluster.nodes).one_way_ms,
+          usual_conditions(cluster.nodes) ? "measured under load"
+                                          : "assumed, since no node answers; see --round-trip"};
 }
 
 void check(Arguments& arguments) {
@@ -63,7 +64,7 @@ void check(Arguments& arguments) {
   const Setup setup{.model = load_model(arguments.subject)};
   check_packed_size(setup);
   const ClusterFile cluster = choose_nodes(machines);
-  print_check(setup.model, cluster.nodes, machines.copies, plan_options(machines),
+  print_check(setup.model, cluster.nodes, machines.copies, plan_options(machines, cluster.nodes),
               round_trip_of(machines, cluster), std::cout);
 }
 

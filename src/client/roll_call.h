@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/cluster_file.h"
+#include "protocol/survey_messages.h"
 
 namespace myelin {
 
@@ -9,15 +10,13 @@ struct Presence {
   std::int64_t pid = 0;
   std::string data;
   std::uint32_t threads = 0;
-  float speed = 0;    // if it has been measured
-  std::string error;  // why it is not up
+  std::optional<NodeSurvey> survey;  // its last
+  Nanos round_trip = 0;              // from this machine, typically; 0 if that was not timed
+  std::string error;                 // why it is not up
 };
 
-// Which nodes answer to the cluster's key, whatever run they have. Takes at most two seconds, or
-// one if it is to wait for the nodes to measure their speed.
-std::vector<Presence> call_roll(const ClusterFile& cluster, bool with_speeds = false);
-
-// The median time in which those nodes answer this machine, if any does. Takes at most a second longer.
-std::optional<Nanos> measure_round_trip(const ClusterFile& cluster);
+// Which nodes answer to the cluster's key, whatever run they have. Takes at most two seconds. With a survey,
+// nodes that are in no run first measure themselves, which takes them under a second.
+std::vector<Presence> call_roll(const ClusterFile& cluster, bool with_survey = false);
 
 }  // namespace myelin

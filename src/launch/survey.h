@@ -5,7 +5,8 @@
 
 namespace myelin {
 
-// Gives each node its speed and, if it has none yet, its threads. One that did not say is taken to be usual.
+// Gives each node its speed, its conditions and, if it has none yet, its threads. One that did not say is
+// taken to be usual.
 void take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes);
 
 }  // namespace myelin

@@ -12,7 +12,7 @@
 #include "node/past_runs.h"
 #include "node/refounding_server.h"
 #include "node/run_host.h"
-#include "node/speed_probe.h"
+#include "node/surveyor.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
 #include "store/list_files.h"
@@ -48,6 +48,7 @@ class NodeActor final : public Node {
     auto [run, message, generation] = decode_envelope(bytes, is_client(from) ? kMaxClientValues : kMaxValues);
     if (const auto* stored = std::get_if<msg::Archive>(&message))
       return keeper_.receive(from, run, stored->message);
+    if (const auto* ping = std::get_if<msg::Ping>(&message)) return surveyor_.receive(from, *ping);
     const bool current = participant_ && participant_->id() == run;
     if (current && steers(message) && generation != participant_->blueprint()->generation) {
       if (generation > participant_->blueprint()->generation && !is_client(from)) request_setup(from, run);
@@ -90,7 +91,7 @@ class NodeActor final : public Node {
   }
 
   Nanos poll() override {
-    const Nanos wake = poll_run();
+    const Nanos wake = std::min(poll_run(), surveyor_.poll());
     // A command that has taken the node out of a run is about to change that run's files.
     if (refounding_.left() != 0 && !participant_)
       return std::min(wake, keeper_.poll({refounding_.left(), true}, {}));
@@ -238,13 +239,13 @@ class NodeActor final : public Node {
   }
 
   void describe(Peer to, RunId run, const msg::StatusRequest& request) {
-    if (request.with_speed) probe();
+    if (request.with_survey && !joining_ && !(participant_ && participant_->in_progress())) surveyor_.begin();
     msg::Status status{.pid = identity_.pid,
                        .data = identity_.data,
                        .request_sent = request.sent,
                        .threads = identity_.threads,
-                       .speed = speed_,
-                       .probing = probe_at_ == kNever};
+                       .survey = request.with_survey ? surveyor_.last() : std::nullopt,
+                       .surveying = surveyor_.busy()};
     if (participant_ && participant_->id() == run) {
       participant_->describe(request, status);
     } else if (!joining_ && run != 0) {
@@ -256,20 +257,6 @@ class NodeActor final : public Node {
   void repair(RunId run, const msg::Inspection& found) {
     if (!joining_ && in(run)) participant_->repair(found);
     keeper_.hear(run, found);
-  }
-
-  void probe() {
-    constexpr Nanos kFresh = 10 * kSecond;
-    if (host_.now() < probe_at_ || joining_ || (participant_ && participant_->in_progress())) return;
-    probe_at_ = kNever;
-    const auto speed = std::make_shared<float>();
-    host_.compute(
-        0,
-        [speed, threads = identity_.threads](Parallel& parallel) { *speed = probe_speed(threads, parallel); },
-        lifeline_.guard([this, speed] {
-          speed_ = *speed;
-          probe_at_ = host_.now() + kFresh;
-        }));
   }
 
   void request_setup(NodeId from, RunId run) {
@@ -312,8 +299,7 @@ class NodeActor final : public Node {
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
   bool sending_setup_ = false;
-  float speed_ = 0;
-  Nanos probe_at_ = INT64_MIN;  // kNever while a probe is under way
+  Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
   Lifeline lifeline_;
 };
 

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
-#include <numeric>
+#include <fstream>
+#include <thread>
 
 #include "engine/engine.h"
 #include "model/load.h"
@@ -10,7 +11,9 @@
 namespace myelin {
 namespace {
 
-constexpr auto kProbeTime = std::chrono::milliseconds(100);
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kTick = std::chrono::microseconds(1000);
 constexpr unsigned kMostThreads = 64;
 
 // About one thread's part of a cortical region. Its sources keep the work the same from the first tick on.
@@ -29,27 +32,69 @@ constexpr const char* kModel = R"(
   to = "probe"
   poisson = { rate = 4000.0, weight = 0.02 })";
 
-double ticks_a_second(const Model& model, const Wiring& wiring) {
-  using Clock = std::chrono::steady_clock;
+struct Laps {
+  Tick steps = 0;
+  Clock::duration busy{};
+  std::vector<Nanos> wakes;
+};
+
+Laps run_laps(const Model& model, const Wiring& wiring) {
   Serial serial;
   const std::unique_ptr<Engine> engine = Engine::build(model, wiring, 0, {}, serial);
   TickOutput output;
-  const Clock::time_point began = Clock::now();
-  do {
-    engine->step({}, output, serial);
-  } while (Clock::now() < began + kProbeTime);
-  return static_cast<double>(engine->tick()) / std::chrono::duration<double>(Clock::now() - began).count();
+  Laps laps;
+  const Clock::time_point end = Clock::now() + std::chrono::nanoseconds(kProbeTime);
+  for (Clock::time_point now = Clock::now(); now < end;) {
+    const Clock::time_point due = now + kTick / 2;
+    std::this_thread::sleep_until(due);
+    const Clock::time_point began = Clock::now();
+    laps.wakes.push_back(std::chrono::nanoseconds(began - due).count());
+    for (now = began; now < began + kTick / 2; now = Clock::now()) engine->step({}, output, serial);
+    laps.busy += now - began;
+  }
+  laps.steps = engine->tick();
+  return laps;
+}
+
+struct CpuTimes {
+  double all = 0;
+  double stolen = 0;
+};
+
+// The first line of /proc/stat has them, and the stolen time is the eighth.
+CpuTimes read_cpu_times() {
+  std::ifstream stat("/proc/stat");
+  std::string name;
+  stat >> name;
+  CpuTimes times;
+  for (int field = 0; field < 8 && stat >> times.stolen; ++field) times.all += times.stolen;
+  return times;
 }
 
 }  // namespace
 
-float probe_speed(unsigned threads, Parallel& parallel) {
+SpeedProbe probe_speed(unsigned threads) {
   const Model model = parse_model(kModel);
   const Wiring wiring(model);
-  std::vector<double> speeds(std::clamp(threads, 1U, kMostThreads));
-  parallel.for_each(speeds.size(),
-                    [&](std::size_t thread) { speeds[thread] = ticks_a_second(model, wiring); });
-  return static_cast<float>(std::reduce(speeds.begin(), speeds.end()) / static_cast<double>(speeds.size()));
+  std::vector<Laps> by_thread(std::clamp(threads, 1U, kMostThreads));
+  const CpuTimes before = read_cpu_times();
+  {
+    std::vector<std::jthread> runners;
+    runners.reserve(by_thread.size());
+    for (Laps& laps : by_thread) runners.emplace_back([&] { laps = run_laps(model, wiring); });
+  }
+  const CpuTimes after = read_cpu_times();
+  Laps all;
+  for (const Laps& laps : by_thread) {
+    all.steps += laps.steps;
+    all.busy += laps.busy;
+    all.wakes.insert(all.wakes.end(), laps.wakes.begin(), laps.wakes.end());
+  }
+  std::ranges::sort(all.wakes);
+  return {
+      .speed = static_cast<float>(all.steps) / std::chrono::duration<float>(all.busy).count(),
+      .wake = all.wakes.empty() ? kProbeTime : all.wakes[all.wakes.size() * 9 / 10],
+      .stolen = static_cast<float>((after.stolen - before.stolen) / std::max(1.0, after.all - before.all))};
 }
 
 }  // namespace myelin

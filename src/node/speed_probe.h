@@ -1,11 +1,13 @@
 #pragma once
 
-#include "base/parallel.h"
+#include "protocol/survey_messages.h"
 
 namespace myelin {
 
-// The ticks of a small built-in model that one thread computes in a second while `threads` are all doing so.
-// Takes a little over 0.1 s.
-float probe_speed(unsigned threads, Parallel& parallel);
+inline constexpr Nanos kProbeTime = 500 * kMillisecond;
+
+// Loads this machine as a run would: `threads` of its own wake for every tick, and compute for half of it.
+// Takes a little over kProbeTime.
+SpeedProbe probe_speed(unsigned threads);
 
 }  // namespace myelin

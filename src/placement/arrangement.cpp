@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "placement/delays.h"
+
 namespace myelin {
 namespace {
 
@@ -34,6 +36,7 @@ Arrangement::Arrangement(const Problem& problem, std::vector<Pair> homes, const 
       node_pair_of_(problem.nodes.size() * problem.nodes.size()),
       traffic_(problem.nodes.size()),
       work_(problem.nodes.size()),
+      extra_ms_(extra_delays(problem.nodes)),
       prices_{std::vector<double>(problem.wiring.links.size()), std::vector<double>(homes_.size())},
       step_price_(problem.nodes.size()),
       queue_price_(problem.nodes.size()),
@@ -119,7 +122,8 @@ void Arrangement::count_link(LinkId id, int sign) {
     if (from == to) continue;
     // As in Timing::hop.
     const double queue_price = price * (kQueueMs / 2);
-    cost_ += price * (problem_.options.one_way_ms + kWakeMs) + queue_price * (traffic(from) + traffic(to));
+    cost_ += price * (problem_.options.one_way_ms + kWakeMs + extra_ms(from, to)) +
+             queue_price * (traffic(from) + traffic(to));
     queue_price_[from] += queue_price;
     queue_price_[to] += queue_price;
 

@@ -33,6 +33,8 @@ class Arrangement {
   double load(NodeId node) const { return work_[node] * kThreadsPerCore / problem_.nodes[node].power(); }
   // Messages a tick, in and out.
   double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
+  // What a hop between two nodes takes beyond the usual transit, without the wait behind other messages.
+  double extra_ms(NodeId from, NodeId to) const { return extra_ms_[from] + extra_ms_[to]; }
   double sent_per_tick(NodeId node) const;
   // The ticks between two messages, or 0 if there are none.
   Tick batch(NodeId from, NodeId to) const;
@@ -66,6 +68,7 @@ class Arrangement {
   std::vector<std::uint32_t> node_pair_of_;          // by sender, then receiver
   std::vector<std::int64_t> traffic_;                // by node: the rate of messages in and out
   std::vector<double> work_;
+  std::vector<double> extra_ms_;
   DelayPrices prices_;
   std::vector<double> step_price_;   // by node: of a ms more in all its modules' steps
   std::vector<double> queue_price_;  // by node: of one more message a tick, to the hops that wait for it

@@ -1,24 +1,19 @@
 #include "placement/pairing.h"
 
-#include <cmath>
 #include <numeric>
 #include <set>
 
 namespace myelin {
 namespace {
 
-// First holders talk among themselves, so they should share a zone, and be the faster ones.
-Pair in_order(const std::vector<NodeSpec>& nodes, Pair pair) {
-  const auto rank = [&](NodeId node) {
-    return std::pair(std::string_view(nodes[node].zone), -nodes[node].speed);
-  };
-  return rank(pair[1]) < rank(pair[0]) ? Pair{pair[1], pair[0]} : pair;
-}
-
 class Matcher {
  public:
-  Matcher(const std::vector<NodeSpec>& nodes, const Separation& separation)
-      : nodes_(nodes), separation_(separation), single_(nodes.size()), rivals_(nodes.size()) {
+  Matcher(const std::vector<NodeSpec>& nodes, const std::vector<double>& hop_ms, const Separation& separation)
+      : nodes_(nodes),
+        hop_ms_(hop_ms),
+        separation_(separation),
+        single_(nodes.size()),
+        rivals_(nodes.size()) {
     std::iota(single_.begin(), single_.end(), 0);
     for (const NodeId node : single_) count_rival(node, 1);
   }
@@ -27,16 +22,16 @@ class Matcher {
     std::vector<NodeId> left_over;
     while (!single_.empty()) {
       const NodeId node = std::ranges::max(
-          single_, {}, [&](NodeId id) { return std::tuple(threads(id), rivals_[id], nodes_[id].speed); });
+          single_, {}, [&](NodeId id) { return std::tuple(threads(id), rivals_[id], -hop_ms_[id]); });
       take(node);
       const auto partner = std::ranges::max_element(single_, {}, [&](NodeId id) {
-        return std::tuple(separation_.apart(node, id), threads(id), rivals_[id], nodes_[id].speed);
+        return std::tuple(separation_.apart(node, id), threads(id), rivals_[id], -hop_ms_[id]);
       });
       if (partner == single_.end() || !separation_.apart(node, *partner)) {
         left_over.push_back(node);
         continue;
       }
-      pairs_.push_back(in_order(nodes_, {node, *partner}));
+      pairs_.push_back(in_order({node, *partner}));
       take(*partner);
     }
     const std::size_t matched = pairs_.size();
@@ -48,6 +43,14 @@ class Matcher {
 
  private:
   std::uint32_t threads(NodeId node) const { return nodes_[node].threads; }
+
+  // First holders talk among themselves, so they should share a zone, and be the better ones.
+  Pair in_order(Pair pair) const {
+    const auto rank = [&](NodeId node) {
+      return std::pair(std::string_view(nodes_[node].zone), hop_ms_[node]);
+    };
+    return rank(pair[1]) < rank(pair[0]) ? Pair{pair[1], pair[0]} : pair;
+  }
 
   void count_rival(NodeId rival, int sign) {
     for (const NodeId node : single_) rivals_[node] += separation_.apart(node, rival) ? 0 : sign;
@@ -64,6 +67,7 @@ class Matcher {
   }
 
   const std::vector<NodeSpec>& nodes_;
+  const std::vector<double>& hop_ms_;
   const Separation& separation_;
   std::vector<NodeId> single_;
   // By node: the single nodes that it cannot pair with. The most hemmed in go first.
@@ -88,33 +92,27 @@ bool Separation::apart(NodeId first, NodeId second) const {
   return machines_[first] != machines_[second] && zones_[first] != zones_[second];
 }
 
-std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const Separation& separation) {
-  return Matcher(nodes, separation).match();
+std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const std::vector<double>& hop_ms,
+                          const Separation& separation) {
+  return Matcher(nodes, hop_ms, separation).match();
 }
 
-void mix_speeds(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes, const Separation& separation) {
-  constexpr int kMostRounds = 8;
-  // Least when both pairs are equally fast.
-  const auto spread = [&](const Pair& one, const Pair& two) {
-    return std::abs(nodes[one[0]].speed + nodes[one[1]].speed - nodes[two[0]].speed - nodes[two[1]].speed);
+void put_best_first(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes,
+                    const std::vector<double>& hop_ms, const Separation& separation) {
+  const auto pair_at = [&](std::size_t place) -> Pair& { return pairs[place % pairs.size()]; };
+  const auto node_at = [&](std::size_t place) -> NodeId& { return pair_at(place)[place / pairs.size()]; };
+  const auto apart = [&](std::size_t place) {
+    return separation.apart(pair_at(place)[0], pair_at(place)[1]);
   };
-  const auto trade = [&](Pair& one, Pair& two, unsigned side) {
-    const Pair first{one[0], two[side]};
-    const Pair second{two[1 - side], one[1]};
-    if (nodes[one[1]].threads != nodes[two[side]].threads ||
-        spread(first, second) > spread(one, two) - 0.01F || !separation.apart(first[0], first[1]) ||
-        !separation.apart(second[0], second[1]))
-      return false;
-    one = in_order(nodes, first);
-    two = in_order(nodes, second);
-    return true;
-  };
-  bool traded = true;
-  for (int round = 0; traded && round < kMostRounds; ++round) {
-    traded = false;
-    for (std::size_t one = 0; one < pairs.size(); ++one) {
-      for (std::size_t two = 0; two < one; ++two)
-        traded |= trade(pairs[one], pairs[two], 0) || trade(pairs[one], pairs[two], 1);
+  for (std::size_t place = 0; place < 2 * pairs.size(); ++place) {
+    for (std::size_t later = place + 1; later < 2 * pairs.size(); ++later) {
+      NodeId& one = node_at(place);
+      NodeId& other = node_at(later);
+      if (hop_ms[other] >= hop_ms[one] || nodes[one].threads != nodes[other].threads ||
+          nodes[one].zone != nodes[other].zone)
+        continue;
+      std::swap(one, other);
+      if (!apart(place) || !apart(later)) std::swap(one, other);
     }
   }
 }

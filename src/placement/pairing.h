@@ -16,13 +16,16 @@ class Separation {
   std::vector<std::size_t> zones_;  // a node without a zone has one to itself
 };
 
-// Nodes that mirror each other, the strongest first. A node that is left over comes last: in a ring of
-// three if it can, so that all three can be filled.
-std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const Separation& separation);
+// Nodes that mirror each other: those with the most threads first, and among them those with the least
+// `hop_ms`. A node that is left over comes last: in a ring of three if it can, so that all three can be
+// filled.
+std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const std::vector<double>& hop_ms,
+                          const Separation& separation);
 
-// Trades partners among pairs that share no node, so that the slowest nodes mirror the fastest: a module is
-// as quick as its quicker copy.
-void mix_speeds(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes, const Separation& separation);
+// Trades places among pairs that share no node, so that the better half of the nodes are the first holders.
+// They then form a whole brain that waits for no bad machine.
+void put_best_first(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes,
+                    const std::vector<double>& hop_ms, const Separation& separation);
 
 // The same nodes, with those that `pins` name moved to the sides and partners that it asks for. If that
 // would pair nodes that are not apart, `pairs` as they are.

@@ -2,14 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <memory>
+#include <future>
 #include <numeric>
-#include <optional>
 #include <set>
 
 #include "base/errors.h"
 #include "base/members.h"
 #include "model/wording.h"
+#include "placement/delays.h"
 #include "placement/first_fit.h"
 #include "placement/pace.h"
 #include "placement/search.h"
@@ -18,16 +18,19 @@
 namespace myelin {
 namespace {
 
-constexpr float kSlowMember = 0.85;
 // When nodes send more than this in a tick, on average, fewer and fuller ones are tried ...
 constexpr double kMessageBudget = 5;
 // ... as long as the work takes no more than this share of their threads, and the model stays easy for them.
 constexpr double kLightLoad = 0.45;
 constexpr double kCalmStrain = 0.75;
-// They are also tried when a tick takes more than this many ms, and kept if they help.
+// They are also tried when a tick takes more than this many ms, and kept if they help. What a node does not
+// use is there for a failed one's modules, and for bursts.
 constexpr double kHighStrain = 0.9;
+constexpr double kHighestLoad = 0.75;
 constexpr double kNotablyLess = 0.95;
 constexpr std::size_t kFewestPairsForSpare = 5;
+constexpr std::size_t kMostFullerDrafts = 5;
+constexpr std::size_t kQuicklyPlaced = 16;  // modules
 
 Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
   Pair pins{kNoNode, kNoNode};
@@ -47,31 +50,37 @@ Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
 
 class Planner {
  public:
-  explicit Planner(const Problem& problem) : problem_(problem), separation_(problem.nodes) {
+  explicit Planner(const Problem& problem)
+      : problem_(problem), separation_(problem.nodes), hop_ms_(extra_delays(problem.nodes)) {
+    // Every node of a loop is at two ends of its hops, and is taken to be half full.
+    for (NodeId node = 0; node < hop_ms_.size(); ++node)
+      hop_ms_[node] = 2 * hop_ms_[node] + 0.5 / problem.nodes[node].speed;
     for (ModuleId part = 0; part < problem.model.part_count(); ++part)
       pins_.push_back(read_pins(problem.model.module_of(part), problem.nodes));
   }
 
   std::vector<Pair> homes() const {
-    std::vector<Pair> pairs =
-        pair_as_pinned(without_odd_node(pair_up(problem_.nodes, separation_)), pins_, separation_);
-    std::optional<Draft> best = draft_on(pairs);
-    while (problem_.options.fill == Fill::kFitted && !pinned() && pairs.size() > 1) {
-      pairs.resize(fewer_than(pairs.size()));
-      const double load = load_on(nodes_in(pairs));
-      const bool chatty = mean_messages(best->arrangement) > kMessageBudget && load <= kLightLoad;
-      const double strain = strain_of(best->arrangement);
-      if (!chatty && (strain <= kHighStrain || load > strain)) break;
-      Draft fuller = draft_on(pairs);
-      if (strain_of(fuller.arrangement) > (chatty ? std::max(strain, kCalmStrain) : kNotablyLess * strain))
-        break;
-      best.emplace(std::move(fuller));
+    std::vector<Pair> pairs = pair_up(problem_.nodes, hop_ms_, separation_);
+    while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
+    pairs = pair_as_pinned(without_odd_node(pairs), pins_, separation_);
+    // Each takes a search of its own, so they are made side by side.
+    std::vector<std::future<Draft>> fuller_drafts;
+    for (const std::vector<Pair>& fewer : fewer_nodes(pairs)) {
+      const bool quick = problem_.work.size() <= kQuicklyPlaced;
+      fuller_drafts.push_back(
+          std::async(quick ? std::launch::deferred : std::launch::async, &Planner::draft_on, this, fewer));
     }
-    std::vector<Pair> homes = best->arrangement.homes();
-    if (!best->mirror.empty()) {
-      for (Pair& pair : homes) pair[1] = best->mirror[pair[0]];
+    Draft best = draft_on(pairs);
+    for (std::future<Draft>& future : fuller_drafts) {
+      const bool chatty = best.messages > kMessageBudget;
+      if (!chatty && best.strain <= kHighStrain) break;
+      Draft fuller = future.get();
+      const bool quieter =
+          chatty && fuller.load <= kLightLoad && fuller.strain <= std::max(best.strain, kCalmStrain);
+      const bool quicker = best.strain > kHighStrain && fuller.strain <= kNotablyLess * best.strain;
+      if (quieter || quicker) best = std::move(fuller);
     }
-    return homes;
+    return best.homes;
   }
 
   // With one computing copy, second holders only store: they are spread so that a failure is too.
@@ -86,10 +95,10 @@ class Planner {
 
  private:
   struct Draft {
-    std::unique_ptr<std::vector<NodeSpec>> nodes;  // that the arrangement refers to
-    Arrangement arrangement;
-    std::vector<NodeId>
-        mirror;  // by node, if the arrangement is of one side, which is to be copied to the other
+    std::vector<Pair> homes;
+    double strain = 0;    // the ms that a tick takes on the worse side, which a failure leaves to do the work
+    double messages = 0;  // that a node sends in a tick
+    double load = 0;      // of all its nodes together
   };
 
   static double strain_of(const Arrangement& arrangement) {
@@ -97,6 +106,18 @@ class Planner {
     double most = pace_of(timing).share;
     for (const NodeId node : nodes_in(arrangement.homes())) most = std::max(most, timing.messages_ms(node));
     return most;
+  }
+
+  // Ever fewer of the best pairs, for as long as they have room.
+  std::vector<std::vector<Pair>> fewer_nodes(std::vector<Pair> pairs) const {
+    std::vector<std::vector<Pair>> choices;
+    if (problem_.options.fill == Fill::kEven || pinned()) return choices;
+    while (pairs.size() > 1 && choices.size() < kMostFullerDrafts) {
+      pairs.resize(fewer_than(pairs.size()));
+      if (load_on(nodes_in(pairs)) > kHighestLoad) break;
+      choices.push_back(pairs);
+    }
+    return choices;
   }
 
   // A quarter fewer, and no more than it takes to give each the same number of modules.
@@ -134,21 +155,21 @@ class Planner {
   }
 
   Draft draft_on(std::vector<Pair> pairs) const {
-    auto nodes = std::make_unique<std::vector<NodeSpec>>(problem_.nodes);
-    Problem problem{problem_.model, problem_.wiring, *nodes,
-                    problem_.work,  problem_.copies, problem_.options};
+    std::vector<NodeSpec> nodes = problem_.nodes;
+    Problem problem{problem_.model, problem_.wiring, nodes, problem_.work, problem_.copies, problem_.options};
     Freedom freedom{separation_, nodes_in(pairs), pins_};
     std::vector<NodeId> mirror;
     if (can_mirror(pairs)) {
-      if (!pinned()) mix_speeds(pairs, problem_.nodes, separation_);
+      if (!pinned()) put_best_first(pairs, problem_.nodes, hop_ms_, separation_);
       problem.copies = 1;
       mirror.resize(problem.nodes.size());
       freedom.in_use.clear();
       for (const Pair& pair : pairs) {
         freedom.in_use.push_back(pair[0]);
         mirror[pair[0]] = pair[1];
-        // The faster sets the pace, but the slower must keep up.
-        (*nodes)[pair[0]].speed = std::midpoint(problem_.nodes[pair[0]].speed, problem_.nodes[pair[1]].speed);
+        // The first sets the pace, but the second must keep up.
+        float& speed = nodes[pair[0]].speed;
+        speed = std::min(speed, std::midpoint(speed, problem_.nodes[pair[1]].speed));
       }
     } else if (problem.copies == 1) {
       for (std::size_t index = pairs.size(); index-- > 0;)
@@ -159,7 +180,12 @@ class Planner {
     Arrangement by_links(problem, with_pins(fit_by_links(problem, even)), freedom.in_use);
     Arrangement& arrangement = by_links.cost() < by_work.cost() ? by_links : by_work;
     improve(arrangement, freedom);
-    return {std::move(nodes), std::move(arrangement), std::move(mirror)};
+    std::vector<Pair> homes = arrangement.homes();
+    if (!mirror.empty()) {
+      for (Pair& pair : homes) pair[1] = mirror[pair[0]];
+    }
+    const Arrangement whole(problem_, homes, nodes_in(pairs));
+    return {homes, strain_of(whole), mean_messages(whole), load_on(nodes_in(pairs))};
   }
 
   std::vector<Pair> with_pins(std::vector<Pair> homes) const {
@@ -205,12 +231,21 @@ class Planner {
 
   const Problem& problem_;
   Separation separation_;
+  std::vector<double> hop_ms_;  // by node: how bad it is to have in a loop
   std::vector<Pair> pins_;
 };
 
 // When a node fails, the twins of its modules have twice as much to send. They should not also be one of the
-// two members that the input log then depends on.
+// two members that the input log then depends on. Beyond that, a sample has only a few ms to reach them.
 std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arrangement& arrangement) {
+  const std::vector<double> extra_ms = extra_delays(nodes);
+  const double usual_from_command_ms = usual_conditions(nodes).value_or(Conditions{}).from_command_ms;
+  const auto delay_ms = [&](NodeId node) {
+    const double timed_ms = nodes[node].conditions.from_command_ms;
+    // It is an end of the hop from the sensor, of those among the members, and of those to the modules.
+    return (timed_ms > 0 ? timed_ms : usual_from_command_ms) / 2 + 2 * extra_ms[node] +
+           (kWakeMs + kStepInHop * arrangement.load(node)) / nodes[node].speed;
+  };
   std::set<NodeId> twins;
   std::vector<NodeId> candidates(nodes.size());
   std::iota(candidates.begin(), candidates.end(), 0);
@@ -218,8 +253,8 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arr
   std::multiset<std::string> zones;
   while (members.size() < kMembers) {
     const NodeId member = std::ranges::min(candidates, {}, [&](NodeId node) {
-      return std::tuple(zones.count(nodes[node].zone), twins.contains(node), nodes[node].speed < kSlowMember,
-                        arrangement.load(node), arrangement.traffic(node));
+      return std::tuple(zones.count(nodes[node].zone), twins.contains(node), delay_ms(node),
+                        arrangement.traffic(node));
     });
     members.push_back(member);
     for (const Pair& homes : arrangement.homes()) {

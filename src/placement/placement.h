@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string>
 
 #include "model/wiring.h"
@@ -13,6 +14,21 @@ inline constexpr Nanos kDefaultLead = 8 * kMillisecond;
 inline constexpr float kLeastSpeed = 0.5;
 inline constexpr float kMostSpeed = 1.5;
 
+// What a machine did under load, just before the run.
+struct Conditions {
+  float round_trip_ms = 0;    // the median, to a machine like itself: a pair's is the mean of its ends'
+  float tail_ms = 0;          // nine in ten such round trips are quicker
+  float wake_ms = 0;          // nine in ten sleeping threads begin less late
+  float stolen = 0;           // the share of its time that its host gave to others
+  float from_command_ms = 0;  // the round trip from the machine that started the run, as its sensors do
+  MYELIN_FIELDS(round_trip_ms, tail_ms, wake_ms, stolen, from_command_ms)
+  static constexpr std::array kFigures = {&Conditions::round_trip_ms, &Conditions::tail_ms,
+                                          &Conditions::wake_ms, &Conditions::stolen,
+                                          &Conditions::from_command_ms};
+
+  bool measured() const { return round_trip_ms > 0; }
+};
+
 struct NodeSpec {
   std::string name;
   std::string host;
@@ -20,10 +36,10 @@ struct NodeSpec {
   std::uint32_t threads = 1;
   std::string zone;
   std::uint32_t machine = 0;  // nodes with the same number fail together
-  // Of a thread, against the cluster's usual one. Only placement needs it, so it is not stored.
-  float speed = 1;
-  bool retired = false;  // in a client: the cluster no longer has this node of the run. Not stored
-  MYELIN_FIELDS(name, host, port, threads, zone, machine)
+  float speed = 1;            // of a thread, against the cluster's usual one
+  bool retired = false;       // in a client: the cluster no longer has this node of the run. Not stored
+  Conditions conditions;
+  MYELIN_FIELDS(name, host, port, threads, zone, machine, speed, conditions)
 
   double power() const { return threads * double{speed}; }
 };
@@ -46,8 +62,8 @@ enum class Fill : std::uint8_t {
 
 struct PlanOptions {
   Fill fill = Fill::kFitted;
-  // Between nodes. A cluster's is taken to be usual.
-  double one_way_ms = 0.8;
+  double one_way_ms = 0.8;                // between two usual nodes
+  std::size_t most_computing = SIZE_MAX;  // nodes, apart from those that modules are pinned to
 };
 
 // Throws InputError with fewer than three machines.

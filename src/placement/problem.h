@@ -10,7 +10,9 @@ namespace myelin {
 // A first and a second holder.
 using Pair = std::array<NodeId, 2>;
 
-inline constexpr double kWakeMs = 0.25;     // of a node's own thread, and then of its compute threads
+inline constexpr double kWakeMs = 0.1;  // from a frame's arrival to the step that it frees
+// The rest of a step needs no short link's spikes, and is done while they travel.
+inline constexpr double kStepInHop = 0.3;
 inline constexpr double kMessageMs = 0.02;  // to send one, or to receive one
 // What a hop waits for each message a tick at its ends, which wake the same thread. Fitted to a cluster.
 inline constexpr double kQueueMs = 0.035;

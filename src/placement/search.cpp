@@ -3,6 +3,7 @@
 #include <random>
 #include <utility>
 
+#include "placement/delays.h"
 #include "placement/pace.h"
 
 namespace myelin {
@@ -17,6 +18,7 @@ constexpr double kFirstTolerance = 2;
 // they make up only a small part.
 constexpr std::size_t kPricings = 48;
 constexpr double kNewestPart = 0.02;
+constexpr std::size_t kStepsToExchange = 12;  // one in so many is of two nodes' whole contents
 
 // Polishing finds the pace after every step, which takes a visit to each link of the model.
 constexpr std::size_t kPolishPerModule = 200;
@@ -46,7 +48,8 @@ class Search {
         problem_(arrangement.problem()),
         freedom_(freedom),
         timing_(arrangement, arrangement.problem().options.one_way_ms),
-        share_(pace_of(timing_).share) {}
+        share_(pace_of(timing_).share),
+        nodes_differ_(usual_conditions(problem_.nodes).has_value()) {}
 
   // Prices each link and module by its part in the pace, which is quick but overlooks how they interact.
   void draft() {
@@ -126,6 +129,7 @@ class Search {
   // Takes one at random, and takes it back unless the arrangement is then `acceptable`.
   void step(const auto& acceptable) {
     const ModuleId module = below(modules());
+    if (nodes_differ_ && below(kStepsToExchange) == 0) return exchange_nodes(homes(module)[0], acceptable);
     const ModuleId other = counterpart(module);
     Move mine{module, homes(module)};
     Move theirs{other, homes(other)};
@@ -150,6 +154,18 @@ class Search {
     if (other != module) attempt(std::array{mine, theirs}, acceptable);
   }
 
+  // All of a node's modules change places with another's, which takes a whole loop to a better machine.
+  void exchange_nodes(NodeId node, const auto& acceptable) {
+    const NodeId other = freedom_.in_use[below(freedom_.in_use.size())];
+    std::vector<Move> moves;
+    for (ModuleId module = 0; module < modules(); ++module) {
+      Pair to = homes(module);
+      for (NodeId& holder : to) holder = holder == node ? other : holder == other ? node : holder;
+      if (to != homes(module)) moves.push_back({module, to});
+    }
+    attempt(std::move(moves), acceptable);
+  }
+
   bool allowed(const Move& move) const {
     const Pair pins = freedom_.pins[move.module];
     const auto keeps_pin = [&](unsigned copy) {
@@ -158,8 +174,7 @@ class Search {
     return keeps_pin(0) && keeps_pin(1) && freedom_.separation.apart(move.to[0], move.to[1]);
   }
 
-  template <std::size_t kCount>
-  void attempt(std::array<Move, kCount> moves, const auto& acceptable) {
+  void attempt(auto moves, const auto& acceptable) {
     if (!std::ranges::all_of(moves, [&](const Move& move) { return allowed(move); })) return;
     for (Move& move : moves) apply(move);
     if (acceptable()) return;
@@ -175,6 +190,7 @@ class Search {
   Timing timing_;
   DelayPrices prices_;
   double share_;
+  bool nodes_differ_;
   std::mt19937 random_;  // NOLINT(cert-msc32-c, cert-msc51-cpp): plans must repeat
 };
 

@@ -9,6 +9,13 @@ namespace {
 
 constexpr double kNeuronsPerThread = 16'384;  // the engine shares out bands of this size
 
+// A machine's network gets slow once its cores have little time left for it.
+double crowding_ms(double load) {
+  constexpr double kCalmLoad = 0.75;
+  constexpr double kMsPerLoad = 2;
+  return kMsPerLoad * std::max(0.0, load - kCalmLoad);
+}
+
 }  // namespace
 
 Timing::Timing(const Arrangement& arrangement, double one_way_ms)
@@ -28,20 +35,19 @@ double Timing::alone_ms(std::uint32_t vertex) const {
 }
 
 double Timing::step_ms(std::uint32_t vertex) const {
-  const ModuleId module = module_of(vertex);
-  const Pair& homes = arrangement_.homes()[module];
-  return std::max(alone_ms_[module],
-                  std::min(arrangement_.load(homes[0]), arrangement_.load(homes[copies_ - 1])));
+  return std::max(alone_ms_[module_of(vertex)], arrangement_.load(node_of(vertex)));
 }
 
 Edge Timing::hop(const Link& link, unsigned copy) const {
   const std::uint32_t from = vertex_of(link.source, arrangement_.heard_copy(link, copy));
   const std::uint32_t to = vertex_of(link.target, copy);
-  const double held = mean_wait(link);
-  Edge edge{from, to, (1 + held) * step_ms(from), static_cast<double>(link.reach) - held};
-  if (node_of(from) != node_of(to))
-    edge.cost += transit_ms() +
-                 (arrangement_.traffic(node_of(from)) + arrangement_.traffic(node_of(to))) / 2 * kQueueMs;
+  Edge edge{from, to, steps_in_hop(link) * step_ms(from), static_cast<double>(link.reach) - mean_wait(link)};
+  const NodeId sender = node_of(from);
+  const NodeId receiver = node_of(to);
+  if (sender == receiver) return edge;
+  edge.cost += std::max(kWakeMs, transit_ms() + arrangement_.extra_ms(sender, receiver)) +
+               (arrangement_.traffic(sender) + arrangement_.traffic(receiver)) / 2 * kQueueMs +
+               crowding_ms(arrangement_.load(sender)) + crowding_ms(arrangement_.load(receiver));
   return edge;
 }
 

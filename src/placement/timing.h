@@ -12,6 +12,9 @@ namespace myelin {
 // The ticks that a link's spikes wait for their batch to fill.
 inline double mean_wait(const Link& link) { return static_cast<double>(batch_ticks(link.reach) - 1) / 2; }
 
+// The steps of its source that a hop has to wait for.
+inline double steps_in_hop(const Link& link) { return kStepInHop + mean_wait(link); }
+
 // Each computing copy is a vertex, and an edge says how long its end may have to wait for its start.
 class Timing {
  public:
@@ -27,12 +30,11 @@ class Timing {
 
   // A tick of a module that had its node to itself.
   double alone_ms(std::uint32_t vertex) const;
-  // And of one that shares it: a node's modules compute the same tick at about the same time. The quicker
-  // copy counts, since receivers turn to it.
+  // And of one that shares it: a node's modules compute the same tick at about the same time.
   double step_ms(std::uint32_t vertex) const;
   // A tick's messages, all of which one thread handles.
   double messages_ms(NodeId node) const { return arrangement_.traffic(node) * kMessageMs; }
-  // From a message being due to the step that it frees, without the wait behind other messages.
+  // From a message being due to the step that it frees, between usual nodes that have no other messages.
   double transit_ms() const { return one_way_ms_ + kWakeMs; }
 
   // Its allowance is the link's reach, less the mean wait for a batch to fill.

@@ -10,6 +10,7 @@
 #include "protocol/feeds.h"
 #include "protocol/inspection.h"
 #include "protocol/refounding_messages.h"
+#include "protocol/survey_messages.h"
 
 namespace myelin {
 
@@ -332,8 +333,8 @@ struct StatusRequest {
   Nanos sent = 0;
   std::int64_t placement_version = -1;
   bool with_health = false;
-  bool with_speed = false;  // a node that is in no run then measures it, for a later answer
-  MYELIN_FIELDS(sent, placement_version, with_health, with_speed)
+  bool with_survey = false;  // a node that is in no run then makes one, for a later answer
+  MYELIN_FIELDS(sent, placement_version, with_health, with_survey)
 };
 
 // From any node, as far as it knows.
@@ -354,16 +355,16 @@ struct Status {
   std::vector<NodeId> members;
   NodeId leader = kNoNode;
   bool halted = false;  // leader only: every node has restarted, so the run has no clock until a Resume
-  std::vector<NodeHealth> health;  // leader only, by node
-  std::uint32_t threads = 0;       // for computing
-  float speed = 0;                 // as probe_speed last found it, or 0
-  bool probing = false;
+  std::vector<NodeHealth> health;    // leader only, by node
+  std::uint32_t threads = 0;         // for computing
+  std::optional<NodeSurvey> survey;  // its last, if asked for
+  bool surveying = false;
   // The most entries that it has ever known of, which damage may have put beyond `progress`. kCannotTell
   // while it opens the run, or if it has lost all trace of that.
   std::int64_t entries_known = kCannotTell;
   std::string trouble;  // with its own disk
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
-                threads, speed, probing, entries_known, trouble)
+                threads, survey, surveying, entries_known, trouble)
 };
 
 // About stored runs: see archive/messages.h.
@@ -381,7 +382,7 @@ using Message =
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
                  msg::ListRequest, msg::ListPiece, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
                  msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
-                 msg::Archive>;
+                 msg::Archive, msg::Ping>;
 
 struct Envelope {
   RunId run = 0;

@@ -1,6 +1,7 @@
 #include "protocol/setup.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/codec.h"
@@ -35,6 +36,9 @@ void check_fit(const Setup& setup) {
   for (const NodeSpec& node : setup.nodes) {
     // A name is also a folder of a local run.
     MYELIN_WELL_FORMED(limits::is_valid_name(node.name) && node.threads >= 1 && node.threads <= kMaxThreads);
+    MYELIN_WELL_FORMED(node.speed > 0 && std::isfinite(node.speed));
+    for (const auto figure : Conditions::kFigures)
+      MYELIN_WELL_FORMED(node.conditions.*figure >= 0 && std::isfinite(node.conditions.*figure));
   }
   for (const Projection& projection : setup.model.projections)
     MYELIN_WELL_FORMED(setup.lists_apart || projection.rows_apart == 0);

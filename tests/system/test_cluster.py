@@ -38,7 +38,7 @@ def test_check_asks_running_nodes_for_their_threads_and_the_round_trip(myelin, m
         "listens"
     )
     text = myelin("check", model, "--cluster", bare).stdout
-    assert re.search(r"\n  n1 +13 ", text) and "measured from here to the nodes" in text
+    assert re.search(r"\n  n1 +13 ", text) and "measured under load" in text
     assert "90.00 ms, as given" in myelin("check", model, "--cluster", bare, "--round-trip", 90).stdout
 
 

@@ -83,7 +83,7 @@ TEST(Feasibility, TheLongestRoundTripIsWhereTheVerdictTurns) {
   connect(model, 0, 1, 3);
   connect(model, 1, 0, 3);
   const double one_way_ms = assess_apart(model, 0).longest_round_trip_ms / 2;
-  EXPECT_NEAR(one_way_ms, 2.6, 0.1);  // the reach, less waking and the queues
+  EXPECT_NEAR(one_way_ms, 2.75, 0.1);  // the reach, less waking and the queues
   EXPECT_TRUE(assess_apart(model, one_way_ms).real_time());
   EXPECT_FALSE(assess_apart(model, one_way_ms + 0.02).real_time());
 }
@@ -97,7 +97,7 @@ TEST(Feasibility, ManyTightLoopsAreSlowerThanOne) {
       connect(model, leaf, 0, 3);
       model.modules[leaf].nodes = {"n1", "n2"};
     }
-    const Feasibility result = assess_apart(model, 2);
+    const Feasibility result = assess_apart(model, 2.15);
     return std::pair(result.pace, result.limits[0].share());
   };
   const auto [one, one_loop] = pace_with(1);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "placement/delays.h"
 #include "placement/feasibility.h"
 #include "placement/pairing.h"
 #include "unit/placement/networks.h"
@@ -154,7 +155,7 @@ TEST(Placement, MirrorsTwoSidesThatNeedNothingFromEachOther) {
     std::vector<NodeSpec> nodes = equal_nodes(count);
     for (NodeId node = 0; node < count; ++node) nodes[node].zone = node % 4 < 2 ? "east" : "west";
     std::map<NodeId, NodeId> mirror;
-    for (const Homes& homes : plan_of(busy_brain(), nodes).homes) {
+    for (const Homes& homes : plan_of(with_delays(busy_brain(), 10), nodes).homes) {
       EXPECT_EQ(mirror.try_emplace(homes[0], homes[1]).first->second, homes[1]);
       EXPECT_EQ(nodes[homes[0]].zone, "east");
       EXPECT_EQ(nodes[homes[1]].zone, "west");
@@ -327,17 +328,73 @@ TEST(Members, SpreadOverZones) {
   EXPECT_EQ(zones.size(), 3);
 }
 
-TEST(Placement, MirrorsSlowNodesWithFastOnesAndSparesTheSlowest) {
+TEST(Placement, GivesTheFirstCopiesToTheFastestNodesAndSparesTheSlowest) {
   std::vector<NodeSpec> nodes = equal_nodes(13);
   for (NodeId node = 0; node < 13; ++node)
     nodes[node].speed = 0.7F + 0.05F * static_cast<float>(node * 5 % 13);
   const Plan plan = plan_of(equal_modules(12), nodes);
   for (const Homes& homes : plan.homes) {
-    EXPECT_NEAR(nodes[homes[0]].speed + nodes[homes[1]].speed, 0.75 + 1.3, 0.06);
-    EXPECT_GT(nodes[homes[0]].speed, nodes[homes[1]].speed);
+    EXPECT_NEAR(nodes[homes[0]].speed - nodes[homes[1]].speed, 0.3, 0.01);
     EXPECT_NE(homes[1], 0);
   }
   for (const NodeId member : plan.members) EXPECT_GT(nodes[member].speed, 0.84);
+}
+
+// Their round trips are from 1 ms to `worst_ms`, in no order.
+std::vector<NodeSpec> uneven_nodes(NodeId count, float worst_ms) {
+  std::vector<NodeSpec> nodes = equal_nodes(count, 7);
+  for (NodeId node = 0; node < count; ++node) {
+    const float round_trip = 1 + (worst_ms - 1) * static_cast<float>(node * 7 % count) / (count - 1);
+    nodes[node].conditions = {.round_trip_ms = round_trip, .tail_ms = 1.6F * round_trip};
+  }
+  return nodes;
+}
+
+Plan plan_as_surveyed(const Model& model, const std::vector<NodeSpec>& nodes, PlanOptions options = {}) {
+  options.one_way_ms = usual_conditions(nodes)->round_trip_ms / 2;
+  return plan_placement(model, Wiring(model), nodes, 2, options);
+}
+
+TEST(Placement, LeavesNodesWithLongRoundTripsAsSpares) {
+  const std::vector<NodeSpec> nodes = uneven_nodes(40, 9);
+  for (const Homes& homes : plan_as_surveyed(with_delays(busy_brain(), 4), nodes).homes) {
+    EXPECT_LT(nodes[homes[0]].conditions.round_trip_ms, 3);
+    EXPECT_LT(nodes[homes[1]].conditions.round_trip_ms, 5);
+  }
+}
+
+TEST(Placement, PutsALoopThatMustBeCutOnTheBestNodes) {
+  Model model = equal_modules(6, 2'000'000);
+  for (ModuleId module = 0; module < 6; ++module) connect(model, module, (module + 1) % 6, 40);
+  connect(model, 2, 5, 2);
+  connect(model, 5, 2, 2);
+  const std::vector<NodeSpec> nodes = uneven_nodes(12, 6.5);
+  const Plan plan = plan_as_surveyed(model, nodes, {Fill::kEven});
+  for (const ModuleId module : {2, 5}) EXPECT_LT(nodes[plan.homes[module][0]].conditions.round_trip_ms, 1.6);
+}
+
+TEST(Placement, ComputesOnNoMoreNodesThanAllowedAndOnTheBest) {
+  const std::vector<NodeSpec> nodes = uneven_nodes(12, 12);
+  for (const unsigned copies : {1, 2}) {
+    for (const std::size_t most : {2, 3, 7, 8, 100}) {
+      const Model model = equal_modules(24);
+      const Plan plan = plan_placement(model, Wiring(model), nodes, copies, {Fill::kEven, 1, most});
+      std::set<NodeId> computing;
+      for (const Homes& homes : plan.homes) computing.insert(homes.begin(), homes.begin() + copies);
+      EXPECT_THAT(computing, SizeIs(std::min<std::size_t>(most / 2 * 2, 12)));
+      for (const NodeId node : computing) EXPECT_LT(nodes[node].conditions.round_trip_ms, most + 0.5);
+    }
+  }
+}
+
+TEST(Members, AreNearTheSensorsAndEachOther) {
+  std::vector<NodeSpec> nodes = equal_nodes(9);
+  for (NodeSpec& node : nodes) node.conditions = {.round_trip_ms = 2, .tail_ms = 3, .from_command_ms = 4};
+  for (const NodeId near : {3, 5, 6, 8}) nodes[near].conditions.from_command_ms = 2;
+  nodes[5].conditions.tail_ms = 20;
+  Model model = equal_modules(1);
+  model.modules[0].nodes = {"n0", "n1"};
+  EXPECT_THAT(plan_as_surveyed(model, nodes).members, testing::UnorderedElementsAre(3, 6, 8));
 }
 
 TEST(Placement, GivesTheOddModuleToTheFastPair) {
@@ -351,7 +408,7 @@ TEST(Placement, GivesTheOddModuleToTheFastPair) {
 TEST(Pairing, LeavesNobodyOutWhenAZoneHasHalfTheNodes) {
   std::vector<NodeSpec> nodes = equal_nodes(8);
   for (NodeId node = 0; node < 8; ++node) nodes[node].zone = std::string(1, "aabbcccc"[node]);
-  const std::vector<Pair> pairs = pair_up(nodes, Separation(nodes));
+  const std::vector<Pair> pairs = pair_up(nodes, std::vector<double>(8), Separation(nodes));
   EXPECT_EQ(pairs.size(), 4);
   EXPECT_EQ(nodes_in(pairs).size(), 8);
 }

@@ -1,0 +1,17 @@
+// How much longer than usual a frame takes to or from each node.
+#pragma once
+
+#include <optional>
+
+#include "placement/placement.h"
+
+namespace myelin {
+
+// The medians of the nodes that were measured, if any was.
+std::optional<Conditions> usual_conditions(const std::vector<NodeSpec>& nodes);
+
+// By node, in ms: what it adds to a hop at either end, beyond the usual node's typical delay. It is below 0
+// for a good node.
+std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes);
+
+}  // namespace myelin
