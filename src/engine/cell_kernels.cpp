@@ -8,6 +8,7 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/cell_calm-inl.h"
+#include "engine/prefetch.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
@@ -46,6 +47,13 @@ class Cells {
             read(currents_),
             hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
             hn::FirstN(kFloat, 0)};
+  }
+  HWY_INLINE void prefetch_ahead(std::uint32_t slot) const {
+    prefetch_next_page(v_ + slot);
+    prefetch_next_page(excitation_ + slot);
+    prefetch_next_page(inhibition_ + slot);
+    if constexpr (kAdapts) prefetch_next_page(adaptation_ + slot);
+    prefetch_next_page(currents_.at(slot));
   }
   template <class Write>
   HWY_INLINE void store(const Neurons& n, const Write& write) const {
@@ -147,6 +155,7 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
                             drifts[(slot - first) / kWidth]);
     for_each_vector(tile, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons n = cells.load(Adjacent{slot});
+      cells.prefetch_ahead(slot);
       const Mask calm =
           step_calm(Equations(), n, drifts[(slot - first) / kWidth], cells.terms(Adjacent{slot}));
       cells.store(n, slot, Partial{lanes.within(calm)});
@@ -167,6 +176,7 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
     const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
     for_each_vector(slots, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons n = cells.load(Adjacent{slot});
+      cells.prefetch_ahead(slot);
       const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
       cells.store(n, slot, lanes);
       fired = append_lanes(spikes, slot + slot_to_neuron, fired);

@@ -28,47 +28,49 @@ class Decoder {
       : draw_(subrows.bundle.weights, subrows.shift),
         batch_(batch),
         width_(subrows.bundle.slots_of_strip(subrows.strip).size()),
-        constant_(subrows.bundle.weights.largest << subrows.shift) {}
+        constant_(subrows.bundle.weights.largest << subrows.shift) {
+#pragma GCC unroll 4
+    for (std::size_t first = 0; first < kLead; first += kWidth) draw_(words_at(first));
+  }
 
-  HWY_INLINE void decode(std::size_t first, DecodedGroup& group) const {
+  // For each group in turn.
+  HWY_INLINE void decode(std::size_t first, DecodedGroup& group) {
 #pragma GCC unroll 16
     for (std::size_t lane = 0; lane < kGroup; lane += kWidth) {
-      Words words = hn::Load(kWord, batch_.words + first + lane);
-#if HWY_TARGET <= HWY_AVX3
-      asm("" : "+v"(words.raw));  // or each use would load them again, and loads are scarce here
-#endif
+      const Words words = words_at(first + lane);
       if constexpr (!kStored) hn::Store(choices(words, hn::Set(kWord, width_)), kWord, group.targets + lane);
-      if constexpr (kKind != Kind::kConstant) hn::Store(draw_(words), kWord, group.weights + lane);
+      if constexpr (kKind != Kind::kConstant)
+        hn::Store(draw_(kLead == 0 ? words : words_at(first + lane + kLead)), kWord, group.weights + lane);
     }
   }
 
-  // After decode(), and best not right after.
-  HWY_INLINE void finish(DecodedGroup& group) const {
-    if constexpr (!WeightDraw<kKind>::kTakesTwoSteps) return;
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < kGroup; lane += kWidth)
-      hn::Store(draw_.finish(hn::Load(kWord, group.weights + lane)), kWord, group.weights + lane);
-  }
-
   HWY_INLINE Event event(std::size_t first, const DecodedGroup& group, std::size_t lane) const {
-    return {targets(first, group)[target_lane(lane)],
+    return {kStored ? batch_.targets[first + lane] : group.targets[lane_of_choice(lane)],
             kKind == Kind::kConstant ? constant_ : group.weights[lane]};
   }
 
   // Calls visit(event) for a whole group. Loading in pairs leaves room for more misses at once.
   template <class Visit>
   HWY_INLINE void for_each_event(std::size_t first, const DecodedGroup& group, Visit& visit) const {
-    constexpr bool kInOrder = target_lane(1) == 1;
 #pragma GCC unroll 16
     for (std::size_t lane = 0; lane < kGroup; lane += 4) {
-      const std::uint64_t targets_a = pair_at(targets(first, group) + lane);
-      const std::uint64_t targets_b = pair_at(targets(first, group) + lane + 2);
       const std::uint64_t weights_a = weight_pair(group, lane);
       const std::uint64_t weights_b = weight_pair(group, lane + 2);
-      visit({low(targets_a), low(weights_a)});
-      visit({kInOrder ? high(targets_a) : low(targets_b), high(weights_a)});
-      visit({kInOrder ? low(targets_b) : high(targets_a), low(weights_b)});
-      visit({high(targets_b), high(weights_b)});
+      if constexpr (kStored) {
+        const std::uint16_t* targets = batch_.targets + first + lane;
+        visit({targets[0], low(weights_a)});
+        visit({targets[1], high(weights_a)});
+        visit({targets[2], low(weights_b)});
+        visit({targets[3], high(weights_b)});
+      } else {
+        constexpr bool kInOrder = lane_of_choice(1) == 1;
+        const std::uint64_t targets_a = pair_at(group.targets + lane);
+        const std::uint64_t targets_b = pair_at(group.targets + lane + 2);
+        visit({low(targets_a), low(weights_a)});
+        visit({kInOrder ? high(targets_a) : low(targets_b), high(weights_a)});
+        visit({kInOrder ? low(targets_b) : high(targets_a), low(weights_b)});
+        visit({high(targets_b), high(weights_b)});
+      }
     }
   }
 
@@ -80,7 +82,8 @@ class Decoder {
   }
 
  private:
-  static constexpr std::size_t target_lane(std::size_t lane) { return kStored ? lane : lane_of_choice(lane); }
+  static constexpr std::size_t kLead = WeightDraw<kKind>::kLag * kWidth;  // of the words that it is given
+
   static HWY_INLINE std::uint32_t low(std::uint64_t pair) { return pair; }
   static HWY_INLINE std::uint32_t high(std::uint64_t pair) { return pair >> 32U; }
   static HWY_INLINE std::uint64_t pair_at(const std::uint32_t* words) {
@@ -89,8 +92,13 @@ class Decoder {
     return pair;
   }
 
-  HWY_INLINE const std::uint32_t* targets(std::size_t first, const DecodedGroup& group) const {
-    return kStored ? batch_.targets + first : group.targets;
+  HWY_INLINE Words words_at(std::size_t first) const {
+    Words words = hn::Load(kWord, batch_.words + first);
+#if HWY_TARGET <= HWY_AVX3
+    if constexpr (!kStored)
+      asm("" : "+v"(words.raw));  // or each use would load them again, and loads are scarce
+#endif
+    return words;
   }
   HWY_INLINE std::uint64_t weight_pair(const DecodedGroup& group, std::size_t lane) const {
     return kKind == Kind::kConstant ? std::uint64_t{constant_} << 32U | constant_

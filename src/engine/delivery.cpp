@@ -3,6 +3,8 @@
 #include <bit>
 #include <utility>
 
+#include "engine/prefetch.h"
+
 namespace myelin::engine {
 namespace {
 
@@ -19,7 +21,7 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout)
     : channels_(std::move(channels)), windows_over_(layout.bands()) {
   for (std::uint32_t index = 0; InputChannel & channel : channels_.channels()) {
     for (Route& route : channel.routes) {
-      inflows_.push_back({route, static_cast<std::uint32_t>(inflows_.size()), index,
+      inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()), index,
                           channel.shift_of(route.bundle()), route.locating_cost()});
       lay_windows(inflows_.back(), layout);
     }
@@ -57,16 +59,35 @@ void Delivery::lay_windows(Inflow& inflow, const SlotLayout& layout) {
   }
 }
 
+// When many modules take turns, all this is in main memory, and each pointer followed would be a wait.
+void Delivery::prefetch_routes() const {
+  prefetch(inflows_.data(), inflows_.size());
+  prefetch(passes_.data(), passes_.size());
+  for (const Inflow& inflow : inflows_) {
+    prefetch(&inflow.route);
+    prefetch(&inflow.bundle);
+  }
+  for (const Window& window : windows_) prefetch(&window);
+  for (const Window& window : windows_) prefetch(window.strips.data(), window.strips.size());
+  for (const Inflow& inflow : inflows_) inflow.route.prefetch();
+}
+
 Cost Delivery::begin_pass(Tick tick, bool ahead, unsigned threads) {
   const bool continues = std::exchange(ahead_, ahead);
   if (!continues) ++step_;
   locating_cost_ = summing_cost_ = 0;
+  prefetch_routes();
+  std::size_t words = 0;
   for (Inflow& inflow : inflows_) {
     const RoutePass pass = passes_[inflow.index] = inflow.route.begin_pass(tick, threads);
+    words += pass.words;
     if (pass.items == 0) continue;
     locating_cost_ += load_of(pass.rows, pass.rows, inflow.locating_cost).cost;
     summing_cost_ += pass.weight * inflow.summing_cost + kRouteCost * inflow.strips.size();
   }
+  if (located_.size() < words) located_.resize(words);
+  for (std::uint64_t* next = located_.data(); Inflow & inflow : inflows_)
+    inflow.route.borrow(std::exchange(next, next + passes_[inflow.index].words));
   locating_.reset();
   for (Window& window : windows_) {
     window.work.reset();
@@ -86,9 +107,17 @@ void Delivery::locate(Workspace& workspace) {
     return load_of(passes_[inflow.index].rows, passes_[inflow.index].rows, inflow.locating_cost);
   };
   if (is_located()) return;
-  locating_.take(
-      inflows_, load, longest_to_locate_, [](Inflow& inflow, NeuronRange rows) { inflow.route.locate(rows); },
-      [] {});
+  // A few pieces wait here while their tables are fetched.
+  std::array<std::pair<Route*, NeuronRange>, 4> waiting{};
+  const auto finish = [](const auto& piece) {
+    if (piece.first != nullptr) piece.first->locate(piece.second);
+  };
+  std::size_t begun = 0;
+  const auto begin = [&](Inflow& inflow, NeuronRange rows) {
+    inflow.route.advance(rows);
+    finish(std::exchange(waiting[begun++ % waiting.size()], {&inflow.route, rows}));
+  };
+  locating_.take(inflows_, load, longest_to_locate_, begin, [&] { std::ranges::for_each(waiting, finish); });
 }
 
 void Delivery::Window::publish(PartialSums& partial) {
@@ -169,6 +198,9 @@ void Delivery::restore(Tick tick) {
     for (Tick past = std::max<Tick>(tick - inflow.route.bundle().delays() + 1, 0); past < tick; ++past) {
       const RoutePass pass = inflow.route.begin_pass(past, 1);
       if (pass.items == 0) continue;
+      if (located_.size() < pass.words) located_.resize(pass.words);
+      inflow.route.borrow(located_.data());
+      inflow.route.advance({0, pass.rows});
       inflow.route.locate({0, pass.rows});
       for (const std::uint32_t strip : inflow.strips) inflow.route.skip(strip, inflow.shift);
     }

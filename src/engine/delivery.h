@@ -47,6 +47,7 @@ class Delivery {
  private:
   struct Inflow {
     Route& route;
+    const Bundle& bundle;
     std::uint32_t index;
     std::uint32_t channel;
     int shift;
@@ -72,11 +73,13 @@ class Delivery {
   };
 
   void lay_windows(Inflow& inflow, const SlotLayout& layout);
+  void prefetch_routes() const;
   void sum(Window& window, Workspace& workspace, Upcoming& upcoming);
 
   InputChannels channels_;
   std::vector<Inflow> inflows_;
-  std::vector<RoutePass> passes_;  // by inflow
+  std::vector<RoutePass> passes_;       // by inflow
+  std::vector<std::uint64_t> located_;  // what the tables say of the rows of this pass
   std::deque<Window> windows_;
   std::vector<std::vector<Window*>> windows_over_;  // each band, the widest first
   std::uint64_t step_ = 0;                          // counts them

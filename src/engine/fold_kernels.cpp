@@ -4,6 +4,7 @@
 #define HWY_TARGET_INCLUDE "engine/fold_kernels.cpp"
 #include <hwy/foreach_target.h>
 
+#include "engine/prefetch.h"
 #include "engine/simd-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -47,6 +48,7 @@ void join(NeuronRange slots, SumsView from, SumsView to, std::vector<std::uint32
 template <bool kClears>
 HWY_NOINLINE void add_floats(NeuronRange slots, SumsView from, float unit, float* inputs) {
   for_each_vector(slots, [=](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+    prefetch_next_page(inputs + slot);
     const Floats sums = as_floats(read<kClears>(from, slot, lanes));
     lanes.store(hn::Load(kFloat, inputs + slot) + sums * splat(unit), inputs + slot);
   });

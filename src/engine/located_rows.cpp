@@ -1,62 +1,72 @@
 #include "engine/located_rows.h"
 
+#include "engine/prefetch.h"
+
 namespace myelin::engine {
 namespace {
 
-constexpr std::size_t kRowsAtOnce = 256;
+constexpr std::uint32_t kRowsAtOnce = 128;
+
+NeuronRange start_of(NeuronRange part) { return {part.first, std::min(part.first + kRowsAtOnce, part.last)}; }
 
 }  // namespace
 
-std::size_t LocatedRows::words(const Bundle& bundle) const {
-  return (gathered_.size() - 1) / bundle.subrows.strips_in_word() + 1;
+std::uint32_t LocatedRows::words_per_row(const Bundle& bundle) {
+  return ((bundle.strips - 1) / bundle.subrows.strips_in_word() + 1) * (bundle.is_stored() ? 2 : 1);
 }
 
-void LocatedRows::make_room(const Bundle& bundle, std::size_t rows, std::uint32_t strip) {
-  const std::uint32_t first = round_down(strip, kStripsAtOnce);
-  gathered_ = {first, std::min(first + kStripsAtOnce, bundle.strips)};
-  sizes_.resize(std::max(sizes_.size(), words(bundle) * rows));
-  if (!bundle.is_stored()) return;
-  entries_.resize(sizes_.size());
-  first_.resize(std::max(first_.size(), rows));
+void LocatedRows::prefetch(NeuronRange part) const {
+  part = start_of(part);
+  const auto rows = rows_.subspan(part.first, part.size());
+  const SubrowTable::Words table = bundle_.subrows.words_from(0);
+  table.prefetch(rows, bundle_.strips);
+  for (std::size_t byte = kCacheLine; byte <= table.row_bytes; byte += kCacheLine) {
+    for (const std::uint32_t row : rows) __builtin_prefetch(table.address(row, 0) + byte);
+  }
+  for (std::uint32_t array = 0, arrays = words_per_row(bundle_); array < arrays; ++array)
+    engine::prefetch(memory_ + array * rows_.size() + part.first, part.size());
+  if (!bundle_.is_stored()) return;
+  const Divider run_of(bundle_.rows_per_source << bundle_.stored.run_bits);
+  for (const std::uint32_t row : rows) __builtin_prefetch(&bundle_.stored.first[run_of(row)]);
 }
 
-void LocatedRows::gather(const Bundle& bundle, std::span<const std::uint32_t> rows, NeuronRange part) {
-  const SubrowTable::Words table = bundle.subrows.words_from(gathered_.first);
-  const std::uint32_t step = bundle.subrows.strips_in_word();
-  const std::size_t words = this->words(bundle);
-  for (std::size_t first = part.first; first < part.last; first += kRowsAtOnce) {
-    const auto some = rows.subspan(first, std::min(kRowsAtOnce, part.last - first));
-    table.prefetch(some, words * step);
-    for (std::size_t word = 0; word < words; ++word) {
-      const std::size_t place = word * rows.size() + first;
-      std::ranges::transform(some, &sizes_[place],
-                             [=](std::uint32_t row) { return table.sizes(row, word * step); });
-      if (!bundle.is_stored()) continue;
-      std::ranges::transform(some, &entries_[place],
-                             [=](std::uint32_t row) { return table.entries(row, word * step); });
+void LocatedRows::gather(NeuronRange part) const {
+  const std::uint32_t step = bundle_.subrows.strips_in_word();
+  for (NeuronRange some = start_of(part); !is_empty(some); some = start_of({some.last, part.last})) {
+    if (some.last < part.last) prefetch({some.last, part.last});
+    for (std::uint32_t word = 0; word * step < bundle_.strips; ++word) {
+      if (bundle_.is_stored()) {
+        gather_stored(word, some);
+        continue;
+      }
+      std::ranges::transform(rows_.subspan(some.first, some.size()), sizes(word) + some.first,
+                             [table = bundle_.subrows.words_from(word * step)](std::uint32_t row) {
+                               return table.sizes(row, 0);
+                             });
     }
   }
-  if (!bundle.is_stored()) return;
-  const Divider source_of(bundle.rows_per_source);
-  std::ranges::transform(
-      rows.subspan(part.first, part.size()), first_.data() + part.first,
-      [&](std::uint32_t row) { return bundle.stored.first[source_of(row) >> bundle.stored.run_bits]; });
 }
 
-LocatedSubrows LocatedRows::subrows(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const {
-  const std::uint32_t step = bundle.subrows.strips_in_word();
-  const std::size_t start = (strip - gathered_.first) / step * rows;
-  return {bundle.subrows.reader((strip - gathered_.first) % step), sizes_.data() + start,
-          bundle.is_stored() ? entries_.data() + start : nullptr, first_.data()};
-}
-
-LocatedSubrows LocatedRows::locate(const Bundle& bundle, std::span<const std::uint32_t> rows,
-                                   std::uint32_t strip) {
-  if (!has(strip)) {
-    make_room(bundle, rows.size(), strip);
-    gather(bundle, rows, {0, static_cast<std::uint32_t>(rows.size())});
+// An entry holds the low bits of a place that is not far past the first of its run of sources.
+void LocatedRows::gather_stored(std::uint32_t word, NeuronRange part) const {
+  const SubrowTable::Words table = bundle_.subrows.words_from(word * bundle_.subrows.strips_in_word());
+  const std::uint64_t mask = bundle_.subrows.reader(0).mask;
+  const Divider run_of(bundle_.rows_per_source << bundle_.stored.run_bits);
+  const std::uint64_t* firsts = bundle_.stored.first.data();
+  std::uint64_t* size = sizes(word) + part.first;
+  std::uint64_t* place = size + rows_.size();
+  for (const std::uint32_t row : rows_.subspan(part.first, part.size())) {
+    const std::uint64_t first = firsts[run_of(row)];
+    const std::uint64_t entries = table.entries(row, 0);
+    *size++ = table.sizes(row, 0);
+    *place++ = first + ((entries - first) & mask);
   }
-  return subrows(bundle, rows.size(), strip);
+}
+
+LocatedSubrows LocatedRows::subrows(std::uint32_t strip) const {
+  const std::uint32_t step = bundle_.subrows.strips_in_word();
+  const std::uint64_t* first = sizes(strip / step);
+  return {bundle_.subrows.reader(strip % step), first, bundle_.is_stored() ? first + rows_.size() : nullptr};
 }
 
 }  // namespace myelin::engine

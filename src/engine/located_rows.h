@@ -9,42 +9,39 @@ namespace myelin::engine {
 struct LocatedSubrows {
   SubrowTable::Reader reader;
   const std::uint64_t* sizes;
-  // Only if synapses are stored.
-  const std::uint64_t* entries;
-  const std::uint64_t* first;  // of the row's source
+  const std::uint64_t* places;  // of the first synapse that each word tells of, if they are stored
 
   LocatedSubrows from(std::size_t row) const {
-    if (entries == nullptr) return {reader, sizes + row};
-    return {reader, sizes + row, entries + row, first + row};
+    return {reader, sizes + row, places == nullptr ? nullptr : places + row};
   }
 };
 
-// What the tables say about some rows. They are scattered over a large table, and looking them up afresh for
-// every strip would push the input sums out of the cache.
+// What the table says about some rows, copied to memory of the caller's. They are scattered over a large
+// table, and looking them up afresh for every strip would push the input sums out of the cache.
 class LocatedRows {
  public:
-  static constexpr std::uint32_t kStripsAtOnce = 16;
+  // How much memory each row takes.
+  static std::uint32_t words_per_row(const Bundle& bundle);
 
-  // Other rows will come.
-  void forget() { gathered_ = {}; }
+  LocatedRows(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint64_t* memory)
+      : bundle_(bundle), rows_(rows), memory_(memory) {}
 
-  // Good until the next call.
-  LocatedSubrows locate(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint32_t strip);
-
-  // The steps of locate(), for threads that share the work. The first chooses some strips, `strip` among
-  // them, and the second is safe to call for other parts of the rows at once.
-  void make_room(const Bundle& bundle, std::size_t rows, std::uint32_t strip);
-  void gather(const Bundle& bundle, std::span<const std::uint32_t> rows, NeuronRange part);
-  bool has(std::uint32_t strip) const { return strip - gathered_.first < gathered_.size(); }
-  LocatedSubrows subrows(const Bundle& bundle, std::size_t rows, std::uint32_t strip) const;
+  // What gather() will need first.
+  void prefetch(NeuronRange part) const;
+  // Safe to call for other parts of the rows at once.
+  void gather(NeuronRange part) const;
+  LocatedSubrows subrows(std::uint32_t strip) const;
 
  private:
-  std::size_t words(const Bundle& bundle) const;
+  // Places follow the sizes.
+  std::uint64_t* sizes(std::uint32_t word) const {
+    return memory_ + rows_.size() * word * (bundle_.is_stored() ? 2 : 1);
+  }
+  void gather_stored(std::uint32_t word, NeuronRange part) const;
 
-  NeuronRange gathered_;              // strips
-  std::vector<std::uint64_t> sizes_;  // by word and row
-  std::vector<std::uint64_t> entries_;
-  std::vector<std::uint64_t> first_;
+  const Bundle& bundle_;
+  std::span<const std::uint32_t> rows_;
+  std::uint64_t* memory_;
 };
 
 }  // namespace myelin::engine

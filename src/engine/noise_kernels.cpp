@@ -7,6 +7,7 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/generator-inl.h"
+#include "engine/prefetch.h"
 #include "engine/slot_layout.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -45,6 +46,7 @@ HWY_NOINLINE void add_counts(const PoissonTable& table, const Key& key, Tick tic
     for (std::uint32_t draw = 0; draw < draws; ++draw)
       fill(key, counter_of(first, draw, tick), drawn[draw], part.last - first);
     for_each_vector(part, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+      prefetch_next_page(inputs + slot);
       Words count = least;
       for (std::uint32_t draw = 0; draw < draws; ++draw) {
         const Words words = hn::Load(kWord, drawn[draw] + (slot - first));

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "engine/prefetch.h"
+
 namespace myelin::engine {
 namespace {
 
@@ -35,8 +37,8 @@ Route::Route(const Bundle& bundle, const History& history, Tick lag, unsigned th
       history_(&history),
       lag_(lag),
       arrivals_(bundle.delays()),
+      words_per_row_(rows_worth_keeping(bundle) == 0 ? LocatedRows::words_per_row(bundle) : 0),
       rows_in_word_(rows_worth_keeping(bundle)) {
-  if (rows_in_word_ == 0) located_.resize((bundle.strips - 1) / LocatedRows::kStripsAtOnce + 1);
   if (!bundle.is_queued()) return;
   lane_busy_until_.resize(lanes_for(bundle, threads), -1);
   queues_.resize(lane_busy_until_.size() * bundle.strips * bundle.waits);
@@ -50,6 +52,12 @@ Cost Route::row_cost(std::uint32_t strip) const {
 }
 
 Cost Route::locating_cost() const { return rows_in_word_ != 0 ? 2 : kCacheMissCost + bundle_->strips / 2; }
+
+void Route::prefetch() const {
+  engine::prefetch(arrivals_.data() + now_);
+  engine::prefetch(due_.data() + head_, std::min<std::size_t>(end_ - head_ + kLanes, 256));
+  engine::prefetch(queues_.data(), std::min<std::size_t>(queues_.size(), 32));
+}
 
 // A spike is due in its source's first row, a tick later in the next, and so on.
 void Route::age() {
@@ -95,10 +103,7 @@ RoutePass Route::begin_pass(Tick tick, unsigned threads) {
   if (const std::vector<NeuronId>* spikes = history_->find(tick - lag_ - bundle_->min_delay)) admit(*spikes);
   if (under_way_ == 0) return {};
   const std::uint32_t rows = end_ - first_of_pass_;
-  for (std::uint32_t run = 0; run < located_.size(); ++run) {
-    located_[run].make_room(*bundle_, rows, run * LocatedRows::kStripsAtOnce);
-  }
-  if (!bundle_->is_queued()) return {rows, rows, rows};
+  if (!bundle_->is_queued()) return {rows, rows, rows, std::size_t{rows} * words_per_row_};
   return admitted_ ? choose_lanes(threads) : RoutePass{};
 }
 
@@ -109,10 +114,10 @@ RoutePass Route::choose_lanes(unsigned threads) {
   const std::uint32_t lanes =
       std::ranges::count_if(lane_busy_until_, [&](Tick last) { return last >= tick_; });
   // Filling the queues is about two thirds of the work.
-  return {rows, lanes, (2 * rows + under_way_ / bundle_->waits) / 3 + 1};
+  return {rows, lanes, (2 * rows + under_way_ / bundle_->waits) / 3 + 1, std::size_t{rows} * words_per_row_};
 }
 
-void Route::locate(NeuronRange rows) {
+void Route::advance(NeuronRange rows) {
   const NeuronRange places = {first_of_pass_ + rows.first, first_of_pass_ + rows.last};
   const std::uint32_t first_new = std::clamp(first_new_, places.first, places.last);
   std::uint32_t* due = due_.data();
@@ -124,8 +129,12 @@ void Route::locate(NeuronRange rows) {
                      return (neuron - origin) * each;
                    });
   }
-  if (rows_in_word_ != 0) advance_sizes(places);
-  for (LocatedRows& located : located_) located.gather(*bundle_, {due + first_of_pass_, due + end_}, rows);
+  if (rows_in_word_ == 0) located().prefetch(rows);
+}
+
+void Route::locate(NeuronRange rows) {
+  if (rows_in_word_ == 0) return located().gather(rows);
+  advance_sizes({first_of_pass_ + rows.first, first_of_pass_ + rows.last});
 }
 
 void Route::advance_sizes(NeuronRange places) {
@@ -140,7 +149,7 @@ void Route::advance_sizes(NeuronRange places) {
     std::uint64_t* sizes = sizes_.data() + part.first;
     if (age % rows_in_word_ == 0) {
       const std::span<const std::uint32_t> rows(due_.data() + part.first, part.size());
-      table.prefetch(rows, bundle_->subrows.strips_in_word());
+      table.prefetch(rows, 1);
       std::ranges::transform(rows, sizes, [table](std::uint32_t row) { return table.sizes(row, 0); });
     } else {
       std::transform(sizes, sizes + part.size(), sizes,
@@ -150,15 +159,11 @@ void Route::advance_sizes(NeuronRange places) {
 }
 
 Subrows Route::subrows(std::uint32_t strip, NeuronRange rows, int shift) const {
-  const LocatedSubrows located =
-      rows_in_word_ != 0
-          ? LocatedSubrows{bundle_->subrows.reader(strip), sizes_.data() + first_of_pass_}
-          : located_[strip / LocatedRows::kStripsAtOnce].subrows(*bundle_, end_ - first_of_pass_, strip);
-  return {*bundle_,
-          strip,
-          {due_.data() + first_of_pass_ + rows.first, rows.size()},
-          located.from(rows.first),
-          shift};
+  const LocatedSubrows all =
+      rows_in_word_ != 0 ? LocatedSubrows{bundle_->subrows.reader(strip), sizes_.data() + first_of_pass_}
+                         : located().subrows(strip);
+  return {
+      *bundle_, strip, {due_.data() + first_of_pass_ + rows.first, rows.size()}, all.from(rows.first), shift};
 }
 
 // Returns the queue whose turn it is.

@@ -15,6 +15,7 @@ struct RoutePass {
   std::uint32_t rows = 0;    // to locate
   std::uint32_t items = 0;   // to sum in each strip: those rows, or the lanes of a queued bundle
   std::uint32_t weight = 0;  // that work, counted in rows
+  std::size_t words = 0;     // of memory that the located rows take
 };
 
 class Route {
@@ -27,9 +28,14 @@ class Route {
   Cost row_cost(std::uint32_t strip) const;
   Cost locating_cost() const;
 
+  // What begin_pass() and advance() will read.
+  void prefetch() const;
   // For each tick in turn, once or twice.
   RoutePass begin_pass(Tick tick, unsigned threads);
-  // Then this for every part of the rows, on any threads,
+  // Then this, with as many words as the pass takes,
+  void borrow(std::uint64_t* memory) { memory_ = memory; }
+  // then these two for every part of the rows, on any threads, best with other work between them,
+  void advance(NeuronRange rows);
   void locate(NeuronRange rows);
   // and then this for every part of the items in every strip. It adds the weights that are due, in a unit
   // 2^shift times smaller than the bundle's, and returns their number.
@@ -46,6 +52,9 @@ class Route {
   void make_room(std::size_t rows);
   RoutePass choose_lanes(unsigned threads);
   void advance_sizes(NeuronRange rows);
+  LocatedRows located() const {
+    return {*bundle_, {due_.data() + first_of_pass_, due_.data() + end_}, memory_};
+  }
   Subrows subrows(std::uint32_t strip, NeuronRange rows, int shift) const;
   std::vector<Event>& advance_queues(std::uint32_t strip, std::uint32_t lane, int shift);
 
@@ -66,7 +75,8 @@ class Route {
   std::uint32_t first_new_ = 0;
   std::uint32_t end_ = 0;
   std::uint32_t first_of_pass_ = 0;
-  std::vector<LocatedRows> located_;  // for each run of strips that is gathered at once
+  std::uint32_t words_per_row_;  // of the memory that a pass borrows
+  std::uint64_t* memory_ = nullptr;
   // With many delays and few strips, a word of the table serves a spike for several ticks. Keeping it saves a
   // cache miss in all but the first.
   std::uint32_t rows_in_word_;  // or 0 if none is kept

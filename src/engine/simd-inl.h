@@ -40,14 +40,38 @@ HWY_INLINE Floats as_floats(Words words) { return hn::ConvertTo(kFloat, hn::BitC
 // Adding this to a float below 2^22 rounds it, and leaves the whole number in the low bits.
 inline constexpr float kRounder = 0x1.8p23F;
 
+// A power of two in steps, for loops that take each for a different vector.
+struct PowerOfTwo {
+  Floats whole;  // of the exponent, in whatever form finish() needs
+  Floats rest;
+  Floats high;  // the polynomial's high terms
+
+  // For x from -80 to 80.
+  HWY_INLINE void start(Floats x) {
+#if HWY_TARGET <= HWY_AVX3
+    rest.raw = _mm512_reduce_ps(x.raw, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC);
+    whole = x - rest;
+#else
+    whole = x + splat(kRounder);
+    rest = x - (whole - splat(kRounder));
+#endif
+    high = (splat(0.00966637F) * rest + splat(0.05592198F)) * rest + splat(0.24022349F);
+  }
+  HWY_INLINE Floats finish() const {
+    const Floats power = (high * rest + splat(0.69312105F)) * rest + splat(1);
+#if HWY_TARGET <= HWY_AVX3
+    return {_mm512_scalef_ps(power.raw, whole.raw)};
+#else
+    return hn::BitCast(kFloat, hn::BitCast(kWord, power) + hn::ShiftLeft<23>(hn::BitCast(kWord, whole)));
+#endif
+  }
+};
+
 // Within 4e-6, for x from -80 to 80 and clamped beyond.
 HWY_INLINE Floats power_of_two(Floats x) {
-  x = hn::Min(hn::Max(x, splat(-80)), splat(80));
-  const Floats whole = x + splat(kRounder);
-  const Floats rest = x - (whole - splat(kRounder));
-  const Floats high = (splat(0.00966637F) * rest + splat(0.05592198F)) * rest + splat(0.24022349F);
-  const Floats power = (high * rest + splat(0.69312105F)) * rest + splat(1);
-  return hn::BitCast(kFloat, hn::BitCast(kWord, power) + hn::ShiftLeft<23>(hn::BitCast(kWord, whole)));
+  PowerOfTwo power;
+  power.start(hn::Min(hn::Max(x, splat(-80)), splat(80)));
+  return power.finish();
 }
 
 // The entries of a table of 32 that the low five bits of `index` name.

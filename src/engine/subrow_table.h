@@ -13,12 +13,11 @@ class SubrowTable {
   struct Reader {
     std::uint32_t shift;
     std::uint32_t mask;
+    std::uint64_t later;  // the low bit of each entry but the first
 
     std::uint32_t size(std::uint64_t sizes) const { return sizes >> shift & mask; }
-    // Given the place of a synapse that comes at most `largest` before the subrow.
-    std::uint64_t place(std::uint64_t entries, std::uint64_t earlier) const {
-      return earlier + (((entries >> shift) - earlier) & mask);
-    }
+    // The synapses of the word's earlier subrows, if they are stored: a whole source's then fit an entry.
+    std::uint32_t offset(std::uint64_t sizes) const { return size(sizes * later); }
   };
 
   // What it takes to fetch words, small enough to stay in registers.
@@ -31,11 +30,12 @@ class SubrowTable {
     const std::uint8_t* address(std::uint32_t row, std::size_t strips_on) const {
       return first_row + row * row_bytes + strips_on * entry_bytes;
     }
-    // Only a loop that does nothing else has many misses under way at once.
+    // For the sizes of so many strips. Only a loop that does nothing else has many misses under way at once.
     [[gnu::always_inline]] void prefetch(std::span<const std::uint32_t> rows, std::size_t strips) const {
+      const std::size_t last = strips * entry_bytes + sizeof(std::uint64_t) - 1;
       for (const std::uint32_t row : rows) {
         __builtin_prefetch(address(row, 0));
-        __builtin_prefetch(address(row, strips));
+        __builtin_prefetch(address(row, 0) + last);
       }
     }
     std::uint64_t entries(std::uint32_t row, std::size_t strips_on) const {
@@ -62,7 +62,7 @@ class SubrowTable {
     return {entries_.data() + strip * entry_bytes_, strips_ * entry_bytes_, entry_bytes_, top_bits_};
   }
   Reader reader(std::uint32_t strips_on) const {
-    return {static_cast<std::uint32_t>(8 * entry_bytes_ * strips_on), mask()};
+    return {static_cast<std::uint32_t>(8 * entry_bytes_ * strips_on), mask(), top_bits_ << 1U};
   }
   std::uint32_t size(std::uint32_t row, std::uint32_t strip) const {
     return reader(0).size(words_from(strip).sizes(row, 0));

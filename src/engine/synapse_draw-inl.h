@@ -38,6 +38,9 @@ HWY_INLINE Words choices(Words words, Words count) {
 
 constexpr std::size_t lane_of_choice(std::size_t lane) { return lane ^ ((lane ^ lane >> 1U) & 1U) * 3; }
 
+// For values that fit. Highway's conversion spends four more instructions on those that do not.
+HWY_INLINE Words truncated(Floats values) { return {MYELIN_X86(cvttps_epi32)(values.raw)}; }
+
 // Bell::at().
 class Bells {
  public:
@@ -48,8 +51,12 @@ class Bells {
   HWY_INLINE Ints at(Words words) const {
     const hn::Repartition<std::int8_t, decltype(kWord)> bytes;
     const auto levels = [&](const auto& table, Words halves) MYELIN_INLINE {
-      return hn::TableLookupBytes(hn::LoadDup128(bytes, table.data()),
-                                  hn::BitCast(bytes, halves & hn::Set(kWord, 0x0f0f0f0f)));
+      const auto repeated = hn::LoadDup128(bytes, table.data());
+#if HWY_TARGET == HWY_AVX3_DL
+      return decltype(repeated){_mm512_permutexvar_epi8(halves.raw, repeated.raw)};  // needs no mask
+#else
+      return hn::TableLookupBytes(repeated, hn::BitCast(bytes, halves & hn::Set(kWord, 0x0f0f0f0f)));
+#endif
     };
     const auto sums = levels(Bell::kLow, words) + levels(Bell::kHigh, hn::ShiftRight<4>(words));
     return {MYELIN_X86(madd_epi16)(MYELIN_X86(maddubs_epi16)(of_bytes_.raw, sums.raw), of_pairs_.raw)};
@@ -76,6 +83,8 @@ inline Words choices(Words words, Words count) {
 
 constexpr std::size_t lane_of_choice(std::size_t lane) { return lane; }
 
+inline Words truncated(Floats values) { return hn::BitCast(kWord, hn::ConvertTo(kInt, values)); }
+
 class Bells {
  public:
   explicit Bells(const Bell& bell) : bell_(bell) {}
@@ -91,11 +100,14 @@ class Bells {
 #endif
 
 // Gives weights in a unit that is 2^shift times smaller than their own.
+//
+// A lognormal weight is a chain of 80 cycles, and instructions that wait so long clog the processor. So this
+// is a pipeline: a call takes each of several vectors a short step on, and returns the weights of the oldest.
 template <Kind kKind>
 class WeightDraw {
  public:
-  // The result then needs finish(). In one go, the chain of instructions is too long to hide behind others.
-  static constexpr bool kTakesTwoSteps = kKind == Kind::kLognormal;
+  // How many calls later the weights of some words come out.
+  static constexpr std::size_t kLag = kKind == Kind::kLognormal ? 4 : kKind == Kind::kNormal ? 1 : 0;
 
   HWY_INLINE WeightDraw(const Weights& weights, int shift)
       : bells_(scaled(weights.bell, kKind == Kind::kBell ? shift : 0)),
@@ -106,20 +118,14 @@ class WeightDraw {
         offset_(splat(weights.offset + (kKind == Kind::kLognormal ? 0 : kRounder))),
         bound_(splat(kKind == Kind::kLognormal ? weights.largest : kRounder)) {}
 
-  HWY_INLINE Words operator()(Words words) const {
+  HWY_INLINE Words operator()(Words words) {
     if constexpr (kKind == Kind::kListed) return (words & hn::Set(kWord, 0xffffff)) << shifts_;
-    words = words * hn::Set(kWord, kStir);
-    if constexpr (kKind == Kind::kBell) return middle_ + hn::BitCast(kWord, bells_.at(words));
-    const Floats variable = kKind == Kind::kUniform ? as_floats(hn::ShiftRight<8>(words))
-                                                    : hn::ConvertTo(kFloat, bells_.at(words));
-    const Floats line = variable * slope_ + offset_;
-    if constexpr (kTakesTwoSteps) return hn::BitCast(kWord, line);
-    return (hn::BitCast(kWord, hn::Max(line, bound_)) - hn::BitCast(kWord, bound_)) << shifts_;
-  }
-
-  HWY_INLINE Words finish(Words started) const {
-    const Floats size = hn::Min(power_of_two(hn::BitCast(kFloat, started)), bound_);
-    return hn::BitCast(kWord, hn::ConvertTo(kInt, size + splat(0.5F))) << shifts_;
+    const Words stirred = words * hn::Set(kWord, kStir);
+    if constexpr (kKind == Kind::kBell) return middle_ + hn::BitCast(kWord, bells_.at(stirred));
+    if constexpr (kKind == Kind::kUniform) return rounded(line(as_floats(hn::ShiftRight<8>(stirred))));
+    const Words weights = kKind == Kind::kNormal ? rounded(line(hn::ConvertTo(kFloat, bell_))) : lognormal();
+    bell_ = bells_.at(stirred);
+    return weights;
   }
 
  private:
@@ -128,12 +134,31 @@ class WeightDraw {
     return bell;
   }
 
+  HWY_INLINE Floats line(Floats variable) const { return variable * slope_ + offset_; }
+  HWY_INLINE Words rounded(Floats size) const {
+    return (hn::BitCast(kWord, hn::Max(size, bound_)) - hn::BitCast(kWord, bound_)) << shifts_;
+  }
+  // No exponent passes 60. One below -80 gives 0 either way with AVX-512, and would wrap without.
+  HWY_INLINE Words lognormal() {
+    const Words weights = truncated(hn::Min(size_, bound_) + splat(0.5F)) << shifts_;
+    size_ = power_.finish();
+    power_.start(exponent_);
+    exponent_ = line(hn::ConvertTo(kFloat, bell_));
+    if constexpr (HWY_TARGET > HWY_AVX3) exponent_ = hn::Max(exponent_, splat(-80));
+    return weights;
+  }
+
   Bells bells_;
   Words middle_;
   Words shifts_;
   Floats slope_;
   Floats offset_;
   Floats bound_;
+  // Between the steps.
+  Ints bell_ = hn::Zero(kInt);
+  Floats exponent_ = splat(0);
+  PowerOfTwo power_{splat(0), splat(0), splat(0)};
+  Floats size_ = splat(0);
 };
 
 }  // namespace myelin::engine::HWY_NAMESPACE

@@ -17,14 +17,15 @@ constexpr std::size_t kVisitedAtOnce = 65'536;
 void append_synapses(const Bundle& bundle, NeuronId source, std::vector<Event>* queues,
                      std::vector<Synapse>& synapses) {
   const FloatMode mode;
-  LocatedRows located;
+  std::vector<std::uint64_t> memory(LocatedRows::words_per_row(bundle));
   const float unit = std::ldexp(bundle.weights.inhibitory ? -1.0F : 1.0F, bundle.weights.exponent);
   for (std::uint32_t subrow = 0; subrow < bundle.subrows_per_source(); ++subrow) {
     const std::uint32_t strip = subrow % bundle.strips;
     const std::uint32_t row = source * bundle.rows_per_source + subrow / bundle.strips;
+    const LocatedRows located(bundle, {&row, 1}, memory.data());
+    if (strip == 0) located.gather({0, 1});
     if (bundle.subrows.size(row, strip) == 0) continue;
-    located.forget();
-    queue_subrows({bundle, strip, {&row, 1}, located.locate(bundle, {&row, 1}, strip)}, queues, 0);
+    queue_subrows({bundle, strip, {&row, 1}, located.subrows(strip)}, queues, 0);
     const NeuronId first = bundle.slots_of_strip(strip).first - bundle.targets.first;
     for (std::uint32_t wait = 0; wait < bundle.waits; ++wait) {
       const auto delay = static_cast<std::uint8_t>(bundle.min_delay + subrow / bundle.strips + wait);

@@ -11,7 +11,7 @@ namespace myelin::engine::HWY_NAMESPACE {
 
 // The locals that hold a loop's constants are not const, which would make g++ keep them in memory.
 
-inline constexpr std::size_t kCacheLine = 64;
+inline constexpr std::size_t kDecodedAhead = 64;  // of the adds
 
 // Adds up to a batch of events. It makes no call, which would cost the loops their registers.
 class Adder {
@@ -47,25 +47,21 @@ class Adder {
 template <bool kStored, Kind kKind>
 HWY_NOINLINE void sum_batch(const Subrows& subrows, const Batch& batch, std::size_t size,
                             const StripSums& to) {
-  const std::span<const char> upcoming = to.upcoming.take(size / kGroup * kCacheLine);
   Decoder<kStored, kKind> decoder(subrows, batch);
   Adder::Carried carried;
   Adder add(to, carried);
-  constexpr std::size_t kFinished = 64;  // how far ahead of the adds
-  constexpr std::size_t kDecoded = WeightDraw<kKind>::kTakesTwoSteps ? kAhead : kFinished;
-  std::array<DecodedGroup, std::bit_ceil(kAhead / kGroup + 1)> ring;
+  std::array<DecodedGroup, std::bit_ceil(kDecodedAhead / kGroup + 1)> ring;
   const auto group_at = [&](std::size_t first) -> DecodedGroup& {
     return ring[first / kGroup % ring.size()];
   };
-  for (std::size_t first = 0; first < kDecoded; first += kGroup) decoder.decode(first, group_at(first));
-  for (std::size_t first = 0; first < kFinished; first += kGroup) decoder.finish(group_at(first));
+  for (std::size_t first = 0; first < kDecodedAhead; first += kGroup) decoder.decode(first, group_at(first));
   std::size_t first = 0;
   const auto add_group = [&]() MYELIN_INLINE {
-    decoder.decode(first + kDecoded, group_at(first + kDecoded));
-    decoder.finish(group_at(first + kFinished));
+    decoder.decode(first + kDecodedAhead, group_at(first + kDecodedAhead));
     decoder.for_each_event(first, group_at(first), add);
     first += kGroup;
   };
+  const std::span<const char> upcoming = to.upcoming.take(size / kGroup * kCacheLine);
   for (std::size_t byte = 0; byte < upcoming.size(); byte += kCacheLine) {
     __builtin_prefetch(&upcoming[byte], 0, 2);
     add_group();
@@ -83,7 +79,6 @@ HWY_NOINLINE void queue_batch(const Subrows& subrows, const Batch& batch, std::s
   DecodedGroup group;
   for (std::size_t first = 0; first < size; first += kGroup) {
     decoder.decode(first, group);
-    decoder.finish(group);
     for (std::size_t lane = 0; lane < std::min(kGroup, size - first); ++lane) {
       const std::uint32_t later = now + decoder.wait(first + lane, waits);
       std::vector<Event>& queue = queues[later - (later >= waits ? waits : 0)];
