@@ -21,10 +21,35 @@ OpenConnection open_connection(const RunFolder& folder) {
   return link;
 }
 
+std::vector<float> flat(const Sample& values) {
+  if (values.ndim() > 1) throw InputError("a sample is a flat sequence with one value for each channel");
+  return {values.data(), values.data() + values.size()};
+}
+
 // Keeps the GIL: taking it back from a busy thread could cost several ticks.
 Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, const Sample& values) {
-  if (values.ndim() > 1) throw InputError("a sample is a flat sequence with one value for each channel");
-  return link.get()->send(sensor, tick, {values.data(), values.data() + values.size()});
+  return link.get()->send(sensor, tick, flat(values));
+}
+
+void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples) {
+  NamedValues named;
+  for (const auto& [sensor, values] : samples) named[sensor] = flat(values);
+  without_gil([&, connection = link.get()] { connection->begin_step(ticks, std::move(named)); });
+}
+
+py::object finish_step(const OpenConnection& link, double timeout) {
+  auto named =
+      without_gil([&, connection = link.get()] { return connection->finish_step(to_nanos(timeout)); });
+  if (!named) return py::none();
+  py::dict values;
+  for (auto& [actuator, channels] : *named) values[py::str(actuator)] = to_array(std::move(channels));
+  return values;
+}
+
+std::optional<bool> wait_until_steps_saved(const OpenConnection& link, double timeout) {
+  const bool saved = without_gil(
+      [&, connection = link.get()] { return connection->wait_until_steps_saved(to_nanos(timeout)); });
+  return saved ? std::optional(true) : std::nullopt;
 }
 
 std::size_t unanswered(const OpenConnection& link) {
@@ -93,6 +118,9 @@ void bind_connection(py::module_& module) {
       .def("time_until", time_until)
       .def("wait_until_running", wait_until_running)
       .def("send", send)
+      .def("begin_step", begin_step)
+      .def("finish_step", finish_step)
+      .def("wait_until_steps_saved", wait_until_steps_saved)
       .def("unanswered", unanswered)
       .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {
         return link.get()->actuator(name, start.value_or(msg::kFromNow));

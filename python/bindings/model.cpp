@@ -47,7 +47,7 @@ py::dict describe_run(const RunFolder& folder) {
   const auto started = options.find(kStartedOption);
   return py::dict("started"_a = started == options.end() ? "" : started->second, "id"_a = folder.setup()->id,
                   "seed"_a = model.seed, "first_tick"_a = folder.setup()->options.first_tick,
-                  "paced"_a = folder.setup()->options.paced,
+                  "paced"_a = folder.setup()->options.paced, "lockstep"_a = folder.setup()->options.lockstep,
                   "modules"_a = describe_each(model.modules, describe_module),
                   "sensors"_a = describe_each(model.sensors, describe_sensor),
                   "actuators"_a = describe_each(model.actuators, describe_actuator),

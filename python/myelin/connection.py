@@ -7,7 +7,7 @@ import threading
 import time
 import warnings
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
@@ -91,6 +91,8 @@ class Connection:
         self._link = _core.Connection(self._folder)
         self._heard = False
         self._closed = False
+        self.stepped: int | None = None  # where this connection's steps have got to
+        self._mid_step = False
         self._readers: weakref.WeakSet[Any] = weakref.WeakSet()
         _open_connections.add(self)
 
@@ -114,12 +116,16 @@ class Connection:
                 held.close()
 
     def tick(self) -> int:
-        """The tick that the run's clock is in now."""
+        """The tick that the run's clock is in now. In lock-step, the first of the next step."""
         return self._known().tick()
 
     def saved(self) -> int:
         """Every tick before this one is saved."""
         return self._known().progress()["saved"]
+
+    def end(self) -> int:
+        """The run is to have every tick before this one."""
+        return self._known().progress()["end"]
 
     def ended(self) -> bool:
         return self._known().ended()
@@ -136,7 +142,7 @@ class Connection:
         """Each tick of a paced run as it begins, from now to the end. A slow caller catches up."""
         running = self.wait_until_running()
         if not self.info.paced:
-            advice = 'an unpaced run has no clock to follow: to close a loop with one, use pace="lockstep"'
+            advice = 'an unpaced run has no clock to follow: close its loop with pace="lockstep" and step()'
             if running:
                 raise InputError(advice)
             warnings.warn(advice, RuntimeWarning, stacklevel=2)  # it may have ended before its loop began
@@ -158,11 +164,29 @@ class Connection:
 
         Raises InputError for a malformed sample or a run that takes none. Warns of lasting refusals.
         """
+        return Receipt(self._link.send(sensor, tick, _sample(values)))
+
+    def step(self, n: int, samples: Mapping[str, ArrayLike] | None = None) -> dict[str, NDArray[np.float32]]:
+        """In lock-step: supplies the same samples for the next `n` ticks, by sensor.
+
+        Gives each actuator's values in the last of those ticks. A sensor that is left out gets no sample.
+        """
+        if self._mid_step:  # Ctrl-C came in the last one
+            self._finish_step()
+        given = {sensor: _sample(values) for sensor, values in (samples or {}).items()}
+        self._known().begin_step(n, given)
+        self._mid_step = True
+        self.stepped = self._link.tick()
+        return self._finish_step()
+
+    def _finish_step(self) -> dict[str, NDArray[np.float32]]:
         try:
-            sample = np.asarray(values, dtype=np.float32)
-        except (TypeError, ValueError, OverflowError) as error:
-            raise InputError(f"a sample is a flat sequence of numbers: {error}") from None
-        return Receipt(self._link.send(sensor, tick, sample))
+            values = in_slices(self._link.finish_step)
+        except (InputError, RunError):
+            self._mid_step = False
+            raise
+        self._mid_step = False
+        return values or {}
 
     def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""
@@ -239,6 +263,8 @@ class Connection:
 
     def _flush(self) -> None:
         deadline = time.monotonic() + _FLUSH_S
+        if self.stepped is not None and self.stepped == self.end():
+            in_slices(self._link.wait_until_steps_saved, _FLUSH_S)
         while unanswered := self._link.unanswered():
             if time.monotonic() > deadline:
                 warnings.warn(f"closing with {unanswered} samples unanswered", RuntimeWarning, stacklevel=3)
@@ -249,6 +275,13 @@ class Connection:
 def connect(run: str | os.PathLike[str]) -> Connection:
     """Opens a run's folder. The run may be starting, live or over."""
     return Connection(run)
+
+
+def _sample(values: ArrayLike) -> NDArray[np.float32]:
+    try:
+        return np.asarray(values, dtype=np.float32)
+    except (TypeError, ValueError, OverflowError) as error:
+        raise InputError(f"a sample is a flat sequence of numbers: {error}") from None
 
 
 def _check_ticks(start: int, stop: int | None) -> None:

@@ -68,6 +68,7 @@ class RunInfo:
     actuators: tuple[ActuatorInfo, ...]
     probes: tuple[ProbeInfo, ...]
     started: datetime | None  # runs of version 0.1.0 do not say
+    lockstep: bool
 
     def probed(self, probe: int) -> list[tuple[str, int]]:
         """For each column of a probe's values: the population, and the neuron's index within it."""
@@ -93,6 +94,7 @@ def run_info(described: dict[str, Any]) -> RunInfo:
         tuple(ActuatorInfo(**each) for each in described["actuators"]),
         tuple(ProbeInfo(**each) for each in described["probes"]),
         datetime.fromisoformat(described["started"]) if described["started"] else None,
+        described["lockstep"],
     )
 
 

@@ -38,7 +38,7 @@ class CheckOptions(MachineOptions, total=False):
 
 
 class RunOptions(MachineOptions, total=False):
-    pace: bool
+    pace: bool | Literal["lockstep"]
     lead: float
     seed: int
     rover: bool
@@ -46,11 +46,15 @@ class RunOptions(MachineOptions, total=False):
 
 
 class Job:
-    """A run in the background. Leaving a `with` block waits for it, or after an exception stops it."""
+    """A run in the background. Leaving a `with` block waits for it.
+
+    It stops the run instead after an exception, or if the block took steps and they ended early.
+    """
 
     def __init__(self, out: Path, arguments: list[str]) -> None:
         self.path = out
         self._stopped = False
+        self._connections: list[Connection] = []
         with tempfile.TemporaryFile() as log:
             # In a session of its own: it would take Ctrl-C followed by stop() as an order to quit at once.
             self._process = subprocess.Popen(
@@ -69,13 +73,16 @@ class Job:
 
     def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
         try:
-            if error is None:
+            if error is None and not self._stepped_short():
                 self.wait()
         finally:
             self.stop()
 
     def connect(self) -> Connection:
-        return Connection(self.path)
+        connection = Connection(self.path)
+        if connection.info.lockstep:
+            self._connections.append(connection)
+        return connection
 
     def done(self) -> bool:
         return self._process.poll() is not None
@@ -95,6 +102,15 @@ class Job:
             self._stopped = True
             self._process.terminate()
         self._reap(None)
+
+    def _stepped_short(self) -> bool:
+        """Then the run would wait for ever."""
+        if all(connection.stepped is None for connection in self._connections):
+            return False
+        for connection in self._connections:
+            connection.close()
+        with Connection(self.path) as run:
+            return not run.ended() and run.saved() < run.end()
 
     def _reap(self, timeout: float | None) -> int:
         status = self._process.wait(timeout)

@@ -43,8 +43,10 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .lead = options.lead,
                  .link_delay = options.machines.link_delay,
                  .link_jitter = options.machines.link_jitter,
-                 .link_loss = options.machines.link_loss_percent / 100};
-  run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : SensorMode::kLive);
+                 .link_loss = options.machines.link_loss_percent / 100,
+                 .lockstep = options.lockstep};
+  const SensorMode live = run.lockstep ? SensorMode::kLockstep : SensorMode::kLive;
+  run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
   if (options.rover) {
     const auto range = rover_sensor(model);
     if (!run.paced) run.sensor_modes[range] = SensorMode::kLockstep;

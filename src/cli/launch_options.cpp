@@ -78,11 +78,15 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_ticks_option(command, options.ticks, "How many ticks of 1 ms to run");
   add_machine_options(command, options.machines);
   const auto store_pace = [&options](const std::string& text) {
-    if (text != "on" && text != "off") throw InputError("--pace must be on or off, not " + in_quotes(text));
     options.paced = text == "on";
+    options.lockstep = text == "lockstep";
+    if (!*options.paced && !options.lockstep && text != "off")
+      throw InputError("--pace must be on or off, or lockstep, not " + in_quotes(text));
   };
-  command.add_option_function<std::string>("--pace", store_pace, "off: run as fast as possible")
-      ->type_name("on|off");
+  command
+      .add_option_function<std::string>(
+          "--pace", store_pace, "off: as fast as possible; lockstep: the same, but waiting for every sample")
+      ->type_name("on|off|lockstep");
   add_milliseconds(command, "--lead", options.lead,
                    "How far a module may be ahead of the clock (default: 8)");
   add_number(command, "--seed", options.seed, std::uint64_t{0}, UINT64_MAX, "Replaces the model's seed");

@@ -32,6 +32,7 @@ struct LaunchOptions {
   std::optional<Tick> ticks;  // counted from first_tick; launch() needs it
   Tick first_tick = 0;
   std::optional<bool> paced;  // by default it is
+  bool lockstep = false;
   Nanos lead = RunOptions().lead;
   std::optional<std::uint64_t> seed;  // replaces the model's
   bool rover = false;                 // keeps `myelin rover RUN` running beside the nodes

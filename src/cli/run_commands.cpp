@@ -79,7 +79,7 @@ void replay(Arguments& arguments) {
   const Setup& setup = *source.setup();
   check_numerics(source);
   if (options.rover) throw InputError("a replay takes its inputs from the log, so it cannot have --rover");
-  if (options.paced.value_or(false)) throw InputError("a replay is never paced");
+  if (options.paced.value_or(false) || options.lockstep) throw InputError("a replay is never paced");
   if (options.seed.value_or(setup.model.seed) != setup.model.seed) {
     throw InputError(fmt::format("a replay keeps the run's seed, {}", setup.model.seed));
   }

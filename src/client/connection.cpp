@@ -7,6 +7,7 @@
 #include "client/names.h"
 #include "client/refusal_watch.h"
 #include "client/session.h"
+#include "client/steps.h"
 #include "protocol/sample_check.h"
 
 namespace myelin {
@@ -85,7 +86,9 @@ Progress Connection::certain_progress() {
 }
 
 Tick Connection::tick() {
-  return once_known(*session_, [](const ClusterView& cluster, Nanos now) { return cluster.tick(now); });
+  return once_known(*session_, [&](const ClusterView& cluster, Nanos now) {
+    return steps_ ? steps_->end() : cluster.tick(now);
+  });
 }
 
 bool Connection::ended() {
@@ -130,6 +133,45 @@ Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::ve
   };
   session_->change([&](Client& client) { client.sensor(index).offer({{tick, std::move(values)}}, keep); });
   return receipt;
+}
+
+void Connection::begin_step(Tick ticks, NamedValues samples) {
+  if (!setup().options.lockstep)
+    throw InputError("only a run that was started with pace=\"lockstep\" or --pace lockstep takes steps");
+  Steps::Samples by_sensor(setup().model.sensors.size());
+  for (auto& [name, values] : samples) {
+    const std::uint32_t sensor = index_by_name(setup().model.sensors, "sensor", name);
+    check_sample(setup(), sensor, setup().options.first_tick, values);
+    by_sensor[sensor] = std::move(values);
+  }
+  if (!stepped()) certain_progress();
+  session_->change([&](Client& client) {
+    if (!steps_) {
+      steps_ = std::make_shared<Steps>(setup(), client);
+      session_->after_events(
+          [steps = steps_](Client&, Nanos now) { return steps->advance() ? now : kNever; });
+    }
+    steps_->begin(ticks, std::move(by_sensor));
+  });
+}
+
+std::optional<NamedValues> Connection::finish_step(Nanos timeout) {
+  if (!stepped()) throw InputError("no step has begun");
+  if (!session_->wait([&](Client&) { return steps_->ready(); }, timeout)) return std::nullopt;
+  NamedValues named;
+  for (std::size_t index = 0; auto& values : session_->look([&](Client&, Nanos) { return steps_->take(); }))
+    named[setup().model.actuators[index++].name] = std::move(values);
+  return named;
+}
+
+std::optional<Tick> Connection::stepped() {
+  return session_->look([&](Client&, Nanos) { return steps_ ? std::optional(steps_->end()) : std::nullopt; });
+}
+
+bool Connection::wait_until_steps_saved(Nanos timeout) {
+  if (!stepped()) return true;
+  session_->change([&](Client&) { steps_->watch_saving(); });
+  return session_->wait([&](Client&) { return steps_->saved(); }, timeout);
 }
 
 ActuatorReader Connection::actuator(const std::string& name, Tick from) {

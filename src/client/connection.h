@@ -11,6 +11,7 @@ namespace myelin {
 
 class RefusalWatch;
 class Session;
+class Steps;
 
 // The input log's answer to one sample.
 class Receipt {
@@ -39,6 +40,8 @@ class ActuatorReader {
   std::shared_ptr<ActuatorStream> stream_;
 };
 
+using NamedValues = std::map<std::string, std::vector<float>>;  // by sensor or actuator
+
 class Connection {
  public:
   // Returns at once: the nodes need not be listening yet.
@@ -54,7 +57,7 @@ class Connection {
   Progress progress();
   // The same, never from a stale node. Throws RunError if too few answer to be sure of that.
   Progress certain_progress();
-  // The tick that the run's clock is in now.
+  // The tick that the run's clock is in now. In lock-step, the first of the next step.
   Tick tick();
   // False if the run ended, or the time ran out, first.
   bool wait_until_running(Nanos timeout = kNever);
@@ -72,6 +75,20 @@ class Connection {
   void on_warning(std::function<void(const std::string&)> warn) { warn_ = std::move(warn); }
   // Gives it now what the destructor would say.
   void give_last_warnings();
+
+  // In lock-step: supplies the same samples for the next `ticks`, and none for a sensor that is left out.
+  // Gives each actuator's values in the last of them. Throws InputError and RunError.
+  NamedValues step(Tick ticks, NamedValues samples = {}) {
+    begin_step(ticks, std::move(samples));
+    return *finish_step();
+  }
+  // The same in two halves. The second gives nothing if the time runs out, and may then be called again.
+  void begin_step(Tick ticks, NamedValues samples);
+  std::optional<NamedValues> finish_step(Nanos timeout = kNever);
+  // Where this connection's steps have got to, if it has taken any.
+  std::optional<Tick> stepped();
+  // Until their ticks are saved and published, or the run has ended. False if the time runs out.
+  bool wait_until_steps_saved(Nanos timeout = kNever);
 
   // Each tick once, in order. Throws InputError for an unknown actuator.
   ActuatorReader actuator(const std::string& name, Tick from = msg::kFromNow);
@@ -95,6 +112,7 @@ class Connection {
   RunFolder folder_;
   std::shared_ptr<Session> session_;
   std::shared_ptr<RefusalWatch> refusals_;
+  std::shared_ptr<Steps> steps_;  // belongs to the session's client
   std::function<void(const std::string&)> warn_;
 };
 

@@ -54,7 +54,7 @@ bool SampleSealer::paced_now() const { return context_.run->options.paced && con
 // A run that waits for its sensor may skip no tick, in case it is extended.
 Tick SampleSealer::offers_end() const {
   const Tick end = ledger_.progress().end;
-  return mode_ == SensorMode::kLive ? end : inputs_end(spec_, end);
+  return mode_ == SensorMode::kLive || context_.run->options.lockstep ? end : inputs_end(spec_, end);
 }
 
 Tick SampleSealer::current_tick() const {
@@ -69,7 +69,10 @@ std::string SampleSealer::malformed(const msg::Offers& offers, const msg::Offer&
   const Sample& sample = offer.sample;
   if (offers.replayed != (mode_ == SensorMode::kReplay))
     return "a replay takes its inputs from the input log only";
-  if (offer.kind > Kind::kLate || (offer.kind != Kind::kSample && !offers.replayed)) return "not a sample";
+  const Kind last = offers.replayed                  ? Kind::kLate
+                    : mode_ == SensorMode::kLockstep ? Kind::kNothing
+                                                     : Kind::kSample;
+  if (offer.kind > last) return "not a sample";
   if (offer.kind != Kind::kNothing) {
     if (std::string fault = fault_in_sample(spec_, sample.values); !fault.empty()) return fault;
   } else if (!sample.values.empty()) {

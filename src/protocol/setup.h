@@ -37,8 +37,9 @@ struct RunOptions {
   std::vector<SensorMode> sensor_modes;  // one for each sensor
   std::uint32_t fan_out = 6;             // of the tree that carries reports and bulletins
   double link_loss = 0;                  // the chance that a datagram is dropped
+  bool lockstep = false;                 // unpaced, with every sensor in kLockstep: a robot takes steps
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
-                link_loss)
+                link_loss, lockstep)
 };
 
 struct Setup {
