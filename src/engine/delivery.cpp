@@ -8,8 +8,9 @@
 namespace myelin::engine {
 namespace {
 
-constexpr Cost kRouteCost = 256;            // of beginning on a route
-constexpr std::uint32_t kSlotsPerCost = 4;  // of clearing one more thread's sums, and fetching them from it
+constexpr Cost kRouteCost = 256;  // of beginning on a route
+constexpr Cost kPartialSumCost =
+    1;  // of clearing one more thread's sum for a slot, and fetching it from there
 
 Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
   return items == 0 ? Load{} : Load{items, kRouteCost + rows * row_cost};
@@ -155,7 +156,7 @@ void Delivery::sum(Window& window, Workspace& workspace, Upcoming& upcoming) {
 bool Delivery::sum(std::uint32_t band, bool helps, Workspace& workspace, Upcoming& upcoming) {
   bool worked = false;
   for (Window* window : windows_over_[band]) {
-    if (!window->work.join(helps ? window->targets.size() / kSlotsPerCost + kRouteCost : UINT64_MAX))
+    if (!window->work.join(helps ? kPartialSumCost * window->targets.size() + kRouteCost : UINT64_MAX))
       continue;
     sum(*window, workspace, upcoming);
     worked = true;

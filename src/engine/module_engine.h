@@ -31,6 +31,7 @@ class ModuleEngine final : public Engine {
     const CellGroup* group;
     NeuronRange slots;
     Stimuli::Selection stimuli;
+    Stimuli::Drawn noise;
   };
   struct Band {
     NeuronRange slots;
@@ -69,6 +70,7 @@ class ModuleEngine final : public Engine {
   void work(std::size_t thread);
   void fire_sources(NeuronRange pieces, Worker& worker);
   bool visit(std::uint32_t index, bool helps, Worker& worker);
+  void draw_noise(Band& band);
   void advance(const Band& band, NeuronRange slice, Worker& worker);
   void gather_spikes(std::vector<NeuronId>& fired);
 

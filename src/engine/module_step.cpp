@@ -72,7 +72,7 @@ void ModuleEngine::run_pass(bool ahead, Parallel& parallel) {
   const unsigned width = width_of(parallel);
   const Cost cells = layout_.own_slots().size();
   const Cost neurons_cost = cells + (layout_.own_neurons().size() - cells) / 4;
-  const Cost cost = delivery_.begin_pass(tick_, ahead, width) + (ahead ? 0 : neurons_cost);
+  const Cost cost = delivery_.begin_pass(tick_, ahead, width) + (ahead ? cells / 4 : neurons_cost);
   working_ = std::clamp<Cost>(cost / kWorthAThread, 1, width);
   delivery_.share_among(working_);
   failed_.store(false, std::memory_order_relaxed);
@@ -137,11 +137,16 @@ void ModuleEngine::fire_sources(NeuronRange pieces, Worker& worker) {
 // Says whether the band may still have work for this thread.
 bool ModuleEngine::visit(std::uint32_t index, bool helps, Worker& worker) {
   Band& band = bands_[index];
-  if (band.next_slot.load(std::memory_order_relaxed) >= band.slots.last) return false;
+  const bool taken = band.next_slot.load(std::memory_order_relaxed) >= band.slots.last;
+  if (taken && !ahead_) return false;
   Upcoming upcoming(state_.v() + band.slots.first, band.slots.size() * sizeof(float),
                     ahead_ ? 0 : state_.arrays(), (state_.array(1) - state_.array(0)) * sizeof(float));
   const bool summed = delivery_.sum(index, helps, worker.delivery, upcoming);
-  if (ahead_) return summed;
+  if (ahead_) {
+    if (!taken && band.next_slot.exchange(band.slots.last, std::memory_order_relaxed) < band.slots.last)
+      draw_noise(band);
+    return summed;
+  }
   if (!delivery_.is_summed(index)) return true;
   delivery_.collect(index, worker.delivery);
   const std::uint32_t slice = working_ == 1 ? layout_.band_width() : kSlice;
@@ -152,6 +157,13 @@ bool ModuleEngine::visit(std::uint32_t index, bool helps, Worker& worker) {
   }
 }
 
+void ModuleEngine::draw_noise(Band& band) {
+  for (Segment& segment : band.segments) {
+    const Tick taken_in = tick_ - lag_of(segment.group->cell);
+    if (taken_in >= first_tick_) stimuli_.draw_noise(segment.stimuli, taken_in, segment.slots, segment.noise);
+  }
+}
+
 void ModuleEngine::advance(const Band& band, NeuronRange slice, Worker& worker) {
   delivery_.fold(slice, worker.delivery, state_);
   for (const Segment& segment : band.segments) {
@@ -159,7 +171,7 @@ void ModuleEngine::advance(const Band& band, NeuronRange slice, Worker& worker) 
     const NeuronRange slots = overlap(segment.slots, slice);
     if (is_empty(slots)) continue;
     const Tick taken_in = tick_ - lag_of(group.cell);
-    if (taken_in >= first_tick_) stimuli_.add_noise(segment.stimuli, taken_in, slots, state_);
+    if (taken_in >= first_tick_) stimuli_.add_noise(segment.stimuli, taken_in, slots, segment.noise, state_);
     const Column currents =
         stimuli_.currents(segment.stimuli, tick_, slots, group.terms[Term::kOffset], worker.currents.data());
     const NeuronId first = group.first_neuron + (slots.first - group.slots.first);

@@ -13,6 +13,7 @@ struct PoissonTable {
   static constexpr std::uint32_t kMostDraws = 8;
 
   explicit PoissonTable(double mean);
+  bool is_small() const { return entries.size() == kSmall; }
 
   std::vector<std::uint32_t> entries;  // a power of two of them
   std::uint32_t least = 0;             // added to each draw

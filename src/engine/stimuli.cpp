@@ -64,12 +64,36 @@ void Stimuli::hold(const std::vector<std::vector<float>>& samples) {
   }
 }
 
-void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots, CellState& state) const {
+void Stimuli::draw_noise(const Selection& selection, Tick tick, NeuronRange slots, Drawn& drawn) const {
+  drawn.tick = tick;
+  drawn.origin = round_down(slots.first, kLanes);
+  drawn.noises.clear();
   for (const std::uint32_t index : selection.noises) {
     const Noise& noise = noises_[index];
-    if (!is_on(noise.spec, tick)) continue;
-    add_poisson(noise.table, noise.key, tick, overlap(slots, noise.slots),
-                static_cast<float>(std::abs(noise.spec.amplitude)), state.input(noise.spec.amplitude < 0));
+    if (!is_on(noise.spec, tick) || !noise.table.is_small()) continue;
+    if (drawn.counts.size() == drawn.noises.size()) drawn.counts.emplace_back(slots.last - drawn.origin);
+    const NeuronRange driven = overlap(slots, noise.slots);
+    draw_counts(noise.table, noise.key, tick, driven,
+                &drawn.counts[drawn.noises.size()][round_down(driven.first, kLanes) - drawn.origin]);
+    drawn.noises.push_back(index);
+  }
+}
+
+void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots, const Drawn& drawn,
+                        CellState& state) const {
+  for (const std::uint32_t index : selection.noises) {
+    const Noise& noise = noises_[index];
+    const NeuronRange driven = overlap(slots, noise.slots);
+    if (is_empty(driven) || !is_on(noise.spec, tick)) continue;
+    const auto weight = static_cast<float>(std::abs(noise.spec.amplitude));
+    float* inputs = state.input(noise.spec.amplitude < 0);
+    const auto found = drawn.tick == tick ? std::ranges::find(drawn.noises, index) : drawn.noises.end();
+    if (found == drawn.noises.end()) {
+      add_poisson(noise.table, noise.key, tick, driven, weight, inputs);
+      continue;
+    }
+    const Buffer<std::uint8_t>& counts = drawn.counts[found - drawn.noises.begin()];
+    add_counts(&counts[round_down(driven.first, kLanes) - drawn.origin], driven, weight, inputs);
   }
 }
 
