@@ -7,9 +7,9 @@
 #include <future>
 
 #include "base/hash.h"
+#include "engine/lockstep.h"
 #include "model/load.h"
 #include "platform/posix/compute_pool.h"
-#include "unit/engine/lockstep.h"
 
 namespace {
 

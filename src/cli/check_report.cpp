@@ -1,22 +1,18 @@
 #include "cli/check_report.h"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <cmath>
 #include <numeric>
 
 #include "placement/delays.h"
-#include "placement/feasibility.h"
 #include "placement/loops.h"
-#include "placement/workload.h"
 
 namespace myelin {
 namespace {
 
-// Longer tables show only their heaviest rows, and longer lists only their start.
+// Longer tables show only their heaviest rows.
 constexpr std::size_t kMostRows = 40;
-constexpr std::size_t kMostNames = 8;
 constexpr std::size_t kLoopsShown = 5;
 // Above this share of a limit, the estimate's error decides.
 constexpr double kComfortableShare = 0.8;
@@ -35,16 +31,6 @@ std::string counted(std::size_t count, std::string_view one, std::string_view ma
 }
 
 std::string megabytes(double bytes) { return grouped(std::max(bytes / 1e6, 1.0)) + " MB"; }
-
-template <class Named>
-std::string listed(const std::vector<Named>& all, const std::vector<std::uint32_t>& ids,
-                   std::string_view separator) {
-  Row names;
-  for (const std::uint32_t id : std::span(ids).first(std::min(ids.size(), kMostNames)))
-    names.push_back(all[id].name);
-  if (ids.size() > kMostNames) names.push_back(fmt::format("({} more)", ids.size() - kMostNames));
-  return fmt::to_string(fmt::join(names, separator));
-}
 
 // The first and the last column are text, and those between are numbers.
 void print_table(const std::vector<Row>& rows, std::ostream& out) {
@@ -79,23 +65,16 @@ void print_heaviest(const Row& header, const std::vector<double>& weights, const
 
 class Report {
  public:
-  Report(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies, const PlanOptions& options,
-         RoundTrip round_trip, std::ostream& out)
-      : model_(model),
-        nodes_(nodes),
-        copies_(copies),
-        round_trip_(round_trip),
-        wiring_(model),
-        plan_(plan_placement(model, wiring_, nodes, copies, options)),
-        feasibility_(assess(model, wiring_, nodes, plan_, copies, round_trip.ms)),
-        out_(out) {}
+  Report(const Checked& checked, std::ostream& out) : checked_(checked), out_(out) {}
 
   void sizes() const {
     std::size_t neurons = 0;
-    std::vector<double> synapses(model_.modules.size());
+    std::vector<double> synapses(model_.part_count());
     for (const ModuleSpec& module : model_.modules) neurons += module.size();
-    for (const Projection& projection : model_.projections)
-      synapses[projection.to.module] += projection.synapses();
+    for (const Projection& projection : model_.projections) {
+      for (const Share& share : shares_of(model_, projection.to))
+        synapses[share.part] += projection.synapses() * share.neurons.size() / projection.to.size();
+    }
     const auto all_synapses =
         static_cast<std::size_t>(std::accumulate(synapses.begin(), synapses.end(), 0.5));
     out_ << fmt::format("Model: {}, {}, {} in {}\n  {}, {}, {}, {}\n\n",
@@ -105,14 +84,17 @@ class Report {
                         counted(model_.sensors.size(), "sensor"),
                         counted(model_.actuators.size(), "actuator"), counted(model_.probes.size(), "probe"));
     const auto row = [&](ModuleId id) -> Row {
-      return {model_.modules[id].name,
-              grouped(model_.modules[id].size()),
+      return {model_.part_name(id),
+              grouped(model_.part(id).neurons.size()),
               grouped(synapses[id]),
-              fmt::format("{:.2f}", plan_.work[id]),
-              megabytes(estimated_bytes(model_, wiring_, id)),
-              listed(nodes_, plan_.homes[id], ", ")};
+              fmt::format("{:.2f}", feasibility_.cores[id]),
+              fmt::format("{:.2f}",
+                          std::max(feasibility_.cores[id], checked_.splitting.costs.modules[id].peak())),
+              megabytes(plan_.bytes[id]),
+              checked_.node_names(plan_.homes[id])};
     };
-    print_heaviest({"module", "neurons", "synapses in", "cores", "memory", "holders"}, plan_.work, row, out_);
+    print_heaviest({"module", "neurons", "synapses in", "cores", "at peak", "memory", "holders"}, plan_.work,
+                   row, out_);
   }
 
   void links() const {
@@ -129,7 +111,7 @@ class Report {
           least->lookahead == most->lookahead ? "" : fmt::format(" to {}", most->lookahead);
       rows.push_back({fmt::format("{}{} ms", least->lookahead, upper),
                       grouped(static_cast<double>(links.size())),
-                      listed(model_.modules, {least->source, least->target}, " -> ")});
+                      checked_.part_names({least->source, least->target}, " -> ")});
     }
     print_table(rows, out_);
   }
@@ -143,7 +125,7 @@ class Report {
       std::vector<ModuleId> modules;
       modules.reserve(loop.edges.size());
       for (const Edge& edge : loop.edges) modules.push_back(edge.from);
-      out_ << fmt::format("  {:.1f} ms  {}\n", 1 / loop.ratio(), loop_text(modules));
+      out_ << fmt::format("  {:.1f} ms  {}\n", 1 / loop.ratio(), checked_.loop_text(modules));
     }
   }
 
@@ -151,11 +133,11 @@ class Report {
     std::vector<double> shares;
     double messages = 0;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
-      shares.push_back(feasibility_.nodes[id].cores * kThreadsPerCore / nodes_[id].power());
+      shares.push_back(feasibility_.nodes[id].cores / nodes_[id].power());
       messages += feasibility_.nodes[id].sent_per_tick;
     }
     out_ << fmt::format("\nPlacement: {} of each module on {}, {:.1f} messages a tick in all\n",
-                        counted(copies_, "computing copy", "computing copies"),
+                        counted(checked_.copies, "computing copy", "computing copies"),
                         counted(nodes_.size(), "node"), messages);
     const auto row = [&](NodeId id) -> Row {
       const NodeLoad& load = feasibility_.nodes[id];
@@ -166,11 +148,11 @@ class Report {
               megabytes(load.bytes),
               fmt::to_string(load.peers),
               fmt::format("{:.1f}", load.sent_per_tick),
-              listed(model_.modules, load.computes, ", ")};
+              checked_.part_names(load.computes, ", ")};
     };
     print_heaviest({"node", "threads", "speed", "load", "memory", "peers", "messages", "computes"}, shares,
                    row, out_);
-    out_ << fmt::format("  input log on {}\n", listed(nodes_, plan_.members, ", "));
+    out_ << fmt::format("  input log on {}\n", checked_.node_names(plan_.members));
   }
 
   void machines() const {
@@ -196,12 +178,12 @@ class Report {
     const std::string_view margin =
         feasibility_.share() > kComfortableShare ? "feasible, with little to spare" : "feasible";
     out_ << fmt::format("\nReal time: {}; the limit is {}\n",
-                        feasibility_.real_time() ? margin : "not feasible", subject(tightest));
-    out_ << fmt::format("  estimated for cells firing at {:g} Hz and a round trip of {:.2f} ms, {}\n",
-                        kAssumedRateHz, round_trip_.ms, round_trip_.origin);
+                        feasibility_.real_time() ? margin : "not feasible", checked_.subject(tightest));
+    out_ << fmt::format("  for the costs that a trial measured and a round trip of {:.2f} ms, {}\n",
+                        checked_.round_trip.ms, checked_.round_trip.origin);
     for (const Limit& limit : feasibility_.limits) {
-      out_ << fmt::format("  {:4.0f}%  {} needs {:.2f} of {:g} ms\n", 100 * limit.share(), subject(limit),
-                          limit.needed_ms, limit.allowed_ms);
+      out_ << fmt::format("  {:4.0f}%  {} needs {:.2f} of {:g} ms\n", 100 * limit.share(),
+                          checked_.subject(limit), limit.needed_ms, limit.allowed_ms);
     }
     const double pace = feasibility_.pace;
     out_ << fmt::format(
@@ -216,41 +198,19 @@ class Report {
   }
 
  private:
-  std::string loop_text(const std::vector<ModuleId>& loop) const {
-    return fmt::format("{} -> {}", listed(model_.modules, loop, " -> "), model_.modules[loop.front()].name);
-  }
-
-  std::string subject(const Limit& limit) const {
-    switch (limit.kind) {
-      case Limit::Kind::kNode:
-        return "node " + nodes_[limit.where.front()].name;
-      case Limit::Kind::kMessages:
-        return "the messaging of node " + nodes_[limit.where.front()].name;
-      case Limit::Kind::kModule:
-        return "module " + model_.modules[limit.where.front()].name;
-      case Limit::Kind::kLoop:
-        return "the loop " + loop_text(limit.where);
-      case Limit::Kind::kPath:
-        break;
-    }
-    return "the path from the clock or a sensor through " + listed(model_.modules, limit.where, " -> ");
-  }
-
-  const Model& model_;
-  const std::vector<NodeSpec>& nodes_;
-  unsigned copies_;
-  RoundTrip round_trip_;
-  Wiring wiring_;
-  Plan plan_;
-  Feasibility feasibility_;
+  const Checked& checked_;
+  const Model& model_ = checked_.model;
+  const std::vector<NodeSpec>& nodes_ = checked_.nodes;
+  const Wiring& wiring_ = checked_.wiring;
+  const Plan& plan_ = checked_.plan;
+  const Feasibility& feasibility_ = checked_.feasibility;
   std::ostream& out_;
 };
 
 }  // namespace
 
-void print_check(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies,
-                 const PlanOptions& options, RoundTrip round_trip, std::ostream& out) {
-  const Report report(model, nodes, copies, options, round_trip, out);
+void print_check(const Checked& checked, std::ostream& out) {
+  const Report report(checked, out);
   report.sizes();
   report.links();
   report.loops();

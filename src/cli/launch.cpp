@@ -7,14 +7,14 @@
 
 #include "base/errors.h"
 #include "base/text.h"
-#include "cli/split_option.h"
+#include "cli/planning.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
 #include "launch/remote_nodes.h"
 #include "launch/supervisor.h"
 #include "launch/this_machine.h"
-#include "placement/feasibility.h"
+#include "placement/memory.h"
 #include "platform/posix/posix_files.h"
 #include "rover/rover.h"
 #include "view/view_server.h"
@@ -54,12 +54,11 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
   return run;
 }
 
-void check_memory(const Setup& setup, const Wiring& wiring) {
-  double needed = 0;
-  for (const NodeLoad& load :
-       node_loads(setup.model, wiring, setup.nodes, setup.plan, setup.options.copies)) {
-    needed += load.bytes;
-  }
+// `bytes_of` gives a module's.
+void check_memory(const Setup& setup, const std::function<double(ModuleId)>& bytes_of) {
+  double needed = model_bytes(setup.model) * static_cast<double>(setup.nodes.size());
+  for (ModuleId module = 0; module < setup.model.part_count(); ++module)
+    needed += setup.options.copies * bytes_of(module);
   if (needed <= memory_limit()) return;
   throw InputError(fmt::format(
       "the model needs about {:.1f} GB of memory, and this machine has {:.1f} GB: use {}--cluster",
@@ -129,13 +128,15 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   check_packed_size(setup);
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, replayed != nullptr);
-  split_modules(setup.model, setup.nodes, options.machines,
-                plan_options(options.machines, setup.nodes).one_way_ms, setup.options.paced);
-  const Wiring wiring(setup.model);
-  setup.plan = plan_placement(setup.model, wiring, setup.nodes, setup.options.copies,
-                              plan_options(options.machines, setup.nodes));
   const RunManifest manifest = manifest_for(setup, options, cluster, replayed);
-  if (manifest.local) check_memory(setup, wiring);
+  setup.model.parts.clear();
+  if (manifest.local) {
+    // A model that cannot possibly fit is refused without a trial.
+    const Wiring whole(setup.model);
+    check_memory(setup, [&](ModuleId module) { return least_bytes(setup.model, whole, module); });
+  }
+  setup.plan = plan_model(setup.model, cluster, options.machines, setup.options.paced).plan;
+  if (manifest.local) check_memory(setup, [&](ModuleId module) { return setup.plan.bytes[module]; });
 
   catch_interrupts();
   const bool existed = fs::exists(options.out);

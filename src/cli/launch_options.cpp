@@ -123,7 +123,7 @@ ClusterFile choose_nodes(const MachineOptions& options) {
     }
   } else {
     cluster = read_cluster_file(options.cluster);
-    if (!cluster.key.empty()) take_survey(call_roll(cluster, true), cluster.nodes);
+    if (!cluster.key.empty()) cluster.usual_speed = take_survey(call_roll(cluster, true), cluster.nodes);
   }
   std::set<std::uint32_t> machines;
   for (NodeSpec& node : cluster.nodes) {

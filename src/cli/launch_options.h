@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/cluster_file.h"
+#include "placement/placement.h"
 #include "protocol/setup.h"
 
 namespace myelin {
@@ -37,6 +38,7 @@ struct LaunchOptions {
   std::optional<std::uint64_t> seed;  // replaces the model's
   bool rover = false;                 // keeps `myelin rover RUN` running beside the nodes
   bool view = false;                  // serves the view for as long as the command runs
+  bool json = false;                  // of `check`
 };
 
 // Both bind to `options`, which must outlive the parse. Neither makes an option required: for that, call

@@ -7,8 +7,10 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "cli/check_json.h"
 #include "cli/check_report.h"
 #include "cli/launch.h"
+#include "cli/reading_options.h"
 #include "client/roll_call.h"
 #include "client/run_status.h"
 #include "engine/engine.h"
@@ -61,11 +63,13 @@ RoundTrip round_trip_of(const MachineOptions& machines, const ClusterFile& clust
 
 void check(Arguments& arguments) {
   const MachineOptions& machines = arguments.options.machines;
-  const Setup setup{.model = load_model(arguments.subject)};
+  Setup setup{.model = load_model(arguments.subject)};
   check_packed_size(setup);
   const ClusterFile cluster = choose_nodes(machines);
-  print_check(setup.model, cluster.nodes, machines.copies, plan_options(machines, cluster.nodes),
-              round_trip_of(machines, cluster), std::cout);
+  Planning planning = plan_model(setup.model, cluster, machines, true);
+  const Checked checked(setup.model, cluster.nodes, machines.copies, std::move(planning),
+                        round_trip_of(machines, cluster));
+  arguments.options.json ? print_json(check_json(checked)) : print_check(checked, std::cout);
 }
 
 void run(Arguments& arguments) {
@@ -155,6 +159,7 @@ void add_check_command(CLI::App& app) {
       [](CLI::App& command, LaunchOptions& options) {
         add_machine_options(command, options.machines);
         add_round_trip_option(command, options.machines);
+        command.add_flag("--json", options.json, "As one JSON object");
       },
       check);
 }

@@ -2,7 +2,6 @@
 
 #include "cli/number_option.h"
 #include "client/names.h"
-#include "placement/workload.h"
 
 namespace myelin {
 namespace {
@@ -26,26 +25,12 @@ SplitRequest read_request(const Model& model, const std::vector<std::string>& it
   return request;
 }
 
-Costs estimated_costs(const Model& model) {
-  const Wiring wiring(model);
-  Costs costs{.phases = {{}}};
-  for (ModuleId module = 0; module < model.modules.size(); ++module) {
-    const double cores = estimated_cores(model, wiring, module) * kThreadsPerCore;
-    costs.modules.push_back({cores, {static_cast<float>(cores)}, 0, estimated_bytes(model, wiring, module)});
-  }
-  for (const Projection& projection : model.projections)
-    costs.activity.events.push_back(static_cast<float>(projection.synapses() * kAssumedRateHz));
-  return costs;
-}
-
 }  // namespace
 
-Splitting split_modules(Model& model, const std::vector<NodeSpec>& nodes, const MachineOptions& options,
-                        double one_way_ms, bool paced) {
-  model.parts.clear();
+Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
+                        const MachineOptions& options, double one_way_ms, bool paced) {
   const SplitRequest request = read_request(model, options.split);
-  Splitting splitting =
-      choose_parts(model, estimated_costs(model), {nodes, options.copies, one_way_ms, paced}, request);
+  Splitting splitting = choose_parts(model, costs, {nodes, options.copies, one_way_ms, paced}, request);
   model.parts = splitting.parts;
   return splitting;
 }

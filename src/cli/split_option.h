@@ -6,8 +6,8 @@
 
 namespace myelin {
 
-// Gives the model its parts, in place of any that it had. Throws InputError.
-Splitting split_modules(Model& model, const std::vector<NodeSpec>& nodes, const MachineOptions& options,
-                        double one_way_ms, bool paced);
+// Gives a model of whole modules its parts. Throws InputError.
+Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
+                        const MachineOptions& options, double one_way_ms, bool paced);
 
 }  // namespace myelin

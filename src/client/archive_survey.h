@@ -1,8 +1,8 @@
 #pragma once
 
 #include "archive/redundancy.h"
-#include "placement/placement.h"
 #include "platform/posix/posix_host.h"
+#include "protocol/plan.h"
 
 namespace myelin {
 

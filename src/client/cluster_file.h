@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <optional>
 
-#include "placement/placement.h"
 #include "platform/posix/posix_host.h"
+#include "protocol/plan.h"
 
 namespace myelin {
 
@@ -23,6 +23,7 @@ struct ClusterFile {
   Bytes key;                         // empty if start_nodes() is yet to make it
   std::filesystem::path file;        // absolute
   std::vector<NodeLaunch> launches;  // by node
+  float usual_speed = 0;             // of the speed probe on the median node, once they have been surveyed
 
   bool can_launch() const {
     return std::ranges::any_of(launches, [](const NodeLaunch& launch) { return !launch.command.empty(); });

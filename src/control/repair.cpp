@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include "placement/workload.h"
+#include "placement/memory.h"
 
 namespace myelin {
 namespace {
@@ -98,7 +98,9 @@ class PlacementRepair {
            status->gap_from >= status->gap_to && status->lists_lacking == 0;
   }
 
-  double bytes_of(ModuleId module) const { return estimated_bytes(run_.model, run_.wiring, module); }
+  double bytes_of(ModuleId module) const {
+    return run_.plan.bytes.empty() ? least_bytes(run_.model, run_.wiring, module) : run_.plan.bytes[module];
+  }
   bool computes_on(ModuleId module, NodeId node) const {
     const Holder* holder = context_.placement.find(module, node);
     return holder != nullptr && holder->computes;

@@ -11,12 +11,6 @@
 namespace myelin::engine {
 namespace {
 
-bool is_on(const Stimulus& stimulus, Tick tick) {
-  if (tick < stimulus.start) return false;
-  return stimulus.every == 0 ? tick < stimulus.stop
-                             : (tick - stimulus.start) % stimulus.every < stimulus.stop - stimulus.start;
-}
-
 template <class Input>
 std::vector<std::uint32_t> reaching(const std::vector<Input>& inputs, NeuronRange slots) {
   std::vector<std::uint32_t> indices;
@@ -70,7 +64,7 @@ void Stimuli::draw_noise(const Selection& selection, Tick tick, NeuronRange slot
   drawn.noises.clear();
   for (const std::uint32_t index : selection.noises) {
     const Noise& noise = noises_[index];
-    if (!is_on(noise.spec, tick) || !noise.table.is_small()) continue;
+    if (!noise.spec.is_on(tick) || !noise.table.is_small()) continue;
     if (drawn.counts.size() == drawn.noises.size()) drawn.counts.emplace_back(slots.last - drawn.origin);
     const NeuronRange driven = overlap(slots, noise.slots);
     draw_counts(noise.table, noise.key, tick, driven,
@@ -84,7 +78,7 @@ void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots
   for (const std::uint32_t index : selection.noises) {
     const Noise& noise = noises_[index];
     const NeuronRange driven = overlap(slots, noise.slots);
-    if (is_empty(driven) || !is_on(noise.spec, tick)) continue;
+    if (is_empty(driven) || !noise.spec.is_on(tick)) continue;
     const auto weight = static_cast<float>(std::abs(noise.spec.amplitude));
     float* inputs = state.input(noise.spec.amplitude < 0);
     const auto found = drawn.tick == tick ? std::ranges::find(drawn.noises, index) : drawn.noises.end();
@@ -99,7 +93,7 @@ void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots
 
 Column Stimuli::currents(const Selection& selection, Tick tick, NeuronRange slots, const Column& offsets,
                          float* scratch) const {
-  const auto current_is_on = [&](std::uint32_t index) { return is_on(currents_[index].spec, tick); };
+  const auto current_is_on = [&](std::uint32_t index) { return currents_[index].spec.is_on(tick); };
   if (selection.sensors.empty() && std::ranges::none_of(selection.currents, current_is_on)) return offsets;
   const std::uint32_t origin = round_down(slots.first, kLanes);
   for (std::uint32_t slot = origin; slot < slots.last; slot += kLanes) {

@@ -72,7 +72,7 @@ std::vector<float> fit_round_trips(const std::vector<std::vector<Trip>>& trips, 
   return fitted;
 }
 
-void take_speeds(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes) {
+float take_speeds(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes) {
   const auto measured = [](const Presence& presence) {
     return presence.survey && presence.survey->probe.speed > 0 && std::isfinite(presence.survey->probe.speed);
   };
@@ -80,7 +80,7 @@ void take_speeds(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes
   for (const Presence& presence : roll) {
     if (measured(presence)) speeds.push_back(presence.survey->probe.speed);
   }
-  if (speeds.empty()) return;
+  if (speeds.empty()) return 0;
   const float usual = median(speeds);
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (!measured(roll[node])) continue;
@@ -90,12 +90,12 @@ void take_speeds(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes
     nodes[node].conditions.wake_ms = milliseconds(probe.wake);
     nodes[node].conditions.stolen = probe.stolen > 0 ? std::min(probe.stolen, 1.F) : 0;
   }
+  return usual;
 }
 
 }  // namespace
 
-void take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes) {
-  take_speeds(roll, nodes);
+float take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes) {
   const std::vector<std::vector<Trip>> trips = trips_of(roll, nodes);
   const std::vector<float> typical = fit_round_trips(trips, &RoundTrips::typical);
   const std::vector<float> tail = fit_round_trips(trips, &RoundTrips::tail);
@@ -107,6 +107,7 @@ void take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes
     conditions.round_trip_ms = trips[node].empty() ? conditions.from_command_ms : typical[node];
     conditions.tail_ms = std::max(tail[node], conditions.round_trip_ms);
   }
+  return take_speeds(roll, nodes);
 }
 
 }  // namespace myelin

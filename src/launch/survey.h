@@ -6,7 +6,7 @@
 namespace myelin {
 
 // Gives each node its speed, its conditions and, if it has none yet, its threads. One that did not say is
-// taken to be usual.
-void take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes);
+// taken to be usual. Returns the usual speed, or 0 if none said.
+float take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& nodes);
 
 }  // namespace myelin

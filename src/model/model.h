@@ -140,6 +140,9 @@ struct Stimulus {
   Tick start = 0;
   Tick stop = INT64_MAX;
   Tick every = 0;  // 0: the window does not repeat
+  bool is_on(Tick tick) const {
+    return tick >= start && (every == 0 ? tick < stop : (tick - start) % every < stop - start);
+  }
   MYELIN_FIELDS(to, kind, rate, amplitude, start, stop, every)
 };
 

@@ -11,7 +11,7 @@ namespace {
 
 // At this many messages a tick, in and out, a node's messages count double: the busiest node is late first.
 constexpr double kCrowdedMessages = 16;
-// Estimates of work are rough, so messages decide among arrangements that are this close to even.
+// Measurements of work are noisy, so messages decide among arrangements that are this close to even.
 constexpr double kImbalanceTolerated = 0.04;
 // With this few modules on a node, one more or less is tolerated too: whole loops may then fit.
 constexpr double kFewModules = 4;
@@ -37,6 +37,7 @@ Arrangement::Arrangement(const Problem& problem, std::vector<Pair> homes, const 
       traffic_(problem.nodes.size()),
       work_(problem.nodes.size()),
       extra_ms_(extra_delays(problem.nodes)),
+      phase_work_(problem.nodes.size() * problem.costs.phases.size()),
       prices_{std::vector<double>(problem.wiring.links.size()), std::vector<double>(homes_.size())},
       step_price_(problem.nodes.size()),
       queue_price_(problem.nodes.size()),
@@ -46,7 +47,7 @@ Arrangement::Arrangement(const Problem& problem, std::vector<Pair> homes, const 
   mean_threads_ = threads / static_cast<double>(in_use.size());
   fair_work_per_thread_ =
       std::accumulate(problem.work.begin(), problem.work.end(), 0.0) * problem.copies / threads;
-  overload_ = std::max(1.0, fair_work_per_thread_ * kThreadsPerCore);
+  overload_ = std::max(1.0, fair_work_per_thread_);
   const double modules_each =
       static_cast<double>(homes_.size() * problem.copies) / static_cast<double>(in_use.size());
   const bool lumpy = problem.options.fill == Fill::kFitted && modules_each <= kFewModules;
@@ -101,7 +102,10 @@ void Arrangement::count_module(ModuleId module, int sign) {
 void Arrangement::count_work(ModuleId module, int sign) {
   for (const NodeId node : std::span(homes_[module]).first(problem_.copies)) {
     cost_ -= work_price(node);
-    work_[node] += sign * problem_.work[module];
+    const std::vector<float>& by_phase = problem_.costs.modules[module].by_phase;
+    work_[node] = 0;
+    for (double* sum = &phase_work_[node * by_phase.size()]; const double cores : by_phase)
+      work_[node] = std::max(work_[node], *sum++ += sign * cores);
     step_price_[node] += sign * prices_.by_step[module] / problem_.copies;
     if (sign > 0) {
       residents_[node].push_back(module);

@@ -1,9 +1,8 @@
 // Modules on nodes, with the work and the messages that follow, kept up to date as modules move.
 #pragma once
 
-#include "placement/batch.h"
 #include "placement/problem.h"
-#include "placement/workload.h"
+#include "protocol/batch.h"
 
 namespace myelin {
 
@@ -28,9 +27,10 @@ class Arrangement {
   const std::vector<Pair>& homes() const { return homes_; }
   // The modules that a node computes.
   const std::vector<ModuleId>& residents(NodeId node) const { return residents_[node]; }
+  // The cores that they take in the node's heaviest phase. Those that peak at different times share them.
   double work(NodeId node) const { return work_[node]; }
   // The share of its threads' time that this takes.
-  double load(NodeId node) const { return work_[node] * kThreadsPerCore / problem_.nodes[node].power(); }
+  double load(NodeId node) const { return work_[node] / problem_.nodes[node].power(); }
   // Messages a tick, in and out.
   double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
   // What a hop between two nodes takes beyond the usual transit, without the wait behind other messages.
@@ -69,6 +69,7 @@ class Arrangement {
   std::vector<std::int64_t> traffic_;                // by node: the rate of messages in and out
   std::vector<double> work_;
   std::vector<double> extra_ms_;
+  std::vector<double> phase_work_;  // by node, then phase
   DelayPrices prices_;
   std::vector<double> step_price_;   // by node: of a ms more in all its modules' steps
   std::vector<double> queue_price_;  // by node: of one more message a tick, to the hops that wait for it

@@ -36,8 +36,17 @@ struct Costs {
   std::vector<LoadPhase> phases;
   std::vector<ModuleCost> modules;
   MeanActivity activity;
-  MYELIN_FIELDS(phases, modules, activity)
+  float speed = 0;  // of the speed probe on a lone thread of the trial's machine, if that was needed
+  MYELIN_FIELDS(phases, modules, activity, speed)
 
+  // The cores of all modules together.
+  double total_in(std::size_t phase) const;
+  // By module: its mean, raised so that all add up to the heaviest phase.
+  std::vector<double> work() const;
+
+  // Scales down each phase whose total is over `cores`, unless the run is at least that heavy for much of the
+  // time.
+  void limit_rare_phases(double cores);
   // For nodes that take that many times as long.
   void scale(double factor);
 };

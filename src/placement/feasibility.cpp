@@ -1,5 +1,6 @@
 #include "placement/feasibility.h"
 
+#include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/pairing.h"
 
@@ -96,11 +97,10 @@ double longest_round_trip_ms(const Arrangement& arrangement) {
   return kept;
 }
 
-}  // namespace
-
-std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                                 const Plan& plan, unsigned copies) {
-  const Arrangement arrangement = arrangement_of({model, wiring, nodes, plan.work, copies}, plan);
+std::vector<NodeLoad> node_loads(const Arrangement& arrangement, const Plan& plan) {
+  const Model& model = arrangement.problem().model;
+  const std::vector<NodeSpec>& nodes = arrangement.problem().nodes;
+  const unsigned copies = arrangement.problem().copies;
   std::vector<NodeLoad> loads(nodes.size(), {.bytes = model_bytes(model)});
   for (NodeId node = 0; node < nodes.size(); ++node) {
     loads[node].cores = arrangement.work(node);
@@ -111,18 +111,23 @@ std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const
   for (ModuleId module = 0; module < model.part_count(); ++module) {
     for (const NodeId node : std::span(plan.homes[module]).first(copies)) {
       loads[node].computes.push_back(module);
-      loads[node].bytes += estimated_bytes(model, wiring, module);
+      loads[node].bytes += arrangement.problem().costs.modules[module].bytes;
     }
     if (copies == 1) loads[plan.homes[module][1]].stores.push_back(module);
   }
   return loads;
 }
 
-Feasibility assess(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                   const Plan& plan, unsigned copies, double round_trip_ms) {
-  const Arrangement arrangement = arrangement_of({model, wiring, nodes, plan.work, copies}, plan);
+}  // namespace
+
+Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
+                   const std::vector<NodeSpec>& nodes, const Plan& plan, unsigned copies,
+                   double round_trip_ms) {
+  const std::vector<double> work = costs.work();
+  const Arrangement arrangement = arrangement_of({model, wiring, nodes, work, costs, copies}, plan);
   Feasibility result = judge(arrangement, round_trip_ms);
-  result.nodes = node_loads(model, wiring, nodes, plan, copies);
+  result.nodes = node_loads(arrangement, plan);
+  result.cores = plan.work;
   result.longest_round_trip_ms = longest_round_trip_ms(arrangement);
   return result;
 }

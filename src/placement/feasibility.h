@@ -8,7 +8,7 @@ namespace myelin {
 struct NodeLoad {
   std::vector<ModuleId> computes;
   std::vector<ModuleId> stores;  // without computing
-  double cores = 0;              // for computing
+  double cores = 0;              // for computing, in its heaviest phase
   double bytes = 0;
   double sent_per_tick = 0;  // messages with spikes
   std::size_t peers = 0;     // that it sends them to
@@ -34,6 +34,7 @@ inline constexpr double kLongestRoundTripMs = 1000;
 
 struct Feasibility {
   std::vector<NodeLoad> nodes;
+  std::vector<double> cores;  // by module: of one copy on its nodes, on average
   std::vector<Limit> limits;  // the tightest of each kind that the model has, the tightest of all first
   // The ms that a tick would take, unpaced, given that delays vary. It is above the share of every loop.
   double pace = 0;
@@ -43,10 +44,8 @@ struct Feasibility {
   bool real_time() const { return share() <= 1; }
 };
 
-std::vector<NodeLoad> node_loads(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                                 const Plan& plan, unsigned copies);
-
-Feasibility assess(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                   const Plan& plan, unsigned copies, double round_trip_ms);
+Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
+                   const std::vector<NodeSpec>& nodes, const Plan& plan, unsigned copies,
+                   double round_trip_ms);
 
 }  // namespace myelin

@@ -13,7 +13,6 @@
 #include "placement/first_fit.h"
 #include "placement/pace.h"
 #include "placement/search.h"
-#include "placement/workload.h"
 
 namespace myelin {
 namespace {
@@ -27,6 +26,9 @@ constexpr double kCalmStrain = 0.75;
 // use is there for a failed one's modules, and for bursts.
 constexpr double kHighStrain = 0.9;
 constexpr double kHighestLoad = 0.75;
+// A rare peak that the nodes could not ride anyway counts as this load. It then keeps them all in use, but
+// does not decide how the rest of the time goes.
+constexpr double kRarePeakLoad = 0.6;
 constexpr double kNotablyLess = 0.95;
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
@@ -156,7 +158,8 @@ class Planner {
 
   Draft draft_on(std::vector<Pair> pairs) const {
     std::vector<NodeSpec> nodes = problem_.nodes;
-    Problem problem{problem_.model, problem_.wiring, nodes, problem_.work, problem_.copies, problem_.options};
+    Problem problem{problem_.model, problem_.wiring, nodes,           problem_.work,
+                    problem_.costs, problem_.copies, problem_.options};
     Freedom freedom{separation_, nodes_in(pairs), pins_};
     std::vector<NodeId> mirror;
     if (can_mirror(pairs)) {
@@ -225,8 +228,7 @@ class Planner {
   double load_on(const std::vector<NodeId>& nodes) const {
     double threads = 0;
     for (const NodeId node : nodes) threads += problem_.nodes[node].power();
-    return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0) * problem_.copies *
-           kThreadsPerCore / threads;
+    return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0) * problem_.copies / threads;
   }
 
   const Problem& problem_;
@@ -268,8 +270,8 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arr
 
 }  // namespace
 
-Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                    unsigned copies, const PlanOptions& options) {
+Plan plan_placement(const Model& model, const Wiring& wiring, const Costs& costs,
+                    const std::vector<NodeSpec>& nodes, unsigned copies, const PlanOptions& options) {
   MYELIN_CHECK(copies == 1 || copies == 2);
   std::set<std::uint32_t> machines;
   for (const NodeSpec& node : nodes) {
@@ -281,9 +283,16 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<
                                  machines.size()));
   }
   Plan plan;
-  for (ModuleId module = 0; module < model.part_count(); ++module)
-    plan.work.push_back(estimated_cores(model, wiring, module));
-  const Problem problem{model, wiring, nodes, plan.work, copies, options};
+  for (const ModuleCost& module : costs.modules) {
+    plan.work.push_back(module.cores);
+    plan.bytes.push_back(module.bytes);
+  }
+  double power = 0;
+  for (const NodeSpec& node : nodes) power += node.power();
+  Costs limited{costs.phases, costs.modules};
+  limited.limit_rare_phases(kRarePeakLoad * power / copies);
+  const std::vector<double> work = limited.work();
+  const Problem problem{model, wiring, nodes, work, limited, copies, options};
   const Planner planner(problem);
   const std::vector<Pair> homes =
       copies == 1 ? planner.spread_second_holders(planner.homes()) : planner.homes();

@@ -2,58 +2,12 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <string>
 
 #include "model/wiring.h"
+#include "placement/costs.h"
+#include "protocol/plan.h"
 
 namespace myelin {
-
-inline constexpr unsigned kMaxThreads = 1024;
-inline constexpr Nanos kDefaultLead = 8 * kMillisecond;
-inline constexpr float kLeastSpeed = 0.5;
-inline constexpr float kMostSpeed = 1.5;
-
-// What a machine did under load, just before the run.
-struct Conditions {
-  float round_trip_ms = 0;    // the median, to a machine like itself: a pair's is the mean of its ends'
-  float tail_ms = 0;          // nine in ten such round trips are quicker
-  float wake_ms = 0;          // nine in ten sleeping threads begin less late
-  float stolen = 0;           // the share of its time that its host gave to others
-  float from_command_ms = 0;  // the round trip from the machine that started the run, as its sensors do
-  MYELIN_FIELDS(round_trip_ms, tail_ms, wake_ms, stolen, from_command_ms)
-  static constexpr std::array kFigures = {&Conditions::round_trip_ms, &Conditions::tail_ms,
-                                          &Conditions::wake_ms, &Conditions::stolen,
-                                          &Conditions::from_command_ms};
-
-  bool measured() const { return round_trip_ms > 0; }
-};
-
-struct NodeSpec {
-  std::string name;
-  std::string host;
-  std::uint16_t port = 0;
-  std::uint32_t threads = 1;
-  std::string zone;
-  std::uint32_t machine = 0;  // nodes with the same number fail together
-  float speed = 1;            // of a thread, against the cluster's usual one
-  bool retired = false;       // in a client: the cluster no longer has this node of the run. Not stored
-  Conditions conditions;
-  MYELIN_FIELDS(name, host, port, threads, zone, machine, speed, conditions)
-
-  double power() const { return threads * double{speed}; }
-};
-
-// A module's two holders, on different machines. With one computing copy, the first computes. With two,
-// a first holder normally hears from the senders' first holders, and a second from their second.
-using Homes = std::vector<NodeId>;
-
-struct Plan {
-  std::vector<Homes> homes;     // by module
-  std::vector<double> work;     // by module: the estimated cores that one copy takes in real time
-  std::vector<NodeId> members;  // of the input log: three, on different machines
-  MYELIN_FIELDS(homes, work, members)
-};
 
 enum class Fill : std::uint8_t {
   kFitted,  // nodes may be fuller than others, or idle, where that shortens loops or saves messages
@@ -67,7 +21,7 @@ struct PlanOptions {
 };
 
 // Throws InputError with fewer than three machines.
-Plan plan_placement(const Model& model, const Wiring& wiring, const std::vector<NodeSpec>& nodes,
-                    unsigned copies, const PlanOptions& options = {});
+Plan plan_placement(const Model& model, const Wiring& wiring, const Costs& costs,
+                    const std::vector<NodeSpec>& nodes, unsigned copies, const PlanOptions& options = {});
 
 }  // namespace myelin

@@ -22,7 +22,8 @@ struct Problem {
   const Model& model;
   const Wiring& wiring;
   const std::vector<NodeSpec>& nodes;
-  const std::vector<double>& work;
+  const std::vector<double>& work;  // by module: its part of the heaviest phase, were all to peak together
+  const Costs& costs;
   unsigned copies = 2;
   PlanOptions options;
 };

@@ -1,13 +1,7 @@
 #include "placement/timing.h"
 
-#include <cmath>
-
-#include "placement/workload.h"
-
 namespace myelin {
 namespace {
-
-constexpr double kNeuronsPerThread = 16'384;  // the engine shares out bands of this size
 
 // A machine's network gets slow once its cores have little time left for it.
 double crowding_ms(double load) {
@@ -20,18 +14,14 @@ double crowding_ms(double load) {
 
 Timing::Timing(const Arrangement& arrangement, double one_way_ms)
     : arrangement_(arrangement), copies_(arrangement.problem().copies), one_way_ms_(one_way_ms) {
-  const Problem& problem = arrangement.problem();
-  for (ModuleId module = 0; module < problem.work.size(); ++module) {
-    const double threads = std::ceil(problem.model.part(module).neurons.size() / kNeuronsPerThread);
-    alone_ms_.push_back(problem.work[module] * kThreadsPerCore / threads);
-  }
+  unsigned threads = 1;
+  for (const NodeSpec& node : problem().nodes) threads = std::max(threads, node.threads);
+  for (const ModuleCost& module : problem().costs.modules) alone_ms_.push_back(module.tick_ms(threads));
 }
 
 double Timing::alone_ms(std::uint32_t vertex) const {
-  const Problem& problem = arrangement_.problem();
-  const ModuleId module = module_of(vertex);
-  return std::max(alone_ms_[module],
-                  problem.work[module] * kThreadsPerCore / problem.nodes[node_of(vertex)].power());
+  const NodeSpec& node = problem().nodes[node_of(vertex)];
+  return problem().costs.modules[module_of(vertex)].tick_ms(node.threads) / node.speed;
 }
 
 double Timing::step_ms(std::uint32_t vertex) const {

@@ -1,6 +1,6 @@
 #include "protocol/feeds.h"
 
-#include "placement/batch.h"
+#include "protocol/batch.h"
 
 namespace myelin {
 

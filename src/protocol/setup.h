@@ -3,7 +3,8 @@
 
 #include <algorithm>
 
-#include "placement/placement.h"
+#include "model/wiring.h"
+#include "protocol/plan.h"
 
 namespace myelin {
 

@@ -6,9 +6,11 @@
 #include "engine/engine.h"
 #include "model/load.h"
 #include "node/node.h"
+#include "placement/placement.h"
 #include "sim/cluster/random_model.h"
 #include "sim/cluster/violation.h"
 #include "store/layout.h"
+#include "unit/placement/assumed_costs.h"
 
 namespace myelin::sim {
 namespace {
@@ -100,7 +102,8 @@ void ClusterLife::add_run() {
   setup.options.sensor_modes.resize(setup.model.sensors.size(), SensorMode::kLive);
   for (NodeId node = 0; node < nodes(); ++node)
     setup.nodes.push_back({.name = names_[node], .host = names_[node], .threads = 2, .machine = node});
-  setup.plan = plan_placement(setup.model, Wiring(setup.model), setup.nodes, setup.options.copies);
+  setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
+                              setup.options.copies);
   spdlog::info("** run {} of {} ticks", layout::run_folder(setup.id), setup.options.end);
   SavedRun& run = runs_.emplace_back(SavedRun{std::make_shared<Setup>(std::move(setup))});
   run_to(run, run.setup->options.end);

@@ -4,7 +4,9 @@
 
 #include "engine/engine.h"
 #include "model/load.h"
+#include "placement/placement.h"
 #include "sim/cluster/random_model.h"
+#include "unit/placement/assumed_costs.h"
 
 namespace myelin::sim {
 namespace {
@@ -68,7 +70,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   }
   if (nodes > 3 && mode == Mode::kStorm && random.chance(0.1)) setup.nodes.back().machine = random.below(3);
   setup.options.fan_out = std::array{1, 1, 2, 6}[seed / 40 % 4];
-  setup.plan = plan_placement(setup.model, Wiring(setup.model), setup.nodes, setup.options.copies);
+  setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
+                              setup.options.copies);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
 
   if (is_timed(mode)) {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "control/losses.h"
-#include "placement/workload.h"
+#include "placement/memory.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -159,8 +159,7 @@ TEST_F(RepairTest, WithoutTheMemoryASubstituteHoldsButDoesNotCompute) {
   const Blueprint& run = *context.run;
   memory[3] = 1;
   // It would do, but for node 2's own module.
-  memory[2] =
-      static_cast<std::int64_t>(model_bytes(run.model) + estimated_bytes(run.model, run.wiring, 0)) + 1;
+  memory[2] = static_cast<std::int64_t>(model_bytes(run.model) + least_bytes(run.model, run.wiring, 0)) + 1;
   up.erase(0);
   EXPECT_EQ(repaired(kSecond), (Holders{{3, false}, {1, true}, {0, false}}));
   EXPECT_TRUE(repair_placement(context, detector).moves.empty());

@@ -5,8 +5,8 @@
 
 #include <thread>
 
+#include "engine/lockstep.h"
 #include "model/load.h"
-#include "unit/engine/lockstep.h"
 
 namespace myelin {
 

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "placement/loops.h"
-#include "placement/workload.h"
 #include "unit/placement/networks.h"
 
 namespace myelin {
@@ -58,12 +57,21 @@ TEST(TightestLoops, ComeByMeanReachNotByTotal) {
 }
 
 // Two modules with a node each, and a third node that only stores.
-Feasibility assess_apart(Model model, double one_way_ms) {
+Feasibility assess_apart(Model model, const Costs& costs, double one_way_ms) {
   model.modules[0].nodes = {"n0", "n2"};
   model.modules[1].nodes = {"n1", "n2"};
   const Wiring wiring(model);
   const std::vector<NodeSpec> nodes = equal_nodes(3);
-  return assess(model, wiring, nodes, plan_placement(model, wiring, nodes, 1), 1, 2 * one_way_ms);
+  return assess(model, wiring, costs, nodes, plan_placement(model, wiring, costs, nodes, 1), 1,
+                2 * one_way_ms);
+}
+
+Feasibility assess_apart(const Model& model, double one_way_ms) {
+  return assess_apart(model, assumed_costs(model), one_way_ms);
+}
+
+std::vector<NodeLoad> node_loads(const Model& model, const Costs& costs, std::vector<Homes> homes) {
+  return assess(model, Wiring(model), costs, equal_nodes(3), {std::move(homes)}, 2, 0).nodes;
 }
 
 TEST(Feasibility, ALoopLosesItsBatchingFromItsReach) {
@@ -128,10 +136,7 @@ TEST(Feasibility, ASensorNeedsTimeForAgreement) {
 }
 
 TEST(Feasibility, NamesAModuleTooHeavyForItsNode) {
-  Model model = modules_of({100, 1'000'000});
-  const Group all{1, {{0, 1'000'000}}};
-  model.projections.push_back({all, all, Rule::kFixedOutdegree, 10'000});
-  const Feasibility heavy = assess_apart(model, 0);
+  const Feasibility heavy = assess_apart(equal_modules(2), costs_by_phase({{0.01}, {30}}), 0);
   EXPECT_FALSE(heavy.real_time());
   EXPECT_EQ(heavy.limits[0].kind, Limit::Kind::kModule);
   EXPECT_LT(heavy.longest_round_trip_ms, 0);
@@ -144,13 +149,12 @@ TEST(NodeLoads, LinksToOnePeerShareTheFastestOnesMessages) {
   connect(model, 0, 2, 4);
   connect(model, 1, 0, 8);
   connect(model, 1, 2, 1);
-  const Wiring wiring(model);
-  const Plan plan{{{0, 2}, {1, 2}, {1, 2}}, {0.1, 0.2, 0.4}};
-  const std::vector<NodeLoad> loads = node_loads(model, wiring, equal_nodes(3), plan, 2);
+  const std::vector<NodeLoad> loads =
+      node_loads(model, costs_by_phase({{0.1}, {0.2}, {0.4}}), {{0, 2}, {1, 2}, {1, 2}});
   EXPECT_EQ(loads[0].sent_per_tick, 0.5);
   EXPECT_EQ(loads[1].sent_per_tick, 0.25);
   EXPECT_EQ(loads[2].peers, 0);
-  EXPECT_NEAR(loads[1].cores, 0.6, 1e-9);
+  EXPECT_NEAR(loads[1].cores, 0.6, 1e-6);
   EXPECT_THAT(loads[2].computes, ElementsAre(0, 1, 2));
   EXPECT_THAT(loads[2].stores, IsEmpty());
 }
@@ -158,57 +162,8 @@ TEST(NodeLoads, LinksToOnePeerShareTheFastestOnesMessages) {
 TEST(NodeLoads, ACopyListensToItsOwnNodeIfItCan) {
   Model model = equal_modules(2);
   connect(model, 0, 1, 1);
-  const Plan plan{{{0, 1}, {1, 0}}, {0.1, 0.1}};
-  for (const NodeLoad& load : node_loads(model, Wiring(model), equal_nodes(3), plan, 2))
+  for (const NodeLoad& load : node_loads(model, assumed_costs(model), {{0, 1}, {1, 0}}))
     EXPECT_EQ(load.peers, 0);
-}
-
-Model driven_by(std::string_view rate, std::string_view rule) {
-  return parse_model(fmt::format(R"(
-    [[module]]
-    name = 'm'
-    population = [{{ name = 'in', size = 10000, cell = 'SpikeSourcePoisson', params = {{ rate = {} }} }},
-                  {{ name = 'out', size = 10000, cell = 'IF_curr_exp' }}]
-    [[projection]]
-    from = 'm.in'
-    to = 'm.out'
-    connect = {{ {} = 10000 }}
-    weight = 1
-    delay = 1)",
-                                 rate, rule));
-}
-
-TEST(Workload, WorkFollowsTheSourcesRate) {
-  const Model slow = driven_by("10", "fixed_outdegree");
-  const Model fast = driven_by("100", "fixed_outdegree");
-  EXPECT_NEAR(estimated_cores(fast, Wiring(fast), 0) / estimated_cores(slow, Wiring(slow), 0), 10, 1);
-}
-
-TEST(Workload, ManyDelaysCostASparseProjectionNothing) {
-  Model one_delay = modules_of({2'000'000});
-  const Group all{0, {{0, 2'000'000}}};
-  one_delay.projections.push_back({all, all, Rule::kOneToOne});
-  Model many_delays = one_delay;
-  many_delays.projections[0].max_delay = kMaxDelay;
-  const Wiring wiring(one_delay);
-  EXPECT_EQ(estimated_bytes(many_delays, wiring, 0), estimated_bytes(one_delay, wiring, 0));
-  EXPECT_EQ(estimated_cores(many_delays, wiring, 0), estimated_cores(one_delay, wiring, 0));
-}
-
-TEST(Workload, TinyPopulationsCostMoreThanTheirNeurons) {
-  std::string text = "[[module]]\nname = 'm'\n";
-  for (int index = 0; index < 10'000; ++index)
-    text += fmt::format("[[module.population]]\nname = 'p{}'\nsize = 1\ncell = 'IF_curr_exp'\n", index);
-  const Model model = parse_model(text);
-  EXPECT_GT(estimated_cores(model, Wiring(model), 0), 1);
-  EXPECT_GT(estimated_bytes(model, Wiring(model), 0), 5e7);
-}
-
-TEST(Workload, OnlyStoredSynapsesTakeMemory) {
-  const Model redrawn = driven_by("10", "fixed_outdegree");
-  const Model stored = driven_by("10", "fixed_indegree");
-  EXPECT_LT(estimated_bytes(redrawn, Wiring(redrawn), 0), 1e7);
-  EXPECT_GT(estimated_bytes(stored, Wiring(stored), 0), 2e8);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "model/load.h"
 #include "placement/placement.h"
+#include "unit/placement/assumed_costs.h"
 
 namespace myelin {
 

@@ -20,12 +20,14 @@ using testing::ThrowsMessage;
 
 Plan plan_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2,
              Fill fill = Fill::kFitted) {
-  return plan_placement(model, Wiring(model), nodes, copies, {fill});
+  return plan_placement(model, Wiring(model), assumed_costs(model), nodes, copies, {fill});
 }
 
 std::vector<NodeLoad> loads_of(const Model& model, const std::vector<NodeSpec>& nodes, unsigned copies = 2,
                                Fill fill = Fill::kFitted) {
-  return node_loads(model, Wiring(model), nodes, plan_of(model, nodes, copies, fill), copies);
+  return assess(model, Wiring(model), assumed_costs(model), nodes, plan_of(model, nodes, copies, fill),
+                copies, 0)
+      .nodes;
 }
 
 Model busy_brain(NeuronId size = 100'000) {
@@ -250,7 +252,8 @@ TEST(Placement, FewerNodesForTightLinksAreFasterThanAll) {
   const Model model = with_delays(busy_brain(), 2);
   const std::vector<NodeSpec> nodes = equal_nodes(40);
   const auto share = [&](Fill fill) {
-    return assess(model, Wiring(model), nodes, plan_of(model, nodes, 2, fill), 2, 1.6).share();
+    return assess(model, Wiring(model), assumed_costs(model), nodes, plan_of(model, nodes, 2, fill), 2, 1.6)
+        .share();
   };
   EXPECT_LT(share(Fill::kFitted), 0.95 * share(Fill::kEven));
 }
@@ -352,7 +355,7 @@ std::vector<NodeSpec> uneven_nodes(NodeId count, float worst_ms) {
 
 Plan plan_as_surveyed(const Model& model, const std::vector<NodeSpec>& nodes, PlanOptions options = {}) {
   options.one_way_ms = usual_conditions(nodes)->round_trip_ms / 2;
-  return plan_placement(model, Wiring(model), nodes, 2, options);
+  return plan_placement(model, Wiring(model), assumed_costs(model), nodes, 2, options);
 }
 
 TEST(Placement, LeavesNodesWithLongRoundTripsAsSpares) {
@@ -378,7 +381,8 @@ TEST(Placement, ComputesOnNoMoreNodesThanAllowedAndOnTheBest) {
   for (const unsigned copies : {1, 2}) {
     for (const std::size_t most : {2, 3, 7, 8, 100}) {
       const Model model = equal_modules(24);
-      const Plan plan = plan_placement(model, Wiring(model), nodes, copies, {Fill::kEven, 1, most});
+      const Plan plan =
+          plan_placement(model, Wiring(model), assumed_costs(model), nodes, copies, {Fill::kEven, 1, most});
       std::set<NodeId> computing;
       for (const Homes& homes : plan.homes) computing.insert(homes.begin(), homes.begin() + copies);
       EXPECT_THAT(computing, SizeIs(std::min<std::size_t>(most / 2 * 2, 12)));
@@ -418,7 +422,8 @@ TEST(Arrangement, CostAfterMovesIsThatOfAFreshCount) {
   const Wiring wiring(model);
   const std::vector<NodeSpec> nodes = equal_nodes(5);
   const std::vector<double> work(40, 0.1);
-  const Problem problem{model, wiring, nodes, work};
+  const Costs costs = assumed_costs(model);
+  const Problem problem{model, wiring, nodes, work, costs};
   const std::vector<NodeId> all = {0, 1, 2, 3, 4};
   Arrangement arrangement(problem, std::vector(40, Pair{0, 1}), all);
   const DelayPrices prices{std::vector(wiring.links.size(), 0.5), std::vector(40, 3.0)};

@@ -1,0 +1,35 @@
+#include "placement/memory.h"
+
+namespace myelin {
+namespace {
+
+constexpr double kNeuronBytes = 8;
+constexpr double kStoredSynapseBytes = 2;
+constexpr double kSpikeListBytes = 24;
+
+}  // namespace
+
+double least_bytes(const Model& model, const Wiring& wiring, ModuleId module) {
+  const NeuronRange neurons = model.part(module).neurons;
+  double bytes = kNeuronBytes * neurons.size();
+  for (const std::uint32_t index : wiring.modules[module].projections) {
+    const Projection& projection = model.projections[index];
+    if (projection.is_redrawn()) continue;
+    bytes += kStoredSynapseBytes * projection.synapses() * clipped(projection.to, neurons).size() /
+             projection.to.size();
+  }
+  return bytes;
+}
+
+double model_bytes(const Model& model) {
+  auto bytes = static_cast<double>(model.projections.size() * sizeof(Projection));
+  for (const ModuleSpec& module : model.modules) {
+    for (const Population& population : module.populations) {
+      for (const std::vector<Tick>& ticks : population.spike_ticks)
+        bytes += kSpikeListBytes + static_cast<double>(ticks.size() * sizeof(Tick));
+    }
+  }
+  return bytes;
+}
+
+}  // namespace myelin

@@ -1,0 +1,227 @@
+#include "trial/bench.h"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <random>
+#include <utility>
+
+#include "engine/engine.h"
+#include "placement/memory.h"
+#include "protocol/raster.h"
+#include "protocol/setup.h"
+#include "trial/miniature.h"
+#include "trial/stopwatch.h"
+
+namespace myelin::trial {
+namespace {
+
+constexpr Tick kTimedTicks = 9;
+// Fewer ticks are timed once they have taken this long.
+constexpr Nanos kLongEnough = 100 * kMillisecond;
+// A shorter tick is not worth waking another thread for.
+constexpr Nanos kWorthSharing = 30 * kMicrosecond;
+// A holder has the newest checkpoint, the one before, and room for the next.
+constexpr double kCheckpointsHeld = 3;
+
+double resident_bytes() {
+  malloc_trim(0);
+  double mapped = 0;
+  double resident = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident;
+  return resident * static_cast<double>(sysconf(_SC_PAGESIZE));
+}
+
+// The module as number 0, and then one of mere spike sources for each module that it hears, itself included.
+struct Rig {
+  Model model;
+  std::vector<ModuleId> originals;  // of those modules
+};
+
+Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
+  Rig rig{.model = {.seed = model.seed, .modules = {model.modules[module]}}, .originals = {module}};
+  std::map<ModuleId, ModuleId> stand_ins;
+  for (const std::uint32_t index : wiring.projections) {
+    Projection& projection = rig.model.projections.emplace_back(model.projections[index]);
+    const ModuleId source = projection.from.module;
+    const auto [stand_in, is_new] = stand_ins.try_emplace(source, rig.originals.size());
+    if (is_new) {
+      rig.originals.push_back(source);
+      rig.model.modules.push_back(
+          {.populations = {{.neurons = {0, model.modules[source].size()}, .cell = Cell::kArraySource}}});
+    }
+    projection.from.module = stand_in->second;
+    projection.to.module = 0;
+  }
+  for (const std::uint32_t index : wiring.sensors)
+    rig.model.sensors.emplace_back(model.sensors[index]).to.module = 0;
+  for (const std::uint32_t index : wiring.probes)
+    rig.model.probes.emplace_back(model.probes[index]).of.module = 0;
+  for (const std::uint32_t index : wiring.actuators)
+    rig.model.actuators.emplace_back(model.actuators[index]).from.module = 0;
+  for (Population& population : rig.model.modules[0].populations) {
+    if (population.cell != Cell::kPoissonSource) continue;
+    population.params.at("start") = {};
+    population.listed.erase("start");
+  }
+  return rig;
+}
+
+class Bench {
+ public:
+  Bench(const BenchSetting& setting, const Rig& rig)
+      : setting_(setting), rig_(rig), wiring_(rig.model), heard_(wiring_.links.size()) {
+    intake_.links.resize(wiring_.links.size());
+    intake_.samples.resize(rig.model.sensors.size());
+    engine_ = Engine::build(rig.model, wiring_, 0, {.threads = setting.parallel.width()}, setting.parallel);
+  }
+
+  Tick tick() const { return engine_->tick(); }
+  std::size_t state_bytes() const { return engine_->save({}).size(); }
+
+  void run_to(Tick end, const Stretch& stretch) {
+    while (tick() < end) step(stretch, serial_);
+  }
+
+  // The median tick's processor time, and a tick's part of what is done once in a block.
+  Nanos time_alone(const Stretch& stretch) {
+    fired_.reset(0);
+    for (Raster& spikes : heard_) spikes.reset(0);
+    const std::vector<Nanos> times = time_ticks(stretch, serial_);
+    step_alone_ = times[times.size() / 2];
+    const Nanos began = thread_time();
+    engine_->digest(serial_);
+    const Nanos digested = thread_time();
+    code_spikes();
+    const Nanos coding = (thread_time() - digested) / std::ssize(times);
+    return step_alone_ + (digested - began) / kBlockTicks + coding;
+  }
+
+  // The time that all threads save on the tick of time_alone(). Other programs only ever add to a tick's
+  // time, so the quickest counts.
+  Nanos time_saved(const Stretch& stretch) {
+    if (step_alone_ < kWorthSharing) return 0;
+    return std::max<Nanos>(0, step_alone_ - time_ticks(stretch, setting_.parallel).front());
+  }
+
+ private:
+  // Sorted.
+  std::vector<Nanos> time_ticks(const Stretch& stretch, Parallel& parallel) {
+    std::vector<Nanos> times;
+    for (Nanos all = 0; std::ssize(times) < kTimedTicks && all < kLongEnough; all += times.back())
+      times.push_back(step(stretch, parallel));
+    std::ranges::sort(times);
+    return times;
+  }
+
+  Nanos step(const Stretch& stretch, Parallel& parallel) {
+    for (LinkId link = 0; link < wiring_.links.size(); ++link) {
+      draw_spikes(wiring_.links[link], stretch, intake_.links[link]);
+      heard_[link].push(intake_.links[link].neurons);
+    }
+    Stopwatch watch(parallel);
+    engine_->step(intake_, output_, watch);
+    const Nanos took = watch.elapsed();
+    fired_.push(output_.fired);
+    return took;
+  }
+
+  void draw_spikes(const Link& link, const Stretch& stretch, LinkSpikes& spikes) {
+    spikes.sent = tick() - link.reach;
+    spikes.neurons.clear();
+    if (spikes.sent < 0) return;
+    setting_.segments.for_each(
+        rig_.originals[link.source], link.senders, [&](SegmentId id, NeuronRange part) {
+          if (stretch.rates[id] <= 0) return;
+          std::geometric_distribution<std::uint64_t> gap(std::min(double{stretch.rates[id]}, 0.999));
+          for (std::uint64_t neuron = part.first + gap(random_); neuron < part.last;
+               neuron += 1 + gap(random_))
+            spikes.neurons.push_back(neuron);
+        });
+  }
+
+  // Spikes are coded for the record. Those of a link are coded by its sender, decoded, and coded for the log.
+  void code_spikes() {
+    encode_spikes(fired_, rig_.model.modules[0].size());
+    for (LinkId link = 0; link < heard_.size(); ++link) {
+      const ModuleId source = wiring_.links[link].source;
+      if (rig_.originals[source] == rig_.originals[0]) continue;
+      const NeuronId width = rig_.model.modules[source].size();
+      decode_spikes(encode_spikes(heard_[link], width), 0, heard_[link].to(), width, heard_[link]);
+      encode_spikes(heard_[link], width);
+    }
+  }
+
+  const BenchSetting& setting_;
+  const Rig& rig_;
+  Wiring wiring_;
+  std::unique_ptr<Engine> engine_;
+  Serial serial_;
+  std::minstd_rand random_{static_cast<std::uint32_t>(rig_.model.seed)};
+  Intake intake_;
+  TickOutput output_;
+  Raster fired_;
+  std::vector<Raster> heard_;  // by link
+  Nanos step_alone_ = 0;
+};
+
+}  // namespace
+
+Timings time_module(const BenchSetting& setting, ModuleId module, const std::vector<const Stimulus*>& stimuli,
+                    const std::vector<const Stretch*>& stretches) {
+  Rig rig = isolate(setting.model, setting.wiring.modules[module], module);
+  // No link carries spikes before its reach has passed, and a change of rate takes the rest of the delays.
+  Tick lead_in = 0;
+  Tick settling = 0;
+  std::map<ModuleId, Tick> least_delays;
+  for (const Projection& projection : rig.model.projections) {
+    Tick& least = least_delays.try_emplace(projection.from.module, kMaxDelay).first->second;
+    least = std::min<Tick>(least, projection.min_delay);
+  }
+  for (const Projection& projection : rig.model.projections) {
+    lead_in = std::max(lead_in, least_delays[projection.from.module]);
+    settling = std::max(settling, projection.max_delay - least_delays[projection.from.module]);
+  }
+  const Tick each = settling + 2 + kTimedTicks;
+  for (Tick start = 0, stop = lead_in + each; const Stretch* stretch : stretches) {
+    for (const Stimulus* stimulus : stimuli) {
+      if (!stimulus->is_on(stretch->middle)) continue;
+      Stimulus& held = rig.model.stimuli.emplace_back(*stimulus);
+      held.to.module = 0;
+      held.start = start;
+      held.stop = stretch == stretches.back() ? INT64_MAX : stop;
+      held.every = 0;
+    }
+    start = std::exchange(stop, stop + each);
+  }
+
+  const double least = least_bytes(setting.model, setting.wiring, module);
+  std::vector<double> scales(rig.model.modules.size(), 1);
+  scales[0] = std::min(1.0, setting.most_bytes / least);
+  if (scales[0] < 1) rig.model = shrink(rig.model, Segments(rig.model), scales).model;
+
+  const double bytes_before = resident_bytes();
+  Bench bench(setting, rig);
+  Timings timings;
+  for (Tick end = lead_in + each; const Stretch* stretch : stretches) {
+    bench.run_to(end - kTimedTicks, *stretch);
+    timings.cores.push_back(static_cast<double>(bench.time_alone(*stretch)) / kTickLength / scales[0]);
+    end += each;
+  }
+  if (const double threads = setting.parallel.width(); threads > 1) {
+    const double saved = static_cast<double>(bench.time_saved(*stretches.back())) / kTickLength / scales[0];
+    timings.serial = std::clamp(1 - saved / timings.cores.back() * threads / (threads - 1), 0.0, 1.0);
+  }
+  const double bytes = resident_bytes() - bytes_before;
+  timings.bytes =
+      std::max(least, (bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes())) / scales[0]);
+  // A node has its lists as well, until the module is built.
+  for (const std::uint32_t index : setting.wiring.modules[module].projections)
+    timings.bytes += static_cast<double>(bytes_of(setting.model.projections[index].list.packed).size());
+  return timings;
+}
+
+}  // namespace myelin::trial

@@ -1,0 +1,27 @@
+// Times one module at its full size, alone. Its inputs, its own spikes among them, are drawn at given rates.
+#pragma once
+
+#include "model/wiring.h"
+#include "trial/firing.h"
+
+namespace myelin::trial {
+
+struct Timings {
+  std::vector<double> cores;  // in real time, for each of the stretches
+  double serial = 1;          // the share of the last that more threads do not shorten
+  double bytes = 0;
+};
+
+struct BenchSetting {
+  const Model& model;
+  const Wiring& wiring;
+  const Segments& segments;
+  Parallel& parallel;
+  double most_bytes;  // a larger module is timed in miniature
+};
+
+// `stimuli` are those of the module. The busiest stretch comes last.
+Timings time_module(const BenchSetting& setting, ModuleId module, const std::vector<const Stimulus*>& stimuli,
+                    const std::vector<const Stretch*>& stretches);
+
+}  // namespace myelin::trial

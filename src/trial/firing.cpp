@@ -1,0 +1,125 @@
+#include "trial/firing.h"
+
+#include <algorithm>
+
+#include "engine/lockstep.h"
+#include "trial/miniature.h"
+#include "trial/timeline.h"
+
+namespace myelin::trial {
+namespace {
+
+// The figures here are compared in journal/measured-costs.md.
+
+// A model of up to this size is tried whole. A larger one is shrunk to it, but by no more than kLeastScale
+// ...
+constexpr double kWholeNeurons = 20'000;
+constexpr double kWholeSynapses = 20'000'000;
+constexpr double kLeastScale = 1.0 / 32;
+// ... unless it would then still be this many times that size.
+constexpr double kMostWholes = 32;
+
+// Shorter peaks are mostly absorbed by the lead, and in a miniature they are mostly chance.
+constexpr Tick kStretchTicks = 50;
+
+double scale_for(const Model& model) {
+  double neurons = 0;
+  double synapses = 0;
+  for (const ModuleSpec& module : model.modules) neurons += module.size();
+  for (const Projection& projection : model.projections) synapses += projection.synapses();
+  const double wholes = std::max({1.0, neurons / kWholeNeurons, synapses / kWholeSynapses});
+  return std::min(std::max(1 / wholes, kLeastScale), kMostWholes / wholes);
+}
+
+// Shrinking leaves the number of these, so a model with very many is followed for less long.
+Tick follow_for(const Model& model, const Segments& segments) {
+  constexpr Tick kSteps = Tick{1} << 22;
+  const auto pieces =
+      static_cast<Tick>(8 * model.modules.size() + segments.size() + model.projections.size());
+  return std::clamp<Tick>(round_down(kSteps / pieces, kStretchTicks), kStretchTicks, 10 * kStretchTicks);
+}
+
+class Observer {
+ public:
+  Observer(const Segments& segments, const Miniature& small)
+      : segments_(segments), small_(small), weighted_spikes_(segments.size()) {}
+
+  void count(const std::vector<TickOutput>& outputs, Tick tick, double weight) {
+    if (ticks_ == 0) stretches_.push_back({.first = tick, .rates = std::vector<float>(segments_.size())});
+    Stretch& stretch = stretches_.back();
+    if (ticks_ <= kStretchTicks / 2) stretch.middle = tick;
+    stretch.share += weight;
+    for (ModuleId module = 0; module < outputs.size(); ++module) {
+      SegmentId id = segments_.of(module).front();
+      for (const NeuronId neuron : outputs[module].fired) {
+        while (neuron >= small_.neurons[id].last) ++id;
+        ++stretch.rates[id];
+        weighted_spikes_[id] += weight;
+      }
+    }
+    if (++ticks_ == kStretchTicks) close_stretch();
+  }
+
+  Firing finish() && {
+    double all = 0;
+    for (const Stretch& stretch : stretches_) all += stretch.share;
+    for (Stretch& stretch : stretches_) stretch.share /= all;
+    std::vector<float> mean;
+    for (SegmentId id = 0; const double spikes : weighted_spikes_)
+      mean.push_back(static_cast<float>(spikes / all / small_.neurons[id++].size()));
+    return {std::move(stretches_), std::move(mean)};
+  }
+
+ private:
+  void close_stretch() {
+    for (SegmentId id = 0; float& rate : stretches_.back().rates)
+      rate /= static_cast<float>(ticks_ * small_.neurons[id++].size());
+    ticks_ = 0;
+  }
+
+  const Segments& segments_;
+  const Miniature& small_;
+  std::vector<Stretch> stretches_;
+  std::vector<double> weighted_spikes_;  // by segment
+  Tick ticks_ = 0;                       // in the last stretch, while it is open
+};
+
+}  // namespace
+
+Firing observe_firing(const Model& model, const Segments& segments, Parallel& parallel,
+                      const std::function<void(double)>& tell) {
+  const double scale = scale_for(model);
+  std::vector<Window> windows = choose_windows(model, follow_for(model, segments));
+  Tick ticks = 0;
+  for (const Window& window : windows) ticks += window.weight > 0 ? window.ticks : 0;
+  windows.back().ticks += round_up(ticks, kStretchTicks) - ticks;
+  Miniature small = shrink(model, segments, std::vector(model.modules.size(), scale));
+  splice(small.model, windows);
+
+  Serial serial;
+  Lockstep run(small.model, {}, scale < 1 ? parallel : serial, serial);
+  Observer observer(segments, small);
+  for (const Window& window : windows) {
+    for (Tick tick = window.first; tick < window.first + window.ticks; ++tick) {
+      run.step();
+      if (window.weight > 0) observer.count(run.outputs(), tick, window.weight);
+      tell(std::min(1.0, static_cast<double>(run.tick()) / static_cast<double>(ticks)));
+    }
+  }
+  return std::move(observer).finish();
+}
+
+double spikes_of(const Segments& segments, const std::vector<float>& rates, ModuleId module,
+                 std::span<const NeuronRange> ranges) {
+  double spikes = 0;
+  segments.for_each(module, ranges,
+                    [&](SegmentId id, NeuronRange part) { spikes += 1.0 * rates[id] * part.size(); });
+  return spikes;
+}
+
+double events_of(const Segments& segments, const std::vector<float>& rates, const Projection& projection) {
+  const Group& from = projection.from;
+  return spikes_of(segments, rates, from.module, from.ranges) * projection.synapses() / from.size();
+}
+
+}  // namespace myelin::trial

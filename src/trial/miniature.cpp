@@ -1,0 +1,185 @@
+#include "trial/miniature.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace myelin::trial {
+namespace {
+
+// A segment keeps enough neurons to count its spikes, unless each has very many inputs.
+constexpr double kEnoughNeurons = 64;
+constexpr double kFewestNeurons = 4;
+constexpr double kEnoughSynapses = 65'536;
+// Sources whose neurons stand for numbers that are this close may share a projection.
+constexpr double kAlike = 1.25;
+
+class Shrinker {
+ public:
+  Shrinker(const Model& model, const Segments& segments, const std::vector<double>& scales)
+      : model_(model), segments_(segments), scales_(scales) {
+    std::vector<double> inputs(segments.size());
+    for (const Projection& projection : model.projections) {
+      const double each = projection.synapses() / projection.to.size();
+      segments.for_each(projection.to.module, projection.to.ranges,
+                        [&](SegmentId id, NeuronRange) { inputs[id] += each; });
+    }
+    for (ModuleId module = 0; module < model.modules.size(); ++module) {
+      for (NeuronId next = 0; const SegmentId id : segments.of(module)) {
+        const double size = segments[id].size();
+        const double least = std::clamp(kEnoughSynapses / (inputs[id] + 1), kFewestNeurons, kEnoughNeurons);
+        const auto kept = static_cast<NeuronId>(std::min(size, std::max(least, size * scales[module])));
+        small_.neurons.push_back({next, next + kept});
+        next += kept;
+      }
+    }
+  }
+
+  Miniature shrink() && {
+    small_.model.seed = model_.seed;
+    for (ModuleId module = 0; module < model_.modules.size(); ++module) add_module(module);
+    for (const Projection& projection : model_.projections) add_projection(projection);
+    for (Stimulus stimulus : model_.stimuli) {
+      stimulus.to = cover(stimulus.to);
+      small_.model.stimuli.push_back(std::move(stimulus));
+    }
+    return std::move(small_);
+  }
+
+ private:
+  NeuronId stand_in(SegmentId id, NeuronId neuron) const {
+    const NeuronRange small = small_.neurons[id];
+    return small.first + std::uint64_t{neuron - segments_[id].first} * small.size() / segments_[id].size();
+  }
+
+  // Each stand-in takes after the first neuron that it stands for.
+  bool is_kept(SegmentId id, NeuronId neuron) const {
+    return neuron == segments_[id].first || stand_in(id, neuron) != stand_in(id, neuron - 1);
+  }
+
+  // All the stand-ins of the segments that it touches.
+  Group cover(const Group& group) const {
+    Group small{group.module, {}};
+    for (const NeuronRange& range : group.ranges) {
+      small.ranges.push_back({small_.neurons[segments_.at(group.module, range.first)].first,
+                              small_.neurons[segments_.at(group.module, range.last - 1)].last});
+    }
+    return small;
+  }
+
+  template <class Value>
+  void thin_out(std::vector<Value>& values, ModuleId module, NeuronRange neurons) const {
+    if (values.empty()) return;
+    std::vector<Value> kept;
+    segments_.for_each(module, {&neurons, 1}, [&](SegmentId id, NeuronRange part) {
+      for (NeuronId neuron = part.first; neuron < part.last; ++neuron) {
+        if (is_kept(id, neuron)) kept.push_back(std::move(values[neuron - neurons.first]));
+      }
+    });
+    values = std::move(kept);
+  }
+
+  void add_module(ModuleId module) {
+    for (Population& population : small_.model.modules.emplace_back(model_.modules[module]).populations) {
+      thin_out(population.spike_ticks, module, population.neurons);
+      for (auto& [name, values] : population.listed) thin_out(values, module, population.neurons);
+      population.neurons = cover({module, {population.neurons}}).ranges.front();
+    }
+  }
+
+  // A kept target keeps all its synapses, from the stand-ins of their sources.
+  SynapseList shrink_list(const Projection& projection, NeuronId first_source) const {
+    constexpr NeuronId kDropped = UINT32_MAX;
+    std::vector<NeuronId> targets;
+    NeuronId next = 0;
+    segments_.for_each(projection.to.module, projection.to.ranges, [&](SegmentId id, NeuronRange part) {
+      for (NeuronId neuron = part.first; neuron < part.last; ++neuron)
+        targets.push_back(is_kept(id, neuron) ? next++ : kDropped);
+    });
+    std::vector<std::vector<ListedRow>> rows(1);
+    for (const NeuronId index : projection.list.sources) {
+      const NeuronId neuron = projection.from.ranges.front().first + index;
+      const NeuronId source = stand_in(segments_.at(projection.from.module, neuron), neuron) - first_source;
+      for (const std::uint64_t packed : projection.list.of(index)) {
+        ListedSynapse synapse = unpacked(packed);
+        if (targets[synapse.target] == kDropped) continue;
+        synapse.target = targets[synapse.target];
+        rows[0].push_back({source, synapse});
+      }
+    }
+    return sort_by_source(std::move(rows));
+  }
+
+  // Adjoining stand-ins, and how many of a projection's sources they stand for.
+  struct Sources {
+    NeuronRange neurons;
+    double original = 0;
+    double each() const { return original / neurons.size(); }
+  };
+
+  std::vector<Sources> sources_of(const Group& from) const {
+    std::vector<Sources> runs;
+    segments_.for_each(from.module, from.ranges, [&](SegmentId id, NeuronRange part) {
+      const Sources next{small_.neurons[id], static_cast<double>(part.size())};
+      if (runs.empty() || next.each() > kAlike * runs.back().each() ||
+          runs.back().each() > kAlike * next.each())
+        return runs.push_back(next);
+      runs.back().neurons.last = next.neurons.last;
+      runs.back().original += next.original;
+    });
+    return runs;
+  }
+
+  static void set_inputs(Projection& projection, double inputs, bool exact) {
+    const double sources = projection.from.size();
+    if (projection.rule == Rule::kProbability && inputs <= sources) {
+      projection.probability = inputs / sources;
+    } else if (exact) {
+      projection.rule = Rule::kFixedIndegree;
+      projection.count = std::llround(inputs);
+    } else {
+      projection.rule = Rule::kFixedTotal;
+      projection.count = std::llround(inputs * projection.to.size());
+    }
+  }
+
+  void add_projection(const Projection& projection) {
+    std::vector<Projection>& added = small_.model.projections;
+    Projection small = projection;
+    if (scales_[projection.from.module] == 1 && scales_[projection.to.module] == 1)
+      return added.push_back(std::move(small));
+    small.to = cover(projection.to);
+    if (projection.rule == Rule::kList) {
+      small.from = cover(projection.from);
+      small.list = shrink_list(projection, small.from.ranges.front().first);
+      return added.push_back(std::move(small));
+    }
+    const std::vector<Sources> runs = sources_of(projection.from);
+    const bool exact =
+        runs.size() == 1 && (projection.rule == Rule::kFixedIndegree || projection.rule == Rule::kOneToOne ||
+                             projection.rule == Rule::kAllToAll);
+    const double inputs = projection.synapses() / projection.to.size();
+    for (const Sources& run : runs) {
+      Projection& part = added.emplace_back(small);
+      part.from.ranges.clear();
+      for (const NeuronRange& range : cover(projection.from).ranges) {
+        const NeuronRange both{std::max(range.first, run.neurons.first),
+                               std::min(range.last, run.neurons.last)};
+        if (both.first < both.last) part.from.ranges.push_back(both);
+      }
+      set_inputs(part, inputs * run.original / projection.from.size(), exact);
+    }
+  }
+
+  const Model& model_;
+  const Segments& segments_;
+  const std::vector<double>& scales_;
+  Miniature small_;
+};
+
+}  // namespace
+
+Miniature shrink(const Model& model, const Segments& segments, const std::vector<double>& scales) {
+  return Shrinker(model, segments, scales).shrink();
+}
+
+}  // namespace myelin::trial

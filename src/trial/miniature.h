@@ -1,0 +1,16 @@
+// A model with fewer neurons, each of which has as many inputs as before. They fire at about the same rates.
+#pragma once
+
+#include "trial/segments.h"
+
+namespace myelin::trial {
+
+struct Miniature {
+  Model model;                       // without sensors, actuators and probes
+  std::vector<NeuronRange> neurons;  // that stand for each segment of the original
+};
+
+// `scales` are the shares of their neurons that modules keep. Small segments keep more.
+Miniature shrink(const Model& model, const Segments& segments, const std::vector<double>& scales);
+
+}  // namespace myelin::trial

@@ -1,0 +1,144 @@
+#include "trial/trial.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "trial/bench.h"
+#include "trial/phases.h"
+#include "trial/team.h"
+
+namespace myelin {
+namespace {
+
+using namespace trial;
+
+constexpr double kTicksInSecond = double{kSecond} / kTickLength;
+// A module is timed again at its extremes only if they are this many times off its mean.
+constexpr double kNotablyOff = 1.25;
+
+// Cores against busyness, between the points that were timed.
+class Curve {
+ public:
+  void add(double busyness, double cores) {
+    points_.emplace_back(busyness, points_.empty() ? cores : std::max(cores, points_.back().second));
+  }
+
+  double operator()(double busyness) const {
+    const auto above = std::ranges::lower_bound(points_, busyness, {}, &Point::first);
+    if (above == points_.begin()) return above->second * busyness / above->first;
+    const Point& below = *std::prev(above);
+    if (above == points_.end()) return below.second * busyness / below.first;
+    return std::lerp(below.second, above->second, (busyness - below.first) / (above->first - below.first));
+  }
+
+ private:
+  using Point = std::pair<double, double>;
+  std::vector<Point> points_;
+};
+
+class Trial {
+ public:
+  Trial(const Model& model, const TrialOptions& options)
+      : model_(model),
+        options_(options),
+        wiring_(model),
+        segments_(model),
+        team_(options.threads),
+        firing_(observe_firing(model, segments_, team_, [&](double done) { options.tell(done / 2); })),
+        stimuli_(model.modules.size()),
+        cores_(firing_.stretches.size()) {
+    for (const Stimulus& stimulus : model.stimuli) stimuli_[stimulus.to.module].push_back(&stimulus);
+  }
+
+  Costs costs() {
+    Costs costs{.activity = activity()};
+    const auto modules = static_cast<double>(model_.modules.size());
+    for (ModuleId module = 0; module < model_.modules.size(); ++module) {
+      costs.modules.push_back(cost_of(module));
+      options_.tell((1 + (module + 1) / modules) / 2);
+    }
+    find_phases(firing_.stretches, cores_, costs);
+    return costs;
+  }
+
+ private:
+  // The things that a tick does, all counted alike. Their cost is measured, so this only has to rise with it.
+  double busyness(ModuleId module, const std::vector<float>& rates) const {
+    const NeuronRange all{0, model_.modules[module].size()};
+    double things = all.size() + spikes_of(segments_, rates, module, {&all, 1});
+    for (const std::uint32_t index : wiring_.modules[module].projections)
+      things += events_of(segments_, rates, model_.projections[index]);
+    return things;
+  }
+
+  double draws(ModuleId module, Tick tick) const {
+    double neurons = 0;
+    for (const Stimulus* stimulus : stimuli_[module]) {
+      if (stimulus->kind == Stimulus::Kind::kPoisson && stimulus->is_on(tick)) neurons += stimulus->to.size();
+    }
+    return neurons;
+  }
+
+  ModuleCost cost_of(ModuleId module) {
+    const std::vector<Stretch>& stretches = firing_.stretches;
+    std::vector<double> busy;
+    double mean = busyness(module, firing_.mean);
+    for (const Stretch& stretch : stretches) {
+      busy.push_back(busyness(module, stretch.rates) + draws(module, stretch.middle));
+      mean += stretch.share * draws(module, stretch.middle);
+    }
+    const auto usual = std::ranges::min_element(busy, {}, [&](double one) { return std::abs(one - mean); });
+    const auto [least, most] = std::ranges::minmax_element(busy);
+    std::vector<const Stretch*> timed;
+    if (*least * kNotablyOff < *usual) timed.push_back(&stretches[least - busy.begin()]);
+    timed.push_back(&stretches[usual - busy.begin()]);
+    if (*most > kNotablyOff * *usual) timed.push_back(&stretches[most - busy.begin()]);
+
+    const Timings timings = time_module({model_, wiring_, segments_, team_, options_.most_bytes}, module,
+                                        stimuli_[module], timed);
+    Curve curve;
+    for (std::size_t index = 0; index < timed.size(); ++index)
+      curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
+    // A stretch may join a burst to a long calm, whose weight the burst must not get. So the stretches give
+    // only the bend of the curve, and the mean rates its height.
+    double cores = 0;
+    double weighed = 0;
+    for (std::size_t index = 0; index < stretches.size(); ++index) {
+      cores_[index].push_back(static_cast<float>(curve(busy[index])));
+      cores += stretches[index].share * curve(busy[index]);
+      weighed += stretches[index].share * busy[index];
+    }
+    return {.cores = cores * curve(mean) / curve(weighed), .serial = timings.serial, .bytes = timings.bytes};
+  }
+
+  MeanActivity activity() const {
+    MeanActivity activity;
+    const auto in_second = [](double in_tick) { return static_cast<float>(in_tick * kTicksInSecond); };
+    for (ModuleId module = 0; module < model_.modules.size(); ++module) {
+      std::vector<float>& spikes = activity.spikes.emplace_back();
+      for (const Population& population : model_.modules[module].populations)
+        spikes.push_back(in_second(spikes_of(segments_, firing_.mean, module, {&population.neurons, 1})));
+    }
+    for (const Projection& projection : model_.projections)
+      activity.events.push_back(in_second(events_of(segments_, firing_.mean, projection)));
+    for (const Link& link : wiring_.links)
+      activity.link_spikes.push_back(
+          in_second(spikes_of(segments_, firing_.mean, link.source, link.senders)));
+    return activity;
+  }
+
+  const Model& model_;
+  const TrialOptions& options_;
+  Wiring wiring_;
+  Segments segments_;
+  Team team_;
+  Firing firing_;
+  std::vector<std::vector<const Stimulus*>> stimuli_;  // by module
+  std::vector<std::vector<float>> cores_;              // by stretch, then module
+};
+
+}  // namespace
+
+Costs run_trial(const Model& model, const TrialOptions& options) { return Trial(model, options).costs(); }
+
+}  // namespace myelin

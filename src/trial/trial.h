@@ -1,0 +1,21 @@
+// Measures what a model costs on this machine, without running it in full. A miniature shows how its neurons
+// fire over time. Then each module is built at its full size, one at a time, and timed at those rates.
+#pragma once
+
+#include <functional>
+
+#include "model/wiring.h"
+#include "placement/costs.h"
+
+namespace myelin {
+
+struct TrialOptions {
+  unsigned threads = 1;
+  double most_bytes = 2e9;                           // of one module; a larger one is timed in miniature
+  std::function<void(double)> tell = [](double) {};  // the share that is done, often
+};
+
+// Sensors get no samples.
+Costs run_trial(const Model& model, const TrialOptions& options = {});
+
+}  // namespace myelin
