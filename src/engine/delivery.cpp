@@ -9,8 +9,9 @@ namespace myelin::engine {
 namespace {
 
 constexpr Cost kRouteCost = 256;  // of beginning on a route
-constexpr Cost kPartialSumCost =
-    1;  // of clearing one more thread's sum for a slot, and fetching it from there
+// Of clearing one more thread's sum for a slot, and fetching it from there.
+constexpr Cost kPartialSumCost = 1;
+constexpr std::size_t kRoutesWorthAThread = 32;  // to begin them, in a loop of its own
 
 Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
   return items == 0 ? Load{} : Load{items, kRouteCost + rows * row_cost};
@@ -61,34 +62,46 @@ void Delivery::lay_windows(Inflow& inflow, const SlotLayout& layout) {
 }
 
 // When many modules take turns, all this is in main memory, and each pointer followed would be a wait.
-void Delivery::prefetch_routes() const {
-  prefetch(inflows_.data(), inflows_.size());
-  prefetch(passes_.data(), passes_.size());
-  for (const Inflow& inflow : inflows_) {
-    prefetch(&inflow.route);
-    prefetch(&inflow.bundle);
+void Delivery::begin_routes(std::span<const std::uint32_t> indices, Tick tick, unsigned threads) {
+  for (const std::uint32_t index : indices) {
+    prefetch(&inflows_[index].route);
+    prefetch(&inflows_[index].bundle);
   }
-  for (const Window& window : windows_) prefetch(&window);
-  for (const Window& window : windows_) prefetch(window.strips.data(), window.strips.size());
-  for (const Inflow& inflow : inflows_) inflow.route.prefetch();
+  for (const std::uint32_t index : indices) inflows_[index].route.prefetch();
+  for (const std::uint32_t index : indices) passes_[index] = inflows_[index].route.begin_pass(tick, threads);
 }
 
-Cost Delivery::begin_pass(Tick tick, bool ahead, unsigned threads) {
+Cost Delivery::begin_pass(Tick tick, bool ahead, unsigned threads, Parallel& parallel) {
   const bool continues = std::exchange(ahead_, ahead);
   if (!continues) ++step_;
+  prefetch(inflows_.data(), inflows_.size());
+  for (const Window& window : windows_) prefetch(&window);
+  begun_.clear();
+  for (std::uint32_t index = 0; index < passes_.size(); ++index) {
+    if (std::exchange(passes_[index], {}).waits || !continues) begun_.push_back(index);
+  }
+  for (const Window& window : windows_) prefetch(window.strips.data(), window.strips.size());
+  const std::size_t parts = std::clamp<std::size_t>(begun_.size() / kRoutesWorthAThread, 1, threads);
+  const auto begin = [&](std::size_t part) {
+    const auto edge = [&](std::size_t at) { return begun_.data() + begun_.size() * at / parts; };
+    begin_routes({edge(part), edge(part + 1)}, tick, threads);
+  };
+  parts == 1 ? begin(0) : parallel.for_each(parts, begin);
+
   locating_cost_ = summing_cost_ = 0;
-  prefetch_routes();
   std::size_t words = 0;
-  for (Inflow& inflow : inflows_) {
-    const RoutePass pass = passes_[inflow.index] = inflow.route.begin_pass(tick, threads);
+  for (const Inflow& inflow : inflows_) {
+    const RoutePass& pass = passes_[inflow.index];
     words += pass.words;
     if (pass.items == 0) continue;
     locating_cost_ += load_of(pass.rows, pass.rows, inflow.locating_cost).cost;
     summing_cost_ += pass.weight * inflow.summing_cost + kRouteCost * inflow.strips.size();
   }
   if (located_.size() < words) located_.resize(words);
-  for (std::uint64_t* next = located_.data(); Inflow & inflow : inflows_)
-    inflow.route.borrow(std::exchange(next, next + passes_[inflow.index].words));
+  for (std::uint64_t* next = located_.data(); Inflow & inflow : inflows_) {
+    const std::size_t needed = passes_[inflow.index].words;
+    if (needed != 0) inflow.route.borrow(std::exchange(next, next + needed));
+  }
   locating_.reset();
   for (Window& window : windows_) {
     window.work.reset();
@@ -98,7 +111,7 @@ Cost Delivery::begin_pass(Tick tick, bool ahead, unsigned threads) {
 }
 
 void Delivery::share_among(unsigned threads) {
-  longest_to_locate_ = threads == 1 ? 0 : locating_cost_ / threads + 1;
+  longest_to_locate_ = threads == 1 ? 0 : locating_cost_ / (2 * threads) + 1;
   longest_to_sum_ = threads == 1 ? 0 : summing_cost_ / (4 * threads) + 1;
 }
 
@@ -108,6 +121,7 @@ void Delivery::locate(Workspace& workspace) {
     return load_of(passes_[inflow.index].rows, passes_[inflow.index].rows, inflow.locating_cost);
   };
   if (is_located()) return;
+  locating_.enter();
   // A few pieces wait here while their tables are fetched.
   std::array<std::pair<Route*, NeuronRange>, 4> waiting{};
   const auto finish = [](const auto& piece) {

@@ -26,7 +26,7 @@ class Delivery {
 
   // Finds the rows that are due, and returns the cost of delivering them. A pass `ahead` of its step leaves
   // out those that are not known yet, and keeps its sums for the step's own.
-  Cost begin_pass(Tick tick, bool ahead, unsigned threads);
+  Cost begin_pass(Tick tick, bool ahead, unsigned threads, Parallel& parallel);
   // How many of those threads will work on it.
   void share_among(unsigned threads);
 
@@ -73,13 +73,14 @@ class Delivery {
   };
 
   void lay_windows(Inflow& inflow, const SlotLayout& layout);
-  void prefetch_routes() const;
+  void begin_routes(std::span<const std::uint32_t> indices, Tick tick, unsigned threads);
   void sum(Window& window, Workspace& workspace, Upcoming& upcoming);
 
   InputChannels channels_;
   std::vector<Inflow> inflows_;
   std::vector<RoutePass> passes_;       // by inflow
   std::vector<std::uint64_t> located_;  // what the tables say of the rows of this pass
+  std::vector<std::uint32_t> begun_;    // the inflows of this pass
   std::deque<Window> windows_;
   std::vector<std::vector<Window*>> windows_over_;  // each band, the widest first
   std::uint64_t step_ = 0;                          // counts them

@@ -69,7 +69,7 @@ class ModuleEngine final : public Engine {
   void run_pass(bool ahead, Parallel& parallel);
   void work(std::size_t thread);
   void fire_sources(NeuronRange pieces, Worker& worker);
-  bool visit(std::uint32_t index, bool helps, Worker& worker);
+  bool visit(std::uint32_t index, bool helps, bool advances, Worker& worker);
   void draw_noise(Band& band);
   void advance(const Band& band, NeuronRange slice, Worker& worker);
   void gather_spikes(std::vector<NeuronId>& fired);

@@ -72,7 +72,7 @@ void ModuleEngine::run_pass(bool ahead, Parallel& parallel) {
   const unsigned width = width_of(parallel);
   const Cost cells = layout_.own_slots().size();
   const Cost neurons_cost = cells + (layout_.own_neurons().size() - cells) / 4;
-  const Cost cost = delivery_.begin_pass(tick_, ahead, width) + (ahead ? cells / 4 : neurons_cost);
+  const Cost cost = delivery_.begin_pass(tick_, ahead, width, parallel) + (ahead ? cells / 4 : neurons_cost);
   working_ = std::clamp<Cost>(cost / kWorthAThread, 1, width);
   delivery_.share_among(working_);
   failed_.store(false, std::memory_order_relaxed);
@@ -110,15 +110,20 @@ void ModuleEngine::work(std::size_t thread) {
     if (failed_.load(std::memory_order_relaxed)) return;
   }
   const NeuronRange home = home_of(thread, working_);
-  for (std::uint32_t band = home.first; band < home.last; ++band) visit(band, true, worker);
+  for (std::uint32_t band = home.first; band < home.last; ++band) visit(band, true, true, worker);
   if (working_ == 1) return;
   fire_sources({edge(thread + 1), pieces}, worker);
   fire_sources({0, edge(thread)}, worker);
   const NeuronRange own = layout_.own_bands();
   for (bool helps = false; !failed_.load(std::memory_order_relaxed); helps = true) {
     bool unfinished = !helps;
+    bool free = helps;  // to advance others' neurons, which moves their state
     for (std::uint32_t back = 1; back <= own.size(); ++back) {
-      unfinished |= visit(home.last - back + (home.last - own.first < back ? own.size() : 0), helps, worker);
+      const std::uint32_t band = home.last - back + (home.last - own.first < back ? own.size() : 0);
+      const bool at_home = back <= home.size();
+      if (!visit(band, helps, at_home || free, worker)) continue;
+      unfinished = true;
+      free &= !at_home;
     }
     if (!unfinished) return;
     if (helps) wait_a_little(pauses);
@@ -135,7 +140,7 @@ void ModuleEngine::fire_sources(NeuronRange pieces, Worker& worker) {
 }
 
 // Says whether the band may still have work for this thread.
-bool ModuleEngine::visit(std::uint32_t index, bool helps, Worker& worker) {
+bool ModuleEngine::visit(std::uint32_t index, bool helps, bool advances, Worker& worker) {
   Band& band = bands_[index];
   const bool taken = band.next_slot.load(std::memory_order_relaxed) >= band.slots.last;
   if (taken && !ahead_) return false;
@@ -147,7 +152,7 @@ bool ModuleEngine::visit(std::uint32_t index, bool helps, Worker& worker) {
       draw_noise(band);
     return summed;
   }
-  if (!delivery_.is_summed(index)) return true;
+  if (!(advances || summed) || !delivery_.is_summed(index)) return true;
   delivery_.collect(index, worker.delivery);
   const std::uint32_t slice = working_ == 1 ? layout_.band_width() : kSlice;
   while (true) {

@@ -98,13 +98,12 @@ void Route::admit(const std::vector<NeuronId>& spikes) {
 RoutePass Route::begin_pass(Tick tick, unsigned threads) {
   const bool first = std::exchange(tick_, tick) != tick;
   if (first) age();
-  if (admitted_) return {};
   first_of_pass_ = first ? head_ : end_;
   if (const std::vector<NeuronId>* spikes = history_->find(tick - lag_ - bundle_->min_delay)) admit(*spikes);
-  if (under_way_ == 0) return {};
+  if (under_way_ == 0 || (bundle_->is_queued() && !admitted_)) return {.waits = !admitted_};
+  if (bundle_->is_queued()) return choose_lanes(threads);
   const std::uint32_t rows = end_ - first_of_pass_;
-  if (!bundle_->is_queued()) return {rows, rows, rows, std::size_t{rows} * words_per_row_};
-  return admitted_ ? choose_lanes(threads) : RoutePass{};
+  return {rows, rows, rows, std::size_t{rows} * words_per_row_, !admitted_};
 }
 
 RoutePass Route::choose_lanes(unsigned threads) {

@@ -16,6 +16,7 @@ struct RoutePass {
   std::uint32_t items = 0;   // to sum in each strip: those rows, or the lanes of a queued bundle
   std::uint32_t weight = 0;  // that work, counted in rows
   std::size_t words = 0;     // of memory that the located rows take
+  bool waits = false;        // for the newest spikes, and so needs another pass
 };
 
 class Route {
@@ -30,7 +31,7 @@ class Route {
 
   // What begin_pass() and advance() will read.
   void prefetch() const;
-  // For each tick in turn, once or twice.
+  // For each tick in turn, and again if it waits.
   RoutePass begin_pass(Tick tick, unsigned threads);
   // Then this, with as many words as the pass takes,
   void borrow(std::uint64_t* memory) { memory_ = memory; }

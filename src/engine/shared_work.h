@@ -28,7 +28,8 @@ class alignas(64) SharedWork {
     complete_.store(false, std::memory_order_relaxed);
   }
 
-  // Succeeds for the first thread, and for another if each would then have more than `worthwhile` to do.
+  void enter() { threads_.fetch_add(1, std::memory_order_relaxed); }
+  // Enters as the first thread, or as another if each would then have more than `worthwhile` to do.
   bool join(Cost worthwhile) {
     for (std::uint32_t threads = threads_.load(std::memory_order_relaxed);;) {
       if (threads != 0 && left() / (threads + 1) <= worthwhile) return false;
