@@ -14,7 +14,6 @@ constexpr std::uint32_t kWidestRedrawnStrip = 262'144;  // so that the sums fit 
 constexpr double kWorthwhileSubrow = 16;   // below this, finding a subrow costs more than the cache saves
 constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
-constexpr double kSynapsesInPart = 1 << 20;
 constexpr double kMostParts = 32;
 
 // Widens the strips until subrows are worth finding, if they can be. Returns a subrow's mean size.
@@ -100,6 +99,30 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
     if (keep_own_strips(projection, layout, bundles.back()))
       connect_listed(list, bands, band, bundles.back(), parallel);
   }
+  return bundles;
+}
+
+// Those that are too small for all threads to share are built side by side.
+std::vector<std::vector<Bundle>> build_bundles(const Model& model, std::span<const std::uint32_t> projections,
+                                               const SlotLayout& layout, Parallel& parallel,
+                                               const SynapseLists* apart) {
+  std::vector<std::vector<Bundle>> bundles(projections.size());
+  std::vector<std::size_t> small;
+  double work = 0;
+  for (std::size_t index = 0; index < projections.size(); ++index) {
+    const double synapses = model.projections.at(projections[index]).synapses();
+    if (synapses >= kSynapsesInPart * parallel.width()) {
+      bundles[index] = build_bundles(model, projections[index], layout, parallel, apart);
+      continue;
+    }
+    small.push_back(index);
+    work += synapses;
+  }
+  for_each_part(small.size(), work, parallel, [&](NeuronRange part) {
+    Serial serial;
+    for (const std::size_t index : std::span(small).subspan(part.first, part.size()))
+      bundles[index] = build_bundles(model, projections[index], layout, serial, apart);
+  });
   return bundles;
 }
 

@@ -104,6 +104,9 @@ class StripFinder {
   Divider divided_;
 };
 
+// Building fewer is not worth a thread.
+inline constexpr double kSynapsesInPart = 1 << 20;
+
 // Calls body(part) for parts of [0, count) that are worth a thread each, in the engine's FloatMode.
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,
                    const std::function<void(NeuronRange)>& body);
@@ -111,5 +114,9 @@ void for_each_part(std::uint32_t count, double work, Parallel& parallel,
 // A bundle that misses the layout's own slots has all of its strips, and no synapses.
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const SlotLayout& layout,
                                   Parallel& parallel, const SynapseLists* apart = nullptr);
+// The bundles of each of several projections.
+std::vector<std::vector<Bundle>> build_bundles(const Model& model, std::span<const std::uint32_t> projections,
+                                               const SlotLayout& layout, Parallel& parallel,
+                                               const SynapseLists* apart);
 
 }  // namespace myelin::engine

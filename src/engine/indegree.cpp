@@ -4,6 +4,7 @@
 #include "engine/indegree.h"
 
 #include <bit>
+#include <cmath>
 #include <numeric>
 
 #include "engine/store_synapses.h"
@@ -12,7 +13,8 @@ namespace myelin::engine {
 namespace {
 
 constexpr double kUsualBin = 65'536;  // synapses and subrows
-constexpr double kMostBins = 4096;    // their ends must stay in cache while they fill
+constexpr double kEnoughRuns = 16;
+constexpr double kMostBins = 4096;  // their ends must stay in cache while they fill
 
 class Bins {
  public:
@@ -24,16 +26,20 @@ class Bins {
                                     bundle.sources.size() / kMostBins);
     bits_ = std::bit_width(static_cast<std::uint32_t>(sources));
     count_ = ((bundle.sources.size() - 1) >> bits_) + 1;
-    starts_.resize(std::size_t{count_} * bundle.strips + 1);
+    runs_ = std::clamp(1.0 * degree * bundle.targets.size() * bundle.strip_share() / kSynapsesInPart, 1.0,
+                       std::ceil(kEnoughRuns / bundle.strips));
+    starts_.resize(std::size_t{count_} * runs() + 1);
   }
 
   std::uint32_t count() const { return count_; }
+  // Each strip's synapses are drawn in a few *runs*, so that threads can share a bundle of few strips.
+  std::uint32_t runs() const { return bundle_.strips * runs_; }
 
-  void measure(std::uint32_t strip, const Key& key) {
+  void measure(std::uint32_t run, const Key& key) {
     std::vector<std::uint64_t> sizes(count_);
-    for_each_synapse(strip, key,
+    for_each_synapse(run, key,
                      [first = sizes.data()](std::uint32_t bin, std::uint32_t /*target*/) { ++first[bin]; });
-    for (std::uint32_t bin = 0; bin < count_; ++bin) starts_[cell(bin, strip) + 1] = sizes[bin];
+    for (std::uint32_t bin = 0; bin < count_; ++bin) starts_[cell(bin, run) + 1] = sizes[bin];
   }
 
   void allocate() {
@@ -43,11 +49,11 @@ class Bins {
               std::min(largest, starts_.back()));
   }
 
-  void fill(std::uint32_t strip, const Key& key) {
+  void fill(std::uint32_t run, const Key& key) {
     std::vector<std::uint16_t*> ends(count_);
     for (std::uint32_t bin = 0; bin < count_; ++bin)
-      ends[bin] = &bundle_.stored.target[starts_[cell(bin, strip)]];
-    for_each_synapse(strip, key, [first = ends.data()](std::uint32_t bin, std::uint32_t target) {
+      ends[bin] = &bundle_.stored.target[starts_[cell(bin, run)]];
+    for_each_synapse(run, key, [first = ends.data()](std::uint32_t bin, std::uint32_t target) {
       __builtin_prefetch(first[bin] + 32);
       *first[bin]++ = target;
     });
@@ -62,13 +68,13 @@ class Bins {
       const std::uint64_t before = starts_[cell(bin, 0)];
       places.resize(starts_[cell(bin + 1, 0)] - before);
       for (std::uint32_t strip = 0; strip < bundle_.strips; ++strip) {
-        const std::size_t at = cell(bin, strip);
+        const std::size_t at = cell(bin, strip * runs_);
         const auto draw = [next = places.data() + (starts_[at] - before),
                            rows = sources.size() * bundle_.rows_per_source, strips = bundle_.strips, strip](
                               std::uint32_t word) mutable { *next++ = choose(word, rows) * strips + strip; };
         const std::size_t among_all =
             std::size_t{bin} * bundle_.all_strips() + bundle_.strips_before() + strip;
-        for_each_word(key, among_all, starts_[at + 1] - starts_[at], draw);
+        for_each_word(key, among_all, starts_[at + runs_] - starts_[at], draw);
       }
       sorter.sort(sources, before, places);
       std::uint16_t* const first = &bundle_.stored.target[before];
@@ -78,22 +84,27 @@ class Bins {
   }
 
  private:
-  std::size_t cell(std::uint32_t bin, std::uint32_t strip) const {
-    return std::size_t{bin} * bundle_.strips + strip;
-  }
+  std::size_t cell(std::uint32_t bin, std::uint32_t run) const { return std::size_t{bin} * runs() + run; }
 
   // Calls visit(bin, target within the strip).
   template <class Visit>
-  void for_each_synapse(std::uint32_t strip, const Key& key, Visit visit) const {
-    const auto next = [=, degree = degree_, sources = bundle_.sources.size(), bits = bits_, target = 0U,
-                       left = degree_](std::uint32_t word) mutable {
+  void for_each_synapse(std::uint32_t run, const Key& key, Visit visit) const {
+    const std::uint32_t strip = run / runs_;
+    const std::uint64_t synapses = std::uint64_t{degree_} * bundle_.slots_of_strip(strip).size();
+    const auto edge = [&](std::uint64_t runs) {
+      return (synapses / kWordsInBlock + 1) * runs / runs_ * kWordsInBlock;
+    };
+    const std::uint64_t first = edge(run % runs_);
+    const auto next = [=, degree = degree_, sources = bundle_.sources.size(), bits = bits_,
+                       target = first / degree_,
+                       left = degree_ - first % degree_](std::uint32_t word) mutable {
       visit(choose(word, sources) >> bits, target);
       if (--left > 0) return;
       left = degree;
       ++target;
     };
-    for_each_word(key, bundle_.strips_before() + strip,
-                  std::uint64_t{degree_} * bundle_.slots_of_strip(strip).size(), next);
+    for_each_word(key, bundle_.strips_before() + strip, std::min(synapses, edge(run % runs_ + 1)), next,
+                  first / kWordsInBlock);
   }
 
   std::uint32_t degree_;
@@ -101,7 +112,8 @@ class Bins {
   double mean_degree_;  // of a source
   std::uint32_t bits_;  // a bin has two to this power of sources
   std::uint32_t count_;
-  std::vector<std::uint64_t> starts_;  // by bin and strip
+  std::uint32_t runs_;                 // in a strip
+  std::vector<std::uint64_t> starts_;  // by bin and run
 };
 
 }  // namespace
@@ -110,14 +122,14 @@ void connect_indegree(std::uint32_t degree, const Key& for_bins, const Key& for_
                       Parallel& parallel) {
   const double work = 1.0 * degree * bundle.kept_targets().size();
   Bins bins(degree, bundle);
-  const auto for_each_strip = [&](auto step) {
-    for_each_part(bundle.strips, work, parallel, [&](NeuronRange part) {
-      for (std::uint32_t strip = part.first; strip < part.last; ++strip) (bins.*step)(strip, for_bins);
+  const auto for_each_run = [&](auto step) {
+    for_each_part(bins.runs(), work, parallel, [&](NeuronRange part) {
+      for (std::uint32_t run = part.first; run < part.last; ++run) (bins.*step)(run, for_bins);
     });
   };
-  for_each_strip(&Bins::measure);
+  for_each_run(&Bins::measure);
   bins.allocate();
-  for_each_strip(&Bins::fill);
+  for_each_run(&Bins::fill);
   for_each_part(bins.count(), work, parallel, [&](NeuronRange part) { bins.sort(part, for_rows); });
 }
 

@@ -50,15 +50,16 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
   InputChannels channels(model.module_of(module), layout_, std::max(options.threads, 1U));
   for (const LinkId link : wiring.modules[module].incoming) links_.push_back(&wiring.links[link]);
   histories_.resize(links_.size() + 1);
-  for (const std::uint32_t projection : wiring.modules[module].projections) {
+  const std::vector<std::uint32_t>& projections = wiring.modules[module].projections;
+  auto built = build_bundles(model, projections, layout_, parallel, options.lists);
+  for (std::size_t index = 0; const std::uint32_t projection : projections) {
     std::vector<InputChannels::Origin> origins;
     for (const Share& sources : shares_of(model, model.projections[projection].from)) {
       const std::size_t link = std::ranges::find(links_, sources.part, &Link::source) - links_.begin();
       if (sources.part == module) origins.push_back({&histories_.back(), 1});
       if (link < links_.size()) origins.push_back({&histories_[link], links_[link]->reach});
     }
-    for (Bundle& bundle : build_bundles(model, projection, layout_, parallel, options.lists))
-      channels.add(bundles_.emplace_back(std::move(bundle)), origins);
+    for (Bundle& bundle : built[index++]) channels.add(bundles_.emplace_back(std::move(bundle)), origins);
   }
   channels.plan_channels();
   return channels;

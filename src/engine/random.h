@@ -49,14 +49,16 @@ Key weight_key(const Model& model, std::uint32_t index, Purpose purpose);
 // multiple of 16.
 void fill_random(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count);
 
-// Calls visit(word) for the first `count` words of a sequence.
+inline constexpr std::size_t kWordsInBlock = 1024;
+
+// Calls visit(word) for the first `count` words of a sequence, but those in the blocks before `block`.
 template <class Visit>
-void for_each_word(const Key& key, std::uint32_t sequence, std::uint64_t count, Visit visit) {
-  std::array<std::uint32_t, 1024> words;
-  for (std::uint64_t done = 0; done < count; done += words.size()) {
+void for_each_word(const Key& key, std::uint32_t sequence, std::uint64_t count, Visit visit,
+                   std::uint32_t block = 0) {
+  std::array<std::uint32_t, kWordsInBlock> words;
+  for (std::uint64_t done = block * words.size(); done < count; done += words.size()) {
     const std::size_t size = std::min<std::uint64_t>(count - done, words.size());
-    const auto batch = static_cast<std::uint32_t>(done / words.size());
-    fill_random(key, {0, batch, sequence, 0}, words.data(), round_up(size, 16));
+    fill_random(key, {0, block++, sequence, 0}, words.data(), round_up(size, 16));
     for (std::size_t index = 0; index < size; ++index) visit(words[index]);
   }
 }

@@ -1,6 +1,7 @@
 #include "engine/rules.h"
 
 #include <cmath>
+#include <mutex>
 #include <numeric>
 
 #include "base/errors.h"
@@ -38,10 +39,22 @@ void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double 
   });
 }
 
-std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t sources, const Key& key) {
+std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t sources, const Key& key,
+                                           Parallel& parallel) {
   std::vector<std::uint32_t> degrees(sources);
-  for_each_word(key, 0, total,
-                [&](std::uint32_t word) { MYELIN_CHECK(++degrees[choose(word, sources)] != 0); });
+  std::mutex adding;
+  // A part must also pay for clearing and adding its counts.
+  const double work = std::min(1.0 * total, kSynapsesInPart * total / (16.0 * sources));
+  for_each_part((total - 1) / kWordsInBlock + 1, work, parallel, [&](NeuronRange blocks) {
+    std::vector<std::uint32_t> counts(sources);
+    const auto count = [first = counts.data(), sources](std::uint32_t word) {
+      MYELIN_CHECK(++first[choose(word, sources)] != 0);
+    };
+    for_each_word(key, 0, std::min(total, blocks.last * kWordsInBlock), count, blocks.first);
+    const std::scoped_lock lock(adding);
+    for (std::uint32_t source = 0; source < sources; ++source)
+      MYELIN_CHECK((degrees[source] += counts[source]) >= counts[source]);
+  });
   return degrees;
 }
 
@@ -102,9 +115,9 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
     case Rule::kFixedOutdegree:
       return deal_out(std::vector<std::uint32_t>(sources, projection.count), key, work, bundle, parallel);
     case Rule::kFixedTotal:
-      return deal_out(
-          shares_of_total(projection.count, sources, projection_key(model, index, Purpose::kOutDegrees)), key,
-          work, bundle, parallel);
+      return deal_out(shares_of_total(projection.count, sources,
+                                      projection_key(model, index, Purpose::kOutDegrees), parallel),
+                      key, work, bundle, parallel);
     case Rule::kFixedIndegree:
       return connect_indegree(projection.count, key, projection_key(model, index, Purpose::kConnections, 1),
                               bundle, parallel);

@@ -26,8 +26,27 @@ void keep_only(NeuronRange targets, NewSynapses& synapses) {
   }
 }
 
+// Such as `probability` gives with one delay. They need no sorting, which would take most of the time.
+void store_ascending(std::uint32_t source, std::uint64_t before, std::span<const std::uint32_t> targets,
+                     SubrowSorter& sorter, Bundle& bundle) {
+  const std::span sizes = sorter.zero_sizes({source, source + 1});
+  std::uint16_t* next = &bundle.stored.target[before];
+  for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) {
+    const NeuronRange slots = bundle.slots_of_strip(strip);
+    const std::uint32_t first = slots.first - bundle.targets.first;
+    std::size_t size = 0;
+    for (; size < targets.size() && targets[size] - first < slots.size(); ++size)
+      *next++ = targets[size] - first;
+    sizes[strip] = size;
+    targets = targets.subspan(size);
+  }
+  sorter.set_sizes({source, source + 1}, before);
+}
+
 void store_source(std::uint32_t source, std::uint64_t before, NewSynapses& synapses, SubrowSorter& sorter,
                   Bundle& bundle) {
+  if (bundle.rows_per_source == 1 && synapses.listed.empty() && std::ranges::is_sorted(synapses.target))
+    return store_ascending(source, before, synapses.target, sorter, bundle);
   const StripFinder strip_of(bundle);
   const std::uint32_t strips = bundle.strips;
   const std::uint32_t dropped = bundle.strips_before();
@@ -72,11 +91,14 @@ void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t of_all, std
   if (!stored.compact) stored.wait = Buffer<std::uint8_t>(synapses);
 }
 
-void SubrowSorter::sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> subrows) {
+std::span<std::uint32_t> SubrowSorter::zero_sizes(NeuronRange sources) {
+  counters_.assign(std::size_t{sources.size()} * bundle_.subrows_per_source(), 0);
+  return counters_;
+}
+
+void SubrowSorter::set_sizes(NeuronRange sources, std::uint64_t before) {
   const std::size_t per_source = bundle_.subrows_per_source();
-  counters_.assign(sources.size() * per_source, 0);
   const std::span counters(counters_);
-  for (const std::uint32_t subrow : subrows) ++counters[subrow];
   bundle_.subrows.set_sizes(sources.first * per_source, before, counters);
   std::exclusive_scan(counters.begin(), counters.end(), counters.begin(), 0U);
 
@@ -84,6 +106,12 @@ void SubrowSorter::sort(NeuronRange sources, std::uint64_t before, std::span<std
   const std::uint32_t run = 1U << stored.run_bits;
   for (Tick source = round_up(sources.first, run); source < sources.last; source += run)
     stored.first[source / run] = before + counters[(source - sources.first) * per_source];
+}
+
+void SubrowSorter::sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> subrows) {
+  const std::span counters = zero_sizes(sources);
+  for (const std::uint32_t subrow : subrows) ++counters[subrow];
+  set_sizes(sources, before);
   for (std::uint32_t& subrow : subrows) subrow = counters[subrow]++;
 }
 

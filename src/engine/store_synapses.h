@@ -16,6 +16,10 @@ class SubrowSorter {
   // Takes the subrow of each synapse of these sources, counting from the first source's first, and replaces
   // it with the synapse's place, counting from `before`.
   void sort(NeuronRange sources, std::uint64_t before, std::span<std::uint32_t> subrows);
+  // For synapses that are in order: the first gives room for their subrows' sizes, and the second takes
+  // those.
+  std::span<std::uint32_t> zero_sizes(NeuronRange sources);
+  void set_sizes(NeuronRange sources, std::uint64_t before);
 
  private:
   Bundle& bundle_;
