@@ -17,8 +17,9 @@ struct Drift {
   Floats conductance;  // its mean, over the capacitance
   Floats relaxed;      // the part of an Euler step that relaxation really makes
   Floats change;
-  Floats mean;   // of `v`
-  Floats swing;  // the furthest that it can stray from a straight path, since synapses act mostly early
+  Floats mean;    // of `v`
+  Floats swing;   // the furthest that it can stray from a straight path, since synapses act mostly early
+  Floats growth;  // how many widths delta_T the exponential current would add along that path
 };
 
 // Where a relaxing path has its mean, as a share of its change.
@@ -76,16 +77,19 @@ HWY_INLINE Mask step_calm(CondExp /*cell*/, Neurons& n, const Drift& d, const Te
   return settle_calm(n, next, hn::And(below, d.conductance <= term(Term::kMostCalm)), term);
 }
 
-// If the exponential current would add g widths delta_T along the drift, its own feedback makes that
-// -log(1 - g).
+template <class Terms>
+HWY_INLINE void find_growth(const Terms& term, Drift& d) {
+  const Floats octaves = term(Term::kSharpness) * splat(std::numbers::log2e_v<float>);
+  const Floats widths = d.change * term(Term::kSharpness);
+  d.growth = power_of_two((d.mean - term(Term::kOnset)) * octaves) *
+             ((widths * widths * splat(1.0F / 22) + splat(1)) * (d.relaxed * term(Term::kTickLeak)));
+}
+
+// The exponential current's own feedback makes a growth of g into -log(1 - g).
 template <class Terms>
 HWY_INLINE Mask step_calm(Adaptive /*cell*/, Neurons& n, const Drift& d, const Terms& term) {
   const Floats v = n.moving;
-  const Floats octaves = term(Term::kSharpness) * splat(std::numbers::log2e_v<float>);
-  const Floats widths = d.change * term(Term::kSharpness);
-  const Floats growth =
-      power_of_two((d.mean - term(Term::kOnset)) * octaves) *
-      ((widths * widths * splat(1.0F / 22) + splat(1)) * (d.relaxed * term(Term::kTickLeak)));
+  const Floats growth = d.growth;
   const Floats upswing =
       growth * term(Term::kWidth) * ((growth * splat(0.4F) + middle(d.conductance)) * growth + splat(1));
   n.adaptation += adapted(n, hn::IfThenElse(is_held(n.v), v, d.mean + upswing * splat(0.5F)), term);

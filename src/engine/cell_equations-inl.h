@@ -24,6 +24,7 @@ struct Neurons {
   // Between substeps.
   Floats moving;
   Mask fired;
+  Floats upswing;  // upswing_at(moving), which is worked out in a loop of its own
 };
 
 HWY_INLINE Mask is_held(Floats v) {
@@ -137,13 +138,18 @@ struct Rise {
   Floats growth;  // of the exponential current, net of the conductance: from 1 on, `v` runs away in the step
 };
 
+// The exponential current.
+template <class Terms>
+HWY_INLINE Floats upswing_at(Floats v, const Terms& term) {
+  return term(Term::kUpswing) * power_of_two((v - term(Term::kOnset)) * term(Term::kSharpness) *
+                                             splat(std::numbers::log2e_v<float>));
+}
+
 // What `v` does in a part of a substep. `gain` is that time over the capacitance.
 template <class Terms>
-HWY_INLINE Rise adaptive_rise(Floats v, Floats adaptation, const Membrane& membrane, Floats gain,
-                              const Terms& term) {
+HWY_INLINE Rise adaptive_rise(Floats v, Floats upswing, Floats adaptation, const Membrane& membrane,
+                              Floats gain, const Terms& term) {
   const Floats sharpness = term(Term::kSharpness);
-  const Floats upswing = term(Term::kUpswing) * power_of_two((v - term(Term::kOnset)) * sharpness *
-                                                             splat(std::numbers::log2e_v<float>));
   const Floats step = (membrane.source - membrane.conductance * v + upswing - adaptation) * gain;
   const Floats x = (membrane.conductance - upswing * sharpness) * gain;
   // Growth feeds on itself, and comes to about -log(1 + x) / x of the Euler step.
@@ -163,7 +169,7 @@ struct Adaptive {
     const Floats v = n.moving;
     // Going first makes up for taking `v` from the start of the substep.
     n.adaptation += term(Term::kRate) * (term(Term::kCoupling) * v - n.adaptation);
-    const Rise rise = adaptive_rise(v, n.adaptation, membrane, term(Term::kGain), term);
+    const Rise rise = adaptive_rise(v, n.upswing, n.adaptation, membrane, term(Term::kGain), term);
     // A second spike waits at the peak for the next tick.
     const Floats next = hn::IfThenElse(rise.growth >= splat(1), peak, hn::Min(v + rise.size, peak));
     const Mask fires = hn::AndNot(n.fired, next >= peak);
@@ -175,7 +181,8 @@ struct Adaptive {
     // A cell that is not refractory goes on from its reset for what is left of the substep.
     const Floats speed = hn::Max(hn::Max(rise.size / hn::Max(peak - v, splat(1e-6F)), rise.growth), splat(1));
     const Floats left = hn::IfThenZeroElse(refractory, splat(1) - splat(1) / speed) * term(Term::kGain);
-    const Floats resumed = reset + adaptive_rise(reset, n.adaptation, membrane, left, term).size;
+    const Floats resumed =
+        reset + adaptive_rise(reset, upswing_at(reset, term), n.adaptation, membrane, left, term).size;
     n.moving = hn::IfThenElse(fires, hn::Min(resumed, peak), n.moving);
   }
 

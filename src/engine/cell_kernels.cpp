@@ -46,7 +46,8 @@ class Cells {
             kAdapts ? state(adaptation_) : splat(0),
             read(currents_),
             hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
-            hn::FirstN(kFloat, 0)};
+            hn::FirstN(kFloat, 0),
+            splat(0)};
   }
   HWY_INLINE void prefetch_ahead(std::uint32_t slot) const {
     prefetch_next_page(v_ + slot);
@@ -124,6 +125,10 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
       }
     }
     for (int substep = 0; substep < Equations::kSubsteps; ++substep) {
+      if constexpr (std::is_same_v<Equations, Adaptive>) {
+        for (Gathered& vector : vectors)
+          vector.neurons.upswing = upswing_at(vector.neurons.moving, terms_of(vector));
+      }
       for (Gathered& vector : vectors) Equations::substep(vector.neurons, terms_of(vector));
     }
     for (std::size_t at = first; Gathered & vector : vectors) {
@@ -153,6 +158,8 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
     for (std::uint32_t slot = first; slot < tile.last; slot += kWidth)
       find_drift<Equations>(cells.load(Adjacent{slot}), cells.terms(Adjacent{slot}),
                             drifts[(slot - first) / kWidth]);
+    for (std::uint32_t slot = first; std::is_same_v<Equations, Adaptive> && slot < tile.last; slot += kWidth)
+      find_growth(cells.terms(Adjacent{slot}), drifts[(slot - first) / kWidth]);
     for_each_vector(tile, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons n = cells.load(Adjacent{slot});
       cells.prefetch_ahead(slot);

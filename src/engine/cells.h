@@ -78,7 +78,7 @@ enum class Term : std::uint8_t {
 
 template <class T>
 struct Terms {
-  std::array<T, static_cast<std::size_t>(Term::kCount)> values{};
+  std::array<T, static_cast<std::size_t>(Term::kCount)> values;
   T& operator[](Term term) { return values[static_cast<std::size_t>(term)]; }
   const T& operator[](Term term) const { return values[static_cast<std::size_t>(term)]; }
 };
@@ -98,7 +98,7 @@ struct CellGroup {
   NeuronId first_neuron = 0;
   bool varies = false;  // whether any term but the offset differs between neurons
   Terms<Column> terms;
-  Terms<float> shared;  // each term's first value
+  Terms<float> shared{};  // each term's first value
   std::vector<Buffer<float>> storage;
 
   // In the units of the model file.

@@ -13,6 +13,10 @@ constexpr Cost kRouteCost = 256;  // of beginning on a route
 constexpr Cost kPartialSumCost = 1;
 constexpr std::size_t kRoutesWorthAThread = 32;  // to begin them, in a loop of its own
 
+bool holds(NeuronRange outer, NeuronRange inner) {
+  return outer.first <= inner.first && inner.last <= outer.last;
+}
+
 Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
   return items == 0 ? Load{} : Load{items, kRouteCost + rows * row_cost};
 }
@@ -49,7 +53,7 @@ void Delivery::lay_windows(Inflow& inflow, const SlotLayout& layout) {
     const std::vector<Window*>& others = windows_over_[first];
     const auto found =
         std::ranges::find(others, covered.size(), [](const Window* other) { return other->slots.size(); });
-    Window& window = found != others.end() ? **found : windows_.emplace_back(covered);
+    Window& window = found != others.end() ? **found : windows_.emplace_back(covered, first);
     if (window.strips.empty()) {
       for (std::uint32_t band = over.first; band < over.last; ++band) windows_over_[band].push_back(&window);
     }
@@ -141,8 +145,22 @@ void Delivery::Window::publish(PartialSums& partial) {
   }
 }
 
+// A thread that is alone can add to the sums of a wider window, which saves joining them.
+PartialSums* Delivery::wider_sums(const Window& window, std::uint32_t channel, NeuronRange slots) const {
+  for (const Window* wider : windows_over_[window.band]) {
+    if (wider == &window) break;
+    for (PartialSums* part = wider->partials.load(std::memory_order_relaxed); part != nullptr;
+         part = part->next) {
+      if (part->channel == channel && holds(part->touched, slots)) return part;
+    }
+  }
+  return nullptr;
+}
+
 void Delivery::sum(Window& window, Workspace& workspace, Upcoming& upcoming) {
   PartialSums* partial = nullptr;
+  const PartialSums* fetched = nullptr;
+  NeuronRange fetched_slots;
   const auto close = [&] {
     if (partial != nullptr)
       is_empty(partial->touched) ? workspace.space.drop(*partial) : window.publish(*partial);
@@ -152,16 +170,22 @@ void Delivery::sum(Window& window, Workspace& workspace, Upcoming& upcoming) {
   };
   const auto add = [&](const Strip& strip, NeuronRange items) {
     const Inflow& inflow = inflows_[strip.inflow];
-    if (partial == nullptr || partial->channel != inflow.channel) {
+    PartialSums* to = longest_to_sum_ == 0 ? wider_sums(window, inflow.channel, strip.slots) : nullptr;
+    if (to == nullptr && (partial == nullptr || partial->channel != inflow.channel)) {
       close();
       partial = &workspace.space.open(inflow.channel, window.slots, ahead_);
     }
+    if (to == nullptr) to = partial;
     // First, so that whatever is written is cleared even if this fails.
-    const NeuronRange before = std::exchange(partial->touched, hull(partial->touched, strip.slots));
-    const StripSums sums{partial->sums + (strip.slots.first - partial->origin), strip.slots.first,
-                         partial->carries, upcoming};
+    const NeuronRange before = std::exchange(to->touched, hull(to->touched, strip.slots));
+    const StripSums sums{to->sums + (strip.slots.first - to->origin), strip.slots.first, to->carries,
+                         upcoming};
+    // Adds to lines that are not in cache would wait for each in turn.
+    if (std::exchange(fetched, to) != to) fetched_slots = {};
+    if (!holds(fetched_slots, strip.slots)) prefetch(sums.sums, strip.slots.size());
+    fetched_slots = hull(fetched_slots, strip.slots);
     const std::uint64_t events = inflow.route.sum(strip.strip, items, inflow.shift, sums);
-    if (events == 0) partial->touched = before;
+    if (events == 0) to->touched = before;
     if (strip.counted) workspace.events += events;
   };
   window.work.take(window.strips, load, longest_to_sum_, add, close);

@@ -64,16 +64,18 @@ class Delivery {
   };
   struct Window {
     NeuronRange slots;
+    std::uint32_t band;  // one of them
     NeuronRange targets;
     std::vector<Strip> strips;  // by channel
     SharedWork work;
-    std::atomic<const PartialSums*> partials = nullptr;
+    std::atomic<PartialSums*> partials = nullptr;
 
     void publish(PartialSums& partial);
   };
 
   void lay_windows(Inflow& inflow, const SlotLayout& layout);
   void begin_routes(std::span<const std::uint32_t> indices, Tick tick, unsigned threads);
+  PartialSums* wider_sums(const Window& window, std::uint32_t channel, NeuronRange slots) const;
   void sum(Window& window, Workspace& workspace, Upcoming& upcoming);
 
   InputChannels channels_;

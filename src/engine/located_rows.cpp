@@ -11,10 +11,6 @@ NeuronRange start_of(NeuronRange part) { return {part.first, std::min(part.first
 
 }  // namespace
 
-std::uint32_t LocatedRows::words_per_row(const Bundle& bundle) {
-  return ((bundle.strips - 1) / bundle.subrows.strips_in_word() + 1) * (bundle.is_stored() ? 2 : 1);
-}
-
 void LocatedRows::prefetch(NeuronRange part) const {
   part = start_of(part);
   const auto rows = rows_.subspan(part.first, part.size());
@@ -23,8 +19,10 @@ void LocatedRows::prefetch(NeuronRange part) const {
   for (std::size_t byte = kCacheLine; byte <= table.row_bytes; byte += kCacheLine) {
     for (const std::uint32_t row : rows) __builtin_prefetch(table.address(row, 0) + byte);
   }
-  for (std::uint32_t array = 0, arrays = words_per_row(bundle_); array < arrays; ++array)
-    engine::prefetch(memory_ + array * rows_.size() + part.first, part.size());
+  for (std::size_t word = 0, count = words(bundle_); word < count; ++word) {
+    engine::prefetch(sizes_ + word * rows_.size() + part.first, part.size());
+    if (places_ != nullptr) engine::prefetch(places_ + word * rows_.size() + part.first, part.size());
+  }
   if (!bundle_.is_stored()) return;
   const Divider run_of(bundle_.rows_per_source << bundle_.stored.run_bits);
   for (const std::uint32_t row : rows) __builtin_prefetch(&bundle_.stored.first[run_of(row)]);
@@ -39,7 +37,8 @@ void LocatedRows::gather(NeuronRange part) const {
         gather_stored(word, some);
         continue;
       }
-      std::ranges::transform(rows_.subspan(some.first, some.size()), sizes(word) + some.first,
+      std::ranges::transform(rows_.subspan(some.first, some.size()),
+                             sizes_ + word * rows_.size() + some.first,
                              [table = bundle_.subrows.words_from(word * step)](std::uint32_t row) {
                                return table.sizes(row, 0);
                              });
@@ -53,8 +52,8 @@ void LocatedRows::gather_stored(std::uint32_t word, NeuronRange part) const {
   const std::uint64_t mask = bundle_.subrows.reader(0).mask;
   const Divider run_of(bundle_.rows_per_source << bundle_.stored.run_bits);
   const std::uint64_t* firsts = bundle_.stored.first.data();
-  std::uint64_t* size = sizes(word) + part.first;
-  std::uint64_t* place = size + rows_.size();
+  std::uint64_t* size = sizes_ + word * rows_.size() + part.first;
+  std::uint64_t* place = places_ + word * rows_.size() + part.first;
   for (const std::uint32_t row : rows_.subspan(part.first, part.size())) {
     const std::uint64_t first = firsts[run_of(row)];
     const std::uint64_t entries = table.entries(row, 0);
@@ -63,10 +62,20 @@ void LocatedRows::gather_stored(std::uint32_t word, NeuronRange part) const {
   }
 }
 
+void LocatedRows::advance(NeuronRange part) const {
+  const SubrowTable::Reader next = bundle_.subrows.reader(bundle_.strips);
+  const std::span sizes(sizes_ + part.first, part.size());
+  if (places_ != nullptr) {
+    for (std::uint64_t* place = places_ + part.first; const std::uint64_t word : sizes)
+      *place++ += next.offset(word);
+  }
+  for (std::uint64_t& word : sizes) word >>= next.shift;
+}
+
 LocatedSubrows LocatedRows::subrows(std::uint32_t strip) const {
   const std::uint32_t step = bundle_.subrows.strips_in_word();
-  const std::uint64_t* first = sizes(strip / step);
-  return {bundle_.subrows.reader(strip % step), first, bundle_.is_stored() ? first + rows_.size() : nullptr};
+  return LocatedSubrows{bundle_.subrows.reader(strip % step), sizes_, places_}.from(strip / step *
+                                                                                    rows_.size());
 }
 
 }  // namespace myelin::engine

@@ -20,28 +20,31 @@ struct LocatedSubrows {
 // table, and looking them up afresh for every strip would push the input sums out of the cache.
 class LocatedRows {
  public:
-  // How much memory each row takes.
-  static std::uint32_t words_per_row(const Bundle& bundle);
+  // How many sizes each row has.
+  static std::uint32_t words(const Bundle& bundle) {
+    return (bundle.strips - 1) / bundle.subrows.strips_in_word() + 1;
+  }
 
-  LocatedRows(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint64_t* memory)
-      : bundle_(bundle), rows_(rows), memory_(memory) {}
+  // By word and row. `places` is as large, or null if synapses are redrawn.
+  LocatedRows(const Bundle& bundle, std::span<const std::uint32_t> rows, std::uint64_t* sizes,
+              std::uint64_t* places)
+      : bundle_(bundle), rows_(rows), sizes_(sizes), places_(places) {}
 
   // What gather() will need first.
   void prefetch(NeuronRange part) const;
   // Safe to call for other parts of the rows at once.
   void gather(NeuronRange part) const;
+  // Instead of that, if the memory holds the rows before these, from words that tell of both.
+  void advance(NeuronRange part) const;
   LocatedSubrows subrows(std::uint32_t strip) const;
 
  private:
-  // Places follow the sizes.
-  std::uint64_t* sizes(std::uint32_t word) const {
-    return memory_ + rows_.size() * word * (bundle_.is_stored() ? 2 : 1);
-  }
   void gather_stored(std::uint32_t word, NeuronRange part) const;
 
   const Bundle& bundle_;
   std::span<const std::uint32_t> rows_;
-  std::uint64_t* memory_;
+  std::uint64_t* sizes_;
+  std::uint64_t* places_;
 };
 
 }  // namespace myelin::engine

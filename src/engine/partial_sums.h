@@ -20,7 +20,7 @@ struct PartialSums {
   std::vector<std::uint32_t> carries;
   const SumSpace* in_cache_of = nullptr;  // unless they were made ahead of the step
   std::size_t index = 0;                  // in their space
-  const PartialSums* next = nullptr;      // in whichever list they are put
+  PartialSums* next = nullptr;            // in whichever list they are put
 };
 
 // A thread clears its own sums as it reads them, and uses their memory again while that is in its cache. It

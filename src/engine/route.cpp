@@ -22,7 +22,11 @@ const NeuronId* first_from(const std::vector<NeuronId>& spikes, NeuronId neuron)
 
 std::uint32_t rows_worth_keeping(const Bundle& bundle) {
   const std::uint32_t rows = bundle.subrows.strips_in_word() / bundle.strips;
-  return !bundle.is_stored() && rows >= 2 && bundle.rows_per_source >= 2 * rows ? rows : 0;
+  return rows >= 2 && bundle.rows_per_source >= 2 ? rows : 0;
+}
+
+std::uint32_t words_to_borrow(const Bundle& bundle) {
+  return rows_worth_keeping(bundle) != 0 ? 0 : LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1);
 }
 
 // Two for each thread, among all strips.
@@ -37,7 +41,7 @@ Route::Route(const Bundle& bundle, const History& history, Tick lag, unsigned th
       history_(&history),
       lag_(lag),
       arrivals_(bundle.delays()),
-      words_per_row_(rows_worth_keeping(bundle) == 0 ? LocatedRows::words_per_row(bundle) : 0),
+      words_per_row_(words_to_borrow(bundle)),
       rows_in_word_(rows_worth_keeping(bundle)) {
   if (!bundle.is_queued()) return;
   lane_busy_until_.resize(lanes_for(bundle, threads), -1);
@@ -51,11 +55,15 @@ Cost Route::row_cost(std::uint32_t strip) const {
          static_cast<Cost>(synapses * (bundle_->is_queued() ? kQueuedEventCost : 1));
 }
 
-Cost Route::locating_cost() const { return rows_in_word_ != 0 ? 2 : kCacheMissCost + bundle_->strips / 2; }
+Cost Route::locating_cost() const {
+  return (kCacheMissCost + bundle_->strips / 2) / std::clamp(rows_in_word_, 1U, bundle_->rows_per_source) + 1;
+}
 
 void Route::prefetch() const {
   engine::prefetch(arrivals_.data() + now_);
-  engine::prefetch(due_.data() + head_, std::min<std::size_t>(end_ - head_ + kLanes, 256));
+  const std::size_t rows = std::min<std::size_t>(end_ - head_ + kLanes, 256);
+  engine::prefetch(due_.data() + head_, rows);
+  if (!sizes_.empty()) engine::prefetch(sizes_.data() + head_, rows);
   engine::prefetch(queues_.data(), std::min<std::size_t>(queues_.size(), 32));
 }
 
@@ -73,7 +81,9 @@ void Route::make_room(std::size_t rows) {
   const std::uint32_t kept = end_ - head_;
   if (head_ > kept / 2) {
     std::copy(due_.data() + head_, due_.data() + end_, due_.data());
-    if (rows_in_word_ != 0) std::copy(sizes_.data() + head_, sizes_.data() + end_, sizes_.data());
+    for (std::vector<std::uint64_t>* words : {&sizes_, &places_}) {
+      if (!words->empty()) std::copy(words->data() + head_, words->data() + end_, words->data());
+    }
     first_of_pass_ -= head_;
     first_new_ = end_ = kept;
     head_ = 0;
@@ -81,6 +91,7 @@ void Route::make_room(std::size_t rows) {
   if (due_.size() >= end_ + rows) return;
   due_.resize(end_ + rows);
   if (rows_in_word_ != 0) sizes_.resize(due_.size());
+  if (rows_in_word_ != 0 && bundle_->is_stored()) places_.resize(due_.size());
 }
 
 void Route::admit(const std::vector<NeuronId>& spikes) {
@@ -128,41 +139,55 @@ void Route::advance(NeuronRange rows) {
                      return (neuron - origin) * each;
                    });
   }
-  if (rows_in_word_ == 0) located().prefetch(rows);
+  const LocatedRows all = located();
+  for_each_age(rows, [&](NeuronRange part, bool kept) { kept ? all.advance(part) : all.prefetch(part); });
 }
 
 void Route::locate(NeuronRange rows) {
-  if (rows_in_word_ == 0) return located().gather(rows);
-  advance_sizes({first_of_pass_ + rows.first, first_of_pass_ + rows.last});
+  const LocatedRows all = located();
+  for_each_age(rows, [&](NeuronRange part, bool kept) {
+    if (!kept) all.gather(part);
+  });
 }
 
-void Route::advance_sizes(NeuronRange places) {
-  const SubrowTable::Words table = bundle_->subrows.words_from(0);
-  const std::size_t row_bits = 8 * table.row_bytes;
-  std::uint32_t place = head_;
+// Calls visit(part of the rows, whether the words that they had a tick ago tell of them).
+template <class Visit>
+void Route::for_each_age(NeuronRange rows, const Visit& visit) const {
+  if (rows_in_word_ == 0) return visit(rows, false);
+  const NeuronRange places = {first_of_pass_ + rows.first, first_of_pass_ + rows.last};
+  const auto emit = [&](NeuronRange run, bool kept) {
+    const NeuronRange part = overlap(places, run);
+    if (!is_empty(part)) visit({part.first - first_of_pass_, part.last - first_of_pass_}, kept);
+  };
+  const std::uint32_t ages = arrivals_.size();
+  std::uint32_t place = end_;
   std::uint32_t ring = now_;
-  for (std::uint32_t age = arrivals_.size(); age-- > 0 && place < places.last; place += arrivals_[ring]) {
-    ring = ring + 1 == arrivals_.size() ? 0 : ring + 1;
-    const NeuronRange part = overlap(places, {place, place + arrivals_[ring]});
-    if (is_empty(part)) continue;
-    std::uint64_t* sizes = sizes_.data() + part.first;
-    if (age % rows_in_word_ == 0) {
-      const std::span<const std::uint32_t> rows(due_.data() + part.first, part.size());
-      table.prefetch(rows, 1);
-      std::ranges::transform(rows, sizes, [table](std::uint32_t row) { return table.sizes(row, 0); });
-    } else {
-      std::transform(sizes, sizes + part.size(), sizes,
-                     [row_bits](std::uint64_t word) { return word >> row_bits; });
-    }
+  const auto older = [&](std::uint32_t count) {
+    const std::uint32_t last = place;
+    for (; count > 0; --count, ring = (ring == 0 ? ages : ring) - 1) place -= arrivals_[ring];
+    return NeuronRange{place, last};
+  };
+  for (std::uint32_t age = 0; age < ages && place > places.first; age += rows_in_word_) {
+    emit(older(1), false);
+    emit(older(std::min(rows_in_word_, ages - age) - 1), true);
   }
 }
 
-Subrows Route::subrows(std::uint32_t strip, NeuronRange rows, int shift) const {
-  const LocatedSubrows all =
-      rows_in_word_ != 0 ? LocatedSubrows{bundle_->subrows.reader(strip), sizes_.data() + first_of_pass_}
-                         : located().subrows(strip);
-  return {
-      *bundle_, strip, {due_.data() + first_of_pass_ + rows.first, rows.size()}, all.from(rows.first), shift};
+LocatedRows Route::located() {
+  const std::span<const std::uint32_t> rows(due_.data() + first_of_pass_, end_ - first_of_pass_);
+  const bool stored = bundle_->is_stored();
+  if (rows_in_word_ != 0)
+    return {*bundle_, rows, sizes_.data() + first_of_pass_,
+            stored ? places_.data() + first_of_pass_ : nullptr};
+  return {*bundle_, rows, memory_, stored ? memory_ + rows.size() * words_per_row_ / 2 : nullptr};
+}
+
+Subrows Route::subrows(std::uint32_t strip, NeuronRange rows, int shift) {
+  return {*bundle_,
+          strip,
+          {due_.data() + first_of_pass_ + rows.first, rows.size()},
+          located().subrows(strip).from(rows.first),
+          shift};
 }
 
 // Returns the queue whose turn it is.

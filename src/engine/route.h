@@ -52,11 +52,10 @@ class Route {
   void admit(const std::vector<NeuronId>& spikes);
   void make_room(std::size_t rows);
   RoutePass choose_lanes(unsigned threads);
-  void advance_sizes(NeuronRange rows);
-  LocatedRows located() const {
-    return {*bundle_, {due_.data() + first_of_pass_, due_.data() + end_}, memory_};
-  }
-  Subrows subrows(std::uint32_t strip, NeuronRange rows, int shift) const;
+  template <class Visit>
+  void for_each_age(NeuronRange rows, const Visit& visit) const;
+  LocatedRows located();
+  Subrows subrows(std::uint32_t strip, NeuronRange rows, int shift);
   std::vector<Event>& advance_queues(std::uint32_t strip, std::uint32_t lane, int shift);
 
   const Bundle* bundle_;
@@ -78,10 +77,11 @@ class Route {
   std::uint32_t first_of_pass_ = 0;
   std::uint32_t words_per_row_;  // of the memory that a pass borrows
   std::uint64_t* memory_ = nullptr;
-  // With many delays and few strips, a word of the table serves a spike for several ticks. Keeping it saves a
+  // With few strips, a word of the table serves a spike for several ticks. Keeping it saves a
   // cache miss in all but the first.
   std::uint32_t rows_in_word_;  // or 0 if none is kept
   std::vector<std::uint64_t> sizes_;
+  std::vector<std::uint64_t> places_;  // if synapses are stored
 
   // A strip's queues come in *lanes*, which threads fill and empty side by side.
   std::vector<Tick> lane_busy_until_;

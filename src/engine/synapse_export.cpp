@@ -17,12 +17,13 @@ constexpr std::size_t kVisitedAtOnce = 65'536;
 void append_synapses(const Bundle& bundle, NeuronId source, std::vector<Event>* queues,
                      std::vector<Synapse>& synapses) {
   const FloatMode mode;
-  std::vector<std::uint64_t> memory(LocatedRows::words_per_row(bundle));
+  std::vector<std::uint64_t> sizes(LocatedRows::words(bundle));
+  std::vector<std::uint64_t> places(bundle.is_stored() ? sizes.size() : 0);
   const float unit = std::ldexp(bundle.weights.inhibitory ? -1.0F : 1.0F, bundle.weights.exponent);
   for (std::uint32_t subrow = 0; subrow < bundle.subrows_per_source(); ++subrow) {
     const std::uint32_t strip = subrow % bundle.strips;
     const std::uint32_t row = source * bundle.rows_per_source + subrow / bundle.strips;
-    const LocatedRows located(bundle, {&row, 1}, memory.data());
+    const LocatedRows located(bundle, {&row, 1}, sizes.data(), places.data());
     if (strip == 0) located.gather({0, 1});
     if (bundle.subrows.size(row, strip) == 0) continue;
     queue_subrows({bundle, strip, {&row, 1}, located.subrows(strip)}, queues, 0);
