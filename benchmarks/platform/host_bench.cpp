@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include <cmath>
-#include <cstring>
 #include <deque>
 
 #include "unit/platform/harness.h"
@@ -27,8 +26,13 @@ class Series {
   // Makes `step` the node's poll() until the series is full.
   void run(const std::string& name, const std::function<Nanos()>& step) {
     node_.call([&] { node_.on_poll = [&] { return full() ? kNever : step(); }; });
-    filled_.get_future().wait();
+    print(name);
     node_.call([&] { node_.on_poll = [] { return kNever; }; });
+  }
+
+  // Once the series is full.
+  void print(const std::string& name) {
+    filled_.get_future().wait();
     std::ranges::sort(times_);
     const auto at = [&](double percent) { return times_[std::lround((kSamples - 1) * percent / 100)] / 1e3; };
     fmt::print("{:46} p50 {:7.1f}  p99 {:7.1f}  p99.9 {:7.1f}  max {:7.1f}  CPU {:7.1f} us\n", name, at(50),
@@ -90,26 +94,46 @@ void round_trips(Process& node, const std::string& name, Channel channel) {
   });
 }
 
-// Sends the time every `period`, and takes how old each is when it, or a later one, comes back.
-void lossy_echoes(Process& node, const std::string& name, Channel channel, Nanos period) {
-  const Partition lossy(0.01);
+// Answers each datagram from a job, as a module answers a frame.
+class Hopper final : public TickActor {
+ public:
+  Hopper(Process& process, std::function<bool()> goes_on)
+      : ticks_(process.host->tick_host()), goes_on_(std::move(goes_on)) {}
+
+  bool receive(Peer from, ByteView /*datagram*/) override {
+    if (!goes_on_()) return true;
+    ticks_->compute(
+        {0, 1, [](Parallel&) {}, [ticks = ticks_, from](const JobTimes&) { ticks->send(from, Bytes(300)); }});
+    return true;
+  }
+  Nanos poll() override { return kNever; }
+
+ private:
+  std::shared_ptr<TickHost> ticks_;
+  std::function<bool()> goes_on_;
+};
+
+void hops(Process& node, Process& echo) {
+  // Datagrams go in packets only once a probe has got through.
+  for (int count = 0; count < 200; ++count) {
+    node.send_datagram(1, Bytes(1000));
+    echo.send_datagram(0, Bytes(1000));
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
   Series series(node);
-  std::deque<Nanos> unanswered;
-  Nanos due = 0;
-  series.run(name, [&] {
-    const Nanos now = node.host->now();
-    for (const Bytes& echo : std::exchange(node.heard[1], {})) {
-      Nanos sent = 0;
-      std::memcpy(&sent, &echo[1], sizeof sent);
-      for (; !unanswered.empty() && unanswered.front() <= sent; unanswered.pop_front())
-        series.add(now - unanswered.front());
-    }
-    if (now < due) return due;
-    Bytes message(300, static_cast<std::uint8_t>(channel));
-    std::memcpy(&message[1], &unanswered.emplace_back(now), sizeof now);
-    node.host->send(1, channel, std::move(message));
-    return due = now + period;
+  Nanos sent = 0;
+  echo.call([&] { echo.host->tick_host()->drive(std::make_shared<Hopper>(echo, [] { return true; })); });
+  node.call([&] {
+    node.host->tick_host()->drive(std::make_shared<Hopper>(node, [&] {
+      const Nanos before = std::exchange(sent, node.host->now());
+      if (before != 0) series.add(sent - before);
+      return !series.full();
+    }));
   });
+  node.send_datagram(1, Bytes(300));
+  series.print("two hops: a datagram, an empty job, and back");
+  node.call([&] { node.host->tick_host()->drive(nullptr); });
+  node.call([&] { node.heard.clear(); });
 }
 
 void jobs(Process& node, int count, Nanos length, std::size_t pieces) {
@@ -152,10 +176,7 @@ struct Bench : Cluster {
       };
     });
     round_trips(node, "round trip of 300 bytes", Channel::kUrgent);
-    round_trips(node, "the same as a datagram", Channel::kDatagram);
-    node.call([&] { node.host->impair_links({.delay = 300 * kMicrosecond}); });
-    round_trips(node, "the same, delayed by 300 us", Channel::kDatagram);
-    node.call([&] { node.host->impair_links({}); });
+    hops(node, echo);
 
     timers(node, "lateness of a timer", [] {});
     timers(node, "the same, while sending 16 MB messages", [&] {
@@ -168,10 +189,6 @@ struct Bench : Cluster {
     jobs(node, 8, 400 * kMicrosecond, 1);
     jobs(node, 1, 800 * kMicrosecond, wide.compute_threads);
     empty_loops(node, wide.compute_threads);
-
-    lossy_echoes(node, "round trip each 1 ms, with 1% lost each way", Channel::kUrgent, kMillisecond);
-    lossy_echoes(node, "the same each 8 ms", Channel::kUrgent, 8 * kMillisecond);
-    lossy_echoes(node, "the same as a datagram", Channel::kDatagram, 8 * kMillisecond);
   }
 
   void crowds(Process& node) {

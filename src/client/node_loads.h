@@ -16,7 +16,10 @@ class NodeLoads {
   void describe(nlohmann::ordered_json& report) const;
 
  private:
+  nlohmann::ordered_json describe_hops() const;
+
   struct Load {
+    HopStages stages;
     NodeUsage last;
     Usage total;
     std::int64_t peak_memory = 0;

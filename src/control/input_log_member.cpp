@@ -14,9 +14,8 @@ constexpr Nanos kIdlePatience = 120 * kMillisecond;
 
 }  // namespace
 
-InputLogMember::InputLogMember(RunContext& context, Outlets& outlets, bool founding)
+InputLogMember::InputLogMember(RunContext& context, bool founding)
     : context_(context),
-      outlets_(outlets),
       ledger_(*context.run),
       chunk_store_(context, kLogStream, 0),
       log_(ReplicatedLog::open(context.host, *this,
@@ -25,12 +24,7 @@ InputLogMember::InputLogMember(RunContext& context, Outlets& outlets, bool found
                                 .folder = layout::input_log(context.run->id),
                                 .salt = context.run->id,
                                 .founding = founding,
-                                .nodes = static_cast<NodeId>(context.run->nodes.size())})) {
-  for (std::uint32_t sensor = 0; sensor < context.run->model.sensors.size(); ++sensor) {
-    for (const FeedId feed : context.run->feeds.of_sensor(sensor))
-      outlets.offer(feed, &ledger_.samples(sensor));
-  }
-}
+                                .nodes = static_cast<NodeId>(context.run->nodes.size())})) {}
 
 void InputLogMember::apply(LogIndex index, ByteView bytes) {
   MYELIN_CHECK(index == ledger_.progress().entries);
@@ -42,7 +36,6 @@ void InputLogMember::apply(LogIndex index, ByteView bytes) {
   context_.now = context_.host.now();
   context_.wake_at(context_.now);
   context_.adopt(ledger_.progress(), &ledger_.placement());
-  outlets_.touch();
   if (seat_) seat_->coordinator.applied(entry);
 }
 
@@ -63,7 +56,6 @@ void InputLogMember::restore(LogIndex next, ByteView snapshot) {
   snapshots_.clear();
   chunk_store_.restart_at(next);
   context_.adopt(ledger_.progress(), &ledger_.placement());
-  outlets_.touch();
 }
 
 void InputLogMember::send(NodeId to, Channel channel, Bytes message) {

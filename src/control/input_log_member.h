@@ -12,7 +12,7 @@ namespace myelin {
 // A node's seat at the input log. Every node has one, which is empty until the log makes it a member.
 class InputLogMember final : private LogUser {
  public:
-  InputLogMember(RunContext& context, Outlets& outlets, bool founding);
+  InputLogMember(RunContext& context, bool founding);
 
   void receive(NodeId from, const msg::Consensus& message) { log_->receive(from, message.message); }
   void receive(NodeId from, msg::Reports& reports);
@@ -53,7 +53,6 @@ class InputLogMember final : private LogUser {
   void archive();
 
   RunContext& context_;
-  Outlets& outlets_;
   Ledger ledger_;
   // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them.
   LogIndex recent_from_ = 0;

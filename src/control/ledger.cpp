@@ -48,7 +48,7 @@ Ledger::Ledger(const Setup& setup)
     : setup_(setup),
       progress_(initial_progress(setup)),
       placement_(initial_placement(setup)),
-      samples_(setup.model.sensors.size(), {Raster(setup.options.first_tick)}),
+      samples_(setup.model.sensors.size(), Raster(setup.options.first_tick)),
       outcomes_(setup.model.sensors.size()),
       usage_(setup.nodes.size()),
       compared_(setup.model.part_count()),
@@ -101,7 +101,7 @@ void Ledger::take(const entry::Start& start) {
 
 void Ledger::take(const entry::Seal& seal) {
   MYELIN_WELL_FORMED(seal.from == progress_.sealed[seal.sensor]);
-  Raster& ticks = samples_[seal.sensor].ticks;
+  Raster& ticks = samples_[seal.sensor];
   std::vector<std::uint32_t>& outcomes = outcomes_[seal.sensor];
   outcomes.resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
   auto sample = seal.accepted.begin();
@@ -152,8 +152,7 @@ void Ledger::take(const entry::Save& save) {
     before = usage;
     if (standings_[usage.node].incarnation == 0) standings_[usage.node].incarnation = usage.incarnation;
   }
-  for (FeedSource& source : samples_)
-    source.ticks.drop_before(std::min(save.to - kFeedHistory, source.ticks.to()));
+  for (Raster& source : samples_) source.drop_before(std::min(save.to - kFeedHistory, source.to()));
 }
 
 void Ledger::take(const entry::Place& place) {
@@ -179,8 +178,8 @@ void Ledger::take(const entry::Note& note) {
 Bytes Ledger::snapshot() const {
   Snapshot snapshot{progress_,    placement_, {},         outcomes_,     usage_,
                     timed_until_, compared_,  standings_, noted_members_};
-  for (const FeedSource& source : samples_) {
-    snapshot.samples.push_back({0, source.ticks.from(), source.ticks.to(), encode_values(source.ticks)});
+  for (const Raster& source : samples_) {
+    snapshot.samples.push_back({0, source.from(), source.to(), encode_values(source)});
   }
   return encode(snapshot);
 }
@@ -190,8 +189,7 @@ void Ledger::restore(ByteView bytes) {
   check_snapshot(setup_, snapshot);
   for (std::size_t sensor = 0; sensor < samples_.size(); ++sensor) {
     const Frame& frame = snapshot.samples[sensor];
-    decode_values(frame.data, frame.from, frame.to, setup_.model.sensors[sensor].channels,
-                  samples_[sensor].ticks);
+    decode_values(frame.data, frame.from, frame.to, setup_.model.sensors[sensor].channels, samples_[sensor]);
   }
   progress_ = std::move(snapshot.progress);
   placement_ = std::move(snapshot.placement);

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "links/outlets.h"
+#include "protocol/run_context.h"
 
 namespace myelin {
 
@@ -22,8 +22,8 @@ class Ledger {
 
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }
-  // The recently sealed ticks. It stays at one address.
-  const FeedSource& samples(std::uint32_t sensor) const { return samples_[sensor]; }
+  // The recently sealed ticks.
+  const Raster& samples(std::uint32_t sensor) const { return samples_[sensor]; }
   // For a sealed tick, at most kMaxTicksBehind before the seal.
   std::uint32_t outcome(std::uint32_t sensor, Tick tick) const { return outcomes_[sensor][slot(tick)]; }
 
@@ -54,7 +54,7 @@ class Ledger {
   const Setup& setup_;
   Progress progress_;
   Placement placement_;
-  std::vector<FeedSource> samples_;
+  std::vector<Raster> samples_;
   std::vector<std::vector<std::uint32_t>> outcomes_;
   std::vector<NodeUsage> usage_;  // by node: the last that was added to the totals
   Nanos timed_until_ = 0;         // Totals::wall covers the present clock up to here

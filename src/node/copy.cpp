@@ -20,11 +20,10 @@ constexpr std::size_t kMaxExpected = 64;
 
 }  // namespace
 
-Copy::Copy(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module)
+Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module)
     : context_(context),
       log_(log),
-      inlets_(inlets),
-      outlets_(outlets),
+      port_(port),
       module_(module),
       chunk_store_(context, module, tail().start()),
       shipper_(context),
@@ -71,25 +70,26 @@ void Copy::confirm() {
 }
 
 bool Copy::needs_blocks() const {
-  return held() && (behind() || (!context_.progress.over() && (!runner_ || !runner_->live())));
+  return held() && (behind() || (!context_.progress.over() && (!computation_ || !computation_->live())));
 }
 
 void Copy::poll(Tick paced_limit) {
   const Holder* holder = context_.placement.find(module_, context_.self);
   if (holder == nullptr || !holder->computes || wrong_) {
-    runner_.reset();
+    computation_.reset();
     lists_.forgo();
-  } else if (!runner_ && !context_.progress.over()) {
-    if (auto lists = lists_.take())
-      runner_.emplace(context_, log_, inlets_, outlets_, module_, std::move(lists));
+  } else if (!computation_ && !context_.progress.over()) {
+    if (auto lists = lists_.take()) computation_.emplace(context_, log_, port_, module_, std::move(lists));
   }
   if (held()) lists_.poll();
   confirm();
   keep_record();
-  if (runner_) runner_->poll(paced_limit);
+  if (computation_) computation_->poll();
   // A copy that keeps up takes nothing from its twin, so that their digests are independent. One that trails
   // takes the twin's blocks, so that the record does not wait for it.
-  late_ = runner_ && context_.run->options.paced && runner_->tick() + kBlockTicks < paced_limit;
+  late_ = computation_ && context_.run->options.paced && computation_->tick() + kBlockTicks < paced_limit;
+  if (computation_ && context_.run->options.paced && context_.running() && !late_)
+    context_.wake_at(context_.now + (computation_->tick() + kBlockTicks + 1 - paced_limit) * kTickLength);
   if (needs_blocks() || late_) fetch();
   if (!wrong_) shipper_.poll(tail(), confirmed_.tick);
 }
@@ -121,9 +121,9 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
   const Holder* asker = context_.placement.find(module_, from);
   const bool stale = tail().checkpoints().back()->tick + kMostRecomputed < tail().end();
-  if (stale && fetch.checkpoint < tail().end() && asker != nullptr && asker->computes && runner_ &&
-      runner_->live())
-    runner_->ask_for_checkpoint();
+  if (stale && fetch.checkpoint < tail().end() && asker != nullptr && asker->computes && computation_ &&
+      computation_->live())
+    computation_->ask_for_checkpoint();
 }
 
 void Copy::fetch_from(NodeId source) {
@@ -135,8 +135,9 @@ void Copy::fetch_from(NodeId source) {
 // little makes its own, and a holder on its way out needs only enough of them to prune.
 Tick Copy::checkpoints_wanted_after() const {
   const Tick newest = tail().checkpoints().back()->tick;
-  if (runner_) {
-    const bool near = runner_->tick() + kMostRecomputed >= std::max(tail().end(), context_.progress.saved);
+  if (computation_) {
+    const bool near =
+        computation_->tick() + kMostRecomputed >= std::max(tail().end(), context_.progress.saved);
     return near ? kMaxTick : newest;
   }
   const auto staying = std::span(context_.placement.holders[module_]).first(2);
@@ -168,7 +169,7 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
     chunk_store_.restart_at(start);
     confirmed_ = {start};
     wrong_ = false;
-    if (runner_) runner_->start_over();
+    if (computation_) computation_->start_over();
   }
   if (!unpack_shipment(shipment, tail())) {
     const std::vector<NodeSpec>& nodes = context_.run->nodes;
@@ -193,17 +194,18 @@ BlockSummary Copy::summarize(Tick from, Tick to) const {
 }
 
 msg::CopyReport Copy::report(std::size_t most_blocks) const {
-  msg::CopyReport report{
-      {.module = module_,
-       .computed = runner_ ? runner_->tick() : -1,
-       .live = runner_ && runner_->live() && tail().end() + kLongestReach >= context_.progress.saved,
-       .waiting_for = runner_ ? runner_->waiting_for() : kNoFeed,
-       .base = tail().base(),
-       .durable = log_.durable(module_),
-       .gap_from = chunk_store_.checked(),
-       .gap_to = chunk_store_.archived(),
-       .held = tail().end(),
-       .lists_lacking = lists_.lacking()}};
+  msg::CopyReport report{{.module = module_,
+                          .computed = computation_ ? computation_->tick() : -1,
+                          .live = computation_ && computation_->live() &&
+                                  tail().end() + kLongestReach >= context_.progress.saved,
+                          .waiting_for = computation_ ? computation_->waiting_for() : kNoFeed,
+                          .base = tail().base(),
+                          .durable = log_.durable(module_),
+                          .gap_from = chunk_store_.checked(),
+                          .gap_to = chunk_store_.archived(),
+                          .held = tail().end(),
+                          .lists_lacking = lists_.lacking(),
+                          .tick_cost = computation_ ? computation_->tick_cost() : 0}};
   const std::size_t when_paced = context_.now > heard_at_ + kStall ? kStalledSummaries : kPacedSummaries;
   const std::size_t most =
       std::min(most_blocks, context_.run->options.paced ? when_paced : kUnpacedSummaries);

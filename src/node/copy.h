@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/runner.h"
+#include "node/computation.h"
 #include "node/shipper.h"
 #include "node/shipping.h"
 #include "store/chunk_store.h"
@@ -13,7 +13,7 @@ namespace myelin {
 class Copy {
  public:
   // The log has a tail for the module.
-  Copy(RunContext& context, ModuleLog& log, Inlets& inlets, Outlets& outlets, ModuleId module);
+  Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module);
 
   void receive(NodeId from, const msg::Fetch& fetch);
   void receive(NodeId from, msg::Shipment& shipment);
@@ -60,14 +60,13 @@ class Copy {
 
   RunContext& context_;
   ModuleLog& log_;
-  Inlets& inlets_;
-  Outlets& outlets_;
+  TickPort& port_;
   const ModuleId module_;
   ChunkStore chunk_store_;
   ListStore lists_{context_, module_};
   Shipper shipper_;
   StateAssembly pieces_;
-  std::optional<Runner> runner_;
+  std::optional<Computation> computation_;
 
   SavedDigest confirmed_;
   std::map<Tick, Digest> expected_;  // at saved marks that the tail has yet to reach

@@ -12,12 +12,9 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
                          RecoveredLog recovered, bool founding)
     : context_(host, self, std::move(run)),
       log_(context_, std::move(recovered)),
-      inlets_(context_),
-      outlets_(context_),
-      member_(context_, outlets_, founding),
+      member_(context_, founding),
       server_(context_, member_, copies_),
-      reporter_(context_, founding),
-      pacer_(context_) {
+      reporter_(context_, port_, founding) {
   const RunOptions& options = context_.run->options;
   host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
   for (const ModuleId module : log_.modules()) open_copy(module);
@@ -29,7 +26,7 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
 }
 
 Copy& Participant::open_copy(ModuleId module) {
-  return copies_.try_emplace(module, context_, log_, inlets_, outlets_, module).first->second;
+  return copies_.try_emplace(module, context_, log_, port_, module).first->second;
 }
 
 Copy* Participant::copy_of(ModuleId module) {
@@ -39,9 +36,10 @@ Copy* Participant::copy_of(ModuleId module) {
 
 void Participant::receive(Peer from, Message& message) {
   context_.now = context_.host.now();
+  if (std::holds_alternative<msg::Frames>(message) || std::holds_alternative<msg::Subscribe>(message))
+    return port_.forward(from, std::move(message));
   if (!is_client(from) && from != context_.self) ++context_.sent.received;
   std::visit(Overloaded{
-                 [&](const msg::Subscribe& subscribe) { outlets_.receive(from, subscribe); },
                  [&](const msg::Read& read) { server_.receive(from, read); },
                  [&](msg::Offers& offers) { member_.receive(from, offers); },
                  [&](const msg::Resume& resume) { member_.receive(resume); },
@@ -59,7 +57,6 @@ void Participant::from_node(NodeId from, Message& message) {
     if (Copy* copy = copy_of(module)) copy->receive(from, about);
   };
   std::visit(Overloaded{
-                 [&](const msg::Frames& frames) { inlets_.receive(from, frames); },
                  [&](const msg::Consensus& consensus) { member_.receive(from, consensus); },
                  [&](msg::Reports& reports) {
                    MYELIN_WELL_FORMED(reports.reports.front().usage.node == from);
@@ -95,12 +92,8 @@ void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
 
 void Participant::disconnected(Peer peer) {
   context_.now = context_.host.now();
-  if (is_client(peer)) {
-    outlets_.forget(peer);
-    server_.forget(peer);
-  } else {
-    inlets_.disconnected(peer);
-  }
+  port_.post([peer](Scheduler& scheduler) { scheduler.disconnected(peer); });
+  if (is_client(peer)) server_.forget(peer);
 }
 
 void Participant::follow_placement() {
@@ -127,10 +120,8 @@ Nanos Participant::poll() {
   for (int round = 0; round < kRounds && (round == 0 || context_.host.now() < enough_at); ++round) {
     for (Message& message : std::exchange(context_.to_self, {})) receive(context_.self, message);
     context_.now = context_.host.now();
-    context_.past_stalls = context_.stalled();
-    context_.wake = context_.poll_due = kNever;
+    context_.wake = kNever;
     poll_parts();
-    context_.poll_due = std::max(context_.wake, context_.now);
     if (context_.to_self.empty() && context_.wake > context_.now) return context_.wake;
   }
   return context_.now;
@@ -140,12 +131,10 @@ void Participant::poll_parts() {
   const bool report_due = reporter_.due(synced());
   member_.poll();
   hear_own_ledger();
-  inlets_.receive(context_.self, outlets_.take_own());
+  port_.follow(member_.ledger());
   follow_placement();
-  const Tick limit = pacer_.limit();
-  if (reporter_.informed()) poll_copies(limit);
-  outlets_.poll(limit);
-  inlets_.poll();
+  if (reporter_.informed()) poll_copies(port_.paced_limit());
+  port_.flush();
   log_.poll();
   server_.poll();
   if (report_due) report();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "node/list_server.h"
-#include "node/pacer.h"
 #include "node/record_server.h"
 #include "node/reporter.h"
 
@@ -51,14 +50,12 @@ class Participant {
 
   RunContext context_;
   ModuleLog log_;
-  Inlets inlets_;
-  Outlets outlets_;
+  TickPort port_{context_};
   InputLogMember member_;
   std::map<ModuleId, Copy> copies_;
   RecordServer server_;
   ListServer list_server_{context_, copies_};
   Reporter reporter_;
-  Pacer pacer_;
 
   std::int64_t placement_version_ = -1;
   OutcomeVersion stored_outcome_{-1, 0};

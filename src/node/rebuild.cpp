@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
-#include "node/stepper.h"
+#include "realtime/stepper.h"
 
 namespace myelin {
 
@@ -17,6 +17,7 @@ Tick rebuild_module(const Setup& setup, ModuleId module, const StoredRun::Recove
   for (const BlockPtr& logged : recovery.blocks) {
     stepper.take_logged(*logged);
     stepper.run(logged->to(), serial);
+    stepper.close_block(serial);
     if (stepper.block->digest != logged->digest) {
       throw RunError(fmt::format("module {} differs from its log in ticks {} to {}", name, logged->from,
                                  logged->to() - 1));

@@ -24,8 +24,9 @@ constexpr std::size_t kMostBacklog = 64 << 10;
 
 }  // namespace
 
-Reporter::Reporter(RunContext& context, bool founding)
+Reporter::Reporter(RunContext& context, const TickPort& port, bool founding)
     : context_(context),
+      port_(port),
       founding_(founding),
       heard_(context.now),
       reported_(context.now - kSecond),
@@ -98,7 +99,11 @@ void Reporter::relay(NodeId from, msg::Reports& reports) {
 void Reporter::invited(NodeId member) { inviters_.insert(member); }
 
 void Reporter::count_usage() {
+  const TickFigures figures = port_.figures();
+  usage_.round_trip = figures.round_trip;
+  usage_.stages = figures.stages;
   Usage total = context_.sent;
+  total += figures.usage;
   total.messages += context_.host.repeated_packets();
   total.cpu = context_.host.cpu_used();
   if (counting_) usage_.usage += total - counted_until_;
@@ -148,7 +153,6 @@ void Reporter::send(msg::Report report) {
   report.serial = ++serial_;
   report.reading = context_.clock.read(context_.now);
   report.round_trip = context_.clock.round_trip();
-  usage_.round_trip = leader_ == context_.self ? 0 : report.round_trip;
   report.transit = transit_;
   report.memory = context_.host.memory_limit();
   report.usage = usage_;

@@ -4,6 +4,7 @@
 
 #include "control/branches.h"
 #include "control/relay_tree.h"
+#include "node/tick_port.h"
 
 namespace myelin {
 
@@ -11,7 +12,7 @@ namespace myelin {
 // those of the nodes that it relays for. The same round trips set the node's clock.
 class Reporter {
  public:
-  Reporter(RunContext& context, bool founding);
+  Reporter(RunContext& context, const TickPort& port, bool founding);
 
   // Returns what it says to this node.
   std::optional<msg::Notice> receive(NodeId from, msg::Bulletin& bulletin);
@@ -41,6 +42,7 @@ class Reporter {
   void count_usage();
 
   RunContext& context_;
+  const TickPort& port_;
   const bool founding_;
   bool informed_ = false;
   NodeId leader_ = kNoNode;

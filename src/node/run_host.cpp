@@ -3,9 +3,54 @@
 #include <map>
 
 namespace myelin {
+namespace {
 
-RunHost::RunHost(Host& host, const std::vector<std::string>& peers, const Setup& run)
-    : host_(host), peers_(run.nodes.size(), kNoNode), nodes_(peers.size(), kNoNode) {
+class RunTickActor final : public TickActor {
+ public:
+  RunTickActor(std::shared_ptr<TickActor> actor, std::shared_ptr<const RunPeers> peers)
+      : actor_(std::move(actor)), peers_(std::move(peers)) {}
+
+  bool receive(Peer from, ByteView datagram) override {
+    const auto sender = peers_->in_run(from);
+    return sender && actor_->receive(*sender, datagram);
+  }
+  Nanos poll() override { return actor_->poll(); }
+
+ private:
+  std::shared_ptr<TickActor> actor_;
+  std::shared_ptr<const RunPeers> peers_;
+};
+
+class RunTickHost final : public TickHost {
+ public:
+  RunTickHost(std::shared_ptr<TickHost> host, std::shared_ptr<const RunPeers> peers)
+      : host_(std::move(host)), peers_(std::move(peers)) {}
+
+  void drive(std::shared_ptr<TickActor> actor) override {
+    host_->drive(actor ? std::make_shared<RunTickActor>(std::move(actor), peers_) : nullptr);
+  }
+  void send(Peer to, Bytes datagram) override {
+    if (const Peer peer = peers_->in_cluster(to); peer != kNoNode) host_->send(peer, std::move(datagram));
+  }
+  std::size_t backlog(Peer to) override {
+    const Peer peer = peers_->in_cluster(to);
+    return peer == kNoNode ? 0 : host_->backlog(peer);
+  }
+
+  void post(std::function<void()> task) override { host_->post(std::move(task)); }
+  Nanos now() override { return host_->now(); }
+  void post_back(std::function<void()> task) override { host_->post_back(std::move(task)); }
+  void compute(ComputeJob job) override { host_->compute(std::move(job)); }
+
+ private:
+  std::shared_ptr<TickHost> host_;
+  std::shared_ptr<const RunPeers> peers_;
+};
+
+}  // namespace
+
+RunPeers::RunPeers(const std::vector<std::string>& peers, const Setup& run)
+    : peers_(run.nodes.size(), kNoNode), nodes_(peers.size(), kNoNode) {
   std::map<std::string_view, NodeId> by_name;
   for (NodeId node = 0; node < run.nodes.size(); ++node) by_name[run.nodes[node].name] = node;
   for (Peer peer = 0; peer < peers.size(); ++peer) {
@@ -16,18 +61,23 @@ RunHost::RunHost(Host& host, const std::vector<std::string>& peers, const Setup&
   }
 }
 
-std::optional<Peer> RunHost::in_run(Peer peer) const {
+std::optional<Peer> RunPeers::in_run(Peer peer) const {
   if (is_client(peer)) return peer;
   return nodes_[peer] == kNoNode ? std::nullopt : std::optional(nodes_[peer]);
 }
 
 void RunHost::send(Peer to, Channel channel, Bytes message) {
-  if (const Peer peer = in_cluster(to); peer != kNoNode) host_.send(peer, channel, std::move(message));
+  if (const Peer peer = peers_->in_cluster(to); peer != kNoNode)
+    host_.send(peer, channel, std::move(message));
 }
 
 std::size_t RunHost::backlog(Peer to, Channel channel) {
-  const Peer peer = in_cluster(to);
+  const Peer peer = peers_->in_cluster(to);
   return peer == kNoNode ? 0 : host_.backlog(peer, channel);
+}
+
+std::shared_ptr<TickHost> RunHost::tick_host() {
+  return std::make_shared<RunTickHost>(host_.tick_host(), peers_);
 }
 
 }  // namespace myelin

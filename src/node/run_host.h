@@ -7,23 +7,39 @@
 
 namespace myelin {
 
+// Translates between a host's peers and one run's numbers for its nodes. A client keeps its own.
+class RunPeers {
+ public:
+  // `peers` are the names of the nodes that the host reaches.
+  RunPeers(const std::vector<std::string>& peers, const Setup& run);
+
+  std::optional<Peer> in_run(Peer peer) const;
+  // kNoNode for a node that has left the cluster.
+  Peer in_cluster(Peer node) const { return is_client(node) ? node : peers_[node]; }
+
+ private:
+  std::vector<Peer> peers_;    // by the run's number
+  std::vector<NodeId> nodes_;  // by peer; kNoNode for one that the run does not have
+};
+
 // A host whose nodes are numbered as one run numbers them, whatever the cluster file has become since.
 class RunHost final : public Host {
  public:
-  // `peers` are the names of the nodes that `host` reaches.
-  RunHost(Host& host, const std::vector<std::string>& peers, const Setup& run);
+  RunHost(Host& host, const std::vector<std::string>& peers, const Setup& run)
+      : host_(host), peers_(std::make_shared<RunPeers>(peers, run)) {}
 
-  // The run's number for one of the host's peers. A client keeps its own.
-  std::optional<Peer> in_run(Peer peer) const;
+  std::optional<Peer> in_run(Peer peer) const { return peers_->in_run(peer); }
 
   // What is sent to a node that has left the cluster is lost.
   void send(Peer to, Channel channel, Bytes message) override;
   std::size_t backlog(Peer to, Channel channel) override;
+  std::shared_ptr<TickHost> tick_host() override;
 
   Nanos now() override { return host_.now(); }
   std::uint64_t random() override { return host_.random(); }
   Nanos cpu_used() override { return host_.cpu_used(); }
   std::int64_t peak_memory() override { return host_.peak_memory(); }
+  std::int64_t memory_limit() override { return host_.memory_limit(); }
   void impair_links(const LinkConditions& conditions) override { host_.impair_links(conditions); }
   std::uint64_t repeated_packets() override { return host_.repeated_packets(); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
@@ -34,11 +50,8 @@ class RunHost final : public Host {
   }
 
  private:
-  Peer in_cluster(Peer node) const { return is_client(node) ? node : peers_[node]; }
-
   Host& host_;
-  std::vector<Peer> peers_;    // by the run's number; kNoNode for one that has left
-  std::vector<NodeId> nodes_;  // by peer; kNoNode for one that the run does not have
+  std::shared_ptr<const RunPeers> peers_;
 };
 
 }  // namespace myelin

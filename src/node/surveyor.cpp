@@ -38,9 +38,14 @@ void Surveyor::begin() {
       lifeline_.guard([this, probe] { finish(*probe); }));
 }
 
+// By the way that frames take.
+void Surveyor::send(Peer to, const msg::Ping& ping) {
+  const std::shared_ptr<TickHost> ticks = host_.tick_host();
+  ticks->post([ticks, to, datagram = encode_envelope({0, ping})] { ticks->send(to, datagram); });
+}
+
 void Surveyor::receive(Peer from, const msg::Ping& ping) {
-  if (!ping.back)
-    return host_.send(from, Channel::kDatagram, encode_envelope({0, msg::Ping{ping.sent, true}}));
+  if (!ping.back) return send(from, {ping.sent, true});
   const Nanos now = host_.now();
   if (busy() && ping.sent <= now && ping.sent > now - kFresh && std::ranges::binary_search(peers_, from))
     samples_[from].push_back(now - ping.sent);
@@ -50,7 +55,7 @@ Nanos Surveyor::poll() {
   const Nanos now = host_.now();
   if (peers_.empty()) return kNever;
   if (now < next_ping_) return next_ping_;
-  host_.send(peers_[pings_++ % peers_.size()], Channel::kDatagram, encode_envelope({0, msg::Ping{now}}));
+  send(peers_[pings_++ % peers_.size()], {now});
   return next_ping_ = now + kPingGap;
 }
 

@@ -27,6 +27,7 @@ class Surveyor {
   Nanos poll();
 
  private:
+  void send(Peer to, const msg::Ping& ping);
   void finish(const SpeedProbe& probe);
 
   Host& host_;

@@ -4,20 +4,13 @@
 
 #include <functional>
 
-#include "base/parallel.h"
-#include "base/types.h"
 #include "platform/files.h"
+#include "platform/tick_host.h"
 
 namespace myelin {
 
-// A node, or from kFirstClient up one connection of a client.
-using Peer = std::uint32_t;
-inline constexpr Peer kFirstClient = 1U << 16;
-constexpr bool is_client(Peer peer) { return peer >= kFirstClient; }
-
-// The first two are separate connections, so that nothing urgent queues behind a checkpoint. A datagram is
-// one packet that nobody acknowledges or repeats, so losing it holds up no later message.
-enum class Channel : std::uint8_t { kUrgent, kBulk, kDatagram };
+// Separate connections, so that nothing urgent queues behind a checkpoint.
+enum class Channel : std::uint8_t { kUrgent, kBulk };
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
 
@@ -48,21 +41,20 @@ class Host {
   // Messages on one channel to one peer arrive whole, in order and at most once. Any may be lost: those to
   // an unreachable peer are dropped, not kept. A client has one connection, so its channel is ignored.
   // Never to the sender itself.
-  //
-  // Datagrams are whole and arrive at most once too, but in any order, and nobody is told of a lost one.
-  // The urgent connection takes those that do not fit a packet, and all while packets do not get through.
   virtual void send(Peer to, Channel channel, Bytes message) = 0;
-  // Bytes given to send() that the network has not taken yet. Datagrams count as urgent.
+  // Bytes given to send() that the network has not taken yet.
   virtual std::size_t backlog(Peer to, Channel channel) = 0;
   // Applies to all later messages.
   virtual void impair_links(const LinkConditions& conditions) = 0;
   // How many packets were sent a second time, as a host may do while its network loses some.
   virtual std::uint64_t repeated_packets() { return 0; }
 
-  // The rank of a long job that no tick waits for. It takes no thread from the others, and gives way to them.
-  static constexpr std::int64_t kAside = INT64_MAX;
-  // Both run `work` on another thread, then `done` on the actor's. Of the waiting compute jobs, the one
-  // with the least `rank` goes first. Work that throws ends the process.
+  // Null unless this is a node. It may outlive this object, but not the machine's own host.
+  virtual std::shared_ptr<TickHost> tick_host() { return nullptr; }
+
+  static constexpr std::int64_t kAside = ComputeJob::kAside;
+  // Both run `work` on another thread, then `done` on the actor's. Ranks are those of ComputeJob. Work that
+  // throws ends the process.
   virtual void compute(std::int64_t rank, std::function<void(Parallel&)> work,
                        std::function<void()> done) = 0;
   virtual void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) = 0;

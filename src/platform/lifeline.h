@@ -17,9 +17,9 @@ class Lifeline {
   Lifeline& operator=(const Lifeline&) = delete;
 
   template <class Done>
-  std::function<void()> guard(Done done) const {
-    return [alive = std::weak_ptr(token_), done = std::move(done)]() mutable {
-      if (!alive.expired()) done();
+  auto guard(Done done) const {
+    return [alive = std::weak_ptr(token_), done = std::move(done)](const auto&... results) mutable {
+      if (!alive.expired()) done(results...);
     };
   }
 

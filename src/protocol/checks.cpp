@@ -120,6 +120,7 @@ void check(const Blueprint& /*run*/, const msg::ClockProbe& probe) {
 void check(const Blueprint& run, const msg::CopyReport& copy) {
   const CopyStatus& status = copy.status;
   MYELIN_WELL_FORMED(is_module(run, status.module) && (status.computed == -1 || is_tick(status.computed)));
+  MYELIN_WELL_FORMED(is_time(status.tick_cost));
   MYELIN_WELL_FORMED(status.waiting_for == kNoFeed || status.waiting_for < run.feeds.size());
   for (const Tick tick : {status.base, status.durable, status.gap_from, status.gap_to, status.held})
     MYELIN_WELL_FORMED(is_tick(tick));
@@ -173,6 +174,22 @@ void check(const Blueprint& run, const msg::Bulletin& bulletin) {
 
 void check_message(const Blueprint& run, const Message& message) {
   std::visit([&](const auto& kind) { check(run, kind); }, message);
+}
+
+void check_feeds(const Blueprint& run, const Message& message, bool from_client) {
+  if (const auto* subscribe = std::get_if<msg::Subscribe>(&message)) {
+    for (const msg::Want& want : subscribe->wants) {
+      MYELIN_WELL_FORMED(want.feed < run.feeds.size() && want.from >= msg::kCancel && want.from <= kMaxTick);
+      MYELIN_WELL_FORMED(from_client == (run.feeds[want.feed].kind == Feed::Kind::kActuator));
+    }
+    return;
+  }
+  const auto* frames = std::get_if<msg::Frames>(&message);
+  MYELIN_WELL_FORMED(frames != nullptr && !from_client && is_time(frames->stamp));
+  for (const Frame& frame : frames->frames) {
+    MYELIN_WELL_FORMED(frame.feed < run.feeds.size() && frame.from >= 0 && frame.from < frame.to &&
+                       frame.to - frame.from <= kMaxFrameTicks);
+  }
 }
 
 void check_entry(const Setup& setup, const Entry& entry) {

@@ -8,6 +8,8 @@
 namespace myelin {
 
 void check_message(const Blueprint& run, const Message& message);
+// A message that the tick path takes: Frames from a node, or Subscribe.
+void check_feeds(const Blueprint& run, const Message& message, bool from_client);
 void check_entry(const Setup& setup, const Entry& entry);
 void check_progress(const Setup& setup, const Progress& progress);
 void check_placement(const Setup& setup, const Placement& placement);

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "protocol/holdups.h"
+#include "protocol/hop_stages.h"
 #include "protocol/state.h"
 
 namespace myelin {
@@ -32,8 +33,9 @@ struct NodeUsage {
   std::uint64_t incarnation = 0;
   Usage usage;
   std::int64_t peak_memory = 0;  // in bytes
-  Nanos round_trip = 0;          // to the node that tells it the time: the quickest of late, or 0
-  MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip)
+  Nanos round_trip = 0;          // of its frames of late, or 0
+  HopStages stages;
+  MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip, stages)
 
   Usage since(const NodeUsage& before) const {
     return before.incarnation == incarnation ? usage - before.usage : usage;

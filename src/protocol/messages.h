@@ -41,7 +41,9 @@ struct CopyStatus {
   Tick held = 0;  // like `durable`, but in memory
   // Pieces of the module's synapse lists. While it lacks any, it can rebuild no state at all.
   std::uint32_t lists_lacking = 0;
-  MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking)
+  Nanos tick_cost = 0;  // of all the threads that compute it, in the last few ticks
+  MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking,
+                tick_cost)
 };
 
 struct NodeHealth {
@@ -78,7 +80,11 @@ struct Subscribe {
 
 struct Frames {
   std::vector<Frame> frames;
-  MYELIN_FIELDS(frames)
+  // Between nodes, for timing round trips: the sender's time, and the receiver's last stamp plus the time for
+  // which the sender has had it.
+  Nanos stamp = 0;
+  std::optional<Nanos> echo;
+  MYELIN_FIELDS(frames, stamp, echo)
 };
 
 // --- Sensors: from a client to all three members of the input log, again until one of them answers.

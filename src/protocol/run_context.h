@@ -43,17 +43,12 @@ class RunContext {
     return now >= local;
   }
 
-  // How long, in all, this node's thread has not run when it should have. Timers are always a little late.
-  Nanos stalled() const { return past_stalls + (now - kMillisecond > poll_due ? now - poll_due : 0); }
-
   Host& host;
   const NodeId self;
   const std::shared_ptr<const Blueprint> run;
 
   Nanos now = 0;  // the local time at which the present message or poll began
   Nanos wake = kNever;
-  Nanos poll_due = kNever;  // as the last poll left `wake`
-  Nanos past_stalls = 0;    // up to that poll
   std::deque<Message> to_self;
 
   Progress progress;
@@ -63,7 +58,7 @@ class RunContext {
   RunClock clock;
   Nanos led_since = kNever;  // since when bulletins have come without a long break
 
-  Usage sent;           // messages both ways and null frames, since the node started
+  Usage sent;           // messages both ways, other than the tick path's
   std::string failure;  // a reason to stop the run, for the leader
 };
 

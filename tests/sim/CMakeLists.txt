@@ -1,4 +1,4 @@
-add_library(sim_world STATIC world/disk.cpp world/machine.cpp world/network.cpp world/timeline.cpp)
+add_library(sim_world STATIC world/disk.cpp world/machine.cpp world/network.cpp world/tick_loop.cpp world/timeline.cpp)
 target_include_directories(sim_world PUBLIC ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(sim_world PUBLIC base)
 

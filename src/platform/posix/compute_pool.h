@@ -1,81 +1,82 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
 
-#include "base/parallel.h"
-#include "base/types.h"
 #include "platform/posix/fork_join.h"
-#include "platform/posix/thread.h"
+#include "platform/posix/waiting_room.h"
+#include "platform/tick_host.h"
 
 namespace myelin::posix {
 
 // Runs jobs by rank, and lends idle threads to the parallel loops of running ones.
 //
-// Waking a thread costs more than a small job does, so only as many are woken as the waiting work seems to
-// need. One is always on its way while a job waits, so a wrong guess never leaves it behind a long one.
+// On a virtual machine, waking a thread costs as much as a small job. So only as many are awake as the jobs
+// say that they are worth. There is one more thread than may compute, so that one is always left to listen.
 class ComputePool {
  public:
   enum class Priority : std::uint8_t { kUsual, kLow };
-
-  // `complete` hands over a finished job, and `announce` wakes whoever takes them.
-  ComputePool(std::size_t threads, Complete complete, std::function<void()> announce,
-              Priority priority = Priority::kUsual);
-  // Waits for the running jobs and drops the rest.
-  ~ComputePool();
-
-  void submit(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done);
-
- private:
-  struct Job {
-    std::function<void(Parallel&)> work;
-    std::function<void()> done;
+  // All are called on the pool's threads, and may submit jobs.
+  struct Handlers {
+    std::function<void(const ComputeJob&, const JobTimes&)> finished;
+    std::function<void()> readable;  // the descriptor that the room watches
+    std::function<void()> alarm;
   };
 
+  ComputePool(std::size_t threads, Handlers handlers, Priority priority = Priority::kUsual);
+  ~ComputePool() { stop(); }
+
+  WaitingRoom& room() { return room_; }
+  // Empties `jobs`.
+  void submit(std::vector<ComputeJob>& jobs);
+  // Waits for the running jobs. No others will run.
+  void stop();
+
+ private:
   struct Worker final : Parallel {
-    Worker(ComputePool& owner, std::size_t index, std::size_t threads)
-        : pool(owner), id(index), loop(threads) {}
+    Worker(ComputePool& owner, std::size_t index) : pool(owner), id(index), loop(owner.threads_ + 1) {}
     void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override;
-    unsigned width() const override { return pool.workers_.size(); }
     void expect_more(bool more) override { more_loops.store(more, std::memory_order_relaxed); }
+    unsigned width() const override { return job_width; }
 
     ComputePool& pool;
     std::size_t id;
     ForkJoin loop;
+    unsigned job_width = 1;
     std::atomic<bool> more_loops = false;
-    std::condition_variable alarm;
-    bool asleep = false;
-    bool woken_for_loop = false;
     std::thread thread;
   };
-
   using Lock = std::unique_lock<std::mutex>;
+  // Threads, in parts small enough to add up exactly.
+  using Demand = std::int64_t;
+  static constexpr Demand kOneThread = 1024;
 
+  Demand demand_of(const ComputeJob& job) const;
   void serve(Worker& self);
-  void run_jobs(Worker& self);
-  std::chrono::nanoseconds help_others(const Worker& self);
-  bool sleep(Worker& self, std::uint64_t loops_seen);
+  void run_job(Worker& self, Lock& lock);
+  void help(const Worker& self, std::uint64_t& loops_seen);
+  void sleep(Lock& lock);
   void announce_loop(std::size_t helpers);
-  void wake_for_jobs(Lock lock);
-  void wake(Lock lock, std::size_t count, bool for_loop);
+  std::size_t missing_threads() const;
+  void wake_for_jobs(Lock& lock);
+  void wake(Lock& lock, std::size_t count);
 
-  Complete complete_;
-  std::function<void()> announce_;
+  const std::size_t threads_;
+  const Handlers handlers_;
+  WaitingRoom room_;
   std::deque<Worker> workers_;
 
   std::mutex mutex_;
-  std::multimap<std::int64_t, Job> jobs_;
-  std::vector<Worker*> sleepers_;  // the last has the warmest cache
-  std::size_t waking_ = 0;
-  std::size_t running_ = 0;
-  Nanos typical_job_ = kMillisecond;
+  std::multimap<std::int64_t, ComputeJob> jobs_;
+  Demand demand_ = 0;          // of the waiting and the running jobs
+  std::size_t computing_ = 0;  // threads that run a job or help one
+  std::size_t asleep_ = 0;
+  std::vector<std::uint32_t> silent_bells_;  // the others have been rung
 
   // What spinning threads watch, away from what the mutex guards.
   alignas(kCacheLine) std::atomic<std::size_t> waiting_jobs_ = 0;
   std::atomic<std::uint64_t> loops_opened_ = 0;
-  std::atomic<std::size_t> sleeping_ = 0;
   std::atomic<bool> stopping_ = false;
 };
 

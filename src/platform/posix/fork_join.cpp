@@ -36,9 +36,11 @@ bool ForkJoin::work(std::size_t thread, const Stay& stay) {
 void ForkJoin::finish(std::size_t thread, std::chrono::nanoseconds patience) {
   work(thread, [] { return true; });
   state_ &= ~kOpen;
+  const Nanos idle_since = monotonic_now();
   if (!spin_until([this] { return state_ == 0; }, patience)) {
     for (unsigned helpers = state_; helpers != 0; helpers = state_) state_.wait(helpers);
   }
+  lent_time_.fetch_sub(monotonic_now() - idle_since, std::memory_order_relaxed);
   body_ = nullptr;
   if (failure_) {
     failed_.clear();
@@ -48,7 +50,9 @@ void ForkJoin::finish(std::size_t thread, std::chrono::nanoseconds patience) {
 
 bool ForkJoin::help(std::size_t thread, const std::atomic<std::size_t>& waiting_jobs) {
   if ((state_ & kOpen) == 0) return false;
+  const Nanos began = monotonic_now();
   const bool worked = (state_++ & kOpen) != 0 && work(thread, [&] { return waiting_jobs == 0; });
+  if (worked) lent_time_.fetch_add(monotonic_now() - began, std::memory_order_relaxed);
   if (--state_ == 0) state_.notify_one();
   return worked;
 }

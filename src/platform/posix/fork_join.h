@@ -6,6 +6,8 @@
 #include <functional>
 #include <vector>
 
+#include "platform/posix/thread.h"
+
 namespace myelin::posix {
 
 inline constexpr std::size_t kCacheLine = 64;
@@ -24,6 +26,12 @@ bool spin_until(const Ready& ready, std::chrono::nanoseconds patience) {
 #endif
   }
   return true;
+}
+
+// For a mutex that is held for less time than sleeping takes.
+template <class Lock>
+void lock_soon(Lock& lock) {
+  if (!lock.try_lock() && !spin_until([&] { return lock.try_lock(); }, kShortSpin)) lock.lock();
 }
 
 // One thread's parallel loop, which any other may join while it lasts.
@@ -45,6 +53,8 @@ class ForkJoin {
 
   // Runs indices until none is left or `waiting_jobs` is not zero. True if it ran any.
   bool help(std::size_t thread, const std::atomic<std::size_t>& waiting_jobs);
+  // For the owner: the time that helpers have spent since the last call, less its own wait for them.
+  Nanos take_lent_time() { return lent_time_.exchange(0, std::memory_order_relaxed); }
 
  private:
   static constexpr unsigned kOpen = 1U << 31;
@@ -62,6 +72,7 @@ class ForkJoin {
   std::atomic_flag failed_;
   std::exception_ptr failure_;
   alignas(kCacheLine) std::atomic<unsigned> state_ = 0;  // kOpen, plus the number of helpers inside
+  std::atomic<Nanos> lent_time_ = 0;
 };
 
 }  // namespace myelin::posix

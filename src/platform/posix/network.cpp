@@ -1,7 +1,6 @@
 #include "platform/posix/network.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -27,50 +26,29 @@ Network::Network(asio::io_context& io, const HostOptions& options, std::uint64_t
                .disconnected = std::move(disconnected),
                .note_error = std::bind_front(&Network::note_error, this)},
       links_(addresses_.size()),
-      packet_watch_(io),
       delay_timer_(io),
       errors_(addresses_.size()) {
   if (options.self == kNoNode) return;
   listener_.emplace(io, addresses_.at(options.self), station_.tls, station_.handshakes,
                     std::bind_front(&Network::answer, this));
-  open_packet_socket({listener_->address(), addresses_[options.self].port});
 }
 
-void Network::open_packet_socket(const PacketSocket::Endpoint& local) {
-  try {
-    station_.packets = std::make_unique<PacketSocket>(
-        station_.io, local,
-        PacketSocket::Handlers{
-            .received = std::bind_front(&Network::receive_packet, this),
-            .too_large = [this](NodeId node) { link(node, Channel::kUrgent).distrust_packets(); },
-        });
-  } catch (const std::system_error& error) {
-    spdlog::warn("cannot use UDP port {} ({}), so frames go by TCP, which is slower", local.port(),
-                 error.code().message());
+Endpoint Network::local() const {
+  MYELIN_CHECK(listener_.has_value());
+  return {listener_->address(), addresses_[station_.self].port};
+}
+
+void Network::carry(Datagrams::Overflow& overflow) {
+  if (!is_client(overflow.peer)) return link(overflow.peer, Channel::kUrgent).carry(overflow);
+  if (const auto client = clients_.find(overflow.peer); client != clients_.end()) {
+    client->second->queue().splice(overflow.messages);
+    client->second->flush();
   }
-}
-
-void Network::receive_packet(std::span<std::uint8_t> packet) {
-  const auto header = peek_header(packet);
-  if (!header || header->sender >= links_.size()) return;
-  const auto& urgent = links_[header->sender].front();
-  if (!urgent) return;
-  urgent->receive_packet(packet);
-  if (!std::exchange(watching_packets_, true)) watch_packets();
-}
-
-void Network::watch_packets() {
-  packet_watch_.expires_after(std::chrono::nanoseconds(PacketPath::kListenTime));
-  packet_watch_.async_wait([this](std::error_code) {
-    watching_packets_ = false;
-    for (const auto& [urgent, bulk] : links_) watching_packets_ |= urgent && urgent->check_packets();
-    if (watching_packets_) watch_packets();
-  });
 }
 
 PeerLink& Network::link(NodeId node, Channel channel) {
   MYELIN_CHECK(node < links_.size() && node != station_.self);
-  if (station_.self == kNoNode || channel == Channel::kDatagram) channel = Channel::kUrgent;
+  if (station_.self == kNoNode) channel = Channel::kUrgent;
   auto& link = links_[node][static_cast<std::size_t>(channel)];
   if (!link) link = std::make_unique<PeerLink>(station_, node, channel, addresses_[node]);
   return *link;
@@ -79,7 +57,7 @@ PeerLink& Network::link(NodeId node, Channel channel) {
 void Network::send(Peer to, Channel channel, Bytes message) {
   if (!is_client(to)) {
     PeerLink& target = link(to, channel);
-    if (target.push(channel, std::move(message))) unflushed_links_.push_back(&target);
+    if (target.push(std::move(message))) unflushed_links_.push_back(&target);
   } else if (const auto client = clients_.find(to); client != clients_.end()) {
     client->second->queue().push(std::move(message));
     if (std::ranges::find(unflushed_clients_, to) == unflushed_clients_.end())
@@ -89,7 +67,6 @@ void Network::send(Peer to, Channel channel, Bytes message) {
 
 // A connection may close here, and its handler send more, so the lists can grow meanwhile.
 void Network::flush() {
-  // One delay for the whole turn, so that its packets share a system call as they do without one.
   std::optional<Clock::time_point> due;
   if (delay_.max() > 0 && !unflushed_links_.empty())
     due = Clock::now() + std::chrono::nanoseconds(delay_(random_));
@@ -100,7 +77,6 @@ void Network::flush() {
   }
   if (earliest) await_delayed();
   unflushed_links_.clear();
-  if (station_.packets) station_.packets->flush();
   for (const Peer peer : std::exchange(unflushed_clients_, {})) {
     if (const auto client = clients_.find(peer); client != clients_.end()) client->second->flush();
   }
@@ -113,7 +89,6 @@ void Network::await_delayed() {
     const auto now = Clock::now();
     for (; !delayed_.empty() && delayed_.begin()->first <= now; delayed_.erase(delayed_.begin()))
       delayed_.begin()->second->release(now);
-    if (station_.packets) station_.packets->flush();
     if (!delayed_.empty()) await_delayed();
   });
 }
@@ -128,7 +103,8 @@ void Network::impair_links(const LinkConditions& conditions) {
   const auto [delay, jitter, loss] = conditions;
   MYELIN_CHECK(delay >= 0 && jitter >= 0 && loss >= 0 && loss <= 1);
   if (station_.self != kNoNode) delay_ = std::uniform_int_distribution<Nanos>(delay, delay + jitter);
-  if (station_.packets) station_.packets->lose(loss, random_());
+  if (station_.ticks != nullptr)
+    station_.ticks->with_datagrams([&](Datagrams& datagrams) { datagrams.impair(conditions); });
 }
 
 void Network::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {

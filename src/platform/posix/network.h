@@ -17,19 +17,21 @@ class Network {
           std::function<void(Peer, ByteView)> received, std::function<void(Peer)> disconnected);
 
   void send(Peer to, Channel channel, Bytes message);
-  // Sends all that send() was given, in one write for each connection and one for all packets.
+  // Sends all that send() was given, in one write for each connection.
   void flush();
   std::size_t backlog(Peer to, Channel channel);
   void impair_links(const LinkConditions& conditions);
-  std::uint64_t repeated_packets() const { return station_.repetition.packets; }
+  // A node's own address.
+  Endpoint local() const;
+  // From then on its urgent connections have datagrams.
+  void attach(TickLoop& ticks) { station_.ticks = &ticks; }
+  bool has_client(Peer peer) const { return clients_.contains(peer); }
+  void carry(Datagrams::Overflow& overflow);
   // From any thread.
   std::string connection_error(NodeId node);
 
  private:
   PeerLink& link(NodeId node, Channel channel);
-  void open_packet_socket(const PacketSocket::Endpoint& local);
-  void receive_packet(std::span<std::uint8_t> packet);
-  void watch_packets();
   void await_delayed();
   void answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting);
   void admit_client(const std::shared_ptr<Connection>& connection);
@@ -42,8 +44,6 @@ class Network {
   std::unordered_map<Peer, std::shared_ptr<Connection>> clients_;
   Peer next_client_ = kFirstClient;
   std::optional<Listener> listener_;
-  Timer packet_watch_;
-  bool watching_packets_ = false;
 
   std::vector<PeerLink*> unflushed_links_;
   std::vector<Peer> unflushed_clients_;

@@ -28,7 +28,8 @@ void PacketPath::send(std::span<Bytes> messages, SendQueue& stream, Nanos now) {
     const std::size_t bytes = kPacketOverhead + sizeof(PacketLength) + message.size();
     if (bytes > proven_bytes_) {
       if (smallest_refused == 0 || bytes < smallest_refused) smallest_refused = bytes;
-      stream.push(std::move(message));
+      const bool pieced = proven_bytes_ >= kSmallProbeBytes && message.size() <= kMostPiecedBytes;
+      pieced ? send_pieces(message, now) : stream.push(std::move(message));
       continue;
     }
     if (body_.size() + bytes > proven_bytes_) send_body(now);
@@ -51,11 +52,23 @@ void PacketPath::send_body(Nanos now) {
   body_.clear();
 }
 
+void PacketPath::send_pieces(ByteView message, Nanos now) {
+  if (!body_.empty()) send_body(now);
+  const std::size_t room = proven_bytes_ - kPacketOverhead - kPieceOverhead;
+  PieceHeader header{++pieced_messages_, 0, static_cast<std::uint16_t>(message.size())};
+  for (std::size_t offset = 0; offset < message.size(); offset += room) {
+    header.offset = static_cast<std::uint16_t>(offset);
+    append_piece(body_, header, message.subspan(offset, std::min(room, message.size() - offset)));
+    send_body(now);
+  }
+}
+
 // The small size comes first, since a path may silently drop what this machine takes to fit.
 void PacketPath::probe(std::size_t needed_bytes, Nanos now) {
   next_probe_ = now + probe_gap_;
   const std::size_t largest = std::min(wire_.largest_packet(), kMaxPacketBytes);
-  if (needed_bytes > largest) return;
+  const bool takes_pieces = needed_bytes <= kMostPiecedBytes && proven_bytes_ < largest;
+  if (largest <= kPacketOverhead || (needed_bytes > largest && !takes_pieces)) return;
   body_.resize((proven_bytes_ == 0 ? std::min(kSmallProbeBytes, largest) : largest) - kPacketOverhead);
   seal(PacketKind::kProbe);
   body_.clear();
@@ -70,6 +83,10 @@ void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream, Nano
   if (peek_header(packet).value().kind == PacketKind::kProbe) {
     listening_ = true;
     stream.push(encode(Notice{static_cast<std::uint32_t>(packet.size())}), Addressee::kTransport);
+    return;
+  }
+  if (is_piece(*body)) {
+    if (const auto whole = pieces_.add(*body)) wire_.deliver(*whole);
     return;
   }
   while (!body->empty()) wire_.deliver(take_message(*body));

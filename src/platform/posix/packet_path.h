@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "platform/posix/framing.h"
-#include "platform/posix/packet.h"
+#include "platform/posix/packet_pieces.h"
 #include "platform/posix/repetition.h"
 
 namespace myelin::posix {
@@ -15,6 +15,8 @@ namespace myelin::posix {
 class PacketPath {
  public:
   static constexpr std::size_t kSmallProbeBytes = 1200;  // passes any tunnel
+  // A larger message is better off with the connection's flow control.
+  static constexpr std::size_t kMostPiecedBytes = 32 << 10;
   static constexpr Nanos kListenTime = 100 * kMillisecond;
 
   struct Wire {
@@ -26,7 +28,7 @@ class PacketPath {
   PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming, Repetition& repetition,
              Wire wire);
 
-  // Puts `messages` into as few packets as it can, and moves those that no packet can take to `stream`.
+  // Puts `messages` into as few packets as it can, in pieces if need be, and moves the rest to `stream`.
   void send(std::span<Bytes> messages, SendQueue& stream, Nanos now);
   // Throws DecodeError only for what the other side really sent.
   void receive(std::span<std::uint8_t> packet, SendQueue& stream, Nanos now);
@@ -46,18 +48,21 @@ class PacketPath {
 
   void seal(PacketKind kind);
   void send_body(Nanos now);
+  void send_pieces(ByteView message, Nanos now);
   void probe(std::size_t needed_bytes, Nanos now);
 
   Wire wire_;
   Repetition& repetition_;
   PacketSealer sealer_;
   Bytes body_;
+  std::uint32_t pieced_messages_ = 0;
   std::size_t proven_bytes_ = 0;
   Nanos last_sent_ = -kNever;
   Nanos next_probe_ = 0;
   Nanos probe_gap_ = kFirstProbeGap;
 
   PacketOpener opener_;
+  PieceAssembly pieces_;
   bool listening_ = false;  // the other side believes that its packets arrive
   bool heard_ = false;      // since the last check
 };

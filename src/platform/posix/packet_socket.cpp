@@ -26,8 +26,21 @@ void size_buffer(AnySocket& socket, const char* limit) {
 
 }  // namespace
 
-PacketSocket::PacketSocket(asio::io_context& io, const Endpoint& local, Handlers handlers)
-    : socket_(io, local.protocol()), handlers_(std::move(handlers)) {
+std::span<std::uint8_t> PacketBatch::add(NodeId node, const Endpoint& to, std::size_t bytes) {
+  MYELIN_CHECK(bytes <= kMaxPacketBytes);
+  packets_.push_back({node, to, bytes_.size(), bytes});
+  bytes_.resize(bytes_.size() + bytes);
+  return std::span(bytes_).last(bytes);
+}
+
+PacketInbox::PacketInbox() {
+  for (std::size_t slot = 0; slot < kSlots; ++slot) {
+    slots_[slot] = {(*room_)[slot].data(), kMaxPacketBytes};
+    headers_[slot].msg_hdr = {.msg_iov = &slots_[slot], .msg_iovlen = 1};
+  }
+}
+
+PacketSocket::PacketSocket(const Endpoint& local) : socket_(unused_, local.protocol()) {
   const int descriptor = socket_.native_handle();
   close_on_exec(descriptor);
   size_buffer<Socket::receive_buffer_size>(socket_, "net.core.rmem_max");
@@ -38,56 +51,36 @@ PacketSocket::PacketSocket(asio::io_context& io, const Endpoint& local, Handlers
     socket_.set_option(asio::ip::v6_only(false));
   }
   socket_.bind(local);
-  for (std::size_t slot = 0; slot < kBatch; ++slot) {
-    inbox_slots_[slot] = {(*inbox_)[slot].data(), kMaxPacketBytes};
-    incoming_[slot].msg_hdr = {.msg_iov = &inbox_slots_[slot], .msg_iovlen = 1};
+}
+
+std::vector<NodeId> PacketSocket::send(PacketBatch& batch) {
+  constexpr std::size_t kInOneCall = 32;
+  std::array<iovec, kInOneCall> bodies;
+  std::array<mmsghdr, kInOneCall> headers;
+  std::vector<NodeId> narrowed;
+  for (std::span left(batch.packets_); !left.empty();) {
+    const std::size_t count = std::min(left.size(), kInOneCall);
+    for (std::size_t index = 0; index < count; ++index) {
+      PacketBatch::Packet& packet = left[index];
+      bodies[index] = {&batch.bytes_[packet.offset], packet.size};
+      headers[index].msg_hdr = {.msg_name = packet.to.data(),
+                                .msg_namelen = static_cast<socklen_t>(packet.to.size()),
+                                .msg_iov = &bodies[index],
+                                .msg_iovlen = 1};
+    }
+    const int sent = ::sendmmsg(descriptor(), headers.data(), count, MSG_DONTWAIT);
+    if (sent < 0 && errno == EMSGSIZE) narrowed.push_back(left.front().node);
+    left = left.subspan(std::max(sent, 1));
   }
-  await_packets();
+  batch.packets_.clear();
+  batch.bytes_.clear();
+  return narrowed;
 }
 
-std::span<std::uint8_t> PacketSocket::add(NodeId node, const Endpoint& to, std::size_t bytes) {
-  MYELIN_CHECK(bytes <= kMaxPacketBytes);
-  if (outgoing_.size() == kBatch) flush();
-  std::uint8_t* const slot = (*outbox_)[outgoing_.size()].data();
-  if (!lost_(random_)) outgoing_.push_back({node, to, {slot, bytes}});
-  return {slot, bytes};
-}
-
-void PacketSocket::flush() {
-  std::array<mmsghdr, kBatch> headers;
-  const std::size_t count = outgoing_.size();
-  for (std::size_t index = 0; index < count; ++index) {
-    Outgoing& packet = outgoing_[index];
-    headers[index].msg_hdr = {.msg_name = packet.to.data(),
-                              .msg_namelen = static_cast<socklen_t>(packet.to.size()),
-                              .msg_iov = &packet.bytes,
-                              .msg_iovlen = 1};
-  }
-  for (std::size_t done = 0; done < count;) {
-    const int sent = ::sendmmsg(socket_.native_handle(), &headers[done], count - done, MSG_DONTWAIT);
-    if (sent < 0 && errno == EMSGSIZE) handlers_.too_large(outgoing_[done].node);
-    done += std::max(sent, 1);
-  }
-  outgoing_.clear();
-}
-
-void PacketSocket::lose(double chance, std::uint64_t seed) {
-  lost_ = std::bernoulli_distribution(chance);
-  random_.seed(seed);
-}
-
-void PacketSocket::await_packets() {
-  socket_.async_wait(Socket::wait_read, [this](std::error_code closed) {
-    if (!closed) receive();
-  });
-}
-
-// One batch at a time, so that a flood cannot keep the rest of the loop from running.
-void PacketSocket::receive() {
-  const int count = ::recvmmsg(socket_.native_handle(), incoming_.data(), kBatch, MSG_DONTWAIT, nullptr);
-  await_packets();
-  for (int slot = 0; slot < count; ++slot)
-    handlers_.received({(*inbox_)[slot].data(), incoming_[slot].msg_len});
+void PacketSocket::receive(PacketInbox& inbox) {
+  const int count =
+      ::recvmmsg(descriptor(), inbox.headers_.data(), PacketInbox::kSlots, MSG_DONTWAIT, nullptr);
+  inbox.count_ = std::max(count, 0);
 }
 
 }  // namespace myelin::posix

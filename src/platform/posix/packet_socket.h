@@ -3,58 +3,74 @@
 #include <sys/socket.h>
 
 #include <asio/ip/udp.hpp>
-#include <functional>
-#include <random>
+#include <memory>
 
 #include "platform/posix/packet.h"
 #include "platform/posix/socket.h"
 
 namespace myelin::posix {
 
-// A node's UDP port. One system call moves many packets, and none is ever fragmented.
-class PacketSocket {
+using Endpoint = asio::ip::udp::endpoint;
+
+// Packets that one thread is about to send.
+class PacketBatch {
  public:
-  using Endpoint = asio::ip::udp::endpoint;
-
-  struct Handlers {
-    std::function<void(std::span<std::uint8_t> packet)> received;
-    std::function<void(NodeId)> too_large;  // the path to that node has narrowed, and a packet was lost
-  };
-
-  // Throws std::system_error if the port cannot be had.
-  PacketSocket(asio::io_context& io, const Endpoint& local, Handlers handlers);
-
   // Room for a packet, which must be filled before the next call.
   std::span<std::uint8_t> add(NodeId node, const Endpoint& to, std::size_t bytes);
-  // Sends what was added. What the kernel does not take at once is lost.
-  void flush();
-  // Drops later packets by chance.
-  void lose(double chance, std::uint64_t seed);
+  bool empty() const { return packets_.empty(); }
 
  private:
-  static constexpr std::size_t kBatch = 32;
-
-  struct Outgoing {
+  friend class PacketSocket;
+  struct Packet {
     NodeId node;
     Endpoint to;
-    iovec bytes;
+    std::size_t offset;
+    std::size_t size;
   };
 
-  void await_packets();
-  void receive();
+  std::vector<Packet> packets_;
+  Bytes bytes_;
+};
 
+// Packets that one thread has received.
+class PacketInbox {
+ public:
+  static constexpr std::size_t kSlots = 32;
+
+  PacketInbox();
+  std::size_t size() const { return count_; }
+  std::span<std::uint8_t> operator[](std::size_t slot) {
+    return {(*room_)[slot].data(), headers_[slot].msg_len};
+  }
+
+ private:
+  friend class PacketSocket;
+  // For the largest packets. Only the pages that packets reach take memory.
+  using Room = std::array<std::array<std::uint8_t, kMaxPacketBytes>, kSlots>;
+
+  std::unique_ptr<Room> room_ = std::make_unique_for_overwrite<Room>();
+  std::array<iovec, kSlots> slots_{};
+  std::array<mmsghdr, kSlots> headers_{};
+  std::size_t count_ = 0;
+};
+
+// A node's UDP port, for any number of threads at once. One system call moves many packets, and IP never
+// fragments one.
+class PacketSocket {
+ public:
+  // Throws std::system_error if the port cannot be had.
+  explicit PacketSocket(const Endpoint& local);
+
+  int descriptor() { return socket_.native_handle(); }
+  // Empties `batch`. What the kernel does not take at once is lost. Returns the nodes to which the route has
+  // become too narrow.
+  std::vector<NodeId> send(PacketBatch& batch);
+  // Overwrites `inbox` with what has come, as far as it has room.
+  void receive(PacketInbox& inbox);
+
+ private:
+  asio::io_context unused_{1};  // never run: the node's own would wake for every packet
   asio::basic_datagram_socket<asio::ip::udp, Executor> socket_;
-  Handlers handlers_;
-  std::minstd_rand random_;
-  std::bernoulli_distribution lost_{0};
-
-  // Room for the largest packets. Only the pages that packets reach take memory.
-  using Slots = std::array<std::array<std::uint8_t, kMaxPacketBytes>, kBatch>;
-  std::unique_ptr<Slots> inbox_ = std::make_unique_for_overwrite<Slots>();
-  std::unique_ptr<Slots> outbox_ = std::make_unique_for_overwrite<Slots>();
-  std::array<iovec, kBatch> inbox_slots_{};
-  std::array<mmsghdr, kBatch> incoming_{};
-  std::vector<Outgoing> outgoing_;
 };
 
 }  // namespace myelin::posix

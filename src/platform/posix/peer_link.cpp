@@ -1,16 +1,10 @@
 #include "platform/posix/peer_link.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
 
 namespace myelin::posix {
-namespace {
-
-Nanos now() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
-
-}  // namespace
 
 PeerLink::PeerLink(Station& station, NodeId node, Channel channel, const Address& address)
     : station_(station),
@@ -22,34 +16,22 @@ PeerLink::PeerLink(Station& station, NodeId node, Channel channel, const Address
           station.io, address, [this](Socket socket) { call(std::move(socket)); },
           [this](const std::string& reason) { fail(reason); }) {}
 
-void PeerLink::Batch::splice(Batch& later) {
-  stream.splice(later.stream);
-  std::ranges::move(later.datagrams, std::back_inserter(datagrams));
-  later.datagrams.clear();
-  datagram_bytes += std::exchange(later.datagram_bytes, 0);
-}
-
-bool PeerLink::push(Channel channel, Bytes message) {
+bool PeerLink::push(Bytes message) {
   const bool first = pushed_.empty();
-  if (channel == Channel::kDatagram) {
-    pushed_.datagram_bytes += message.size();
-    pushed_.datagrams.push_back(std::move(message));
-  } else {
-    pushed_.stream.push(std::move(message));
-  }
+  pushed_.push(std::move(message));
   return first;
 }
 
 void PeerLink::flush(std::optional<Clock::time_point> due) {
   if (!due && delayed_.empty()) return transmit(pushed_);
   delayed_bytes_ += pushed_.bytes();
-  (due ? delayed_.emplace_back(*due) : delayed_.back()).batch.splice(pushed_);
+  (due ? delayed_.emplace_back(*due) : delayed_.back()).messages.splice(pushed_);
 }
 
 void PeerLink::release(Clock::time_point time) {
   for (; !delayed_.empty() && delayed_.front().due <= time; delayed_.pop_front()) {
-    delayed_bytes_ -= delayed_.front().batch.bytes();
-    transmit(delayed_.front().batch);
+    delayed_bytes_ -= delayed_.front().messages.bytes();
+    transmit(delayed_.front().messages);
   }
 }
 
@@ -57,18 +39,9 @@ std::size_t PeerLink::backlog() const {
   return pushed_.bytes() + delayed_bytes_ + unconnected_.bytes() + (connection_ ? connection_->backlog() : 0);
 }
 
-void PeerLink::transmit(Batch& batch) {
-  if (!path_) {
-    for (Bytes& message : batch.datagrams) batch.stream.push(std::move(message));
-  } else if (!batch.datagrams.empty()) {
-    path_->send(batch.datagrams, batch.stream, now());
-    if (path_->blocked() && !std::exchange(warned_, true))
-      spdlog::warn("UDP does not reach {}:{}, so frames go by TCP, which is slower", address_.host,
-                   address_.port);
-  }
-  batch.datagrams.clear();
-  batch.datagram_bytes = 0;
-  if (!batch.stream.empty()) transmit(batch.stream);
+void PeerLink::carry(Datagrams::Overflow& overflow) {
+  if (overflow.path != 0 && (overflow.path != paths_ || !has_path_)) return;
+  overflow.fault.empty() ? transmit(overflow.messages) : fail(overflow.fault);
 }
 
 void PeerLink::transmit(SendQueue& messages) {
@@ -138,54 +111,34 @@ void PeerLink::adopt(std::shared_ptr<Connection> connection, const Greeting& gre
       tolerance_, [this](ByteView message) { station_.received(node_, message); },
       [this](const std::string& reason) { fail(reason); },
       [this](ByteView notice) {
-        MYELIN_WELL_FORMED(path_.has_value());
-        path_->receive_notice(notice);
+        MYELIN_WELL_FORMED(has_path_);
+        station_.ticks->with_datagrams(
+            [&](Datagrams& datagrams) { datagrams.receive_notice(node_, notice); });
       });
-  if (station_.packets && channel_ == Channel::kUrgent) open_path(side);
+  if (station_.ticks != nullptr && channel_ == Channel::kUrgent) open_path(side);
   station_.note_error(node_, "");
   transmit(unconnected_);
 }
 
 // A node with a name listens on all its addresses, so the one that it is connected by will do.
 void PeerLink::open_path(Side side) {
-  const PacketSocket::Endpoint to(
-      literal_address(address_.host).value_or(remote_address(connection_->socket())), address_.port);
   const TlsSession& tls = connection_->tls();
-  path_.emplace(
-      last_greeting_.to, tls.export_key(side),
-      tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller), station_.repetition,
-      PacketPath::Wire{
-          .add_packet = [this, to](std::size_t bytes) { return station_.packets->add(node_, to, bytes); },
-          .largest_packet = [this] { return largest_packet(connection_->socket()); },
-          .deliver = [this](ByteView message) { station_.received(node_, message); },
-      });
-}
-
-void PeerLink::receive_packet(std::span<std::uint8_t> packet) {
-  if (!path_) return;
-  try {
-    path_->receive(packet, connection_->queue(), now());
-  } catch (const DecodeError& error) {
-    return fail(error.what());
-  }
-  connection_->flush();
-}
-
-bool PeerLink::check_packets() {
-  if (!path_ || !path_->listening()) return false;
-  path_->check_silence(connection_->queue());
-  connection_->flush();
-  return true;
-}
-
-void PeerLink::distrust_packets() {
-  if (path_) path_->distrust();
+  const Datagrams::Route route{
+      .number = ++paths_,
+      .to = {literal_address(address_.host).value_or(remote_address(connection_->socket())), address_.port},
+      .known_as = last_greeting_.to,
+      .outgoing = tls.export_key(side),
+      .incoming = tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller),
+      .largest_packet = largest_packet(connection_->socket())};
+  has_path_ = true;
+  station_.ticks->with_datagrams([&](Datagrams& datagrams) { datagrams.open(node_, route); });
 }
 
 void PeerLink::hang_up() {
   dialer_.cancel();
   call_greeted_ = false;
-  path_.reset();
+  if (std::exchange(has_path_, false))
+    station_.ticks->with_datagrams([this](Datagrams& datagrams) { datagrams.close(node_); });
   if (call_) std::exchange(call_, nullptr)->abandon();
   if (connection_) std::exchange(connection_, nullptr)->abandon();
 }

@@ -8,7 +8,6 @@
 #include <fstream>
 
 #include "base/errors.h"
-#include "platform/posix/compute_pool.h"
 #include "platform/posix/network.h"
 #include "platform/posix/posix_files.h"
 #include "platform/posix/task_thread.h"
@@ -55,16 +54,17 @@ class AsioHost final : public PosixHost {
     prepare_node_process();
     data_lock_ = claim_data_folder(options.data);
     files_ = open_files(options.data);
-    const std::size_t threads = std::max(options.compute_threads, 1U);
-    const auto complete = [this](Task done) { leave(completions_, std::move(done)); };
-    const auto announce = [this] { request_turn(); };
-    pool_.emplace(threads, complete, announce);
-    aside_pool_.emplace(threads, complete, announce, ComputePool::Priority::kLow);
+    ticks_.emplace(std::max(options.compute_threads, 1U), network_.local(), options.nodes.size(), random_(),
+                   TickLoop::NodeThread{.leave = [this](Task task) { leave(completions_, std::move(task)); },
+                                        .wake = [this] { request_turn(); },
+                                        .carry = std::bind_front(&AsioHost::carry, this),
+                                        .receive = std::bind_front(&AsioHost::receive_datagram, this)});
+    network_.attach(*ticks_);
     for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name);
     disk_threads_[static_cast<std::size_t>(DiskLane::kUpkeep)].submit(give_way);
   }
 
-  Nanos now() override { return read_clock(CLOCK_MONOTONIC); }
+  Nanos now() override { return monotonic_now(); }
   std::uint64_t random() override { return random_(); }
   Nanos cpu_used() override { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
   std::int64_t memory_limit() override { return memory_limit_; }
@@ -83,12 +83,19 @@ class AsioHost final : public PosixHost {
   }
   std::size_t backlog(Peer to, Channel channel) override { return network_.backlog(to, channel); }
   void impair_links(const LinkConditions& conditions) override { network_.impair_links(conditions); }
-  std::uint64_t repeated_packets() override { return network_.repeated_packets(); }
+  std::uint64_t repeated_packets() override { return ticks_ ? ticks_->repeated_packets() : 0; }
   std::string connection_error(NodeId node) override { return network_.connection_error(node); }
 
+  std::shared_ptr<TickHost> tick_host() override {
+    return {std::shared_ptr<void>(), ticks_ ? &*ticks_ : nullptr};
+  }
+
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, Task done) override {
-    MYELIN_CHECK(pool_.has_value());
-    (rank == kAside ? aside_pool_ : pool_)->submit(rank, std::move(work), std::move(done));
+    ticks().post([&] {
+      ticks().compute({.rank = rank,
+                       .work = std::move(work),
+                       .done = [this, done = std::move(done)](const JobTimes&) { ticks().post_back(done); }});
+    });
   }
 
   void disk(DiskLane lane, std::function<void(Files&)> work, Task done) override {
@@ -121,6 +128,11 @@ class AsioHost final : public PosixHost {
   void post(Task task) override { deliver(posted_, std::move(task)); }
 
  private:
+  TickLoop& ticks() {
+    MYELIN_CHECK(ticks_.has_value());
+    return *ticks_;
+  }
+
   void receive(Peer from, ByteView message) {
     request_turn();
     if (is_client(from)) ++from_clients_;
@@ -129,7 +141,38 @@ class AsioHost final : public PosixHost {
 
   void disconnected(Peer peer) {
     request_turn();
+    if (carried_.contains(peer)) acknowledge(peer);
     actor_->disconnected(peer);
+  }
+
+  void receive_datagram(Peer from, ByteView datagram) {
+    try {
+      actor_->receive(from, datagram);
+    } catch (const DecodeError& error) {
+      Datagrams::Overflow closing{.peer = from, .fault = error.what()};
+      network_.carry(closing);
+    }
+  }
+
+  void carry(Datagrams::Overflow& overflow) {
+    carried_[overflow.peer] += overflow.messages.bytes();
+    network_.carry(overflow);
+    if (is_client(overflow.peer) && !network_.has_client(overflow.peer)) acknowledge(overflow.peer);
+  }
+
+  // The tick path learns in large steps what the connections have taken, so that it is seldom disturbed.
+  void acknowledge_carried() {
+    constexpr std::size_t kStep = 256 << 10;
+    std::vector<Peer> drained;
+    for (const auto& [peer, bytes] : carried_) {
+      if (bytes >= kStep && network_.backlog(peer, Channel::kUrgent) < kStep) drained.push_back(peer);
+    }
+    for (const Peer peer : drained) acknowledge(peer);
+  }
+
+  void acknowledge(Peer peer) {
+    ticks().with_datagrams([&](Datagrams& datagrams) { datagrams.acknowledge(peer, carried_[peer]); });
+    carried_.erase(peer);
   }
 
   // Both from any thread. However many tasks come before the next turn, they cost one wake-up.
@@ -165,6 +208,7 @@ class AsioHost final : public PosixHost {
     run_all(posted_);
     const Nanos next_poll = actor_->poll();
     network_.flush();
+    acknowledge_carried();
     last_turn_ = now() - began;
     stopping_ ? io_.stop() : set_alarm(next_poll);
   }
@@ -193,8 +237,7 @@ class AsioHost final : public PosixHost {
 
   // Jobs may refer to the actor, so none outlives run().
   void wind_down() {
-    pool_.reset();
-    aside_pool_.reset();
+    if (ticks_) ticks_->stop();
     disk_threads_.clear();
     completions_.clear();
     running_.clear();
@@ -206,6 +249,7 @@ class AsioHost final : public PosixHost {
   asio::io_context io_{1};
   std::mt19937_64 random_{fresh_seed()};
   Network network_;
+  std::map<Peer, std::size_t> carried_;  // bytes of datagrams, not yet acknowledged to the tick path
   Actor* actor_ = nullptr;
   Timer alarm_{io_};
   Nanos alarm_time_ = kNever;
@@ -222,8 +266,7 @@ class AsioHost final : public PosixHost {
   // Last, so that the threads end before anything that they use.
   std::shared_ptr<void> data_lock_;
   std::unique_ptr<Files> files_;
-  std::optional<ComputePool> pool_;
-  std::optional<ComputePool> aside_pool_;
+  std::optional<TickLoop> ticks_;
   std::deque<TaskThread> disk_threads_;
 };
 

@@ -1,14 +1,19 @@
 // What all of a node's threads have in common.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <string>
 #include <thread>
 
+#include "base/types.h"
+
 namespace myelin::posix {
 
-// Hands a finished job's `done` to the actor's thread.
-using Complete = std::function<void(std::function<void()>)>;
+// The machine's monotonic clock.
+inline Nanos monotonic_now() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
 
 // If `body` throws, the process logs the cause and exits with status 1.
 std::thread start_thread(std::string name, std::function<void()> body);

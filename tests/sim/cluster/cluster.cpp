@@ -69,6 +69,7 @@ class WatchedNode final : public Actor, private Host {
   Nanos cpu_used() override { return host_.cpu_used(); }
   std::size_t backlog(Peer to, Channel channel) override { return host_.backlog(to, channel); }
   void impair_links(const LinkConditions& conditions) override { host_.impair_links(conditions); }
+  std::shared_ptr<TickHost> tick_host() override { return host_.tick_host(); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
     host_.compute(rank, std::move(work), std::move(done));
   }

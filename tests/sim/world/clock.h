@@ -22,6 +22,10 @@ class Clock {
     set(now() + step);
     stepped_ += step;
   }
+  void set(Nanos local) {
+    set_at_ = timeline_.now();
+    set_to_ = local;
+  }
   Nanos stepped() const { return stepped_; }
   // Starts from anywhere, so perhaps from before what it showed.
   void reboot() { set(timeline_.random().spread(kSecond, 1'000'000 * kSecond)); }
@@ -29,10 +33,6 @@ class Clock {
  private:
   static Nanos scaled(Nanos duration, double factor) {
     return static_cast<Nanos>(static_cast<double>(duration) * factor);
-  }
-  void set(Nanos local) {
-    set_at_ = timeline_.now();
-    set_to_ = local;
   }
 
   Timeline& timeline_;

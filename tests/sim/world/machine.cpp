@@ -18,6 +18,8 @@ Machine::Machine(Timeline& timeline, Network& network, std::uint32_t id)
 Machine::~Machine() {
   running_ = false;
   current_ = nullptr;
+  actor_.reset();
+  ticks_.end_process();
 }
 
 void Machine::start(const std::function<std::unique_ptr<Actor>(Host&)>& make) {
@@ -46,9 +48,8 @@ void Machine::end_process() {
   next_turn_ = kNever;
   inbox_.clear();
   frozen_.clear();
-  waiting_.clear();
-  computing_.clear();
   actor_.reset();
+  ticks_.end_process();
 }
 
 void Machine::kill() {
@@ -99,10 +100,23 @@ void Machine::later(Nanos delay, std::function<void()> step) {
 void Machine::take(Input input) {
   if (!running_) return;
   inbox_.push_back(std::move(input));
-  wake();
+  turn_at(timeline_.now());
 }
 
-void Machine::wake() { turn_at(timeline_.now()); }
+void Machine::take_datagram(Input input) {
+  ticks_.take([this, input = std::move(input)]() mutable {
+    read(input, [&] {
+      if (ticks_.actor() != nullptr && ticks_.actor()->receive(input.peer, input.message)) return;
+      input.over->end_at(*this).unread += input.message.size();
+      take(std::move(input));
+    });
+  });
+}
+
+void Machine::wake() {
+  turn_at(timeline_.now());
+  ticks_.wake();
+}
 
 void Machine::turn_at(Nanos time) {
   time = std::max(time, busy_until_);
@@ -115,23 +129,35 @@ void Machine::turn_at(Nanos time) {
   });
 }
 
-void Machine::turn() {
-  const Nanos cost = vary(speed.turn + speed.message * static_cast<Nanos>(inbox_.size())) + 1;
+Nanos Machine::spend_turn(std::size_t inputs) {
+  const Nanos cost = vary(speed.turn + speed.message * static_cast<Nanos>(inputs)) + 1;
   cpu_ += cost;
-  busy_until_ = timeline_.now() + cost;
+  return timeline_.now() + cost;
+}
+
+Nanos Machine::true_time_of(Nanos wake) {
+  return clock_.when(std::clamp(wake, now(), now() + kLongestSleep));
+}
+
+void Machine::turn() {
+  busy_until_ = spend_turn(inbox_.size());
   current_ = this;
   for (Input& input : std::exchange(inbox_, {})) handle(input);
   const Nanos next = actor_->poll();
   current_ = nullptr;
-  turn_at(clock_.when(std::clamp(next, now(), now() + kLongestSleep)));
+  turn_at(true_time_of(next));
 }
 
 void Machine::handle(Input& input) {
   if (input.done) return input.done();
   if (!input.over) return actor_->disconnected(input.peer);
+  read(input, [&] { actor_->receive(input.peer, input.message); });
+}
+
+void Machine::read(Input& input, const std::function<void()>& receive) {
   if (!network_.read(*input.over, *this, input.message.size())) return;
   try {
-    actor_->receive(input.peer, input.message);
+    receive();
   } catch (const DecodeError& error) {
     network_.refuse(*input.over, *this, error);
   }
@@ -144,29 +170,13 @@ void Machine::send(Peer to, Channel channel, Bytes message) {
 std::size_t Machine::backlog(Peer to, Channel channel) { return network_.backlog(*this, to, channel); }
 
 void Machine::compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) {
-  if (!running_) return;
-  waiting_.emplace(rank, ComputeJob{std::move(work), done ? std::move(done) : [] {}});
-  start_compute();
+  ticks_.run_job(
+      {.rank = rank, .work = std::move(work), .done = [this, done = std::move(done)](const JobTimes&) {
+         take({.done = done ? done : [] {}});
+       }});
 }
 
-Nanos Machine::spend_step() { return timeline_.now() + (spent_ += vary(speed.step)); }
-
-void Machine::start_compute() {
-  if (waiting_.empty() || computing_.size() >= speed.compute_threads) return;
-  const std::uint64_t number = compute_jobs_++;
-  computing_.emplace(number, std::move(waiting_.extract(waiting_.begin()).mapped()));
-  const Nanos cost = vary(speed.compute);
-  cpu_ += cost;
-  later(cost, [this, number] {
-    Serial serial;
-    computing_.at(number).work(serial);
-    cpu_ += spent_;
-    later(std::exchange(spent_, 0), [this, number] {
-      take({.done = std::move(computing_.extract(number).mapped().done)});
-      start_compute();
-    });
-  });
-}
+Nanos Machine::spend_step() { return timeline_.now() + ticks_.spend(vary(speed.step)); }
 
 void Machine::disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) {
   if (!running_) return;

@@ -7,6 +7,7 @@
 #include "platform/host.h"
 #include "sim/world/clock.h"
 #include "sim/world/disk.h"
+#include "sim/world/tick_loop.h"
 
 namespace myelin::sim {
 
@@ -73,11 +74,13 @@ class Machine final : public Host {
   void send(Peer to, Channel channel, Bytes message) override;
   std::size_t backlog(Peer to, Channel channel) override;
   void impair_links(const LinkConditions& conditions) override { link_ = conditions; }
+  std::shared_ptr<TickHost> tick_host() override { return {std::shared_ptr<void>(), &ticks_}; }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override;
 
  private:
   friend class Network;
+  friend class TickLoop;
 
   // A completion, a message, or else the end of a connection.
   struct Input {
@@ -85,10 +88,6 @@ class Machine final : public Host {
     Peer peer = 0;
     Bytes message{};
     std::shared_ptr<Connection> over{};
-  };
-  struct ComputeJob {
-    std::function<void(Parallel&)> work;
-    std::function<void()> done;
   };
   struct DiskJob {
     std::function<void(Files&)> work;  // null once it has run
@@ -100,10 +99,14 @@ class Machine final : public Host {
   // Not if the process has ended by then, and not while it is paused.
   void later(Nanos delay, std::function<void()> step);
   void take(Input input);
+  void take_datagram(Input input);
+  // Returns when the turn ends.
+  Nanos spend_turn(std::size_t inputs);
+  Nanos true_time_of(Nanos wake);
+  void read(Input& input, const std::function<void()>& receive);
   void turn_at(Nanos time);
   void turn();
   void handle(Input& input);
-  void start_compute();
   void start_disk(std::deque<DiskJob>& lane);
   bool run_disk_job(DiskJob& job);
   void end_process();
@@ -126,10 +129,7 @@ class Machine final : public Host {
   Nanos busy_until_ = 0;
   std::vector<Input> inbox_;
   std::vector<std::function<void()>> frozen_;
-  std::multimap<std::int64_t, ComputeJob> waiting_;
-  std::map<std::uint64_t, ComputeJob> computing_;
-  std::uint64_t compute_jobs_ = 0;
-  Nanos spent_ = 0;  // by the job that runs
+  TickLoop ticks_{*this};
   std::array<std::deque<DiskJob>, 4> lanes_;
   std::function<void()> strike_;
   std::unique_ptr<Actor> actor_;

@@ -35,9 +35,9 @@ Connection* Network::connect(Machine& from, Peer to, Channel channel) {
   return (routes_[route(from, to, channel)] = fresh).get();
 }
 
-void Network::send(Machine& from, Peer to, Channel channel, Bytes message) {
+void Network::send(Machine& from, Peer to, std::optional<Channel> channel, Bytes message) {
   MYELIN_CHECK(message.size() <= kMaxMessageBytes);
-  Connection* connection = connect(from, to, channel);
+  Connection* connection = connect(from, to, channel.value_or(Channel::kUrgent));
   if (connection == nullptr) return;
   ++messages_;
   Random& random = timeline_.random();
@@ -47,7 +47,7 @@ void Network::send(Machine& from, Peer to, Channel channel, Bytes message) {
   if (from.id() < nodes_ && !is_client(to)) {
     if (random.chance(wires.loss_chance)) return;
     arrival += from.link_.delay + random.between(0, from.link_.jitter);
-    if (channel == Channel::kDatagram && takes_datagram(*connection, from, message.size()))
+    if (!channel && takes_datagram(*connection, from, message.size()))
       return send_datagram(*connection, from, arrival, std::move(message));
   }
   if (random.chance(wires.stall_chance)) arrival += random.between(0, wires.stall);
@@ -78,7 +78,7 @@ void Network::send_datagram(Connection& connection, const Machine& from, Nanos a
     if (over->broke != kNever || !reaches(from, to) || !to.running() || end.life != to.life()) return;
     timeline_.add_to_trace(message);
     end.unread += message.size();
-    to.take({.peer = end.peer, .message = message, .over = over});
+    to.take_datagram({.peer = end.peer, .message = message, .over = over});
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "base/errors.h"
@@ -68,9 +69,11 @@ class Network {
 
  private:
   friend class Machine;
+  friend class TickLoop;
   using Route = std::tuple<std::uint32_t, Peer, Channel>;
 
-  void send(Machine& from, Peer to, Channel channel, Bytes message);
+  // Without a channel it is a datagram.
+  void send(Machine& from, Peer to, std::optional<Channel> channel, Bytes message);
   std::size_t backlog(Machine& from, Peer to, Channel channel);
   bool read(Connection& connection, const Machine& reader, std::size_t bytes);
   void refuse(Connection& connection, const Machine& reader, const DecodeError& error);

@@ -16,7 +16,8 @@ struct Counter final : Actor {
   Nanos poll() override {
     if (!sends) return kNever;
     if (host.now() >= due) {
-      host.send(0, channel, {static_cast<std::uint8_t>(sent), static_cast<std::uint8_t>(sent >> 8)});
+      const Bytes number{static_cast<std::uint8_t>(sent), static_cast<std::uint8_t>(sent >> 8)};
+      datagrams ? host.tick_host()->send(0, number) : host.send(0, Channel::kUrgent, number);
       ++sent;
       due = host.now() + kMillisecond;
     }
@@ -25,7 +26,7 @@ struct Counter final : Actor {
 
   Host& host;
   bool sends;
-  Channel channel = Channel::kUrgent;
+  bool datagrams = false;
   Nanos due = 0;
   int sent = 0;
   int disconnections = 0;
@@ -59,7 +60,7 @@ TEST(World, LosesAndReordersDatagramsButRepeatsNone) {
   world.network().wires = {.jitter = 5 * kMillisecond, .datagram_loss_chance = 0.1};
   const Counter& receiver = start(world[0]);
   Counter& sender = start(world[1]);
-  sender.channel = Channel::kDatagram;
+  sender.datagrams = true;
   world.run_for(2 * kSecond);
   EXPECT_FALSE(std::ranges::is_sorted(receiver.heard));
   EXPECT_EQ(std::set(receiver.heard.begin(), receiver.heard.end()).size(), receiver.heard.size());

@@ -64,8 +64,7 @@ struct Follower final : Actor {
   }
 
   RunContext context;
-  Outlets outlets{context};
-  InputLogMember member{context, outlets, true};
+  InputLogMember member{context, true};
 };
 
 // With three machines nobody can take its place, so this may last for the whole run.

@@ -31,8 +31,8 @@ TEST_F(LedgerTest, ALateSampleIsMarkedAndNeverFed) {
   EXPECT_EQ(ledger.outcome(0, 0), kNoSample);
   EXPECT_EQ(ledger.outcome(0, 1), fingerprint(values));
   EXPECT_EQ(ledger.outcome(0, 2), kLateSample);
-  EXPECT_EQ(ledger.samples(0).ticks.floats_at(1), values);
-  EXPECT_TRUE(ledger.samples(0).ticks.at(2).empty());
+  EXPECT_EQ(ledger.samples(0).floats_at(1), values);
+  EXPECT_TRUE(ledger.samples(0).at(2).empty());
   EXPECT_EQ(std::tuple(progress.totals.inputs_accepted, progress.totals.inputs_late), std::tuple(1, 1));
 }
 

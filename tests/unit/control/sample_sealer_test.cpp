@@ -76,7 +76,7 @@ TEST_F(SampleSealerTest, AnswersOnlyOnceTheLogHasAgreed) {
   EXPECT_THAT(answers(), IsEmpty());
   commit();
   EXPECT_THAT(answers(), ElementsAre("0 accepted"));
-  EXPECT_THAT(ledger.samples(0).ticks.floats_at(0), ElementsAre(1, 2));
+  EXPECT_THAT(ledger.samples(0).floats_at(0), ElementsAre(1, 2));
 }
 
 TEST_F(SampleSealerTest, NeverSealsATickWithoutASampleBeforeItsDeadline) {
@@ -98,7 +98,7 @@ TEST_F(SampleSealerTest, ASampleAfterItsDeadlineIsLateWhetherItsTickIsSealedOrNo
   commit();
   EXPECT_THAT(answers(), ElementsAre("3 late", "30 late"));
   EXPECT_EQ(ledger.progress().totals.inputs_late, 2);
-  EXPECT_EQ(ledger.samples(0).ticks.count(), 0);
+  EXPECT_EQ(ledger.samples(0).count(), 0);
 }
 
 TEST_F(SampleSealerTest, TheFirstSampleStandsAndARetryGetsTheSameAnswer) {

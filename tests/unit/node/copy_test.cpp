@@ -13,21 +13,25 @@ class CopyTest : public ::testing::Test, protected testing::LoneNode {
     context.progress.end = 100'000;
     context.clock.observe({1, 0}, context.now, context.now);
     log.put(0, Tail::at_first_tick(0, 0));
-    copy.emplace(context, log, inlets, outlets, 0);
-    run_for(50 * kMillisecond, [&] { copy->poll(8); });
+    copy.emplace(context, log, port, 0);
+    run_for(50 * kMillisecond, [&] { poll(8); });
     copy->fetch_from(1);
+  }
+
+  void poll(Tick paced_limit) {
+    copy->poll(paced_limit);
+    port.flush();
   }
 
   std::optional<msg::Fetch> fetch_at(Tick paced_limit) {
     sent.clear();
-    run_for(150 * kMillisecond, [&] { copy->poll(paced_limit); });
+    run_for(150 * kMillisecond, [&] { poll(paced_limit); });
     if (sent.empty()) return std::nullopt;
     return std::get<msg::Fetch>(sent.back().second);
   }
 
   ModuleLog log{context, RecoveredLog{}};
-  Inlets inlets{context};
-  Outlets outlets{context};
+  TickPort port{context};
   std::optional<Copy> copy;
 };
 
@@ -40,10 +44,14 @@ TEST_F(CopyTest, InARunningRunItBuildsAsideAndLoadsAfterLiveTicks) {
 
 TEST_F(CopyTest, TheOnlyComputingOneBuildsAndLoadsFirst) {
   context.placement.holders[0] = {{0, true}, {1, false}};
+  ++context.placement.version;
+  copy.reset();
+  run_for(50 * kMillisecond, [&] { port.flush(); });
   ranks.clear();
-  copy.emplace(context, log, inlets, outlets, 0);
-  run_for(50 * kMillisecond, [&] { copy->poll(0); });
-  EXPECT_THAT(ranks, ::testing::ElementsAre(0, 0));
+  copy.emplace(context, log, port, 0);
+  run_for(50 * kMillisecond, [&] { poll(0); });
+  EXPECT_EQ(ranks.at(0), 0);
+  EXPECT_EQ(ranks.at(1), 0);
 }
 
 TEST_F(CopyTest, ALateOneAsksForBlocksEvenWhileItsSendersAreLateTooButForNoCheckpoint) {

@@ -10,7 +10,8 @@ using ::testing::Key;
 
 TEST(Reporter, QueuesNoReportsForAMemberThatDoesNotKeepUp) {
   testing::LoneNode node;
-  Reporter reporter(node.context, true);
+  const TickPort port(node.context);
+  Reporter reporter(node.context, port, true);
   node.backlogs[1] = 1 << 20;
   reporter.send({});
   EXPECT_THAT(node.sent, ElementsAre(Key(2)));
@@ -23,7 +24,8 @@ TEST(Reporter, QueuesNoReportsForAMemberThatDoesNotKeepUp) {
 
 TEST(Reporter, StillShowsLifeThroughAQueueThatNeverEmpties) {
   testing::LoneNode node;
-  Reporter reporter(node.context, true);
+  const TickPort port(node.context);
+  Reporter reporter(node.context, port, true);
   node.backlogs[1] = 1 << 20;
   node.run_for(kSecond, [&] { reporter.send({}); });
   EXPECT_THAT(node.sent, ::testing::Contains(Key(1)).Times(3));
@@ -31,7 +33,8 @@ TEST(Reporter, StillShowsLifeThroughAQueueThatNeverEmpties) {
 
 TEST(Reporter, RestsAfterAReportOfThousandsOfCopies) {
   testing::LoneNode node;
-  Reporter reporter(node.context, true);
+  const TickPort port(node.context);
+  Reporter reporter(node.context, port, true);
   reporter.send({.copies = std::vector<msg::CopyReport>(4096)});
   node.run_for(100 * kMillisecond, [&] { EXPECT_FALSE(reporter.due(32)); });
   node.run_for(100 * kMillisecond, [] {});

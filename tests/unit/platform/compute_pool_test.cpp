@@ -7,33 +7,21 @@
 namespace myelin {
 namespace {
 
-// Completes jobs on their own threads.
 struct Pool {
-  // As on a node, a job counts as done only once it is announced.
   explicit Pool(std::size_t threads)
-      : pool(
-            threads,
-            [this](std::function<void()> done) {
-              const std::lock_guard lock(mutex);
-              unannounced.push_back(std::move(done));
-            },
-            [this] {
-              const std::lock_guard lock(mutex);
-              for (const auto& done : unannounced) done();
-              unannounced.clear();
-            }) {}
+      : pool(threads, {.finished = [](const ComputeJob& job, const JobTimes& times) { job.done(times); }}) {}
 
-  void submit(std::function<void(Parallel&)> work, std::int64_t rank = 0) {
+  void submit(std::function<void(Parallel&)> work, std::int64_t rank = 0,
+              double threads = ComputeJob::kAllThreads) {
     ++unfinished;
-    pool.submit(rank, std::move(work), [this] { --unfinished; });
+    std::vector<ComputeJob> jobs{{rank, threads, std::move(work), [this](const JobTimes&) { --unfinished; }}};
+    pool.submit(jobs);
   }
   bool drains() {
     return eventually([this] { return unfinished == 0; });
   }
 
   std::atomic<int> unfinished = 0;
-  std::mutex mutex;
-  std::vector<std::function<void()>> unannounced;
   posix::ComputePool pool;
 };
 
@@ -62,6 +50,27 @@ TEST(ComputePool, LongJobsGetEveryThreadEvenAfterManyShortOnes) {
   ASSERT_TRUE(pool.drains());
   std::atomic<int> arrived = 0;
   for (int job = 0; job < 6; ++job) pool.submit([&](Parallel&) { EXPECT_TRUE(meet(arrived, 6)); });
+  EXPECT_TRUE(pool.drains());
+}
+
+TEST(ComputePool, AJobIsAsWideAsItAsksAndNoMoreThreadsComputeThanThePoolHas) {
+  Pool pool(3);
+  std::atomic<int> computing = 0;
+  for (int round = 0; round < 200; ++round) {
+    for (const auto& job : {std::pair{0.01, 1U}, {1.0, 1U}, {1.2, 2U}, {9.0, 3U}}) {
+      const auto body = [&](std::size_t) {
+        EXPECT_LE(++computing, 3);
+        std::this_thread::yield();
+        --computing;
+      };
+      pool.submit(
+          [body, width = job.second](Parallel& parallel) {
+            EXPECT_EQ(parallel.width(), width);
+            parallel.for_each(8, body);
+          },
+          0, job.first);
+    }
+  }
   EXPECT_TRUE(pool.drains());
 }
 

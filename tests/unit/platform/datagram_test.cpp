@@ -49,7 +49,7 @@ class Datagrams : public Cluster {
   Bytes catch_packet(const Bytes& message) {
     Bytes caught;
     EXPECT_TRUE(eventually([&] {
-      sender.send(1, message, Channel::kDatagram);
+      sender.send_datagram(1, message);
       sender.call([] {});  // the turn that sends it is over
       for (const Bytes& packet : tap.take()) {
         const bool probe = posix::peek_header(packet).value().kind == posix::PacketKind::kProbe;
@@ -123,11 +123,11 @@ TEST_F(Datagrams, DamagedReflectedAndOutdatedPacketsHaveNoEffect) {
 
 TEST_F(Datagrams, GoOverTheConnectionWhilePacketsDoNotGetThrough) {
   start_receiver();
-  for (int count = 0; count < 100; ++count) sender.send(1, text("blocked"), Channel::kDatagram);
+  for (int count = 0; count < 100; ++count) sender.send_datagram(1, text("blocked"));
   EXPECT_EQ(receiver->await(0, 100).size(), 100);
   settle();
   EXPECT_TRUE(eventually([&] {
-    sender.send(1, text("blocked again"), Channel::kDatagram);
+    sender.send_datagram(1, text("blocked again"));
     return times_heard(text("blocked again")) > 0;
   }));
   EXPECT_EQ(sender.losses_of(1), 0);
@@ -137,8 +137,8 @@ TEST_F(Datagrams, ANodeWhoseUdpPortIsTakenUsesItsConnections) {
   const Tap squatter(nodes[1].port);
   start_receiver();
   for (int count = 0; count < 100; ++count) {
-    sender.send(1, text("forth"), Channel::kDatagram);
-    receiver->send(0, text("back"), Channel::kDatagram);
+    sender.send_datagram(1, text("forth"));
+    receiver->send_datagram(0, text("back"));
   }
   EXPECT_EQ(receiver->await(0, 100).size(), 100);
   EXPECT_EQ(sender.await(1, 101).size(), 101);
@@ -148,14 +148,37 @@ TEST_F(Datagrams, OneThatFitsNoPacketGoesOverTheConnection) {
   start_receiver();
   settle();
   const Bytes large = pattern(posix::kMaxPacketBytes, 0);
-  sender.send(1, large, Channel::kDatagram);
+  sender.send_datagram(1, large);
   EXPECT_TRUE(eventually([&] { return times_heard(large) == 1; }));
+}
+
+TEST_F(Datagrams, ArriveWhileTheThreadsOfBothNodesStandStill) {
+  struct Counter final : TickActor {
+    bool receive(Peer /*from*/, ByteView /*datagram*/) override { return ++heard > 0; }
+    Nanos poll() override { return kNever; }
+    std::atomic<int> heard = 0;
+  };
+  start_receiver();
+  settle();
+  const auto counter = std::make_shared<Counter>();
+  receiver->call([&] { receiver->host->tick_host()->drive(counter); });
+  const Pause one(sender);
+  const Pause other(*receiver);
+  const auto ticks = sender.host->tick_host();
+  ticks->post([&] {
+    ticks->compute(
+        {.work = [](Parallel&) {}, .done = [ticks](const JobTimes&) { ticks->send(1, text("frame")); }});
+  });
+  EXPECT_TRUE(eventually([&] {
+    for (const Bytes& packet : tap.take()) pass(packet);
+    return counter->heard == 1;
+  }));
 }
 
 TEST_F(Datagrams, AMalformedMessageClosesTheConnection) {
   start_receiver();
   settle();
-  sender.send(1, text("malformed"), Channel::kDatagram);
+  sender.send_datagram(1, text("malformed"));
   sender.call([] {});
   for (const Bytes& packet : tap.take()) pass(packet);
   EXPECT_TRUE(receiver->loses(0));
@@ -171,14 +194,14 @@ TEST_F(LossyLinks, DelayAndLoseDatagramsAndThePeerAnswersWithRepeats) {
   Process peer(options(1));
   lossy.call([&] { lossy.host->impair_links({.delay = kDelay, .loss = 0.3}); });
   EXPECT_TRUE(eventually([&] {
-    lossy.send(1, text("forth"), Channel::kDatagram);
-    peer.send(0, text("back"), Channel::kDatagram);
+    lossy.send_datagram(1, text("forth"));
+    peer.send_datagram(0, text("back"));
     return peer.call([&] { return peer.host->repeated_packets(); }) > 100;
   }));
   const Bytes timed = text("timed");
   const Nanos start = lossy.host->now();
   EXPECT_TRUE(eventually([&] {
-    lossy.send(1, timed, Channel::kDatagram);
+    lossy.send_datagram(1, timed);
     return peer.call([&] { return std::ranges::count(peer.heard[0], timed) > 0; });
   }));
   EXPECT_GE(lossy.host->now() - start, kDelay);

@@ -155,6 +155,10 @@ class Process final : public Actor {
     call([&] { host->send(to, channel, std::move(message)); });
   }
 
+  void send_datagram(Peer to, Bytes message) {
+    call([&] { host->tick_host()->post([&] { host->tick_host()->send(to, std::move(message)); }); });
+  }
+
   // All that `from` has sent, once that is at least `count` messages.
   std::vector<Bytes> await(Peer from, std::size_t count) {
     EXPECT_TRUE(eventually([&] { return call([&] { return heard[from].size() >= count; }); }));

@@ -117,21 +117,38 @@ TEST_F(Path, ASteadyFlowCostsOnePacketForEachMessageAndNothingElse) {
   EXPECT_EQ(streamed + notices, 0);
 }
 
-TEST_F(Path, MessagesSharePacketsAndOneThatFitsNoneIsStreamed) {
-  const std::vector messages{pattern(700, 1), Bytes(), pattern(kLargest, 2), pattern(400, 3),
-                             pattern(400, 4)};
-  run_for(10 * kMillisecond, messages);
+TEST_F(Path, MessagesSharePacketsAndOneTooLargeForPiecesIsStreamed) {
+  const std::vector messages{pattern(700, 1), Bytes(), pattern(PacketPath::kMostPiecedBytes + 1, 2),
+                             pattern(400, 3), pattern(400, 4)};
+  run_for(kSecond, {pattern(kLargest, 0)});
   run_for(kMillisecond, messages);
   EXPECT_THAT(delivered, ElementsAre(messages[0], messages[1], messages[3], messages[4]));
   EXPECT_EQ(packets_sent, 2);
   EXPECT_EQ(streamed, 1);
 }
 
+TEST_F(Path, ALargerMessageGoesInPiecesAndCountsOnlyOnceAllHaveCome) {
+  const std::vector messages{pattern(kLargest, 1), pattern(PacketPath::kMostPiecedBytes, 2)};
+  run_for(kSecond, messages);
+  run_for(kMillisecond, messages);
+  EXPECT_EQ(delivered, messages);
+  EXPECT_EQ(packets_sent, 2 + 23);
+  EXPECT_EQ(streamed, 0);
+
+  SendQueue unused;
+  std::vector<Bytes> copies = messages;
+  sender.send(copies, unused, now);
+  std::ranges::reverse(in_flight);
+  in_flight.pop_back();
+  run_for(kMillisecond, {});
+  EXPECT_THAT(delivered, ElementsAre(messages[1]));
+}
+
 TEST_F(Path, ASizeThatIsSilentlyDroppedIsNeverUsed) {
   passes = 1300;
   run_for(10 * kSecond, {Bytes(1400), Bytes(100)});
   EXPECT_EQ(streamed + delivered.size(), 20'000);
-  EXPECT_THAT(delivered, SizeIs(testing::Gt(9'990)));
+  EXPECT_THAT(delivered, SizeIs(testing::Gt(19'990)));
   EXPECT_FALSE(sender.blocked());
   EXPECT_EQ(repetition.packets, 0);
 }

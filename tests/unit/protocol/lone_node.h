@@ -9,12 +9,16 @@
 
 namespace myelin::testing {
 
-class LoneNode : private Host {
+class LoneNode : private Host, private TickHost {
  public:
   explicit LoneNode(Setup setup = example_setup())
       : context(*this, 0, std::make_shared<Blueprint>(std::move(setup))) {
+    world_[0].clock().set(world_.now());
     world_[0].start([](Host& /*host*/) { return std::make_unique<Idle>(); });
   }
+
+  // The tick path may still use this object as it ends.
+  ~LoneNode() override { world_[0].kill(); }
 
   sim::Disk& files() { return world_[0].files(); }
   // Calls `poll` every millisecond, with disk jobs completing in between.
@@ -41,8 +45,21 @@ class LoneNode : private Host {
   }
   std::size_t backlog(Peer to, Channel /*channel*/) override { return backlogs[to]; }
   void impair_links(const LinkConditions& /*conditions*/) override {}
+  std::shared_ptr<TickHost> tick_host() override {
+    return {std::shared_ptr<void>(), static_cast<TickHost*>(this)};
+  }
+  void drive(std::shared_ptr<TickActor> actor) override { world_[0].tick_host()->drive(std::move(actor)); }
+  void post(std::function<void()> task) override { world_[0].tick_host()->post(std::move(task)); }
+  void post_back(std::function<void()> task) override { world_[0].tick_host()->post_back(std::move(task)); }
+  void send(Peer to, Bytes datagram) override {
+    datagrams.emplace_back(to, decode_envelope(datagram).message);
+  }
+  std::size_t backlog(Peer to) override { return backlogs[to]; }
+  void compute(ComputeJob job) override {
+    ranks.push_back(job.rank);
+    world_[0].tick_host()->compute(std::move(job));
+  }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
-    ranks.push_back(rank);
     world_[0].compute(rank, std::move(work), std::move(done));
   }
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
@@ -54,7 +71,8 @@ class LoneNode : private Host {
  public:
   RunContext context;
   std::vector<std::pair<Peer, Message>> sent;
-  std::vector<std::int64_t> ranks;  // of the compute jobs
+  std::vector<std::pair<Peer, Message>> datagrams;
+  std::vector<std::int64_t> ranks;  // of the tick path's jobs
   std::map<Peer, std::size_t> backlogs;
 };
 

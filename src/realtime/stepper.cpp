@@ -1,4 +1,4 @@
-#include "node/stepper.h"
+#include "realtime/stepper.h"
 
 #include <fmt/core.h>
 
@@ -95,24 +95,37 @@ void Stepper::run(Tick stop, Parallel& parallel) {
   projected.reset(tick());
   for (Raster& actuator : actuators) actuator.reset(tick());
   while (tick() < stop) {
-    parallel.expect_more(tick() + 1 < stop || stop == open_.to());
+    parallel.expect_more(tick() + 1 < stop);
     step(parallel);
   }
-  if (stop == open_.to()) close_block(parallel);
+}
+
+// Raster::at is the causal check: it refuses a tick that no frame has vouched for.
+void Stepper::take_link(std::size_t index) {
+  const Tick sent = tick() - run_->feeds[run_->feeds.into(module_)[index]].reach;
+  const auto neurons = intake_[index].at(sent);
+  step_intake_.links[index].sent = sent;
+  step_intake_.links[index].neurons.assign(neurons.begin(), neurons.end());
+}
+
+void Stepper::prepare(Parallel& parallel) {
+  for (std::size_t index = 0; index < wiring_.incoming.size(); ++index) {
+    if (intake_[index].to() + run_->feeds[run_->feeds.into(module_)[index]].reach > tick()) {
+      take_link(index);
+    } else {
+      step_intake_.links[index].sent = kNotYet;
+      step_intake_.links[index].neurons.clear();
+    }
+  }
+  engine_->prepare(step_intake_, parallel);
 }
 
 void Stepper::step(Parallel& parallel) {
-  // Raster::at is the causal check: it refuses a tick that no frame has vouched for.
   const std::size_t links = wiring_.incoming.size();
-  for (std::size_t index = 0; index < intake_.size(); ++index) {
+  for (std::size_t index = 0; index < links; ++index) take_link(index);
+  for (std::size_t index = links; index < intake_.size(); ++index) {
     const Tick sent = tick() - run_->feeds[run_->feeds.into(module_)[index]].reach;
-    if (index < links) {
-      const auto neurons = intake_[index].at(sent);
-      step_intake_.links[index].sent = sent;
-      step_intake_.links[index].neurons.assign(neurons.begin(), neurons.end());
-    } else {
-      step_intake_.samples[index - links] = intake_[index].floats_at(sent);
-    }
+    step_intake_.samples[index - links] = intake_[index].floats_at(sent);
   }
   engine_->step(step_intake_, output_, parallel);
 
@@ -146,8 +159,7 @@ std::span<const NeuronId> Stepper::project(std::span<const NeuronId> fired) {
 }
 
 void Stepper::close_block(Parallel& parallel) {
-  // First, while the last step's helpers are awake.
-  parallel.expect_more(false);
+  MYELIN_CHECK(tick() == open_.to());
   const std::vector<Digest> state{engine_->digest(parallel)};
   record_.spikes = encode_spikes(recorded_, size_);
   open_.unrecorded = encode_spikes(unrecorded_, size_);

@@ -6,7 +6,7 @@
 namespace myelin {
 
 // Drives one module's engine and gathers its ticks into blocks. It belongs to a compute job while that runs,
-// and to the node's thread in between.
+// and to its runner in between.
 class Stepper {
  public:
   // `lists` are those into the module that the run keeps apart. They are let go once it is built.
@@ -23,6 +23,10 @@ class Stepper {
 
   // Computes up to `stop`, within the open block.
   void run(Tick stop, Parallel& parallel);
+  // Does as much of the next tick as the intake allows so far.
+  void prepare(Parallel& parallel);
+  // Once the open block is computed.
+  void close_block(Parallel& parallel);
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
   void recall(const std::vector<BlockPtr>& blocks);
 
@@ -35,14 +39,14 @@ class Stepper {
   // What the last call gave.
   Raster projected;               // the spikes that may cross a link, packed as in dense_ticks.h
   std::vector<Raster> actuators;  // for each of the module's
-  std::shared_ptr<Block> block;   // if it ended one; without times
+  std::shared_ptr<Block> block;   // that it closed, without times
   CheckpointPtr checkpoint;       // if one is due at that block's end
 
  private:
   void open_block();
+  void take_link(std::size_t index);
   void step(Parallel& parallel);
   std::span<const NeuronId> project(std::span<const NeuronId> fired);
-  void close_block(Parallel& parallel);
 
   const std::shared_ptr<const Blueprint> run_;
   const ModuleId module_;

@@ -1,4 +1,4 @@
-#include "links/inlets.h"
+#include "realtime/inlets.h"
 
 #include "unit/protocol/lone_node.h"
 
@@ -13,33 +13,39 @@ using ::testing::Pair;
 class InletsTest : public ::testing::Test, protected testing::LoneNode {
  protected:
   InletsTest() {
-    context.progress = {.phase = Phase::kRunning, .clock = 1};
-    context.progress.end = 100'000;
-    context.clock.observe({1, 0}, context.now, context.now);
+    ticks.view = RunView(context, std::make_shared<Placement>(context.placement));
+    ticks.view.phase = Phase::kRunning;
+    ticks.view.has_clock = true;
+    ticks.view.origin = ticks.now = context.now;
     inlets.need_from(0, 0);
     EXPECT_THAT(asked(kMillisecond), ElementsAre(Pair(1, 0)));
   }
 
-  void frame(NodeId from, Tick first, Tick last) { inlets.receive(from, {{{link, first, last, {}}}}); }
+  void frame(NodeId from, Tick first, Tick last) {
+    ticks.round_trips.heard(from, {}, ticks.now, ticks.figures.stages.round_trip);
+    inlets.receive(from, {{{link, first, last, {}}}});
+  }
   // Who was asked for the link in that time, and from which tick. The eye waits to compute `waiting`, if
   // given.
   std::vector<std::pair<Peer, Tick>> asked(Nanos time, std::optional<Tick> waiting = std::nullopt) {
-    const Nanos since = context.now;
-    run_for(time, [&] {
+    const Nanos since = ticks.now;
+    std::vector<std::pair<Peer, Tick>> wants;
+    for (const Nanos end = since + time; ticks.now < end;) {
+      ticks.now += kMillisecond;
       if (waiting) inlets.starved(link, *waiting, since);
       inlets.poll();
-    });
-    std::vector<std::pair<Peer, Tick>> wants;
-    for (const auto& [node, message] : std::exchange(sent, {})) {
-      for (const msg::Want& want : std::get<msg::Subscribe>(message).wants) {
-        if (want.feed == link) wants.emplace_back(node, want.from);
+      for (const auto& [node, subscribe] : inlets.take_wants()) {
+        for (const msg::Want& want : subscribe.wants) {
+          if (want.feed == link) wants.emplace_back(node, want.from);
+        }
       }
     }
     return wants;
   }
 
   const FeedId link = context.run->feeds.into(0).front();
-  Inlets inlets{context};
+  TickContext ticks{nullptr, 0, context.run};
+  Inlets inlets{ticks};
 };
 
 TEST_F(InletsTest, AFrameAfterAGapIsNotTakenAndTheRestIsAskedFor) {
@@ -52,6 +58,17 @@ TEST_F(InletsTest, AFrameAfterAGapIsNotTakenAndTheRestIsAskedFor) {
   EXPECT_EQ(inlets.known_until(link), 12);
 }
 
+TEST_F(InletsTest, FramesThatOvertakeOthersCountOnceThoseHaveCome) {
+  frame(1, 8, 12);
+  frame(1, 4, 8);
+  frame(1, 16, 20);
+  EXPECT_EQ(inlets.known_until(link), 0);
+  frame(1, 0, 4);
+  EXPECT_EQ(inlets.known_until(link), 12);
+  frame(1, 12, 16);
+  EXPECT_EQ(inlets.known_until(link), 20);
+}
+
 TEST_F(InletsTest, WithTheLeadInHandTheTwinIsAskedOnlyAfterASilence) {
   EXPECT_THAT(asked(2 * kMillisecond, 100), IsEmpty());
   frame(1, 0, 4);
@@ -60,7 +77,7 @@ TEST_F(InletsTest, WithTheLeadInHandTheTwinIsAskedOnlyAfterASilence) {
 
 TEST_F(InletsTest, WithHalfTheLeadGoneItIsAskedAtOnceAndLetGoLater) {
   EXPECT_THAT(asked(kMillisecond, 4), ElementsAre(Pair(2, 0)));
-  EXPECT_THAT(asked(50 * kMillisecond), ElementsAre(Pair(2, msg::kCancel)));
+  EXPECT_THAT(asked(60 * kMillisecond), ElementsAre(Pair(2, msg::kCancel)));
 }
 
 TEST_F(InletsTest, ASupplierFarBehindItsTwinIsToldToSkipAhead) {

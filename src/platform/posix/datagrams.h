@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "platform/host.h"
+#include "platform/posix/packet_path.h"
+#include "platform/posix/packet_socket.h"
+
+namespace myelin::posix {
+
+// A node's datagrams to and from all its peers: what goes in packets, and what the connections must carry.
+// It makes no system call, since it is used in the tick path's turns.
+class Datagrams {
+ public:
+  // What an urgent connection provides.
+  struct Route {
+    std::uint64_t number;  // tells it from earlier ones to the same node; never 0
+    Endpoint to;
+    NodeId known_as;  // this node's number at the other end
+    PacketKey outgoing;
+    PacketKey incoming;
+    std::size_t largest_packet;
+  };
+  // For the urgent connection.
+  struct Overflow {
+    Peer peer = 0;
+    std::uint64_t path = 0;  // the number of the route that it belongs to, if any
+    SendQueue messages;
+    std::string fault;  // why the connection should close
+  };
+
+  // Without `has_socket`, connections carry everything.
+  Datagrams(std::size_t nodes, bool has_socket, std::uint64_t seed,
+            std::function<void(Peer, ByteView)> deliver);
+
+  void open(NodeId node, const Route& route);
+  void close(NodeId node);
+  void receive_notice(NodeId node, ByteView notice);
+  // The route has turned out narrower than it was.
+  void narrow(NodeId node);
+  // The connection has taken so many bytes of its overflow.
+  void acknowledge(Peer peer, std::size_t bytes);
+  void impair(const LinkConditions& conditions) { conditions_ = conditions; }
+
+  void send(Peer to, Bytes message) { outgoing_.emplace_back(to, std::move(message)); }
+  void receive(std::span<std::uint8_t> packet, Nanos now);
+  // Ends a turn. Returns when it must be called again.
+  Nanos flush(Nanos now, PacketBatch& packets, std::vector<Overflow>& overflows);
+
+  std::size_t backlog(Peer to) const;
+  std::uint64_t repeated_packets() const { return repetition_.packets; }
+
+ private:
+  struct Path {
+    Route route;
+    std::optional<PacketPath> packets;
+    bool warned = false;
+  };
+
+  std::span<std::uint8_t> add_packet(NodeId node, std::size_t bytes);
+  Overflow& overflow_to(Peer peer);
+  void transmit(Peer to, Bytes message, Nanos now);
+  void check_silence(Nanos now);
+
+  const bool has_socket_;
+  std::function<void(Peer, ByteView)> deliver_;
+  std::vector<std::unique_ptr<Path>> paths_;  // by node
+  Repetition repetition_;
+  Nanos check_silence_at_ = kNever;
+
+  std::vector<std::pair<Peer, Bytes>> outgoing_;
+  PacketBatch* batch_ = nullptr;  // during flush()
+  std::vector<Overflow> overflows_;
+  std::map<Peer, std::size_t> unacknowledged_;
+
+  LinkConditions conditions_;
+  std::mt19937_64 random_;
+  std::multimap<Nanos, std::pair<Peer, Bytes>> delayed_;
+  std::vector<Nanos> last_due_;  // by node
+  Bytes lost_packet_;
+};
+
+}  // namespace myelin::posix

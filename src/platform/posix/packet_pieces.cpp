@@ -1,0 +1,45 @@
+#include "platform/posix/packet_pieces.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace myelin::posix {
+namespace {
+
+// No whole message in a packet is this long.
+constexpr std::array<std::uint8_t, sizeof(PacketLength)> kPieceMark{0xff, 0xff};
+constexpr std::size_t kMostPartials = 4;
+
+}  // namespace
+
+void append_piece(Bytes& body, const PieceHeader& header, ByteView piece) {
+  append(body, kPieceMark);
+  append(body, {reinterpret_cast<const std::uint8_t*>(&header), sizeof header});
+  append(body, piece);
+}
+
+bool is_piece(ByteView body) {
+  return body.size() >= kPieceOverhead && std::ranges::equal(body.first(kPieceMark.size()), kPieceMark);
+}
+
+std::optional<Bytes> PieceAssembly::add(ByteView body) {
+  PieceHeader header;
+  std::memcpy(&header, &body[kPieceMark.size()], sizeof header);
+  const ByteView piece = body.subspan(kPieceOverhead);
+  auto partial = std::ranges::find(partials_, header.message, &Partial::message);
+  if (partial == partials_.end()) {
+    if (partials_.size() == kMostPartials) partials_.pop_front();
+    partial = partials_.insert(partials_.end(), {header.message, Bytes(header.total)});
+  }
+  MYELIN_WELL_FORMED(header.total == partial->bytes.size() && header.offset + piece.size() <= header.total);
+  std::ranges::copy(piece, partial->bytes.begin() + header.offset);
+  partial->arrived += piece.size();
+  if (partial->arrived < header.total) return std::nullopt;
+  Bytes whole = std::move(partial->bytes);
+  partials_.erase(partial);
+  return whole;
+}
+
+}  // namespace myelin::posix

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+namespace myelin {
+
+// How a runner stands when it has no job.
+struct RunnerState {
+  enum class Gate : std::uint8_t {
+    kLogged,   // the tail has its next tick, with that tick's intake
+    kHeld,     // by the pacer, or for want of room in the tail
+    kStarved,  // a feed is not known far enough
+    kOpen,
+  };
+
+  bool block_complete = false;
+  bool active = false;  // the run goes on, and frames can carry the tail forward
+  bool has_checkpoint = false;
+  bool loaded = false;
+  Gate gate = Gate::kHeld;
+  bool hurried = false;
+  bool prepared = false;
+};
+
+enum class Job : std::uint8_t { kNone, kCloseBlock, kLoad, kReplay, kStep, kPrepare };
+
+constexpr Job next_job(const RunnerState& state) {
+  using Gate = RunnerState::Gate;
+  if (state.block_complete) return Job::kCloseBlock;
+  if (!state.active) return Job::kNone;
+  if (state.has_checkpoint) return Job::kLoad;
+  if (!state.loaded) return Job::kNone;
+  if (state.gate == Gate::kLogged) return Job::kReplay;
+  if (state.gate == Gate::kOpen) return Job::kStep;
+  // Early sums do not fit the first-level cache, so they are made only when time is short.
+  return state.gate == Gate::kStarved && state.hurried && !state.prepared ? Job::kPrepare : Job::kNone;
+}
+
+}  // namespace myelin

@@ -1,0 +1,47 @@
+#include "realtime/pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace myelin {
+namespace {
+
+// Enough under a tick that a step which varies does not fall behind.
+constexpr double kCalmAllowance = 0.75 * kTickLength;
+// A thread that is woken for less work than this gains little more than its waking takes.
+constexpr double kLeastAllowance = 0.25 * kTickLength;
+
+}  // namespace
+
+Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
+  if (!view_.has_clock || view_.over()) return {0, kNever};
+  if (view_.phase == Phase::kPreparing) return {view_.hold, kNever};
+
+  // Only whole blocks are saved, so the last is computed past the run's end.
+  const Gate open{round_up(view_.end, kBlockTicks), kNever};
+  if (!options_.paced) return open;
+  const Nanos elapsed = now + options_.lead - view_.start_of(view_.hold);
+  const Tick limit = round_down(view_.hold + (elapsed < 0 ? 0 : elapsed / kTickLength + 1), step);
+  if (limit >= view_.end) return open;
+  return {limit, view_.start_of(std::max(limit + step - 1, view_.hold)) - options_.lead};
+}
+
+double Pacer::urgency(Tick tick, Nanos now) const {
+  // The first of a pair of ticks is let through one tick late.
+  const Nanos calm_for = options_.lead / 2 - kTickLength;
+  if (!keeps_time() || calm_for <= 0) return 1;
+  return std::clamp(1 - static_cast<double>(at_risk_from(tick) - now) / static_cast<double>(calm_for), 0.0,
+                    1.0);
+}
+
+Nanos Pacer::allowance(Tick tick, Nanos now) const {
+  return static_cast<Nanos>(std::lerp(kCalmAllowance, kLeastAllowance, urgency(tick, now)));
+}
+
+std::int32_t Pacer::lateness_us(Tick tick, Nanos now) const {
+  if (!keeps_time() || tick < view_.hold || tick >= view_.end) return kUntimed;
+  const Nanos late = now - view_.start_of(tick + 1);
+  return static_cast<std::int32_t>(std::clamp<Nanos>(late / kMicrosecond, kUntimed + 1, INT32_MAX));
+}
+
+}  // namespace myelin

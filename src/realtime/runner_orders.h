@@ -1,0 +1,39 @@
+// All that passes between a copy, on the node's thread, and its runner, on the tick path.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "protocol/blocks.h"
+#include "protocol/feeds.h"
+
+namespace myelin {
+
+// A copy makes a new one whenever its tail is replaced, and the runner then starts over.
+struct RunnerOutput {
+  // Set by the runner.
+  std::atomic<Tick> tick = -1;  // the next to compute
+  std::atomic<FeedId> waiting_for = kNoFeed;
+  std::atomic<Nanos> tick_cost = 0;  // of all its threads, of late
+
+  // Used on the node's thread only.
+  bool heeded = true;  // until the copy starts over or ends
+  std::function<void(const BlockPtr&, const CheckpointPtr&)> take_block;
+  std::function<void(const std::string&)> fail;
+};
+
+struct RunnerOrders {
+  std::shared_ptr<RunnerOutput> output;
+  // To go on from, unless the runner has got there meanwhile; and the blocks before it that receivers may
+  // still need.
+  CheckpointPtr checkpoint;
+  std::vector<BlockPtr> recent;
+  // To be recomputed. They follow the checkpoint, or else those of earlier orders.
+  std::vector<BlockPtr> logged;
+  // The tail's end, from which frames are needed. -1 if no frames could carry the tail forward.
+  Tick logged_end = -1;
+  Tick room_until = 0;
+  bool wants_checkpoint = false;  // within two blocks
+};
+
+}  // namespace myelin
