@@ -179,7 +179,7 @@ void Stepper::close_block(Parallel& parallel) {
         Checkpoint{module_, tick(), digest_, engine_->save(std::move(checkpoint_room))});
     checkpoint_bytes_ = checkpoint->state.size();
     if (checkpoint_bytes_ > kMostStateBytes) {
-      throw RunError(fmt::format("its state has {} MiB, and a checkpoint holds {}: split the module",
+      throw RunError(fmt::format("its state has {} MiB, and a checkpoint holds {}: cut it with --split",
                                  checkpoint_bytes_ >> 20U, kMostStateBytes >> 20U));
     }
   }
