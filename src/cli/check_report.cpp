@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "cli/split_report.h"
 #include "placement/delays.h"
 #include "placement/loops.h"
 
@@ -97,6 +98,12 @@ class Report {
                    row, out_);
   }
 
+  void parts() const {
+    if (!checked_.splitting.verdicts.empty()) out_ << "\nLarge modules:\n";
+    for (const Verdict& verdict : checked_.splitting.verdicts)
+      out_ << "  " << describe(verdict, model_, checked_.round_trip.ms) << '\n';
+  }
+
   void links() const {
     out_ << fmt::format("\nLinks: {}\n", grouped(static_cast<double>(wiring_.links.size())));
     if (wiring_.links.empty()) return;
@@ -185,6 +192,10 @@ class Report {
       out_ << fmt::format("  {:4.0f}%  {} needs {:.2f} of {:g} ms\n", 100 * limit.share(),
                           checked_.subject(limit), limit.needed_ms, limit.allowed_ms);
     }
+    const auto loop = std::ranges::find(feasibility_.limits, Limit::Kind::kLoop, &Limit::kind);
+    if (loop != feasibility_.limits.end() && loop->share() > 1)
+      out_ << fmt::format("  That loop would fit with {:.0f} ms more of delays along it\n",
+                          std::ceil(loop->needed_ms - loop->allowed_ms));
     const double pace = feasibility_.pace;
     out_ << fmt::format(
         "  As delays vary, a tick takes {:.2f} ms{}\n", pace,
@@ -212,6 +223,7 @@ class Report {
 void print_check(const Checked& checked, std::ostream& out) {
   const Report report(checked, out);
   report.sizes();
+  report.parts();
   report.links();
   report.loops();
   report.machines();

@@ -6,11 +6,9 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kMostParts = 256;
-
 // Such as "4", or "dg=4,ca1=1,auto".
 SplitRequest read_request(const Model& model, const std::vector<std::string>& items) {
-  SplitRequest request{.others = 1};
+  SplitRequest request;
   const auto count = [](std::string_view text) {
     return number_within("the number of parts in --split", text, std::size_t{1}, kMostParts);
   };
@@ -28,9 +26,9 @@ SplitRequest read_request(const Model& model, const std::vector<std::string>& it
 }  // namespace
 
 Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
-                        const MachineOptions& options, double one_way_ms, bool paced) {
+                        const MachineOptions& options, const PlanOptions& plan, bool paced) {
   const SplitRequest request = read_request(model, options.split);
-  Splitting splitting = choose_parts(model, costs, {nodes, options.copies, one_way_ms, paced}, request);
+  Splitting splitting = choose_parts(model, costs, {nodes, options.copies, plan, paced}, request);
   model.parts = splitting.parts;
   return splitting;
 }

@@ -8,6 +8,6 @@ namespace myelin {
 
 // Gives a model of whole modules its parts. Throws InputError.
 Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
-                        const MachineOptions& options, double one_way_ms, bool paced);
+                        const MachineOptions& options, const PlanOptions& plan, bool paced);
 
 }  // namespace myelin

@@ -6,16 +6,21 @@
 
 namespace myelin {
 
+inline constexpr std::size_t kMostParts = 256;  // of one module
+
 // What the user has fixed. The rest is chosen.
 struct SplitRequest {
   std::map<ModuleId, std::size_t> parts;
   std::optional<std::size_t> others;
+  std::optional<std::size_t> of(ModuleId module) const {
+    return parts.contains(module) ? parts.at(module) : others;
+  }
 };
 
 struct SplitConditions {
   const std::vector<NodeSpec>& nodes;
   unsigned copies = 2;
-  double one_way_ms = 0;
+  PlanOptions options;
   bool paced = true;
 };
 
@@ -35,6 +40,7 @@ struct Verdict {
   // With kLoop: the ticks that a hop of the tightest loop has, and the ms that it needs, in enough parts.
   double hop_ticks = 0;
   double hop_ms = 0;
+  unsigned threads_enough = 0;  // on each of its machines, to keep time; 0 if no number is
 };
 
 struct Splitting {

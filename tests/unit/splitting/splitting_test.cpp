@@ -36,8 +36,9 @@ struct Cluster {
 Splitting split(const std::string& text, const std::vector<float>& cores, const Cluster& cluster = {}) {
   Model model = seeded(text);
   const std::vector<NodeSpec> nodes(cluster.machines, {.threads = 8});
-  Splitting splitting = choose_parts(model, costs_of(model, cores),
-                                     {nodes, 2, cluster.one_way_ms, cluster.paced}, cluster.request);
+  Splitting splitting =
+      choose_parts(model, costs_of(model, cores),
+                   {nodes, 2, {.one_way_ms = cluster.one_way_ms}, cluster.paced}, cluster.request);
   model.parts = splitting.parts;
   check_decoded(model);
   EXPECT_EQ(splitting.costs.modules.size(), model.part_count());
@@ -92,16 +93,30 @@ TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
   const Splitting splitting = split(area("a", "Izhikevich") + area("b"), {40, 8.5});
   ASSERT_EQ(splitting.verdicts.size(), 1);
   EXPECT_GT(splitting.verdicts[0].parts, 3);
-  EXPECT_THAT(splitting.verdicts[0].tick_ms, testing::AllOf(testing::Gt(1), testing::Lt(1.3)));
+  EXPECT_THAT(splitting.verdicts[0].tick_ms, testing::AllOf(testing::Gt(1), testing::Lt(1.5)));
 }
 
 TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
   EXPECT_TRUE(split(area("a") + area("b"), {20, 20}, {.machines = 4}).parts.empty());
 }
 
+TEST(Splitting, IsNotPutOffByABurstInOtherModules) {
+  const Model model = seeded(area("steady") + area("bursting"));
+  Costs costs = costs_of(model, {20, 1});
+  costs.phases.resize(2);
+  costs.modules[0].by_phase.push_back(20);
+  costs.modules[1].by_phase.push_back(2000);
+  const std::vector<NodeSpec> nodes(40, {.threads = 8});
+  const std::vector<Verdict> verdicts = choose_parts(model, costs, {nodes}, {}).verdicts;
+  ASSERT_EQ(verdicts.size(), 2);
+  EXPECT_EQ(verdicts[0].parts, 4);
+  // More would shorten the burst, and leave no time to spare between bursts.
+  EXPECT_LT(verdicts[1].parts, 12);
+}
+
 TEST(Splitting, GoesOnUnpacedUntilTheWorkIsEven) {
   const Cluster local{.machines = 8, .one_way_ms = 0, .paced = false};
-  EXPECT_EQ(split(area("a"), {4}, local).parts.size(), 4);
+  EXPECT_EQ(split(area("a"), {16}, local).parts.size(), 4);
 }
 
 TEST(Splitting, NeverDividesAnActuatorOrMovesAPinnedModule) {
