@@ -104,7 +104,7 @@ void install(Files& files, RunId run, const Piece& piece, ByteView file) {
 }
 
 void tidy(Files& files, RunId run) {
-  cut_damaged_segments(files, run);
+  if (const auto setup = read_setup(files, run)) cut_damaged_segments(files, *setup);
   cut_damaged_log(files, layout::input_log(run), run);
 }
 

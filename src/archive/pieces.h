@@ -26,7 +26,7 @@ std::optional<Bytes> pack(Files& files, RunId run, const Piece& piece);
 // Durable on return, and never in a file that a node in the run appends to. Throws RunError.
 void install(Files& files, RunId run, const Piece& piece, ByteView file);
 
-// Cuts the damaged ends off the run's logs, which no node may have open. All that could be read stays.
+// Cuts the damage out of the run's logs, which no node may have open. All that could be read stays.
 void tidy(Files& files, RunId run);
 
 }  // namespace myelin::archive

@@ -53,19 +53,16 @@ struct StoredRun::State {
     return found == tails.end() ? nullptr : &found->second;
   }
 
-  // As Tail::items, for an outline.
-  std::vector<Bytes> items(std::size_t disk, const Tail& tail, Tick from, Tick limit) {
+  // The record's items of those blocks of an outline, as far as they are still there and fit in an answer.
+  std::vector<Bytes> items(std::size_t disk, const std::vector<BlockPtr>& links) {
     std::vector<Bytes> items;
-    if (from < tail.start() || from >= limit) return items;
-    const Tick stop = std::min({limit, tail.end(), round_down(from, kChunkTicks) + kChunkTicks});
     std::size_t bytes = 0;
-    for (Tick tick = round_down(from, kBlockTicks); tick < stop && bytes < kAnswerBytesFromMemory;
-         tick += kBlockTicks) {
-      const Block& link = *tail.block_at(tick);
-      const RecordPlace& place = module_log(disk, kOutline).places.at(link.module).at(tick);
+    for (const BlockPtr& link : links) {
+      const RecordPlace& place = module_log(disk, kOutline).places.at(link->module).at(link->from);
       const BlockPtr block = read_block(*disks[disk].files, setup->id, place);
-      if (!block || block->digest != link.digest) break;
+      if (!block || block->digest != link->digest) break;
       bytes += items.emplace_back(block->record).size();
+      if (bytes >= kAnswerBytesFromMemory) break;
     }
     return items;
   }
@@ -154,12 +151,13 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   if (stream != kLogStream) {
     if (const Tail* tail = state_->tail(disk, stream, kOutline)) {
       const Tick stop = std::min(answer.limit, state_->confirmed(*tail, stream, known));
-      answer.items = state_->items(disk, *tail, from, stop);
+      answer.items = state_->items(disk, tail->blocks(from, stop));
     }
-    if (answer.items.empty() && !state_->module_log(disk, kOutline).problems.empty()) {
+    const auto& salvage = state_->module_log(disk, kOutline).salvage;
+    if (answer.items.empty() && salvage.contains(stream)) {
       std::vector<SavedDigest> saved = state_->digests.at(stream);
       saved.push_back(known);
-      answer.items = salvage_items(*state_->disks[disk].files, state_->setup->id, stream, from, saved);
+      answer.items = state_->items(disk, trusted_blocks(salvage.at(stream), from, saved));
     }
     return answer;
   }

@@ -177,6 +177,7 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
                                    context_.run->model.part_name(module_), nodes[context_.self].name,
                                    nodes[from].name, tail().end());
   }
+  log_.splice(module_);
   expect(shipment.confirmed);
 }
 
@@ -222,7 +223,10 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
 }
 
 std::optional<std::vector<Bytes>> Copy::recent_items(Tick from, const SavedDigest& vouched) const {
-  if (from < tail().start() || from >= tail().end()) return std::nullopt;
+  if (from < tail().start() || from >= tail().end()) {
+    std::vector<Bytes> salvaged = log_.salvaged_items(module_, from, vouched);
+    return salvaged.empty() ? std::nullopt : std::optional(std::move(salvaged));
+  }
   const Tick own = std::min(context_.progress.saved, confirmed_.tick);
   return tail().items(from, std::max(own, tail().matches(vouched) ? vouched.tick : 0));
 }

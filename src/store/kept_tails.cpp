@@ -8,8 +8,8 @@
 namespace myelin {
 namespace {
 
-bool read_until_damage(Files& files, const std::string& path, RunId run,
-                       const std::function<void(ByteView)>& visit) {
+bool read_what_is_left(Files& files, const std::string& path, RunId run,
+                       const std::function<void(const SegmentRecord&)>& visit) {
   try {
     return read_segment(files, path, run, visit);
   } catch (const DiskError&) {
@@ -35,12 +35,25 @@ void keep_tails(Files& files, RunId run, ByteView file) {
   files.replace(fmt::format("{}/{}{:016x}", layout::module_log(run), layout::kKeptPrefix, hash(file)), file);
 }
 
-void cut_damaged_segments(Files& files, RunId run) {
+void cut_damaged_segments(Files& files, const Setup& setup) {
+  const RunId run = setup.id;
+  const RecoveredLog log = recover_log(files, setup, kMaxTick);
+  // Without the damage before it, any other checkpoint would pass for the start of a newer tail.
+  const auto counts = [&](const SegmentRecord& stored) {
+    if (!stored.beyond_damage) return true;
+    const auto record = decode<LogRecord>(stored.bytes);
+    const auto* checkpoint = std::get_if<CheckpointPtr>(&record);
+    if (checkpoint == nullptr) return true;
+    const auto tail = log.tails.find((*checkpoint)->module);
+    return tail != log.tails.end() && (*checkpoint)->tick <= tail->second.end();
+  };
   for (const std::string& name : files.list(layout::module_log(run))) {
     const std::string path = layout::module_log(run) + '/' + name;
-    if (!is_segment_name(name) || read_until_damage(files, path, run, [](ByteView) {})) continue;
+    if (!is_segment_name(name) || read_what_is_left(files, path, run, [](const SegmentRecord&) {})) continue;
     Bytes intact = file_header(FileKind::kModuleLog, run);
-    read_until_damage(files, path, run, [&](ByteView record) { append_record(intact, record, run); });
+    read_what_is_left(files, path, run, [&](const SegmentRecord& record) {
+      if (counts(record)) append_record(intact, record.bytes, run);
+    });
     files.replace(path, intact);
   }
 }

@@ -11,6 +11,6 @@ Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails);
 void keep_tails(Files& files, RunId run, ByteView file);
 
 // Leaves of each damaged file in the module log the records that can be read.
-void cut_damaged_segments(Files& files, RunId run);
+void cut_damaged_segments(Files& files, const Setup& setup);
 
 }  // namespace myelin

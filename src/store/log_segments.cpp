@@ -37,6 +37,25 @@ std::optional<Tail> chain_through(const CheckpointPtr& base, const Found& found)
   return tail;
 }
 
+std::optional<Tail> best_chain(const Found& found) {
+  std::optional<Tail> best;
+  for (const auto& [tick, checkpoint] : found.checkpoints) {
+    // A chain further on is one that the node gave up for starting too late.
+    if (best && found.last_written >= best->start() && found.last_written < best->end()) break;
+    if (best && tick <= best->end()) continue;
+    if (auto tail = chain_through(checkpoint, found)) best = std::move(tail);
+  }
+  return best;
+}
+
+// Whether the disk loses no tick of the record by going on from `tail`.
+bool supersedes(Files& files, RunId run, const Tail& tail, const Tail& other) {
+  if (tail.end() < other.end()) return false;
+  const ModuleId module = tail.checkpoints().front()->module;
+  return tail.start() <= other.start() ||
+         files.exists(layout::chunk(run, module, tail.start() - kChunkTicks));
+}
+
 // Leaves what links the chain, and the record from that tick on.
 LogRecord strip(const LogRecord& record, Tick record_from) {
   if (const auto* checkpoint = std::get_if<CheckpointPtr>(&record))
@@ -80,21 +99,29 @@ bool is_segment_name(const std::string& name) {
 }
 
 bool read_segment(Files& files, const std::string& path, RunId run,
-                  const std::function<void(ByteView)>& visit) {
+                  const std::function<void(const SegmentRecord&)>& visit) {
   constexpr std::size_t kPartBytes = 4 << 20;
   const std::size_t header = file_header(FileKind::kModuleLog, run).size();
   Bytes window;  // the header, and what follows the last whole record
+  std::size_t dropped = 0;
+  const auto end_of = [&](ByteView record) { return record.data() + record.size() - window.data(); };
   for (std::size_t offset = 0;; offset += kPartBytes) {
     const Bytes part = files.read_part(path, offset, kPartBytes);
     append(window, part);
     const ScannedFile scanned = scan_records(window, FileKind::kModuleLog, run);
-    for (const ByteView record : scanned.records) visit(record);
-    if (!scanned.whole && !scanned.torn) return false;
+    for (const ByteView record : scanned.records) visit({record, dropped + end_of(record)});
+    if (!scanned.records.empty()) {
+      const std::ptrdiff_t end = end_of(scanned.records.back());
+      window.erase(window.begin() + static_cast<std::ptrdiff_t>(header), window.begin() + end);
+      dropped += end - header;
+    }
+    if (!scanned.whole && !scanned.torn) {
+      append(window, files.read_part(path, offset + part.size(), SIZE_MAX));
+      for (const ByteView record : salvage_records(window, run))
+        visit({record, dropped + end_of(record), true});
+      return false;
+    }
     if (part.size() < kPartBytes) return true;
-    if (scanned.records.empty()) continue;
-    const ByteView last = scanned.records.back();
-    window.erase(window.begin() + static_cast<std::ptrdiff_t>(header),
-                 window.begin() + (last.data() + last.size() - window.data()));
   }
 }
 
@@ -129,23 +156,28 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
                          std::span<const ModuleId> only_modules) {
   RecoveredLog log;
   std::map<ModuleId, Found> found;
+  std::optional<std::map<ModuleId, Found>> before_damage;  // in each file; once that differs
   Bytes framing;
   append_record(framing, {}, setup.id);
   RecordPlace place;
-  const auto take = [&](bool kept, ByteView bytes) {
-    place.offset += std::exchange(place.size, framing.size() + bytes.size());
-    const auto record = decode<LogRecord>(bytes);
+  const auto take = [&](bool kept, const SegmentRecord& stored) {
+    place.size = framing.size() + stored.bytes.size();
+    place.offset = stored.end - place.size;
+    auto record = decode<LogRecord>(stored.bytes);
     std::visit([&](const auto& logged) { check_logged(setup, logged); }, record);
     const ModuleId module = std::visit([](const auto& logged) { return logged->module; }, record);
     if (!only_modules.empty() && !std::ranges::binary_search(only_modules, module)) return;
-    collect(only_record_from ? strip(record, *only_record_from) : record, place, kept, found);
+    if (only_record_from) record = strip(record, *only_record_from);
+    if (stored.beyond_damage && !before_damage) before_damage = found;
+    collect(record, place, kept, found);
+    if (before_damage && !stored.beyond_damage) collect(record, place, kept, *before_damage);
   };
   for (const std::string& name : files.list(layout::module_log(setup.id))) {
     if (!is_segment_name(name)) continue;
     const std::optional<SegmentNumber> segment = number_of(name);  // kept tails have none, and sort last
     if (segment) log.next_segment = std::max(log.next_segment, *segment + 1);
     const std::string path = layout::module_log(setup.id) + '/' + name;
-    place = {std::make_shared<std::string>(path), file_header(FileKind::kModuleLog, setup.id).size()};
+    place.path = std::make_shared<std::string>(path);
     try {
       // Nothing in a segment shows where its last sync ended, and unsynced pages are written in any order.
       if (!read_segment(files, path, setup.id, std::bind_front(take, !segment)))
@@ -160,15 +192,15 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
     }
   }
   for (auto& [module, pieces] : found) {
-    std::optional<Tail> best;
-    for (const auto& [tick, checkpoint] : pieces.checkpoints) {
-      // A chain further on is one that the node gave up for starting too late.
-      if (best && pieces.last_written >= best->start() && pieces.last_written < best->end()) break;
-      if (best && tick <= best->end()) continue;
-      if (auto tail = chain_through(checkpoint, pieces)) best = std::move(tail);
+    std::optional<Tail> tail = best_chain(pieces);
+    if (before_damage) {
+      // What follows a gap may be a last write that never counted, and must not displace what did.
+      std::optional<Tail> sure = best_chain((*before_damage)[module]);
+      if (sure && (!tail || !supersedes(files, setup.id, *tail, *sure))) tail = std::move(sure);
     }
-    if (best) log.tails.emplace(module, std::move(*best));
+    if (tail) log.tails.emplace(module, std::move(*tail));
     log.places[module] = std::move(pieces.places);
+    if (!log.problems.empty()) log.salvage[module] = std::move(pieces.blocks);
   }
   return log;
 }

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "platform/files.h"
+#include "store/salvage.h"
 #include "store/tail.h"
 
 namespace myelin {
@@ -18,9 +19,16 @@ std::string segment_path(RunId run, SegmentNumber segment);
 // Also true of a file of kept tails.
 bool is_segment_name(const std::string& name);
 
-// Reads a part at a time, since a segment may have hundreds of megabytes. False unless it is whole or torn.
+struct SegmentRecord {
+  ByteView bytes;
+  std::size_t end = 0;  // in the file
+  bool beyond_damage = false;
+};
+
+// Visits every intact record, reading a part at a time, since a segment may have hundreds of megabytes. False
+// unless it is whole or torn.
 bool read_segment(Files& files, const std::string& path, RunId run,
-                  const std::function<void(ByteView)>& visit);
+                  const std::function<void(const SegmentRecord&)>& visit);
 
 // Returns once the records are synced.
 void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
@@ -43,6 +51,7 @@ struct RecoveredLog {
   SegmentNumber next_segment = 0;
   std::vector<std::string> problems;  // anything wrong but a last write that was cut short
   std::map<ModuleId, std::map<Tick, RecordPlace>> places;  // of the blocks
+  std::map<ModuleId, Salvage> salvage;                     // empty without problems
 };
 
 // With `only_record_from`, the tails have nothing to compute from, and no record before that tick.

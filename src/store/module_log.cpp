@@ -17,7 +17,7 @@ constexpr Nanos kRetryTime = 2 * kSecond;
 // segments, listed as holding nothing, go once that has been synced. One that could not be read stays: it
 // may be readable again later, and may be the last copy.
 ModuleLog::ModuleLog(RunContext& context, RecoveredLog recovered)
-    : context_(context), next_segment_(recovered.next_segment) {
+    : context_(context), next_segment_(recovered.next_segment), salvage_(std::move(recovered.salvage)) {
   for (auto& [module, recovered_tail] : recovered.tails) put(module, std::move(recovered_tail));
   for (const SegmentNumber segment : recovered.segments) segments_[segment] = {};
   for (const std::string& problem : recovered.problems) spdlog::warn("{}", problem);
@@ -34,7 +34,33 @@ void ModuleLog::put(ModuleId module, Tail tail) {
   logged_.insert_or_assign(module, Logged{std::move(tail), ++identities_});
 }
 
+void ModuleLog::splice(ModuleId module) {
+  const auto salvage = salvage_.find(module);
+  if (salvage == salvage_.end()) return;
+  Tail& own = tail(module);
+  for (auto next = salvage->second.find(own.end());
+       next != salvage->second.end() && next->first == own.end() && own.continues_with(*next->second); ++next)
+    own.extend(next->second);
+}
+
+std::vector<Bytes> ModuleLog::salvaged_items(ModuleId module, Tick from, const SavedDigest& vouched) const {
+  const auto salvage = salvage_.find(module);
+  if (salvage == salvage_.end()) return {};
+  return items_of(trusted_blocks(salvage->second, from, {&vouched, 1}));
+}
+
+void ModuleLog::release_salvage() {
+  if (context_.progress.clock == 0) return;  // the node has yet to hear what is saved
+  const auto superfluous = [&](const auto& salvage) {
+    const auto logged = logged_.find(salvage.first);
+    if (logged == logged_.end()) return context_.placement.find(salvage.first, context_.self) == nullptr;
+    return logged->second.tail.end() >= context_.progress.saved;
+  };
+  if (std::erase_if(salvage_, superfluous) > 0) written_starts_ = -1;
+}
+
 void ModuleLog::poll() {
+  release_salvage();
   if (writing_ || !context_.reached(retry_at_)) return;
   const auto behind = std::ranges::count_if(logged_, [](const auto& entry) { return entry.second.behind(); });
   if (behind == 0 && error_.empty() && starts() == written_starts_) {
@@ -81,6 +107,7 @@ std::vector<SegmentNumber> ModuleLog::obsolete() const {
       const auto logged = logged_.find(newest.first);
       return logged != logged_.end() && newest.second >= logged->second.tail.start();
     });
+    if (number < first_own_segment_ && !salvage_.empty()) continue;
     if (!needed && number + 1 != next_segment_) numbers.push_back(number);
   }
   return numbers;

@@ -17,6 +17,11 @@ class ModuleLog {
   void put(ModuleId module, Tail tail);
   void drop(ModuleId module) { logged_.erase(module); }
 
+  // Extends the tail by the blocks that were found beyond damage, if it has come to reach them.
+  void splice(ModuleId module);
+  // Of those, for a tail that has not.
+  std::vector<Bytes> salvaged_items(ModuleId module, Tick from, const SavedDigest& vouched) const;
+
   // The tail is synced up to this tick.
   Tick durable(ModuleId module) const { return logged_.at(module).durable; }
   bool idle() const { return !writing_ && waiting_since_ == kNever; }
@@ -49,6 +54,7 @@ class ModuleLog {
     Tick durable;
   };
 
+  void release_salvage();
   Tick starts() const;
   void write();
   std::vector<LogRecord> take_unwritten(Segment& segment);
@@ -59,6 +65,9 @@ class ModuleLog {
   std::uint64_t identities_ = 0;
   std::map<SegmentNumber, Segment> segments_;
   SegmentNumber next_segment_;
+  // It may be the last copy of saved ticks. While there is any, the segments that it came from stay.
+  std::map<ModuleId, Salvage> salvage_;
+  const SegmentNumber first_own_segment_ = next_segment_;
   bool needs_new_segment_ = true;
   Tick written_starts_ = 0;
   bool writing_ = false;

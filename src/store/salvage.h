@@ -1,15 +1,17 @@
 #pragma once
 
+#include <map>
 #include <span>
 
-#include "platform/files.h"
 #include "protocol/blocks.h"
 
 namespace myelin {
 
-// For a module log in which damage has broken the module's tail: the record's items from the one that holds
-// `from` on, within its chunk. It gives only blocks that a chain of digests leads to from a `saved` one.
-std::vector<Bytes> salvage_items(Files& files, RunId run, ModuleId module, Tick from,
-                                 std::span<const SavedDigest> saved);
+// Every block of one module that is intact in a damaged log, by its first tick. There may be gaps.
+using Salvage = std::map<Tick, BlockPtr>;
+
+// The blocks from the one that holds `from` on, within its chunk, that a chain of digests leads to from a
+// `saved` one.
+std::vector<BlockPtr> trusted_blocks(const Salvage& salvage, Tick from, std::span<const SavedDigest> saved);
 
 }  // namespace myelin

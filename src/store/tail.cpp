@@ -6,6 +6,16 @@
 
 namespace myelin {
 
+std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks) {
+  std::vector<Bytes> items;
+  std::size_t bytes = 0;
+  for (const BlockPtr& block : blocks) {
+    bytes += items.emplace_back(block->record).size();
+    if (bytes >= kAnswerBytesFromMemory) break;
+  }
+  return items;
+}
+
 Tail::Tail(Tick start, CheckpointPtr base) : start_(start), checkpoints_{std::move(base)} {
   MYELIN_CHECK(start % kChunkTicks == 0 && checkpoints_[0]->tick >= start);
 }
@@ -33,16 +43,13 @@ CheckpointPtr Tail::checkpoint_by(Tick tick) const {
   return newest;
 }
 
-std::vector<Bytes> Tail::items(Tick from, Tick limit) const {
-  std::vector<Bytes> items;
-  if (from < start_ || from >= limit) return items;
+std::vector<BlockPtr> Tail::blocks(Tick from, Tick limit) const {
+  std::vector<BlockPtr> blocks;
+  if (from < start_ || from >= limit) return blocks;
   const Tick stop = std::min({limit, end(), round_down(from, kChunkTicks) + kChunkTicks});
-  std::size_t bytes = 0;
-  for (Tick tick = round_down(from, kBlockTicks); tick < stop && bytes < kAnswerBytesFromMemory;
-       tick += kBlockTicks) {
-    bytes += items.emplace_back(block_at(tick)->record).size();
-  }
-  return items;
+  for (Tick tick = round_down(from, kBlockTicks); tick < stop; tick += kBlockTicks)
+    blocks.push_back(block_at(tick));
+  return blocks;
 }
 
 bool Tail::continues_with(const Block& block) const {

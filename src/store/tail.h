@@ -6,6 +6,9 @@
 
 namespace myelin {
 
+// The record's items in the first of those blocks, as many as fit in an answer.
+std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks);
+
 // A module's recent past, in memory and mirrored in the module log: an unbroken chain of blocks from the
 // start of a chunk, and the checkpoints among them. The oldest checkpoint is the base.
 class Tail {
@@ -23,8 +26,9 @@ class Tail {
   const std::vector<CheckpointPtr>& checkpoints() const { return checkpoints_; }
   // The newest at or before `tick`, or null.
   CheckpointPtr checkpoint_by(Tick tick) const;
-  // The record's items from the block that holds `from` up to `limit`, within one chunk and one answer.
-  std::vector<Bytes> items(Tick from, Tick limit) const;
+  // From the one that holds `from` up to `limit`, within one chunk.
+  std::vector<BlockPtr> blocks(Tick from, Tick limit) const;
+  std::vector<Bytes> items(Tick from, Tick limit) const { return items_of(blocks(from, limit)); }
 
   // Whether it holds the tick before that mark, with that digest.
   bool matches(const SavedDigest& saved) const {

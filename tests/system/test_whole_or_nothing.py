@@ -123,13 +123,32 @@ def test_the_folders_own_setup_has_a_spare(myelin, local, tmp_path):
     assert "is damaged" in myelin("digest", "run", status=1).stderr
 
 
-def test_damage_in_both_holders_module_logs_costs_only_the_blocks_that_both_lost(myelin, local):
-    whole = record(myelin, "run")
-    for quarter, data in enumerate(local, 1):
+def damage_newest_ticks_in_different_places(folders):
+    for quarter, data in enumerate(folders, 1):
         segment = max(data.glob(KINDS["module log"]), key=lambda path: (path.stat().st_size > 10_000, path))
         content = bytearray(segment.read_bytes())
         content[len(content) * quarter // 4] ^= 1
         segment.write_bytes(content)
+
+
+def test_damage_in_both_holders_module_logs_costs_only_the_blocks_that_both_lost(myelin, local):
+    whole = record(myelin, "run")
+    damage_newest_ticks_in_different_places(local)
+    assert record(myelin, "run") == whole
+    myelin("resume", "run", "--ticks", TICKS + 100)
+    myelin("verify", "run", "--rebuild")
+    assert myelin("digest", "run", "--to", TICKS).stdout == whole[0]
+
+
+@pytest.mark.parametrize("is_current", [True, False])
+def test_restarted_holders_mend_each_others_module_logs(myelin, cluster, tmp_path, is_current):
+    whole = record(myelin, "run")
+    if not is_current:
+        myelin.run("model.toml", "later", 1, "--cluster", cluster.file)
+    cluster.kill()
+    damage_newest_ticks_in_different_places(sorted(tmp_path.glob("data*")))
+    cluster.start()
+    wait_until(lambda: verifies(myelin, "run"), "the logs are mended")
     assert record(myelin, "run") == whole
 
 

@@ -1,5 +1,6 @@
 #include "store/module_log.h"
 
+#include "store/layout.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -18,6 +19,18 @@ class ModuleLogTest : public ::testing::Test, protected testing::LoneNode {
   RecoveredLog after_power_loss() {
     sim::Disk left = files().durable();
     return recover_log(left, *context.run);
+  }
+
+  void damage_block(Tick from) {
+    const RecordPlace place = recover_log(files(), *context.run).places.at(0).at(from);
+    Bytes segment = files().read(*place.path);
+    segment[place.offset + place.size / 2] ^= 1;
+    files().replace(*place.path, segment);
+  }
+  void restart() { log.emplace(context, recover_log(files(), *context.run)); }
+  void hear_of_saved(Tick saved) {
+    context.progress.clock = 1;
+    context.progress.saved = saved;
   }
 
   std::optional<ModuleLog> log{std::in_place, context, RecoveredLog{}};
@@ -108,6 +121,39 @@ TEST_F(ModuleLogTest, AWriteOfAReplacedTailDoesNotCountForItsSuccessor) {
   EXPECT_EQ(recover_log(files(), *context.run).tails.at(0).end(), 64);
   EXPECT_TRUE(log->idle());
   EXPECT_EQ(log->durable(0), 0);
+}
+
+TEST_F(ModuleLogTest, BlocksBeyondDamageOutliveRestartsUntilTheTailReachesThem) {
+  grow_to(320);
+  wait();
+  damage_block(64);
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    restart();
+    hear_of_saved(320);
+    wait();
+    log->splice(0);
+    ASSERT_EQ(log->tail(0).end(), 64);
+  }
+  EXPECT_EQ(log->salvaged_items(0, 96, {320, testing::block_at(288)->digest}).size(), 7);
+  EXPECT_TRUE(log->salvaged_items(0, 96, {320, 1}).empty());
+
+  grow_to(96);
+  log->splice(0);
+  wait();
+  EXPECT_EQ(after_power_loss().tails.at(0).end(), 320);
+  EXPECT_TRUE(after_power_loss().problems.empty());
+}
+
+TEST_F(ModuleLogTest, ACheckpointBeyondDamageCountsOnlyIfTheTicksBeforeItAreArchived) {
+  grow_to(64);
+  wait();
+  grow_to(kChunkTicks + 64);
+  log->tail(0).add(testing::checkpoint_at(kChunkTicks));
+  wait();
+  damage_block(128);
+  EXPECT_EQ(after_power_loss().tails.at(0).end(), 128);
+  files().replace(layout::chunk(context.run->id, 0, 0), Bytes(1));
+  EXPECT_EQ(after_power_loss().tails.at(0).end(), kChunkTicks + 64);
 }
 
 TEST_F(ModuleLogTest, ALongRunKeepsAFewSegmentsThatAlwaysHoldTheTail) {
