@@ -18,7 +18,6 @@ constexpr Nanos kSurveyPeriod = 500 * kMillisecond;  // a survey takes time from
 constexpr Nanos kVouchAfter = 3 * kSecond;
 constexpr Nanos kTimeToReach = 8 * kSecond;  // for a cluster's nodes, which may be starting too
 constexpr Nanos kTimeToLead = 20 * kSecond;
-constexpr Nanos kLongestOutage = 300 * kSecond;  // for machines to boot again
 constexpr Nanos kTimeToStop = 5 * kSecond;
 constexpr Nanos kClientGrace = 3 * kSecond;
 constexpr std::size_t kQuorum = 2;
@@ -32,6 +31,12 @@ std::string stranded_module(const ClusterView& view, const Setup& setup) {
     if (std::ranges::none_of(view.placement().holders[module], up)) return setup.model.part_name(module);
   }
   return {};
+}
+
+// A member that has restarted shows no progress until it hears of a leader, and none while it reads its disk.
+bool lacks_log(const msg::Status& member) {
+  return member.role >= msg::Status::Role::kWorker ? member.entries_known < 0
+                                                   : member.entries_known == kLacksRun;
 }
 
 }  // namespace
@@ -65,7 +70,7 @@ bool Supervisor::run(std::function<void()> on_root) {
     follow();
   } catch (const RunError& error) {
     // Left running, it would keep a cluster from taking another run.
-    if (under_way_ || (mode_ == Mode::kFound && took_root_)) stop();
+    if (!left_waiting_ && (under_way_ || (mode_ == Mode::kFound && took_root_))) stop();
     line_.record(error.what());
     throw;
   }
@@ -131,9 +136,7 @@ void Supervisor::look() {
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
       last_.members_reachable += node.reachable ? 1 : 0;
-      const bool has_log =
-          node.status && node.status->role >= msg::Status::Role::kWorker && node.status->progress.clock != 0;
-      last_.members_without_log += node.reachable && !has_log ? 1 : 0;
+      last_.members_without_log += node.reachable && node.status && lacks_log(*node.status) ? 1 : 0;
       last_.members_opening += node.reachable && !node.opened ? 1 : 0;
       last_.members_opened += node.opened && node.opened->refusal.empty() ? 1 : 0;
     }
@@ -170,18 +173,11 @@ void Supervisor::check_start() {
 }
 
 void Supervisor::check_going() {
-  const Nanos now = monotonic_now();
-  if (last_.led && stranded_.empty()) hopeful_ = now;
-  const bool lost = !last_.led && last_.members_without_log >= kQuorum;
-  lost_since_ = lost ? std::min(lost_since_, now) : kNever;
-  if (now - kTimeToLead > lost_since_)
-    throw RunError(
-        "two members of the input log no longer have it; `myelin stop` ends the run with what is left");
-  if (now - hopeful_ < kLongestOutage) return;
-  throw RunError(fmt::format(
-      "{} for {} minutes; once the nodes are back, `myelin resume` goes on",
-      last_.led ? "no holder of module " + stranded_ + " has answered" : "the input log has had no leader",
-      kLongestOutage / (60 * kSecond)));
+  const std::string reason =
+      outage_.reason_to_give_up({last_.led, last_.members_without_log, stranded_}, monotonic_now());
+  // A cluster's run goes on waiting for its nodes, as when the command is killed.
+  left_waiting_ = !reason.empty() && !folder_.manifest().local;
+  if (!reason.empty()) throw RunError(reason);
 }
 
 // Decides from the log's state alone, so it does not matter how much an earlier command got done.

@@ -3,6 +3,7 @@
 
 #include "client/connection.h"
 #include "launch/local_processes.h"
+#include "launch/outage_watch.h"
 #include "launch/progress_line.h"
 
 namespace myelin {
@@ -55,7 +56,8 @@ class Supervisor {
   ProgressLine line_;
   Nanos began_;
   Nanos hopeful_;  // when there was last a reason to expect a leader
-  Nanos lost_since_ = kNever;
+  OutageWatch outage_;
+  bool left_waiting_ = false;
   Look last_;
   std::optional<Progress> first_;  // as the leader first told it
   bool under_way_ = false;         // the log has taken on this command's end

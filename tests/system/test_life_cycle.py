@@ -7,7 +7,7 @@ import signal
 
 import pytest
 from cluster import Cluster
-from harness import wait_until
+from harness import Myelin, wait_until
 from models import noisy_ring
 
 ENDLESS = 10**7
@@ -149,6 +149,27 @@ def test_stop_ends_a_run_that_lost_two_members_disks(myelin, model, tmp_path):
     myelin("gather", "run", "--out", "gathered")
     assert myelin.status("gathered")["saved_ticks"] >= status["saved_ticks"]
     assert_is_an_undisturbed_run(myelin, model, "gathered")
+
+
+def test_the_command_gives_up_on_lost_logs_but_not_on_restarted_members(myelin, model, tmp_path):
+    """The second cluster's 20 s, which begin later, are the measure of the first one's."""
+    other = Myelin(myelin.program, tmp_path / "other")
+    other.folder.mkdir()
+    other.environment = myelin.environment
+    clusters = [Cluster(each).start() for each in (myelin, other)]
+    other.write(noisy_ring())
+    waiting, hopeless = (start_run(each, model, "--cluster", "cluster.toml")[0] for each in (myelin, other))
+    clusters[0].kill()
+    clusters[0].start(0, 1)  # they cannot vote until they have heard the third
+    clusters[1].kill()
+    for index in (0, 1):
+        shutil.rmtree(other.folder / f"data{index}")
+    clusters[1].start()
+
+    assert "no longer have it" in hopeless.wait(1)
+    clusters[0].start(2)
+    myelin.wait_for_saved("run", myelin.wait_for_saved("run", 1)["saved_ticks"] + 1000)
+    assert waiting.process.poll() is None, waiting.stderr()
 
 
 def test_a_run_that_was_stopped_without_two_members_goes_on_once_they_are_retired(myelin, model):

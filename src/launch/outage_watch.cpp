@@ -1,0 +1,27 @@
+#include "launch/outage_watch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kTimeToLoadLog = 20 * kSecond;
+constexpr int kMinutesToBoot = 5;
+
+}  // namespace
+
+std::string OutageWatch::reason_to_give_up(const Look& look, Nanos now) {
+  waiting_since_ = look.led && look.stranded.empty() ? kNever : std::min(waiting_since_, now);
+  lost_since_ = !look.led && look.members_without_log >= 2 ? std::min(lost_since_, now) : kNever;
+  if (now - kTimeToLoadLog > lost_since_)
+    return "two members of the input log no longer have it; `myelin stop` ends the run with what is left";
+  if (now - kMinutesToBoot * (60 * kSecond) <= waiting_since_) return {};
+  return fmt::format(
+      "{} for {} minutes; once the nodes are back, `myelin resume` goes on",
+      look.led ? "no holder of module " + look.stranded + " has answered" : "the input log has had no leader",
+      kMinutesToBoot);
+}
+
+}  // namespace myelin
