@@ -16,7 +16,7 @@ target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::g
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS archive/*.cpp cluster/*.cpp)
-add_executable(myelin_sim main.cpp ${cluster_sources})
+add_executable(myelin_sim main.cpp life_cycle/site.cpp ${cluster_sources})
 target_link_libraries(myelin_sim PRIVATE sim_world node client CLI11::CLI11)
 
 # See cluster/wrapped.cpp.

@@ -5,7 +5,6 @@
 #include "archive/messages.h"
 #include "engine/engine.h"
 #include "model/load.h"
-#include "node/node.h"
 #include "placement/placement.h"
 #include "sim/cluster/random_model.h"
 #include "sim/cluster/violation.h"
@@ -23,19 +22,19 @@ struct Silent final : Actor {
   Nanos poll() override { return kNever; }
 };
 
-}  // namespace
-
-ClusterLife::ClusterLife(std::uint64_t seed)
-    : names_(3 + seed % 4), world_(seed, names_.size()), machines_bought_(names_.size()) {
-  for (NodeId node = 0; node < nodes(); ++node) names_[node] = fmt::format("n{}", node);
-  world_.network().wires = {.delay = random().spread(20, 1000) * kMicrosecond, .jitter = 100 * kMicrosecond};
-  world_.network().on_refusal = [](const Machine& from, const Machine& to, const DecodeError& error) {
-    require(false, "machine {} refused a message from {}: {}", to.id(), from.id(), error.what());
-  };
+Scenario empty_cluster(std::uint64_t seed) {
+  Random random(seed);
+  Setup setup;
+  setup.nodes.resize(3 + seed % 4);
+  return {.setup = std::make_shared<const Setup>(std::move(setup)),
+          .wires = {.delay = random.spread(20, 1000) * kMicrosecond, .jitter = 100 * kMicrosecond}};
 }
 
+}  // namespace
+
+ClusterLife::ClusterLife(std::uint64_t seed) : site_(seed, empty_cluster(seed)) {}
+
 void ClusterLife::live() {
-  start_all();
   add_run();
   for (auto steps = random().between(6, 12); steps > 0; --steps) {
     await_repair();
@@ -46,75 +45,91 @@ void ClusterLife::live() {
       resume_run();
     } else if (share < 0.4) {
       delete_run();
+    } else if (share < 0.45) {
+      spdlog::info("** add a machine");
+      site_.add_machine();
     } else {
       lose_data();
       disturb_repair();
     }
   }
   await_repair();
-  absent_ = kNoNode;
+  site_.broken = kNoNode;
   start_all();
   await_repair();
   const std::string problem = shortfall(true);
   require(problem.empty(), "{}", problem);
 }
 
-NodeId ClusterLife::any_node() {
-  const NodeId node = random().below(nodes());
-  return node == absent_ ? (node + 1) % nodes() : node;
-}
-
-void ClusterLife::start(NodeId node) {
-  if (node == absent_ || world_[node].running()) return;
-  world_[node].start([&](Host& host) { return Node::open(host, {.id = node, .names = names_}); });
+std::vector<NodeId> ClusterLife::working() const {
+  std::vector<NodeId> machines = site_.listed();
+  std::erase(machines, site_.broken);
+  return machines;
 }
 
 void ClusterLife::start_all() {
-  for (NodeId node = 0; node < nodes(); ++node) start(node);
+  for (const NodeId machine : working()) {
+    if (!world_[machine].running()) site_.start(machine);
+  }
 }
 
-void ClusterLife::await(const std::string& what, const std::function<bool()>& done) {
-  require(world_.run_until(done, kPatience), "waited in vain for {}", what);
-}
-
-void ClusterLife::run_to(SavedRun& run, Tick end) {
-  Machine& command = world_.add_client();
-  command.start([&](Host& host) { return std::make_unique<Client>(host, run.setup); });
-  auto& client = static_cast<Client&>(*command.actor());
-  const bool is_new = run.progress.clock == 0;
-  client.commands().open(is_new);
-  if (!is_new) client.commands().resume({run.progress.clock, end});
-  const Progress& progress = client.cluster().progress();
-  await("a run's end", [&] { return progress.over() && progress.clock != run.progress.clock; });
-  require(progress.saved == end, "a run ended at tick {} of {}: {}", progress.saved, end, progress.failure);
+void ClusterLife::note_end(SavedRun& run, const Progress& progress) {
+  run.setup = std::make_shared<const Setup>(site_.folder());
   run.progress = progress;
-  command.kill();
+  site_.end_command();
 }
 
 void ClusterLife::add_run() {
   Setup setup{.id = random().next() | 1U, .numerics = kNumericsVersion};
-  setup.model = parse_model(random_model(random(), 0, false));
+  const std::string model = random_model(random(), 0, false);
+  setup.model = parse_model(model + random_lists(random(), parse_model(model)));
+  setup.lists_apart = random().chance(0.8);
   setup.options.end = random().chance(0.3) ? kChunkTicks + random().between(-1, 1) * random().spread(1, 600)
                                            : random().spread(1, 600);
   // A paced sensor gives the input log an entry in every tick, and so chunks.
   setup.options.paced = random().chance(0.2);
   setup.options.copies = random().between(1, 2);
   setup.options.sensor_modes.resize(setup.model.sensors.size(), SensorMode::kLive);
-  for (NodeId node = 0; node < nodes(); ++node)
-    setup.nodes.push_back({.name = names_[node], .host = names_[node], .threads = 2, .machine = node});
+  setup.nodes = site_.specs();
   setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
                               setup.options.copies);
   spdlog::info("** run {} of {} ticks", layout::run_folder(setup.id), setup.options.end);
-  SavedRun& run = runs_.emplace_back(SavedRun{std::make_shared<Setup>(std::move(setup))});
-  run_to(run, run.setup->options.end);
+  const Tick end = setup.options.end;
+  site_.folder() = std::move(setup);
+  // With a machine gone, the others could not vote again.
+  if (site_.broken == kNoNode && random().chance(0.3)) return interrupt_run();
+  site_.found(end);
+  site_.await_end();
+  note_end(runs_.emplace_back(), site_.view().progress());
 }
 
-// On other machines than its own, a run is resumed by the command, which is not simulated.
+void ClusterLife::interrupt_run() {
+  const Tick end = site_.folder().options.end;
+  site_.found(random().between(1, end));
+  const Tick saved = site_.view().progress().saved;
+  spdlog::info("** power cut with {} ticks saved", saved);
+  site_.cut_power();
+  if (random().chance(0.5)) site_.add_machine();
+  if (random().chance(0.5)) {
+    site_.resume(end, end);
+    return note_end(runs_.emplace_back(), site_.view().progress());
+  }
+  spdlog::info("** stop");
+  const Progress progress = site_.stop();
+  require(progress.saved >= saved, "a stop kept {} of {} saved ticks", progress.saved, saved);
+  note_end(runs_.emplace_back(), progress);
+}
+
 void ClusterLife::resume_run() {
   SavedRun& run = random().pick(runs_);
-  if (absent_ != kNoNode || !std::ranges::equal(run.setup->nodes, names_, {}, &NodeSpec::name)) return;
+  // Going on without a listed member takes the supervisor, which is not simulated.
+  if (site_.broken != kNoNode) return;
   spdlog::info("** resume {}", layout::run_folder(run.setup->id));
-  run_to(run, run.progress.saved + random().spread(1, 600));
+  site_.folder() = *run.setup;
+  if (random().chance(0.3)) site_.attempt(Intent::kResume, random().spread(1, 60) * kMillisecond);
+  const Tick end = run.progress.saved + random().spread(1, 600);
+  site_.resume(end, end);
+  note_end(run, site_.view().progress());
 }
 
 // Two nodes hear of it, and one other is down.
@@ -124,13 +139,15 @@ void ClusterLife::delete_run() {
   const RunId run = deleted_.emplace_back(runs_.back().setup->id);
   runs_.pop_back();
   spdlog::info("** delete {}", layout::run_folder(run));
-  const NodeId down = absent_ == kNoNode ? any_node() : absent_;
-  world_[down].lose_power();
+  std::vector<NodeId> machines = working();
+  std::swap(random().pick(machines), machines.back());
+  if (site_.broken == kNoNode) world_[machines.back()].lose_power();
   Machine& command = world_.add_client();
   command.start([](Host& /*host*/) { return std::make_unique<Silent>(); });
-  for (const NodeId told : {(down + 1) % nodes(), (down + 2) % nodes()}) {
+  for (const NodeId told : {machines[0], machines[1]}) {
     command.send(told, Channel::kUrgent, archive::encode_message(run, archive::Delete{}));
-    await("a deletion", [&] { return world_[told].files().exists(layout::tombstone(run)); });
+    require(world_.run_until([&] { return world_[told].files().exists(layout::tombstone(run)); }, kPatience),
+            "waited in vain for a deletion");
   }
   command.kill();
   if (random().chance(0.5)) lose_data();
@@ -149,24 +166,23 @@ void ClusterLife::rot(Disk& disk) {
   }
 }
 
-void ClusterLife::replace_machine(NodeId node) {
-  world_[node].lose_power();
-  world_[node].files() = Disk(world_);
-  names_[node] = fmt::format("{}{}", random().one_of({'a', 'z'}), machines_bought_++);
-  if (absent_ == node) absent_ = kNoNode;
-  for (NodeId other = 0; other < nodes(); ++other) world_[other].kill();
-  start_all();
+// A cluster has three machines at least.
+void ClusterLife::retire(NodeId machine) {
+  if (site_.listed().size() == 3 || random().chance(0.7)) site_.add_machine();
+  if (site_.listed().size() == 3) return;
+  site_.retire(machine);
+  if (site_.broken == machine) site_.broken = kNoNode;
 }
 
 void ClusterLife::lose_data() {
-  const NodeId node = any_node();
+  const NodeId node = any_machine();
   Machine& machine = world_[node];
   const std::size_t kind = random().below(5);
-  spdlog::info("** loss of kind {} on {}", kind, names_[node]);
+  spdlog::info("** loss of kind {} on n{}", kind, node);
   if (kind == 0) {
     machine.lose_power();
     machine.files() = Disk(world_);
-    start(node);
+    site_.start(node);
   } else if (kind == 1) {
     const std::string folder = layout::run_folder(random().pick(runs_).setup->id);
     for (const auto& [path, size] : machine.files().sizes()) {
@@ -174,11 +190,11 @@ void ClusterLife::lose_data() {
     }
   } else if (kind == 2) {
     rot(machine.files());
-  } else if (kind == 3 && absent_ == kNoNode && nodes() > 3) {
+  } else if (kind == 3 && site_.broken == kNoNode && site_.listed().size() > 3) {
     machine.lose_power();
-    absent_ = node;
+    site_.broken = node;
   } else {
-    replace_machine(absent_ == kNoNode ? node : absent_);
+    retire(site_.broken == kNoNode ? node : site_.broken);
   }
 }
 
@@ -186,19 +202,17 @@ void ClusterLife::disturb_repair() {
   world_.run_for(random().spread(1, 5000) * kMillisecond);
   if (random().chance(0.3)) add_run();
   if (random().chance(0.5)) return;
-  const NodeId node = any_node();
-  spdlog::info("** power cut in a write on {}", names_[node]);
+  const NodeId node = any_machine();
+  spdlog::info("** power cut in a write on n{}", node);
   world_[node].strike_mid_write(random().between(0, 6), [this, node] { world_[node].lose_power(); });
   world_.run_for(random().between(0, 5 * kSecond));
   world_[node].call_off_strike();
-  start(node);
+  start_all();
 }
 
 std::string ClusterLife::shortfall(bool rebuild) {
   std::vector<Disk> disks;
-  for (NodeId node = 0; node < nodes(); ++node) {
-    if (node != absent_) disks.push_back(world_[node].files().durable());
-  }
+  for (const NodeId machine : working()) disks.push_back(world_[machine].files().durable());
   for (const RunId run : deleted_) {
     const auto holds = [&](Disk& disk) { return disk.exists(layout::run_folder(run)); };
     const auto knows = [&](Disk& disk) { return disk.exists(layout::tombstone(run)); };

@@ -1,44 +1,40 @@
 #pragma once
 
-#include "client/client.h"
 #include "sim/archive/stored_copy.h"
-#include "sim/world/world.h"
+#include "sim/life_cycle/site.h"
 
 namespace myelin::sim {
 
 // One seed's cluster through many runs. Between and beside them it loses one machine's data at a time, has
-// machines replaced, and has runs resumed and deleted.
+// machines added and retired, and has runs halted, stopped, resumed and deleted.
 class ClusterLife {
  public:
   explicit ClusterLife(std::uint64_t seed);
-  // Throws Violation.
+  // Throws Violation, or RunError where a command would fail.
   void live();
   World& world() { return world_; }
 
  private:
   Random& random() { return world_.random(); }
-  NodeId nodes() const { return names_.size(); }
-  NodeId any_node();
-  void start(NodeId node);
+  std::vector<NodeId> working() const;
+  NodeId any_machine() { return working()[random().below(working().size())]; }
   void start_all();
-  void await(const std::string& what, const std::function<bool()>& done);
 
-  void run_to(SavedRun& run, Tick end);
   void add_run();
+  void interrupt_run();
   void resume_run();
+  void note_end(SavedRun& run, const Progress& progress);
   void delete_run();
 
   void lose_data();
   void rot(Disk& disk);
-  void replace_machine(NodeId node);
+  void retire(NodeId machine);
   void disturb_repair();
   void await_repair();
   std::string shortfall(bool rebuild);
 
-  std::vector<std::string> names_;  // by the number of the simulated machine
-  World world_;
-  unsigned machines_bought_;
-  NodeId absent_ = kNoNode;  // it is still in the cluster file
+  Site site_;
+  World& world_ = site_.world();
   std::vector<SavedRun> runs_;
   std::vector<RunId> deleted_;
 };

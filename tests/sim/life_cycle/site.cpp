@@ -58,7 +58,16 @@ Site::Site(std::uint64_t seed, const Scenario& scenario)
 
 NodeId Site::machine_of(NodeId node) const { return std::stoi(setup_->nodes[node].name.substr(1)); }
 
+std::vector<NodeSpec> Site::specs() const {
+  std::vector<NodeSpec> nodes;
+  nodes.reserve(listed_.size());
+  for (const NodeId machine : listed_)
+    nodes.push_back({.name = name_of(machine), .host = name_of(machine), .threads = 2, .machine = machine});
+  return nodes;
+}
+
 void Site::start(NodeId machine) {
+  if (machine == broken) return;
   Setup file;
   for (const NodeId listed : listed_)
     file.nodes.insert(file.nodes.begin() + world_.random().between(0, std::ssize(file.nodes)),
@@ -189,8 +198,7 @@ bool Site::takes_another_run() {
   Setup other = stored_;
   other.id = world_.random().next() | 1U;
   other.generation = 0;
-  other.nodes.clear();
-  for (const NodeId machine : listed_) other.nodes.push_back({.name = name_of(machine), .machine = machine});
+  other.nodes = specs();
   other.plan.members = {0, 1, 2};
   std::ranges::fill(other.plan.homes, Homes{0, 1});
   other.options.end = other.options.first_tick + kBlockTicks;

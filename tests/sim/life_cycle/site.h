@@ -24,14 +24,24 @@ class Site {
   void add_machine();
   void retire(NodeId machine);
   void cut_power();
+  // It stays in the file, but does not start.
+  NodeId broken = kNoNode;
+  // The listed machines, as the nodes of a new run.
+  std::vector<NodeSpec> specs() const;
   NodeId machine_of(NodeId node) const;
 
+  // The run that commands are about, as its folder has it.
+  Setup& folder() { return stored_; }
   // These throw RunError where the command would fail. The first two return once `saved` ticks are.
   void found(Tick saved);
   void resume(Tick end, Tick saved);
+  void await_end() {
+    await("the end", [&] { return view().progress().over(); });
+  }
   Progress stop();
   // Kills the command that long after it began.
   void attempt(Intent intent, Nanos time);
+  void end_command() { command_.kill(); }
   // Reads every stream to its end.
   void read_everything();
   // Whether every node would take a new run. They are left with it.
