@@ -40,15 +40,20 @@ void Keeper::send_catalog(Peer to, const CatalogRequest& request) {
 }
 
 void Keeper::send_inventory(Peer to, RunId run, const InventoryRequest& request) {
-  if (context_.open.is_live(run)) return;
-  if (const Bytes* seen = shelf_.inventory(run); seen != nullptr && (seen->empty() || !request.afresh))
+  const bool live = context_.open.is_live(run);
+  if (live && !is_client(to)) return;  // a steward would take the rest for lost
+  if (const Bytes* seen = shelf_.inventory(run);
+      !live && seen != nullptr && (seen->empty() || !request.afresh))
     return context_.send(to, run, InventoryAnswer{*seen});
   constexpr std::size_t kMostAskers = 16;
   if (askers_.size() >= kMostAskers || !askers_.insert(to).second) return;
-  shelf_.look(run, [this, to, run](const Inventory& inventory) {
+  const auto answer = [this, to, run, live](const Inventory& inventory, const std::string& /*error*/ = {}) {
     askers_.erase(to);
-    context_.send(to, run, InventoryAnswer{encode_inventory(inventory)});
-  });
+    if (!live || context_.open.is_live(run))
+      context_.send(to, run, InventoryAnswer{encode_inventory(inventory)});
+  };
+  live ? context_.on_disk([run](Files& files) { return measure(files, run); }, answer)
+       : shelf_.look(run, answer);
 }
 
 void Keeper::erase(RunId run) {

@@ -50,7 +50,7 @@ struct InventoryRequest {
   MYELIN_FIELDS(afresh)
 };
 
-// None is sent until the node has looked, which it does not while the run is live.
+// None is sent until the node has looked. Of a live run only a client gets one, with nothing but the size.
 struct InventoryAnswer {
   Bytes inventory;  // for decode_inventory; empty if the disk has nothing of the run
   MYELIN_FIELDS(inventory)

@@ -69,6 +69,7 @@ std::string path_of(RunId run, const Piece& piece) {
 }
 
 std::optional<Bytes> read_intact(Files& files, RunId run, const Piece& piece) {
+  files.evict(path_of(run, piece));
   Bytes file = if_readable([&] { return files.read(path_of(run, piece)); });
   if (!is_intact(file, run, piece)) return std::nullopt;
   return file;

@@ -10,28 +10,31 @@
 #include "store/chunks.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
-#include "store/log_segments.h"
-#include "store/node_files.h"
+#include "store/run_on_disk.h"
 
 namespace myelin::archive {
 namespace {
 
 class Stocktaker {
  public:
-  Stocktaker(Files& files, RunId run, const std::vector<Piece>& suspects) : files_(files), run_(run) {
+  Stocktaker(Files& files, RunId run, const std::vector<Piece>& suspects, bool with_logs = true)
+      : files_(files), run_(run) {
     for (const Piece& piece : suspects) {
       if (files.exists(path_of(run, piece)) && !read_intact(files, run, piece))
         found_.damaged.push_back(piece);
     }
     std::ranges::sort(found_.damaged);
     found_.damaged.erase(std::unique(found_.damaged.begin(), found_.damaged.end()), found_.damaged.end());
-    list_chunks();
+    for (const auto& [stream, starts] : list_chunks(files, run)) {
+      for (const std::int64_t start : starts) add_chunk(stream, start);
+    }
     list_lists();
     found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
     found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
                     files.size(layout::setup(run)) + files.size(layout::outcome(run));
+    if (!with_logs) return;
     try {
-      if (auto setup = read_setup(files, run)) read_logs(std::make_shared<Setup>(std::move(*setup)));
+      if (const RunOnDisk disk = read_run_on_disk(files, run); disk.setup) read_logs(disk);
     } catch (const DiskError& error) {
       found_.problems.emplace_back(error.what());
     } catch (const DecodeError& error) {
@@ -63,32 +66,12 @@ class Stocktaker {
   }
 
  private:
-  void list_chunks() {
-    for (const std::string& name : files_.list(layout::record(run_))) {
-      const auto stream = name == layout::kInputs ? kLogStream : number_named(name);
-      if (!stream) continue;
-      const std::string folder = layout::record(run_) + '/' + name + '/';
-      for (const auto& [group_number, group] : numbered_in(folder)) {
-        for (const auto& [number, chunk] : numbered_in(folder + group))
-          add_chunk(*stream, number * kChunkPositions);
-      }
-    }
-  }
-
   void list_lists() {
-    for (const auto& [module, folder] : numbered_in(layout::lists(run_))) {
-      for (const auto& [number, name] : numbered_in(layout::lists(run_) + '/' + folder)) {
+    for (const auto& [module, folder] : numbered_in(files_, layout::lists(run_))) {
+      for (const auto& [number, name] : numbered_in(files_, layout::lists(run_) + '/' + folder)) {
         if (count({Piece::Kind::kList, module, number})) holdings_[module].lists.push_back(number);
       }
     }
-  }
-
-  std::map<std::uint32_t, std::string> numbered_in(const std::string& folder) {
-    std::map<std::uint32_t, std::string> names;
-    for (const std::string& name : files_.list(folder)) {
-      if (const auto number = number_named(name)) names[*number] = name;
-    }
-    return names;
   }
 
   // Whether it passes for good.
@@ -110,12 +93,12 @@ class Stocktaker {
     }
   }
 
-  void read_logs(const std::shared_ptr<const Setup>& setup) {
+  void read_logs(const RunOnDisk& disk) {
+    const auto& [setup, outcome, problems, recovered] = disk;
     found_.setup = setup->generation;
     const StoredRun& stored = stored_.emplace(setup, std::vector{&files_});
     describe(*setup);
-    if (const auto outcome = if_readable([&] { return read_outcome(files_, run_); }))
-      found_.outcome = edition(outcome->progress.entries, outcome->progress.over());
+    if (outcome) found_.outcome = edition(outcome->progress.entries, outcome->progress.over());
 
     const StoredLog log = read_stored_log(std::array{&files_}, layout::input_log(run_), run_);
     found_.problems = log.problems;
@@ -127,7 +110,6 @@ class Stocktaker {
       holdings_[kLogStream].reach = log.first + std::ssize(log.entries);
       note_leftovers(kLogStream, log.first, holdings_[kLogStream].reach);
     }
-    const RecoveredLog recovered = recover_log(files_, *setup, kMaxTick);
     std::ranges::copy(recovered.problems, std::back_inserter(found_.problems));
     for (const auto& [module, tail] : recovered.tails) {
       Tick confirmed = 0;
@@ -167,6 +149,10 @@ class Stocktaker {
 
 Inventory take_stock(Files& files, RunId run, const std::vector<Piece>& suspects) {
   return Stocktaker(files, run, suspects).inventory();
+}
+
+Inventory measure(Files& files, RunId run) {
+  return {.bytes = Stocktaker(files, run, {}, false).inventory().bytes};
 }
 
 Inventory complete_and_take_stock(Files& files, RunId run, const std::vector<Piece>& suspects) {

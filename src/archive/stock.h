@@ -13,7 +13,11 @@ namespace myelin::archive {
 // Throws RunError if the disk cannot be listed, or the run is in a later format.
 Inventory take_stock(Files& files, RunId run, const std::vector<Piece>& suspects);
 
-// The same, after writing out the whole chunks that are only in a log, as when a node left the run at once.
+// Only its size, for a run whose files are changing.
+Inventory measure(Files& files, RunId run);
+
+// As take_stock, after writing out the whole chunks that are only in a log, as when a node left the run at
+// once.
 Inventory complete_and_take_stock(Files& files, RunId run, const std::vector<Piece>& suspects);
 
 // Reads the chunks and lists that an inventory lists, one at a time.

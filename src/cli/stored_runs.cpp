@@ -45,16 +45,16 @@ nlohmann::ordered_json json_of(const Row& row) {
   return {{"id", layout::run_folder(row.run)},
           {"state", state_of(row)},
           {"saved_ticks", unless_live(row.ticks)},
-          {"bytes", unless_live(row.bytes)},
+          {"bytes", row.bytes},
           {"two_copies", unless_live(row.assessment.copies == 2)},
           {"shortfall", unless_live(row.assessment.shortfall)}};
 }
 
 void print_row(const Row& row) {
   fmt::print("{}  {:<10}", layout::run_folder(row.run), state_of(row));
-  if (row.live) return fmt::print("  `myelin status` tells of it\n");
-  fmt::print("  {:>10} ticks  {:>10.1f} MB  {}\n", row.ticks, static_cast<double>(row.bytes) / 1e6,
-             row.assessment.verdict());
+  fmt::print("  {:>16}  {:>10.1f} MB  {}\n", row.live ? "" : fmt::format("{} ticks", row.ticks),
+             static_cast<double>(row.bytes) / 1e6,
+             row.live ? "`myelin status` tells of its copies" : row.assessment.verdict());
 }
 
 }  // namespace

@@ -21,16 +21,16 @@ namespace {
 
 using Problems = std::vector<std::string>;
 
-// Each holder's disk that has the module's state must yield it.
-Problems rebuild_from_each_holder(const Setup& setup, const StoredDisks& disks, ModuleId module) {
+// Each disk that has the module's state must yield it. A repair may have put it on any.
+Problems rebuild_from_each_disk(const Setup& setup, const StoredDisks& disks, ModuleId module) {
   const StoredRun& run = disks.run();
   const std::string subject =
       fmt::format("module {}, state at tick {}", setup.model.part_name(module), run.progress().saved);
   Problems problems;
   std::set<std::uint32_t> machines;
-  for (const Holder& holder : run.placement().holders[module]) {
-    const NodeSpec& node = setup.nodes[holder.node];
-    const auto disk = disks.disk_of(holder.node);
+  for (NodeId id = 0; id < setup.nodes.size(); ++id) {
+    const NodeSpec& node = setup.nodes[id];
+    const auto disk = disks.disk_of(id);
     try {
       const StoredRun::Recovery recovery = disk ? run.recovery(*disk, module) : StoredRun::Recovery{};
       if (recovery.checkpoint && rebuild_module(setup, module, recovery) >= run.progress().saved)
@@ -68,7 +68,7 @@ Problems rebuild_all(const RunFolder& folder) {
   std::vector<std::function<Problems()>> checks;
   checks.reserve(setup.model.part_count());
   for (ModuleId module = 0; module < setup.model.part_count(); ++module)
-    checks.emplace_back([&, module] { return rebuild_from_each_holder(setup, disks, module); });
+    checks.emplace_back([&, module] { return rebuild_from_each_disk(setup, disks, module); });
   return run_side_by_side(checks);
 }
 

@@ -70,7 +70,7 @@ bool ArchiveSurvey::is_live(RunId run) const {
 std::vector<archive::Disk> ArchiveSurvey::disks(RunId run, bool afresh) {
   for (Contact& contact : contacts_) contact.inventory.reset();
   const auto done = [run](const Contact& contact) {
-    return contact.inventory || !holds(*contact.catalog, run) || contact.catalog->open.is_live(run);
+    return contact.inventory || !holds(*contact.catalog, run);
   };
   ask(run, archive::InventoryRequest{afresh}, done, kLongestLook);
   std::vector<archive::Disk> disks;

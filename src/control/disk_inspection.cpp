@@ -4,11 +4,9 @@
 #include "base/hash.h"
 #include "consensus/log_file.h"
 #include "store/chunks.h"
-#include "store/file_numbers.h"
 #include "store/layout.h"
 #include "store/list_files.h"
-#include "store/log_segments.h"
-#include "store/node_files.h"
+#include "store/run_on_disk.h"
 
 namespace myelin {
 namespace {
@@ -25,18 +23,15 @@ class Inspector {
 
   msg::Inspection inspect() && {
     if (found_.request.of_logs()) {
-      attempt([&] { read_outcome_file(); });
       attempt([&] { read_current(); });
-      found_.module_log_damaged |= !attempt([&] { read_module_log(); });
+      take(read_run_on_disk(files_, run_, true));
       found_.input_log_damaged |= !attempt([&] { read_input_log(); });
+      attempt([&] { take(list_chunks(files_, run_)); });
+    } else {
+      attempt([&] {
+        for (const StreamId stream : list_streams(files_, run_)) attempt([&] { read_one_chunk(stream); });
+      });
     }
-    attempt([&] {
-      for (const std::string& name : files_.list(layout::record(run_))) {
-        const auto stream = name == layout::kInputs ? kLogStream : number_named(name);
-        if (stream)
-          attempt([&] { found_.request.of_logs() ? list_chunks(*stream) : read_one_chunk(*stream); });
-      }
-    });
     return std::move(found_);
   }
 
@@ -52,30 +47,23 @@ class Inspector {
     }
   }
 
-  void read_outcome_file() {
-    found_.has_outcome = read_outcome(files_, run_).has_value();
-    if (!found_.has_outcome && files_.exists(layout::outcome(run_)))
-      found_.problems.push_back(layout::outcome(run_) + " is damaged");
-  }
-
   void read_current() {
+    files_.evict(layout::kCurrent);
     if (files_.exists(layout::kCurrent) && !read_current_run(files_))
       found_.problems.push_back(fmt::format("the file `{}` is damaged", layout::kCurrent));
   }
 
-  void read_module_log() {
-    const std::optional<Setup> setup = read_setup(files_, run_);
-    found_.has_setup = setup.has_value();
-    if (!setup) {
-      if (files_.exists(layout::setup(run_)) || files_.exists(layout::module_log(run_)))
-        found_.problems.push_back(layout::setup(run_) + " is missing or damaged");
-      return;
-    }
-    RecoveredLog log = recover_log(files_, *setup, setup->options.first_tick);
-    found_.module_log_damaged = !log.problems.empty();
-    std::ranges::move(log.problems, std::back_inserter(found_.problems));
-    for (const auto& [module, tail] : log.tails) {
-      if (read_lists(files_, *setup, module)) found_.states.push_back({module, tail.base(), tail.end()});
+  void take(const RunOnDisk& disk) {
+    found_.has_setup = disk.setup != nullptr;
+    found_.has_outcome = disk.outcome.has_value();
+    found_.module_log_damaged = !disk.module_log.problems.empty();
+    std::ranges::copy(disk.problems, std::back_inserter(found_.problems));
+    std::ranges::copy(disk.module_log.problems, std::back_inserter(found_.problems));
+    files_.evict(layout::lists(run_));
+    for (const auto& [module, tail] : disk.module_log.tails) {
+      attempt([&, id = module, state = StreamRange{module, tail.base(), tail.end()}] {
+        if (read_lists(files_, *disk.setup, id)) found_.states.push_back(state);
+      });
       HeldItems& held = found_.held.emplace_back(HeldItems{module, tail.start()});
       for (Tick tick = tail.start(); tick < tail.end(); tick += kBlockTicks)
         add_item(held, tail.block_at(tick)->record);
@@ -96,14 +84,10 @@ class Inspector {
     for (LogIndex index = held.from; index < log.state->end(); ++index) add_item(held, log.state->at(index));
   }
 
-  void list_chunks(StreamId stream) {
-    const std::string record = layout::record(run_, stream);
+  void take(const std::map<StreamId, std::vector<std::int64_t>>& chunks) {
     std::vector<StreamRange>& listed = found_.listed;
-    for (const std::string& folder : files_.list(record)) {
-      for (const std::string& name : files_.list(fmt::format("{}/{}", record, folder))) {
-        const auto number = number_named(name);
-        if (!number) continue;
-        const std::int64_t from = *number * kChunkPositions;
+    for (const auto& [stream, starts] : chunks) {
+      for (const std::int64_t from : starts) {
         if (listed.empty() || listed.back().stream != stream || listed.back().to != from)
           listed.push_back({stream, from});
         listed.back().to = from + kChunkPositions;
@@ -113,7 +97,9 @@ class Inspector {
 
   void read_one_chunk(StreamId stream) {
     HeldItems held{stream, stream == kLogStream ? found_.request.entry : found_.request.tick};
-    if (!files_.exists(layout::chunk(run_, stream, held.from))) return;
+    const std::string path = layout::chunk(run_, stream, held.from);
+    if (!files_.exists(path)) return;
+    files_.evict(path);
     const std::vector<Bytes> items = read_chunk(files_, run_, stream, held.from, SIZE_MAX);
     if (items.empty()) return found_.damaged_chunks.push_back(stream);
     for (const Bytes& item : items) {

@@ -5,8 +5,7 @@
 #include "base/codec.h"
 #include "consensus/log_copy.h"
 #include "store/layout.h"
-#include "store/log_segments.h"
-#include "store/node_files.h"
+#include "store/run_on_disk.h"
 
 namespace myelin {
 namespace {
@@ -38,26 +37,17 @@ void store_roster(Files& files, RunId run, const msg::Roster& roster) {
 
 msg::Holdings read_holdings(Files& files, RunId run) {
   msg::Holdings holdings;
-  const auto attempt = [](const auto& read) {
-    try {
-      read();
-    } catch (const RunError& error) {
-      spdlog::warn("{}", error.what());
-    }
-  };
-  attempt([&] {
+  const RunOnDisk disk = read_run_on_disk(files, run);
+  for (const std::string& problem : disk.problems) spdlog::warn("{}", problem);
+  if (disk.outcome) holdings.known = disk.outcome->progress;
+  if (disk.setup) holdings.roster = {disk.setup->generation, disk.setup->nodes};
+  for (const auto& [module, tail] : disk.module_log.tails)
+    holdings.states.push_back({module, tail.base(), tail.end()});
+  try {
     if (const auto log = log_of(files, run)) holdings.log = encode(*log);
-  });
-  attempt([&] {
-    if (auto outcome = read_outcome(files, run)) holdings.known = std::move(outcome->progress);
-  });
-  attempt([&] {
-    const std::optional<Setup> setup = read_setup(files, run);
-    if (!setup) return;
-    holdings.roster = {setup->generation, setup->nodes};
-    for (const auto& [module, tail] : recover_log(files, *setup, kMaxTick).tails)
-      holdings.states.push_back({module, tail.base(), tail.end()});
-  });
+  } catch (const RunError& error) {
+    spdlog::warn("{}", error.what());
+  }
   return holdings;
 }
 

@@ -24,6 +24,9 @@ class Files {
     const ByteView part = rest.first(std::min(size, rest.size()));
     return {part.begin(), part.end()};
   }
+  // Makes the next read of a file, or of all those in a folder, come from the disk: a cached copy stays
+  // sound while the one on the disk rots. It never throws, since that read says what is wrong.
+  virtual void evict(const std::string& /*path*/) {}
   // 0 for a missing file.
   virtual std::int64_t size(const std::string& path) { return exists(path) ? std::ssize(read(path)) : 0; }
   // Of the files directly in it.

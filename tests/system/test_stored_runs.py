@@ -107,6 +107,29 @@ def test_rot_and_a_removed_folder_are_mended_under_running_nodes(myelin, model, 
     wait_until(lambda: myelin("verify", run, status=None).returncode == 0, "verify to pass")
 
 
+def test_a_repaired_run_is_rebuilt_from_the_disks_that_took_it_over(myelin, model, tmp_path):
+    myelin.run(model, "run", TICKS, "--nodes", 4)
+    data = tmp_path / "run" / "nodes"
+    lost = next(node["name"] for node in myelin.status("run")["nodes"] if node["modules"])
+    shutil.rmtree(data / lost)
+    # No node opens it again, so it is left to the background repair.
+    others = sorted(folder.name for folder in data.iterdir())
+    for name in others:
+        (data / name / "current").unlink()
+    nodes = [
+        myelin.start("node", "--cluster", "run/cluster.toml", "--name", name, "--data", data / name)
+        for name in others
+    ]
+    wait_until(
+        lambda: "two good copies" in myelin("cluster", "runs", "run/cluster.toml", status=None).stdout,
+        "it is repaired",
+    )
+    for node in nodes:
+        node.process.terminate()
+        node.wait()
+    myelin("verify", "run", "--rebuild")
+
+
 def test_a_deleted_run_does_not_come_back_with_a_node_that_was_down(myelin, model, tmp_path):
     cluster = Cluster(myelin).start()
     myelin.run(model, "kept", 100, *ON_CLUSTER)
@@ -140,6 +163,9 @@ def test_a_run_in_progress_is_not_deleted(myelin, model, where):
     command = myelin.start("run", model, "--out", "run", "--ticks", ENDLESS, *where)
     myelin.wait_for_saved("run", 32)
     assert "in progress" in myelin("delete", "run", "--yes", status=2).stderr
+    if where:
+        (live,) = listing(myelin).values()
+        assert live["state"] == "running" and live["bytes"] > 0
     command.process.kill()
     command.process.wait()
     assert "in progress" in myelin("delete", "run", "--yes", status=2).stderr

@@ -166,7 +166,7 @@ def test_resume_repairs_a_local_run_that_is_over(myelin, local):
     shutil.rmtree(local[0])
     assert not verifies(myelin, "run")
     myelin("resume", "run")
-    myelin("verify", "run")
+    myelin("verify", "run", "--rebuild")
 
 
 def test_a_gathered_run_reads_while_one_outcome_is_left(myelin, local, tmp_path):

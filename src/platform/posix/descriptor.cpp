@@ -45,6 +45,8 @@ void Descriptor::write(ByteView bytes) {
   }
 }
 
+void Descriptor::drop_cached_pages() const { ::posix_fadvise(number_, 0, 0, POSIX_FADV_DONTNEED); }
+
 void Descriptor::sync_data() {
   if (::fdatasync(number_) != 0) fail("sync");
 }

@@ -19,6 +19,8 @@ class Descriptor {
   Bytes read_all() { return read_part(0, SIZE_MAX); }
   Bytes read_part(std::size_t offset, std::size_t size);
   void write(ByteView bytes);
+  // Pages that are yet to be written stay.
+  void drop_cached_pages() const;
   void sync_data();
   void sync_all();
   // Whether the file has been neither removed nor replaced.

@@ -82,6 +82,17 @@ class PosixFiles final : public Files {
     return Descriptor(locate(path), O_RDONLY).read_part(offset, size);
   }
 
+  void evict(const std::string& path) override {
+    try {
+      std::error_code missing;
+      if (!fs::is_directory(locate(path), missing))
+        return Descriptor(locate(path), O_RDONLY).drop_cached_pages();
+      for (const std::string& name : list(path)) evict(fmt::format("{}/{}", path, name));
+    } catch (const DiskError&) {
+      return;
+    }
+  }
+
   std::int64_t size(const std::string& path) override {
     std::error_code missing;
     const std::uintmax_t bytes = fs::file_size(locate(path), missing);

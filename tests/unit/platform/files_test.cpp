@@ -26,6 +26,14 @@ TEST_F(RealFiles, ReadingCreatesNothing) {
   EXPECT_TRUE(fs::is_empty(folder.path));
 }
 
+TEST_F(RealFiles, EvictingChangesNothing) {
+  files->evict("a");
+  EXPECT_TRUE(fs::is_empty(folder.path));
+  files->append("a/b/unsynced", text("one"));
+  files->evict("a");
+  EXPECT_EQ(files->read("a/b/unsynced"), text("one"));
+}
+
 TEST_F(RealFiles, AppendsAcrossReopening) {
   files->append("a/b/log", text("one"));
   files->sync("a/b/log");
