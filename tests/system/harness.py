@@ -4,6 +4,7 @@ import contextlib
 import csv
 import json
 import os
+import selectors
 import signal
 import subprocess
 import sys
@@ -142,9 +143,16 @@ class Myelin:
     def end_all(self):
         """Kills all of them, as a crash of the machine would."""
         while processes := self.processes():
+            dying = []
             for pid in processes:
                 with contextlib.suppress(ProcessLookupError):
+                    dying.append(os.pidfd_open(pid))
                     os.kill(pid, signal.SIGKILL)
-            time.sleep(0.01)
+            # One that is dying has no environment to be found by, but still holds its locks and ports.
+            for handle in dying:
+                with selectors.PollSelector() as selector:
+                    selector.register(handle, selectors.EVENT_READ)
+                    assert selector.select(PATIENCE_S)
+                os.close(handle)
         for command in self.background:
             command.process.wait()
