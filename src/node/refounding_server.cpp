@@ -80,9 +80,20 @@ void RefoundingServer::obey(Peer from, RunId run, std::function<void(Files&)> or
       });
 }
 
+bool RefoundingServer::may_tell(Peer peer) {
+  if (host_.now() >= forget_told_at_) {
+    told_.clear();
+    forget_told_at_ = host_.now() + kEndedGap;
+  }
+  return told_.insert(peer).second;
+}
+
+void RefoundingServer::pass_on_end(Peer to, RunId run, const msg::Ended& ended) {
+  if (may_tell(to)) send(to, run, ended);
+}
+
 void RefoundingServer::tell_of_end(Peer to, RunId run) {
-  if (host_.now() < tell_of_end_at_) return;
-  tell_of_end_at_ = host_.now() + kEndedGap;
+  if (!may_tell(to)) return;
   lifeline_.on_disk(
       host_, DiskLane::kArchive, [run](Files& files) { return read_outcome(files, run); },
       [this, to, run](const std::optional<Outcome>& outcome, const std::string& /*error*/) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "platform/lifeline.h"
 #include "protocol/messages.h"
 
@@ -21,6 +23,8 @@ class RefoundingServer {
   void receive(Peer from, RunId run, Message& message, bool running);
   // For a node that still steers a run which this one is not in.
   void tell_of_end(Peer to, RunId run);
+  // The same for one that this node is in.
+  void pass_on_end(Peer to, RunId run, const msg::Ended& ended);
 
   // The run that a command has taken the node out of, or 0. Until the time is up, only a command brings it
   // back.
@@ -31,6 +35,7 @@ class RefoundingServer {
 
  private:
   void send(Peer to, RunId run, Message message);
+  bool may_tell(Peer peer);
   void tell_holdings(Peer to, RunId run, bool left);
   void obey(Peer from, RunId run, std::function<void(Files&)> order);
 
@@ -40,8 +45,9 @@ class RefoundingServer {
   std::function<void()> changed_;
   RunId left_ = 0;
   Nanos left_until_ = kNever;
-  bool busy_ = false;  // requests are dropped meanwhile, and come again
-  Nanos tell_of_end_at_ = INT64_MIN;
+  bool busy_ = false;    // requests are dropped meanwhile, and come again
+  std::set<Peer> told_;  // of an end, lately
+  Nanos forget_told_at_ = INT64_MIN;
   Lifeline lifeline_;
 };
 

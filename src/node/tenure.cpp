@@ -10,6 +10,8 @@ namespace myelin {
 Tenure::Tenure(Files& files, std::shared_ptr<const Setup> setup) {
   try {
     stored_ = StoredRun(std::move(setup), {&files}).progress();
+    // A stop may have been stored here without the members, whose log then does not have it.
+    if (stored_.over()) ended_ = {stored_.entries, stored_.clock};
   } catch (const RunError& error) {
     spdlog::warn("only the other nodes can tell whether the run is over: {}", error.what());
   }

@@ -21,11 +21,11 @@ class Tenure {
   bool keeps_cluster(const Progress& heard) const;
   // It was ended without this node, whose log does not say so yet.
   bool missed_end(const Progress& heard) const;
-  std::uint64_t ended_clock() const { return ended_.value().clock; }
+  const msg::Ended& ended() const { return ended_.value(); }
 
  private:
   const Progress& newest(const Progress& heard) const {
-    return heard.entries > stored_.entries ? heard : stored_;
+    return heard.entries >= stored_.entries ? heard : stored_;
   }
 
   Progress stored_;

@@ -1,0 +1,223 @@
+#include "node/current_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "protocol/checks.h"
+#include "store/layout.h"
+#include "store/list_files.h"
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kSetupRequestGap = 200 * kMillisecond;
+// For a node that has restarted to hear that its run ended meanwhile.
+constexpr Nanos kTimeToHear = kSecond;
+
+// Nodes of different generations have different logs. What modules compute is the same in both.
+bool steers(const Message& message) {
+  return std::holds_alternative<msg::Consensus>(message) || std::holds_alternative<msg::Reports>(message) ||
+         std::holds_alternative<msg::Bulletin>(message) || std::holds_alternative<msg::Invite>(message);
+}
+
+}  // namespace
+
+CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, std::function<void()> changed)
+    : host_(host), identity_(identity), changed_(std::move(changed)) {
+  rejoin();
+}
+
+bool CurrentRun::admits(Peer from, const Envelope& envelope) {
+  const auto& [run, message, generation] = envelope;
+  if (in(run) == nullptr) return true;
+  const Blueprint& own = *participant_->blueprint();
+  if (steers(message) && generation != own.generation) {
+    if (generation > own.generation && !is_client(from)) request_setup(from, run);
+    if (generation < own.generation) refounding_.tell_of_end(from, run);
+    return false;
+  }
+  check_message(own, message);
+  return true;
+}
+
+void CurrentRun::receive(Peer from, Envelope& envelope) {
+  auto& [run, message, generation] = envelope;
+  const bool current = in(run) != nullptr;
+  if (auto* open = std::get_if<msg::Open>(&message))
+    return receive({{from, run}, std::move(*open), generation});
+  if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
+  if (const auto* ended = std::get_if<msg::Ended>(&message)) return current ? tenure_.hear(*ended) : void();
+  if (RefoundingServer::takes(message)) {
+    if (!joining_) refounding_.receive(from, run, message, current && running() && participant_->led());
+    return;
+  }
+  if (!current) return hear_of_other_run(from, envelope);
+  // Only the leader can put the end in the log, so the word has to get there.
+  if (steers(message) && !is_client(from) && missed_end())
+    refounding_.pass_on_end(from, run, tenure_.ended());
+  if (const auto sender = run_host_->in_run(from)) participant_->receive(*sender, message);
+}
+
+void CurrentRun::hear_of_other_run(Peer from, const Envelope& envelope) {
+  const auto& [run, message, generation] = envelope;
+  if (joining_ || is_client(from)) return;
+  const auto* invite = std::get_if<msg::Invite>(&message);
+  if (steers(message)) refounding_.tell_of_end(from, run);
+  if (refounding_.left() == run) return;
+  const bool free = !participant_ || (invite != nullptr && invite->running && !running() && !kept());
+  // A node that reports may have just restarted, and then hands the setup to nobody.
+  if (free && !std::holds_alternative<msg::Reports>(message)) request_setup(from, run);
+}
+
+void CurrentRun::disconnected(Peer peer) {
+  if (!participant_) return;
+  if (const auto lost = run_host_->in_run(peer)) participant_->disconnected(*lost);
+}
+
+Nanos CurrentRun::poll() {
+  if (!joining_ && host_.now() >= refounding_.left_until()) {
+    refounding_.come_back();
+    if (!participant_) rejoin();
+  }
+  if (!participant_) return joining_ ? kNever : refounding_.left_until();
+  if (missed_end()) {
+    Message stop = msg::Stop{tenure_.ended().clock};
+    participant_->receive(*run_host_->in_run(identity_.id), stop);
+  }
+  return participant_->poll();
+}
+
+archive::OpenRun CurrentRun::open() const {
+  if (participant_) return {participant_->id(), running()};
+  // A command that has taken the node out of a run is about to change that run's files.
+  return {refounding_.left(), refounding_.left() != 0};
+}
+
+void CurrentRun::reply(const Asker& asker, std::string refusal) {
+  if (is_client(asker.peer))
+    host_.send(asker.peer, Channel::kUrgent, encode_envelope({asker.run, msg::Opened{std::move(refusal)}}));
+}
+
+void CurrentRun::receive(OpenRequest request) {
+  const Asker asker = request.asker;
+  if (joining_) {
+    if (is_client(asker.peer)) deferred_ = std::move(request);
+    return;
+  }
+  if (refounding_.left() == asker.run && (!is_client(asker.peer) || refounding_.busy())) return;
+  if (in(asker.run) != nullptr) {
+    if (request.generation > participant_->blueprint()->generation) return supersede(request);
+    return store_lists(asker, std::move(request.open.lists));
+  }
+  if (running()) return reply(asker, "another run is in progress");
+  if (kept()) {
+    if (host_.now() < joined_at_ + kTimeToHear) return;  // the command asks again
+    return reply(asker,
+                 fmt::format("another run is in progress, though halted: resume or stop it (its id is {})",
+                             layout::run_folder(participant_->id())));
+  }
+  if (refounding_.left() == asker.run) refounding_.come_back();
+  request.open.founding = request.open.founding && is_client(asker.peer);
+  join(asker, [identity = identity_, request = std::move(request)](Files& files) {
+    return join_opened(files, identity, request.asker.run, request.open, request.generation);
+  });
+}
+
+// Another node may have brought this one into the run, without them. If they cannot be stored, the copy
+// that needs them says so.
+void CurrentRun::store_lists(const Asker& asker, std::vector<msg::ListPiece> lists) {
+  if (lists.empty()) return reply(asker, {});
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive,
+      [run = asker.run, lists = std::move(lists)](Files& files) {
+        write_list_pieces(files, run, lists);
+        return true;
+      },
+      [this, asker](bool /*stored*/, const std::string& /*error*/) { reply(asker, {}); });
+}
+
+// The node leaves its run only for a setup that it can take part in.
+void CurrentRun::supersede(const OpenRequest& request) {
+  joining_ = true;
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive,
+      [identity = identity_, request](Files& files) {
+        const Setup setup = check_opened(files, identity, request.asker.run, request.open);
+        MYELIN_WELL_FORMED(setup.generation == request.generation);
+        return true;
+      },
+      [this, request](bool sound, const std::string& error) {
+        if (!sound) {
+          reply(request.asker, error);
+          return end_joining();
+        }
+        leave(request.asker.run);
+        after_writes(host_, lifeline_, [this, request] {
+          joining_ = false;
+          receive(request);
+          if (!joining_) end_joining();
+        });
+      });
+}
+
+void CurrentRun::rejoin() {
+  join(std::nullopt, [identity = identity_](Files& files) { return join_current(files, identity); });
+}
+
+void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> work) {
+  joining_ = true;
+  lifeline_.on_disk(host_, DiskLane::kArchive, std::move(work),
+                    [this, asker](Joined joined, const std::string& error) {
+                      if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
+                      changed_();
+                      if (joined.run) {
+                        if (participant_) leave(participant_->id());
+                        tenure_ = std::move(joined.tenure);
+                        joined_at_ = host_.now();
+                        spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
+                        run_host_.emplace(host_, identity_.names, *joined.run);
+                        participant_.emplace(*run_host_, *run_host_->in_run(identity_.id),
+                                             std::move(joined.run), std::move(joined.log), joined.founding);
+                      }
+                      if (asker) reply(*asker, error);
+                      end_joining();
+                    });
+}
+
+void CurrentRun::end_joining() {
+  joining_ = false;
+  if (deferred_) receive(*std::exchange(deferred_, std::nullopt));
+}
+
+void CurrentRun::leave(RunId run) {
+  if (in(run) != nullptr) participant_->leave();
+  abandon(run);
+}
+
+void CurrentRun::abandon(RunId run) {
+  if (in(run) != nullptr) participant_.reset();
+}
+
+void CurrentRun::request_setup(NodeId from, RunId run) {
+  if (host_.now() < request_setup_at_) return;
+  request_setup_at_ = host_.now() + kSetupRequestGap;
+  host_.send(from, Channel::kUrgent, encode_envelope({run, msg::SetupRequest{}}));
+}
+
+void CurrentRun::send_setup(Peer to) {
+  // Until the log has begun, only the command opens nodes: a member opened from here would not be a founder.
+  if (participant_->progress().clock == 0 || sending_setup_ || host_.backlog(to, Channel::kBulk) > 0) return;
+  sending_setup_ = true;
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive,
+      [run = participant_->blueprint(), led = participant_->led()](Files& /*files*/) {
+        return encode_envelope({run->id, msg::Open{setup_file(*run)}, led ? run->generation : 0});
+      },
+      [this, to](Bytes message, const std::string& /*error*/) {
+        sending_setup_ = false;
+        host_.send(to, Channel::kBulk, std::move(message));
+      });
+}
+
+}  // namespace myelin

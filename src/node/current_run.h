@@ -1,0 +1,73 @@
+#pragma once
+
+#include "archive/messages.h"
+#include "node/joining.h"
+#include "node/participant.h"
+#include "node/refounding_server.h"
+#include "node/run_host.h"
+
+namespace myelin {
+
+// Decides which run a node takes part in, and hands that run its messages.
+class CurrentRun {
+ public:
+  // `changed` follows each change of a run's files that is not the participant's.
+  CurrentRun(Host& host, const NodeIdentity& identity, std::function<void()> changed);
+
+  // These two throw DecodeError. The first comes before any use of a message, and says whether it counts.
+  bool admits(Peer from, const Envelope& envelope);
+  void receive(Peer from, Envelope& envelope);
+  void disconnected(Peer peer);
+  Nanos poll();
+  // Without storing anything, since the run's files are about to go or to be rewritten.
+  void abandon(RunId run);
+
+  const Participant* participant() const { return participant_ ? &*participant_ : nullptr; }
+  Participant* in(RunId run) { return participant_ && participant_->id() == run ? &*participant_ : nullptr; }
+  // It is reading or writing a run's files in order to take part.
+  bool joining() const { return joining_; }
+  archive::OpenRun open() const;
+
+ private:
+  struct Asker {
+    Peer peer;
+    RunId run;
+  };
+  struct OpenRequest {
+    Asker asker;
+    msg::Open open;
+    std::uint32_t generation;
+  };
+
+  bool kept() const { return participant_ && tenure_.keeps_cluster(participant_->progress()); }
+  bool missed_end() const { return participant_ && tenure_.missed_end(participant_->progress()); }
+  bool running() const { return participant_ && participant_->in_progress() && !missed_end(); }
+
+  void hear_of_other_run(Peer from, const Envelope& envelope);
+  void receive(OpenRequest request);
+  void reply(const Asker& asker, std::string refusal);
+  void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists);
+  void supersede(const OpenRequest& request);
+  void rejoin();
+  void join(std::optional<Asker> asker, std::function<Joined(Files&)> work);
+  void end_joining();
+  void leave(RunId run);
+  void request_setup(NodeId from, RunId run);
+  void send_setup(Peer to);
+
+  Host& host_;
+  const NodeIdentity& identity_;
+  std::function<void()> changed_;
+  std::optional<RunHost> run_host_;
+  std::optional<Participant> participant_;
+  Tenure tenure_;
+  Nanos joined_at_ = 0;
+  RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&CurrentRun::leave, this), changed_};
+  bool joining_ = false;
+  std::optional<OpenRequest> deferred_;
+  Nanos request_setup_at_ = INT64_MIN;
+  bool sending_setup_ = false;
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin
