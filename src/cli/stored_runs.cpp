@@ -20,6 +20,10 @@ struct Row {
   Tick ticks = 0;
   std::int64_t bytes = 0;
   archive::Assessment assessment;
+
+  // Its holders then store no digests, so one disk alone cannot show that its newest ticks are the saved
+  // ones.
+  bool keeps_cluster() const { return live || assessment.unfinished; }
 };
 
 Row examine(ArchiveSurvey& survey, RunId run, bool afresh) {
@@ -39,22 +43,22 @@ const char* state_of(const Row& row) {
 }
 
 nlohmann::ordered_json json_of(const Row& row) {
-  const auto unless_live = [&](const auto& value) {
-    return row.live ? nullptr : nlohmann::ordered_json(value);
+  const auto unless = [](bool unknown, const auto& value) {
+    return unknown ? nullptr : nlohmann::ordered_json(value);
   };
   return {{"id", layout::run_folder(row.run)},
           {"state", state_of(row)},
-          {"saved_ticks", unless_live(row.ticks)},
+          {"saved_ticks", unless(row.live, row.ticks)},
           {"bytes", row.bytes},
-          {"two_copies", unless_live(row.assessment.copies == 2)},
-          {"shortfall", unless_live(row.assessment.shortfall)}};
+          {"two_copies", unless(row.keeps_cluster(), row.assessment.copies == 2)},
+          {"shortfall", unless(row.keeps_cluster(), row.assessment.shortfall)}};
 }
 
 void print_row(const Row& row) {
   fmt::print("{}  {:<10}", layout::run_folder(row.run), state_of(row));
   fmt::print("  {:>16}  {:>10.1f} MB  {}\n", row.live ? "" : fmt::format("{} ticks", row.ticks),
              static_cast<double>(row.bytes) / 1e6,
-             row.live ? "`myelin status` tells of its copies" : row.assessment.verdict());
+             row.keeps_cluster() ? "`myelin verify` tells of its copies" : row.assessment.verdict());
 }
 
 }  // namespace
@@ -66,7 +70,7 @@ void print_stored_runs(const ClusterFile& cluster, bool as_json) {
   for (const RunId run : survey.runs()) {
     Row row = examine(survey, run, false);
     // A copy may have been made since its node last looked.
-    if (!row.live && row.assessment.copies < 2) row = examine(survey, run, true);
+    if (!row.keeps_cluster() && row.assessment.copies < 2) row = examine(survey, run, true);
     as_json ? rows.push_back(json_of(row)) : print_row(row);
   }
   const std::vector<std::string> silent = survey.silent();

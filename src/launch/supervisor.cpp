@@ -4,7 +4,9 @@
 
 #include "base/errors.h"
 #include "base/text.h"
+#include "client/archive_survey.h"
 #include "client/figures.h"
+#include "client/key_file.h"
 #include "launch/interrupts.h"
 #include "launch/settling.h"
 #include "launch/this_machine.h"
@@ -71,10 +73,12 @@ bool Supervisor::run(std::function<void()> on_root) {
   } catch (const RunError& error) {
     // Left running, it would keep a cluster from taking another run.
     if (!left_waiting_ && (under_way_ || (mode_ == Mode::kFound && took_root_))) stop();
+    withdraw();
     line_.record(error.what());
     throw;
   }
   if (interrupted()) stop();
+  withdraw();
   const Progress& progress = last_.progress;
   if (progress.over()) await_all_told(connection_);
   // A cluster's nodes go on repairing after the command has ended.
@@ -146,6 +150,7 @@ void Supervisor::look() {
     }
     for (NodeId node = 0; node < view.nodes().size(); ++node) {
       const std::optional<msg::Opened>& opened = view.nodes()[node].opened;
+      last_.may_have_setup |= opened ? opened->refusal.empty() : view.nodes()[node].reachable;
       if (!opened || opened->refusal.empty()) continue;
       last_.refusal = fmt::format("node {} refuses the run: {}", setup_.nodes[node].name, opened->refusal);
     }
@@ -239,6 +244,13 @@ void Supervisor::stop() {
   connection_.with_client([](Client& client) { client.commands().stop(); });
   const Nanos deadline = monotonic_now() + kTimeToStop;
   while (!stopped() && !impatient() && monotonic_now() < deadline) look();
+}
+
+// The folder of a run that never began is removed, and nodes would otherwise look after its setup for good.
+void Supervisor::withdraw() {
+  if (mode_ != Mode::kFound || took_root_ || folder_.manifest().local || !last_.may_have_setup || impatient())
+    return;
+  ArchiveSurvey(setup_.nodes, read_key(folder_.key_file())).erase(setup_.id);
 }
 
 void Supervisor::report() {

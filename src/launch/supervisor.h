@@ -33,6 +33,7 @@ class Supervisor {
     std::size_t members_opening = 0;
     std::size_t members_opened = 0;
     std::size_t members_without_log = 0;
+    bool may_have_setup = false;  // any node
     std::string refusal;
   };
 
@@ -43,6 +44,7 @@ class Supervisor {
   void steer();
   void remember_end();
   void stop();
+  void withdraw();
   void report();
   void print_notes();
   void record_startup();

@@ -172,6 +172,33 @@ def test_the_command_gives_up_on_lost_logs_but_not_on_restarted_members(myelin, 
     assert waiting.process.poll() is None, waiting.stderr()
 
 
+def test_a_stop_that_one_member_stored_reaches_the_others_when_they_return(myelin, model):
+    cluster = Cluster(myelin).start()
+    command, status = start_run(myelin, model, "--cluster", cluster.file)
+    cluster.kill(1, 2)
+    assert "did not answer" in myelin("stop", "run").stderr
+    command.wait(1)
+    cluster.start(1, 2)
+    wait_until(
+        lambda: myelin("gather", "run", "--out", "gathered", status=None).returncode == 0, "it is over"
+    )
+    assert myelin.status("gathered")["saved_ticks"] >= status["saved_ticks"]
+    assert_is_an_undisturbed_run(myelin, model, "gathered")
+    myelin.run(model, "other", 50, "--cluster", cluster.file)
+
+
+def test_a_refused_run_leaves_nothing_on_the_node_that_took_it(myelin, model):
+    cluster = Cluster(myelin, 4)
+    edit(cluster, [0, 1, 2])
+    start_run(myelin, model, "--cluster", cluster.file)
+    cluster.listed = [0, 1, 2, 3]
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start(3)
+    myelin("run", model, "--out", "refused", "--ticks", 50, "--cluster", cluster.file, status=1)
+    runs = json.loads(myelin("cluster", "runs", cluster.file, "--json").stdout)["runs"]
+    assert [run["state"] for run in runs] == ["running"]
+
+
 def test_a_run_that_was_stopped_without_two_members_goes_on_once_they_are_retired(myelin, model):
     cluster = Cluster(myelin, 5).start()
     command, status = start_run(myelin, model, "--cluster", cluster.file)

@@ -107,26 +107,21 @@ def test_rot_and_a_removed_folder_are_mended_under_running_nodes(myelin, model, 
     wait_until(lambda: myelin("verify", run, status=None).returncode == 0, "verify to pass")
 
 
-def test_a_repaired_run_is_rebuilt_from_the_disks_that_took_it_over(myelin, model, tmp_path):
-    myelin.run(model, "run", TICKS, "--nodes", 4)
-    data = tmp_path / "run" / "nodes"
-    lost = next(node["name"] for node in myelin.status("run")["nodes"] if node["modules"])
-    shutil.rmtree(data / lost)
-    # No node opens it again, so it is left to the background repair.
-    others = sorted(folder.name for folder in data.iterdir())
-    for name in others:
-        (data / name / "current").unlink()
+def test_copies_that_were_made_in_the_background_rebuild_their_modules(myelin, model, tmp_path):
+    myelin.run(model, "run", TICKS, "--nodes", 3)
+    folders = sorted((tmp_path / "run" / "nodes").iterdir())
+    for data in folders:
+        (data / "current").unlink()  # so that no node opens the run again
+    shutil.rmtree(folders[0])
     nodes = [
-        myelin.start("node", "--cluster", "run/cluster.toml", "--name", name, "--data", data / name)
-        for name in others
+        myelin.start("node", "--cluster", "run/cluster.toml", "--name", data.name, "--data", data)
+        for data in folders
     ]
-    wait_until(
-        lambda: "two good copies" in myelin("cluster", "runs", "run/cluster.toml", status=None).stdout,
-        "it is repaired",
-    )
+    wait_until(lambda: myelin("verify", "run", status=None).returncode == 0, "it is repaired")
     for node in nodes:
-        node.process.terminate()
-        node.wait()
+        node.process.kill()
+        node.process.wait()
+    assert list(folders[0].glob("*/module-log/kept-*"))
     myelin("verify", "run", "--rebuild")
 
 
