@@ -82,13 +82,19 @@ void ModuleEngine::load(ByteView state) {
 Digest ModuleEngine::digest(Parallel& parallel) const {
   // By band, so that each thread reads what it last wrote and the result does not depend on their number.
   std::vector<Digest> parts(layout_.bands());
-  const std::size_t threads = std::min<std::size_t>(width_of(parallel), layout_.own_bands().size());
-  parallel.for_each(threads, [&](std::size_t thread) {
-    const NeuronRange bands = home_of(thread, threads);
-    for (std::uint32_t band = bands.first; band < bands.last; ++band) {
-      for (std::size_t array = 0; array < state_.arrays(); ++array) {
-        parts[band] = hash(bytes_at(state_, array, layout_.own_among(layout_.slots_of_bands(band, band + 1))),
-                           parts[band]);
+  const auto hash_band = [&](std::uint32_t band) {
+    const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
+    for (std::size_t array = 0; array < state_.arrays(); ++array) {
+      parts[band] = hash(bytes_at(state_, array, slots), parts[band]);
+    }
+  };
+  const unsigned threads = layout_.own_bands().size() == 1 ? 1 : width_of(parallel);
+  seats_.vacate(threads);
+  parallel.for_each(threads, [&](std::size_t /*index*/) {
+    const Home home(layout_.own_bands(), seats_.take(), threads);
+    for (const NeuronRange bands : {home.whole_bands(), home.shared_bands()}) {
+      for (std::uint32_t band = bands.first; band < bands.last; ++band) {
+        if ((home.slices_of(band) & 1U) != 0) hash_band(band);
       }
     }
   });

@@ -27,21 +27,22 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout)
     : channels_(std::move(channels)), windows_over_(layout.bands()) {
   for (std::uint32_t index = 0; InputChannel & channel : channels_.channels()) {
     for (Route& route : channel.routes) {
-      inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()), index,
+      inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()),
                           channel.shift_of(route.bundle()), route.locating_cost()});
-      lay_windows(inflows_.back(), layout);
+      lay_windows(inflows_.back(), index, layout);
     }
     ++index;
   }
   passes_.resize(inflows_.size());
   for (std::vector<Window*>& windows : windows_over_) {
-    std::ranges::sort(windows, std::greater(), [](const Window* window) { return window->slots.size(); });
+    std::ranges::stable_sort(windows, std::greater(),
+                             [](const Window* window) { return window->slots.size(); });
   }
 }
 
-void Delivery::lay_windows(Inflow& inflow, const SlotLayout& layout) {
+void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayout& layout) {
   const Bundle& bundle = inflow.route.bundle();
-  const Tick lag = channels_.channels()[inflow.channel].lag;
+  const Tick lag = channels_.channels()[channel].lag;
   for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) {
     const NeuronRange targets = bundle.slots_of_strip(strip);
     if (!channels_.has_lag(layout.own_among(targets), lag)) continue;
@@ -51,9 +52,10 @@ void Delivery::lay_windows(Inflow& inflow, const SlotLayout& layout) {
     const NeuronRange over = {first / bands * bands, first / bands * bands + bands};
     const NeuronRange covered = {over.first * layout.band_width(), over.last * layout.band_width()};
     const std::vector<Window*>& others = windows_over_[first];
-    const auto found =
-        std::ranges::find(others, covered.size(), [](const Window* other) { return other->slots.size(); });
-    Window& window = found != others.end() ? **found : windows_.emplace_back(covered, first);
+    const auto found = std::ranges::find_if(others, [&](const Window* other) {
+      return other->channel == channel && other->slots.size() == covered.size();
+    });
+    Window& window = found != others.end() ? **found : windows_.emplace_back(covered, first, channel);
     if (window.strips.empty()) {
       for (std::uint32_t band = over.first; band < over.last; ++band) windows_over_[band].push_back(&window);
     }
@@ -109,7 +111,8 @@ Cost Delivery::begin_pass(Tick tick, bool ahead, unsigned threads, Parallel& par
   locating_.reset();
   for (Window& window : windows_) {
     window.work.reset();
-    if (!continues) window.partials.store(nullptr, std::memory_order_relaxed);
+    window.made_ahead = continues ? window.partials.load(std::memory_order_relaxed) : nullptr;
+    window.partials.store(window.made_ahead, std::memory_order_relaxed);
   }
   return locating_cost_ + summing_cost_;
 }
@@ -146,23 +149,26 @@ void Delivery::Window::publish(PartialSums& partial) {
 }
 
 // A thread that is alone can add to the sums of a wider window, which saves joining them.
-PartialSums* Delivery::wider_sums(const Window& window, std::uint32_t channel, NeuronRange slots) const {
+PartialSums* Delivery::wider_sums(const Window& window, NeuronRange slots) const {
   for (const Window* wider : windows_over_[window.band]) {
     if (wider == &window) break;
+    if (wider->channel != window.channel) continue;
     for (PartialSums* part = wider->partials.load(std::memory_order_relaxed); part != nullptr;
          part = part->next) {
-      if (part->channel == channel && holds(part->touched, slots)) return part;
+      if (holds(part->touched, slots)) return part;
     }
   }
   return nullptr;
 }
 
-void Delivery::sum(Window& window, Workspace& workspace, Upcoming& upcoming) {
-  PartialSums* partial = nullptr;
+void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& upcoming) {
+  // The first thread goes on with sums that were made ahead, which saves joining them.
+  PartialSums* const earlier = first ? window.made_ahead : nullptr;
+  PartialSums* partial = earlier;
   const PartialSums* fetched = nullptr;
   NeuronRange fetched_slots;
   const auto close = [&] {
-    if (partial != nullptr)
+    if (partial != earlier)
       is_empty(partial->touched) ? workspace.space.drop(*partial) : window.publish(*partial);
   };
   const auto load = [&](const Strip& strip) {
@@ -170,11 +176,9 @@ void Delivery::sum(Window& window, Workspace& workspace, Upcoming& upcoming) {
   };
   const auto add = [&](const Strip& strip, NeuronRange items) {
     const Inflow& inflow = inflows_[strip.inflow];
-    PartialSums* to = longest_to_sum_ == 0 ? wider_sums(window, inflow.channel, strip.slots) : nullptr;
-    if (to == nullptr && (partial == nullptr || partial->channel != inflow.channel)) {
-      close();
-      partial = &workspace.space.open(inflow.channel, window.slots, ahead_);
-    }
+    PartialSums* to = longest_to_sum_ == 0 ? wider_sums(window, strip.slots) : nullptr;
+    if (to == nullptr && partial == nullptr)
+      partial = &workspace.space.open(window.channel, window.slots, ahead_);
     if (to == nullptr) to = partial;
     // First, so that whatever is written is cleared even if this fails.
     const NeuronRange before = std::exchange(to->touched, hull(to->touched, strip.slots));
@@ -194,9 +198,13 @@ void Delivery::sum(Window& window, Workspace& workspace, Upcoming& upcoming) {
 bool Delivery::sum(std::uint32_t band, bool helps, Workspace& workspace, Upcoming& upcoming) {
   bool worked = false;
   for (Window* window : windows_over_[band]) {
-    if (!window->work.join(helps ? kPartialSumCost * window->targets.size() + kRouteCost : UINT64_MAX))
-      continue;
-    sum(*window, workspace, upcoming);
+    if (!window->work.begin()) continue;
+    sum(*window, true, workspace, upcoming);
+    worked = true;
+  }
+  for (Window* window : windows_over_[band]) {
+    if (!helps || !window->work.join(kPartialSumCost * window->targets.size() + kRouteCost)) continue;
+    sum(*window, false, workspace, upcoming);
     worked = true;
   }
   return worked;
@@ -207,13 +215,15 @@ bool Delivery::is_summed(std::uint32_t band) const {
                              [](const Window* window) { return window->work.is_complete(); });
 }
 
-void Delivery::collect(std::uint32_t band, Workspace& workspace) const {
+bool Delivery::collect(std::uint32_t band, Workspace& workspace) const {
   workspace.parts.clear();
   for (const Window* window : windows_over_[band]) {
     const PartialSums* part = window->partials.load(std::memory_order_relaxed);
     for (; part != nullptr; part = part->next) workspace.parts.push_back(part);
   }
   std::ranges::sort(workspace.parts, {}, &PartialSums::channel);
+  return std::ranges::all_of(workspace.parts,
+                             [&](const PartialSums* part) { return part->in_cache_of == &workspace.space; });
 }
 
 void Delivery::fold(NeuronRange slots, Workspace& workspace, CellState& state) const {

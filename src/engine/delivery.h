@@ -4,7 +4,7 @@
 // tick when it is due. So the sums are scratch space, the size of a strip, and stay in cache.
 //
 // In a pass, threads locate the due rows, and then sum them window by window. A *window* holds the strips, of
-// all routes, that have the same bands. A band's input can be folded once the windows over it are complete.
+// one channel that have the same bands. A band's input can be folded once the windows over it are complete.
 #pragma once
 
 #include "engine/cells.h"
@@ -37,8 +37,8 @@ class Delivery {
   // Says whether there was one. `upcoming` is fetched meanwhile.
   bool sum(std::uint32_t band, bool helps, Workspace& workspace, Upcoming& upcoming);
   bool is_summed(std::uint32_t band) const;
-  // Chooses the band whose slots the thread folds next.
-  void collect(std::uint32_t band, Workspace& workspace) const;
+  // Chooses the band whose slots the thread folds next. Says whether all its sums are in this cache.
+  bool collect(std::uint32_t band, Workspace& workspace) const;
   void fold(NeuronRange slots, Workspace& workspace, CellState& state) const;
 
   // Puts the routes as they were at the start of `tick`, once the histories are.
@@ -49,7 +49,6 @@ class Delivery {
     Route& route;
     const Bundle& bundle;
     std::uint32_t index;
-    std::uint32_t channel;
     int shift;
     Cost locating_cost;
     Cost summing_cost = 0;  // of a row, in all strips
@@ -65,18 +64,20 @@ class Delivery {
   struct Window {
     NeuronRange slots;
     std::uint32_t band;  // one of them
+    std::uint32_t channel;
     NeuronRange targets;
-    std::vector<Strip> strips;  // by channel
+    std::vector<Strip> strips;
+    PartialSums* made_ahead = nullptr;
     SharedWork work;
     std::atomic<PartialSums*> partials = nullptr;
 
     void publish(PartialSums& partial);
   };
 
-  void lay_windows(Inflow& inflow, const SlotLayout& layout);
+  void lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayout& layout);
   void begin_routes(std::span<const std::uint32_t> indices, Tick tick, unsigned threads);
-  PartialSums* wider_sums(const Window& window, std::uint32_t channel, NeuronRange slots) const;
-  void sum(Window& window, Workspace& workspace, Upcoming& upcoming);
+  PartialSums* wider_sums(const Window& window, NeuronRange slots) const;
+  void sum(Window& window, bool first, Workspace& workspace, Upcoming& upcoming);
 
   InputChannels channels_;
   std::vector<Inflow> inflows_;

@@ -40,7 +40,8 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       readout_(model, wiring.modules[module], layout_, groups_),
       delivery_(connect(model, wiring, module, options, parallel), layout_),
       bands_(layout_.bands()),
-      source_claims_(sources_.pieces().size()) {
+      source_claims_(sources_.pieces().size()),
+      seats_(std::max(options.threads, 1U)) {
   MYELIN_CHECK(tick_ >= 0);
   divide(options.threads);
 }
@@ -74,6 +75,7 @@ void ModuleEngine::divide(unsigned threads) {
       const std::uint32_t band = slot / layout_.band_width();
       const NeuronRange slots = overlap(group.slots, layout_.slots_of_bands(band, band + 1));
       bands_[band].segments.push_back({&group, slots, stimuli_.select(slots)});
+      bands_[band].takes_substeps |= group.terms[Term::kReversalE].values != nullptr;
       slot = slots.last;
     }
   }
@@ -86,14 +88,6 @@ void ModuleEngine::divide(unsigned threads) {
 
 unsigned ModuleEngine::width_of(const Parallel& parallel) const {
   return std::clamp<std::size_t>(parallel.width(), 1, workers_.size());
-}
-
-NeuronRange ModuleEngine::home_of(std::size_t thread, std::size_t threads) const {
-  const NeuronRange own = layout_.own_bands();
-  const auto edge = [&](std::size_t part) -> std::uint32_t {
-    return own.first + own.size() * part / threads;
-  };
-  return {edge(thread), std::max(edge(thread + 1), edge(thread) + 1)};
 }
 
 }  // namespace engine

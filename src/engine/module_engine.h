@@ -6,6 +6,7 @@
 #include "engine/readout.h"
 #include "engine/sources.h"
 #include "engine/stimuli.h"
+#include "engine/thread_homes.h"
 
 namespace myelin::engine {
 
@@ -36,7 +37,8 @@ class ModuleEngine final : public Engine {
   struct Band {
     NeuronRange slots;
     std::vector<Segment> segments;
-    alignas(64) std::atomic<std::uint32_t> next_slot = 0;  // the first that no thread has taken
+    bool takes_substeps = false;               // which makes its neurons slow
+    alignas(64) std::atomic<Slices> free = 0;  // that no thread has taken
   };
   struct alignas(64) SourceClaim {
     std::atomic<bool> taken = false;
@@ -62,14 +64,20 @@ class ModuleEngine final : public Engine {
                         const EngineOptions& options, Parallel& parallel);
   void divide(unsigned threads);
   unsigned width_of(const Parallel& parallel) const;
-  // The bands that one of some threads begins with.
-  NeuronRange home_of(std::size_t thread, std::size_t threads) const;
 
-  void check(std::size_t link, const LinkSpikes& spikes) const;
+  // What a thread takes on in a band: sums that no other has begun, also begun ones, or also others' neurons.
+  enum class Reach : std::uint8_t { kUnbegun, kBegun, kNeurons };
+  // In module_threads.cpp.
   void run_pass(bool ahead, Parallel& parallel);
-  void work(std::size_t thread);
+  void work(std::uint32_t seat);
+  void help(const Home& home, Worker& worker);
   void fire_sources(NeuronRange pieces, Worker& worker);
-  bool visit(std::uint32_t index, bool helps, bool advances, Worker& worker);
+  bool visit(std::uint32_t index, const Home& home, Reach reach, Worker& worker);
+  void advance_free(Band& band, Slices wanted, Worker& worker);
+
+  // In module_step.cpp.
+  void check(std::size_t link, const LinkSpikes& spikes) const;
+  void fire(const Sources::Piece& piece, Worker& worker);
   void draw_noise(Band& band);
   void advance(const Band& band, NeuronRange slice, Worker& worker);
   void gather_spikes(std::vector<NeuronId>& fired);
@@ -88,7 +96,8 @@ class ModuleEngine final : public Engine {
   Delivery delivery_;
   std::vector<Band> bands_;
   std::vector<SourceClaim> source_claims_;  // for each of the sources' pieces
-  std::deque<Worker> workers_;
+  std::deque<Worker> workers_;              // by seat
+  mutable Seats seats_;
 
   // Of the present pass.
   bool ahead_ = false;  // of its step

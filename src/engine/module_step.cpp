@@ -1,8 +1,4 @@
-// A module's step, and how threads share it. They meet once: inside the one loop, each takes what work is
-// ready, and waits only for pieces that another is working on.
-#include <thread>
-#include <utility>
-
+// What a module does in a step. module_threads.cpp shares it out.
 #include "base/errors.h"
 #include "engine/cell_kernels.h"
 #include "engine/module_engine.h"
@@ -10,10 +6,6 @@
 
 namespace myelin::engine {
 namespace {
-
-constexpr Cost kWorthAThread = 24'000;  // about what waking one costs the caller
-constexpr std::uint32_t kSlice = 2048;  // of a band, if threads may share it
-constexpr unsigned kPausesBeforeYield = 1024;
 
 bool ascend_within(const std::vector<NeuronId>& neurons, const std::vector<NeuronRange>& ranges) {
   auto range = ranges.begin();
@@ -24,11 +16,6 @@ bool ascend_within(const std::vector<NeuronId>& neurons, const std::vector<Neuro
     least = neuron + 1;
   }
   return true;
-}
-
-// A piece takes microseconds, unless its thread has lost its core, perhaps to this one.
-void wait_a_little(unsigned& pauses) {
-  ++pauses < kPausesBeforeYield ? __builtin_ia32_pause() : std::this_thread::yield();
 }
 
 }  // namespace
@@ -67,99 +54,8 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
   ++tick_;
 }
 
-void ModuleEngine::run_pass(bool ahead, Parallel& parallel) {
-  if (!std::exchange(ahead_, ahead)) events_ = 0;
-  const unsigned width = width_of(parallel);
-  const Cost cells = layout_.own_slots().size();
-  const Cost neurons_cost = cells + (layout_.own_neurons().size() - cells) / 4;
-  const Cost cost = delivery_.begin_pass(tick_, ahead, width, parallel) + (ahead ? cells / 4 : neurons_cost);
-  working_ = std::clamp<Cost>(cost / kWorthAThread, 1, width);
-  delivery_.share_among(working_);
-  failed_.store(false, std::memory_order_relaxed);
-  for (Band& band : bands_) {
-    const std::uint32_t first = is_empty(band.slots) ? band.slots.last : round_down(band.slots.first, kLanes);
-    band.next_slot.store(first, std::memory_order_relaxed);
-  }
-  for (SourceClaim& claim : source_claims_) claim.taken.store(false, std::memory_order_relaxed);
-  const auto work = [this](std::size_t index) {
-    try {
-      const FloatMode mode;
-      this->work(index);
-    } catch (...) {
-      failed_.store(true, std::memory_order_relaxed);
-      throw;
-    }
-  };
-  working_ == 1 ? work(0) : parallel.for_each(working_, work);
-  for (unsigned index = 0; index < working_; ++index) events_ += workers_[index].delivery.events;
-}
-
-// A thread begins with the same bands in every tick, since their state is in its cache. Then it goes backward
-// through the others', takes what they have not begun, and at last helps with what they have.
-void ModuleEngine::work(std::size_t thread) {
-  Worker& worker = workers_[thread];
-  worker.delivery.events = 0;
-  worker.spikes.clear();
-  worker.runs.clear();
-  delivery_.locate(worker.delivery);
-  const std::uint32_t pieces = ahead_ ? 0 : source_claims_.size();
-  const auto edge = [&](std::size_t part) -> std::uint32_t { return pieces * part / working_; };
-  fire_sources({edge(thread), edge(thread + 1)}, worker);
-  unsigned pauses = 0;
-  for (; !delivery_.is_located(); wait_a_little(pauses)) {
-    if (failed_.load(std::memory_order_relaxed)) return;
-  }
-  const NeuronRange home = home_of(thread, working_);
-  for (std::uint32_t band = home.first; band < home.last; ++band) visit(band, true, true, worker);
-  if (working_ == 1) return;
-  fire_sources({edge(thread + 1), pieces}, worker);
-  fire_sources({0, edge(thread)}, worker);
-  const NeuronRange own = layout_.own_bands();
-  for (bool helps = false; !failed_.load(std::memory_order_relaxed); helps = true) {
-    bool unfinished = !helps;
-    bool free = helps;  // to advance others' neurons, which moves their state
-    for (std::uint32_t back = 1; back <= own.size(); ++back) {
-      const std::uint32_t band = home.last - back + (home.last - own.first < back ? own.size() : 0);
-      const bool at_home = back <= home.size();
-      if (!visit(band, helps, at_home || free, worker)) continue;
-      unfinished = true;
-      free &= !at_home;
-    }
-    if (!unfinished) return;
-    if (helps) wait_a_little(pauses);
-  }
-}
-
-void ModuleEngine::fire_sources(NeuronRange pieces, Worker& worker) {
-  for (std::uint32_t index = pieces.first; index < pieces.last; ++index) {
-    std::atomic<bool>& taken = source_claims_[index].taken;
-    if (taken.load(std::memory_order_relaxed) || taken.exchange(true, std::memory_order_relaxed)) continue;
-    const Sources::Piece& piece = sources_.pieces()[index];
-    worker.note(piece.neurons, sources_.fire(piece, tick_, worker.fired));
-  }
-}
-
-// Says whether the band may still have work for this thread.
-bool ModuleEngine::visit(std::uint32_t index, bool helps, bool advances, Worker& worker) {
-  Band& band = bands_[index];
-  const bool taken = band.next_slot.load(std::memory_order_relaxed) >= band.slots.last;
-  if (taken && !ahead_) return false;
-  Upcoming upcoming(state_.v() + band.slots.first, band.slots.size() * sizeof(float),
-                    ahead_ ? 0 : state_.arrays(), (state_.array(1) - state_.array(0)) * sizeof(float));
-  const bool summed = delivery_.sum(index, helps, worker.delivery, upcoming);
-  if (ahead_) {
-    if (!taken && band.next_slot.exchange(band.slots.last, std::memory_order_relaxed) < band.slots.last)
-      draw_noise(band);
-    return summed;
-  }
-  if (!(advances || summed) || !delivery_.is_summed(index)) return true;
-  delivery_.collect(index, worker.delivery);
-  const std::uint32_t slice = working_ == 1 ? layout_.band_width() : kSlice;
-  while (true) {
-    const std::uint32_t first = band.next_slot.fetch_add(slice, std::memory_order_relaxed);
-    if (first >= band.slots.last) return false;
-    advance(band, overlap(band.slots, {first, first + slice}), worker);
-  }
+void ModuleEngine::fire(const Sources::Piece& piece, Worker& worker) {
+  worker.note(piece.neurons, sources_.fire(piece, tick_, worker.fired));
 }
 
 void ModuleEngine::draw_noise(Band& band) {

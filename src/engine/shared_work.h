@@ -29,12 +29,19 @@ class alignas(64) SharedWork {
   }
 
   void enter() { threads_.fetch_add(1, std::memory_order_relaxed); }
-  // Enters as the first thread, or as another if each would then have more than `worthwhile` to do.
+  // Enters if no thread has.
+  bool begin() {
+    std::uint32_t none = 0;
+    return threads_.load(std::memory_order_relaxed) == 0 &&
+           threads_.compare_exchange_strong(none, 1, std::memory_order_relaxed);
+  }
+  // Enters if every thread would then have more than `worthwhile` to do.
   bool join(Cost worthwhile) {
-    for (std::uint32_t threads = threads_.load(std::memory_order_relaxed);;) {
-      if (threads != 0 && left() / (threads + 1) <= worthwhile) return false;
+    for (std::uint32_t threads = threads_.load(std::memory_order_relaxed);
+         left() > worthwhile * (threads + 1);) {
       if (threads_.compare_exchange_weak(threads, threads + 1, std::memory_order_relaxed)) return true;
     }
+    return false;
   }
 
   // Calls body(entry, items) until nothing is left to take, and then close(). `longest` limits a piece, and
