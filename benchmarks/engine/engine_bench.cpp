@@ -16,14 +16,13 @@ namespace {
 using namespace myelin;
 
 constexpr Tick kDigestTicks = 32;
-constexpr Tick kTurnTicks = 16;
+constexpr Tick kTurnTicks = 100;
 
 struct Options {
   std::string model;
   unsigned threads = 1;
   Tick warm_up = 500;
   Tick ticks = 2000;
-  bool split = false;
   bool compare = false;
   std::optional<Tick> late_reach;
 };
@@ -38,68 +37,77 @@ double quantile(std::vector<double>& values, double share) {
   return values.at(static_cast<std::size_t>(share * values.size()));
 }
 
-// The pool's threads, or for a while only the caller's.
-struct Narrowed final : Parallel {
-  explicit Narrowed(Parallel& all) : pool(all) {}
-  void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {
-    alone ? Serial().for_each(count, body) : pool.for_each(count, body);
-  }
-  unsigned width() const override { return alone ? 1 : pool.width(); }
+// In ms.
+template <class Work>
+double time_of(const Work& work) {
+  const double begun = seconds();
+  work();
+  return (seconds() - begun) * 1000;
+}
 
-  Parallel& pool;
-  bool alone = false;
-};
-
-// Ways of stepping take turns in one process, so that a busy machine slows them alike.
-void compare(const Options& options, Lockstep& run, Narrowed& threads) {
+// One run on one thread, a run on each thread, and one run on all threads take turns, so that a busy machine
+// slows them alike.
+void compare(const Options& options, const Model& model, Parallel& pool) {
+  Serial serial;
+  Lockstep shared(model, {.threads = options.threads}, serial, pool);
+  std::vector<std::optional<Lockstep>> separate(options.threads);
+  pool.for_each(separate.size(), [&](std::size_t index) {
+    separate[index].emplace(model, EngineOptions{}, serial, serial);
+    for (Tick tick = 0; tick < options.warm_up; ++tick) separate[index]->step();
+  });
+  for (Tick tick = 0; tick < options.warm_up; ++tick) shared.step();
+  const auto turn_of = [](Lockstep& run) {
+    std::vector<double> steps(kTurnTicks);
+    for (double& step : steps) step = time_of([&] { run.step(); });
+    return quantile(steps, 0.5);
+  };
   std::vector<double> alone;
+  std::vector<double> side_by_side;
   std::vector<double> together;
   std::vector<double> ahead;
   std::vector<double> rest;
-  for (Tick tick = 0; tick < options.ticks; ++tick) {
-    const Tick turn = tick / kTurnTicks % (options.late_reach ? 3 : 2);
-    threads.alone = turn == 0;
-    const double begun = seconds();
-    if (turn == 2)
-      run.prepare([&](LinkId link) { return run.wiring().links[link].reach > *options.late_reach; });
-    const double prepared = seconds();
-    run.step();
-    (turn == 0 ? alone : turn == 1 ? together : rest).push_back((seconds() - prepared) * 1000);
-    if (turn == 2) ahead.push_back((prepared - begun) * 1000);
+  for (Tick tick = 0; tick < options.ticks; tick += kTurnTicks) {
+    alone.push_back(turn_of(*separate[0]));
+    std::atomic<double> rate = 0;
+    pool.for_each(separate.size(), [&](std::size_t index) { rate += 1 / turn_of(*separate[index]); });
+    side_by_side.push_back(1 / rate);
+    together.push_back(turn_of(shared));
+    const auto has_come = [&](LinkId link) { return shared.wiring().links[link].reach > options.late_reach; };
+    for (Tick step = 0; options.late_reach && step < kTurnTicks; ++step) {
+      ahead.push_back(time_of([&] { shared.prepare(has_come); }));
+      rest.push_back(time_of([&] { shared.step(); }));
+    }
   }
-  const double step = quantile(together, 0.5);
-  fmt::print("median step {:.3f} ms on one thread, {:.3f} on {}: {:.2f} times as fast", quantile(alone, 0.5),
-             step, options.threads, quantile(alone, 0.5) / step);
+  const double one = quantile(alone, 0.5);
+  const double all = quantile(together, 0.5);
+  fmt::print("{:.3f} ms alone; on {} threads {:.2f} times as fast, as separate runs {:.2f}", one,
+             options.threads, one / all, one / quantile(side_by_side, 0.5));
   if (options.late_reach) {
-    fmt::print("; of that step, prepare takes {:.2f} and the rest {:.2f}", quantile(ahead, 0.5) / step,
-               quantile(rest, 0.5) / step);
+    fmt::print("; prepare {:.2f} of a step, the rest {:.2f}", quantile(ahead, 0.5) / all,
+               quantile(rest, 0.5) / all);
   }
   fmt::print("\n");
 }
 
 void measure(const Options& options, Parallel& pool) {
   const Model model = load_model(options.model);
-  Narrowed threads(pool);
   Serial serial;
   pool.expect_more(true);
-  const bool split = options.split || model.modules.size() == 1;
+  if (options.compare) return compare(options, model, pool);
+  // Threads share out the modules if there are several, and otherwise split the one.
+  const bool split = model.modules.size() == 1;
   const double begun = seconds();
-  Lockstep run(model, {.threads = split ? options.threads : 1},
-               split ? static_cast<Parallel&>(serial) : threads,
-               split ? static_cast<Parallel&>(threads) : serial);
+  Lockstep run(model, {.threads = split ? options.threads : 1}, split ? serial : pool, split ? pool : serial);
   const double start_up = seconds() - begun;
 
   for (Tick tick = 0; tick < options.warm_up; ++tick) run.step();
-  if (options.compare) return compare(options, run, threads);
   double spikes = 0;
   double events = 0;
   Digest digest = 0;
   const double start = seconds();
   std::vector<double> steps;
   for (Tick tick = 1; tick <= options.ticks; ++tick) {
-    const double before = seconds();
-    run.step();
-    steps.push_back((seconds() - before) * 1000);
+    steps.push_back(time_of([&] { run.step(); }));
     for (const TickOutput& output : run.outputs()) {
       spikes += output.fired.size();
       events += output.synaptic_events;
@@ -130,16 +138,16 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--warm-up", options.warm_up, "Ticks that are not timed");
   app.add_option("--ticks", options.ticks)->check(CLI::PositiveNumber);
-  app.add_flag("--split", options.split, "Threads share each module in turn, not one module each");
-  auto* compare = app.add_flag("--compare", options.compare, "Compare all threads with one");
+  auto* compare = app.add_flag("--compare", options.compare,
+                               "Compare one thread, separate runs, and all threads in each module");
   app.add_option("--late-reach", options.late_reach,
                  "Also prepare steps, without the links of at most this reach")
       ->needs(compare);
   CLI11_PARSE(app, argc, argv);
-  options.ticks = std::max(options.ticks, options.compare ? 3 * kTurnTicks : 1);
   std::packaged_task<void(Parallel&)> job([&](Parallel& pool) { measure(options, pool); });
-  posix::ComputePool pool(options.threads, [](const std::function<void()>& /*done*/) {}, [] {});
   std::future<void> ended = job.get_future();
-  pool.submit(0, std::ref(job), nullptr);
+  posix::ComputePool pool(options.threads, {.finished = [](const ComputeJob&, const JobTimes&) {}});
+  std::vector<ComputeJob> jobs = {{.work = std::ref(job)}};
+  pool.submit(jobs);
   ended.get();
 }

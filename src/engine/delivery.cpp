@@ -127,8 +127,7 @@ void Delivery::locate(Workspace& workspace) {
   const auto load = [&](const Inflow& inflow) {
     return load_of(passes_[inflow.index].rows, passes_[inflow.index].rows, inflow.locating_cost);
   };
-  if (is_located()) return;
-  locating_.enter();
+  if (!locating_.begin(inflows_, load) && !locating_.join(0)) return;
   // A few pieces wait here while their tables are fetched.
   std::array<std::pair<Route*, NeuronRange>, 4> waiting{};
   const auto finish = [](const auto& piece) {
@@ -161,6 +160,12 @@ PartialSums* Delivery::wider_sums(const Window& window, NeuronRange slots) const
   return nullptr;
 }
 
+auto Delivery::strip_load() const {
+  return [this](const Strip& strip) {
+    return load_of(passes_[strip.inflow].items, passes_[strip.inflow].weight, strip.row_cost);
+  };
+}
+
 void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& upcoming) {
   // The first thread goes on with sums that were made ahead, which saves joining them.
   PartialSums* const earlier = first ? window.made_ahead : nullptr;
@@ -170,9 +175,6 @@ void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& u
   const auto close = [&] {
     if (partial != earlier)
       is_empty(partial->touched) ? workspace.space.drop(*partial) : window.publish(*partial);
-  };
-  const auto load = [&](const Strip& strip) {
-    return load_of(passes_[strip.inflow].items, passes_[strip.inflow].weight, strip.row_cost);
   };
   const auto add = [&](const Strip& strip, NeuronRange items) {
     const Inflow& inflow = inflows_[strip.inflow];
@@ -192,13 +194,13 @@ void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& u
     if (events == 0) to->touched = before;
     if (strip.counted) workspace.events += events;
   };
-  window.work.take(window.strips, load, longest_to_sum_, add, close);
+  window.work.take(window.strips, strip_load(), longest_to_sum_, add, close);
 }
 
 bool Delivery::sum(std::uint32_t band, bool helps, Workspace& workspace, Upcoming& upcoming) {
   bool worked = false;
   for (Window* window : windows_over_[band]) {
-    if (!window->work.begin()) continue;
+    if (!window->work.begin(window->strips, strip_load())) continue;
     sum(*window, true, workspace, upcoming);
     worked = true;
   }

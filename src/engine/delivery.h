@@ -77,6 +77,7 @@ class Delivery {
   void lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayout& layout);
   void begin_routes(std::span<const std::uint32_t> indices, Tick tick, unsigned threads);
   PartialSums* wider_sums(const Window& window, NeuronRange slots) const;
+  auto strip_load() const;
   void sum(Window& window, bool first, Workspace& workspace, Upcoming& upcoming);
 
   InputChannels channels_;

@@ -28,14 +28,17 @@ class alignas(64) SharedWork {
     complete_.store(false, std::memory_order_relaxed);
   }
 
-  void enter() { threads_.fetch_add(1, std::memory_order_relaxed); }
   // Enters if no thread has.
-  bool begin() {
+  template <class Entries, class LoadOf>
+  bool begin(const Entries& entries, const LoadOf& load_of) {
+    if (threads_.load(std::memory_order_acquire) != 0) return false;
+    Cost total = 0;
+    for (const auto& entry : entries) total += load_of(entry).cost;
+    total_.store(total, std::memory_order_relaxed);
     std::uint32_t none = 0;
-    return threads_.load(std::memory_order_relaxed) == 0 &&
-           threads_.compare_exchange_strong(none, 1, std::memory_order_relaxed);
+    return threads_.compare_exchange_strong(none, 1, std::memory_order_acq_rel);
   }
-  // Enters if every thread would then have more than `worthwhile` to do.
+  // After that failed: enters if every thread would then have more than `worthwhile` to do.
   bool join(Cost worthwhile) {
     for (std::uint32_t threads = threads_.load(std::memory_order_relaxed);
          left() > worthwhile * (threads + 1);) {
@@ -44,13 +47,11 @@ class alignas(64) SharedWork {
     return false;
   }
 
-  // Calls body(entry, items) until nothing is left to take, and then close(). `longest` limits a piece, and
-  // is 0 for a thread that is alone.
+  // Once entered, calls body(entry, items) until nothing is left to take, and then close(). `longest` limits
+  // a piece, and is 0 for a thread that is alone.
   template <class Entries, class LoadOf, class Body, class Close>
   void take(Entries& entries, const LoadOf& load_of, Cost longest, const Body& body, const Close& close) {
-    Cost total = 0;
-    for (const auto& entry : entries) total += load_of(entry).cost;
-    total_.store(total, std::memory_order_relaxed);
+    const Cost total = total_.load(std::memory_order_relaxed);
     auto entry = entries.begin();
     Cost start = 0;  // of that entry
     Cost mine = 0;
