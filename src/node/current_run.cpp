@@ -14,6 +14,8 @@ namespace {
 constexpr Nanos kSetupRequestGap = 200 * kMillisecond;
 // For a node that has restarted to hear that its run ended meanwhile.
 constexpr Nanos kTimeToHear = kSecond;
+// A command's machine may die without closing its connections.
+constexpr Nanos kLongestClaim = 30 * kSecond;
 
 // Nodes of different generations have different logs. What modules compute is the same in both.
 bool steers(const Message& message) {
@@ -71,6 +73,7 @@ void CurrentRun::hear_of_other_run(Peer from, const Envelope& envelope) {
 }
 
 void CurrentRun::disconnected(Peer peer) {
+  if (claim_ && claim_->command == peer) claim_.reset();
   if (!participant_) return;
   if (const auto lost = run_host_->in_run(peer)) participant_->disconnected(*lost);
 }
@@ -81,6 +84,7 @@ Nanos CurrentRun::poll() {
     if (!participant_) rejoin();
   }
   if (!participant_) return joining_ ? kNever : refounding_.left_until();
+  if (participant_->in_progress()) claim_.reset();
   if (missed_end()) {
     Message stop = msg::Stop{tenure_.ended().clock};
     participant_->receive(*run_host_->in_run(identity_.id), stop);
@@ -92,6 +96,10 @@ archive::OpenRun CurrentRun::open() const {
   if (participant_) return {participant_->id(), running()};
   // A command that has taken the node out of a run is about to change that run's files.
   return {refounding_.left(), refounding_.left() != 0};
+}
+
+void CurrentRun::claim_for(const Asker& asker) {
+  if (is_client(asker.peer)) claim_ = {asker.peer, host_.now()};
 }
 
 void CurrentRun::reply(const Asker& asker, std::string refusal) {
@@ -108,6 +116,7 @@ void CurrentRun::receive(OpenRequest request) {
   if (refounding_.left() == asker.run && (!is_client(asker.peer) || refounding_.busy())) return;
   if (in(asker.run) != nullptr) {
     if (request.generation > participant_->blueprint()->generation) return supersede(request);
+    claim_for(asker);
     return store_lists(asker, std::move(request.open.lists));
   }
   if (running()) return reply(asker, "another run is in progress");
@@ -117,7 +126,13 @@ void CurrentRun::receive(OpenRequest request) {
                  fmt::format("another run is in progress, though halted: resume or stop it (its id is {})",
                              layout::run_folder(participant_->id())));
   }
+  if (participant_ && claim_ && is_client(asker.peer) && host_.now() < claim_->since + kLongestClaim) {
+    if (host_.now() < claim_->since + kTimeToHear) return;  // of its end, or the end of its command
+    return reply(asker, "another run is starting");
+  }
   if (refounding_.left() == asker.run) refounding_.come_back();
+  claim_.reset();
+  claim_for(asker);
   request.open.founding = request.open.founding && is_client(asker.peer);
   join(asker, [identity = identity_, request = std::move(request)](Files& files) {
     return join_opened(files, identity, request.asker.run, request.open, request.generation);

@@ -38,6 +38,11 @@ class CurrentRun {
     msg::Open open;
     std::uint32_t generation;
   };
+  // A command keeps the nodes that it has opened until its run is under way, or another could take them.
+  struct Claim {
+    Peer command;
+    Nanos since;
+  };
 
   bool kept() const { return participant_ && tenure_.keeps_cluster(participant_->progress()); }
   bool missed_end() const { return participant_ && tenure_.missed_end(participant_->progress()); }
@@ -45,6 +50,7 @@ class CurrentRun {
 
   void hear_of_other_run(Peer from, const Envelope& envelope);
   void receive(OpenRequest request);
+  void claim_for(const Asker& asker);
   void reply(const Asker& asker, std::string refusal);
   void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists);
   void supersede(const OpenRequest& request);
@@ -63,6 +69,7 @@ class CurrentRun {
   Tenure tenure_;
   Nanos joined_at_ = 0;
   RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&CurrentRun::leave, this), changed_};
+  std::optional<Claim> claim_;
   bool joining_ = false;
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 from cluster import Cluster
-from harness import Myelin, wait_until
+from harness import PATIENCE_S, Myelin, wait_until
 from models import noisy_ring
 
 ENDLESS = 10**7
@@ -197,6 +197,18 @@ def test_a_refused_run_leaves_nothing_on_the_node_that_took_it(myelin, model):
     myelin("run", model, "--out", "refused", "--ticks", 50, "--cluster", cluster.file, status=1)
     runs = json.loads(myelin("cluster", "runs", cluster.file, "--json").stdout)["runs"]
     assert [run["state"] for run in runs] == ["running"]
+
+
+def test_runs_that_start_at_once_do_not_take_each_others_nodes(myelin, model):
+    cluster = Cluster(myelin, 5).start()
+    options = ["--ticks", 300, "--cluster", cluster.file]
+    for attempt in range(3):
+        commands = [myelin.start("run", model, "--out", f"run{attempt}{side}", *options) for side in "ab"]
+        for command in commands:
+            assert command.process.wait(PATIENCE_S) == 0 or "another run is" in command.stderr(), (
+                command.stderr()
+            )
+    myelin("run", model, "--out", "alone", *options)
 
 
 def test_a_run_that_was_stopped_without_two_members_goes_on_once_they_are_retired(myelin, model):
