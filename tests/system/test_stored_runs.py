@@ -69,6 +69,8 @@ def test_a_node_that_never_heard_of_a_run_becomes_its_holder(myelin, model):
     for index in range(3):
         lose_disk(cluster, index)
         wait_for_two_copies(myelin)
+    # Every tick reads, though the silent members might have resumed the run while they are listed.
+    assert myelin("digest", "run", "--to", TICKS).stdout == digest
 
     cluster.kill()
     cluster.listed = [3, 4, 5]
