@@ -1,20 +1,21 @@
 #include "engine/buffer.h"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
-#include <cstring>
+#include <mutex>
 #include <new>
+
+#include "engine/prefetch.h"
 
 namespace myelin::engine {
 namespace {
 
 constexpr std::size_t kHugePage = std::size_t{2} << 20U;
-constexpr std::align_val_t kCacheLine{64};
-
-bool is_large(std::size_t bytes) { return bytes >= kHugePage / 2; }
+constexpr std::size_t kSharedBytes = 4 * kHugePage;
 
 // The kernel zeroes each page when it is first touched, so threads that fill an array share that work.
-void* map_huge_pages(std::size_t bytes) {
+std::shared_ptr<char> map_huge_pages(std::size_t bytes) {
   std::size_t mapped = bytes + kHugePage;
   void* start = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) throw std::bad_alloc();
@@ -23,19 +24,36 @@ void* map_huge_pages(std::size_t bytes) {
   munmap(start, bytes + kHugePage - mapped);
   munmap(static_cast<char*>(aligned) + bytes, mapped - bytes);
   madvise(aligned, bytes, MADV_HUGEPAGE);
-  return aligned;
+  ASAN_POISON_MEMORY_REGION(aligned, bytes);
+  return {static_cast<char*>(aligned), [bytes](char* pages) {
+            ASAN_UNPOISON_MEMORY_REGION(pages, bytes);
+            munmap(pages, bytes);
+          }};
+}
+
+// Smaller arrays lie end to end in shared pages, which go when the last of them does. On small pages, a
+// module with many projections spends a tenth of its time on misses in the TLB.
+std::shared_ptr<char> take_shared(std::size_t bytes) {
+  static std::mutex mutex;
+  static std::shared_ptr<char> pages;
+  static std::size_t used = kSharedBytes;
+  const std::scoped_lock lock(mutex);
+  if (used + bytes > kSharedBytes) {
+    pages = map_huge_pages(kSharedBytes);
+    used = 0;
+  }
+  char* const first = pages.get() + used;
+  used += round_up(bytes, kCacheLine) + kCacheLine;  // with a gap, for the sanitizer to watch
+  return {pages, first};
 }
 
 }  // namespace
 
-void ReleaseMemory::operator()(void* memory) const {
-  is_large(bytes) ? void(munmap(memory, bytes)) : operator delete(memory, kCacheLine);
-}
-
-std::unique_ptr<void, ReleaseMemory> allocate_memory(std::size_t bytes) {
-  if (!is_large(bytes)) return {std::memset(operator new(bytes, kCacheLine), 0, bytes), {bytes}};
-  bytes = round_up(bytes, kHugePage);
-  return {map_huge_pages(bytes), {bytes}};
+std::shared_ptr<void> allocate_memory(std::size_t bytes) {
+  std::shared_ptr<char> memory =
+      bytes <= kSharedBytes / 2 ? take_shared(bytes) : map_huge_pages(round_up(bytes, kHugePage));
+  ASAN_UNPOISON_MEMORY_REGION(memory.get(), bytes);
+  return memory;
 }
 
 }  // namespace myelin::engine

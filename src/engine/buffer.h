@@ -10,19 +10,16 @@ namespace myelin::engine {
 // Values in the widest vector. Arrays are aligned and padded for it.
 inline constexpr std::uint32_t kLanes = 16;
 
-struct ReleaseMemory {
-  std::size_t bytes = 0;
-  void operator()(void* memory) const;
-};
-
-// Zeroed, and on huge pages if large.
-std::unique_ptr<void, ReleaseMemory> allocate_memory(std::size_t bytes);
+// Zeroed, and on huge pages. For what lives about as long as an engine.
+std::shared_ptr<void> allocate_memory(std::size_t bytes);
 
 // A zeroed array of numbers that vector code may read, and rewrite, up to 144 values past its end.
 template <class T>
 class Buffer {
  public:
   Buffer() = default;
+  Buffer(Buffer&&) noexcept = default;
+  Buffer& operator=(Buffer&&) noexcept = default;
   explicit Buffer(std::size_t size)
       : memory_(allocate_memory((size + 9 * kLanes) * sizeof(T))), size_(size) {}
 
@@ -33,7 +30,7 @@ class Buffer {
   const T& operator[](std::size_t index) const { return data()[index]; }
 
  private:
-  std::unique_ptr<void, ReleaseMemory> memory_;
+  std::shared_ptr<void> memory_;
   std::size_t size_ = 0;
 };
 
