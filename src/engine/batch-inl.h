@@ -53,7 +53,9 @@ auto batch_filler(std::uint32_t usual_subrow) {
   if (usual_subrow <= 4) return fill_batch<Supply, 4>;
   if (usual_subrow <= 8) return fill_batch<Supply, 8>;
   if (usual_subrow <= 16) return fill_batch<Supply, 16>;
-  return usual_subrow <= 32 ? fill_batch<Supply, 32> : fill_batch<Supply, 0>;
+  if (usual_subrow <= 32) return fill_batch<Supply, 32>;
+  if (usual_subrow <= 48) return fill_batch<Supply, 48>;
+  return usual_subrow <= 64 ? fill_batch<Supply, 64> : fill_batch<Supply, 0>;
 }
 
 // Fetches what the batch that starts at row `index` will read. The lines are listed first, since the fewer

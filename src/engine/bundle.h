@@ -23,21 +23,6 @@ namespace myelin::engine {
 
 inline constexpr std::uint32_t kCompactWeightBits = 19;
 
-// Synapses whose rule does not let them be redrawn, by row and strip. Weights that learn would be one more
-// column here, and part of the engine's state.
-struct StoredSynapses {
-  // Of each run of sources, which are as many as the table's entries can span. Empty if synapses are redrawn.
-  std::vector<std::uint64_t> first;
-  std::uint32_t run_bits = 0;
-  Buffer<std::uint16_t> target;  // counting from the strip's first
-  // Only what is listed. What is drawn is always redrawn.
-  Buffer<std::uint16_t> weight_low;
-  Buffer<std::uint8_t> weight_high;
-  Buffer<std::uint8_t> wait;  // in the queue
-  // No `wait`: it lies above the weight, which is 3 bits of octave and 16 of fraction, in pairs of units.
-  bool compact = false;
-};
-
 // Divides by multiplying.
 class Divider {
  public:
@@ -48,6 +33,22 @@ class Divider {
 
  private:
   std::uint64_t inverse_;
+};
+
+// Synapses whose rule does not let them be redrawn, by row and strip. Weights that learn would be one more
+// column here, and part of the engine's state.
+struct StoredSynapses {
+  // Of each run of sources, which are as many as the table's entries can span. Empty if synapses are redrawn.
+  std::vector<std::uint64_t> first;
+  std::uint32_t run_bits = 0;
+  Divider run_of_row{1};
+  Buffer<std::uint16_t> target;  // counting from the strip's first
+  // Only what is listed. What is drawn is always redrawn.
+  Buffer<std::uint16_t> weight_low;
+  Buffer<std::uint8_t> weight_high;
+  Buffer<std::uint8_t> wait;  // in the queue
+  // No `wait`: it lies above the weight, which is 3 bits of octave and 16 of fraction, in pairs of units.
+  bool compact = false;
 };
 
 // All of a projection's synapses, or for a list those of one band of weights.

@@ -54,7 +54,7 @@ class Cells {
     prefetch_next_page(excitation_ + slot);
     prefetch_next_page(inhibition_ + slot);
     if constexpr (kAdapts) prefetch_next_page(adaptation_ + slot);
-    prefetch_next_page(currents_.at(slot));
+    if (currents_.mask != 0) prefetch_next_page(currents_.at(slot));
   }
   template <class Write>
   HWY_INLINE void store(const Neurons& n, const Write& write) const {

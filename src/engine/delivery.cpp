@@ -128,17 +128,20 @@ void Delivery::locate(Workspace& workspace) {
     return load_of(passes_[inflow.index].rows, passes_[inflow.index].rows, inflow.locating_cost);
   };
   if (!locating_.begin(inflows_, load) && !locating_.join(0)) return;
-  // A few pieces wait here while their tables are fetched.
-  std::array<std::pair<Route*, NeuronRange>, 4> waiting{};
-  const auto finish = [](const auto& piece) {
-    if (piece.first != nullptr) piece.first->locate(piece.second);
-  };
+  // Small pieces wait here, so that their tables are fetched together.
+  std::array<std::pair<Route*, NeuronRange>, 16> waiting;
   std::size_t begun = 0;
-  const auto begin = [&](Inflow& inflow, NeuronRange rows) {
-    inflow.route.advance(rows);
-    finish(std::exchange(waiting[begun++ % waiting.size()], {&inflow.route, rows}));
+  Burst burst;
+  const auto finish = [&] {
+    burst.fetch();
+    for (const auto& [route, rows] : std::span(waiting).first(std::exchange(begun, 0))) route->locate(rows);
   };
-  locating_.take(inflows_, load, longest_to_locate_, begin, [&] { std::ranges::for_each(waiting, finish); });
+  const auto begin = [&](Inflow& inflow, NeuronRange rows) {
+    inflow.route.advance(rows, burst);
+    waiting[begun++] = {&inflow.route, rows};
+    if (begun == waiting.size()) finish();
+  };
+  locating_.take(inflows_, load, longest_to_locate_, begin, finish);
 }
 
 void Delivery::Window::publish(PartialSums& partial) {
@@ -251,7 +254,8 @@ void Delivery::restore(Tick tick) {
       if (pass.items == 0) continue;
       if (located_.size() < pass.words) located_.resize(pass.words);
       inflow.route.borrow(located_.data());
-      inflow.route.advance({0, pass.rows});
+      Burst unused;
+      inflow.route.advance({0, pass.rows}, unused);
       inflow.route.locate({0, pass.rows});
       for (const std::uint32_t strip : inflow.strips) inflow.route.skip(strip, inflow.shift);
     }

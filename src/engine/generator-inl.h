@@ -27,7 +27,7 @@ class Generator {
 #pragma GCC unroll 6
     for (std::size_t round = 0; round <= kRounds; ++round)
       keys_[round] = hn::LoadDup128(kWord, key.round_key(round).data());
-#pragma GCC unroll 8
+#pragma GCC unroll 16
     for (std::uint32_t vector = 0; vector < kLongestStart / kWidth; ++vector) {
       starts_[vector] = (base_ + only<0>(vector * kWidth / 4)) ^ keys_[0];
       asm("" : "+v"(starts_[vector].raw));  // or the compiler takes it apart again
@@ -49,7 +49,7 @@ class Generator {
   template <std::uint32_t kCount>
   HWY_INLINE void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
     static_assert(kCount <= kLongestStart);
-#pragma GCC unroll 8
+#pragma GCC unroll 16
     for (std::uint32_t first = 0; first < kCount; first += kWidth)
       store_first<kCount>(kWord, rounds(starts_[first / kWidth] ^ only<1>(sequence)), words + first);
   }
@@ -108,7 +108,7 @@ class Generator {
     }
   }
 
-  static constexpr std::uint32_t kLongestStart = 32;
+  static constexpr std::uint32_t kLongestStart = 64;
 
   Words base_;
   Words starts_[kLongestStart / kWidth];

@@ -1,7 +1,5 @@
 #include "engine/located_rows.h"
 
-#include "engine/prefetch.h"
-
 namespace myelin::engine {
 namespace {
 
@@ -11,27 +9,42 @@ NeuronRange start_of(NeuronRange part) { return {part.first, std::min(part.first
 
 }  // namespace
 
-void LocatedRows::prefetch(NeuronRange part) const {
+void LocatedRows::prefetch(NeuronRange part, Burst& burst) const {
   part = start_of(part);
-  const auto rows = rows_.subspan(part.first, part.size());
+  const auto for_each_row = [&](const auto& address_of) {
+    burst.add(part.size(), [&](const void** lines) {
+      return std::ranges::transform(rows_.subspan(part.first, part.size()), lines, address_of).out;
+    });
+  };
   const SubrowTable::Words table = bundle_.subrows.words_from(0);
-  table.prefetch(rows, bundle_.strips);
-  for (std::size_t byte = kCacheLine; byte <= table.row_bytes; byte += kCacheLine) {
-    for (const std::uint32_t row : rows) __builtin_prefetch(table.address(row, 0) + byte);
+  const std::size_t last = table.row_bytes + sizeof(std::uint64_t) - 1;
+  for (std::size_t byte = 0; byte < last + kCacheLine; byte += kCacheLine)
+    for_each_row(
+        [table, at = std::min(byte, last)](std::uint32_t row) { return table.address(row, 0) + at; });
+  if (bundle_.is_stored()) {
+    for_each_row([firsts = bundle_.stored.first.data(),
+                  run_of = bundle_.stored.run_of_row](std::uint32_t row) { return firsts + run_of(row); });
   }
   for (std::size_t word = 0, count = words(bundle_); word < count; ++word) {
-    engine::prefetch(sizes_ + word * rows_.size() + part.first, part.size());
-    if (places_ != nullptr) engine::prefetch(places_ + word * rows_.size() + part.first, part.size());
+    for (const std::uint64_t* words : {sizes_, places_}) {
+      if (words == nullptr) continue;
+      burst.add(kRowsAtOnce, [&](const void** lines) {
+        for_each_line(words + word * rows_.size() + part.first, part.size(),
+                      [&](const void* line) { *lines++ = line; });
+        return lines;
+      });
+    }
   }
-  if (!bundle_.is_stored()) return;
-  const Divider run_of(bundle_.rows_per_source << bundle_.stored.run_bits);
-  for (const std::uint32_t row : rows) __builtin_prefetch(&bundle_.stored.first[run_of(row)]);
 }
 
 void LocatedRows::gather(NeuronRange part) const {
   const std::uint32_t step = bundle_.subrows.strips_in_word();
   for (NeuronRange some = start_of(part); !is_empty(some); some = start_of({some.last, part.last})) {
-    if (some.last < part.last) prefetch({some.last, part.last});
+    if (some.last < part.last) {
+      Burst burst;
+      prefetch({some.last, part.last}, burst);
+      burst.fetch();
+    }
     for (std::uint32_t word = 0; word * step < bundle_.strips; ++word) {
       if (bundle_.is_stored()) {
         gather_stored(word, some);
@@ -50,7 +63,7 @@ void LocatedRows::gather(NeuronRange part) const {
 void LocatedRows::gather_stored(std::uint32_t word, NeuronRange part) const {
   const SubrowTable::Words table = bundle_.subrows.words_from(word * bundle_.subrows.strips_in_word());
   const std::uint64_t mask = bundle_.subrows.reader(0).mask;
-  const Divider run_of(bundle_.rows_per_source << bundle_.stored.run_bits);
+  const Divider run_of = bundle_.stored.run_of_row;
   const std::uint64_t* firsts = bundle_.stored.first.data();
   std::uint64_t* size = sizes_ + word * rows_.size() + part.first;
   std::uint64_t* place = places_ + word * rows_.size() + part.first;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/bundle.h"
+#include "engine/prefetch.h"
 
 namespace myelin::engine {
 
@@ -31,7 +32,7 @@ class LocatedRows {
       : bundle_(bundle), rows_(rows), sizes_(sizes), places_(places) {}
 
   // What gather() will need first.
-  void prefetch(NeuronRange part) const;
+  void prefetch(NeuronRange part, Burst& burst) const;
   // Safe to call for other parts of the rows at once.
   void gather(NeuronRange part) const;
   // Instead of that, if the memory holds the rows before these, from words that tell of both.

@@ -61,7 +61,7 @@ Cost Route::locating_cost() const {
 
 void Route::prefetch() const {
   engine::prefetch(arrivals_.data() + now_);
-  const std::size_t rows = std::min<std::size_t>(end_ - head_ + kLanes, 256);
+  const std::size_t rows = std::min<std::size_t>({end_ - head_ + kLanes, due_.size() - head_, 256});
   engine::prefetch(due_.data() + head_, rows);
   if (!sizes_.empty()) engine::prefetch(sizes_.data() + head_, rows);
   engine::prefetch(queues_.data(), std::min<std::size_t>(queues_.size(), 32));
@@ -127,7 +127,7 @@ RoutePass Route::choose_lanes(unsigned threads) {
   return {rows, lanes, (2 * rows + under_way_ / bundle_->waits) / 3 + 1, std::size_t{rows} * words_per_row_};
 }
 
-void Route::advance(NeuronRange rows) {
+void Route::advance(NeuronRange rows, Burst& burst) {
   const NeuronRange places = {first_of_pass_ + rows.first, first_of_pass_ + rows.last};
   const std::uint32_t first_new = std::clamp(first_new_, places.first, places.last);
   std::uint32_t* due = due_.data();
@@ -140,7 +140,8 @@ void Route::advance(NeuronRange rows) {
                    });
   }
   const LocatedRows all = located();
-  for_each_age(rows, [&](NeuronRange part, bool kept) { kept ? all.advance(part) : all.prefetch(part); });
+  for_each_age(rows,
+               [&](NeuronRange part, bool kept) { kept ? all.advance(part) : all.prefetch(part, burst); });
 }
 
 void Route::locate(NeuronRange rows) {

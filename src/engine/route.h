@@ -35,8 +35,8 @@ class Route {
   RoutePass begin_pass(Tick tick, unsigned threads);
   // Then this, with as many words as the pass takes,
   void borrow(std::uint64_t* memory) { memory_ = memory; }
-  // then these two for every part of the rows, on any threads, best with other work between them,
-  void advance(NeuronRange rows);
+  // then these two for every part of the rows, on any threads, with the burst fetched between them,
+  void advance(NeuronRange rows, Burst& burst);
   void locate(NeuronRange rows);
   // and then this for every part of the items in every strip. It adds the weights that are due, in a unit
   // 2^shift times smaller than the bundle's, and returns their number.

@@ -81,6 +81,7 @@ void make_room(Bundle& bundle, std::uint64_t synapses, std::uint64_t of_all, std
   StoredSynapses& stored = bundle.stored;
   stored.run_bits =
       std::bit_width(bundle.subrows.reader(0).mask / std::max<std::uint64_t>(largest_degree, 1)) - 1;
+  stored.run_of_row = Divider(bundle.rows_per_source << stored.run_bits);
   stored.first.resize(((bundle.sources.size() - 1) >> stored.run_bits) + 1);
   stored.target = Buffer<std::uint16_t>(synapses);
   if (bundle.weights.kind != Weights::Kind::kListed) return;

@@ -30,14 +30,6 @@ class SubrowTable {
     const std::uint8_t* address(std::uint32_t row, std::size_t strips_on) const {
       return first_row + row * row_bytes + strips_on * entry_bytes;
     }
-    // For the sizes of so many strips. Only a loop that does nothing else has many misses under way at once.
-    [[gnu::always_inline]] void prefetch(std::span<const std::uint32_t> rows, std::size_t strips) const {
-      const std::size_t last = strips * entry_bytes + sizeof(std::uint64_t) - 1;
-      for (const std::uint32_t row : rows) {
-        __builtin_prefetch(address(row, 0));
-        __builtin_prefetch(address(row, 0) + last);
-      }
-    }
     std::uint64_t entries(std::uint32_t row, std::size_t strips_on) const {
       std::uint64_t word = 0;
       std::memcpy(&word, address(row, strips_on), sizeof word);

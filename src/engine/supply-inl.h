@@ -86,8 +86,11 @@ class StoredSupply : public RedrawnSupply {
   HWY_INLINE void write_start(std::size_t index, std::uint32_t count, Batch& batch, std::size_t at) const {
     if (random_) RedrawnSupply::write_start<kCount>(index, count, batch, at);
     const std::uint64_t place = place_of(index);
-    copy_chunk(place, batch, at);
-    if constexpr (kCount > kLanes) copy_chunk(place + last_chunk(count), batch, at + last_chunk(count));
+#pragma GCC unroll 4
+    for (std::size_t done = 0; done < kCount; done += kLanes) {
+      const std::size_t from = std::min(done, last_chunk(count));
+      copy_chunk(place + from, batch, at + from);
+    }
   }
 
  private:
