@@ -73,6 +73,8 @@ target_sources(view PRIVATE ${CMAKE_BINARY_DIR}/page_files.cpp)
 myelin_library(cli launch rover splitting view CLI11::CLI11)
 target_include_directories(cli SYSTEM PRIVATE ${hdf5_INCLUDE_DIRS})
 target_link_libraries(cli PRIVATE ${hdf5_archive} -l:libsz.a -l:libaec.a -l:libz.a)
+# At -O2, g++ 12 vectorizes no loop of unknown length.
+set_source_files_properties(src/engine/route.cpp src/engine/located_rows.cpp PROPERTIES COMPILE_OPTIONS -O3)
 target_compile_definitions(engine PRIVATE HWY_WANT_AVX3_DL HWY_DISABLED_TARGETS=HWY_SSSE3)
 # Otherwise Asio picks its allocator by what was included before it, and one file frees another's blocks wrongly.
 target_compile_definitions(platform PRIVATE ASIO_DISABLE_STD_ALIGNED_ALLOC)

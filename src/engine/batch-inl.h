@@ -7,6 +7,7 @@
 #define MYELIN_ENGINE_BATCH_INL_H
 #endif
 
+#include "engine/packing-inl.h"
 #include "engine/supply-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -27,6 +28,16 @@ HWY_NOINLINE std::size_t fill_batch(const Subrows& subrows, Cursor& cursor, Batc
   const std::size_t rows = subrows.rows.size();
   auto [index, done] = cursor;
   std::size_t filled = 0;
+#if HWY_TARGET <= HWY_AVX3
+  if constexpr (std::is_same_v<Supply, RedrawnSupply> && kShort != 0 && kShort <= kLanes) {
+    Packer packer(subrows);
+    while (done == 0 && packer.pack(index, batch.words, filled)) {
+      if (filled + Packer::kMostWords <= kBatch) continue;
+      cursor.index = index;
+      return filled;
+    }
+  }
+#endif
   while (filled < kBatch && index < rows) {
     const std::uint32_t size = supply.size(index);
     if (kShort != 0 && HWY_LIKELY(size <= kShort)) {
@@ -54,7 +65,7 @@ auto batch_filler(std::uint32_t usual_subrow) {
   if (usual_subrow <= 8) return fill_batch<Supply, 8>;
   if (usual_subrow <= 16) return fill_batch<Supply, 16>;
   if (usual_subrow <= 32) return fill_batch<Supply, 32>;
-  if (usual_subrow <= 48) return fill_batch<Supply, 48>;
+  if (usual_subrow <= 52) return fill_batch<Supply, 48>;
   return usual_subrow <= 64 ? fill_batch<Supply, 64> : fill_batch<Supply, 0>;
 }
 

@@ -32,8 +32,7 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
   }
   bundle.first_strip = bundle.targets.first / bundle.strip_width;
   bundle.strips = (bundle.targets.last - 1) / bundle.strip_width - bundle.first_strip + 1;
-  bundle.usual_subrow =
-      static_cast<std::uint32_t>(std::min(subrow() + 1.25 * std::sqrt(subrow()) + 1, 128.0));
+  bundle.usual_subrow = static_cast<std::uint32_t>(std::min(subrow() + 1.5 * std::sqrt(subrow()) + 1, 128.0));
   return subrow();
 }
 

@@ -173,8 +173,6 @@ void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& u
   // The first thread goes on with sums that were made ahead, which saves joining them.
   PartialSums* const earlier = first ? window.made_ahead : nullptr;
   PartialSums* partial = earlier;
-  const PartialSums* fetched = nullptr;
-  NeuronRange fetched_slots;
   const auto close = [&] {
     if (partial != earlier)
       is_empty(partial->touched) ? workspace.space.drop(*partial) : window.publish(*partial);
@@ -182,17 +180,17 @@ void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& u
   const auto add = [&](const Strip& strip, NeuronRange items) {
     const Inflow& inflow = inflows_[strip.inflow];
     PartialSums* to = longest_to_sum_ == 0 ? wider_sums(window, strip.slots) : nullptr;
-    if (to == nullptr && partial == nullptr)
+    if (to == nullptr && partial == nullptr) {
       partial = &workspace.space.open(window.channel, window.slots, ahead_);
+      // Adds to lines that are in main memory would wait for each in turn.
+      if (partial->cold)
+        prefetch(partial->sums + (window.targets.first - partial->origin), window.targets.size());
+    }
     if (to == nullptr) to = partial;
     // First, so that whatever is written is cleared even if this fails.
     const NeuronRange before = std::exchange(to->touched, hull(to->touched, strip.slots));
     const StripSums sums{to->sums + (strip.slots.first - to->origin), strip.slots.first, to->carries,
                          upcoming};
-    // Adds to lines that are not in cache would wait for each in turn.
-    if (std::exchange(fetched, to) != to) fetched_slots = {};
-    if (!holds(fetched_slots, strip.slots)) prefetch(sums.sums, strip.slots.size());
-    fetched_slots = hull(fetched_slots, strip.slots);
     const std::uint64_t events = inflow.route.sum(strip.strip, items, inflow.shift, sums);
     if (events == 0) to->touched = before;
     if (strip.counted) workspace.events += events;

@@ -54,6 +54,11 @@ class Generator {
       store_first<kCount>(kWord, rounds(starts_[first / kWidth] ^ only<1>(sequence)), words + first);
   }
 
+  // The quads of the base with these bits flipped. Its first word must be 0.
+  HWY_INLINE Words draw(Words flipped) const {
+    return rounds(hn::AndNot(only<0>(~0U), base_) ^ keys_[0] ^ flipped);
+  }
+
  private:
   template <int kPlace>
   static HWY_INLINE Words only(std::uint32_t value) {

@@ -37,6 +37,7 @@ PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots, bool ahead
                  .touched = {slots.first, slots.first},
                  .carries = std::move(use.partial.carries),
                  .in_cache_of = ahead ? nullptr : this,
+                 .cold = std::exchange(use.memory.step, step_) != step_,
                  .index = used_++};
   return use.partial;
 }

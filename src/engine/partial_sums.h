@@ -19,6 +19,7 @@ struct PartialSums {
   NeuronRange touched;
   std::vector<std::uint32_t> carries;
   const SumSpace* in_cache_of = nullptr;  // unless they were made ahead of the step
+  bool cold = false;                      // their memory is not yet used in this step
   std::size_t index = 0;                  // in their space
   PartialSums* next = nullptr;            // in whichever list they are put
 };
@@ -41,7 +42,8 @@ class SumSpace {
  private:
   struct Memory {
     Buffer<std::uint32_t> sums;
-    NeuronRange stale;  // indices
+    NeuronRange stale;       // indices
+    std::uint64_t step = 0;  // of its last use
   };
   struct Use {
     PartialSums partial;

@@ -66,12 +66,13 @@ class StoredSupply : public RedrawnSupply {
         compact_(subrows.bundle.stored.compact),
         random_(!kListed && (subrows.bundle.is_queued() || subrows.bundle.weights.are_drawn())) {}
 
-  static constexpr std::size_t kMostLines = 128;  // that list_lines() writes
+  static constexpr std::size_t kMostLines = 256;  // that list_lines() writes
 
-  // Appends the cache lines of the start of a subrow. The processor fetches ahead in the rest by itself.
+  // Appends the cache lines of up to a page of a subrow's targets, and what goes with them. write() fetches
+  // the rest.
   HWY_INLINE std::uintptr_t* list_lines(std::size_t index, std::uintptr_t* lines) const {
     const std::uint64_t place = place_of(index);
-    const std::uint32_t count = std::clamp(size(index), kLanes, 4 * kPiece);
+    const std::uint32_t count = std::clamp(size(index), kLanes, kTargetsInPage);
     lines = append_lines(targets_ + place, count, lines);
     if constexpr (!kListed) return lines;
     lines = append_lines(weight_high_ + place, count, append_lines(weight_low_ + place, count, lines));
@@ -80,6 +81,8 @@ class StoredSupply : public RedrawnSupply {
   HWY_INLINE void write(std::size_t index, std::uint32_t first, std::uint32_t count, std::uint32_t written,
                         Batch& batch, std::size_t at) const {
     if (random_) RedrawnSupply::write(index, first, count, written, batch, at);
+    if (HWY_UNLIKELY(count == kPiece) && first + kTargetsInPage < size(index))
+      prefetch(targets_ + place_of(index) + first + kTargetsInPage, kPiece);
     copy(place_of(index) + first, count, written, batch, at);
   }
   template <std::uint32_t kCount>
@@ -94,6 +97,8 @@ class StoredSupply : public RedrawnSupply {
   }
 
  private:
+  static constexpr std::uint32_t kTargetsInPage = 2048;
+
   template <class Value>
   static HWY_INLINE std::uintptr_t* append_lines(const Value* values, std::size_t count,
                                                  std::uintptr_t* lines) {
