@@ -44,7 +44,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .link_delay = options.machines.link_delay,
                  .link_jitter = options.machines.link_jitter,
                  .link_loss = options.machines.link_loss_percent / 100,
-                 .lockstep = options.lockstep};
+                 .lockstep = options.lockstep,
+                 .stay = options.stay};
   const SensorMode live = run.lockstep ? SensorMode::kLockstep : SensorMode::kLive;
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
   if (options.rover) {

@@ -90,6 +90,7 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_milliseconds(command, "--lead", options.lead,
                    "How far a module may be ahead of the clock (default: 8)");
   add_number(command, "--seed", options.seed, std::uint64_t{0}, UINT64_MAX, "Replaces the model's seed");
+  command.add_flag("--stay", options.stay, "Move modules only when a node fails, and never for their load");
   command.add_flag("--rover", options.rover, "Connect the rover to sensor `range` and actuator `wheels`");
   command.add_flag("--view", options.view, "Show the run in the browser, at an address that is printed");
   add_number(command, "--first-tick", options.first_tick, Tick{0}, kMaxTick,

@@ -202,10 +202,8 @@ void Coordinator::review() {
   // A finished run is still repaired: its record must outlive further losses too.
   if (ledger_.progress().phase == Phase::kFailed || context_.now - kSettleTime < context_.led_since) return;
   if (notes_under_way_ == 0) {
-    for (entry::Note& note : next_notes(*context_.run, ledger_, detector_, log_.members())) {
-      ++notes_under_way_;
-      log_.propose(encode_entry(std::move(note)));
-    }
+    for (entry::Note& next : next_notes(*context_.run, ledger_, detector_, log_.members()))
+      note(std::move(next));
   }
   const std::string loss = find_loss(context_, detector_);
   loss_since_ = loss.empty() ? kNever : std::min(loss_since_, context_.now);
@@ -215,7 +213,15 @@ void Coordinator::review() {
   const auto change = repair_members(context_, detector_);
   if (change && log_.replace_member(change->out, change->in)) return;
   if (entry::Place place = repair_placement(context_, detector_); !place.moves.empty())
-    decide(std::move(place));
+    return decide(std::move(place));
+  Rebalancing rebalancing = rebalancer_.review();
+  for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
+  if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));
+}
+
+void Coordinator::note(entry::Note note) {
+  ++notes_under_way_;
+  log_.propose(encode_entry(std::move(note)));
 }
 
 void Coordinator::describe(const msg::StatusRequest& request, msg::Status& status) const {

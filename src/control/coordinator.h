@@ -3,6 +3,7 @@
 #include "consensus/replicated_log.h"
 #include "control/bulletin_sender.h"
 #include "control/overrun_tracer.h"
+#include "control/rebalancer.h"
 
 namespace myelin {
 
@@ -35,12 +36,14 @@ class Coordinator {
   Entry next_phase();
   Entry next_saved_mark();
   void review();
+  void note(entry::Note note);
 
   RunContext& context_;
   const Ledger& ledger_;
   ReplicatedLog& log_;
   const std::uint64_t identity_ = context_.host.random();
   FailureDetector detector_;
+  Rebalancer rebalancer_{context_, detector_};
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};
 

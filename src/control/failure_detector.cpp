@@ -3,16 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
+
+#include "control/time_outs.h"
 
 namespace myelin {
 namespace {
 
-// Long enough for a restart or a hiccup to pass without moving anything, and short enough to save again
-// within 2 s.
-constexpr Nanos kSilence = 750 * kMillisecond;
-constexpr Nanos kMissed = 400 * kMillisecond;
-constexpr Nanos kTimeToAppear = 2 * kSecond;
+constexpr Nanos kMissed = kFailureTimeOut / 2;
+constexpr Nanos kTimeToAppear = kTimeOutWhilePreparing - kFailureTimeOut;
 constexpr Nanos kSlowTime = 10 * kSecond;
 constexpr Nanos kLongestSlowTime = 600 * kSecond;
 constexpr std::size_t kNodesForEachSlowOne = 20;
@@ -21,8 +19,9 @@ constexpr std::size_t kNodesForEachSlowOne = 20;
 
 FailureDetector::FailureDetector(RunContext& context)
     : context_(context),
-      patient_until_(context.now + kSilence + (context.led_since == kNever ? kTimeToAppear : 0)),
-      nodes_(context.run->nodes.size(), {.heard = context.now, .since = context.now}) {}
+      patient_until_(context.now + kFailureTimeOut + (context.led_since == kNever ? kTimeToAppear : 0)),
+      nodes_(context.run->nodes.size(),
+             {.heard = context.now, .slowness = Slowness(context.run->options), .since = context.now}) {}
 
 bool FailureDetector::receive(NodeId node, msg::Report report, bool relayed) {
   Entry& entry = nodes_[node];
@@ -60,7 +59,7 @@ bool FailureDetector::has_saved_state(ModuleId module, NodeId node) const {
 }
 
 bool FailureDetector::up(NodeId node) const {
-  return nodes_[node].report && context_.now < nodes_[node].heard + kSilence;
+  return nodes_[node].report && context_.now < nodes_[node].heard + kFailureTimeOut;
 }
 
 bool FailureDetector::missed(NodeId node) const {
@@ -74,29 +73,37 @@ std::optional<Tick> FailureDetector::due_tick() const {
   return std::min((context_.run_time() - context_.progress.origin) / kTickLength, context_.progress.end);
 }
 
-// Building modules and making connections can keep a node from answering, and no tick is waiting yet.
 bool FailureDetector::silent(NodeId node) const {
   const Entry& entry = nodes_[node];
   if (!entry.report) return context_.now >= patient_until_;
   // After a stall of its own, this member reads its sockets before it judges.
   const Nanos listened_until = std::min(context_.now, reviewed_ + kMissed);
-  return listened_until >= entry.heard + kSilence + (preparing() ? kTimeToAppear : 0);
+  return listened_until >= entry.heard + kFailureTimeOut + (preparing() ? kTimeToAppear : 0);
 }
 
 void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
   Entry& entry = nodes_[node];
   const bool timed = report.reading.clock == context_.progress.clock;
   entry.due = timed ? std::min((report.reading.time - context_.progress.origin) / kTickLength, due) : due;
-  entry.cores.see(report.usage, context_.now);
-  if (context_.run->options.copies == 1) entry.pace.see(report, due);
+  entry.meter.see(report, context_.now);
+  Slowness::Evidence evidence{.due = due, .usual_service_ms = usual_service_ms_};
   for (const auto& [own, blocks] : report.copies) {
     const NodeId twin = twin_of(own.module, node);
-    if (twin != kNoNode)
-      entry.lags[own.module].see({&own, entry.due}, {status(own.module, twin), nodes_[twin].due}, due);
+    if (twin == kNoNode) continue;
+    evidence.copies.push_back({{&own, entry.due, entry.meter.service_ms()}, sighting(own.module, twin)});
+    if (!blocks.empty()) evidence.copies.back().events = blocks.back().activity.synaptic_events;
   }
-  std::erase_if(entry.lags, [&](const auto& watched) {
-    return copy(watched.first, node) == nullptr || twin_of(watched.first, node) == kNoNode;
-  });
+  entry.slowness.see(evidence);
+}
+
+Sighting FailureDetector::sighting(ModuleId module, NodeId node) const {
+  return {status(module, node), nodes_[node].due, nodes_[node].meter.service_ms()};
+}
+
+std::optional<Tick> FailureDetector::lag(ModuleId module, NodeId node) const {
+  const Sighting seen = sighting(module, node);
+  if (!due_tick() || seen.status == nullptr || seen.status->computed < 0) return std::nullopt;
+  return seen.lag();
 }
 
 NodeId FailureDetector::twin_of(ModuleId module, NodeId node) const {
@@ -105,47 +112,40 @@ NodeId FailureDetector::twin_of(ModuleId module, NodeId node) const {
   return holders[1].node == node ? holders[0].node : kNoNode;
 }
 
-std::string FailureDetector::lag_of(const Entry& entry) const {
-  for (const auto& [module, watch] : entry.lags) {
-    if (!watch.saves_late() && !watch.computes_late()) continue;
-    return fmt::format("it {} module {} later than the other holder",
-                       watch.saves_late() ? "saves" : "computes", context_.run->model.part_name(module));
-  }
-  return {};
+std::string FailureDetector::describe(Slowness::Verdict verdict) const {
+  using Kind = Slowness::Verdict::Kind;
+  if (verdict.kind == Kind::kHoldsUpTheRun) return "the other nodes wait for it";
+  return fmt::format("it {} module {} later than the other holder",
+                     verdict.kind == Kind::kSaves ? "saves" : "computes",
+                     context_.run->model.part_name(verdict.module));
 }
 
-// With one computing copy everyone is as late as the slowest, which waits far less than the others. It does
-// wait: one that runs in fits and starts spends part of each on round trips.
-NodeId FailureDetector::awaited_node() const {
-  constexpr double kMostWaitingOfSlow = 0.5;
-  constexpr double kLeastWaitingOfOthers = 0.2;
-  constexpr double kContrast = 1.5;
-  const auto lag = [this](NodeId node) { return up(node) ? nodes_[node].pace.lag() : 0; };
-  const auto waiting = [this](NodeId node) { return nodes_[node].pace.waiting(); };
-  std::vector<NodeId> late(nodes_.size());
-  std::iota(late.begin(), late.end(), 0);
-  const Tick run_lag = lag(std::ranges::max(late, {}, lag));
-  std::erase_if(
-      late, [&](NodeId node) { return lag(node) < std::max(kBlockTicks, run_lag - PaceWatch::kLagTicks); });
-  std::ranges::sort(late, {}, waiting);
-  if (late.empty() || !nodes_[late[0]].pace.slow() || waiting(late[0]) > kMostWaitingOfSlow) return kNoNode;
-  const double next = late.size() > 1 ? waiting(late[1]) : 1;
-  return next > std::max(kLeastWaitingOfOthers, kContrast * waiting(late[0])) ? late[0] : kNoNode;
+void FailureDetector::compare_service_times() {
+  std::vector<double> times;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (up(node) && meter(node).service_ms() > 0) times.push_back(meter(node).service_ms());
+  }
+  std::ranges::sort(times);
+  // Of two nodes, the quicker is the usual one.
+  usual_service_ms_ = times.empty() ? 0 : times[(times.size() - 1) / 2];
 }
 
 void FailureDetector::find_slow_nodes() {
   // More slow nodes than this mean too much work, of which moving modules only makes more.
   const auto most = static_cast<std::ptrdiff_t>(1 + nodes_.size() / kNodesForEachSlowOne);
   const auto slow = [this](const Entry& entry) { return is_slow(entry); };
-  const auto blame = [&](Entry& entry, std::string reason) {
-    if (reason.empty() || (!slow(entry) && std::ranges::count_if(nodes_, slow) >= most)) return;
-    count_as_slow(entry);
-    entry.why_slow = std::move(reason);
-  };
+  std::vector<NodeId> suspects;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (up(node)) blame(nodes_[node], lag_of(nodes_[node]));
+    if (up(node) && nodes_[node].slowness.verdict()) suspects.push_back(node);
   }
-  if (const NodeId node = awaited_node(); node != kNoNode) blame(nodes_[node], "the other nodes wait for it");
+  std::ranges::stable_sort(suspects, std::greater(),
+                           [this](NodeId node) { return meter(node).service_ms(); });
+  for (const NodeId node : suspects) {
+    Entry& entry = nodes_[node];
+    if (!slow(entry) && std::ranges::count_if(nodes_, slow) >= most) continue;
+    count_as_slow(entry);
+    entry.why_slow = describe(*entry.slowness.verdict());
+  }
 }
 
 // A machine that is slow again and again gets its modules back ever more rarely.
@@ -157,11 +157,13 @@ void FailureDetector::count_as_slow(Entry& entry) const {
 }
 
 void FailureDetector::review() {
+  compare_service_times();
   if (due_tick()) find_slow_nodes();
   name_troubles();
 }
 
 void FailureDetector::review_as_noted(const Ledger& ledger) {
+  compare_service_times();
   for (NodeId node = 0; Entry & entry : nodes_) {
     if (!ledger.standing(node++).slow) {
       // Its time runs on: a verdict of its own that is logged only later must not count as a second one.

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <map>
-
-#include "control/core_meter.h"
-#include "control/lag_watch.h"
 #include "control/ledger.h"
-#include "control/pace_watch.h"
+#include "control/service_meter.h"
+#include "control/slowness.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -46,8 +43,11 @@ class FailureDetector {
   // For how long that has been so, or not so.
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
-  // How many its process has lately kept busy. 0 in an unpaced run.
-  double cores_used(NodeId node) const { return nodes_[node].cores.average(); }
+  // Empty in an unpaced run.
+  const ServiceMeter& meter(NodeId node) const { return nodes_[node].meter; }
+  // How many ticks behind the clock a copy was at its node's last report, if it computes and the run is
+  // paced.
+  std::optional<Tick> lag(ModuleId module, NodeId node) const;
 
   // Before the first tick, so many nodes have just got into trouble that they are more likely busy than gone.
   bool swamped() const;
@@ -58,10 +58,9 @@ class FailureDetector {
   struct Entry {
     std::optional<msg::Report> report;
     Nanos heard = 0;
-    Tick due = 0;    // by the run's clock, when it made the report
-    PaceWatch pace;  // with one computing copy only
-    std::map<ModuleId, LagWatch> lags;
-    CoreMeter cores;
+    Tick due = 0;  // by the run's clock, when it made the report
+    ServiceMeter meter;
+    Slowness slowness;
     Nanos slow_for = 0;
     Nanos slow_until = INT64_MIN;
     bool acquitted = true;  // the ledger has no verdict, whatever `slow_until` says
@@ -78,9 +77,9 @@ class FailureDetector {
   void watch(NodeId node, const msg::Report& report, Tick due);
   // kNoNode unless the node is one of the two holders that are meant to stay.
   NodeId twin_of(ModuleId module, NodeId node) const;
-  // Empty unless one of its copies keeps falling behind its twin.
-  std::string lag_of(const Entry& entry) const;
-  NodeId awaited_node() const;
+  Sighting sighting(ModuleId module, NodeId node) const;
+  std::string describe(Slowness::Verdict verdict) const;
+  void compare_service_times();
   void find_slow_nodes();
   bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
   void count_as_slow(Entry& entry) const;
@@ -88,7 +87,8 @@ class FailureDetector {
 
   RunContext& context_;
   Nanos reviewed_ = context_.now;
-  Nanos patient_until_;  // with nodes that have yet to be heard
+  Nanos patient_until_;          // with nodes that have yet to be heard
+  double usual_service_ms_ = 0;  // the median of the nodes that compute
   std::vector<Entry> nodes_;
 };
 

@@ -156,7 +156,10 @@ void Ledger::take(const entry::Save& save) {
 }
 
 void Ledger::take(const entry::Place& place) {
-  for (const entry::Move& move : place.moves) placement_.holders[move.module] = move.holders;
+  for (const entry::Move& move : place.moves) {
+    placement_.holders[move.module] = move.holders;
+    if (!move.homes.empty()) placement_.new_homes[move.module] = move.homes;
+  }
   placement_.version = progress_.entries;
 }
 

@@ -4,16 +4,17 @@
 #include <tuple>
 #include <utility>
 
-#include "placement/memory.h"
+#include "control/memory_budget.h"
+#include "control/outlook.h"
+#include "placement/delays.h"
 
 namespace myelin {
 namespace {
 
 // A node that comes and goes should not drag modules to and fro.
 constexpr Nanos kSteadyTime = 2 * kSecond;
-constexpr double kFullLoad = 0.8;
-constexpr double kLeastMeasuredLoad = 0.5;
 constexpr double kStandbyShare = 0.05;  // of a computing copy's work
+constexpr double kMsForEachHeldModule = 0.05;
 // A third holder trails the two that move the saved mark.
 constexpr Tick kCloseEnough = 4 * kBlockTicks;
 
@@ -24,13 +25,12 @@ class PlacementRepair {
         run_(*context.run),
         detector_(detector),
         load_(run_.nodes.size()),
-        home_load_(load_.size()),
+        memory_(context, detector),
         alone_(load_.size()) {
     for (ModuleId module = 0; module < run_.model.part_count(); ++module) {
       const auto& holders = context.placement.holders[module];
       for (const Holder& holder : holders) load_[holder.node] += work(module, holder.computes);
       for (const std::size_t slot : {0, 1}) {
-        home_load_[run_.plan.homes[module][slot]] += work(module, computes(slot));
         const CopyStatus* twin = detector.status(module, holders[1 - slot].node);
         if (computes(1) && (twin == nullptr || !twin->live || failed(holders[1 - slot].node)))
           alone_[holders[slot].node] = true;
@@ -58,10 +58,12 @@ class PlacementRepair {
     }
     std::vector<Holder> returning;
     for (const std::size_t slot : {0, 1}) {
-      const Holder home{run_.plan.homes[module][slot], computes(slot)};
+      const Holder home{context_.placement.homes(run_.plan, module)[slot], computes(slot)};
       if (home.node == nodes_[slot] || !apart(home.node, slot) || !steady(home.node)) continue;
-      complete(home, context_.progress.over() ? 0 : kCloseEnough) ? fill(slot, home.node)
-                                                                  : returning.push_back(home);
+      const bool ready =
+          complete(home, context_.progress.over() ? 0 : kCloseEnough) &&
+          (!home.computes || failed(nodes_[slot]) || keeps_up(detector_, module, home.node, nodes_[slot]));
+      ready ? fill(slot, home.node) : returning.push_back(home);
     }
 
     std::vector<Holder> holders{holder_in(0), holder_in(1)};
@@ -98,49 +100,23 @@ class PlacementRepair {
            status->gap_from >= status->gap_to && status->lists_lacking == 0;
   }
 
-  double bytes_of(ModuleId module) const {
-    return run_.plan.bytes.empty() ? least_bytes(run_.model, run_.wiring, module) : run_.plan.bytes[module];
-  }
-  bool computes_on(ModuleId module, NodeId node) const {
-    const Holder* holder = context_.placement.find(module, node);
-    return holder != nullptr && holder->computes;
-  }
-  bool planned_on(ModuleId module, NodeId node) const {
-    const Homes& homes = run_.plan.homes[module];
-    return homes[0] == node || (computes(1) && homes[1] == node);
-  }
-  // What its computing copies take, with those that it has been given in this repair.
-  double& memory_used(NodeId node) {
-    const auto [used, is_new] = memory_used_.try_emplace(node);
-    if (!is_new) return used->second;
-    used->second = model_bytes(run_.model);
-    for (ModuleId module = 0; module < run_.model.part_count(); ++module) {
-      if (computes_on(module, node) || planned_on(module, node)) used->second += bytes_of(module);
-    }
-    return used->second;
-  }
-  bool takes_memory(NodeId node) const { return !computes_on(module_, node) && !planned_on(module_, node); }
-  // To compute the module. One that exhausted a substitute would otherwise go on to the next, and the next.
-  bool has_memory(NodeId node) {
-    const msg::Report* report = detector_.report(node);
-    return !takes_memory(node) || report == nullptr || report->memory == 0 ||
-           memory_used(node) + bytes_of(module_) <= static_cast<double>(report->memory);
-  }
+  bool has_memory(NodeId node) { return memory_.fits(module_, node); }
   // Without the memory to compute, it still holds the blocks, so that saving goes on.
   Holder holder_in(std::size_t slot) {
     const NodeId node = nodes_[slot];
     if (!computes(slot) || !has_memory(node)) return {node};
-    if (takes_memory(node)) memory_used(node) += bytes_of(module_);
+    memory_.take(module_, node);
     return {node, true};
   }
 
   double load_with_module(NodeId node, std::size_t slot) const {
     return (load_[node] + work(module_, computes(slot))) / run_.nodes[node].threads;
   }
-  // The cores that it uses for each that was planned. Machines differ, and from minute to minute.
-  double effort(NodeId node) const {
-    const bool measured = home_load_[node] > kLeastMeasuredLoad && detector_.cores_used(node) > 0;
-    return measured ? detector_.cores_used(node) / home_load_[node] : 1;
+  // In ms for a tick. Machines differ, and from minute to minute, so this goes by what they do now.
+  double strain_with_module(NodeId node, std::size_t slot) {
+    if (!computes(slot)) return load_with_module(node, slot);
+    if (!outlook_) outlook_.emplace(context_, take_measurements(context_, detector_));
+    return outlook_->load_with(module_, slot, node) + outlook_->loop_with(module_, slot, node);
   }
   // A slow copy is better than one that makes another node's modules slow too.
   bool relieves(NodeId node, std::size_t slot) const {
@@ -157,19 +133,22 @@ class PlacementRepair {
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
       return std::tuple(computes(slot) && !has_memory(node), !holds, same_zone, load > 1,
                         alone_[node] || detector_.ever_slow(node), load > kFullLoad, is_member,
-                        load * effort(node));
+                        strain_with_module(node, slot));
     };
     NodeId best = kNoNode;
+    decltype(cost(best)) best_cost;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
       if (!detector_.healthy(node) || !apart(node, slot) || !relieves(node, slot)) continue;
       // Holding alone is of use only beside a copy that computes.
       const bool needed_to_compute =
           computes(slot) && (!computes(1) || failed(nodes_[1 - slot]) || detector_.only_slow(nodes_[slot]));
       if (needed_to_compute && !has_memory(node)) continue;
-      if (best == kNoNode || cost(node) < cost(best)) best = node;
+      if (const auto own = cost(node); best == kNoNode || own < best_cost)
+        std::tie(best, best_cost) = std::tie(node, own);
     }
     if (best == kNoNode) return best;
     load_[best] += work(module_, computes(slot));
+    if (computes(slot)) outlook_->move(module_, slot, best);
     return best;
   }
 
@@ -184,9 +163,9 @@ class PlacementRepair {
   const Blueprint& run_;
   const FailureDetector& detector_;
   std::vector<double> load_;
-  std::vector<double> home_load_;
-  std::map<NodeId, double> memory_used_;
-  std::vector<bool> alone_;  // by node: it has the only computing copy of some module
+  MemoryBudget memory_;
+  std::optional<Outlook> outlook_;  // once a substitute is needed
+  std::vector<bool> alone_;         // by node: it has the only computing copy of some module
   ModuleId module_ = 0;
   std::vector<NodeId> nodes_;
 };
@@ -203,18 +182,25 @@ entry::Place repair_placement(const RunContext& context, const FailureDetector& 
   return place;
 }
 
+bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, NodeId holder) {
+  const auto lag = detector.lag(module, third);
+  return !lag || *lag <= std::max<Tick>(detector.lag(module, holder).value_or(*lag), 0);
+}
+
 std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector) {
   const std::vector<NodeSpec>& nodes = context.run->nodes;
   for (const NodeId out : context.members) {
     if (out == context.self || detector.trouble(out).empty()) continue;
     // One that is only slow still votes. Its successor would not until both others had admitted it.
     if (detector.up(out) && detector.report(out)->trouble.empty() && detector.report(out)->voting) continue;
-    // Not one of the failed node's twins, which have twice as much to send, and otherwise the emptiest.
-    std::vector<std::pair<bool, std::size_t>> burden(nodes.size());
+    // Not one of the failed node's twins, which have twice as much to send. Otherwise the one that a sample
+    // reaches soonest, behind the messages of its modules.
+    std::vector<std::pair<bool, double>> burden;
+    for (const double delay_ms : sample_delays(nodes)) burden.emplace_back(false, delay_ms);
     for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
       for (const Holder& holder : context.placement.holders[module]) {
         burden[holder.node].first |= context.placement.find(module, out) != nullptr;
-        ++burden[holder.node].second;
+        burden[holder.node].second += kMsForEachHeldModule;
       }
     }
     NodeId best = kNoNode;

@@ -5,9 +5,12 @@
 
 namespace myelin {
 
-// Gives a failed holder's place to another machine, brings modules back to their planned homes, and lets a
+// Gives a failed holder's place to another machine, brings modules back to their homes, and lets a
 // holder go once two others have everything. No moves if all is as it should be.
 entry::Place repair_placement(const RunContext& context, const FailureDetector& detector);
+
+// Whether a third copy could take the place of `holder`'s without making a tick late.
+bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, NodeId holder);
 
 struct MemberChange {
   NodeId out;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/time_outs.h"
+
 namespace myelin {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr Nanos kLeastReportGap = 8 * kMillisecond;
 // Several times what it takes to write and read, or a node of thousands of copies would do nothing else.
 constexpr Nanos kRestForEachCopy = 40 * kMicrosecond;
 constexpr Nanos kLongBreak = 300 * kMillisecond;
-constexpr Nanos kDeafAfter = 750 * kMillisecond;
-constexpr Nanos kDeafAfterWhilePreparing = 3 * kSecond;
 // Without an answer a node turns from its relay to the members. Those further down wait longer, since the
 // fault may be above their own relay.
 constexpr Nanos kPatienceForEachRelay = 100 * kMillisecond;
@@ -159,7 +159,7 @@ void Reporter::send(msg::Report report) {
   report.placement_version = context_.placement.version;
   report.failure = context_.failure;
   const bool preparing = context_.progress.phase == Phase::kPreparing;
-  if (context_.now > heard_ + (preparing ? kDeafAfterWhilePreparing : kDeafAfter))
+  if (context_.now > heard_ + (preparing ? kTimeOutWhilePreparing : kFailureTimeOut))
     report.trouble = "it hears no leader";
 
   const NodeId relay = choose_relay();

@@ -36,4 +36,15 @@ std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes) {
   return extra;
 }
 
+std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes) {
+  const double usual_ms = usual_conditions(nodes).value_or(Conditions{}).from_command_ms;
+  std::vector<double> delays = extra_delays(nodes);
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    const double timed_ms = nodes[node].conditions.from_command_ms;
+    // It is an end of the hop from the sensor, of one among the members, and of one to the modules.
+    delays[node] = (timed_ms > 0 ? timed_ms : usual_ms) / 2 + 2 * delays[node];
+  }
+  return delays;
+}
+
 }  // namespace myelin

@@ -14,4 +14,7 @@ std::optional<Conditions> usual_conditions(const std::vector<NodeSpec>& nodes);
 // for a good node.
 std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes);
 
+// By node, in ms: what it would add to a sample's way as a member of the input log.
+std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes);
+
 }  // namespace myelin

@@ -240,13 +240,9 @@ class Planner {
 // When a node fails, the twins of its modules have twice as much to send. They should not also be one of the
 // two members that the input log then depends on. Beyond that, a sample has only a few ms to reach them.
 std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arrangement& arrangement) {
-  const std::vector<double> extra_ms = extra_delays(nodes);
-  const double usual_from_command_ms = usual_conditions(nodes).value_or(Conditions{}).from_command_ms;
+  const std::vector<double> on_the_way_ms = sample_delays(nodes);
   const auto delay_ms = [&](NodeId node) {
-    const double timed_ms = nodes[node].conditions.from_command_ms;
-    // It is an end of the hop from the sensor, of those among the members, and of those to the modules.
-    return (timed_ms > 0 ? timed_ms : usual_from_command_ms) / 2 + 2 * extra_ms[node] +
-           (kWakeMs + kStepInHop * arrangement.load(node)) / nodes[node].speed;
+    return on_the_way_ms[node] + (kWakeMs + kStepInHop * arrangement.load(node)) / nodes[node].speed;
   };
   std::set<NodeId> twins;
   std::vector<NodeId> candidates(nodes.size());

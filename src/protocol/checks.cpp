@@ -25,6 +25,10 @@ void check_holders(const Setup& setup, const std::vector<Holder>& holders) {
   for (const Holder& holder : holders) MYELIN_WELL_FORMED(is_node(setup, holder.node));
 }
 
+void check_homes(const Setup& setup, const Homes& homes) {
+  MYELIN_WELL_FORMED(homes.size() == 2 && is_node(setup, homes[0]) && is_node(setup, homes[1]));
+}
+
 // Kinds that need no check, or whose receiver makes it.
 void check(const Setup& /*setup*/, const auto& /*kind*/) {}
 
@@ -61,6 +65,7 @@ void check(const Setup& setup, const entry::Place& place) {
   for (const entry::Move& move : place.moves) {
     MYELIN_WELL_FORMED(is_module(setup, move.module));
     check_holders(setup, move.holders);
+    if (!move.homes.empty()) check_homes(setup, move.homes);
   }
 }
 
@@ -213,6 +218,7 @@ void check_progress(const Setup& setup, const Progress& progress) {
 void check_placement(const Setup& setup, const Placement& placement) {
   MYELIN_WELL_FORMED(placement.holders.size() == setup.model.part_count());
   for (const auto& holders : placement.holders) check_holders(setup, holders);
+  for (const auto& [module, homes] : placement.new_homes) check_homes(setup, homes);
 }
 
 void check_members(const Setup& setup, const std::vector<NodeId>& members) {

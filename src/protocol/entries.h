@@ -112,7 +112,8 @@ struct Publish {
 struct Move {
   ModuleId module = 0;
   std::vector<Holder> holders;
-  MYELIN_FIELDS(module, holders)
+  Homes homes;  // from now on; empty if they stay
+  MYELIN_FIELDS(module, holders, homes)
 };
 
 struct Place {

@@ -24,7 +24,8 @@ struct HopStages {
   TimeSum computing;    // for each tick, from then until its spikes were known
   TimeSum holding;      // from when a frame was due until its message left
   TimeSum thread_time;  // for each tick, of all its threads and with what was prepared early
-  MYELIN_FIELDS(round_trip, waking, computing, holding, thread_time)
+  TimeSum stalled;      // in which no turn was taken though one was due
+  MYELIN_FIELDS(round_trip, waking, computing, holding, thread_time, stalled)
 };
 
 }  // namespace myelin

@@ -39,8 +39,9 @@ struct RunOptions {
   std::uint32_t fan_out = 6;             // of the tree that carries reports and bulletins
   double link_loss = 0;                  // the chance that a datagram is dropped
   bool lockstep = false;                 // unpaced, with every sensor in kLockstep: a robot takes steps
+  bool stay = false;                     // modules move only for failures
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
-                link_loss, lockstep)
+                link_loss, lockstep, stay)
 };
 
 struct Setup {

@@ -9,6 +9,11 @@ const Holder* Placement::find(ModuleId module, NodeId node) const {
   return found == holders[module].end() ? nullptr : &*found;
 }
 
+const Homes& Placement::homes(const Plan& plan, ModuleId module) const {
+  const auto found = new_homes.find(module);
+  return found == new_homes.end() ? plan.homes[module] : found->second;
+}
+
 Progress initial_progress(const Setup& setup) {
   const Tick first = setup.options.first_tick;
   return {.hold = first,

@@ -1,6 +1,8 @@
 // What the input log's entries add up to. Members derive it, and tell the other nodes and the clients.
 #pragma once
 
+#include <map>
+
 #include "protocol/setup.h"
 
 namespace myelin {
@@ -98,8 +100,11 @@ struct Placement {
   std::int64_t version = 0;
   // By module. The first two are the ones meant to stay; the others are down, or are handing over.
   std::vector<std::vector<Holder>> holders;
-  MYELIN_FIELDS(version, holders)
+  std::map<ModuleId, Homes> new_homes;  // in place of the plan's
+  MYELIN_FIELDS(version, holders, new_homes)
 
+  // Where a module belongs while all is well.
+  const Homes& homes(const Plan& plan, ModuleId module) const;
   const Holder* find(ModuleId module, NodeId node) const;
 };
 

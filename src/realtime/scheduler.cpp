@@ -20,7 +20,7 @@ Scheduler::Scheduler(std::shared_ptr<TickHost> host, NodeId self, std::shared_pt
 void Scheduler::read_clock() {
   context_.now = context_.host->now();
   if (context_.now - kTickLength > turn_due_)
-    context_.stalled += context_.now - std::exchange(turn_due_, kNever);
+    context_.figures.stages.stalled.add(context_.now - std::exchange(turn_due_, kNever));
 }
 
 void Scheduler::follow(RunView view) {

@@ -26,6 +26,7 @@ class TickContext {
     host->send(to, encode_envelope({run->id, std::move(message)}));
   }
   const std::vector<Holder>& holders(ModuleId module) const { return view.placement->holders[module]; }
+  Nanos stalled() const { return static_cast<Nanos>(figures.stages.stalled.nanos); }
   // How long to wait for a node's answer or its next frame: frames may be two ticks apart.
   Nanos patience(NodeId node) const { return std::max(round_trips.to(node), 2 * kTickLength) + kTickLength; }
 
@@ -34,8 +35,8 @@ class TickContext {
   const std::shared_ptr<const Blueprint> run;
   RunView view;
   const Pacer pacer{run->options, view};
-  Nanos now = 0;      // on this machine's clock
-  Nanos stalled = 0;  // how long, in all, no turn was taken when one was due
+  Nanos now = 0;  // on this machine's clock
+
   FrameEchoes round_trips;
   TickFigures figures;
 };

@@ -20,7 +20,7 @@ Timekeeper::Timekeeper(TickContext& context, ModuleId module)
     : context_(context),
       cost_(static_cast<Nanos>(std::fmin(std::fmax(context.run->plan.work[module], 0), kMaxThreads) *
                                kTickLength)),
-      stalled_(context.stalled),
+      stalled_(context.stalled()),
       lateness_us_(kBlockTicks, kUntimed),
       holdups_{context.self, std::vector(kBlockTicks, kNoFeed), std::vector<std::int32_t>(kBlockTicks),
                std::vector<std::int32_t>(kBlockTicks)} {}
@@ -49,7 +49,8 @@ void Timekeeper::finished(Tick from, Tick to, const JobTimes& times) {
     lateness_us_[slot] = context_.pacer.lateness_us(tick, context_.now);
     holdups_.waited_for[slot] = std::exchange(waited_for_, kNoFeed);
     holdups_.compute_us[slot] = microseconds(context_.now - std::exchange(submitted_, context_.now));
-    holdups_.stalled_us[slot] = microseconds(context_.stalled - std::exchange(stalled_, context_.stalled));
+    holdups_.stalled_us[slot] =
+        microseconds(context_.stalled() - std::exchange(stalled_, context_.stalled()));
   }
 }
 

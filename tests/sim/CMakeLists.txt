@@ -37,6 +37,7 @@ endforeach()
 add_test(NAME sim.modules_in_parts COMMAND myelin_sim --seeds 1000..1059)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
+add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
 add_test(NAME sim.a_seed_repeats_itself COMMAND myelin_sim --seeds 400..419 --twice)
 
 # Passes if the check that should catch the planted bug does so on some seed.

@@ -41,6 +41,16 @@ void draw_options(Random& random, Mode mode, Setup& setup) {
   std::ranges::fill(options.sensor_modes, sensors);
 }
 
+void crowd_two_nodes(Random& random, Setup& setup) {
+  for (NodeId node = setup.nodes.size(); node < 5; ++node) {
+    const std::string name = fmt::format("n{}", node);
+    setup.nodes.push_back({.name = name, .host = name, .machine = node});
+  }
+  for (NodeSpec& node : setup.nodes) node.threads = 1;
+  std::ranges::fill(setup.plan.homes, Homes{0, 1});
+  setup.options.copies = random.one_of({1, 2, 2});
+}
+
 }  // namespace
 
 Mode usual_mode(std::uint64_t seed) {
@@ -72,6 +82,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   setup.options.fan_out = std::array{1, 1, 2, 6}[seed / 40 % 4];
   setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
                               setup.options.copies);
+  if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
 
   if (is_timed(mode)) {
@@ -83,6 +94,10 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
                       .compute_threads = 8,
                       .long_sync_chance = 0.0005,
                       .long_sync = 10 * kMillisecond};
+    if (mode != Mode::kDrift) return scenario;
+    scenario.speed.compute = 2 * kMicrosecond;
+    scenario.speed.step = 400 * kMicrosecond / kCalmSteps / scenario.setup->model.part_count();
+    scenario.speed.compute_threads = 1;
     return scenario;
   }
   scenario.wires = {.delay = random.spread(20, 1500) * kMicrosecond,

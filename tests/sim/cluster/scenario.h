@@ -12,10 +12,16 @@ enum class Mode : std::uint8_t {
   kRuin,      // every copy of something is damaged
   kDiverge,   // one copy of a module computes a wrong spike
   kNoise,     // moments of delay in a healthy cluster, which must cost no samples
+  kDrift,     // activity or a machine changes, and only a lasting change may move modules
 };
 
 // Then the model, the network and the clients are like those for which real time is promised.
-constexpr bool is_timed(Mode mode) { return mode == Mode::kFailover || mode == Mode::kNoise; }
+constexpr bool is_timed(Mode mode) {
+  return mode == Mode::kFailover || mode == Mode::kNoise || mode == Mode::kDrift;
+}
+
+// In Mode::kDrift, the steps that a tick takes at first. A node is then 40% full.
+inline constexpr int kCalmSteps = 4;
 
 struct Scenario {
   std::string model_file;

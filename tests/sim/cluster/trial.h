@@ -19,6 +19,7 @@ class Trial {
   void weather_storms();
   void measure_failover();
   void endure_noise();
+  void follow_drift();
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);

@@ -68,10 +68,17 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
  protected:
   struct Pace {
     double speed = 1;
-    int waits = 0;         // in so many ticks of ten
+    double service_ms = 0.3;
     bool follows = false;  // takes its twin's blocks
     std::uint64_t events = 30'000'000;
     double computed = 0;
+    HopStages stages;
+
+    // By its own doing.
+    void slow_down() {
+      speed = 0.1;
+      service_ms = 10;
+    }
   };
 
   explicit SlowNodeTest(std::uint32_t copies = 2, double work = 0.2) : LoneNode(two_pairs(copies, work)) {
@@ -94,16 +101,21 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
     run_for(time, [&] {
       const auto due = static_cast<double>(context.run_time()) / kTickLength;
       for (NodeId node = 0; Pace & pace : paces) {
+        const auto before = static_cast<Tick>(pace.computed);
         pace.computed = std::min(pace.computed + pace.speed, due);
         const auto tick = static_cast<Tick>(pace.computed);
         const auto held = pace.follows ? static_cast<Tick>(paces[node ^ 1U].computed) : tick;
+        const bool live = node % 2 < context.run->options.copies;
+        const auto cost = static_cast<Nanos>(pace.service_ms * kMillisecond);
+        pace.stages.computing.add((tick - before) * cost, tick - before);
         const CopyStatus status{.module = node / 2,
                                 .computed = tick,
-                                .live = node % 2 < context.run->options.copies,
-                                .waiting_for = static_cast<Tick>(due) % 10 < pace.waits ? 0 : kNoFeed,
+                                .live = live,
                                 .durable = held,
-                                .held = held};
-        detector.receive(node++, {.copies = {{status, {{.activity = {.synaptic_events = pace.events}}}}}});
+                                .held = held,
+                                .tick_cost = live ? cost : 0};
+        detector.receive(node++, {.usage = {.stages = pace.stages},
+                                  .copies = {{status, {{.activity = {.synaptic_events = pace.events}}}}}});
       }
       detector.review();
       for (NodeId node = 0; node < paces.size(); ++node) {
@@ -129,7 +141,7 @@ TEST_F(SlowNodeTest, OneThatHoldsUpSavingIsReplacedWithinASecond) {
 }
 
 TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
-  paces[0].speed = 0.1;
+  paces[0].slow_down();
   paces[0].follows = true;
   EXPECT_THAT(play(2 * kSecond), IsEmpty());
   EXPECT_THAT(play(kSecond), ElementsAre(0));
@@ -139,7 +151,22 @@ TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
 TEST_F(SlowNodeTest, OneThatStaysALittleBehindAPunctualTwinIsReplaced) {
   paces[0].computed -= 12;
   paces[2].computed -= 6;
+  paces[0].service_ms = paces[2].service_ms = 1;
   EXPECT_THAT(play(3 * kSecond), ElementsAre(0));
+}
+
+TEST_F(SlowNodeTest, OneThatIsLateForWaitingIsNotBlamedButTheOneThatItWaitsFor) {
+  for (const NodeId node : {0, 2}) paces[node].computed -= 20;
+  EXPECT_THAT(play(5 * kSecond), IsEmpty());
+  paces[0].service_ms = 0.6;
+  paces[2].service_ms = 1;
+  EXPECT_THAT(play(3 * kSecond), ElementsAre(2));
+}
+
+TEST_F(SlowNodeTest, AUsualNodeIsNotBlamedForAnUnusuallyQuickTwin) {
+  paces[0].computed -= 20;
+  paces[1].service_ms = 0.05;
+  EXPECT_THAT(play(5 * kSecond), IsEmpty());
 }
 
 TEST_F(SlowNodeTest, ARunThatStaysALittleLateBlamesNobody) {
@@ -162,28 +189,24 @@ TEST_F(SlowNodeTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
   EXPECT_THAT(play(10 * kSecond), IsEmpty());
 }
 
-TEST_F(SlowNodeTest, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
-  LagWatch watch;
-  const CopyStatus own{.computed = -1, .durable = 1024, .held = 8000};
-  for (Tick due = 8000; due < 10'000; due += kBlockTicks) {
-    const CopyStatus twin{.durable = due};
-    watch.see({&own, due}, {&twin, due}, due);
-    EXPECT_FALSE(watch.saves_late() || watch.computes_late());
-  }
+bool saves_late(Slowness& slowness, Tick due, const CopyStatus& own) {
+  const CopyStatus twin{.computed = due, .durable = due};
+  slowness.see({.copies = {{{&own, due}, {&twin, due}}}, .due = due});
+  return slowness.verdict().has_value();
 }
 
-TEST(LagWatch, ACopyThatWasAwayForAMomentHasTimeToCatchUp) {
-  LagWatch watch;
-  const auto saves_late = [&](Tick due, Tick durable) {
-    const CopyStatus own{.durable = durable};
-    const CopyStatus twin{.durable = due};
-    watch.see({&own, due}, {&twin, due}, due);
-    return watch.saves_late();
-  };
-  for (Tick due = 0; due <= 4000; due += 50) ASSERT_FALSE(saves_late(due, due));
-  EXPECT_FALSE(saves_late(4700, 4000));
-  EXPECT_FALSE(saves_late(4900, 4000));
-  EXPECT_TRUE(saves_late(5000, 4000));
+TEST(Slowness, ANewHolderThatIsStillWritingItsTailIsNotBlamed) {
+  Slowness slowness(RunOptions{});
+  for (Tick due = 8000; due < 10'000; due += kBlockTicks)
+    EXPECT_FALSE(saves_late(slowness, due, {.computed = -1, .durable = 1024, .held = 8000}));
+}
+
+TEST(Slowness, ACopyThatWasAwayForAMomentHasTimeToCatchUp) {
+  Slowness slowness(RunOptions{});
+  for (Tick due = 0; due <= 4000; due += 50) ASSERT_FALSE(saves_late(slowness, due, {.durable = due}));
+  EXPECT_FALSE(saves_late(slowness, 4700, {.durable = 4000}));
+  EXPECT_FALSE(saves_late(slowness, 4900, {.durable = 4000}));
+  EXPECT_TRUE(saves_late(slowness, 5000, {.durable = 4000}));
 }
 
 TEST_F(SlowNodeTest, TheLagOfACopyThatHasGoneIsForgotten) {
@@ -194,13 +217,22 @@ TEST_F(SlowNodeTest, TheLagOfACopyThatHasGoneIsForgotten) {
   EXPECT_TRUE(detector.healthy(0));
 }
 
-TEST(CoreMeter, FollowsAProcessAndIsNotMisledByItsRestart) {
-  CoreMeter meter;
+TEST(ServiceMeter, AddsUpTheStagesOfATickAndIsNotMisledByARestart) {
+  ServiceMeter meter;
   Nanos now = 0;
   for (const std::uint64_t incarnation : {1, 2}) {
-    for (Nanos age = 0; age < 20 * kSecond; age += 50 * kMillisecond) {
-      meter.see({.incarnation = incarnation, .usage = {.cpu = 3 * age}}, now += 50 * kMillisecond);
-      ASSERT_TRUE(now < 15 * kSecond || std::abs(meter.average() - 3) < 0.01) << meter.average();
+    msg::Report report{.usage = {.incarnation = incarnation}};
+    for (const ModuleId module : {0, 1})
+      report.copies.push_back({{.module = module, .computed = 0, .tick_cost = 3 * kMillisecond}});
+    for (int count = 0; count < 100; ++count) {
+      HopStages& stages = report.usage.stages;
+      stages.round_trip.add(20 * kMillisecond, 10);
+      stages.waking.add(10 * kMillisecond, 50);
+      stages.computing.add(50 * kMillisecond, 100);
+      stages.stalled.add(10 * kMillisecond);
+      meter.see(report, now += 50 * kMillisecond);
+      ASSERT_NEAR(meter.service_ms(), count == 0 ? 0 : 1 + 0.1 + 0.5 + 0.2, 1e-6);
+      ASSERT_NEAR(meter.threads_used(1), 3, 1e-6);
     }
   }
 }
@@ -256,71 +288,67 @@ struct SlowNodeWithOneCopyTest : SlowNodeTest {
 };
 
 TEST_F(SlowNodeWithOneCopyTest, TheOneThatOthersWaitForGivesWayToItsStandby) {
-  paces[2].waits = 10;
+  paces[0].slow_down();
   EXPECT_THAT(play(kSecond), ElementsAre(0));
   EXPECT_EQ(repair_placement(context, detector).moves.at(0).holders.at(0), (Holder{1, true}));
   EXPECT_EQ(note(), "n0 failed: too slow: the other nodes wait for it");
 }
 
-TEST_F(SlowNodeWithOneCopyTest, OneThatRunsInFitsAndStartsIsBlamedThoughItWaitsToo) {
-  paces[0].waits = 4;
-  paces[2].waits = 8;
-  EXPECT_THAT(play(kSecond), ElementsAre(0));
+TEST_F(SlowNodeWithOneCopyTest, OneThatRunsInFitsAndStartsIsBlamed) {
+  std::set<NodeId> slow;
+  for (int fit = 0; fit < 20; ++fit) {
+    paces[0].stages.stalled.add(45 * kMillisecond);
+    slow = play(50 * kMillisecond);
+  }
+  EXPECT_THAT(slow, ElementsAre(0));
 }
 
-TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllWaitAboutAsMuch) {
-  paces[0].waits = 4;
-  paces[2].waits = 5;
+TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllTakeAboutAsLong) {
+  paces[0].service_ms = 6;
+  paces[2].service_ms = 5;
   EXPECT_THAT(play(3 * kSecond), IsEmpty());
 }
 
 TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedForASlowNetwork) {
-  paces[0].waits = 6;
-  paces[2].waits = 10;
-  EXPECT_THAT(play(3 * kSecond), IsEmpty());
+  for (int round = 0; round < 100; ++round) {
+    paces[0].stages.round_trip.add(40 * kMillisecond);
+    paces[2].stages.round_trip.add(36 * kMillisecond);
+    EXPECT_THAT(play(30 * kMillisecond), IsEmpty());
+  }
 }
 
 TEST_F(SlowNodeWithOneCopyTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
-  paces[2].waits = 10;
+  paces[0].service_ms *= 20;
   paces[0].events *= 20;
   EXPECT_THAT(play(2 * kSecond), IsEmpty());
   for (Pace& pace : paces) pace.speed = 1.5;
   EXPECT_THAT(play(200 * kMillisecond), IsEmpty());
   paces[0].events /= 20;
+  paces[0].service_ms /= 10;
   EXPECT_THAT(play(5 * kSecond), IsEmpty());
 }
 
 TEST_F(SlowNodeWithOneCopyTest, OneThatTakesOverALateModuleIsNotBlamedForIt) {
-  paces[2].waits = 10;
-  paces[0].speed = paces[1].speed = 1;
   play(2 * kSecond);
-  paces[0].computed = paces[1].computed = paces[2].computed;
+  const std::vector<Holder> holders = std::exchange(context.placement.holders[0], {{3, true}, {1}});
+  play(kMillisecond);
+  context.placement.holders[0] = holders;
+  paces[0].slow_down();
   EXPECT_THAT(play(2 * kSecond), IsEmpty());
 }
 
 // A module that depends on no late one keeps time until its tail is full.
 TEST_F(SlowNodeWithOneCopyTest, OneThatIsFarAheadOfTheOthersIsNotBlamed) {
-  paces[2].waits = 10;
   paces[0].speed = paces[1].speed = 1;
   play(5 * kSecond);
   paces[0].speed = paces[1].speed = 0.1;
   EXPECT_THAT(play(2 * kSecond), IsEmpty());
 }
 
-TEST(PaceWatch, APunctualModuleDoesNotHideThatALateOneWaits) {
-  for (const FeedId waiting_for : {FeedId{0}, kNoFeed}) {
-    PaceWatch watch;
-    for (Tick due = 0; due < 1000; due += kBlockTicks) {
-      const CopyStatus punctual{.module = 0, .computed = due, .live = true};
-      const CopyStatus late{.module = 1, .computed = due / 10, .live = true, .waiting_for = waiting_for};
-      watch.see({.copies = {{punctual}, {late}}}, due);
-    }
-    EXPECT_TRUE(watch.slow());
-    EXPECT_EQ(watch.waiting(), waiting_for == kNoFeed ? 0 : 1);
-  }
+TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllAreBusy) {
+  for (Pace& pace : paces) pace.slow_down();
+  EXPECT_THAT(play(3 * kSecond), IsEmpty());
 }
-
-TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllAreBusy) { EXPECT_THAT(play(3 * kSecond), IsEmpty()); }
 
 TEST_F(FailureDetectorTest, AMemberThatStoodStillListensBeforeItCallsOthersSilent) {
   noted(detector, 100 * kMillisecond, {{1, 1}, {2, 1}});

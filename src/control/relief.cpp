@@ -1,0 +1,181 @@
+#include "control/relief.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/memory_budget.h"
+
+namespace myelin {
+namespace {
+
+// A copy goes only where a tick will take at most this share of what it takes now, so it will not want back.
+constexpr double kNotablyLess = 0.8;
+// A node whose round trip is this many times both the usual one's and a spare's is replaced by that spare.
+constexpr double kFarTooLong = 2;
+
+struct Resident {
+  ModuleId module;
+  std::size_t slot;
+};
+
+class Relief {
+ public:
+  Relief(const RunContext& context, const FailureDetector& detector, const Trends& trends)
+      : context_(context),
+        run_(*context.run),
+        detector_(detector),
+        trends_(trends),
+        least_(context, trends.least),
+        most_(context, trends.most),
+        memory_(context, detector),
+        residents_(run_.nodes.size()),
+        moved_(context.placement.holders.size()) {
+    for (ModuleId module = 0; module < moved_.size(); ++module) {
+      for (std::size_t slot = 0; slot < run_.options.copies; ++slot)
+        residents_[least_.node_of(module, slot)].push_back({module, slot});
+    }
+  }
+
+  Rebalancing find() {
+    for (ModuleId module = 0; module < moved_.size(); ++module) give_up_unfit_home(module);
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < run_.nodes.size(); ++node) {
+      if (detector_.healthy(node) && !residents_[node].empty()) nodes.push_back(node);
+    }
+    std::ranges::stable_sort(nodes, std::greater(), [&](NodeId node) { return least_.load(node); });
+    for (const NodeId node : nodes) {
+      if (!replace_if_distant(node) && least_.load(node) > kFullLoad) unload(node);
+    }
+    return std::move(found_);
+  }
+
+ private:
+  const std::vector<Holder>& holders(ModuleId module) const { return context_.placement.holders[module]; }
+  bool pinned(ModuleId module) const { return !run_.model.module_of(module).nodes.empty(); }
+  Homes homes(ModuleId module) const { return context_.placement.homes(run_.plan, module); }
+
+  void give_homes(ModuleId module, Homes homes, std::string reason) {
+    moved_[module] = true;
+    found_.place.moves.push_back({module, holders(module), std::move(homes)});
+    found_.reasons.push_back(std::move(reason));
+  }
+
+  void give_up_unfit_home(ModuleId module) {
+    const auto waits_in_vain = [&](const Holder& third) {
+      return third.computes && trends_.unfit[third.node];
+    };
+    if (pinned(module) || std::ranges::none_of(std::span(holders(module)).subspan(2), waits_in_vain)) return;
+    give_homes(
+        module, {holders(module)[0].node, holders(module)[1].node},
+        fmt::format("module {} stays where it is: its home does not keep up", run_.model.part_name(module)));
+  }
+
+  // One copy of a module at a time, so that the other is there to hide the hand-over.
+  bool may_move(Resident copy, NodeId to) {
+    const ModuleId module = copy.module;
+    if (moved_[module] || trends_.resting[module] || holders(module).size() > 2 || pinned(module) ||
+        trends_.unfit[to] || !detector_.healthy(to) || detector_.ever_slow(to) ||
+        to == holders(module)[copy.slot].node)
+      return false;
+    const NodeSpec& from = run_.nodes[holders(module)[copy.slot].node];
+    const auto apart = [&](NodeId twin) {
+      const NodeSpec& other = run_.nodes[twin];
+      const bool into_its_zone = run_.nodes[to].zone == other.zone && from.zone != other.zone;
+      return run_.nodes[to].machine != other.machine && !into_its_zone;
+    };
+    const NodeId twin = holders(module)[1 - copy.slot].node;
+    return detector_.healthy(twin) && apart(twin) && apart(homes(module)[1 - copy.slot]) &&
+           memory_.fits(module, to);
+  }
+
+  void move(Resident copy, NodeId to, const std::string& why) {
+    const NodeId from = least_.node_of(copy.module, copy.slot);
+    least_.move(copy.module, copy.slot, to);
+    most_.move(copy.module, copy.slot, to);
+    memory_.take(copy.module, to);
+    residents_[to].push_back(copy);
+    Homes next = homes(copy.module);
+    next[copy.slot] = to;
+    give_homes(copy.module, std::move(next),
+               fmt::format("module {} moves from {} to {}: {}", run_.model.part_name(copy.module),
+                           run_.nodes[from].name, run_.nodes[to].name, why));
+  }
+
+  // All its modules go to one spare, so that their loops stay whole.
+  bool replace_if_distant(NodeId node) {
+    const double round_trip = trends_.least.round_trip_ms[node];
+    if (!trends_.pressed[node] || round_trip <= kFarTooLong * trends_.least.usual_round_trip_ms) return false;
+    NodeId best = kNoNode;
+    for (NodeId spare = 0; spare < run_.nodes.size(); ++spare) {
+      const std::vector<double>& round_trips = trends_.most.round_trip_ms;
+      if (!residents_[spare].empty() || kFarTooLong * round_trips[spare] >= round_trip) continue;
+      double load = 0;
+      for (const Resident copy : residents_[node]) load += most_.load_with(copy.module, copy.slot, spare);
+      const bool takes_all = load <= kFullLoad && std::ranges::all_of(residents_[node], [&](Resident copy) {
+                               return may_move(copy, spare);
+                             });
+      if (takes_all && (best == kNoNode || round_trips[spare] < round_trips[best])) best = spare;
+    }
+    if (best == kNoNode) return false;
+    for (const Resident copy : residents_[node]) {
+      if (may_move(copy, best))
+        move(copy, best, fmt::format("that node's round trip is {:.1f} ms", round_trip));
+    }
+    return true;
+  }
+
+  void unload(NodeId node) {
+    const std::string why = fmt::format("that node needs {:.0f}% of its threads", 100 * least_.load(node));
+    while (least_.load(node) > kNotablyLess * kFullLoad) {
+      const auto best = best_move_from(node);
+      if (!best) return;
+      move(best->first, best->second, why);
+    }
+  }
+
+  std::optional<std::pair<Resident, NodeId>> best_move_from(NodeId node) {
+    const double load = least_.load(node);
+    std::optional<std::pair<Resident, NodeId>> best;
+    std::pair<bool, double> best_cost;
+    for (const Resident copy : residents_[node]) {
+      const double share =
+          trends_.least.work[copy.module] * trends_.least.slowness[node] / run_.nodes[node].threads;
+      // One that is a small part of even a fair share is not worth a hand-over.
+      if (share < load / static_cast<double>(4 * residents_[node].size())) continue;
+      const double loop_allowed = std::max(most_.loop_with(copy.module, copy.slot, node), kFullLoad);
+      for (NodeId to = 0; to < run_.nodes.size(); ++to) {
+        const double load_there = most_.load_with(copy.module, copy.slot, to);
+        if (load_there > kNotablyLess * load || !may_move(copy, to)) continue;
+        const double loop = most_.loop_with(copy.module, copy.slot, to);
+        // A node with both first and second copies would hold up both sides if it stalled.
+        const bool mixes = std::ranges::count(residents_[to], 1 - copy.slot, &Resident::slot) > 0;
+        const std::pair cost(mixes, std::max(load - share, load_there) + loop);
+        if (loop > loop_allowed || (best && cost >= best_cost)) continue;
+        best = {copy, to};
+        best_cost = cost;
+      }
+    }
+    return best;
+  }
+
+  const RunContext& context_;
+  const Blueprint& run_;
+  const FailureDetector& detector_;
+  const Trends& trends_;
+  Outlook least_;
+  Outlook most_;
+  MemoryBudget memory_;
+  std::vector<std::vector<Resident>>
+      residents_;            // by node: its computing copies, with those that are to come
+  std::vector<bool> moved_;  // by module
+  Rebalancing found_;
+};
+
+}  // namespace
+
+Rebalancing find_relief(const RunContext& context, const FailureDetector& detector, const Trends& trends) {
+  return Relief(context, detector, trends).find();
+}
+
+}  // namespace myelin

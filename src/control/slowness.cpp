@@ -1,0 +1,92 @@
+#include "control/slowness.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/time_outs.h"
+
+namespace myelin {
+namespace {
+
+// A node that holds up saving has as long in all as a silent one: a third to fall behind, and the rest there.
+constexpr Tick kTimeOut = kFailureTimeOut / kTickLength;
+constexpr Tick kFarBehind = kTimeOut / 3;
+constexpr Tick kPatience = kTimeOut - kFarBehind;
+// Nothing waits for a copy that has a twin, nor for a new holder, which must first write a whole tail.
+constexpr Tick kLongPatience = 3 * kTimeOut;
+// Sound machines of one cluster differ by less.
+constexpr double kContrast = 1.5;
+
+}  // namespace
+
+// A run without a lead is allowed the usual one: reports cannot tell smaller lags apart.
+Slowness::Slowness(const RunOptions& options)
+    : has_twins_(options.copies == 2),
+      allowed_lag_(std::max(options.lead, kDefaultLead) / kTickLength),
+      patience_(has_twins_ ? kLongPatience : kPatience) {}
+
+bool Slowness::trails_in_saving(const Copy& copy, Tick due) {
+  const Tick durable = copy.own.status->durable;
+  const CopyStatus* twin = copy.twin.status;
+  return twin != nullptr && twin->durable + kFarBehind > due && durable + kFarBehind <= due &&
+         durable + kFarBehind / 2 <= twin->durable;
+}
+
+// A copy that is more than the lead behind could not stand in for its twin unnoticed. When the twin is late
+// too, the run is overloaded, and moving work would only make more.
+bool Slowness::slower_than_twin(const Copy& copy, const Evidence& evidence) const {
+  const auto& [own, twin, events] = copy;
+  return twin.status != nullptr && own.status->computed >= 0 && twin.lag() <= 2 * allowed_lag_ &&
+         own.lag() > std::max<Tick>(twin.lag(), 0) + allowed_lag_ &&
+         own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
+}
+
+// It is losing ground, and not for having more to do. A module that never kept time here is not handed on.
+bool Slowness::slower_than_before(const Copy& copy, const Evidence& evidence, Tick elapsed,
+                                  Charges& charges) {
+  constexpr double kNegligibleEvents = 1e6;  // about a millisecond's work
+  const Sighting& own = copy.own;
+  if (copy.events) charges.events = static_cast<double>(*copy.events) + kNegligibleEvents;
+  if (own.lag() < kBlockTicks && charges.events > 0) {
+    const double weight =
+        charges.usual_service_ms == 0 ? 1 : static_cast<double>(elapsed) / (2 * kLongPatience);
+    charges.usual_events += weight * (charges.events - charges.usual_events);
+    charges.usual_service_ms += weight * (own.service_ms - charges.usual_service_ms);
+  }
+  const bool losing = own.lag() > std::max(kFarBehind, charges.lag_before);
+  if (charges.slow_for == 0) charges.lag_before = own.lag();
+  if (!losing || charges.usual_service_ms == 0) return false;
+  const double expected = charges.usual_service_ms * std::max(1.0, charges.events / charges.usual_events);
+  return own.service_ms > kContrast * std::max(expected, evidence.usual_service_ms);
+}
+
+void Slowness::see(const Evidence& evidence) {
+  const Tick due = evidence.due;
+  const Tick gap = std::max<Tick>(due - std::exchange(seen_at_, due), 0);
+  const Tick elapsed = std::min(gap, kFarBehind);
+  std::map<ModuleId, Charges> before = std::exchange(charges_, {});
+  for (const Copy& copy : evidence.copies) {
+    const ModuleId module = copy.own.status->module;
+    const auto old = before.find(module);
+    Charges& charges = charges_[module] = old != before.end() ? old->second : Charges{due + kLongPatience};
+    // A node that was away is judged by its silence, and has time left to catch up when it is back.
+    if (old != before.end()) charges.saves_until += gap - elapsed;
+    if (!trails_in_saving(copy, due)) charges.saves_until = std::max(charges.saves_until, due + kPatience);
+    const bool slow = has_twins_
+                          ? slower_than_twin(copy, evidence)
+                          : copy.own.status->live && slower_than_before(copy, evidence, elapsed, charges);
+    charges.slow_for =
+        std::clamp<Tick>(charges.slow_for + (slow ? elapsed : -(elapsed + 1) / 2), 0, patience_);
+  }
+}
+
+std::optional<Slowness::Verdict> Slowness::verdict() const {
+  for (const auto& [module, charges] : charges_) {
+    if (seen_at_ > charges.saves_until) return Verdict{Verdict::Kind::kSaves, module};
+    if (charges.slow_for == patience_)
+      return Verdict{has_twins_ ? Verdict::Kind::kComputes : Verdict::Kind::kHoldsUpTheRun, module};
+  }
+  return std::nullopt;
+}
+
+}  // namespace myelin

@@ -1,0 +1,206 @@
+#include "control/rebalancer.h"
+
+#include "control/repair.h"
+#include "unit/protocol/lone_node.h"
+
+namespace myelin {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using Holders = std::vector<Holder>;
+
+constexpr Nanos kLongEnough = 10 * kSecond;
+
+// Both modules are on nodes 0 and 1. Nodes 2 and 3 are spares. Each has one thread.
+class RebalancerTest : public ::testing::Test, protected testing::LoneNode {
+ protected:
+  struct Machine {
+    double slowness = 1;
+    Nanos round_trip = kMillisecond;
+    Tick lag = -8;
+    std::int64_t memory = 0;
+    HopStages stages;
+  };
+
+  explicit RebalancerTest(const std::function<void(myelin::Setup&)>& change = [](myelin::Setup&) {})
+      : LoneNode(one_pair(change)) {
+    context.progress = {.phase = Phase::kRunning, .clock = 1};
+    context.progress.end = kMaxTick;
+    context.clock.observe({1, 0}, context.now, context.now);
+    play(3 * kSecond);
+  }
+  static myelin::Setup one_pair(const std::function<void(myelin::Setup&)>& change) {
+    myelin::Setup setup = testing::example_setup();
+    setup.plan.homes = {{0, 1}, {0, 1}};
+    setup.plan.work = {0.2, 0.2};
+    change(setup);
+    return setup;
+  }
+
+  void report(NodeId node, Tick due) {
+    Machine& machine = machines[node];
+    msg::Report report{.memory = machine.memory};
+    for (ModuleId module = 0; module < work.size(); ++module) {
+      const Holder* holder = context.placement.find(module, node);
+      if (holder == nullptr || !holder->computes || machine.memory < 0) continue;
+      const auto cost = static_cast<Nanos>(work[module] * machine.slowness * kTickLength);
+      report.copies.push_back({{.module = module,
+                                .computed = due - machine.lag,
+                                .live = true,
+                                .durable = due,
+                                .held = due,
+                                .tick_cost = cost}});
+      machine.stages.round_trip.add(machine.round_trip);
+    }
+    report.usage.stages = machine.stages;
+    if (machine.memory >= 0) detector.receive(node, report);
+  }
+
+  // Acts as the leader does, and returns the reasons that it logs.
+  std::vector<std::string> play(Nanos time) {
+    std::vector<std::string> reasons;
+    run_for(time, [&] {
+      const Tick due = context.run_time() / kTickLength;
+      if (due % 25 != 0) return;
+      for (NodeId node = 0; node < machines.size(); ++node) report(node, due);
+      detector.review();
+      Rebalancing decided{repair_placement(context, detector)};
+      if (decided.place.moves.empty()) decided = rebalancer.review();
+      reasons.insert(reasons.end(), decided.reasons.begin(), decided.reasons.end());
+      if (decided.place.moves.empty()) return;
+      ledger.apply(decided.place);
+      context.placement = ledger.placement();
+    });
+    return reasons;
+  }
+
+  std::multiset<NodeId> computing() const {
+    std::multiset<NodeId> nodes;
+    for (const Holders& holders : context.placement.holders) {
+      for (const Holder& holder : holders) {
+        if (holder.computes) nodes.insert(holder.node);
+      }
+    }
+    return nodes;
+  }
+
+  std::array<double, 2> work{0.2, 0.2};
+  std::array<Machine, 4> machines;  // one with less than no memory is silent
+  Ledger ledger{*context.run};
+  FailureDetector detector{context};
+  Rebalancer rebalancer{context, detector};
+};
+
+TEST_F(RebalancerTest, LastingActivityIsSpreadOnceAndStaysSpreadWhenItEnds) {
+  work = {0.5, 0.45};
+  EXPECT_THAT(play(7 * kSecond), IsEmpty());
+  EXPECT_THAT(play(5 * kSecond),
+              ElementsAre(HasSubstr("moves from n0 to n2: that node needs"), HasSubstr("from n1 to n3")));
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 2, 3));
+  work = {0.2, 0.2};
+  EXPECT_THAT(play(100 * kSecond), IsEmpty());
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(RebalancerTest, BurstsAndWavesMoveNothing) {
+  for (int round = 0; round < 5; ++round) {
+    work = {2, 0.2};
+    EXPECT_THAT(play(2 * kSecond), IsEmpty());
+    work = {0.2, 0.9};
+    EXPECT_THAT(play(2 * kSecond), IsEmpty());
+    work = {0.2, 0.2};
+    EXPECT_THAT(play(3 * kSecond), IsEmpty());
+  }
+}
+
+TEST_F(RebalancerTest, AModuleThatFitsNowhereIsNotHandedOn) {
+  work = {1.5, 0.01};
+  EXPECT_THAT(play(30 * kSecond), IsEmpty());
+}
+
+TEST_F(RebalancerTest, AMachineThatHasSlowedDownIsEmptiedAndNotUsedForRelief) {
+  machines[0].slowness = 4;
+  play(kLongEnough + 2 * kSecond);
+  EXPECT_EQ(computing().count(0), 0);
+  play(100 * kSecond);
+  work = {0.45, 0.45};
+  EXPECT_THAT(play(30 * kSecond), IsEmpty());
+}
+
+TEST_F(RebalancerTest, ANewHomeOutlastsItsFailureAndASnapshot) {
+  machines[0].slowness = 2.2;
+  play(2 * kLongEnough);
+  ledger.restore(ledger.snapshot());
+  context.placement = ledger.placement();
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 2));
+  machines[2].memory = -1;
+  play(2 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 3));
+  machines[2].memory = 0;
+  play(3 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 2));
+}
+
+TEST_F(RebalancerTest, ANodeWithALongRoundTripGivesAllToOneSpareOnlyIfItsLeadSuffers) {
+  machines[1].round_trip = 6 * kMillisecond;
+  EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
+  machines[1].lag = -2;
+  EXPECT_THAT(play(kLongEnough), ElementsAre(HasSubstr("round trip"), HasSubstr("round trip")));
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 2, 2));
+}
+
+TEST_F(RebalancerTest, ANewHomeThatDoesNotKeepUpIsGivenUp) {
+  machines[0].slowness = 2.2;
+  machines[2].lag = 20;
+  play(kLongEnough + 2 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 2));
+  EXPECT_THAT(play(8 * kSecond), ElementsAre(HasSubstr("stays where it is"), HasSubstr("to n3")));
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 3));
+}
+
+TEST_F(RebalancerTest, NothingGoesToANodeWithoutTheMemory) {
+  machines[0].slowness = 2.2;
+  machines[2].memory = 1;
+  play(2 * kLongEnough);
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 3));
+}
+
+struct PinnedModulesTest : RebalancerTest {
+  PinnedModulesTest()
+      : RebalancerTest([](myelin::Setup& setup) {
+          for (ModuleSpec& module : setup.model.modules) module.nodes = {"n0", "n1"};
+        }) {}
+};
+
+TEST_F(PinnedModulesTest, DoNotMove) {
+  work = {0.5, 0.45};
+  EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
+}
+
+struct RunThatIsToStayTest : RebalancerTest {
+  RunThatIsToStayTest() : RebalancerTest([](myelin::Setup& setup) { setup.options.stay = true; }) {}
+};
+
+TEST_F(RunThatIsToStayTest, MovesNothing) {
+  work = {0.5, 0.45};
+  EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
+}
+
+struct SurveyedSparesTest : RebalancerTest {
+  SurveyedSparesTest()
+      : RebalancerTest([](myelin::Setup& setup) {
+          setup.nodes[2].conditions = {.round_trip_ms = 9, .tail_ms = 9};
+          setup.nodes[3].conditions = {.round_trip_ms = 4, .tail_ms = 4};
+        }) {}
+};
+
+TEST_F(SurveyedSparesTest, TheNearerOneTakesAFailedNodesWholeLoop) {
+  machines[0].memory = -1;
+  play(2 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+}
+
+}  // namespace
+}  // namespace myelin
