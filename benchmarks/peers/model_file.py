@@ -16,7 +16,9 @@ ADAPTIVE |= {"e_rev_I": -80.0, "v_spike": -40.0, "delta_T": 2.0, "a": 4.0, "b": 
 DEFAULTS = {
     "IF_curr_delta": LEAKY,
     "IF_curr_exp": EXPONENTIAL,
+    "IF_curr_alpha": LEAKY | {"tau_syn_E": 0.5, "tau_syn_I": 0.5},
     "IF_cond_exp": CONDUCTANCE,
+    "IF_cond_alpha": CONDUCTANCE | {"tau_syn_E": 0.3, "tau_syn_I": 0.5},
     "EIF_cond_exp_isfa_ista": ADAPTIVE,
     "Izhikevich": {"a": 0.02, "b": 0.2, "c": -65.0, "d": 2.0},
 }

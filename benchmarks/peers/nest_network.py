@@ -13,7 +13,9 @@ from peers.model_file import ModelFile, Population, Table
 CELLS = {
     "IF_curr_delta": ("iaf_psc_delta", 1.0),
     "IF_curr_exp": ("iaf_psc_exp", 1000.0),
+    "IF_curr_alpha": ("iaf_psc_alpha", 1000.0),
     "IF_cond_exp": ("iaf_cond_exp", 1000.0),
+    "IF_cond_alpha": ("iaf_cond_alpha", 1000.0),
     "EIF_cond_exp_isfa_ista": ("aeif_cond_exp", 1000.0),
     "Izhikevich": ("izhikevich", 1.0),
 }
@@ -21,6 +23,7 @@ NAMES = {
     **{"cm": "C_m", "v_rest": "E_L", "v_reset": "V_reset", "v_thresh": "V_th", "tau_refrac": "t_ref"},
     **{"tau_syn_E": "tau_syn_ex", "tau_syn_I": "tau_syn_in", "e_rev_E": "E_ex", "e_rev_I": "E_in"},
     **{"v_spike": "V_peak", "delta_T": "Delta_T", "i_offset": "I_e", "v": "V_m", "u": "U_m"},
+    **{"gsyn_exc": "g_ex", "gsyn_inh": "g_in"},
 }
 RANDOM_RULES = {
     "fixed_outdegree": ("fixed_outdegree", "outdegree"),

@@ -1,4 +1,7 @@
 // Models and run folders: what can be known without asking a node.
+#include <charconv>
+#include <cmath>
+
 #include "bindings.h"
 #include "client/run_folder.h"
 #include "engine/engine.h"
@@ -75,9 +78,35 @@ py::tuple synapses(const std::filesystem::path& file, std::uint32_t projection) 
                         to_array(std::move(list.weight)), to_array(std::move(list.delay)));
 }
 
+using Numbers = py::array_t<double, py::array::c_style | py::array::forcecast>;
+
+// Rows of a synapse file. Numbers that are out of place are written too, for the loader to refuse.
+py::bytes synapse_lines(const std::array<Numbers, 4>& columns) {
+  constexpr std::size_t kLongestNumber = 24;
+  constexpr std::array kDigits = {17, 17, 9, 17};  // a weight is held in single precision
+  const py::ssize_t rows = columns[0].size();
+  for (const Numbers& column : columns) MYELIN_CHECK(column.size() == rows);
+  const auto text = std::make_unique_for_overwrite<char[]>(rows * columns.size() * (kLongestNumber + 1));
+  char* end = text.get();
+  without_gil([&] {
+    for (py::ssize_t row = 0; row < rows; ++row) {
+      for (std::size_t column = 0; column < columns.size(); ++column) {
+        const double value = columns[column].data()[row];
+        const bool is_count = !std::signbit(value) && value < 1e9 && value == std::floor(value);
+        char* const limit = end + kLongestNumber;
+        end = is_count ? std::to_chars(end, limit, static_cast<std::uint32_t>(value)).ptr
+                       : std::to_chars(end, limit, value, std::chars_format::general, kDigits[column]).ptr;
+        *end++ = column + 1 < columns.size() ? ',' : '\n';
+      }
+    }
+  });
+  return {text.get(), static_cast<std::size_t>(end - text.get())};
+}
+
 }  // namespace
 
 void bind_model(py::module_& module) {
+  module.def("synapse_lines", synapse_lines);
   module.def("synapses", synapses);
   module.def("holds_run", RunFolder::holds_run);
   py::class_<RunFolder>(module, "RunFolder")

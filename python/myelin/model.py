@@ -5,6 +5,7 @@ import os
 import re
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,8 @@ from ._waiting import in_thread
 from .rules import Number, Rule, Synapses
 
 Table = dict[str, Any]
+
+_ROWS_AT_ONCE = 100_000
 
 
 @dataclass(frozen=True)
@@ -61,6 +64,7 @@ class Module:
         params: Mapping[str, Number | ArrayLike] | None = None,
         initial: Mapping[str, Number | ArrayLike] | None = None,
         record: bool | None = None,
+        shape: Sequence[int] | None = None,
     ) -> Population:
         """A value is a number, a distribution, or a sequence with a number for each neuron."""
         params, initial = _per_neuron(params), _per_neuron(initial)
@@ -70,6 +74,7 @@ class Module:
             "population",
             name=name,
             size=size,
+            shape=shape,
             cell=cell,
             params=params,
             initial=initial,
@@ -233,6 +238,10 @@ def _with_file(projection: Table, file: Path) -> Table:
     synapses = projection["connect"]
     if not isinstance(synapses, Synapses):
         return projection
-    rows = np.column_stack([synapses.source, synapses.target, synapses.weight, synapses.delay])
-    np.savetxt(file, rows, fmt="%.17g,%.17g,%.9g,%.17g", header="source,target,weight,delay", comments="")
+    columns = (synapses.source, synapses.target, synapses.weight, synapses.delay)
+    with file.open("wb") as out, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        out.write(b"source,target,weight,delay\n")
+        starts = range(0, len(synapses), _ROWS_AT_ONCE)
+        pieces = ([column[start : start + _ROWS_AT_ONCE] for column in columns] for start in starts)
+        out.writelines(threads.map(_core.synapse_lines, pieces))
     return {**projection, "connect": {"file": file.name}}

@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 Status = Literal["accepted", "late"]
 
-UNITS = {"v": "mV", "u": "mV/ms", "w": "nA"}  # of the variables that a probe can sample
+# Of the variables that a probe can sample.
+UNITS = {"v": "mV", "u": "mV/ms", "w": "nA", "gsyn_exc": "uS", "gsyn_inh": "uS"}
 
 
 @dataclass(frozen=True)

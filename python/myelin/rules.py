@@ -23,6 +23,10 @@ class Synapses:
     weight: NDArray[Any]
     delay: NDArray[Any]
 
+    def __post_init__(self) -> None:
+        if not len(self.source) == len(self.target) == len(self.weight) == len(self.delay):
+            raise InputError("the four columns of listed synapses differ in length")
+
     def __len__(self) -> int:
         return len(self.source)
 
@@ -66,6 +70,11 @@ def fixed_outdegree(count: int) -> Rule:
 
 def fixed_total(count: int) -> Rule:
     return {"fixed_total": count}
+
+
+def gaussian(sigma: float, outdegree: int) -> Rule:
+    """Targets around each source's place on the unit square. Both populations need a shape."""
+    return {"gaussian": {"sigma": sigma, "outdegree": outdegree}}
 
 
 def from_file(path: str | os.PathLike[str]) -> Rule:

@@ -31,6 +31,40 @@ HWY_INLINE Floats adapted(const Neurons& n, Floats mean, const Terms& term) {
   return term(Term::kTickRate) * (term(Term::kCoupling) * mean - n.adaptation);
 }
 
+// The conductance of one sign over a tick.
+struct Course {
+  Floats mean;   // over the capacitance
+  Floats pull;   // on `v`, were it to stay
+  Floats early;  // those two, times how long before the middle of the tick they act
+  Floats lead;
+};
+
+HWY_INLINE Course decaying(Floats mean, Floats early, Floats distance) {
+  const Floats pull = mean * distance;
+  return {mean, pull, mean * early, pull * early};
+}
+
+HWY_INLINE Course with_fed(Floats mean, Floats early, Floats fed_mean, Floats fed_early, Floats distance) {
+  const Floats both = mean + fed_mean;
+  const Floats both_early = mean * early + fed_mean * fed_early;
+  return {both, both * distance, both_early, both_early * distance};
+}
+
+template <class Equations, class Terms>
+HWY_INLINE std::array<Course, 2> courses(const Neurons& n, const Terms& term) {
+  const Floats to_e = term(Term::kReversalE) - n.moving;
+  const Floats to_i = term(Term::kReversalI) - n.moving;
+  if constexpr (kHasAlpha<Equations>) {
+    return {with_fed(n.alpha_excitation * term(Term::kTickEffectE), term(Term::kEarlyE),
+                     n.excitation * term(Term::kTickFedEffectE), term(Term::kFedEarlyE), to_e),
+            with_fed(n.alpha_inhibition * term(Term::kTickEffectI), term(Term::kEarlyI),
+                     n.inhibition * term(Term::kTickFedEffectI), term(Term::kFedEarlyI), to_i)};
+  } else {
+    return {decaying(n.excitation * term(Term::kTickEffectE), term(Term::kEarlyE), to_e),
+            decaying(n.inhibition * term(Term::kTickEffectI), term(Term::kEarlyI), to_i)};
+  }
+}
+
 // The first two terms of the Magnus series. Returning a Drift would have the compiler copy it in scraps.
 template <class Equations, class Terms>
 HWY_INLINE void find_drift(const Neurons& n, const Terms& term, Drift& drift) {
@@ -38,20 +72,15 @@ HWY_INLINE void find_drift(const Neurons& n, const Terms& term, Drift& drift) {
   const Floats current = std::is_same_v<Equations, Adaptive>
                              ? n.current - (n.adaptation + splat(0.5F) * adapted(n, v, term))
                              : n.current;
-  const Floats excitation = n.excitation * term(Term::kTickEffectE);
-  const Floats inhibition = n.inhibition * term(Term::kTickEffectI);
-  const Floats x = excitation + inhibition + term(Term::kTickLeak);
-  const Floats pull_e = excitation * (term(Term::kReversalE) - v);
-  const Floats pull_i = inhibition * (term(Term::kReversalI) - v);
-  const Floats euler = pull_e + pull_i + (current * term(Term::kTickGain) - v * term(Term::kTickLeak));
-  const Floats lead_e = pull_e * term(Term::kEarlyE);
-  const Floats lead_i = pull_i * term(Term::kEarlyI);
-  const Floats lead = lead_e + lead_i;
-  const Floats early = excitation * term(Term::kEarlyE) + inhibition * term(Term::kEarlyI);
+  const auto [e, i] = courses<Equations>(n, term);
+  const Floats x = e.mean + i.mean + term(Term::kTickLeak);
+  const Floats euler = e.pull + i.pull + (current * term(Term::kTickGain) - v * term(Term::kTickLeak));
+  const Floats lead = e.lead + i.lead;
+  const Floats early = e.early + i.early;
   // (1 - exp(-x)) / x within 1e-4, for x up to 1.
   const Floats relaxed = (splat(0.15995F) - splat(0.029F) * x) * (x * x) + (splat(1) - splat(0.49892F) * x);
   const Floats change = (euler * (early + splat(1)) - x * lead) * relaxed;
-  const Floats swing = hn::Abs(lead_e) + hn::Abs(lead_i);
+  const Floats swing = hn::Abs(e.lead) + hn::Abs(i.lead);
   drift.conductance = x;
   drift.relaxed = relaxed;
   drift.change = change;
@@ -70,8 +99,13 @@ HWY_INLINE Mask settle_calm(Neurons& n, Floats next, Mask calm, const Terms& ter
 }
 
 // Both return which neurons are calm, and leave nonsense in the others.
-template <class Terms>
-HWY_INLINE Mask step_calm(CondExp /*cell*/, Neurons& n, const Drift& d, const Terms& term) {
+template <class Synapses, class Terms>
+HWY_INLINE Mask step_calm(ConductanceBased<Synapses> /*cell*/, Neurons& n, const Drift& d,
+                          const Terms& term) {
+  if constexpr (std::is_same_v<Synapses, Alpha>) {
+    n.alpha_excitation = n.alpha_excitation * term(Term::kTickDecayE) + n.excitation * term(Term::kTickFeedE);
+    n.alpha_inhibition = n.alpha_inhibition * term(Term::kTickDecayI) + n.inhibition * term(Term::kTickFeedI);
+  }
   const Floats next = n.moving + d.change;
   const Mask below = hn::Max(n.moving, next) + d.swing < term(Term::kThreshold);
   return settle_calm(n, next, hn::And(below, d.conductance <= term(Term::kMostCalm)), term);

@@ -25,6 +25,9 @@ struct Neurons {
   Floats moving;
   Mask fired;
   Floats upswing;  // upswing_at(moving), which is worked out in a loop of its own
+  // Of alpha synapses, which the two inputs above feed.
+  Floats alpha_excitation;
+  Floats alpha_inhibition;
 };
 
 HWY_INLINE Mask is_held(Floats v) {
@@ -53,14 +56,44 @@ HWY_INLINE Floats take_jump(Neurons& n) {
   return jump;
 }
 
-struct CurrExp {
+// What the synapses of both signs do over a step: the tick of a current-based cell, or a substep.
+struct Effects {
+  Floats excitation;
+  Floats inhibition;
+};
+
+struct Exponential {
+  template <class Terms>
+  static HWY_INLINE Effects step(Neurons& n, const Terms& term) {
+    const Effects effects = {n.excitation * term(Term::kEffectE), n.inhibition * term(Term::kEffectI)};
+    n.excitation *= term(Term::kDecayE);
+    n.inhibition *= term(Term::kDecayI);
+    return effects;
+  }
+};
+
+struct Alpha {
+  template <class Terms>
+  static HWY_INLINE Effects step(Neurons& n, const Terms& term) {
+    const Effects effects = {
+        n.alpha_excitation * term(Term::kEffectE) + n.excitation * term(Term::kFedEffectE),
+        n.alpha_inhibition * term(Term::kEffectI) + n.inhibition * term(Term::kFedEffectI)};
+    n.alpha_excitation = n.alpha_excitation * term(Term::kDecayE) + n.excitation * term(Term::kFeedE);
+    n.alpha_inhibition = n.alpha_inhibition * term(Term::kDecayI) + n.inhibition * term(Term::kFeedI);
+    n.excitation *= term(Term::kDecayE);
+    n.inhibition *= term(Term::kDecayI);
+    return effects;
+  }
+};
+
+template <class Synapses>
+struct CurrentBased {
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
-    const Floats synaptic = n.excitation * term(Term::kEffectE) - n.inhibition * term(Term::kEffectI);
-    n.excitation *= term(Term::kDecayE);
-    n.inhibition *= term(Term::kDecayI);
+    const Effects effects = Synapses::step(n, term);
+    const Floats synaptic = effects.excitation - effects.inhibition;
     return settle(n, n.v * term(Term::kLeak) + n.current * term(Term::kGain) + synaptic, term);
   }
 };
@@ -96,12 +129,9 @@ struct Membrane {
   Floats conductance;
 };
 
-template <class Terms>
+template <class Synapses, class Terms>
 HWY_INLINE Membrane next_substep(Neurons& n, const Terms& term) {
-  const Floats excitation = n.excitation * term(Term::kEffectE);
-  const Floats inhibition = n.inhibition * term(Term::kEffectI);
-  n.excitation *= term(Term::kDecayE);
-  n.inhibition *= term(Term::kDecayI);
+  const auto [excitation, inhibition] = Synapses::step(n, term);
   return {excitation * term(Term::kReversalE) + inhibition * term(Term::kReversalI) + n.current,
           excitation + inhibition + term(Term::kLeak)};
 }
@@ -112,12 +142,13 @@ HWY_INLINE Floats relaxed(Floats x, Floats bend = splat(1.0F / 6)) {
   return series / (x * series + splat(1));
 }
 
-struct CondExp {
-  static constexpr int kSubsteps = kConductanceSubsteps;
+template <class Synapses>
+struct ConductanceBased {
+  static constexpr int kSubsteps = std::is_same_v<Synapses, Alpha> ? kAlphaSubsteps : kConductanceSubsteps;
 
   template <class Terms>
   static HWY_INLINE void substep(Neurons& n, const Terms& term) {
-    const Membrane membrane = next_substep(n, term);
+    const Membrane membrane = next_substep<Synapses>(n, term);
     // As in NEST, above the threshold `v` moves as it would at the threshold.
     const Floats capped = hn::Min(n.moving, term(Term::kThreshold));
     const Floats step =
@@ -165,7 +196,7 @@ struct Adaptive {
     const Floats peak = term(Term::kThreshold);
     const Floats reset = term(Term::kReset);
     const Mask refractory = is_held(term(Term::kAfterSpike));
-    const Membrane membrane = next_substep(n, term);
+    const Membrane membrane = next_substep<Exponential>(n, term);
     const Floats v = n.moving;
     // Going first makes up for taking `v` from the start of the substep.
     n.adaptation += term(Term::kRate) * (term(Term::kCoupling) * v - n.adaptation);
@@ -193,6 +224,11 @@ struct Adaptive {
     return n.fired;
   }
 };
+
+template <class Equations>
+inline constexpr bool kHasAlpha = false;
+template <template <class> class Cell>
+inline constexpr bool kHasAlpha<Cell<Alpha>> = true;
 
 }  // namespace myelin::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -26,6 +26,8 @@ class Cells {
         excitation_(state.input(false)),
         inhibition_(state.input(true)),
         adaptation_(kAdapts ? state.adaptation() : nullptr),
+        alpha_excitation_(state.alpha(false)),
+        alpha_inhibition_(state.alpha(true)),
         currents_(currents),
         columns_(group.terms),
         shared_(group.shared) {}
@@ -47,7 +49,9 @@ class Cells {
             read(currents_),
             hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
             hn::FirstN(kFloat, 0),
-            splat(0)};
+            splat(0),
+            kHasAlpha<Equations> ? state(alpha_excitation_) : splat(0),
+            kHasAlpha<Equations> ? state(alpha_inhibition_) : splat(0)};
   }
   HWY_INLINE void prefetch_ahead(std::uint32_t slot) const {
     prefetch_next_page(v_ + slot);
@@ -62,6 +66,10 @@ class Cells {
     write(n.excitation, excitation_);
     write(n.inhibition, inhibition_);
     if constexpr (kAdapts) write(n.adaptation, adaptation_);
+    if constexpr (kHasAlpha<Equations>) {
+      write(n.alpha_excitation, alpha_excitation_);
+      write(n.alpha_inhibition, alpha_inhibition_);
+    }
   }
   template <class Lanes>
   HWY_INLINE void store(const Neurons& n, std::uint32_t slot, const Lanes& lanes) const {
@@ -76,6 +84,8 @@ class Cells {
   float* excitation_;
   float* inhibition_;
   float* adaptation_;
+  float* alpha_excitation_;
+  float* alpha_inhibition_;
   Column currents_;
   Terms<Column> columns_;
   Terms<float> shared_;
@@ -197,9 +207,17 @@ constexpr std::array kAdvance = {advance_range<Equations, false>, advance_range<
 
 NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                   NeuronId* fired) {
+  static constexpr decltype(kAdvance<CurrDelta>) kSource{};
   // In the order of Cell.
-  static constexpr std::array kByCell = {kAdvance<CurrExp>, kAdvance<CurrDelta>, kAdvance<CondExp>,
-                                         kAdvance<Adaptive>, kAdvance<Izhikevich>};
+  static constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential>>,
+                                         kAdvance<CurrDelta>,
+                                         kAdvance<ConductanceBased<Exponential>>,
+                                         kAdvance<Adaptive>,
+                                         kAdvance<Izhikevich>,
+                                         kSource,
+                                         kSource,
+                                         kAdvance<CurrentBased<Alpha>>,
+                                         kAdvance<ConductanceBased<Alpha>>};
   return kByCell[static_cast<std::size_t>(group.cell)][group.varies ? 1 : 0](group, slots, currents, state,
                                                                              fired);
 }

@@ -3,14 +3,26 @@
 #include <bit>
 #include <cmath>
 #include <functional>
+#include <numbers>
 
 #include "engine/numerics.h"
 #include "engine/parameters.h"
+#include "model/cells.h"
 
 namespace myelin::engine {
 namespace {
 
-bool adapts(Cell cell) { return cell == Cell::kIzhikevich || cell == Cell::kEifCondExp; }
+bool adapts(Cell cell) {
+  const MembraneKind membrane = spec_of(cell).membrane;
+  return membrane == MembraneKind::kIzhikevich || membrane == MembraneKind::kAdaptive;
+}
+
+bool has_alpha(Cell cell) { return spec_of(cell).synapse == SynapseKind::kAlpha; }
+
+std::size_t arrays_of(const ModuleSpec& module) {
+  const auto any = [&](auto has) { return std::ranges::any_of(module.populations, has, &Population::cell); };
+  return 3 + (any(adapts) ? 1 : 0) + (any(has_alpha) ? 2 : 0);
+}
 
 // Works out a population's terms from its parameters: once, unless one that it needs was drawn.
 class TermWriter {
@@ -58,6 +70,19 @@ double effect_of_current(double tau_syn, double tau_m, double cm) {
   return exp(-1 / slower) * exp_slope(1 / slower - 1 / std::min(tau_syn, tau_m)) / cm;
 }
 
+// An alpha synapse's course is (t / tau) exp(1 - t / tau) for an input of 1. This is its end after `time`,
+double fed(double tau, double time) { return time / tau * exp(1 - time / tau); }
+
+// and this its mean until then.
+double fed_mean(double tau, double time) { return std::numbers::e * time / tau * exp_moment(1, -time / tau); }
+
+// What that course, as a current, adds to `v` within a tick.
+double effect_of_fed_current(double tau_syn, double tau_m, double cm) {
+  const double gap = -std::abs(1 / tau_m - 1 / tau_syn);
+  const double integral = tau_syn < tau_m ? exp_moment(1, gap) : exp_slope(gap) - exp_moment(1, gap);
+  return std::numbers::e / tau_syn * tick_decay(std::max(tau_syn, tau_m)) * integral / cm;
+}
+
 void set_reset(const TermWriter& terms) {
   terms.copy(Term::kRest, "v_rest");
   terms.above_rest(Term::kReset, "v_reset");
@@ -68,16 +93,22 @@ void set_reset(const TermWriter& terms) {
   terms.set(Term::kAfterSpike, after_spike, "tau_refrac", "v_reset", "v_rest");
 }
 
-void set_current_based(const TermWriter& terms, Cell cell) {
+void set_current_based(const TermWriter& terms, SynapseKind synapse) {
   set_reset(terms);
   terms.above_rest(Term::kThreshold, "v_thresh");
   terms.set(Term::kLeak, tick_decay, "tau_m");
   terms.set(Term::kGain, tick_effect, "tau_m", "cm");
-  if (cell == Cell::kIfCurrDelta) return;
+  if (synapse == SynapseKind::kDelta) return;
   terms.set(Term::kDecayE, tick_decay, "tau_syn_E");
   terms.set(Term::kDecayI, tick_decay, "tau_syn_I");
   terms.set(Term::kEffectE, effect_of_current, "tau_syn_E", "tau_m", "cm");
   terms.set(Term::kEffectI, effect_of_current, "tau_syn_I", "tau_m", "cm");
+  if (synapse != SynapseKind::kAlpha) return;
+  const auto feed = [](double tau) { return fed(tau, 1); };
+  terms.set(Term::kFeedE, feed, "tau_syn_E");
+  terms.set(Term::kFeedI, feed, "tau_syn_I");
+  terms.set(Term::kFedEffectE, effect_of_fed_current, "tau_syn_E", "tau_m", "cm");
+  terms.set(Term::kFedEffectI, effect_of_fed_current, "tau_syn_I", "tau_m", "cm");
 }
 
 // The faster the synapses, the less conductance one step can take.
@@ -99,7 +130,22 @@ void set_whole_tick(const TermWriter& terms) {
   terms.set(Term::kMostCalm, most_calm, "tau_syn_E", "tau_syn_I");
 }
 
-void set_conductance_based(const TermWriter& terms, double step) {
+void set_alpha_conductances(const TermWriter& terms, double step) {
+  const auto both = [&](Term excitatory, Term inhibitory, const auto& formula, auto... others) {
+    terms.set(excitatory, formula, "tau_syn_E", others...);
+    terms.set(inhibitory, formula, "tau_syn_I", others...);
+  };
+  both(Term::kFeedE, Term::kFeedI, [&](double tau) { return fed(tau, step); });
+  both(Term::kFedEffectE, Term::kFedEffectI, [&](double tau) { return fed_mean(tau, step); });
+  both(Term::kTickFeedE, Term::kTickFeedI, [](double tau) { return fed(tau, 1); });
+  both(
+      Term::kTickFedEffectE, Term::kTickFedEffectI,
+      [](double tau, double cm) { return fed_mean(tau, 1) / cm; }, "cm");
+  both(Term::kFedEarlyE, Term::kFedEarlyI,
+       [](double tau) { return 0.5 - exp_moment(2, -1 / tau) / exp_moment(1, -1 / tau); });
+}
+
+void set_conductance_based(const TermWriter& terms, SynapseKind synapse, double step) {
   const auto decay = [&](double tau) { return exp(-step / tau); };
   const auto mean = [&](double tau) { return exp_slope(-step / tau); };
   set_reset(terms);
@@ -113,15 +159,16 @@ void set_conductance_based(const TermWriter& terms, double step) {
   terms.above_rest(Term::kReversalE, "e_rev_E");
   terms.above_rest(Term::kReversalI, "e_rev_I");
   set_whole_tick(terms);
+  if (synapse == SynapseKind::kAlpha) set_alpha_conductances(terms, step);
 }
 
-void set_adaptive(const TermWriter& terms) {
+void set_adaptive(const TermWriter& terms, SynapseKind synapse) {
   constexpr double kStep = 1.0 / kAdaptiveSubsteps;
   // Without the exponential current, the cell fires at v_thresh.
   constexpr double kLeastWidth = 1e-6;
   // Nor has a cell that never fires that current.
   static constexpr auto kWidthAt = [](double width, double onset) { return std::isinf(onset) ? 0 : width; };
-  set_conductance_based(terms, kStep);
+  set_conductance_based(terms, synapse, kStep);
   const auto peak = [](double width, double spike, double onset, double rest) {
     return (kWidthAt(width, onset) < kLeastWidth ? onset : spike) - rest;
   };
@@ -161,6 +208,24 @@ void set_izhikevich(const TermWriter& terms) {
   terms.copy(Term::kJump, "d");
 }
 
+void set_terms(const TermWriter& terms, const CellSpec& cell) {
+  terms.copy(Term::kOffset, "i_offset");
+  switch (cell.membrane) {
+    case MembraneKind::kCurrent:
+      return set_current_based(terms, cell.synapse);
+    case MembraneKind::kConductance:
+      return set_conductance_based(
+          terms, cell.synapse,
+          1.0 / (cell.synapse == SynapseKind::kAlpha ? kAlphaSubsteps : kConductanceSubsteps));
+    case MembraneKind::kAdaptive:
+      return set_adaptive(terms, cell.synapse);
+    case MembraneKind::kIzhikevich:
+      return set_izhikevich(terms);
+    case MembraneKind::kNone:
+      return;
+  }
+}
+
 void set_initial_state(const Parameters& parameters, const CellGroup& group, CellState& state) {
   const bool izhikevich = group.cell == Cell::kIzhikevich;
   const Parameters::Values zero{{0}};
@@ -179,7 +244,7 @@ void set_initial_state(const Parameters& parameters, const CellGroup& group, Cel
 }  // namespace
 
 CellState::CellState(const ModuleSpec& module, const SlotLayout& layout)
-    : arrays_(std::ranges::any_of(module.populations, adapts, &Population::cell) ? 4 : 3),
+    : arrays_(arrays_of(module)),
       // A quarter of a page more keeps a slot's values in different sets of the cache.
       stride_(round_up(layout.slots(), 1024) + 256),
       values_(arrays_ * stride_) {}
@@ -196,17 +261,7 @@ CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t populat
   const Parameters parameters(model, module, population, layout.own_neurons());
   CellGroup group{spec.cell, layout.own_among(layout.slots_of_population(population)),
                   overlap(spec.neurons, layout.own_neurons()).first};
-  const TermWriter terms(parameters, group);
-  terms.copy(Term::kOffset, "i_offset");
-  if (spec.cell == Cell::kIzhikevich) {
-    set_izhikevich(terms);
-  } else if (spec.cell == Cell::kEifCondExp) {
-    set_adaptive(terms);
-  } else if (spec.cell == Cell::kIfCondExp) {
-    set_conductance_based(terms, 1.0 / kConductanceSubsteps);
-  } else {
-    set_current_based(terms, spec.cell);
-  }
+  set_terms(TermWriter(parameters, group), spec_of(spec.cell));
   set_initial_state(parameters, group, state);
   return group;
 }

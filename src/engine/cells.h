@@ -13,6 +13,7 @@ namespace myelin::engine {
 inline constexpr std::int32_t kHeld = 0x7e000000;
 
 inline constexpr int kConductanceSubsteps = 4;
+inline constexpr int kAlphaSubsteps = 12;  // a fast one rises and falls within a quarter of a tick
 inline constexpr int kAdaptiveSubsteps = 8;
 
 // Arrays by slot.
@@ -23,8 +24,13 @@ class CellState {
   // Above v_rest, except in Izhikevich cells.
   float* v() { return array(0); }
   const float* v() const { return array(0); }
-  // Currents or conductances, as sizes. In cells without synaptic dynamics, the input of this tick.
+  // Where weights are added, as sizes: currents or conductances that decay. For delta synapses it is the
+  // input of this tick, and for alpha synapses what feeds alpha().
   float* input(bool inhibitory) { return array(inhibitory ? 2 : 1); }
+  const float* input(bool inhibitory) const { return array(inhibitory ? 2 : 1); }
+  // The currents or conductances of alpha synapses, if any of the module's cells has them.
+  float* alpha(bool inhibitory) { return array(arrays_ - (inhibitory ? 1 : 2)); }
+  const float* alpha(bool inhibitory) const { return array(arrays_ - (inhibitory ? 1 : 2)); }
   // `u` or `w`, if any of the module's cells has one.
   float* adaptation() { return array(3); }
   const float* adaptation() const { return array(3); }
@@ -52,6 +58,10 @@ enum class Term : std::uint8_t {
   kDecayI,
   kEffectE,  // mV for 1 nA at the start of the tick; in conductance cells, the substep's mean over its start
   kEffectI,
+  kFeedE,  // alpha synapses: what an input of 1 adds to the current or conductance over that time,
+  kFeedI,
+  kFedEffectE,  // and its effect meanwhile, in the units of kEffectE
+  kFedEffectI,
   kReversalE,
   kReversalI,
   kRate,       // the share of its way to its goal that the adaptation goes in a step
@@ -69,6 +79,12 @@ enum class Term : std::uint8_t {
   kTickEffectI,
   kEarlyE,  // how long before the middle of the tick the conductance acts, on average
   kEarlyI,
+  kTickFeedE,
+  kTickFeedI,
+  kTickFedEffectE,
+  kTickFedEffectI,
+  kFedEarlyE,
+  kFedEarlyI,
   kTickRate,
   kMostCalm,  // the largest conductance, over the capacitance, for which one step is accurate
   kWidth,     // delta_T

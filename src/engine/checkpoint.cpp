@@ -77,6 +77,7 @@ void ModuleEngine::load(ByteView state) {
   const FloatMode mode;
   ahead_ = false;
   delivery_.restore(tick_);
+  if (fresh_input_) fresh_input_->restore(tick_);
 }
 
 Digest ModuleEngine::digest(Parallel& parallel) const {

@@ -37,7 +37,8 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       groups_(build_groups(model, model.part(module).module, layout_, state_)),
       sources_(model, model.part(module)),
       stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
-      readout_(model, wiring.modules[module], layout_, groups_),
+      fresh_input_(FreshInput::of(model, model.part(module), stimuli_)),
+      readout_(model, wiring.modules[module], layout_, groups_, fresh_input_.get()),
       delivery_(connect(model, wiring, module, options, parallel), layout_),
       bands_(layout_.bands()),
       source_claims_(sources_.pieces().size()),
@@ -60,9 +61,13 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
       if (sources.part == module) origins.push_back({&histories_.back(), 1});
       if (link < links_.size()) origins.push_back({&histories_[link], links_[link]->reach});
     }
-    for (Bundle& bundle : built[index++]) channels.add(bundles_.emplace_back(std::move(bundle)), origins);
+    for (Bundle& bundle : built[index++]) {
+      channels.add(bundles_.emplace_back(std::move(bundle)), origins);
+      if (fresh_input_) fresh_input_->add(bundles_.back(), origins);
+    }
   }
   channels.plan_channels();
+  if (fresh_input_) fresh_input_->plan_channels();
   return channels;
 }
 

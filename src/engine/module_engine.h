@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "engine/delivery.h"
+#include "engine/fresh_input.h"
 #include "engine/readout.h"
 #include "engine/sources.h"
 #include "engine/stimuli.h"
@@ -89,6 +90,7 @@ class ModuleEngine final : public Engine {
   std::vector<CellGroup> groups_;  // by population
   Sources sources_;
   Stimuli stimuli_;
+  std::unique_ptr<FreshInput> fresh_input_;  // if a probe needs it
   Readout readout_;
   std::vector<const Link*> links_;
   std::vector<History> histories_;  // of each link, and last of the module itself

@@ -49,6 +49,7 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
   run_pass(false, parallel);
   gather_spikes(output.fired);
   output.synaptic_events = events_;
+  if (fresh_input_) fresh_input_->sum(tick_);
   histories_.back().put(tick_, output.fired);
   readout_.read(state_, output);
   ++tick_;

@@ -65,6 +65,19 @@ double log(double x) {
 
 double exp_slope(double x) { return std::abs(x) < 0.35 ? small_exp_slope(x) : (exp(x) - 1) / x; }
 
+double exp_moment(int power, double x) {
+  double moment = 0;
+  if (x < -0.5) {
+    moment = exp_slope(x);
+    for (int lower = 1; lower <= power; ++lower) moment = (exp(x) - lower * moment) / x;
+    return moment;
+  }
+  // That recurrence would cancel.
+  double term = 1;
+  for (int order = 1; order <= 16; term *= x / order++) moment += term / (order + power);
+  return moment;
+}
+
 double log1p(double x) { return std::abs(x) < 0.25 ? small_log1p(x) : log(1 + x); }
 
 FloatMode::FloatMode() : before_(_mm_getcsr()) { _mm_setcsr(kMxcsr); }

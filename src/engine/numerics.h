@@ -10,6 +10,8 @@ double exp(double x);
 double log(double x);
 // (exp(x) - 1) / x, accurate near 0 too.
 double exp_slope(double x);
+// The integral of t^power exp(x t) for t from 0 to 1, where x is not positive and power is small.
+double exp_moment(int power, double x);
 // log(1 + x), accurate near 0 too.
 double log1p(double x);
 

@@ -100,6 +100,11 @@ Quad Key::draw(const Quad& counter) const {
 // No projection has this index, so one with the model's seed as its own does not repeat another's draws.
 constexpr std::uint32_t kOwnSeed = UINT32_MAX;
 
+NoiseKey::NoiseKey(const Model& model, Purpose purpose, std::uint32_t a, std::uint32_t b)
+    : first_(model.seed, purpose, a, b) {
+  for (const auto [tick, seed] : model.reseedings) later_.emplace_back(tick, Key(seed, purpose, a, b));
+}
+
 Key projection_key(const Model& model, std::uint32_t index, Purpose purpose, std::uint32_t part) {
   const std::optional<std::uint64_t>& seed = model.projections[index].seed;
   return {seed.value_or(model.seed), purpose, seed ? kOwnSeed : index, part};

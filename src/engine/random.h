@@ -40,6 +40,22 @@ class Key {
   std::array<Quad, kRounds + 1> round_keys_{};
 };
 
+// The key of a stimulus or of a population of Poisson sources, which follows the model's reseedings.
+class NoiseKey {
+ public:
+  NoiseKey() = default;
+  NoiseKey(const Model& model, Purpose purpose, std::uint32_t a, std::uint32_t b = 0);
+
+  const Key& at(Tick tick) const {
+    const auto after = std::ranges::upper_bound(later_, tick, {}, &std::pair<Tick, Key>::first);
+    return after == later_.begin() ? first_ : std::prev(after)->second;
+  }
+
+ private:
+  Key first_;
+  std::vector<std::pair<Tick, Key>> later_;
+};
+
 // A key for one projection's draws.
 Key projection_key(const Model& model, std::uint32_t index, Purpose purpose, std::uint32_t part = 0);
 // The same for those of its draws that choose no pair.

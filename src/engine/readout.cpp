@@ -2,12 +2,13 @@
 
 #include "base/errors.h"
 #include "engine/numerics.h"
+#include "model/cells.h"
 
 namespace myelin::engine {
 
 Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayout& layout,
-                 const std::vector<CellGroup>& groups)
-    : rates_(wiring.actuator_values) {
+                 const std::vector<CellGroup>& groups, const FreshInput* fresh_input)
+    : fresh_input_(fresh_input), rates_(wiring.actuator_values) {
   for (const std::uint32_t index : wiring.actuators) {
     const Actuator& actuator = model.actuators[index];
     const NeuronRange neurons = extent(actuator.from);
@@ -21,7 +22,28 @@ Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayou
     for (const NeuronRange& neurons : probed.ranges) {
       const std::uint32_t first = layout.slot_of(neurons.first);
       sampled_.push_back(
-          {&groups[layout.population_at(first)], {first, first + neurons.size()}, probe.variable == "v"});
+          {&groups[layout.population_at(first)], {first, first + neurons.size()}, variable_of(probe)});
+    }
+  }
+}
+
+Readout::Variable Readout::variable_of(const Probe& probe) {
+  if (probe.variable == "v") return Variable::kPotential;
+  if (!is_conductance(probe.variable)) return Variable::kAdaptation;
+  return probe.variable == "gsyn_inh" ? Variable::kInhibition : Variable::kExcitation;
+}
+
+void Readout::sample(const Sampled& sampled, const CellState& state, std::vector<float>& values) const {
+  const bool inhibitory = sampled.variable == Variable::kInhibition;
+  const bool alpha = spec_of(sampled.group->cell).synapse == SynapseKind::kAlpha;
+  for (std::uint32_t slot = sampled.slots.first; slot < sampled.slots.last; ++slot) {
+    if (sampled.variable == Variable::kPotential) {
+      values.push_back(sampled.group->potential(state, slot));
+    } else if (sampled.variable == Variable::kAdaptation) {
+      values.push_back(state.adaptation()[slot]);
+    } else {
+      values.push_back(alpha ? state.alpha(inhibitory)[slot]
+                             : state.input(inhibitory)[slot] + fresh_input_->sums(inhibitory)[slot]);
     }
   }
 }
@@ -40,12 +62,7 @@ void Readout::read(const CellState& state, TickOutput& output) {
     }
   }
   output.probes.clear();
-  for (const Sampled& sampled : sampled_) {
-    for (std::uint32_t slot = sampled.slots.first; slot < sampled.slots.last; ++slot) {
-      output.probes.push_back(sampled.potential ? sampled.group->potential(state, slot)
-                                                : state.adaptation()[slot]);
-    }
-  }
+  for (const Sampled& sampled : sampled_) sample(sampled, state, output.probes);
 }
 
 }  // namespace myelin::engine

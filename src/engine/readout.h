@@ -1,8 +1,8 @@
 // What a module reports besides its spikes: actuator values and probed variables.
 #pragma once
 
-#include "engine/cells.h"
 #include "engine/engine.h"
+#include "engine/fresh_input.h"
 
 namespace myelin::engine {
 
@@ -10,7 +10,7 @@ class Readout {
  public:
   // `groups` holds one for each population, unused for spike sources.
   Readout(const Model& model, const ModuleWiring& wiring, const SlotLayout& layout,
-          const std::vector<CellGroup>& groups);
+          const std::vector<CellGroup>& groups, const FreshInput* fresh_input);
 
   // Takes the spikes from `output`, and fills in its actuators and probes.
   void read(const CellState& state, TickOutput& output);
@@ -25,12 +25,17 @@ class Readout {
     std::uint32_t width;  // of a channel
     double share;         // of the way to the present rate, in one tick
   };
+  enum class Variable : std::uint8_t { kPotential, kAdaptation, kExcitation, kInhibition };
   struct Sampled {
     const CellGroup* group;
     NeuronRange slots;
-    bool potential;
+    Variable variable;
   };
 
+  static Variable variable_of(const Probe& probe);
+  void sample(const Sampled& sampled, const CellState& state, std::vector<float>& values) const;
+
+  const FreshInput* fresh_input_;
   std::vector<Filter> filters_;
   std::vector<Sampled> sampled_;
   std::vector<double> rates_;

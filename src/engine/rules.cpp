@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "engine/gaussian.h"
 #include "engine/indegree.h"
 #include "engine/noise_kernels.h"
 #include "engine/numerics.h"
@@ -58,6 +59,12 @@ std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t so
   return degrees;
 }
 
+void draw_rows(const Key& key, std::uint32_t source, std::uint32_t rows, std::span<std::uint32_t> drawn) {
+  if (rows == 1) return void(std::ranges::fill(drawn, 0));
+  for_each_word(key, source, drawn.size(),
+                [next = drawn.data(), rows](std::uint32_t word) mutable { *next++ = choose(word, rows); });
+}
+
 // For the rules that join a pair at most once: `targets_of(source, join)` calls join(target).
 template <class TargetsOf>
 void connect_pairs(const Key& key, double work, Bundle& bundle, Parallel& parallel,
@@ -69,12 +76,25 @@ void connect_pairs(const Key& key, double work, Bundle& bundle, Parallel& parall
   };
   store_by_source(bundle, work, parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
     targets_of(source, [next = synapses.target.data()](std::uint32_t target) mutable { *next++ = target; });
-    if (bundle.rows_per_source == 1) return void(std::ranges::fill(synapses.row, 0));
-    for_each_word(key, source, synapses.row.size(),
-                  [next = synapses.row.data(), rows = bundle.rows_per_source](std::uint32_t word) mutable {
-                    *next++ = choose(word, rows);
-                  });
+    draw_rows(key, source, bundle.rows_per_source, synapses.row);
   });
+}
+
+void connect_gaussian(const GaussianTargets& targets, std::uint32_t degree, const Key& for_delays,
+                      double work, Bundle& bundle, Parallel& parallel) {
+  const auto write = [&](std::uint32_t source, NewSynapses& synapses) {
+    targets.draw(source, synapses.target);
+    draw_rows(for_delays, source, bundle.rows_per_source, synapses.row);
+  };
+  const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
+    if (kept.size() == bundle.targets.size()) return Degree{degree, degree};
+    std::vector<std::uint32_t> drawn(degree);
+    targets.draw(source, drawn);
+    Degree counted;
+    for (const std::uint32_t target : drawn) counted.count(target, kept);
+    return counted;
+  };
+  store_by_source(bundle, work, parallel, degree_of, write);
 }
 
 void connect_all(const Key& key, double work, Bundle& bundle, Parallel& parallel) {
@@ -128,6 +148,9 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
     case Rule::kOneToOne:
       return connect_pairs(for_delays, work, bundle, parallel,
                            [](std::uint32_t source, auto join) { join(source); });
+    case Rule::kGaussian:
+      return connect_gaussian({model, projection, projection_key(model, index, Purpose::kConnections, 1)},
+                              projection.count, for_delays, work, bundle, parallel);
     case Rule::kList:
       MYELIN_CHECK(false);
   }

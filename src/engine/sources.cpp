@@ -36,7 +36,7 @@ Sources::Sources(const Model& model, const Part& part) {
 
 Sources::Source Sources::poisson_source(const Model& model, ModuleId module, std::uint32_t population) {
   const NeuronRange neurons = model.modules[module].populations[population].neurons;
-  Source source{neurons, Key(model.seed, Purpose::kPoissonSource, module, population),
+  Source source{neurons, NoiseKey(model, Purpose::kPoissonSource, module, population),
                 Buffer<std::int32_t>(neurons.size())};
   const Parameters parameters(model, module, population);
   const Parameters::Values& rate = parameters["rate"];
@@ -61,7 +61,7 @@ NeuronId* Sources::fire_poisson(const Source& source, NeuronRange neurons, Tick 
   if (shared && is_off(source.neurons.first)) return fired;
   const NeuronId origin = source.neurons.first;
   NeuronId* end = fire_at_random(source.limits.data(), {neurons.first - origin, neurons.last - origin},
-                                 source.key, tick, origin, fired);
+                                 source.key.at(tick), tick, origin, fired);
   return shared ? end : std::remove_if(fired, end, is_off);
 }
 

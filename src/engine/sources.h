@@ -29,7 +29,7 @@ class Sources {
   struct Source {
     NeuronRange neurons;
     // SpikeSourcePoisson.
-    Key key;
+    NoiseKey key;
     Buffer<std::int32_t> limits;
     std::vector<Window> windows;  // one for all neurons, or one for each
     // SpikeSourceArray, in order.

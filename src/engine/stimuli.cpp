@@ -31,7 +31,7 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
       currents_.push_back({stimulus, slots});
     } else if (stimulus.rate > 0) {
       noises_.push_back(
-          {stimulus, slots, Key(model.seed, Purpose::kStimulus, index), PoissonTable(stimulus.rate / 1000)});
+          {stimulus, slots, NoiseKey(model, Purpose::kStimulus, index), PoissonTable(stimulus.rate / 1000)});
     }
   }
   for (const std::uint32_t index : wiring.sensors) {
@@ -67,7 +67,7 @@ void Stimuli::draw_noise(const Selection& selection, Tick tick, NeuronRange slot
     if (!noise.spec.is_on(tick) || !noise.table.is_small()) continue;
     if (drawn.counts.size() == drawn.noises.size()) drawn.counts.emplace_back(slots.last - drawn.origin);
     const NeuronRange driven = overlap(slots, noise.slots);
-    draw_counts(noise.table, noise.key, tick, driven,
+    draw_counts(noise.table, noise.key.at(tick), tick, driven,
                 &drawn.counts[drawn.noises.size()][round_down(driven.first, kLanes) - drawn.origin]);
     drawn.noises.push_back(index);
   }
@@ -83,7 +83,7 @@ void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots
     float* inputs = state.input(noise.spec.amplitude < 0);
     const auto found = drawn.tick == tick ? std::ranges::find(drawn.noises, index) : drawn.noises.end();
     if (found == drawn.noises.end()) {
-      add_poisson(noise.table, noise.key, tick, driven, weight, inputs);
+      add_poisson(noise.table, noise.key.at(tick), tick, driven, weight, inputs);
       continue;
     }
     const Buffer<std::uint8_t>& counts = drawn.counts[found - drawn.noises.begin()];

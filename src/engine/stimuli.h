@@ -47,7 +47,7 @@ class Stimuli {
   struct Noise {
     const Stimulus& spec;
     NeuronRange slots;
-    Key key;
+    NoiseKey key;
     PoissonTable table;
   };
   struct Current {

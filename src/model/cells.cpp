@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 namespace myelin {
@@ -15,6 +16,8 @@ using limits::kRefractory;
 using limits::kThreshold;
 using limits::kVoltage;
 
+constexpr std::array<std::string_view, 2> kConductances = {"gsyn_exc", "gsyn_inh"};
+
 std::vector<Parameter> joined(std::vector<Parameter> first, const std::vector<Parameter>& second) {
   first.insert(first.end(), second.begin(), second.end());
   return first;
@@ -25,7 +28,9 @@ std::vector<CellSpec> make_specs() {
                                         {"v_rest", -65, kVoltage},     {"v_reset", -65, kVoltage},
                                         {"v_thresh", -50, kThreshold}, {"tau_refrac", 0.1, kRefractory},
                                         {"i_offset", 0, kAmplitude}};
-  const std::vector<Parameter> synapses = {{"tau_syn_E", 5, kPositive}, {"tau_syn_I", 5, kPositive}};
+  const auto synapses = [](double excitatory, double inhibitory) {
+    return std::vector<Parameter>{{"tau_syn_E", excitatory, kPositive}, {"tau_syn_I", inhibitory, kPositive}};
+  };
   const std::vector<Parameter> reversal = {{"e_rev_E", 0, kVoltage}, {"e_rev_I", -70, kVoltage}};
   const std::vector<Parameter> adaptive = {
       {"cm", 0.281, kPositive},     {"tau_m", 9.3667, kPositive},     {"v_rest", -70.6, kVoltage},
@@ -42,14 +47,26 @@ std::vector<CellSpec> make_specs() {
   const limits::Bounds time{0, static_cast<double>(limits::kTick)};
   const std::vector<Parameter> poisson = {
       {"rate", 1, limits::kSourceRate}, {"start", 0, time}, {"duration", time.most, time}};
+  using M = MembraneKind;
+  using S = SynapseKind;
   return {
-      {"IF_curr_exp", joined(delta, synapses), {"v"}},
-      {"IF_curr_delta", delta, {"v"}},
-      {"IF_cond_exp", joined(joined(delta, synapses), reversal), {"v"}},
-      {"EIF_cond_exp_isfa_ista", joined(adaptive, synapses), {"v", "w"}},
-      {"Izhikevich", izhikevich, {"v", "u"}},
-      {"SpikeSourcePoisson", poisson, {}},
-      {"SpikeSourceArray", {}, {}},
+      {"IF_curr_exp", M::kCurrent, S::kExponential, joined(delta, synapses(5, 5)), {"v"}},
+      {"IF_curr_delta", M::kCurrent, S::kDelta, delta, {"v"}},
+      {"IF_cond_exp",
+       M::kConductance,
+       S::kExponential,
+       joined(joined(delta, synapses(5, 5)), reversal),
+       {"v"}},
+      {"EIF_cond_exp_isfa_ista", M::kAdaptive, S::kExponential, joined(adaptive, synapses(5, 5)), {"v", "w"}},
+      {"Izhikevich", M::kIzhikevich, S::kDelta, izhikevich, {"v", "u"}},
+      {"SpikeSourcePoisson", M::kNone, S::kNone, poisson, {}},
+      {"SpikeSourceArray", M::kNone, S::kNone, {}, {}},
+      {"IF_curr_alpha", M::kCurrent, S::kAlpha, joined(delta, synapses(0.5, 0.5)), {"v"}},
+      {"IF_cond_alpha",
+       M::kConductance,
+       S::kAlpha,
+       joined(joined(delta, synapses(0.3, 0.5)), reversal),
+       {"v"}},
   };
 }
 
@@ -87,6 +104,18 @@ bool has_variable(Cell cell, std::string_view variable) {
   return std::ranges::count(spec_of(cell).variables, variable) != 0;
 }
 
+std::vector<std::string_view> CellSpec::probed_variables() const {
+  std::vector<std::string_view> all = variables;
+  if (has_conductances()) all.insert(all.end(), kConductances.begin(), kConductances.end());
+  return all;
+}
+
+bool can_probe(Cell cell, std::string_view variable) {
+  return std::ranges::count(spec_of(cell).probed_variables(), variable) != 0;
+}
+
+bool is_conductance(std::string_view variable) { return std::ranges::count(kConductances, variable) != 0; }
+
 std::optional<std::string> distribution_fault(const Distribution& distribution, limits::Bounds bounds) {
   for (const double value : {distribution.a, highest(distribution)}) {
     if (!bounds.hold(value))
@@ -109,7 +138,7 @@ std::optional<std::string> distribution_fault(const Distribution& distribution, 
 std::optional<std::string> parameter_conflict(const Population& population) {
   if (!population.params.contains("v_reset")) return std::nullopt;
   // An adaptive cell may reset above v_thresh, which is how it bursts.
-  const bool adaptive = population.cell == Cell::kEifCondExp;
+  const bool adaptive = spec_of(population.cell).membrane == MembraneKind::kAdaptive;
   const std::string firing = adaptive ? "v_spike" : "v_thresh";
   if (const auto [reset, level] = worst_pair(population, "v_reset", firing); reset >= level) {
     return fmt::format("v_reset ({}) must be below {} ({})", reset, firing, level);

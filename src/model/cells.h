@@ -15,16 +15,32 @@ struct Parameter {
   limits::Bounds bounds;
 };
 
+// What `v` obeys.
+enum class MembraneKind : std::uint8_t { kNone, kCurrent, kConductance, kAdaptive, kIzhikevich };
+// The course of what one spike brings about.
+enum class SynapseKind : std::uint8_t { kNone, kDelta, kExponential, kAlpha };
+
+// The engine derives a cell's state and constants from its two kinds.
 struct CellSpec {
   std::string_view name;
+  MembraneKind membrane = MembraneKind::kNone;
+  SynapseKind synapse = SynapseKind::kNone;
   std::vector<Parameter> params;
-  std::vector<std::string_view> variables;  // what `initial` may set and a probe may sample
+  std::vector<std::string_view> variables;  // what `initial` may set
+
+  bool has_conductances() const {
+    return membrane == MembraneKind::kConductance || membrane == MembraneKind::kAdaptive;
+  }
+  // What a probe may sample.
+  std::vector<std::string_view> probed_variables() const;
 };
 
 // In the order of Cell.
 const std::vector<CellSpec>& cell_specs();
 const CellSpec& spec_of(Cell cell);
 bool has_variable(Cell cell, std::string_view variable);
+bool can_probe(Cell cell, std::string_view variable);
+bool is_conductance(std::string_view variable);
 
 // What is wrong with a distribution for a value within `bounds`, worded to follow the value's name.
 // The tails of normal and lognormal ones are the engine's to clip.

@@ -5,6 +5,7 @@
 #include "model/cells.h"
 #include "model/load.h"
 #include "model/parts.h"
+#include "model/shapes.h"
 #include "model/wiring.h"
 
 namespace myelin {
@@ -25,7 +26,10 @@ void check_spike_ticks(const Population& population) {
 }
 
 void check_population(const Population& population) {
-  MYELIN_WELL_FORMED(limits::is_valid_name(population.name) && population.cell <= Cell::kArraySource);
+  MYELIN_WELL_FORMED(limits::is_valid_name(population.name) &&
+                     static_cast<std::size_t>(population.cell) < cell_specs().size());
+  MYELIN_WELL_FORMED(!population.shape || std::uint64_t{population.shape->rows} * population.shape->columns ==
+                                              population.neurons.size());
   const CellSpec& spec = spec_of(population.cell);
   MYELIN_WELL_FORMED(population.params.size() == spec.params.size());
   for (const Parameter& param : spec.params) {
@@ -90,7 +94,9 @@ void check_targets(const Model& model, const Group& group) {
 void check_projection(const Model& model, const Projection& projection) {
   check_group(model, projection.from);
   check_targets(model, projection.to);
-  MYELIN_WELL_FORMED(projection.rule <= Rule::kList && limits::kProbability.hold(projection.probability));
+  MYELIN_WELL_FORMED(projection.rule <= Rule::kGaussian && limits::kProbability.hold(projection.probability));
+  MYELIN_WELL_FORMED(projection.rule != Rule::kGaussian ||
+                     (limits::kPositive.hold(projection.sigma) && !shape_fault(model.modules, projection)));
   MYELIN_WELL_FORMED(projection.rule != Rule::kOneToOne || projection.from.size() == projection.to.size());
   MYELIN_WELL_FORMED(projection.rule == Rule::kFixedTotal || projection.count <= limits::kDegree);
   MYELIN_WELL_FORMED(projection.synapses() <= limits::kSynapses);
@@ -142,7 +148,7 @@ void check_outputs(const Model& model) {
   std::vector<std::size_t> values(model.modules.size());
   for (const Probe& probe : model.probes) {
     check_group(model, probe.of);
-    check_ranges(model, probe.of, [&](Cell cell) { return has_variable(cell, probe.variable); });
+    check_ranges(model, probe.of, [&](Cell cell) { return can_probe(cell, probe.variable); });
     values[probe.of.module] += probe.of.size();
     MYELIN_WELL_FORMED(values[probe.of.module] <= limits::kProbedValues);
   }
@@ -175,6 +181,7 @@ void check_decoded(const Model& model) {
   check_sensors(model);
   check_outputs(model);
   check_parts(model);
+  MYELIN_WELL_FORMED(std::ranges::is_sorted(model.reseedings, {}, &Reseeding::tick));
 }
 
 }  // namespace myelin

@@ -16,6 +16,7 @@ class GroupReader {
   Group read(const Field& field);
   // Without the spike sources, which take no input.
   Group read_targets(const Field& field);
+  const std::vector<ModuleSpec>& modules() const { return modules_; }
 
  private:
   const std::vector<ModuleSpec>& modules_;

@@ -129,12 +129,12 @@ std::vector<Probe> read_probes(const Field& root, GroupReader& groups,
     Probe probe{groups.read(table.at("of")), table.at("variable").text()};
     for (const NeuronRange& range : probe.of.ranges) {
       const Population& population = population_of(modules[probe.of.module], range.first);
-      if (has_variable(population.cell, probe.variable)) continue;
+      if (can_probe(population.cell, probe.variable)) continue;
       const CellSpec& spec = spec_of(population.cell);
       table.at("variable")
           .fail(fmt::format(
               "in population \"{}\": {}", population.name,
-              unknown_name(fmt::format("{} variable", spec.name), probe.variable, spec.variables)));
+              unknown_name(fmt::format("{} variable", spec.name), probe.variable, spec.probed_variables())));
     }
     if ((values[probe.of.module] += probe.of.size()) > limits::kProbedValues) {
       table.at("of").fail(past_limit(limits::kProbedValues, "probed values in a module"));

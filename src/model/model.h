@@ -29,13 +29,15 @@ enum class Cell : std::uint8_t {
   kIzhikevich,
   kPoissonSource,
   kArraySource,
+  kIfCurrAlpha,
+  kIfCondAlpha,
 };
 
 constexpr bool is_source(Cell cell) { return cell == Cell::kPoissonSource || cell == Cell::kArraySource; }
 
 // Whether input taken in during a tick first moves `v` in the next one.
 constexpr bool responds_next_tick(Cell cell) {
-  return cell == Cell::kIfCurrExp || cell == Cell::kIfCondExp || cell == Cell::kEifCondExp;
+  return !is_source(cell) && cell != Cell::kIfCurrDelta && cell != Cell::kIzhikevich;
 }
 
 // Half-open.
@@ -44,6 +46,13 @@ struct NeuronRange {
   NeuronId last = 0;
   NeuronId size() const { return last - first; }
   MYELIN_FIELDS(first, last)
+};
+
+// A grid on the unit square, in row order, with a neuron in the middle of each field.
+struct Shape {
+  std::uint32_t rows = 0;
+  std::uint32_t columns = 0;
+  MYELIN_FIELDS(rows, columns)
 };
 
 struct Population {
@@ -56,7 +65,8 @@ struct Population {
   std::vector<std::vector<Tick>> spike_ticks;  // kArraySource: ascending, for each neuron
   // By parameter or variable: a value for each neuron. Its entry above is then uniform over their range.
   std::map<std::string, std::vector<double>> listed;
-  MYELIN_FIELDS(name, neurons, cell, params, initial, record, spike_ticks, listed)
+  std::optional<Shape> shape;
+  MYELIN_FIELDS(name, neurons, cell, params, initial, record, spike_ticks, listed, shape)
 };
 
 struct ModuleSpec {
@@ -88,13 +98,14 @@ enum class Rule : std::uint8_t {
   kFixedTotal,
   kProbability,
   kList,
+  kGaussian,
 };
 
 struct Projection {
   Group from;
   Group to;
   Rule rule = Rule::kOneToOne;
-  std::uint64_t count = 0;  // of the three fixed rules
+  std::uint64_t count = 0;  // of the three fixed rules, and kGaussian's outdegree
   double probability = 0;
   Distribution weight;         // unused by kList
   std::uint8_t min_delay = 1;  // both ends included; for kList, the least and the greatest listed
@@ -103,6 +114,7 @@ struct Projection {
   std::optional<std::uint64_t> seed;  // of its draws, in place of the model's seed and its own index
   std::uint32_t rows_apart = 0;  // of a list that is kept apart from the model, whose `list` is then empty
   std::optional<std::uint64_t> weight_seed;  // in place of `seed`, for the draws that choose no pair
+  double sigma = 0;                          // of kGaussian
   // Whether targets are redrawn at each spike, from the same random words as the weights.
   bool is_redrawn() const { return rule == Rule::kFixedOutdegree || rule == Rule::kFixedTotal; }
   // For kProbability, the expected number.
@@ -115,6 +127,7 @@ struct Projection {
       case Rule::kAllToAll:
         return sources * targets;
       case Rule::kFixedOutdegree:
+      case Rule::kGaussian:
         return sources * static_cast<double>(count);
       case Rule::kFixedIndegree:
         return targets * static_cast<double>(count);
@@ -128,7 +141,7 @@ struct Projection {
     return static_cast<double>(list.size() + rows_apart);
   }
   MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart,
-                weight_seed)
+                weight_seed, sigma)
 };
 
 struct Stimulus {
@@ -166,7 +179,7 @@ struct Actuator {
 
 struct Probe {
   Group of;
-  std::string variable;  // "v", or "u" or "w" where every probed cell has it
+  std::string variable;  // one that every probed cell has
   MYELIN_FIELDS(of, variable)
 };
 
@@ -175,6 +188,13 @@ struct Part {
   ModuleId module = 0;
   NeuronRange neurons;
   MYELIN_FIELDS(module, neurons)
+};
+
+// From `tick` on, stimuli and Poisson sources draw with this seed. A fork brings it about.
+struct Reseeding {
+  Tick tick = 0;
+  std::uint64_t seed = 0;
+  MYELIN_FIELDS(tick, seed)
 };
 
 struct Model {
@@ -188,7 +208,8 @@ struct Model {
   // By module and neuron, or empty if every module is one part. A run chooses them, and no result depends on
   // them. What the wiring, the plan, the nodes and the store call a module is a part.
   std::vector<Part> parts;
-  MYELIN_FIELDS(seed, modules, projections, stimuli, sensors, actuators, probes, parts)
+  std::vector<Reseeding> reseedings;  // in order of time
+  MYELIN_FIELDS(seed, modules, projections, stimuli, sensors, actuators, probes, parts, reseedings)
 
   ModuleId part_count() const { return parts.empty() ? modules.size() : parts.size(); }
   Part part(ModuleId id) const { return parts.empty() ? Part{id, {0, modules[id].size()}} : parts[id]; }

@@ -73,8 +73,20 @@ void read_initial(const Field& initial, Population& population) {
   }
 }
 
+Shape read_shape(const Field& field, NeuronId size) {
+  const std::vector<Field> sides = field.items("[rows, columns]", 2);
+  const auto side = [&](std::size_t index) {
+    return static_cast<std::uint32_t>(sides[index].called("each side of shape").whole(1, limits::kNeurons));
+  };
+  const Shape shape{side(0), side(1)};
+  if (const std::uint64_t places = std::uint64_t{shape.rows} * shape.columns; places != size)
+    field.fail(fmt::format("shape has {} x {} = {} places, but size is {}", shape.rows, shape.columns, places,
+                           size));
+  return shape;
+}
+
 Population read_population(const Field& table, NeuronId first) {
-  table.allow_only({"name", "size", "cell", "params", "initial", "record"}, "population key");
+  table.allow_only({"name", "size", "shape", "cell", "params", "initial", "record"}, "population key");
   Population population;
   population.name = table.at("name").name();
   const Field size = table.at("size");
@@ -82,6 +94,8 @@ Population read_population(const Field& table, NeuronId first) {
   if (population.neurons.last > limits::kNeurons) {
     size.fail(fmt::format("this size takes the module past the limit of {} neurons", limits::kNeurons));
   }
+  if (const auto shape = table.find("shape"))
+    population.shape = read_shape(*shape, population.neurons.size());
   population.cell = read_cell(table.at("cell"));
   if (population.cell == Cell::kArraySource) {
     if (!table.find("params")) table.fail("a SpikeSourceArray needs params = { spike_ticks = [...] }");

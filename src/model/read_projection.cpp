@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "model/read_module.h"
+#include "model/shapes.h"
 #include "model/synapse_file.h"
 #include "model/wording.h"
 
@@ -17,7 +18,7 @@ namespace {
 const std::vector<std::string_view>& rule_names() {
   static const std::vector<std::string_view> names = {"one_to_one",     "all_to_all",  "fixed_outdegree",
                                                       "fixed_indegree", "fixed_total", "probability",
-                                                      "list",           "file"};
+                                                      "list",           "gaussian",    "file"};
   return names;
 }
 
@@ -29,7 +30,7 @@ Rule read_rule(const Field& connect) {
       connect.is_text() ? connect.text() : connect.choice(names, "connection rule").label();
   const auto found = std::ranges::find(names, name);
   if (found == names.end()) connect.fail(unknown_name("connection rule", name, names));
-  const Rule rule = std::min(static_cast<Rule>(found - names.begin()), Rule::kList);
+  const Rule rule = name == "file" ? Rule::kList : static_cast<Rule>(found - names.begin());
   const bool takes_value = rule > Rule::kAllToAll;
   if (takes_value && connect.is_text())
     connect.fail(fmt::format("write this rule as connect = {{ {} = ... }}", name));
@@ -56,11 +57,20 @@ void read_delays(const Field& delay, Projection& projection) {
   }
 }
 
+void read_gaussian(const Field& gaussian, Projection& projection) {
+  if (!gaussian.is_table()) gaussian.must_be("a table such as { sigma = 0.02, outdegree = 50 }");
+  gaussian.allow_only({"sigma", "outdegree"}, "gaussian key");
+  projection.sigma = gaussian.at("sigma").number(limits::kPositive);
+  projection.count = gaussian.at("outdegree").whole(0, limits::kDegree);
+}
+
 void read_drawn(const Field& table, Projection& projection) {
   const Field connect = table.at("connect");
   const std::string_view name = rule_names()[static_cast<std::size_t>(projection.rule)];
   if (projection.rule == Rule::kProbability) {
     projection.probability = connect.at(name).number(limits::kProbability);
+  } else if (projection.rule == Rule::kGaussian) {
+    read_gaussian(connect.at(name), projection);
   } else if (connect.is_table()) {
     projection.count =
         connect.at(name).whole(0, projection.rule == Rule::kFixedTotal ? limits::kSynapses : limits::kDegree);
@@ -141,6 +151,9 @@ std::vector<Projection> read_projections(const Field& root, GroupReader& groups,
     projection.from = groups.read(table.at("from"));
     projection.to = groups.read_targets(table.at("to"));
     projection.rule = read_rule(table.at("connect"));
+    if (projection.rule == Rule::kGaussian) {
+      if (const auto fault = shape_fault(groups.modules(), projection)) table.at("connect").fail(*fault);
+    }
     if (const auto seed = table.find("seed")) projection.seed = seed->whole(0, INT64_MAX);
     if (const auto seed = table.find("weight_seed")) {
       if (projection.is_redrawn()) seed->fail("this rule draws each target and weight together, from seed");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/cells.h"
+
 namespace myelin {
 namespace {
 
@@ -42,11 +44,26 @@ std::vector<Link> links_of(const Model& model, const auto& divide) {
 
 }  // namespace
 
+std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module) {
+  std::vector<NeuronRange> ranges;
+  for (const Probe& probe : model.probes) {
+    if (probe.of.module != module || !is_conductance(probe.variable)) continue;
+    std::ranges::copy_if(probe.of.ranges, std::back_inserter(ranges), [&](NeuronRange range) {
+      return spec_of(population_of(model.modules[module], range.first).cell).synapse ==
+             SynapseKind::kExponential;
+    });
+  }
+  return united(std::move(ranges));
+}
+
 Tick reach_of(const Model& model, const Projection& projection, const Group& targets) {
   const bool next_tick = std::ranges::all_of(targets.ranges, [&](const NeuronRange& range) {
     return responds_next_tick(population_of(model.modules[targets.module], range.first).cell);
   });
-  return projection.min_delay + (next_tick ? 1 : 0);
+  const bool probed = std::ranges::any_of(probed_at_once(model, targets.module), [&](NeuronRange range) {
+    return range.first < targets.ranges.back().last && range.last > targets.ranges.front().first;
+  });
+  return projection.min_delay + (next_tick && !probed ? 1 : 0);
 }
 
 const Population& population_of(const ModuleSpec& module, NeuronId neuron) {

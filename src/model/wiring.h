@@ -38,6 +38,10 @@ struct Wiring {
   std::vector<ModuleWiring> modules;
 };
 
+// Those of a module's neurons whose probes show input in the very tick when it is taken in: the conductances
+// of exponential synapses.
+std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module);
+
 // The reach of a projection into some of its targets.
 Tick reach_of(const Model& model, const Projection& projection, const Group& targets);
 

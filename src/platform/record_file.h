@@ -17,7 +17,8 @@ enum class FileKind : std::uint16_t {
   kChunk,
   kCurrentRun,
   kOutcome,
-  kLists
+  kLists,
+  kSnapshot
 };
 
 // `salt` seeds the checksums, so a file that was meant for another run or place reads as damaged.

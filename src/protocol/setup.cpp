@@ -25,6 +25,9 @@ void check_options(const RunOptions& options, std::size_t sensors) {
   for (const Nanos time : {options.lead, options.link_delay, options.link_jitter})
     MYELIN_WELL_FORMED(time >= 0 && time <= kMaxOptionTime);
   MYELIN_WELL_FORMED(options.link_loss >= 0 && options.link_loss <= kMaxLinkLoss);
+  MYELIN_WELL_FORMED(std::ranges::is_sorted(options.snapshots));
+  for (const Tick tick : options.snapshots)
+    MYELIN_WELL_FORMED(tick > options.first_tick && tick <= kMaxTick && tick % kBlockTicks == 0);
   MYELIN_WELL_FORMED(options.sensor_modes.size() == sensors);
   for (const SensorMode mode : options.sensor_modes) MYELIN_WELL_FORMED(mode <= SensorMode::kReplay);
 }

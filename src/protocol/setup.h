@@ -15,6 +15,7 @@ inline constexpr Tick kChunkTicks = 4096;         // and archived in chunks
 inline constexpr Tick kMaxTick = Tick{1} << 42;   // 139 years, whose nanoseconds still fit in 63 bits
 inline constexpr Nanos kMaxOptionTime = kSecond;  // of the lead, the link delay and its jitter
 inline constexpr double kMaxLinkLoss = 0.5;
+inline constexpr std::size_t kMaxSnapshots = 4096;
 
 enum class SensorMode : std::uint8_t {
   kLive,      // a tick is sealed with its sample or after its deadline; unpaced, at once
@@ -40,8 +41,10 @@ struct RunOptions {
   double link_loss = 0;                  // the chance that a datagram is dropped
   bool lockstep = false;                 // unpaced, with every sensor in kLockstep: a robot takes steps
   bool stay = false;                     // modules move only for failures
+  std::vector<Tick> snapshots;           // the starts of the blocks at which holders keep the state, in order
+  std::optional<Tick> forked_at;         // the run's ticks and samples before it are another run's
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
-                link_loss, lockstep, stay)
+                link_loss, lockstep, stay, snapshots, forked_at)
 };
 
 struct Setup {

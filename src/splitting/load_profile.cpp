@@ -21,7 +21,7 @@ constexpr int kBisections = 40;
 
 double work_of(Cell cell) {
   if (cell == Cell::kEifCondExp) return kAdaptiveCellWork;
-  return cell == Cell::kIfCondExp ? kConductanceCellWork : kSimpleCellWork;
+  return cell == Cell::kIfCondExp || cell == Cell::kIfCondAlpha ? kConductanceCellWork : kSimpleCellWork;
 }
 
 NeuronId neuron_at(const ModuleSpec& module, const SlotLayout& layout, std::uint32_t slot) {

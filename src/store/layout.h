@@ -25,6 +25,11 @@ inline std::string list_piece(RunId run, ModuleId module, std::uint32_t piece) {
   return fmt::format("{}/{}/{:04}", lists(run), module, piece);
 }
 
+inline std::string snapshots(RunId run) { return run_folder(run) + "/snapshots"; }
+inline std::string snapshot(RunId run, ModuleId module, std::uint32_t number) {
+  return fmt::format("{}/{}/{:04}", snapshots(run), module, number);
+}
+
 inline constexpr const char* kInputs = "inputs";
 inline std::string record(RunId run) { return run_folder(run) + "/record"; }
 inline std::string record(RunId run, StreamId stream) {

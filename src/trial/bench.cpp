@@ -50,8 +50,10 @@ Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
     const auto [stand_in, is_new] = stand_ins.try_emplace(source, rig.originals.size());
     if (is_new) {
       rig.originals.push_back(source);
-      rig.model.modules.push_back(
-          {.populations = {{.neurons = {0, model.modules[source].size()}, .cell = Cell::kArraySource}}});
+      std::vector<Population>& sources = rig.model.modules.emplace_back().populations;
+      for (const Population& population : model.modules[source].populations)
+        sources.push_back(
+            {.neurons = population.neurons, .cell = Cell::kArraySource, .shape = population.shape});
     }
     projection.from.module = stand_in->second;
     projection.to.module = 0;

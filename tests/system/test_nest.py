@@ -11,8 +11,8 @@ from nest_reference import Reference
 DELAYS = [*range(1, 21), 255]
 
 # For each cell, a weight that makes it fire from rest, and a current that keeps it firing.
-KICKS = {"IF_curr_delta": 20.0, "IF_curr_exp": 18.0, "Izhikevich": 110.0}
-DRIVES = {"IF_curr_delta": 1.1, "IF_curr_exp": 1.1, "Izhikevich": 0.007}
+KICKS = {"IF_curr_delta": 20.0, "IF_curr_exp": 18.0, "IF_curr_alpha": 30.0, "Izhikevich": 110.0}
+DRIVES = {"IF_curr_delta": 1.1, "IF_curr_exp": 1.1, "IF_curr_alpha": 1.1, "Izhikevich": 0.007}
 
 
 def simulate(myelin, text, ticks, *options):
@@ -172,12 +172,29 @@ def test_probes(myelin):
     assert {key: float(value) for key, value in values.items()} == pytest.approx(reference.probes(), abs=0.02)
 
 
+@pytest.mark.parametrize("cell", ["IF_cond_exp", "IF_cond_alpha", "EIF_cond_exp_isfa_ista"])
+def test_conductance_probes(myelin, cell):
+    text = (
+        module("input", sources("trains", [9, 40, 41, 100], [20, 70]))
+        + module("probed", cells("cells", 2, cell, tau_syn_E=2.0, tau_syn_I=6.0))
+        + listed("input", "probed", [[0, 0, 0.01, 3], [1, 0, -0.03, 1], [1, 1, 0.02, 12]])
+        + probe("probed", "gsyn_exc")
+        + probe("probed", "gsyn_inh")
+    )
+    expected = simulate(myelin, text, 150, "--split", 2)[1].probes()
+    rows = myelin.rows("run", "probes")
+    assert len(rows) == len(expected)
+    for row in rows:
+        nanosiemens = expected[int(row["tick"]), "probed", "cells", int(row["neuron"]), row["variable"]]
+        assert float(row["value"]) == pytest.approx(nanosiemens / 1000, abs=1e-5)
+
+
 @pytest.mark.parametrize("tau_syn", [0.2, 1.0, 5.0])
-@pytest.mark.parametrize("cell", ["IF_cond_exp", "EIF_cond_exp_isfa_ista"])
+@pytest.mark.parametrize("cell", ["IF_cond_exp", "IF_cond_alpha", "EIF_cond_exp_isfa_ista"])
 def test_conductance_cell_rates(myelin, cell, tau_syn):
     rng = random.Random(2)
     ticks, size, trains = 4000, 20, 40
-    scale = (0.04 if cell == "IF_cond_exp" else 0.035) / tau_syn
+    scale = {"IF_cond_exp": 0.04, "IF_cond_alpha": 0.015}.get(cell, 0.035) / tau_syn
     params = {"tau_syn_E": tau_syn, "tau_syn_I": 2 * tau_syn, "tau_refrac": 2.0}
     text = module("input", sources("trains", *irregular(rng, trains, ticks, 30)))
     for name, strength in [("weak", 1.0), ("strong", 3.0)]:

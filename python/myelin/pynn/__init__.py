@@ -44,7 +44,9 @@ from .control import (
 from .electrodes import DCSource, StepCurrentSource
 from .models import (
     EIF_cond_exp_isfa_ista,
+    IF_cond_alpha,
     IF_cond_exp,
+    IF_curr_alpha,
     IF_curr_delta,
     IF_curr_exp,
     Izhikevich,
@@ -72,7 +74,9 @@ __all__ = [
     "FixedTotalNumberConnector",
     "FromFileConnector",
     "FromListConnector",
+    "IF_cond_alpha",
     "IF_cond_exp",
+    "IF_curr_alpha",
     "IF_curr_delta",
     "IF_curr_exp",
     "IndexBasedProbabilityConnector",

@@ -33,12 +33,20 @@ class IF_curr_delta(SameNames, cells.IF_curr_delta):
     pass
 
 
+class IF_curr_alpha(SameNames, cells.IF_curr_alpha):
+    pass
+
+
 class IF_cond_exp(SameNames, cells.IF_cond_exp):
-    recordable = ("spikes", "v")
+    pass
+
+
+class IF_cond_alpha(SameNames, cells.IF_cond_alpha):
+    pass
 
 
 class EIF_cond_exp_isfa_ista(SameNames, cells.EIF_cond_exp_isfa_ista):
-    recordable = ("spikes", "v", "w")
+    pass
 
 
 class Izhikevich(SameNames, cells.Izhikevich):
@@ -69,7 +77,9 @@ class StaticSynapse(SameNames, synapses.StaticSynapse):
 _CELLS = (
     IF_curr_exp,
     IF_curr_delta,
+    IF_curr_alpha,
     IF_cond_exp,
+    IF_cond_alpha,
     EIF_cond_exp_isfa_ista,
     Izhikevich,
     SpikeSourcePoisson,

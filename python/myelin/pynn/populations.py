@@ -19,7 +19,7 @@ from .recording import Recorder
 from .simulator import Floats, Indices, state
 
 DEFAULT_MODULE = "main"
-VARIABLES = ("v", "u", "w")
+VARIABLES = ("v", "u", "w")  # that may have an initial value
 _CHANGEABLE = ("i_offset", "spike_times")  # a change of these can be written into a model, with its time
 
 

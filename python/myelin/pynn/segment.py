@@ -7,10 +7,11 @@ import numpy as np
 
 from .. import running
 from ..connection import Connection, connect
+from ..records import UNITS
 from .electrodes import CurrentSource
 from .history import History
 from .layout import by_module
-from .populations import VARIABLES, Population
+from .populations import Population
 from .projections import Projection
 from .simulator import state
 from .translation import Probe, poisson_drives, translate, with_recorded_spikes
@@ -122,7 +123,5 @@ class Segment:
 
 def _recorded() -> list[list[int]]:
     return [
-        each.recorder.indices(name).tolist()
-        for each in state.all(Population)
-        for name in ("spikes", *VARIABLES)
+        each.recorder.indices(name).tolist() for each in state.all(Population) for name in ("spikes", *UNITS)
     ]

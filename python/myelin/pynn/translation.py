@@ -8,6 +8,7 @@ from pyNN.parameters import simplify
 
 from .. import rules
 from ..model import Model
+from ..records import UNITS
 from .history import History, groups_of
 from .layout import model_with
 from .populations import VARIABLES, Population, parts_of
@@ -71,7 +72,7 @@ def translate(
         )
     probes = []
     for population in state.all(Population):
-        for variable in VARIABLES:
+        for variable in UNITS:
             for group in groups_of(population, population.recorder.indices(variable)):
                 model.probe(group, variable)
                 probes.append((population, variable, group.neurons))

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <numbers>
 
 #include "unit/engine/simulation.h"
 
@@ -38,8 +39,9 @@ class FineCell {
       v_ = p("v_reset");
       refractory_ = static_cast<int>(std::ceil(p("tau_refrac")));
     }
-    g_e_ += excitation;
-    g_i_ += inhibition;
+    const bool alpha = spec_.cell == Cell::kIfCondAlpha;
+    (alpha ? feed_e_ : g_e_) += excitation;
+    (alpha ? feed_i_ : g_i_) += inhibition;
     return fired;
   }
 
@@ -52,6 +54,8 @@ class FineCell {
     const double e_e = p("e_rev_E"), e_i = p("e_rev_I"), offset = p("i_offset"), width = p("delta_T");
     const double decay_e = std::exp(-kStep / p("tau_syn_E")), decay_i = std::exp(-kStep / p("tau_syn_I"));
     const double coupling = p("a") / 1000, tau_w = p("tau_w"), peak = width > 0 ? p("v_spike") : onset;
+    const double rise_e = std::numbers::e * kStep / p("tau_syn_E"),
+                 rise_i = std::numbers::e * kStep / p("tau_syn_I");
     int fired = 0;
     for (int step = 0; step < kSteps; ++step) {
       const double v = std::min(v_, peak);
@@ -60,8 +64,10 @@ class FineCell {
       const double current = leak * (rest - v) + synaptic + upswing - w_ + offset;
       if (refractory_ == 0) v_ += kStep * current / cm;
       if (adaptive) w_ += kStep * (coupling * (v - rest) - w_) / tau_w;
-      g_e_ *= decay_e;
-      g_i_ *= decay_i;
+      g_e_ = (g_e_ + feed_e_ * rise_e) * decay_e;
+      g_i_ = (g_i_ + feed_i_ * rise_i) * decay_i;
+      feed_e_ *= decay_e;
+      feed_i_ *= decay_i;
       if (!adaptive || v_ < peak) continue;
       ++fired;
       v_ = p("v_reset");
@@ -76,6 +82,8 @@ class FineCell {
   double w_ = 0;
   double g_e_ = 0;
   double g_i_ = 0;
+  double feed_e_ = 0;  // of alpha synapses
+  double feed_i_ = 0;
   int refractory_ = 0;
 };
 
@@ -121,6 +129,14 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"FastInhibition", "IF_cond_exp", "cm = 0.1, tau_syn_E = 2, tau_syn_I = 0.2", 0.01, 2},
         Case{"Balanced", "IF_cond_exp", "cm = 0.2, tau_syn_I = 10, e_rev_I = -80, tau_refrac = 5", 0.02,
              0.04},
+        Case{"AlphaUsual", "IF_cond_alpha", "tau_refrac = 2", 0.06, 0.1},
+        Case{"AlphaFastSynapses", "IF_cond_alpha", "cm = 0.25, tau_m = 15, tau_syn_E = 0.2, tau_syn_I = 2",
+             0.035, 0.008},
+        Case{"AlphaHighConductance", "IF_cond_alpha",
+             "cm = 0.2, tau_refrac = 0, tau_syn_E = 0.2, tau_syn_I = 5", 0.25, 0.15},
+        Case{"AlphaFastInhibition", "IF_cond_alpha", "cm = 0.1, tau_syn_E = 2, tau_syn_I = 0.2", 0.004, 0.8},
+        Case{"AlphaBalanced", "IF_cond_alpha",
+             "cm = 0.2, tau_syn_E = 5, tau_syn_I = 10, e_rev_I = -80, tau_refrac = 5", 0.008, 0.014},
         Case{"AdaptiveUsual", kAdaptive, "", 0.012, 0.01},
         Case{"AdaptiveFastSynapses", kAdaptive, "tau_syn_E = 0.2, tau_syn_I = 2, v_spike = 0, tau_refrac = 0",
              0.25, 0.02},

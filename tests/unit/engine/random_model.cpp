@@ -10,7 +10,8 @@ namespace {
 // Each statement draws at most once, or in a braced list, so the order of evaluation is fixed.
 class Writer {
  public:
-  Writer(std::uint64_t seed, Tick first_tick) : random_(seed), first_tick_(first_tick) {}
+  Writer(std::uint64_t seed, Tick first_tick, bool alpha)
+      : random_(seed), first_tick_(first_tick), alpha_(alpha) {}
 
   std::string write(NeuronId largest) {
     add_module("a", largest);
@@ -51,6 +52,7 @@ class Writer {
                                       "EIF_cond_exp_isfa_ista"};
     // Without cells that respond at once, a link reaches a tick further.
     if (name == "b") cells = {"IF_curr_exp", "IF_cond_exp", "IF_curr_exp"};
+    if (alpha_) cells.insert(cells.end(), {"IF_cond_alpha", "IF_curr_alpha"});
     std::rotate(cells.begin(), cells.begin() + below(cells.size()), cells.end());
     text_ += module(name);
     NeuronId total = 0;
@@ -60,6 +62,8 @@ class Writer {
                           "v = {uniform = [-70, -45]}");
       text_ += probe(fmt::format("{}[{}:{}]", part.name, part.size - std::min(part.size, 200U), part.size));
       if (cells[index] == "Izhikevich") text_ += probe(part.name + "[0:3]", "u");
+      if (cells[index] == "IF_cond_alpha")
+        text_ += probe(part.name + "[0:3]", "gsyn_exc") + probe(part.name + "[1:4]", "gsyn_inh");
       targets_.push_back(part);
       sources_.push_back(part);
       total += part.size;
@@ -131,6 +135,7 @@ class Writer {
 
   std::mt19937_64 random_;
   Tick first_tick_;
+  bool alpha_;
   std::string text_;
   std::vector<Part> sources_;
   std::vector<Part> targets_;
@@ -138,8 +143,8 @@ class Writer {
 
 }  // namespace
 
-Model random_model(std::uint64_t seed, NeuronId largest, Tick first_tick) {
-  return seeded(Writer(seed, first_tick).write(largest), seed);
+Model random_model(std::uint64_t seed, NeuronId largest, Tick first_tick, bool alpha) {
+  return seeded(Writer(seed, first_tick, alpha).write(largest), seed);
 }
 
 }  // namespace myelin

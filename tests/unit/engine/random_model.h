@@ -6,6 +6,7 @@ namespace myelin {
 
 // A busy model with every cell, rule, distribution and input, the same on every machine. The first module
 // has about `largest` neurons.
-Model random_model(std::uint64_t seed, NeuronId largest, Tick first_tick);
+// Cells with alpha synapses are among them if asked for.
+Model random_model(std::uint64_t seed, NeuronId largest, Tick first_tick, bool alpha = false);
 
 }  // namespace myelin

@@ -46,6 +46,13 @@ bool acts_in(const Stimulus& stimulus, Tick tick) {
 
 bool holds(NeuronRange range, std::uint32_t index) { return index >= range.first && index < range.last; }
 
+float sampled(const Neuron& neuron, const CellGroup& group, std::uint32_t slot, const std::string& variable) {
+  const bool alpha = group.cell == Cell::kIfCondAlpha;
+  if (variable == "gsyn_exc") return alpha ? neuron.alpha_excitation : neuron.excitation;
+  if (variable == "gsyn_inh") return alpha ? neuron.alpha_inhibition : neuron.inhibition;
+  return variable == "v" ? neuron.v + *group.terms[Term::kRest].at(slot) : neuron.adaptation;
+}
+
 }  // namespace
 
 std::vector<ReferenceSynapse> reference_synapses(const Bundle& bundle, std::uint32_t source) {
@@ -217,9 +224,8 @@ void Reference::read_out(std::vector<TickOutput>& outputs) {
     const Module& module = modules_[probe.of.module];
     const NeuronRange slots = module.layout.slots_of(probe.of);
     for (std::uint32_t slot = slots.first; slot < slots.last; ++slot) {
-      const float rest = *module.groups[module.layout.population_at(slot)].terms[Term::kRest].at(slot);
-      const Neuron& neuron = module.neurons[slot];
-      outputs[probe.of.module].probes.push_back(probe.variable == "v" ? neuron.v + rest : neuron.adaptation);
+      const CellGroup& group = module.groups[module.layout.population_at(slot)];
+      outputs[probe.of.module].probes.push_back(sampled(module.neurons[slot], group, slot, probe.variable));
     }
   }
 }

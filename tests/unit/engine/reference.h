@@ -18,6 +18,8 @@ struct Neuron {
   float excitation = 0;
   float inhibition = 0;
   float adaptation = 0;
+  float alpha_excitation = 0;
+  float alpha_inhibition = 0;
   int refractory = 0;
 };
 

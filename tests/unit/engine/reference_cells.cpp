@@ -13,6 +13,7 @@ struct OwnTerms {
   const CellGroup& group;
   std::uint32_t slot;
   float operator[](Term term) const { return *group.terms[term].at(slot); }
+  bool has_alpha() const { return group.cell == Cell::kIfCurrAlpha || group.cell == Cell::kIfCondAlpha; }
   int refractory_ticks() const {
     const auto bits = std::bit_cast<std::int32_t>((*this)[kAfterSpike]);
     return bits > kHeld ? bits - kHeld : 0;
@@ -32,14 +33,23 @@ bool settle(Neuron& n, float next, const OwnTerms& t) {
 
 float take_jump(Neuron& n) { return std::exchange(n.excitation, 0) - std::exchange(n.inhibition, 0); }
 
-void decay(Neuron& n, const OwnTerms& t) {
+// What the excitatory and the inhibitory synapses do over a step.
+std::pair<float, float> step_synapses(Neuron& n, const OwnTerms& t) {
+  std::pair effects(n.excitation * t[kEffectE], n.inhibition * t[kEffectI]);
+  if (t.has_alpha()) {
+    effects = {n.alpha_excitation * t[kEffectE] + n.excitation * t[kFedEffectE],
+               n.alpha_inhibition * t[kEffectI] + n.inhibition * t[kFedEffectI]};
+    n.alpha_excitation = n.alpha_excitation * t[kDecayE] + n.excitation * t[kFeedE];
+    n.alpha_inhibition = n.alpha_inhibition * t[kDecayI] + n.inhibition * t[kFeedI];
+  }
   n.excitation *= t[kDecayE];
   n.inhibition *= t[kDecayI];
+  return effects;
 }
 
-bool curr_exp(Neuron& n, const OwnTerms& t, float current) {
-  const float synaptic = n.excitation * t[kEffectE] - n.inhibition * t[kEffectI];
-  decay(n, t);
+bool current_based(Neuron& n, const OwnTerms& t, float current) {
+  const auto [excitation, inhibition] = step_synapses(n, t);
+  const float synaptic = excitation - inhibition;
   return settle(n, n.v * t[kLeak] + current * t[kGain] + synaptic, t);
 }
 
@@ -55,9 +65,7 @@ bool izhikevich(Neuron& n, const OwnTerms& t, float current) {
 
 // The current at rest and the conductance, over one substep.
 std::pair<float, float> membrane(Neuron& n, const OwnTerms& t, float current) {
-  const float excitation = n.excitation * t[kEffectE];
-  const float inhibition = n.inhibition * t[kEffectI];
-  decay(n, t);
+  const auto [excitation, inhibition] = step_synapses(n, t);
   return {excitation * t[kReversalE] + inhibition * t[kReversalI] + current,
           excitation + inhibition + t[kLeak]};
 }
@@ -71,18 +79,34 @@ struct Drift {
   float conductance, relaxed, change, lead, swing;
 };
 
+struct Course {
+  float mean, early, lead;
+};
+
+Course course(const Neuron& n, const OwnTerms& t, bool inhibitory) {
+  const auto own = [&](Term excitatory, Term other) { return t[inhibitory ? other : excitatory]; };
+  const float input = inhibitory ? n.inhibition : n.excitation;
+  const float distance = own(kReversalE, kReversalI) - n.v;
+  if (!t.has_alpha()) {
+    const float mean = input * own(kTickEffectE, kTickEffectI);
+    return {mean, mean * own(kEarlyE, kEarlyI), mean * distance * own(kEarlyE, kEarlyI)};
+  }
+  const float mean = (inhibitory ? n.alpha_inhibition : n.alpha_excitation) * own(kTickEffectE, kTickEffectI);
+  const float fed = input * own(kTickFedEffectE, kTickFedEffectI);
+  const float early = mean * own(kEarlyE, kEarlyI) + fed * own(kFedEarlyE, kFedEarlyI);
+  return {mean + fed, early, early * distance};
+}
+
 Drift drift(const Neuron& n, const OwnTerms& t, float current) {
-  const float excitation = n.excitation * t[kTickEffectE];
-  const float inhibition = n.inhibition * t[kTickEffectI];
-  const float x = excitation + inhibition + t[kTickLeak];
-  const float pull_e = excitation * (t[kReversalE] - n.v);
-  const float pull_i = inhibition * (t[kReversalI] - n.v);
-  const float euler = pull_e + pull_i + (current * t[kTickGain] - n.v * t[kTickLeak]);
-  const float early = excitation * t[kEarlyE] + inhibition * t[kEarlyI];
-  const float lead = pull_e * t[kEarlyE] + pull_i * t[kEarlyI];
+  const Course e = course(n, t, false);
+  const Course i = course(n, t, true);
+  const float x = e.mean + i.mean + t[kTickLeak];
+  const float euler = e.mean * (t[kReversalE] - n.v) + i.mean * (t[kReversalI] - n.v) +
+                      (current * t[kTickGain] - n.v * t[kTickLeak]);
+  const float lead = e.lead + i.lead;
   const float share = (0.15995F - 0.029F * x) * (x * x) + (1 - 0.49892F * x);
-  return {x, share, (euler * (early + 1) - x * lead) * share, lead,
-          2 * (std::abs(pull_e * t[kEarlyE]) + std::abs(pull_i * t[kEarlyI]))};
+  return {x, share, (euler * (e.early + i.early + 1) - x * lead) * share, lead,
+          2 * (std::abs(e.lead) + std::abs(i.lead))};
 }
 
 // Takes the whole tick in one step, if the neuron stays below `ceiling`.
@@ -93,6 +117,10 @@ bool step_calm(Neuron& n, const OwnTerms& t, const Drift& d, float next, float c
     n.v = next;
   } else {
     return false;
+  }
+  if (t.has_alpha()) {
+    n.alpha_excitation = n.alpha_excitation * t[kTickDecayE] + n.excitation * t[kTickFeedE];
+    n.alpha_inhibition = n.alpha_inhibition * t[kTickDecayI] + n.inhibition * t[kTickFeedI];
   }
   n.excitation *= t[kTickDecayE];
   n.inhibition *= t[kTickDecayI];
@@ -115,10 +143,10 @@ bool step_calm_adaptive(Neuron& n, const OwnTerms& t, float current) {
   return true;
 }
 
-bool cond_exp(Neuron& n, const OwnTerms& t, float current) {
+bool conductance_based(Neuron& n, const OwnTerms& t, float current) {
   if (const Drift d = drift(n, t, current); step_calm(n, t, d, n.v + d.change, t[kThreshold])) return false;
   float v = n.v;
-  for (int substep = 0; substep < kConductanceSubsteps; ++substep) {
+  for (int substep = 0; substep < (t.has_alpha() ? kAlphaSubsteps : kConductanceSubsteps); ++substep) {
     const auto [source, conductance] = membrane(n, t, current);
     const float capped = std::min(v, t[kThreshold]);
     const float step = (source - conductance * capped) * t[kGain] + (v - capped);
@@ -167,8 +195,10 @@ float power_of_two(float x) {
 
 bool advance_neuron(Neuron& neuron, const CellGroup& group, std::uint32_t slot, float current) {
   const OwnTerms t{group, slot};
-  if (group.cell == Cell::kIfCurrExp) return curr_exp(neuron, t, current);
-  if (group.cell == Cell::kIfCondExp) return cond_exp(neuron, t, current);
+  if (group.cell == Cell::kIfCurrExp || group.cell == Cell::kIfCurrAlpha)
+    return current_based(neuron, t, current);
+  if (group.cell == Cell::kIfCondExp || group.cell == Cell::kIfCondAlpha)
+    return conductance_based(neuron, t, current);
   if (group.cell == Cell::kEifCondExp) return adaptive(neuron, t, current);
   if (group.cell == Cell::kIzhikevich) return izhikevich(neuron, t, current);
   return settle(neuron, neuron.v * t[kLeak] + current * t[kGain] + take_jump(neuron), t);

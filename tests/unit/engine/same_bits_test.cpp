@@ -96,6 +96,7 @@ struct Case {
   std::uint64_t seed;
   NeuronId largest;
   Tick first_tick;
+  bool alpha = false;
 };
 
 class SameBits : public testing::TestWithParam<Case> {
@@ -103,8 +104,8 @@ class SameBits : public testing::TestWithParam<Case> {
 };
 
 TEST_P(SameBits, AsTheReferenceOnEveryInstructionSetAndThreadCount) {
-  const auto [seed, largest, first_tick] = GetParam();
-  const Model model = random_model(seed, largest, first_tick);
+  const auto [seed, largest, first_tick, alpha] = GetParam();
+  const Model model = random_model(seed, largest, first_tick, alpha);
   const auto expected = expected_of(model, first_tick);
   Serial serial;
   Threads threads;
@@ -131,8 +132,8 @@ TEST_P(SameBits, AsTheReferenceOnEveryInstructionSetAndThreadCount) {
 }
 
 TEST_P(SameBits, AfterLoadingACheckpointIntoAnyEngine) {
-  const auto [seed, largest, first_tick] = GetParam();
-  const Model model = random_model(seed, largest, first_tick);
+  const auto [seed, largest, first_tick, alpha] = GetParam();
+  const Model model = random_model(seed, largest, first_tick, alpha);
   Serial serial;
   Lockstep unbroken(model, {first_tick, 1}, serial, serial);
   Lockstep restarted(model, {first_tick, 2}, serial, serial);
@@ -151,8 +152,8 @@ TEST_P(SameBits, AfterLoadingACheckpointIntoAnyEngine) {
 }
 
 TEST_P(SameBits, HoweverAStepIsDivided) {
-  const auto [seed, largest, first_tick] = GetParam();
-  expect_same_bits_however_divided(random_model(seed, largest, first_tick), first_tick, seed);
+  const auto [seed, largest, first_tick, alpha] = GetParam();
+  expect_same_bits_however_divided(random_model(seed, largest, first_tick, alpha), first_tick, seed);
 }
 
 TEST_P(SameBits, InTheListedSynapsesAsInTheReference) {
@@ -182,7 +183,8 @@ TEST_P(SameBits, InTheListedSynapsesAsInTheReference) {
 INSTANTIATE_TEST_SUITE_P(RandomModels, SameBits,
                          testing::Values(Case{1, 100, 0}, Case{2, 1000, (Tick{1} << 32) - 10},
                                          Case{3, 3000, 0}, Case{4, 500, Tick{1} << 50}, Case{5, 20'000, 5},
-                                         Case{6, 40'000, 0}, Case{7, 70'000, 0}),
+                                         Case{6, 40'000, 0}, Case{7, 70'000, 0}, Case{8, 200, 0, true},
+                                         Case{9, 18'000, 3, true}),
                          [](const auto& test) { return fmt::format("{}Neurons", test.param.largest); });
 
 // Each has work enough for several threads in one strip, from a link whose newest spikes are due at once.

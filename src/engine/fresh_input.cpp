@@ -1,0 +1,66 @@
+#include "engine/fresh_input.h"
+
+namespace myelin::engine {
+namespace {
+
+ModuleSpec with_delta_cells(const ModuleSpec& module) {
+  ModuleSpec changed;
+  for (const Population& population : module.populations) {
+    changed.populations.push_back(
+        {.neurons = population.neurons,
+         .cell = is_source(population.cell) ? population.cell : Cell::kIfCurrDelta});
+  }
+  return changed;
+}
+
+}  // namespace
+
+std::unique_ptr<FreshInput> FreshInput::of(const Model& model, const Part& part, const Stimuli& stimuli) {
+  std::vector<NeuronRange> probed;
+  for (const NeuronRange range : probed_at_once(model, part.module)) {
+    if (!is_empty(overlap(range, part.neurons))) probed.push_back(overlap(range, part.neurons));
+  }
+  return probed.empty() ? nullptr : std::make_unique<FreshInput>(model.modules[part.module], probed, stimuli);
+}
+
+FreshInput::FreshInput(const ModuleSpec& module, const std::vector<NeuronRange>& probed,
+                       const Stimuli& stimuli)
+    : at_once_(with_delta_cells(module)),
+      layout_(at_once_, hull(probed.front(), probed.back())),
+      stimuli_(stimuli),
+      selection_(stimuli.select(layout_.own_slots())),
+      channels_(at_once_, layout_),
+      workspace_{SumSpace(layout_.band_width())},
+      sums_(at_once_, layout_) {
+  for (const NeuronRange range : probed) probed_slots_.push_back(layout_.slots_of({.ranges = {range}}));
+}
+
+void FreshInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
+  const auto is_reached = [&](NeuronRange slots) { return !is_empty(overlap(slots, bundle.targets)); };
+  // Without origins it only shapes the channels, which must not depend on the part.
+  channels_.add(bundle, std::ranges::any_of(probed_slots_, is_reached) ? origins : origins.first(0));
+}
+
+void FreshInput::plan_channels() {
+  channels_.plan_channels();
+  delivery_.emplace(std::move(channels_), layout_);
+}
+
+void FreshInput::sum(Tick tick) {
+  Serial serial;
+  delivery_->begin_pass(tick, false, 1, serial);
+  delivery_->share_among(1);
+  delivery_->locate(workspace_);
+  Upcoming nothing(nullptr, 0, 0, 0);
+  for (std::uint32_t band = layout_.own_bands().first; band < layout_.own_bands().last; ++band) {
+    const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
+    for (const bool inhibitory : {false, true})
+      std::fill_n(sums_.input(inhibitory) + slots.first, slots.size(), 0);
+    delivery_->sum(band, true, workspace_, nothing);
+    delivery_->collect(band, workspace_);
+    delivery_->fold(slots, workspace_, sums_);
+  }
+  stimuli_.add_noise(selection_, tick, layout_.own_slots(), {}, sums_);
+}
+
+}  // namespace myelin::engine

@@ -1,0 +1,39 @@
+// The input that probed cells take in during a tick, and that their state gets only at the start of the next.
+// A probe of an exponential conductance shows it, as NEST's does. It is summed apart from the state, so that
+// a probe changes no bit of anything else.
+#pragma once
+
+#include "engine/delivery.h"
+#include "engine/stimuli.h"
+
+namespace myelin::engine {
+
+class FreshInput {
+ public:
+  // Null if the part has no such probe.
+  static std::unique_ptr<FreshInput> of(const Model& model, const Part& part, const Stimuli& stimuli);
+  FreshInput(const ModuleSpec& module, const std::vector<NeuronRange>& probed, const Stimuli& stimuli);
+
+  // As in InputChannels.
+  void add(const Bundle& bundle, std::span<const InputChannels::Origin> origins);
+  void plan_channels();
+
+  // Once the histories have the tick's intake.
+  void sum(Tick tick);
+  void restore(Tick tick) { delivery_->restore(tick); }
+  // By slot.
+  const float* sums(bool inhibitory) const { return sums_.input(inhibitory); }
+
+ private:
+  ModuleSpec at_once_;  // the module, with cells that take their input at once
+  SlotLayout layout_;   // whose own slots span the probed ones
+  std::vector<NeuronRange> probed_slots_;
+  const Stimuli& stimuli_;
+  Stimuli::Selection selection_;
+  InputChannels channels_;  // until they are planned
+  std::optional<Delivery> delivery_;
+  Delivery::Workspace workspace_;
+  CellState sums_;
+};
+
+}  // namespace myelin::engine
