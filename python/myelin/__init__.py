@@ -23,7 +23,7 @@ from .rules import (
     probability,
     uniform,
 )
-from .running import PROGRAM, Job, check, replay, resume, run, start
+from .running import PROGRAM, Job, check, fork, replay, resume, run, start, start_fork, start_resume
 
 __version__ = _VERSION
 
@@ -49,6 +49,7 @@ __all__ = [
     "fixed_indegree",
     "fixed_outdegree",
     "fixed_total",
+    "fork",
     "from_file",
     "gaussian",
     "listed",
@@ -60,5 +61,7 @@ __all__ = [
     "resume",
     "run",
     "start",
+    "start_fork",
+    "start_resume",
     "uniform",
 ]

@@ -5,9 +5,11 @@ import os
 import subprocess
 import tempfile
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack
+
+import numpy as np
 
 from . import _core
 from ._core import InputError, RunError
@@ -43,6 +45,7 @@ class RunOptions(MachineOptions, total=False):
     seed: int
     rover: bool
     first_tick: int
+    snapshot_at: int | Sequence[int]
 
 
 class Job:
@@ -133,18 +136,8 @@ def check(model: Model | FilePath, **options: Unpack[CheckOptions]) -> str:
 def start(model: Model | FilePath, out: FilePath, ticks: int, **options: Unpack[RunOptions]) -> Job:
     """Starts a run, and returns as soon as it can be connected to."""
     folder = Path(out).absolute()
-    taken = _core.holds_run(folder)
     with model_file(model) as file:
-        job = Job(folder, ["run", str(file), *_flags({"out": folder, "ticks": ticks, **options})])
-        try:
-            while not job.done() and (taken or not _core.holds_run(folder)):
-                time.sleep(0.002)
-            if job.done():
-                job.wait()
-        except BaseException:
-            job.stop()
-            raise
-    return job
+        return _begin(folder, ["run", str(file), *_flags({"out": folder, "ticks": ticks, **options})])
 
 
 def run(model: Model | FilePath, out: FilePath, ticks: int, **options: Unpack[RunOptions]) -> Path:
@@ -164,11 +157,55 @@ def replay(
         return folder
 
 
+def start_resume(run: FilePath, ticks: int | None = None) -> Job:
+    """Resumes a run, and returns as soon as a connection no longer finds it ended."""
+    folder = Path(run).absolute()
+
+    def goes_on() -> bool:
+        try:
+            with Connection(folder) as connection:
+                return not connection.ended()
+        except (InputError, RunError):
+            return False  # its nodes are starting, or the command will say what is wrong
+
+    return _once(goes_on, Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]), pause=0.02)
+
+
 def resume(run: FilePath, ticks: int | None = None) -> Path:
     """Goes on from the last saved tick, up to `ticks` in all."""
     folder = Path(run).absolute()
     with Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]):
         return folder
+
+
+def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[RunOptions]) -> Job:
+    """Starts a fork, and returns as soon as it can be connected to."""
+    folder = Path(out).absolute()
+    flags = _flags({"out": folder, "at": at, "ticks": ticks, **options})
+    return _begin(folder, ["fork", os.path.abspath(run), *flags])
+
+
+def fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[RunOptions]) -> Path:
+    """A new run that is `run` before tick `at`, and goes on from there up to `ticks` in all."""
+    with start_fork(run, out, at, ticks, **options) as job:
+        return job.path
+
+
+def _begin(folder: Path, arguments: list[str]) -> Job:
+    taken = _core.holds_run(folder)
+    return _once(lambda: not taken and _core.holds_run(folder), Job(folder, arguments), pause=0.002)
+
+
+def _once(ready: Callable[[], bool], job: Job, pause: float) -> Job:
+    try:
+        while not job.done() and not ready():
+            time.sleep(pause)
+        if job.done():
+            job.wait()
+    except BaseException:
+        job.stop()
+        raise
+    return job
 
 
 def _flags(options: Mapping[str, object]) -> list[str]:
@@ -178,6 +215,8 @@ def _flags(options: Mapping[str, object]) -> list[str]:
             continue
         if name in ("rover", "even"):
             flags += [f"--{name}"] if value else []
+        elif name == "snapshot_at":
+            flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]
         elif name == "pace" and isinstance(value, bool):
             flags += ["--pace", "on" if value else "off"]
         else:

@@ -28,6 +28,8 @@ bool Inventory::holds(const Piece& piece) const {
       return holding(piece.stream).has_chunk(piece.position);
     case Piece::Kind::kList:
       return std::ranges::binary_search(holding(piece.stream).lists, piece.position);
+    case Piece::Kind::kSnapshot:
+      return std::ranges::binary_search(holding(piece.stream).snapshots, piece.position);
   }
   return false;
 }

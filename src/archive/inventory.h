@@ -9,15 +9,15 @@ namespace myelin::archive {
 
 // What is checked, and copied, as one.
 struct Piece {
-  enum class Kind : std::uint8_t { kSetup, kOutcome, kInputLog, kTails, kChunk, kList };
+  enum class Kind : std::uint8_t { kSetup, kOutcome, kInputLog, kTails, kChunk, kList, kSnapshot };
   Kind kind = Kind::kSetup;
-  StreamId stream = 0;        // of a chunk or a list
-  std::int64_t position = 0;  // where a chunk begins, a list's number, or how far any other kind has to reach
+  StreamId stream = 0;        // of an immutable one
+  std::int64_t position = 0;  // a chunk's start, a list's or snapshot's number, or how far others must reach
   std::vector<ModuleId> modules;  // of tails, in order
   MYELIN_FIELDS(kind, stream, position, modules)
   auto operator<=>(const Piece&) const = default;
 
-  // The same on every disk.
+  // Any disk's will do, and it never changes.
   bool is_immutable() const { return kind >= Kind::kChunk; }
 };
 
@@ -35,10 +35,11 @@ struct Holding {
   std::vector<Span> chunks;  // in order
   // The disk's logs have the stream from its last whole chunk up to here, and a module's state there.
   std::int64_t reach = -1;
-  std::vector<std::uint32_t> lists;  // the pieces of a module's synapse lists, in order
-  MYELIN_FIELDS(stream, chunks, reach, lists)
+  std::vector<std::uint32_t> lists;      // the pieces of a module's synapse lists, in order
+  std::vector<std::uint32_t> snapshots;  // their numbers, in order
+  MYELIN_FIELDS(stream, chunks, reach, lists, snapshots)
 
-  bool has_anything() const { return reach >= 0 || !chunks.empty() || !lists.empty(); }
+  bool has_anything() const { return reach >= 0 || !chunks.empty() || !lists.empty() || !snapshots.empty(); }
   bool has_chunk(std::int64_t position) const;
 };
 
@@ -49,7 +50,7 @@ struct Inventory {
   std::int64_t setup = -1;
   std::int64_t outcome = -1;
   std::vector<Holding> holdings;      // by stream
-  std::vector<Piece> damaged;         // chunks and lists, in order
+  std::vector<Piece> damaged;         // immutable ones, in order
   std::vector<std::string> problems;  // damage in the logs
   // The rest is the run as this disk knows it, and needs the setup.
   std::int64_t entries = -1;

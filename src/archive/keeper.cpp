@@ -1,5 +1,6 @@
 #include "archive/keeper.h"
 
+#include "archive/fork_calls.h"
 #include "base/overloaded.h"
 
 namespace myelin::archive {
@@ -17,7 +18,7 @@ void Keeper::receive(Peer from, RunId run, ByteView bytes) {
 void Keeper::handle(Peer from, RunId run, Message message) {
   MYELIN_WELL_FORMED(!is_client(from) || std::holds_alternative<CatalogRequest>(message) ||
                      std::holds_alternative<InventoryRequest>(message) ||
-                     std::holds_alternative<Delete>(message));
+                     std::holds_alternative<Delete>(message) || std::holds_alternative<ForkCall>(message));
   std::visit(Overloaded{
                  [&](const CatalogRequest& request) { send_catalog(from, request); },
                  [&](Catalog& catalog) { steward_.receive(from, std::move(catalog)); },
@@ -27,6 +28,8 @@ void Keeper::handle(Peer from, RunId run, Message message) {
                  [&](const PartRequest& request) { supplier_.receive(from, run, request); },
                  [&](const Part& part) { fetcher_.receive(from, run, part); },
                  [&](const Delete& /*request*/) { erase(run); },
+                 [&](ForkCall& call) { serve(from, run, std::move(call)); },
+                 [](const ForkReply& /*for_a_command*/) {},
              },
              message);
 }
@@ -54,6 +57,16 @@ void Keeper::send_inventory(Peer to, RunId run, const InventoryRequest& request)
   };
   live ? context_.on_disk([run](Files& files) { return measure(files, run); }, answer)
        : shelf_.look(run, answer);
+}
+
+// A user waits for it, so it is not paced like the upkeep.
+void Keeper::serve(Peer to, RunId run, ForkCall call) {
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run, call = std::move(call)](Files& files) { return serve_encoded(files, run, call.request); },
+      [this, to, run](Bytes answer, const std::string& error) {
+        context_.send(to, run, ForkReply{std::move(answer), error});
+      });
 }
 
 void Keeper::erase(RunId run) {

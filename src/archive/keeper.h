@@ -27,6 +27,7 @@ class Keeper {
   void handle(Peer from, RunId run, Message message);
   void send_catalog(Peer to, const CatalogRequest& request);
   void send_inventory(Peer to, RunId run, const InventoryRequest& request);
+  void serve(Peer to, RunId run, ForkCall call);
   void erase(RunId run);
 
   Context context_;
@@ -36,6 +37,7 @@ class Keeper {
   Fetcher fetcher_;
   Steward steward_{context_};
   Stage stage_;
+  Lifeline lifeline_;
   std::set<Peer> askers_;  // that wait for a look
 };
 

@@ -90,8 +90,20 @@ struct Delete {
   MYELIN_FIELDS()
 };
 
+// From a command that makes a fork, which sends each once and waits. See fork_calls.h.
+struct ForkCall {
+  Bytes request;
+  MYELIN_FIELDS(request)
+};
+
+struct ForkReply {
+  Bytes answer;
+  std::string error;
+  MYELIN_FIELDS(answer, error)
+};
+
 using Message = std::variant<CatalogRequest, Catalog, InventoryRequest, InventoryAnswer, Order, PartRequest,
-                             Part, Delete>;
+                             Part, Delete, ForkCall, ForkReply>;
 
 // A whole envelope.
 Bytes encode_message(RunId run, const Message& message);

@@ -7,6 +7,7 @@
 #include "store/kept_tails.h"
 #include "store/layout.h"
 #include "store/node_files.h"
+#include "store/snapshots.h"
 
 namespace myelin::archive {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 using Kind = Piece::Kind;
 
 bool is_intact(ByteView file, RunId run, const Piece& piece) {
+  if (piece.kind == Kind::kSnapshot) return is_snapshot_file(file, run, piece.stream, piece.position);
   return piece.kind == Kind::kList ? is_list_file(file, run, piece.stream, piece.position)
                                    : is_whole_chunk(file, run, piece.stream, piece.position);
 }
@@ -64,6 +66,7 @@ void install_setup(Files& files, RunId run, ByteView file) {
 }  // namespace
 
 std::string path_of(RunId run, const Piece& piece) {
+  if (piece.kind == Kind::kSnapshot) return layout::snapshot(run, piece.stream, piece.position);
   return (piece.kind == Kind::kList) ? layout::list_piece(run, piece.stream, piece.position)
                                      : layout::chunk(run, piece.stream, piece.position);
 }
@@ -99,6 +102,7 @@ void install(Files& files, RunId run, const Piece& piece, ByteView file) {
       return keep_tails(files, run, file);
     case Kind::kChunk:
     case Kind::kList:
+    case Kind::kSnapshot:
       MYELIN_WELL_FORMED(is_intact(file, run, piece));
       return files.replace(path_of(run, piece), file);
   }

@@ -76,6 +76,13 @@ class Assessor {
       // A module's state is rebuilt from one disk, so the lists go wherever the tail is.
       for (std::uint32_t number = 0; number < newest_.list_pieces[stream]; ++number)
         secure({Kind::kList, stream, number}, with_last, known);
+      // One that no disk has can be recomputed, and is not missed.
+      std::set<std::uint32_t> snapshots;
+      for (const Disk* disk : known) {
+        const std::vector<std::uint32_t>& held = disk->inventory.holding(stream).snapshots;
+        snapshots.insert(held.begin(), held.end());
+      }
+      for (const std::uint32_t number : snapshots) secure({Kind::kSnapshot, stream, number}, homes, known);
     }
     for (std::int64_t start = first; start + kChunkPositions <= end; start += kChunkPositions)
       secure({Kind::kChunk, stream, start}, homes, known);
@@ -166,6 +173,7 @@ class Assessor {
     const std::string stream =
         piece.stream == kLogStream ? "the input log" : "module " + newest_.modules[piece.stream];
     if (piece.kind == Kind::kList) return "the synapse lists of " + stream;
+    if (piece.kind == Kind::kSnapshot) return "a snapshot of " + stream;
     if (piece.kind != Kind::kChunk) return "the end of " + stream;
     return fmt::format("{} {} to {} of {}", piece.stream == kLogStream ? "entries" : "ticks", piece.position,
                        piece.position + kChunkPositions - 1, stream);

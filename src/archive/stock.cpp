@@ -28,7 +28,8 @@ class Stocktaker {
     for (const auto& [stream, starts] : list_chunks(files, run)) {
       for (const std::int64_t start : starts) add_chunk(stream, start);
     }
-    list_lists();
+    list_by_module(Piece::Kind::kList, layout::lists(run), &Holding::lists);
+    list_by_module(Piece::Kind::kSnapshot, layout::snapshots(run), &Holding::snapshots);
     found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
     found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
                     files.size(layout::setup(run)) + files.size(layout::outcome(run));
@@ -66,10 +67,11 @@ class Stocktaker {
   }
 
  private:
-  void list_lists() {
-    for (const auto& [module, folder] : numbered_in(files_, layout::lists(run_))) {
-      for (const auto& [number, name] : numbered_in(files_, layout::lists(run_) + '/' + folder)) {
-        if (count({Piece::Kind::kList, module, number})) holdings_[module].lists.push_back(number);
+  void list_by_module(Piece::Kind kind, const std::string& root,
+                      std::vector<std::uint32_t> Holding::* numbers) {
+    for (const auto& [module, folder] : numbered_in(files_, root)) {
+      for (const auto& [number, name] : numbered_in(files_, (root + '/').append(folder))) {
+        if (count({kind, module, number})) (holdings_[module].*numbers).push_back(number);
       }
     }
   }
@@ -169,10 +171,10 @@ Inventory complete_and_take_stock(Files& files, RunId run, const std::vector<Pie
 
 std::optional<Piece> Scrub::take_next() {
   for (; !holdings_.empty(); holdings_.pop_back()) {
-    auto& [stream, spans, reach, lists] = holdings_.back();
-    if (!lists.empty()) {
-      Piece piece{Piece::Kind::kList, stream, lists.back()};
-      lists.pop_back();
+    auto& [stream, spans, reach, lists, snapshots] = holdings_.back();
+    if (auto& numbers = lists.empty() ? snapshots : lists; !numbers.empty()) {
+      Piece piece{lists.empty() ? Piece::Kind::kSnapshot : Piece::Kind::kList, stream, numbers.back()};
+      numbers.pop_back();
       return piece;
     }
     if (spans.empty()) continue;

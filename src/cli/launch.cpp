@@ -4,16 +4,20 @@
 #include <fmt/format.h>
 
 #include <random>
+#include <set>
 
 #include "base/errors.h"
 #include "base/text.h"
 #include "cli/planning.h"
+#include "client/archive_survey.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
 #include "launch/remote_nodes.h"
 #include "launch/supervisor.h"
 #include "launch/this_machine.h"
+#include "model/toml_field.h"
+#include "model/wording.h"
 #include "placement/memory.h"
 #include "platform/posix/posix_files.h"
 #include "rover/rover.h"
@@ -23,14 +27,6 @@ namespace myelin {
 namespace {
 
 namespace fs = std::filesystem;
-
-void check_folder(const fs::path& out) {
-  if (RunFolder::holds_run(out)) {
-    throw InputError(out.string() +
-                     " already holds a run: choose another folder, or go on with `myelin resume`");
-  }
-  check_new_folder(out);
-}
 
 RunOptions run_options(const Model& model, const LaunchOptions& options, bool replay) {
   if (options.first_tick % kChunkTicks != 0) {
@@ -66,6 +62,18 @@ void check_memory(const Setup& setup, const std::function<double(ModuleId)>& byt
       needed / 1e9, memory_limit() / 1e9, setup.options.copies == 2 ? "--copies 1 or " : ""));
 }
 
+// A fork's past must be on two machines before it begins, so it does without the nodes that are down.
+void keep_answering_nodes(ClusterFile& cluster) {
+  const ArchiveSurvey survey(cluster.nodes, cluster.key);
+  const std::vector<std::string> silent = survey.silent();
+  if (survey.machines_answering() < 3)
+    throw RunError(fmt::format("a fork needs three machines; not answering: {}", fmt::join(silent, ", ")));
+  if (std::ranges::any_of(survey.runs(), [&](RunId run) { return survey.is_live(run); }))
+    throw RunError("another run is in progress on the cluster");
+  std::erase_if(cluster.nodes,
+                [&](const NodeSpec& node) { return std::ranges::count(silent, node.name) > 0; });
+}
+
 RunId random_id() {
   std::random_device source;
   return std::uniform_int_distribution<RunId>(1)(source);
@@ -93,12 +101,14 @@ class Undo {
   Undo(const Undo&) = delete;
   ~Undo() {
     if (keep) return;
+    if (on_nodes) on_nodes();
     std::error_code ignored;
     for (const auto& entry : fs::directory_iterator(folder_, ignored)) fs::remove_all(entry, ignored);
     if (!existed_) fs::remove(folder_, ignored);
   }
 
   bool keep = false;
+  std::function<void()> on_nodes;
 
  private:
   fs::path folder_;
@@ -107,9 +117,43 @@ class Undo {
 
 }  // namespace
 
+void check_folder(const fs::path& out) {
+  if (RunFolder::holds_run(out)) {
+    throw InputError(out.string() +
+                     " already holds a run: choose another folder, or go on with `myelin resume`");
+  }
+  check_new_folder(out);
+}
+
+void check_numerics(const RunFolder& folder) {
+  if (folder.setup()->numerics == kNumericsVersion) return;
+  throw InputError(
+      fmt::format("{} was computed with numerics version {}, and this program has version {}, which may give "
+                  "other spikes",
+                  folder.path().string(), folder.setup()->numerics, kNumericsVersion));
+}
+
+std::string model_text_of(const RunFolder& folder) {
+  const fs::path copy = folder.path() / run_file::kModel;
+  return exists(copy) ? read_toml_text(copy) : "";
+}
+
 Tick end_after(Tick first_tick, Tick ticks) {
   if (first_tick + ticks > kMaxTick) throw InputError(fmt::format("a run cannot go past tick {}", kMaxTick));
   return first_tick + ticks;
+}
+
+std::vector<Tick> snapshot_blocks(const LaunchOptions& options, Tick least) {
+  const Tick end = end_after(options.first_tick, options.ticks.value());
+  std::set<Tick> blocks;
+  for (const Tick tick : options.snapshots) {
+    if (tick < least || tick > end)
+      throw InputError(
+          fmt::format("--snapshot-at must be from {} to {} in this run, not {}", least, end, tick));
+    if (tick >= options.first_tick + kBlockTicks) blocks.insert(round_down(tick, kBlockTicks));
+  }
+  if (blocks.size() > kMaxSnapshots) throw InputError(past_limit(kMaxSnapshots, "snapshots in a run"));
+  return {blocks.begin(), blocks.end()};
 }
 
 void start_absent_nodes(const ClusterFile& cluster) {
@@ -117,10 +161,11 @@ void start_absent_nodes(const ClusterFile& cluster) {
   if (interrupted()) throw RunError("stopped before the run began");
 }
 
-bool launch(Model model, std::string_view model_text, const LaunchOptions& options,
-            const RunFolder* replayed) {
+bool launch(Model model, std::string_view model_text, const LaunchOptions& options, const Lineage& lineage) {
   check_folder(options.out);
-  const ClusterFile cluster = choose_nodes(options.machines);
+  ClusterFile cluster = choose_nodes(options.machines);
+  const bool forks_on_cluster = lineage.forked_at && !options.machines.cluster.empty();
+  if (forks_on_cluster) keep_answering_nodes(cluster);
   Setup setup{.id = random_id(),
               .numerics = kNumericsVersion,
               .model = std::move(model),
@@ -128,8 +173,10 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
               .lists_apart = true};
   check_packed_size(setup);
   setup.model.seed = options.seed.value_or(setup.model.seed);
-  setup.options = run_options(setup.model, options, replayed != nullptr);
-  const RunManifest manifest = manifest_for(setup, options, cluster, replayed);
+  setup.options = run_options(setup.model, options, lineage.replayed != nullptr);
+  setup.options.forked_at = lineage.forked_at;
+  setup.options.snapshots = snapshot_blocks(options, lineage.forked_at.value_or(options.first_tick));
+  const RunManifest manifest = manifest_for(setup, options, cluster, lineage.replayed);
   setup.model.parts.clear();
   if (manifest.local) {
     // A model that cannot possibly fit is refused without a trial.
@@ -145,7 +192,14 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   // Another command may have made a whole run here while this one was planning.
   if (RunFolder::holds_run(options.out)) check_folder(options.out);
   Undo undo(options.out, existed);
-  if (cluster.can_launch()) start_absent_nodes(cluster);
+  if (forks_on_cluster) {
+    undo.on_nodes = [&cluster, id = setup.id] { ArchiveSurvey(cluster.nodes, cluster.key).erase(id); };
+    lineage.inherit(setup, remote_disks(addresses_of(cluster.nodes), cluster.key));
+  } else if (lineage.forked_at) {
+    lineage.inherit(setup, local_disks(options.out, setup));
+  } else if (cluster.can_launch()) {
+    start_absent_nodes(cluster);
+  }
   open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   const Tick end = setup.options.end;
   Supervisor supervisor(RunFolder::create(options.out, std::move(setup), manifest), Supervisor::Mode::kFound,

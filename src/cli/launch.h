@@ -4,21 +4,39 @@
 #include <string_view>
 
 #include "cli/launch_options.h"
-#include "client/run_folder.h"
+#include "fork/node_disk.h"
 
 namespace myelin {
 
 // Throws InputError past the last possible tick.
 Tick end_after(Tick first_tick, Tick ticks);
 
+// For RunOptions::snapshots. Throws InputError for one before `least` or past the end.
+std::vector<Tick> snapshot_blocks(const LaunchOptions& options, Tick least);
+
 // Only warns of those that fail: a run needs no more than two members of its input log.
 void start_absent_nodes(const ClusterFile& cluster);
 
+// What a run takes from others.
+struct Lineage {
+  const RunFolder* replayed = nullptr;  // its inputs
+  std::optional<Tick> forked_at;
+  // Of a fork: puts its past on these disks, once it is planned.
+  std::function<void(const Setup&, const NodeDisks&)> inherit;
+};
+
+// Throws InputError unless this program gives the run's spikes.
+void check_numerics(const RunFolder& folder);
+// Throws InputError unless a new run can go there.
+void check_folder(const std::filesystem::path& out);
+// The run's copy of its model file, if it has one.
+std::string model_text_of(const RunFolder& folder);
+
 // Returns once every tick is saved, or once Ctrl-C has stopped the run at a saved tick: then false.
-// `model_text` is the model file, of which the run keeps a copy. A replay takes its inputs from `replayed`.
+// `model_text` is the model file, of which the run keeps a copy.
 // Throws InputError before anything is created or started, and RunError if the run fails.
 bool launch(Model model, std::string_view model_text, const LaunchOptions& options,
-            const RunFolder* replayed = nullptr);
+            const Lineage& lineage = {});
 
 // Ends the command with status 1 and no more words: a script must not take a run that was stopped early for a
 // whole one.

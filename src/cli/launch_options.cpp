@@ -91,6 +91,16 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
                    "How far a module may be ahead of the clock (default: 8)");
   add_number(command, "--seed", options.seed, std::uint64_t{0}, UINT64_MAX, "Replaces the model's seed");
   command.add_flag("--stay", options.stay, "Move modules only when a node fails, and never for their load");
+  const auto store_snapshots = [&options](const std::vector<std::string>& ticks) {
+    for (const std::string& tick : ticks)
+      options.snapshots.push_back(number_within("--snapshot-at", tick, Tick{0}, kMaxTick));
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--snapshot-at", store_snapshots, "Keep the whole state at this tick, for forks; may be repeated")
+      ->type_name("TICK")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.add_flag("--rover", options.rover, "Connect the rover to sensor `range` and actuator `wheels`");
   command.add_flag("--view", options.view, "Show the run in the browser, at an address that is printed");
   add_number(command, "--first-tick", options.first_tick, Tick{0}, kMaxTick,

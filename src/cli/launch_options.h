@@ -21,6 +21,7 @@ struct MachineOptions {
   Fill fill = Fill::kFitted;
   std::vector<std::string> split;         // as given
   std::optional<unsigned> compute_nodes;  // the most that may compute
+  std::vector<Part> parts;                // in place of that, if any
   std::optional<Nanos> round_trip;        // that `check` is to assume
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
@@ -38,8 +39,9 @@ struct LaunchOptions {
   std::optional<std::uint64_t> seed;  // replaces the model's
   bool stay = false;                  // modules move only for failures
   bool rover = false;                 // keeps `myelin rover RUN` running beside the nodes
-  bool view = false;                  // serves the view for as long as the command runs
-  bool json = false;                  // of `check`
+  std::vector<Tick> snapshots;
+  bool view = false;  // serves the view for as long as the command runs
+  bool json = false;  // of `check`
 };
 
 // Both bind to `options`, which must outlive the parse. Neither makes an option required: for that, call

@@ -13,7 +13,6 @@
 #include "cli/reading_options.h"
 #include "client/roll_call.h"
 #include "client/run_status.h"
-#include "engine/engine.h"
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
@@ -40,14 +39,6 @@ CLI::App& add_command(CLI::App& app, const char* name, const char* subject, cons
   add_options(command, arguments->options);
   command.callback([=] { perform(*arguments); });
   return command;
-}
-
-void check_numerics(const RunFolder& folder) {
-  if (folder.setup()->numerics == kNumericsVersion) return;
-  throw InputError(
-      fmt::format("{} was computed with numerics version {}, and this program has version {}, which may give "
-                  "other spikes",
-                  folder.path().string(), folder.setup()->numerics, kNumericsVersion));
 }
 
 RoundTrip round_trip_of(const MachineOptions& machines, const ClusterFile& cluster) {
@@ -99,8 +90,7 @@ void replay(Arguments& arguments) {
 
   Model model = setup.model;
   for (ModuleSpec& module : model.modules) module.nodes.clear();  // these nodes may be others
-  const std::filesystem::path copy = source.path() / run_file::kModel;
-  exit_unless(launch(std::move(model), exists(copy) ? read_toml_text(copy) : "", options, &source));
+  exit_unless(launch(std::move(model), model_text_of(source), options, {.replayed = &source}));
 }
 
 // A cluster file that has moved does not keep the run from nodes that are up.

@@ -2,6 +2,7 @@
 
 #include "cli/number_option.h"
 #include "client/names.h"
+#include "model/parts.h"
 
 namespace myelin {
 namespace {
@@ -25,9 +26,20 @@ SplitRequest read_request(const Model& model, const std::vector<std::string>& it
 
 }  // namespace
 
+bool keeps_parts(const Model& model, const MachineOptions& options) {
+  if (options.split.empty()) return true;
+  const SplitRequest request = read_request(model, options.split);
+  for (ModuleId module = 0; module < model.modules.size(); ++module) {
+    const auto asked = request.of(module);
+    if (asked && *asked != parts_of(model, module).size()) return false;
+  }
+  return true;
+}
+
 Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
                         const MachineOptions& options, const PlanOptions& plan, bool paced) {
-  const SplitRequest request = read_request(model, options.split);
+  SplitRequest request = read_request(model, options.split);
+  request.exactly = options.parts;
   Splitting splitting = choose_parts(model, costs, {nodes, options.copies, plan, paced}, request);
   model.parts = splitting.parts;
   return splitting;

@@ -6,6 +6,9 @@
 
 namespace myelin {
 
+// Whether the option leaves each module as many parts as it has.
+bool keeps_parts(const Model& model, const MachineOptions& options);
+
 // Gives a model of whole modules its parts. Throws InputError.
 Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
                         const MachineOptions& options, const PlanOptions& plan, bool paced);

@@ -98,6 +98,8 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     all.overruns.insert(all.overruns.end(), block->overruns.begin(), block->overruns.end());
     all.blames.insert(all.blames.end(), block->blames.begin(), block->blames.end());
     all.loops.insert(all.loops.end(), block->loops.begin(), block->loops.end());
+    // A fork from there takes over whole entries.
+    if (std::ranges::binary_search(context.run->options.snapshots, to)) break;
   }
   return all.to == all.from ? Entry{} : Entry{std::move(all)};
 }

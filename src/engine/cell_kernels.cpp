@@ -58,6 +58,10 @@ class Cells {
     prefetch_next_page(excitation_ + slot);
     prefetch_next_page(inhibition_ + slot);
     if constexpr (kAdapts) prefetch_next_page(adaptation_ + slot);
+    if constexpr (kHasAlpha<Equations>) {
+      prefetch_next_page(alpha_excitation_ + slot);
+      prefetch_next_page(alpha_inhibition_ + slot);
+    }
     if (currents_.mask != 0) prefetch_next_page(currents_.at(slot));
   }
   template <class Write>

@@ -6,8 +6,9 @@
 #include <future>
 
 #include "base/errors.h"
+#include "client/chunk_reader.h"
 #include "client/connection.h"
-#include "client/stream_reader.h"
+#include "fork/snapshot_search.h"
 #include "launch/interrupts.h"
 #include "platform/posix/posix_files.h"
 #include "store/chunks.h"
@@ -49,6 +50,14 @@ Outcome outcome_of(const RunFolder& run) {
                    " is not over: wait for it, end it with `myelin stop`, or finish it with `myelin resume`");
 }
 
+// With the snapshots that the run has reached, and one at its end.
+Setup with_last_snapshot(Setup setup, Tick saved) {
+  const Tick last = round_down(saved, kBlockTicks);
+  std::erase_if(setup.options.snapshots, [&](Tick tick) { return tick >= last; });
+  if (last > setup.options.first_tick) setup.options.snapshots.push_back(last);
+  return setup;
+}
+
 // Where the folder is built. Unless it was renamed, it goes with this.
 struct PartialFolder {
   explicit PartialFolder(const fs::path& out) : path(fmt::format("{}.partial-{}", out.string(), getpid())) {
@@ -70,10 +79,10 @@ class Copier {
   Copier(const RunFolder& from, const RunFolder& to) : reader_(from), to_(to) {}
 
   void copy(const Extent& extent) {
-    const StreamReader::Handle stream = reader_.open({extent.stream, extent.from, extent.to});
+    ChunkReader chunks(reader_, {extent.stream, extent.from, extent.to}, interrupted);
     for (std::int64_t start = extent.from; start < extent.to; start += kChunkPositions) {
-      std::vector<Bytes> items =
-          read(stream, positions_per_item(extent.stream), std::min(start + kChunkPositions, extent.to));
+      std::vector<Bytes> items = chunks.next();
+      for (const Bytes& item : items) bytes_ += item.size();
       // Readers stop at the run's end, so they never see the empty items that fill its last chunk.
       items.resize(items_per_chunk(extent.stream));
       await_writes(kWritesAtOnce - 1);
@@ -83,29 +92,25 @@ class Copier {
     }
   }
 
+  // Those that are still to be had.
+  void copy_snapshots(const RunFolder& from) {
+    const Setup& setup = *to_.setup();
+    for (std::uint32_t number = 0; number < setup.options.snapshots.size(); ++number) {
+      const auto found = find_snapshots(from, reader_, setup.options.snapshots[number]);
+      if (!found) continue;
+      for (const Snapshot& snapshot : *found) {
+        const NodeId home = setup.plan.homes[snapshot.checkpoint->module][0];
+        write_snapshot(*open_files(to_.node_data(home)), setup.id, number, snapshot);
+      }
+    }
+  }
+
   void await_writes(std::size_t left) {
     for (; writes_.size() > left; writes_.pop_front()) writes_.front().get();
   }
   std::uint64_t bytes() const { return bytes_; }
 
  private:
-  // Pieces end with their chunk at the latest.
-  std::vector<Bytes> read(const StreamReader::Handle& stream, std::int64_t step, std::int64_t stop) {
-    std::vector<Bytes> items;
-    for (std::int64_t reached = 0; reached < stop;) {
-      if (interrupted()) throw RunError("interrupted; nothing was kept");
-      if (!reader_.wait(stream, 100 * kMillisecond)) continue;
-      std::optional<Piece> piece = reader_.next(stream);
-      if (!piece) throw RunError("the nodes that answer have less of the run than it saved");
-      // A piece that begins within a block repeats it.
-      if (piece->from % step != 0) items.pop_back();
-      reached = piece->to;
-      std::ranges::move(piece->items, std::back_inserter(items));
-    }
-    for (const Bytes& item : items) bytes_ += item.size();
-    return items;
-  }
-
   StreamReader reader_;
   const RunFolder& to_;
   std::uint64_t bytes_ = 0;
@@ -135,6 +140,20 @@ std::optional<Outcome> check_outcomes(const RunFolder& folder, std::vector<std::
   return found;
 }
 
+void check_snapshots(const RunFolder& folder, std::vector<std::string>& problems) {
+  const Setup& setup = *folder.setup();
+  for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
+    const auto files = open_files(folder.node_data(setup.plan.homes[module][0]));
+    for (std::uint32_t number = 0; number < setup.options.snapshots.size(); ++number) {
+      const std::string path = layout::snapshot(setup.id, module, number);
+      if (!files->exists(path) || is_snapshot_file(files->read(path), setup.id, module, number)) continue;
+      problems.push_back(
+          fmt::format("module {}: the snapshot at tick {} is damaged, so a fork will recompute it",
+                      setup.model.part_name(module), setup.options.snapshots[number]));
+    }
+  }
+}
+
 }  // namespace
 
 void check_new_folder(const fs::path& out) {
@@ -161,7 +180,8 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   const auto& options = run.manifest().options;
   if (const auto started = options.find(kStartedOption); started != options.end())
     manifest.options.insert(*started);
-  const RunFolder copy = RunFolder::create(partial.path, setup, manifest);
+  const RunFolder copy =
+      RunFolder::create(partial.path, with_last_snapshot(setup, outcome.progress.saved), manifest);
   fs::remove(copy.key_file());  // no node will ever serve this folder
 
   Copier copier(run, copy);
@@ -169,6 +189,7 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
     write_outcome(*open_files(copy.node_data(node)), setup.id, outcome);
   }
   for (const Extent& extent : extents(setup, outcome)) copier.copy(extent);
+  copier.copy_snapshots(run);
   copier.await_writes(0);
   copy_descriptive_files(run.path(), partial.path);
 
@@ -182,6 +203,7 @@ Gathered check_gathered(const RunFolder& folder) {
   Gathered check;
   const std::optional<Outcome> outcome = check_outcomes(folder, check.problems);
   if (!outcome) return check;
+  check_snapshots(folder, check.problems);
   check.ticks = outcome->progress.saved - setup.options.first_tick;
   for (const auto& [stream, from, to, home] : extents(setup, *outcome)) {
     const auto files = open_files(folder.node_data(home));

@@ -1,5 +1,5 @@
 // A gathered run is laid out as a local run that has stopped, so every reader opens it. It holds one copy of
-// the record and the input log, all in chunks, and no checkpoints.
+// the record and the input log, all in chunks, and of the snapshots, with one more at the run's end.
 #pragma once
 
 #include "client/run_folder.h"

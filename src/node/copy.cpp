@@ -106,7 +106,8 @@ void Copy::keep_record() {
       return items;
     });
   }
-  tail().prune(context_.progress.saved - kLongestReach, chunk_store_.archived());
+  const Tick needed = snapshots_.poll(tail(), confirmed_.tick);
+  tail().prune(std::min(context_.progress.saved - kLongestReach, needed), chunk_store_.archived());
   if (chunk_store_.checked() == chunk_store_.archived() || !held()) return;
   // Old chunks come from the same twin over the same connection, and saving waits only for the tail.
   if (source_ != kNoNode && context_.running() && tail().end() + kLongestReach < context_.progress.saved)

@@ -5,6 +5,7 @@
 #include "node/shipping.h"
 #include "store/chunk_store.h"
 #include "store/list_store.h"
+#include "store/snapshot_writer.h"
 
 namespace myelin {
 
@@ -29,7 +30,7 @@ class Copy {
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const { return !held() && tail().end() < context_.progress.saved && all_archived(); }
   bool settled() const {
-    return all_archived() &&
+    return all_archived() && snapshots_.idle() &&
            (!held() || (chunk_store_.idle() && lists_.lacking() == 0 && !behind() && checked()));
   }
   const std::string& error() const { return lists_.error().empty() ? chunk_store_.error() : lists_.error(); }
@@ -64,6 +65,7 @@ class Copy {
   const ModuleId module_;
   ChunkStore chunk_store_;
   ListStore lists_{context_, module_};
+  SnapshotWriter snapshots_{context_};
   Shipper shipper_;
   StateAssembly pieces_;
   std::optional<Computation> computation_;

@@ -68,7 +68,8 @@ void Stepper::load(const Checkpoint& from, Parallel& parallel) {
 
 void Stepper::open_block() {
   open_ = {.module = module_, .from = tick(), .previous = digest_};
-  makes_checkpoint_ = checkpoint_due(module_, open_.to());
+  makes_checkpoint_ = checkpoint_due(module_, open_.to()) ||
+                      std::ranges::binary_search(run_->options.snapshots, open_.to() + kLongestReach);
   open_.spikes.reserve(kBlockTicks);
   open_.link_spikes.reserve(kBlockTicks);
   open_.synaptic_events.reserve(kBlockTicks);

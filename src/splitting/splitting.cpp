@@ -76,6 +76,13 @@ class Splitter {
     return parts == 1 ? whole(module) : into(module, profile_of(module), parts);
   }
 
+  Cutting as_in(ModuleId module, const std::vector<Part>& parts) const {
+    Cutting cutting;
+    for (const Part& part : std::ranges::equal_range(parts, module, {}, &Part::module))
+      cutting.parts.push_back(part.neurons);
+    return cutting.parts.size() == 1 ? whole(module) : weighed(module, profile_of(module), cutting);
+  }
+
   // From the whole module on, each notably faster than the last, until one is fast enough.
   std::vector<Cutting> ladder(ModuleId module, const std::vector<double>& goals) const {
     std::vector<Cutting> steps{whole(module)};
@@ -131,7 +138,10 @@ class Splitter {
   }
 
   Cutting into(ModuleId module, const LoadProfile& profile, std::size_t parts) const {
-    Cutting cutting{profile.cut(parts)};
+    return weighed(module, profile, {profile.cut(parts)});
+  }
+
+  Cutting weighed(ModuleId module, const LoadProfile& profile, Cutting cutting) const {
     for (const NeuronRange part : cutting.parts) cutting.shares.push_back(profile.share(part));
     const double whole_ms = costs_.modules[module].tick_ms(power_for(cutting.parts.size()));
     cutting.step_ms = whole_ms * std::ranges::max(cutting.shares);
@@ -199,7 +209,11 @@ Splitting choose_parts(const Model& model, const Costs& costs, const SplitCondit
   std::vector<double> paces = goals;
   for (ModuleId module = 0; module < model.modules.size(); ++module) {
     const auto asked = request.of(module);
-    ladders.push_back(asked ? std::vector{splitter.into(module, *asked)} : splitter.ladder(module, goals));
+    if (!request.exactly.empty()) {
+      ladders.push_back({splitter.as_in(module, request.exactly)});
+    } else {
+      ladders.push_back(asked ? std::vector{splitter.into(module, *asked)} : splitter.ladder(module, goals));
+    }
     for (std::size_t phase = 0; phase < paces.size(); ++phase)
       paces[phase] = std::max(paces[phase], splitter.tick_ms(module, ladders.back().back(), phase));
   }

@@ -12,6 +12,7 @@ inline constexpr std::size_t kMostParts = 256;  // of one module
 struct SplitRequest {
   std::map<ModuleId, std::size_t> parts;
   std::optional<std::size_t> others;
+  std::vector<Part> exactly;  // in place of those: the parts of a run whose state is taken over
   std::optional<std::size_t> of(ModuleId module) const {
     return parts.contains(module) ? parts.at(module) : others;
   }

@@ -1,0 +1,51 @@
+// What making a fork asks of one disk: the parent's snapshots, and to store the new run's past before it
+// opens.
+#pragma once
+
+#include <variant>
+
+#include "consensus/log_copy.h"
+#include "store/snapshots.h"
+
+namespace myelin::archive {
+
+struct GetSnapshots {
+  Tick tick = 0;
+  std::vector<ModuleId> modules;  // in order
+  MYELIN_FIELDS(tick, modules)
+};
+
+// The others are refused for a run that the disk has a setup of.
+
+struct PutChunk {
+  StreamId stream = 0;
+  std::int64_t start = 0;
+  std::vector<Bytes> items;
+  MYELIN_FIELDS(stream, start, items)
+};
+
+// The blocks begin with their chunk.
+struct PutTail {
+  Snapshot tail;
+  MYELIN_FIELDS(tail)
+};
+
+struct PutLog {
+  LogCopy log;
+  MYELIN_FIELDS(log)
+};
+
+using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog>;
+
+struct ForkAnswer {
+  std::vector<Snapshot> snapshots;
+  std::vector<ModuleId> left_out;  // to keep the answer small: the disk has these too
+  MYELIN_FIELDS(snapshots, left_out)
+};
+
+// All throw RunError. What is stored is durable on return.
+ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& request);
+ForkAnswer serve(Files& files, RunId run, const ForkRequest& request);
+Bytes serve_encoded(Files& files, RunId run, ByteView request);
+
+}  // namespace myelin::archive

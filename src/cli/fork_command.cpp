@@ -1,0 +1,199 @@
+#include "cli/fork_command.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <ranges>
+
+#include "cli/launch.h"
+#include "cli/number_option.h"
+#include "cli/split_option.h"
+#include "client/archive_survey.h"
+#include "client/key_file.h"
+#include "fork/inheritance.h"
+#include "fork/snapshot_search.h"
+#include "launch/interrupts.h"
+
+namespace myelin {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Arguments {
+  fs::path parent;
+  Tick at = 0;
+  LaunchOptions options;
+};
+
+// A run to fork from, and the state that has been found of it.
+class Origin {
+ public:
+  explicit Origin(const fs::path& folder) : run_(RunFolder::open(folder)), record_(run_) {}
+
+  const RunFolder& run() const { return run_; }
+  Tick saved() const { return record_.progress().saved; }
+
+  // Whether a fork can begin there without recomputing.
+  bool seek(Tick at) {
+    auto found = find_snapshots(run_, record_, round_down(at, kBlockTicks));
+    if (!found) return false;
+    at_ = at;
+    snapshots_ = std::move(*found);
+    return true;
+  }
+  // To the latest snapshot before that tick, or else to the run's first tick.
+  Tick seek_before(Tick at) {
+    const RunOptions& options = run_.setup()->options;
+    for (const Tick tick : std::views::reverse(options.snapshots)) {
+      if (tick < round_down(at, kBlockTicks) && seek(tick)) return tick;
+    }
+    seek(options.first_tick);
+    return at_;
+  }
+
+  // For a new run from where the last seek ended.
+  Lineage lineage(MachineOptions& machines) {
+    const Model& model = run_.setup()->model;
+    for (ModuleId part = 0; !snapshots_.empty() && part < model.part_count(); ++part)
+      machines.parts.push_back(model.part(part));
+    return {.forked_at = at_, .inherit = [this](const Setup& fork, const NodeDisks& disks) {
+              inherit(fork, disks, record_, std::exchange(snapshots_, {}), interrupted);
+            }};
+  }
+
+ private:
+  const RunFolder run_;
+  StreamReader record_;
+  Tick at_ = 0;
+  std::vector<Snapshot> snapshots_;
+};
+
+// The folder of a run that only recomputes a state. The run goes with it.
+class ScratchRun {
+ public:
+  explicit ScratchRun(const fs::path& beside)
+      : path(fmt::format("{}.past-{}",
+                         (fs::weakly_canonical(fs::absolute(beside)) / "").parent_path().string(),
+                         getpid())) {
+    check_folder(path);
+  }
+  ScratchRun(const ScratchRun&) = delete;
+  ~ScratchRun() {
+    try {
+      if (RunFolder::holds_run(path)) {
+        const RunFolder run = RunFolder::open(path);
+        if (!run.manifest().local)
+          ArchiveSurvey(run.setup()->nodes, read_key(run.key_file())).erase(run.setup()->id);
+      }
+      fs::remove_all(path);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "{} is left over, and can be deleted: {}\n", path.string(), error.what());
+    }
+  }
+
+  const fs::path path;
+};
+
+void check_ticks(const Arguments& arguments, const Origin& parent) {
+  const Tick first = parent.run().setup()->options.first_tick;
+  const LaunchOptions& options = arguments.options;
+  if (options.first_tick != 0 && options.first_tick != first)
+    throw InputError(fmt::format("a fork keeps the run's first tick, {}", first));
+  if (arguments.at < first || arguments.at > parent.saved()) {
+    throw InputError(fmt::format("--at must be from {} to {}, where the saved ticks of {} end, not {}", first,
+                                 parent.saved(), arguments.parent.string(), arguments.at));
+  }
+  if (end_after(first, *options.ticks) < arguments.at) {
+    throw InputError(fmt::format("--ticks counts the {} inherited ticks too, so it cannot be {}",
+                                 arguments.at - first, *options.ticks));
+  }
+}
+
+// Without pins to nodes that these machines lack.
+Model model_for(const Setup& parent, const MachineOptions& machines) {
+  const std::vector<NodeSpec> nodes = choose_nodes(machines).nodes;
+  const auto is_node = [&](const std::string& name) {
+    return std::ranges::count(nodes, name, &NodeSpec::name) > 0;
+  };
+  Model model = parent.model;
+  for (ModuleSpec& module : model.modules) {
+    if (!std::ranges::all_of(module.nodes, is_node)) module.nodes.clear();
+  }
+  return model;
+}
+
+// Replays the parent up to the fork's tick, from as late as it can.
+void recompute(Origin& parent, const Model& model, const Arguments& arguments, const fs::path& out) {
+  const Tick first = parent.run().setup()->options.first_tick;
+  LaunchOptions options{.machines = arguments.options.machines,
+                        .out = out,
+                        .ticks = arguments.at - first,
+                        .first_tick = first,
+                        .paced = false};
+  // A state fits only the parts that it was saved in.
+  const Tick from = parent.seek_before(keeps_parts(model, options.machines) ? arguments.at : first);
+  fmt::print(stderr, "recomputing ticks {} to {}; a run with --snapshot-at {} would spare that\n", from,
+             arguments.at - 1, arguments.at);
+  Lineage lineage = parent.lineage(options.machines);
+  lineage.replayed = &parent.run();
+  exit_unless(launch(model, {}, options, lineage));
+}
+
+void fork_run(Arguments& arguments) {
+  LaunchOptions& options = arguments.options;
+  check_folder(options.out);
+  if (!options.machines.cluster.empty()) {
+    if (const ClusterFile cluster = read_cluster_file(options.machines.cluster); cluster.can_launch())
+      start_absent_nodes(cluster);
+  }
+  std::optional<ScratchRun> scratch;
+  std::optional<Origin> origin(arguments.parent);
+  check_numerics(origin->run());
+  check_ticks(arguments, *origin);
+  if (origin->run().owns(options.out))
+    throw InputError(options.out.string() + " is among the run's own files");
+  options.first_tick = origin->run().setup()->options.first_tick;
+  snapshot_blocks(options, arguments.at);  // refuses bad ones before any recomputing
+  const std::string model_text = model_text_of(origin->run());
+  Model model = model_for(*origin->run().setup(), options.machines);
+
+  const bool cuts_anew =
+      !keeps_parts(model, options.machines) && arguments.at >= options.first_tick + kBlockTicks;
+  if (cuts_anew || !origin->seek(arguments.at)) {
+    recompute(*origin, model, arguments, scratch.emplace(options.out).path);
+    if (!origin.emplace(scratch->path).seek(arguments.at))
+      throw RunError("the recomputed state cannot be read");
+  }
+  if (const auto seed = std::exchange(options.seed, std::nullopt)) {
+    std::erase_if(model.reseedings, [&](const Reseeding& later) { return later.tick >= arguments.at; });
+    model.reseedings.push_back({arguments.at, *seed});
+  }
+  Lineage lineage = origin->lineage(options.machines);
+  lineage.inherit = [&, inherit = lineage.inherit](const Setup& setup, const NodeDisks& disks) {
+    inherit(setup, disks);
+    origin.reset();
+    scratch.reset();
+  };
+  exit_unless(launch(std::move(model), model_text, options, lineage));
+}
+
+}  // namespace
+
+void add_fork_command(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("fork", "Begin a new run from a saved tick of another");
+  command.add_option("RUN", arguments->parent)->type_name("")->required();
+  add_number(command, "--at", arguments->at, Tick{0}, kMaxTick, "The first tick that is the fork's own")
+      ->type_name("TICK")
+      ->required();
+  add_launch_options(command, arguments->options);
+  command.get_option("--out")->required();
+  command.get_option("--ticks")->required()->description(
+      "How many ticks in all, with those that it inherits");
+  command.get_option("--seed")->description("For stimuli and Poisson sources, from that tick on");
+  command.callback([=] { fork_run(*arguments); });
+}
+
+}  // namespace myelin

@@ -1,0 +1,104 @@
+#include "fork/inheritance.h"
+
+#include <future>
+#include <utility>
+
+#include "client/chunk_reader.h"
+#include "fork/inherited_log.h"
+
+namespace myelin {
+namespace {
+
+constexpr std::size_t kWritesAtOnce = 16;
+
+// A block before the checkpoint serves only as part of the record.
+Block from_record(ModuleId module, Tick from, Bytes item, std::size_t feeds) {
+  Block block{
+      .module = module, .from = from, .digest = decode_record_block(item).digest, .record = std::move(item)};
+  block.intake.resize(feeds);
+  block.spikes.resize(kBlockTicks);
+  block.link_spikes.resize(kBlockTicks);
+  block.synaptic_events.resize(kBlockTicks);
+  return block;
+}
+
+BlockPtr untimed(Block block) {
+  block.lateness_us.assign(kBlockTicks, kUntimed);
+  block.clock = 0;
+  block.finished = 0;
+  block.holdups = {};
+  return std::make_shared<Block>(std::move(block));
+}
+
+class Heir {
+ public:
+  Heir(const Setup& fork, const NodeDisks& disks, StreamReader& parent,
+       const std::function<bool()>& interrupted)
+      : fork_(fork), disks_(disks), parent_(parent), interrupted_(interrupted) {}
+
+  void take_module(const Snapshot& snapshot) {
+    const Checkpoint& base = *snapshot.checkpoint;
+    const Homes& homes = fork_.plan.homes[base.module];
+    const Tick start = round_down(base.tick, kChunkTicks);
+    ChunkReader record(parent_, {base.module, fork_.options.first_tick, base.tick}, interrupted_);
+    Digest previous = 0;
+    for (Tick chunk = fork_.options.first_tick; chunk < start; chunk += kChunkTicks) {
+      std::vector<Bytes> items = record.next();
+      previous = decode_record_block(items.back()).digest;
+      store(homes, archive::PutChunk{base.module, chunk, std::move(items)});
+    }
+    Snapshot tail{snapshot.checkpoint};
+    for (Tick from = start; Bytes & item : record.next()) {
+      Block block = from_record(base.module, std::exchange(from, from + kBlockTicks), std::move(item),
+                                snapshot.blocks.front()->intake.size());
+      block.previous = std::exchange(previous, block.digest);
+      tail.blocks.push_back(untimed(std::move(block)));
+    }
+    for (const BlockPtr& block : snapshot.blocks) {
+      if (block->to() <= fork_.options.forked_at) tail.blocks.push_back(untimed(*block));
+    }
+    store(homes, archive::PutTail{std::move(tail)});
+  }
+
+  void take_log(const std::vector<Snapshot>& snapshots) {
+    InheritedLog log(fork_, snapshots,
+                     [&](archive::ForkRequest request) { store(fork_.plan.members, std::move(request)); });
+    ChunkReader entries(parent_, {kLogStream, 0, parent_.progress().entries}, interrupted_);
+    for (std::vector<Bytes> items; !log.complete() && !(items = entries.next()).empty();) {
+      for (const Bytes& item : items) log.take(decode_entry(item));
+    }
+    log.finish();
+  }
+
+  void await_writes(std::size_t left) {
+    for (; writes_.size() > left; writes_.pop_front()) writes_.front().get();
+  }
+
+ private:
+  void store(const std::vector<NodeId>& nodes, archive::ForkRequest request) {
+    const auto shared = std::make_shared<const archive::ForkRequest>(std::move(request));
+    for (const NodeId node : nodes) {
+      await_writes(kWritesAtOnce - 1);
+      writes_.push_back(
+          std::async(std::launch::async, [this, node, shared] { disks_[node]->call(fork_.id, *shared); }));
+    }
+  }
+
+  const Setup& fork_;
+  const NodeDisks& disks_;
+  StreamReader& parent_;
+  const std::function<bool()>& interrupted_;
+  std::deque<std::future<void>> writes_;
+};
+
+}  // namespace
+
+void inherit(const Setup& fork, const NodeDisks& disks, StreamReader& parent,
+             const std::vector<Snapshot>& snapshots, const std::function<bool()>& interrupted) {
+  Heir heir(fork, disks, parent, interrupted);
+  for (const Snapshot& snapshot : snapshots) heir.take_module(snapshot);
+  heir.take_log(snapshots);
+  heir.await_writes(0);
+}
+
+}  // namespace myelin

@@ -1,0 +1,71 @@
+#include "fork/inherited_log.h"
+
+#include <utility>
+
+namespace myelin {
+
+InheritedLog::InheritedLog(const Setup& fork, const std::vector<Snapshot>& snapshots, Store store)
+    : snapshots_(snapshots),
+      store_(std::move(store)),
+      at_(fork.options.forked_at.value()),
+      ledger_(fork),
+      log_{.members = fork.plan.members},
+      sealed_(ledger_.progress().sealed) {}
+
+void InheritedLog::take(Entry entry) {
+  if (auto* seal = std::get_if<entry::Seal>(&entry)) return take_seal(std::move(*seal));
+  if (ledger_.progress().saved == saved_) return;
+  if (const auto* save = std::get_if<entry::Save>(&entry)) take_save(*save);
+  // Fillers keep a chunk of large entries small.
+  if (std::holds_alternative<std::monostate>(entry)) append(entry);
+}
+
+// A marker for a late sample may come long after its tick's seal.
+bool InheritedLog::complete() const {
+  return ledger_.progress().saved == saved_ &&
+         std::ranges::all_of(sealed_, [&](Tick sealed) { return sealed >= at_ + msg::kMaxTicksBehind; });
+}
+
+void InheritedLog::take_seal(entry::Seal seal) {
+  sealed_.at(seal.sensor) = seal.to;
+  seal.from = std::min(seal.from, at_);
+  seal.to = std::min(seal.to, at_);
+  for (auto* samples : {&seal.accepted, &seal.late})
+    std::erase_if(*samples, [&](const Sample& sample) { return sample.tick >= at_; });
+  if (seal.from < seal.to || !seal.late.empty()) append(std::move(seal));
+}
+
+void InheritedLog::take_save(const entry::Save& save) {
+  entry::Save kept{
+      .from = save.from, .to = std::min(save.to, saved_), .activity = save.activity, .digests = save.digests};
+  for (ModuleId module = 0; save.to > saved_ && module < snapshots_.size(); ++module) {
+    for (const BlockPtr& block : snapshots_[module].blocks) {
+      if (block->to() == saved_) kept.digests.at(module) = block->digest;
+      for (Tick tick = std::max(block->from, saved_); tick < std::min(block->to(), save.to); ++tick) {
+        kept.activity.spikes -= block->spikes[tick - block->from];
+        kept.activity.link_spikes -= block->link_spikes[tick - block->from];
+        kept.activity.synaptic_events -= block->synaptic_events[tick - block->from];
+      }
+    }
+  }
+  append(kept);
+}
+
+void InheritedLog::append(const Entry& entry) {
+  ledger_.apply(entry);
+  log_.entries.push_back(encode_entry(entry));
+  if (std::ssize(log_.entries) < kChunkPositions) return;
+  store_(archive::PutChunk{kLogStream, log_.first, std::exchange(log_.entries, {})});
+  log_.first += kChunkPositions;
+  log_.snapshot = ledger_.snapshot();
+}
+
+void InheritedLog::finish() {
+  // A run that was stopped may have saved more ticks than it sealed. Those had no samples.
+  for (std::uint32_t sensor = 0; sensor < sealed_.size(); ++sensor) {
+    if (sealed_[sensor] < at_) append(entry::Seal{sensor, sealed_[sensor], at_});
+  }
+  store_(archive::PutLog{std::move(log_)});
+}
+
+}  // namespace myelin

@@ -1,0 +1,123 @@
+#include "fork/node_disk.h"
+
+#include <fmt/core.h>
+
+#include <mutex>
+
+#include "archive/messages.h"
+#include "base/codec.h"
+#include "client/key_file.h"
+#include "protocol/messages.h"
+
+namespace myelin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Nanos kPingGap = 100 * kMillisecond;
+constexpr Nanos kSilence = 5 * kSecond;  // a node answers pings while its disk works
+
+class LocalDisk final : public NodeDisk {
+ public:
+  LocalDisk(fs::path data, const Setup& setup) : data_(std::move(data)), setup_(setup) {}
+
+  archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
+    // A gathered run's nodes have no setup of their own.
+    if (const auto* wanted = std::get_if<archive::GetSnapshots>(&request))
+      return is_directory(data_) ? get_snapshots(*open_files(data_), setup_, *wanted) : archive::ForkAnswer{};
+    make_output_folder(data_);
+    return archive::serve(*open_files(data_), run, request);
+  }
+
+ private:
+  fs::path data_;
+  const Setup& setup_;
+};
+
+class RemoteDisk final : public NodeDisk, Actor {
+ public:
+  RemoteDisk(Address node, Bytes key) : node_(std::move(node)), key_(std::move(key)) {}
+
+  archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
+    Bytes message = archive::encode_message(run, archive::ForkCall{encode(request)});
+    const std::lock_guard one_at_a_time(mutex_);
+    if (message.size() > kMaxMessageBytes) failure_ = "cannot be sent over 1 GiB at once; try --split";
+    if (failure_.empty()) {
+      if (!host_) host_ = PosixHost::open({.nodes = {node_}, .key = key_});
+      unsent_ = std::move(message);
+      heard_ = ping_at_ = host_->now();
+      host_->run(*this);
+    }
+    if (!failure_.empty()) throw RunError(fmt::format("node {}: {}", node_.name, failure_));
+    return decode<archive::ForkAnswer>(std::exchange(answer_, {}));
+  }
+
+ private:
+  void receive(Peer /*from*/, ByteView bytes) override {
+    heard_ = host_->now();
+    connected_ = true;
+    const Envelope envelope = decode_envelope(bytes);
+    const auto* content = std::get_if<msg::Archive>(&envelope.message);
+    if (content == nullptr) return;
+    archive::Message message = archive::decode_message(content->message);
+    auto* reply = std::get_if<archive::ForkReply>(&message);
+    MYELIN_WELL_FORMED(reply != nullptr);
+    answer_ = std::move(reply->answer);
+    end(std::move(reply->error));
+  }
+
+  void disconnected(Peer node) override { end("no connection: " + host_->connection_error(node)); }
+
+  Nanos poll() override {
+    const Nanos now = host_->now();
+    if (connected_ && !unsent_.empty()) host_->send(0, Channel::kUrgent, std::exchange(unsent_, {}));
+    // Pings wait behind a large request.
+    if (const std::size_t backlog = host_->backlog(0, Channel::kUrgent);
+        backlog < std::exchange(backlog_, backlog))
+      heard_ = now;
+    if (now > heard_ + kSilence) end("it does not answer");
+    if (now < ping_at_) return ping_at_;
+    host_->send(0, Channel::kUrgent, encode_envelope({0, msg::StatusRequest{}}));
+    return ping_at_ = now + kPingGap;
+  }
+
+  void end(std::string failure) {
+    if (failure_.empty()) failure_ = std::move(failure);
+    host_->stop();
+  }
+
+  const Address node_;
+  const Bytes key_;
+  std::mutex mutex_;
+  std::unique_ptr<PosixHost> host_;
+  bool connected_ = false;
+  std::string failure_;  // for good, since a late answer could not be told from the next
+
+  Bytes unsent_;
+  Bytes answer_;
+  Nanos heard_ = 0;
+  Nanos ping_at_ = 0;
+  std::size_t backlog_ = 0;
+};
+
+}  // namespace
+
+NodeDisks local_disks(const fs::path& run_folder, const Setup& setup) {
+  NodeDisks disks;
+  for (const NodeSpec& node : setup.nodes)
+    disks.push_back(std::make_unique<LocalDisk>(run_folder / run_file::kNodes / node.name, setup));
+  return disks;
+}
+
+NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key) {
+  NodeDisks disks;
+  for (const Address& node : nodes) disks.push_back(std::make_unique<RemoteDisk>(node, key));
+  return disks;
+}
+
+NodeDisks disks_of(const RunFolder& run) {
+  return run.manifest().local ? local_disks(run.path(), *run.setup())
+                              : remote_disks(run.addresses(), read_key(run.key_file()));
+}
+
+}  // namespace myelin

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "archive/fork_calls.h"
+#include "client/run_folder.h"
+
+namespace myelin {
+
+// A node's data folder: on this machine, or reached through the node.
+class NodeDisk {
+ public:
+  virtual ~NodeDisk() = default;
+  // Blocks, and may be called from several threads. Throws RunError.
+  virtual archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) = 0;
+};
+
+using NodeDisks = std::vector<std::unique_ptr<NodeDisk>>;  // by node
+
+// `setup` must outlive them.
+NodeDisks local_disks(const std::filesystem::path& run_folder, const Setup& setup);
+NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key);
+NodeDisks disks_of(const RunFolder& run);
+
+}  // namespace myelin

@@ -1,0 +1,95 @@
+#include "fork/snapshot_search.h"
+
+#include <future>
+#include <utility>
+
+#include "base/errors.h"
+#include "fork/node_disk.h"
+#include "protocol/checks.h"
+
+namespace myelin {
+namespace {
+
+using Asked = std::map<NodeId, std::vector<ModuleId>>;
+
+// A disk that fails has what it gave until then.
+std::vector<Snapshot> fetch(NodeDisk& disk, RunId run, Tick tick, std::vector<ModuleId> modules) {
+  std::vector<Snapshot> found;
+  try {
+    while (!modules.empty()) {
+      archive::ForkAnswer answer = disk.call(run, archive::GetSnapshots{tick, modules});
+      std::ranges::move(answer.snapshots, std::back_inserter(found));
+      modules = std::move(answer.left_out);
+    }
+  } catch (const RunError&) {
+    return found;
+  }
+  return found;
+}
+
+class Search {
+ public:
+  Search(const RunFolder& run, StreamReader& record, Tick tick)
+      : setup_(*run.setup()), record_(record), tick_(tick), disks_(disks_of(run)) {}
+
+  // Each module's first home, then its second, then every other node.
+  std::optional<std::vector<Snapshot>> run() && {
+    for (const std::size_t round : {0, 1, 2}) {
+      Asked asked;
+      for (ModuleId module = 0; module < found_.size(); ++module) {
+        const Homes& homes = setup_.plan.homes[module];
+        for (NodeId node = 0; node < disks_.size() && !found_[module].checkpoint; ++node) {
+          if (std::cmp_equal(std::ranges::find(homes, node) - homes.begin(), round))
+            asked[node].push_back(module);
+        }
+      }
+      ask(asked);
+    }
+    if (std::ranges::count(found_, nullptr, &Snapshot::checkpoint) > 0) return std::nullopt;
+    return std::move(found_);
+  }
+
+ private:
+  void ask(const Asked& asked) {
+    std::vector<std::future<std::vector<Snapshot>>> answers;
+    for (const auto& [node, modules] : asked)
+      answers.push_back(
+          std::async(std::launch::async, fetch, std::ref(*disks_[node]), setup_.id, tick_, modules));
+    for (auto& answer : answers) {
+      for (Snapshot& snapshot : answer.get()) {
+        if (const ModuleId module = module_of(snapshot); is_saved(snapshot))
+          found_[module] = std::move(snapshot);
+      }
+    }
+  }
+
+  ModuleId module_of(const Snapshot& snapshot) const {
+    check_logged(setup_, snapshot.checkpoint);
+    for (const BlockPtr& block : snapshot.blocks) check_logged(setup_, block);
+    return snapshot.checkpoint->module;
+  }
+
+  // A disk may have a copy that was never compared. Digests chain, so the last one tells.
+  bool is_saved(const Snapshot& snapshot) {
+    const auto last = std::ranges::find(snapshot.blocks, tick_, &Block::to);
+    if (last == snapshot.blocks.end()) return false;
+    const Piece piece =
+        record_.next(record_.open({snapshot.checkpoint->module, tick_ - kBlockTicks, tick_})).value();
+    return decode_record_block(piece.items.at(0)).digest == (*last)->digest;
+  }
+
+  const Setup& setup_;
+  StreamReader& record_;
+  const Tick tick_;
+  const NodeDisks disks_;
+  std::vector<Snapshot> found_ = std::vector<Snapshot>(setup_.model.part_count());
+};
+
+}  // namespace
+
+std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick) {
+  if (tick == run.setup()->options.first_tick) return std::vector<Snapshot>();
+  return Search(run, record, tick).run();
+}
+
+}  // namespace myelin

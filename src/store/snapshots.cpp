@@ -1,0 +1,68 @@
+#include "store/snapshots.h"
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "platform/record_file.h"
+#include "store/layout.h"
+#include "store/log_segments.h"
+
+namespace myelin {
+namespace {
+
+Digest salt_of(RunId run, ModuleId module, std::uint32_t number) {
+  return hash(bytes_of(std::vector{module, number}), run);
+}
+
+std::optional<Snapshot> read_file(Files& files, const Setup& setup, Tick tick, ModuleId module) {
+  const std::vector<Tick>& kept = setup.options.snapshots;
+  const auto number = static_cast<std::uint32_t>(std::ranges::find(kept, tick) - kept.begin());
+  if (number == kept.size()) return std::nullopt;
+  try {
+    const Bytes file = files.read(layout::snapshot(setup.id, module, number));
+    const auto record = single_record(file, FileKind::kSnapshot, salt_of(setup.id, module, number));
+    return record ? std::optional(decode<Snapshot>(*record)) : std::nullopt;
+  } catch (const DiskError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options, Tick tick, Tick to) {
+  Snapshot snapshot{tail.checkpoint_by(snapshot_base(options, tick))};
+  if (!snapshot.checkpoint || tail.end() < std::max(tick, to)) return std::nullopt;
+  for (Tick from = snapshot.checkpoint->tick; from < to; from += kBlockTicks)
+    snapshot.blocks.push_back(tail.block_at(from));
+  return snapshot;
+}
+
+void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot) {
+  const ModuleId module = snapshot.checkpoint->module;
+  files.replace(layout::snapshot(run, module, number),
+                single_record_file(FileKind::kSnapshot, encode(snapshot), salt_of(run, module, number)));
+}
+
+bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number) {
+  return single_record(file, FileKind::kSnapshot, salt_of(run, module, number)).has_value();
+}
+
+std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,
+                                            std::span<const ModuleId> modules) {
+  std::map<ModuleId, Snapshot> found;
+  std::vector<ModuleId> lacking;
+  for (const ModuleId module : modules) {
+    if (auto snapshot = read_file(files, setup, tick, module)) {
+      found.emplace(module, std::move(*snapshot));
+    } else {
+      lacking.push_back(module);
+    }
+  }
+  if (lacking.empty()) return found;
+  for (const auto& [module, tail] : recover_log(files, setup, std::nullopt, lacking).tails) {
+    if (auto snapshot = snapshot_of(tail, setup.options, tick, tail.end()))
+      found.emplace(module, std::move(*snapshot));
+  }
+  return found;
+}
+
+}  // namespace myelin

@@ -1,0 +1,36 @@
+// What a fork needs of a module besides its record: enough to rebuild the state at the start of a block, and
+// to tell receivers the spikes that are under way there.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "platform/files.h"
+#include "protocol/run_context.h"
+#include "store/tail.h"
+
+namespace myelin {
+
+struct Snapshot {
+  CheckpointPtr checkpoint;      // no later than snapshot_base()
+  std::vector<BlockPtr> blocks;  // from there to the snapshot's tick, or further
+  MYELIN_FIELDS(checkpoint, blocks)
+};
+
+inline Tick snapshot_base(const RunOptions& options, Tick tick) {
+  return std::max(options.first_tick, round_down(tick - kLongestReach, kBlockTicks));
+}
+
+// With the blocks up to `to`. Nothing if the tail begins too late or ends too soon.
+std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options, Tick tick, Tick to);
+
+// `number` is the place in RunOptions::snapshots.
+void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot);
+bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number);
+
+// Those that the disk has, in files or in its module log. They have not been compared with the record.
+// `modules` are in order.
+std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,
+                                            std::span<const ModuleId> modules);
+
+}  // namespace myelin

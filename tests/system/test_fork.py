@@ -1,0 +1,166 @@
+"""Forks of local, gathered and cluster runs."""
+
+import shutil
+
+import pytest
+from cluster import Cluster
+from harness import wait_until
+from make_stored_run import TICKS
+from models import cells, listed, module, noisy_ring, probe, projection
+from test_formats import unpack
+
+SNAPSHOT = 4200
+END = 14_010
+MODEL = (
+    noisy_ring(320)
+    + module("far", cells("noise", 20, "SpikeSourcePoisson", rate=80.0), cells("cells", 20, "IF_cond_exp"))
+    + projection("far.noise", "far.cells", "one_to_one", 0.03, {"uniform": [1, 255]})
+    + listed("far.cells", "cortex", [[0, 1, 0.5, 255], [3, 7, 0.25, 2]])
+    + probe("far.cells[0:1]", "gsyn_exc")
+)
+
+
+def fork(myelin, parent, out, at, ticks, *options):
+    """Says whether it recomputed."""
+    said = myelin(
+        "fork", parent, "--at", at, "--out", out, "--ticks", ticks, "--pace", "off", *options
+    ).stderr
+    assert not list(myelin.folder.glob("*.past-*"))
+    return "recomputing" in said
+
+
+def record(myelin, run, start=0, stop=END):
+    span = ["--from", start, "--to", stop]
+    return [myelin("digest", run, *span).stdout, myelin.export(run, "probes", *span)]
+
+
+def assert_replays(myelin, run):
+    myelin("verify", run, "--rebuild")
+    myelin("replay", run, "--out", f"{run}-again")
+    assert myelin.digest(f"{run}-again") == myelin.digest(run)
+    assert myelin.report(f"{run}-again")["synaptic_events"] == myelin.report(run)["synaptic_events"]
+
+
+@pytest.fixture
+def parent(myelin):
+    return myelin.run(myelin.write(MODEL), "parent", END, "--snapshot-at", SNAPSHOT, "--snapshot-at", 100)
+
+
+@pytest.mark.parametrize("at", [0, 17, 100, SNAPSHOT, END - 1, 5555])
+def test_without_new_input_a_fork_is_its_parent(myelin, parent, at):
+    assert not fork(myelin, parent, "fork", at, END, "--nodes", 4) or at == 5555
+    assert record(myelin, "fork") == record(myelin, parent)
+    for figure in ["spikes", "link_spikes", "synaptic_events"]:
+        assert myelin.report("fork")[figure] == myelin.report(parent)[figure]
+    myelin("verify", "fork", "--rebuild")
+
+
+def test_a_seed_changes_only_the_noise_from_the_fork_on(myelin, parent):
+    for out, seed in [("one", 1), ("same", 1), ("other", 2)]:
+        fork(myelin, parent, out, SNAPSHOT, 5000, "--seed", seed)
+    assert record(myelin, "one", 0, SNAPSHOT) == record(myelin, parent, 0, SNAPSHOT)
+    assert myelin.digest("one") == myelin.digest("same")
+    assert myelin.export("one", "synapses") == myelin.export(parent, "synapses")
+    for name in ["far", "relay"]:  # sources, and a stimulus
+        span = ["--module", name, "--from", SNAPSHOT, "--to", SNAPSHOT + 200]
+        assert len({myelin.export(run, "spikes", *span) for run in [parent, "one", "other"]}) == 3
+
+    myelin("delete", parent, "--yes")
+    myelin("resume", "one", "--ticks", 5500)
+    assert not fork(myelin, "one", "grandchild", 5500, 6000, "--seed", 3)
+    assert record(myelin, "grandchild", 0, 5500) == record(myelin, "one", 0, 5500)
+    assert_replays(myelin, "grandchild")
+
+
+def test_samples_before_the_fork_are_inherited(myelin):
+    myelin.run(myelin.write(MODEL), "parent", 6000, "--rover", "--snapshot-at", 4500)
+    myelin("gather", "parent", "--out", "gathered")
+    for at in [4500, 700, 5000]:
+        assert fork(myelin, "gathered", f"fork{at}", at, at + 500) == (at != 4500)
+        inputs = myelin.rows(f"fork{at}", "inputs")
+        assert len(inputs) >= at
+        assert inputs == [row for row in myelin.rows("parent", "inputs") if int(row["tick"]) < at]
+        # The last of them acts after the sensor's delay.
+        assert record(myelin, f"fork{at}", 0, at + 20) == record(myelin, "parent", 0, at + 20)
+        assert_replays(myelin, f"fork{at}")
+
+
+def test_a_gathered_run_keeps_its_snapshots_and_its_end(myelin, parent):
+    myelin("gather", parent, "--out", "gathered")
+    expected = record(myelin, myelin.run("model.toml", "longer", END + 99), 0, END + 99)
+    shutil.rmtree(myelin.folder / parent)
+    myelin("verify", "gathered")
+    for at in [SNAPSHOT, END, 9000]:
+        assert fork(myelin, "gathered", f"fork{at}", at, END + 99) == (at == 9000)
+        assert record(myelin, f"fork{at}", 0, END + 99) == expected
+
+
+def test_damaged_snapshots_cost_only_time(myelin, parent):
+    first, second = myelin.folder.glob("parent/nodes/*/*/snapshots/2/0001")
+    # They may reach back that far. Whole chunks are read without them.
+    for log in myelin.folder.glob("parent/nodes/*/*/module-log"):
+        shutil.rmtree(log)
+    for file, recomputes in [(first, False), (second, True)]:
+        file.write_bytes(file.read_bytes()[:-1])
+        assert fork(myelin, parent, f"fork{recomputes}", SNAPSHOT, 5000) == recomputes
+        assert record(myelin, f"fork{recomputes}", 0, 5000) == record(myelin, parent, 0, 5000)
+
+
+def test_parts_stay_unless_others_are_asked_for(myelin):
+    myelin.run(
+        myelin.write(MODEL), "parent", 1000, "--split", "cortex=3", "--copies", 1, "--snapshot-at", 600
+    )
+    for out, options in {"kept": [], "named": ["--split", "cortex=3"], "others": ["--split", "2"]}.items():
+        assert fork(myelin, "parent", out, 600, 1000, *options) == (out == "others")
+        assert record(myelin, out, 0, 1000) == record(myelin, "parent", 0, 1000)
+
+
+def test_a_run_of_an_earlier_release_forks(myelin, tmp_path):
+    expected = unpack("format-1", tmp_path)
+    assert not fork(myelin, "run", "fork", TICKS, TICKS + 100)
+    assert myelin("digest", "fork", "--to", TICKS).stdout.strip() == expected["digest"]
+    assert_replays(myelin, "fork")
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (["--at", 101, "--ticks", 200], "--at must be from 0 to 100"),
+        (["--at", 50, "--ticks", 20], "counts the 50 inherited ticks"),
+        (["--at", 50, "--ticks", 200, "--snapshot-at", 40], "--snapshot-at must be from 50 to 200"),
+        (["--at", 50, "--ticks", 200, "--first-tick", 4096], "keeps the run's first tick"),
+    ],
+)
+def test_bad_ticks_are_refused(myelin, options, cause):
+    myelin.run(myelin.write(MODEL), "parent", 100)
+    assert cause in myelin("fork", "parent", "--out", "fork", *options, status=2).stderr
+    assert not (myelin.folder / "fork").exists()
+
+
+def test_a_cluster_keeps_snapshots_and_forks_on_two_machines(myelin):
+    cluster = Cluster(myelin, 4).start()
+    there = ["--cluster", cluster.file]
+    myelin.run(myelin.write(MODEL), "parent", END, "--snapshot-at", SNAPSHOT, *there)
+    expected = record(myelin, "parent")
+    assert fork(myelin, "parent", "recomputed", 5000, END, "--split", "cortex=2", *there)
+    assert record(myelin, "recomputed") == expected
+    assert len(myelin("cluster", "runs", cluster.file).stdout.splitlines()) == 2
+
+    # Every disk is lost in turn, so nothing that was written at first is left.
+    def is_repaired():
+        runs = myelin("cluster", "runs", cluster.file).stdout
+        return (
+            runs.count("two good copies") == 2
+            and len(list(myelin.folder.glob("data*/*/snapshots/*/*"))) >= 10
+        )
+
+    for node in range(4):
+        cluster.kill(node)
+        shutil.rmtree(myelin.folder / f"data{node}")
+        cluster.start(node)
+        wait_until(is_repaired, "both runs have two copies again")
+    assert not fork(myelin, "parent", "here", SNAPSHOT, END)
+    cluster.kill(1)
+    assert not fork(myelin, "parent", "there", SNAPSHOT, END, *there)
+    myelin("delete", "parent", "--yes")
+    assert record(myelin, "here") == record(myelin, "there") == record(myelin, "recomputed") == expected
