@@ -282,3 +282,60 @@ A fourth checker that wrote none of the system repeated the check at **af6656d**
   39% of the ticks were late, the latest by 5.0 s, and ticks were still late on the three machines that were left: this run shows a whole record, and not real time.
 
 Not tried: a restart with a tail of over 32,768 ticks on real processes (no fault here was aimed at it), one copy on separate machines, and `--mode failover`.
+
+## A cluster's life
+
+A model that wrote none of it checked the work on stored runs, edits of the cluster and readers, from 7d24c50 on. It mended what it found, so its mends
+need a check of their own. All of it ran on one machine, at a load of 40 to 110 on 32 cores.
+
+### Changed tests
+
+| change | as strict? |
+|---|---|
+| The recording client calls `send_unchecked` | Yes: that is the old `send`, so malformed samples still reach the nodes |
+| `RecordFile`: formats 1 and 2 are read | Stricter: 0 is refused as well as the next |
+| The simulated operator does not count a copy that lacks its lists | Yes: `status` does not either, and the audit of the disks is unchanged |
+| `random_faults_test.cpp` has two larger sizes | An addition, but it changes what each seed draws. The old sizes pass too |
+| An interrupted `gather` loses two holders of four nodes, not two members of three | Yes: it still has to wait, and must leave nothing |
+| The clients' harness adds a second witness | Yes: `witnesses_test.cpp` has the cases with one |
+| `ANodeThatMissedTheEndKeepsNoRunOut` waits for 1 s | Yes: the real command waits for 2 s there |
+| A run whose members are all silent was no longer read | No. Its ticks are read again, with `--to`. Calling the record whole is rightly refused |
+| Seven PyNN tests moved to other files | Their syntax trees are equal |
+
+### What was tried
+
+33 scripts drove real processes, with the promises taken from `promises.md`, `operations.md` and `stored-runs.md`.
+
+| promise | tried with |
+|---|---|
+| Every run regains two copies | each disk wiped in turn: beside a live run, under a halted one, with 40 runs, and with 1,024 modules. Machines that die and stay listed; every file damaged or cut; a data folder removed under its node; an old backup; a paused node |
+| The release's runs last | finished, halted, displaced and local ones, then wiped disks, edits, `resume`, `replay`, `gather` and `delete` |
+| Machines can change | six shrunk to three; all renamed; data folders swapped; a member retired from a halted run; a rolling edit under the rover; a new key |
+| The whole record or a failure | ten commands with only a stale node up; two copies of a run's folder; the copy of a deleted run's |
+| `stop` ends a run, and a halted one keeps its cluster | crashes around the first tick; one member left; a lost folder; both holders down for five minutes; two `run` commands at once |
+| A deletion lasts | a node that was down returns after every other disk was wiped |
+
+### Findings
+
+| | finding | outcome |
+|---|---|---|
+| 11 | An `Open` that only claimed a newer generation made every node leave the live run | the setup is checked first |
+| 12 | With both holders' module logs damaged in different places, `resume` failed a run with 1,304 saved ticks lost, each of which one disk still had: a restarted node dropped all beyond the damage | those blocks stay until the tail reaches them |
+| 13 | `verify` read 0 KB from the disk for a run that was cached | it and the patrol evict each file first: 4,932 KB |
+| 14 | After five minutes without a module's holders, the command stopped a run that should wait | it leaves the run waiting |
+| 15 | A `stop` that one member had stored was forgotten when the other two came back | nodes pass it on to the leader |
+| 16 | Of two runs started at once, the second took the first one's nodes in 4 of 5 tries. That command waited for 25 s and blamed the input log, or for over a minute | a node stays with the command that opened it. In 5 tries, one or both were refused within 3 s |
+| 17 | A refused run left its setup on a node, and a halted run's holders store no digests. `cluster runs` showed either as short of copies for good | the first is withdrawn, and the second left to `verify` |
+| 18 | A typo in a model aborted the program, in an assertion of the TOML parser | compiled without, and without the assumptions that replace them |
+| 19 | A fault test found a node running after it had killed all. A dying process has no environment to be found by, but still has its lock | the harness was wrong, and now waits for each |
+
+For finding 12 the simplest mend was to read on past the damage. But a power cut can leave a gap in the last write, and a checkpoint beyond it would then
+displace the tail that counted as a copy. So a later chain counts only if the chunk before it is on the disk.
+
+That mend is incomplete for a run that no node has open. A holder outside the input log knows only the last digest, so it cannot vouch for the blocks before
+its damage, and the background repair does not copy them. Readers then fail, nothing is cut, and `resume` mends both logs.
+
+A wrong guess, which the message of edce64e still gives: that two members which had merely restarted counted as having lost their logs. The earlier
+program waited for them too. Only a member that takes over 20 s to read its disk would have, and that was not tried.
+
+`myelin_sim --many-runs` now also edits the cluster, and halts, stops and resumes runs on other machines. None of 420 seeds failed, nor any of 400 usual ones.

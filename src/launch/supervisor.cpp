@@ -35,7 +35,7 @@ std::string stranded_module(const ClusterView& view, const Setup& setup) {
   return {};
 }
 
-// A member that has restarted shows no progress until it hears of a leader, and none while it reads its disk.
+// A member that has restarted cannot tell while it is still reading its disk, which may take long.
 bool lacks_log(const msg::Status& member) {
   return member.role >= msg::Status::Role::kWorker ? member.entries_known < 0
                                                    : member.entries_known == kLacksRun;
