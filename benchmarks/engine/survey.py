@@ -11,6 +11,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -56,8 +57,8 @@ poisson = {{rate = 4660, weight = {weight}}}
 {projections}"""
 
 
-def workload(*arguments: str) -> str:
-    script = Path(__file__).parent.parent / "make_model.py"
+def workload(*arguments: str, maker: str = "make_model.py") -> str:
+    script = Path(__file__).parent.parent / maker
     return subprocess.check_output([sys.executable, script, *arguments], text=True)
 
 
@@ -77,6 +78,25 @@ def uneven() -> str:
         + projection("{fixed_total = 30_000_000}", target="m.cells[600000:620000]")
         + projection("{probability = 0.35}", "0.0001", "{uniform = [1, 6]}", target="m.cells[620000:622000]"),
         cells=622_000,
+    )
+
+
+def largest(brain: str, prefix: str, rate: float) -> str:
+    """One module of an uneven brain. Poisson sources at `rate` stand in for what projects to it."""
+    text = workload(brain, "--scale", "1", maker="make_anatomy.py")
+    modules = [module for module in tomllib.loads(text)["module"] if module["name"].startswith(prefix)]
+    name = max(modules, key=lambda module: sum(cells["size"] for cells in module["population"]))["name"]
+    kept, inside, outside = ["seed = 1"], False, 0
+    for table in text.split("\n\n"):
+        inside = f'"{name}"' in table if table.startswith("[[module]]") else inside
+        if (table.startswith("[[module") and inside) or re.search(rf'\nto = "{name}[."]', table):
+            kept.append(table)
+            if tract := re.search(r'from = ".*\[(\d+):(\d+)\]"', table):
+                first, outside = outside, outside + int(tract[2]) - int(tract[1])
+                kept[-1] = table.replace(tract[0], f'from = "rest.sources[{first}:{outside}]"')
+    return "\n\n".join(kept) + (
+        '\n[[module]]\nname = "rest"\n[[module.population]]\nname = "sources"\n'
+        f'size = {outside}\ncell = "SpikeSourcePoisson"\nparams = {{rate = {rate}}}\n'
     )
 
 
@@ -144,6 +164,10 @@ def models(folder: Path) -> dict[str, Callable[[], str]]:
         ),
         "uneven": uneven,
         "1.5 million": lambda: driven(projection("{fixed_outdegree = 3000}"), cells=1_500_000),
+        "cortical area": lambda: largest("cerebellar", "association", 3),
+        "striatum": lambda: largest("mammal", "putamen", 3),
+        "cerebellar zone": lambda: largest("cerebellar", "zone", 8),
+        "sleeping area": lambda: largest("sleep", "frontal", 3),
         "pair": lambda: pair(tight=False),
         "tight pair": lambda: pair(tight=True),
         "file of 10 million": lambda: from_file(folder),

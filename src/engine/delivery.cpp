@@ -8,9 +8,7 @@
 namespace myelin::engine {
 namespace {
 
-constexpr Cost kRouteCost = 256;  // of beginning on a route
-// Of clearing one more thread's sum for a slot, and fetching it from there.
-constexpr Cost kPartialSumCost = 1;
+constexpr Cost kRouteCost = 256;                 // of beginning on a route
 constexpr std::size_t kRoutesWorthAThread = 32;  // to begin them, in a loop of its own
 
 bool holds(NeuronRange outer, NeuronRange inner) {
@@ -55,13 +53,15 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayo
     const auto found = std::ranges::find_if(others, [&](const Window* other) {
       return other->channel == channel && other->slots.size() == covered.size();
     });
-    Window& window = found != others.end() ? **found : windows_.emplace_back(covered, first, channel);
+    Window& window = found != others.end() ? **found : windows_.emplace_back(covered, channel);
     if (window.strips.empty()) {
       for (std::uint32_t band = over.first; band < over.last; ++band) windows_over_[band].push_back(&window);
     }
     const bool counted = channels_.has_lag(layout.own_among({targets.first, targets.first + 1}), lag);
     window.strips.push_back({inflow.index, strip, inflow.route.row_cost(strip), targets, counted});
     window.targets = hull(window.targets, targets);
+    window.band = window.targets.first / layout.band_width();
+    window.last_band = (std::min(window.targets.last, layout.own_slots().last) - 1) / layout.band_width();
     inflow.summing_cost += window.strips.back().row_cost;
     inflow.strips.push_back(strip);
   }
@@ -198,15 +198,17 @@ void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& u
   window.work.take(window.strips, strip_load(), longest_to_sum_, add, close);
 }
 
-bool Delivery::sum(std::uint32_t band, bool helps, Workspace& workspace, Upcoming& upcoming) {
+bool Delivery::sum(std::uint32_t band, std::uint32_t wide_before, bool helps, Workspace& workspace,
+                   Upcoming& upcoming) {
   bool worked = false;
   for (Window* window : windows_over_[band]) {
+    if (window->last_band != window->band && window->last_band >= wide_before) continue;
     if (!window->work.begin(window->strips, strip_load())) continue;
     sum(*window, true, workspace, upcoming);
     worked = true;
   }
   for (Window* window : windows_over_[band]) {
-    if (!helps || !window->work.join(kPartialSumCost * window->targets.size() + kRouteCost)) continue;
+    if (!helps || !window->work.join(cost_of_own_sums(window->targets.size()) + kRouteCost)) continue;
     sum(*window, false, workspace, upcoming);
     worked = true;
   }

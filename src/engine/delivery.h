@@ -34,8 +34,10 @@ class Delivery {
   void locate(Workspace& workspace);
   bool is_located() const { return locating_.is_complete(); }
   // Works on the windows over a band that no thread has begun, and if it `helps`, on any with enough left.
-  // Says whether there was one. `upcoming` is fetched meanwhile.
-  bool sum(std::uint32_t band, bool helps, Workspace& workspace, Upcoming& upcoming);
+  // It begins one of several bands only if that ends before band `wide_before`. Says whether there was one.
+  // `upcoming` is fetched meanwhile.
+  bool sum(std::uint32_t band, std::uint32_t wide_before, bool helps, Workspace& workspace,
+           Upcoming& upcoming);
   bool is_summed(std::uint32_t band) const;
   // Chooses the band whose slots the thread folds next. Says whether all its sums are in this cache.
   bool collect(std::uint32_t band, Workspace& workspace) const;
@@ -63,8 +65,9 @@ class Delivery {
   };
   struct Window {
     NeuronRange slots;
-    std::uint32_t band;  // one of them
     std::uint32_t channel;
+    std::uint32_t band = 0;  // of the first target
+    std::uint32_t last_band = 0;
     NeuronRange targets;
     std::vector<Strip> strips;
     PartialSums* made_ahead = nullptr;

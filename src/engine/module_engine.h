@@ -66,8 +66,9 @@ class ModuleEngine final : public Engine {
   void divide(unsigned threads);
   unsigned width_of(const Parallel& parallel) const;
 
-  // What a thread takes on in a band: sums that no other has begun, also begun ones, or also others' neurons.
-  enum class Reach : std::uint8_t { kUnbegun, kBegun, kNeurons };
+  // What a thread takes on in a band: its own work, any sums that none has begun, also begun ones, or also
+  // others' neurons.
+  enum class Reach : std::uint8_t { kHome, kUnbegun, kBegun, kNeurons };
   // In module_threads.cpp.
   void run_pass(bool ahead, Parallel& parallel);
   void work(std::uint32_t seat);

@@ -12,8 +12,8 @@ namespace {
 constexpr Cost kWorthAThread = 24'000;  // about what waking one costs the caller
 // Of bands that a thread finds nothing in. It then takes others' neurons, having waited about as long as
 // their state takes to move.
-constexpr std::uint32_t kPatience = 1024;
-constexpr std::uint32_t kSpinsBeforeYield = 4 * kPatience;
+constexpr std::uint32_t kPatience = 256;
+constexpr std::uint32_t kSpinsBeforeYield = 16 * kPatience;
 constexpr Slices kQuarter = (1U << kSlices / 4) - 1;
 
 // A piece takes microseconds, unless its thread has lost its core, perhaps to this one.
@@ -65,12 +65,14 @@ void ModuleEngine::work(std::uint32_t seat) {
   }
   const Home home(layout_.own_bands(), seat, working_);
   for (const NeuronRange bands : {home.whole_bands(), home.shared_bands()}) {
-    for (std::uint32_t band = bands.first; band < bands.last; ++band)
-      visit(band, home, Reach::kBegun, worker);
+    for (std::uint32_t band = bands.first; band < bands.last; ++band) visit(band, home, Reach::kHome, worker);
   }
   if (working_ == 1) return;
   fire_sources({sources.last, pieces}, worker);
   fire_sources({0, sources.first}, worker);
+  // Or it would race the others for their first work, and sums and queues would move in every tick.
+  for (std::uint32_t spins = 0; worker.delivery.events == 0 && spins < kPatience / 4; ++spins)
+    wait_a_little(spins);
   help(home, worker);
 }
 
@@ -108,7 +110,8 @@ bool ModuleEngine::visit(std::uint32_t index, const Home& home, Reach reach, Wor
   Upcoming upcoming(state_.v() + band.slots.first, band.slots.size() * sizeof(float),
                     !ahead_ && wanted == kAllSlices ? state_.arrays() : 0,
                     (state_.array(1) - state_.array(0)) * sizeof(float));
-  const bool summed = delivery_.sum(index, reach != Reach::kUnbegun, worker.delivery, upcoming);
+  const bool summed = delivery_.sum(index, reach == Reach::kHome ? home.wide_before() : UINT32_MAX,
+                                    reach != Reach::kUnbegun, worker.delivery, upcoming);
   if (ahead_) {
     if (free != 0 && band.free.exchange(0, std::memory_order_relaxed) != 0) draw_noise(band);
     return summed;

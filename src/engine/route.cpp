@@ -29,9 +29,9 @@ std::uint32_t words_to_borrow(const Bundle& bundle) {
   return rows_worth_keeping(bundle) != 0 ? 0 : LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1);
 }
 
-// Two for each thread, among all strips.
+// Four for each thread, among all strips.
 std::uint32_t lanes_for(const Bundle& bundle, unsigned threads) {
-  return threads == 1 ? 1 : (2 * threads - 1) / bundle.strips + 1;
+  return threads == 1 ? 1 : (4 * threads - 1) / bundle.strips + 1;
 }
 
 }  // namespace
@@ -119,7 +119,8 @@ RoutePass Route::begin_pass(Tick tick, unsigned threads) {
 
 RoutePass Route::choose_lanes(unsigned threads) {
   const std::uint32_t rows = end_ - first_of_pass_;
-  filled_lanes_ = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / kLeastLaneCost + 1);
+  const Cost least = kLeastLaneCost + cost_of_own_sums(bundle_->slots_of_strip(0).size());
+  filled_lanes_ = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / least + 1);
   if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled_lanes_, tick_ + bundle_->waits - 1);
   const std::uint32_t lanes =
       std::ranges::count_if(lane_busy_until_, [&](Tick last) { return last >= tick_; });

@@ -12,6 +12,9 @@ namespace myelin::engine {
 // An estimate of time, in units of one synaptic event. It only shares work out, and changes no result.
 using Cost = std::uint64_t;
 
+// Of clearing one more thread's sums for some slots, and fetching them from its cache.
+constexpr Cost cost_of_own_sums(std::uint32_t slots) { return slots / 2; }
+
 // Some like items, which can be done in any parts.
 struct Load {
   std::uint32_t items = 0;

@@ -20,7 +20,8 @@ class Home {
  public:
   Home(NeuronRange bands, std::uint32_t seat, std::uint32_t seats)
       : whole_{bands.first + bands.size() / seats * seat, bands.first + bands.size() / seats * (seat + 1)},
-        first_left_(bands.last - bands.size() % seats) {
+        first_left_(bands.last - bands.size() % seats),
+        wide_before_(seat + 1 == seats ? bands.last : whole_.last) {
     const std::uint32_t left = bands.size() % seats * kSlices;
     slices_ = {first_left_ * kSlices + left * seat / seats,
                first_left_ * kSlices + left * (seat + 1) / seats};
@@ -30,6 +31,8 @@ class Home {
   NeuronRange shared_bands() const {
     return {slices_.first / kSlices, (slices_.last + kSlices - 1) / kSlices};
   }
+  // Sums that span bands are for the last thread that has one of those, which comes to them first.
+  std::uint32_t wide_before() const { return wide_before_; }
   bool is_left_over(std::uint32_t band) const { return band >= first_left_; }
   Slices slices_of(std::uint32_t band) const {
     if (band - whole_.first < whole_.size()) return kAllSlices;
@@ -40,6 +43,7 @@ class Home {
  private:
   NeuronRange whole_;
   std::uint32_t first_left_;
+  std::uint32_t wide_before_;
   NeuronRange slices_;
 };
 
