@@ -11,7 +11,9 @@ namespace myelin::posix {
 namespace {
 
 constexpr std::size_t kNonceBytes = 12;
-constexpr std::size_t kOverdue = 8;  // a packet that so many have overtaken is taken for lost
+// A packet that so many have overtaken is taken for lost. A thread that loses its core may hold one for a
+// few.
+constexpr std::size_t kOverdue = 64;
 static_assert(sizeof(PacketHeader) == 16);
 
 // Unlike AES-GCM, this cipher does not wear out its key, however long a run is.
@@ -83,17 +85,24 @@ PacketOpener::PacketOpener(const PacketKey& key) : cipher_(make_cipher(key, fals
 
 std::optional<ByteView> PacketOpener::open(std::span<std::uint8_t> packet) {
   const auto header = peek_header(packet);
-  if (!header || !is_new(*header)) return {};
+  if (!header) return {};
+  const bool fresh = is_new(*header);
+  if (!fresh && !trails_its_repeat(*header)) return {};
   const ByteView body = packet.subspan(sizeof(PacketHeader), packet.size() - kPacketOverhead);
   exchange_tag(cipher_.get(), EVP_CTRL_AEAD_SET_TAG, packet);
   if (!apply(cipher_.get(), packet, body)) return {};
   remember(*header);
-  return body;
+  return fresh ? std::optional(body) : std::nullopt;
 }
 
 bool PacketOpener::is_new(const PacketHeader& header) const {
   if (header.kind == PacketKind::kProbe) return header.number > newest_probe_;
   return header.number > newest_ || (newest_ - header.number < kWindow && !seen_[newest_ - header.number]);
+}
+
+bool PacketOpener::trails_its_repeat(const PacketHeader& header) const {
+  return header.kind == PacketKind::kMessages && newest_ - header.number < kWindow &&
+         !originals_[newest_ - header.number];
 }
 
 void PacketOpener::remember(const PacketHeader& header) {
@@ -105,8 +114,10 @@ void PacketOpener::remember(const PacketHeader& header) {
   newest_ += advance;
   seen_ <<= advance;
   seen_.set(newest_ - header.number);
-  lost_ |= header.kind == PacketKind::kRepeat;
-  for (std::size_t age = kOverdue; age < kWindow && age - kOverdue < advance; ++age) lost_ |= !seen_[age];
+  originals_ <<= advance;
+  if (header.kind == PacketKind::kMessages) originals_.set(newest_ - header.number);
+  for (std::size_t age = kOverdue; age < kWindow && age - kOverdue < advance; ++age)
+    lost_ |= !originals_[age];
 }
 
 }  // namespace myelin::posix

@@ -66,11 +66,13 @@ class PacketOpener {
 
  private:
   bool is_new(const PacketHeader& header) const;
+  bool trails_its_repeat(const PacketHeader& header) const;
   void remember(const PacketHeader& header);
 
   Cipher cipher_;
   std::uint64_t newest_ = 0;
   std::bitset<kWindow> seen_ = ~std::bitset<kWindow>();  // by how far behind the newest
+  std::bitset<kWindow> originals_ = seen_;               // the same, without repeats
   std::uint64_t newest_probe_ = 0;
   bool lost_ = false;
 };
