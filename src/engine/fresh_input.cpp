@@ -56,7 +56,7 @@ void FreshInput::sum(Tick tick) {
     const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
     for (const bool inhibitory : {false, true})
       std::fill_n(sums_.input(inhibitory) + slots.first, slots.size(), 0);
-    delivery_->sum(band, true, workspace_, nothing);
+    delivery_->sum(band, UINT32_MAX, true, workspace_, nothing);
     delivery_->collect(band, workspace_);
     delivery_->fold(slots, workspace_, sums_);
   }
