@@ -1,0 +1,107 @@
+// Times differ from run to run, so these check what does not: rates, phases and memory.
+#include "trial/trial.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "engine/lockstep.h"
+#include "model/load.h"
+#include "trial/firing.h"
+#include "trial/phases.h"
+
+namespace myelin::trial {
+namespace {
+
+Model network(NeuronId size, std::string_view more = "") {
+  return parse_model(fmt::format(R"(
+    [[module]]
+    name = 'in'
+    population = [{{ name = 'p', size = {0}, cell = 'SpikeSourcePoisson', params = {{ rate = 10 }} }}]
+    [[module]]
+    name = 'out'
+    population = [{{ name = 'p', size = {0}, cell = 'IF_curr_exp', initial = {{ v = {{ uniform = [-65, -50] }} }} }}]
+    [[projection]]
+    from = 'in'
+    to = 'out'
+    connect = {{ fixed_indegree = 50 }}
+    weight = 0.35
+    delay = {{ uniform = [2, 5] }}
+    [[projection]]
+    from = 'out'
+    to = 'out'
+    connect = {{ fixed_outdegree = 20 }}
+    weight = -0.1
+    delay = 1
+    {1})", size, more));
+}
+
+// The stretch in which the last segment fires most.
+Stretch busiest(const Model& model) {
+  Serial serial;
+  return std::ranges::max(observe_firing(model, Segments(model), serial, [](double) {}).stretches, {},
+                          [](const Stretch& stretch) { return stretch.rates.back(); });
+}
+
+TEST(Trial, AMiniatureGivesTheEventsOfTheWholeModel) {
+  const Model model = network(50'000);
+  Serial serial;
+  Lockstep run(model, {}, serial, serial);
+  double events = 0;
+  double spikes = 0;
+  while (run.tick() < 400) {
+    run.step();
+    if (run.tick() <= 150) continue;
+    events += 4.0 * static_cast<double>(run.outputs()[1].synaptic_events);
+    spikes += 4.0 * static_cast<double>(run.outputs()[1].fired.size());
+  }
+  ASSERT_GT(spikes, 100'000);
+  const MeanActivity activity = run_trial(model, {.threads = 2}).activity;
+  EXPECT_NEAR(std::reduce(activity.events.begin(), activity.events.end()) / events, 1, 0.05);
+  EXPECT_NEAR(activity.spikes[1][0] / spikes, 1, 0.1);
+  EXPECT_NEAR(activity.link_spikes[0] / 500'000, 1, 0.05);
+}
+
+TEST(Trial, FindsABurstThatComesAfterAnHour) {
+  const Stretch peak = busiest(network(200, "[[stimulus]]\nto = 'out'\ncurrent = 20\nstart = 3600000\nstop = 3600100"));
+  EXPECT_NEAR(peak.first, 3'600'025, 25);
+  EXPECT_GT(peak.rates.back(), 0.3);
+}
+
+TEST(Trial, FindsSpikeSourcesThatBeginLate) {
+  Model model = network(200);
+  Population& sources = model.modules[0].populations[0];
+  sources.params["start"].a = 70'000;
+  sources.params["duration"].a = 200;
+  EXPECT_NEAR(busiest(model).first, 70'100, 100);
+
+  sources = {.neurons = sources.neurons, .cell = Cell::kArraySource};
+  sources.spike_ticks.assign(200, {90'000, 90'005, 90'010});
+  EXPECT_NEAR(busiest(model).middle, 90'000, 50);
+}
+
+TEST(Trial, MeasuresStoredSynapsesAlsoOfAModuleThatIsTooLargeToBuild) {
+  Model model = network(2000);
+  model.projections[0].count = 10'000;
+  model.projections[0].weight.a = 0.001;
+  for (const double most_bytes : {1e9, 1e7}) {
+    const Costs costs = run_trial(model, {.most_bytes = most_bytes});
+    EXPECT_GE(costs.modules[1].bytes, 4e7);
+    EXPECT_GT(costs.modules[1].cores, 0);
+  }
+}
+
+TEST(Phases, AlikeStretchesShareOneAndModulesKeepTheirPeaks) {
+  const std::vector<Stretch> stretches = {{0, 25, 0.5}, {50, 75, 0.2}, {100, 125, 0.3}};
+  Costs costs{.modules = {{}, {}}};
+  find_phases(stretches, {{4, 1}, {1, 4}, {4.25, 1}}, costs);
+  ASSERT_EQ(costs.phases.size(), 2);
+  EXPECT_DOUBLE_EQ(costs.phases[0].share, 0.8);
+  EXPECT_EQ(costs.phases[1].first, 50);
+  EXPECT_EQ(costs.modules[0].by_phase, (std::vector<float>{4.25, 1}));
+  EXPECT_EQ(costs.modules[1].by_phase, (std::vector<float>{1, 4}));
+}
+
+}  // namespace
+}  // namespace myelin::trial
