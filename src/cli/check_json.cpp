@@ -44,13 +44,14 @@ Json node_json(const Checked& checked, NodeId node) {
 Json check_json(const Checked& checked) {
   const Feasibility& feasibility = checked.feasibility;
   const MeanActivity& activity = checked.splitting.costs.activity;
-  Json json{{"feasible", feasibility.real_time()},
+  Json json{{"feasible", checked.feasible()},
             {"cores", std::reduce(feasibility.cores.begin(), feasibility.cores.end())},
             {"tick_ms", feasibility.share()},
             {"round_trip_ms", checked.round_trip.ms},
             {"synaptic_events_per_s", sum(activity.events)},
             {"link_spikes_per_s", sum(activity.link_spikes)},
             {"limits", Json::array()}};
+  if (!checked.shortage.empty()) json["shortage"] = checked.shortage;
   for (const Limit& limit : feasibility.limits) {
     json["limits"].push_back(
         {{"of", checked.subject(limit)}, {"needed_ms", limit.needed_ms}, {"allowed_ms", limit.allowed_ms}});

@@ -15,8 +15,9 @@ namespace {
 // Longer tables show only their heaviest rows.
 constexpr std::size_t kMostRows = 40;
 constexpr std::size_t kLoopsShown = 5;
-// Above this share of a limit, the estimate's error decides.
-constexpr double kComfortableShare = 0.8;
+// Above this share of a limit, the measurement's error decides.
+constexpr double kComfortableShare = 0.75;
+constexpr double kNotablePeak = 1.25;
 
 using Row = std::vector<std::string>;
 
@@ -184,10 +185,11 @@ class Report {
     const Limit& tightest = feasibility_.limits.front();
     const std::string_view margin =
         feasibility_.share() > kComfortableShare ? "feasible, with little to spare" : "feasible";
-    out_ << fmt::format("\nReal time: {}; the limit is {}\n",
-                        feasibility_.real_time() ? margin : "not feasible", checked_.subject(tightest));
-    out_ << fmt::format("  for the costs that a trial measured and a round trip of {:.2f} ms, {}\n",
-                        checked_.round_trip.ms, checked_.round_trip.origin);
+    out_ << fmt::format(
+        "\nReal time: {}; {}\n", checked_.feasible() ? margin : "not feasible",
+        checked_.shortage.empty() ? "the limit is " + checked_.subject(tightest) : checked_.shortage);
+    out_ << fmt::format("  for {} and a round trip of {:.2f} ms, {}\n", work(), checked_.round_trip.ms,
+                        checked_.round_trip.origin);
     for (const Limit& limit : feasibility_.limits) {
       out_ << fmt::format("  {:4.0f}%  {} needs {:.2f} of {:g} ms\n", 100 * limit.share(),
                           checked_.subject(limit), limit.needed_ms, limit.allowed_ms);
@@ -209,6 +211,15 @@ class Report {
   }
 
  private:
+  std::string work() const {
+    const double mean = std::reduce(feasibility_.cores.begin(), feasibility_.cores.end());
+    const Costs& costs = checked_.splitting.costs;
+    const std::size_t phase = costs.heaviest_phase();
+    if (costs.total_in(phase) < kNotablePeak * mean) return fmt::format("{:.2f} cores a copy", mean);
+    return fmt::format("{:.2f} cores a copy, with a peak of {:.2f} near tick {},", mean,
+                       costs.total_in(phase), costs.phases[phase].first);
+  }
+
   const Checked& checked_;
   const Model& model_ = checked_.model;
   const std::vector<NodeSpec>& nodes_ = checked_.nodes;

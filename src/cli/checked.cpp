@@ -28,7 +28,9 @@ Checked::Checked(const Model& of, const std::vector<NodeSpec>& on, unsigned comp
       wiring(model),
       splitting(std::move(planning.splitting)),
       plan(std::move(planning.plan)),
-      feasibility(assess(model, wiring, splitting.costs, nodes, plan, copies, round_trip.ms)) {}
+      feasibility(
+          assess(model, wiring, splitting.costs, nodes, plan, copies, round_trip.ms, planning.shared_cores)),
+      shortage(std::move(planning.shortage)) {}
 
 std::string Checked::part_names(const std::vector<ModuleId>& parts, std::string_view separator) const {
   return listed(parts, separator, [&](ModuleId part) { return model.part_name(part); });
@@ -46,6 +48,8 @@ std::string Checked::subject(const Limit& limit) const {
   switch (limit.kind) {
     case Limit::Kind::kNode:
       return "node " + node_names(limit.where);
+    case Limit::Kind::kMachine:
+      return "this machine";
     case Limit::Kind::kMessages:
       return "the messaging of node " + node_names(limit.where);
     case Limit::Kind::kModule:

@@ -16,6 +16,7 @@ struct Checked {
   Checked(const Model& of, const std::vector<NodeSpec>& on, unsigned computing, Planning planning,
           RoundTrip between);
 
+  bool feasible() const { return feasibility.real_time() && shortage.empty(); }
   // Such as "the loop a -> b -> a".
   std::string subject(const Limit& limit) const;
   std::string loop_text(const std::vector<ModuleId>& loop) const;
@@ -31,6 +32,7 @@ struct Checked {
   Splitting splitting;
   Plan plan;
   Feasibility feasibility;
+  std::string shortage;  // of memory
 };
 
 }  // namespace myelin

@@ -15,10 +15,8 @@
 #include "launch/interrupts.h"
 #include "launch/remote_nodes.h"
 #include "launch/supervisor.h"
-#include "launch/this_machine.h"
 #include "model/toml_field.h"
 #include "model/wording.h"
-#include "placement/memory.h"
 #include "platform/posix/posix_files.h"
 #include "rover/rover.h"
 #include "view/view_server.h"
@@ -51,15 +49,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
   return run;
 }
 
-// `bytes_of` gives a module's.
-void check_memory(const Setup& setup, const std::function<double(ModuleId)>& bytes_of) {
-  double needed = model_bytes(setup.model) * static_cast<double>(setup.nodes.size());
-  for (ModuleId module = 0; module < setup.model.part_count(); ++module)
-    needed += setup.options.copies * bytes_of(module);
-  if (needed <= memory_limit()) return;
-  throw InputError(fmt::format(
-      "the model needs about {:.1f} GB of memory, and this machine has {:.1f} GB: use {}--cluster",
-      needed / 1e9, memory_limit() / 1e9, setup.options.copies == 2 ? "--copies 1 or " : ""));
+void refuse_for(const std::string& shortage) {
+  if (!shortage.empty()) throw InputError(shortage);
 }
 
 // A fork's past must be on two machines before it begins, so it does without the nodes that are down.
@@ -178,13 +169,10 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   setup.options.snapshots = snapshot_blocks(options, lineage.forked_at.value_or(options.first_tick));
   const RunManifest manifest = manifest_for(setup, options, cluster, lineage.replayed);
   setup.model.parts.clear();
-  if (manifest.local) {
-    // A model that cannot possibly fit is refused without a trial.
-    const Wiring whole(setup.model);
-    check_memory(setup, [&](ModuleId module) { return least_bytes(setup.model, whole, module); });
-  }
-  setup.plan = plan_model(setup.model, cluster, options.machines, setup.options.paced).plan;
-  if (manifest.local) check_memory(setup, [&](ModuleId module) { return setup.plan.bytes[module]; });
+  refuse_for(certain_shortage(setup.model, options.machines));
+  Planning planning = plan_model(setup.model, cluster, options.machines, setup.options.paced);
+  refuse_for(planning.shortage);
+  setup.plan = std::move(planning.plan);
 
   catch_interrupts();
   const bool existed = fs::exists(options.out);

@@ -1,11 +1,48 @@
 #include "cli/planning.h"
 
+#include <fmt/format.h>
+
+#include <numeric>
 #include <utility>
 
 #include "cli/split_option.h"
 #include "launch/model_costs.h"
+#include "launch/this_machine.h"
+#include "placement/memory.h"
 
 namespace myelin {
+namespace {
+
+std::string local_shortage(const Model& model, double bytes_of_copy, const MachineOptions& machines) {
+  const double needed = machines.nodes * model_bytes(model) + machines.copies * bytes_of_copy;
+  if (needed <= memory_limit()) return "";
+  return fmt::format(
+      "the model needs about {:.1f} GB of memory, and this machine has {:.1f} GB: use {}--cluster",
+      needed / 1e9, memory_limit() / 1e9, machines.copies == 2 ? "--copies 1 or " : "");
+}
+
+std::string cluster_shortage(const Model& model, const Plan& plan, const std::vector<NodeSpec>& nodes,
+                             unsigned copies) {
+  const std::vector<double> bytes = node_bytes(model, plan, nodes.size(), copies);
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].memory == 0 || bytes[node] <= nodes[node].memory) continue;
+    return fmt::format(
+        "node {} would need about {:.1f} GB of memory, and has {:.1f} GB: use more nodes, or --split",
+        nodes[node].name, bytes[node] / 1e9, nodes[node].memory / 1e9);
+  }
+  return "";
+}
+
+}  // namespace
+
+std::string certain_shortage(const Model& model, const MachineOptions& machines) {
+  if (!machines.cluster.empty()) return "";
+  const Wiring wiring(model);
+  double bytes = 0;
+  for (ModuleId module = 0; module < model.part_count(); ++module)
+    bytes += least_bytes(model, wiring, module);
+  return local_shortage(model, bytes, machines);
+}
 
 Planning plan_model(Model& model, const ClusterFile& cluster, const MachineOptions& machines, bool paced) {
   const PlanOptions options = plan_options(machines, cluster.nodes);
@@ -15,7 +52,11 @@ Planning plan_model(Model& model, const ClusterFile& cluster, const MachineOptio
   model.reseedings = std::move(reseedings);
   Splitting splitting = split_modules(model, costs, cluster.nodes, machines, options, paced);
   Plan plan = plan_placement(model, Wiring(model), splitting.costs, cluster.nodes, machines.copies, options);
-  return {std::move(splitting), std::move(plan)};
+  const bool local = machines.cluster.empty();
+  std::string shortage =
+      local ? local_shortage(model, std::reduce(plan.bytes.begin(), plan.bytes.end()), machines)
+            : cluster_shortage(model, plan, cluster.nodes, machines.copies);
+  return {std::move(splitting), std::move(plan), local ? usable_cores() : 0.0, std::move(shortage)};
 }
 
 }  // namespace myelin

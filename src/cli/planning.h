@@ -9,7 +9,12 @@ namespace myelin {
 struct Planning {
   Splitting splitting;  // with the costs of the parts on these nodes
   Plan plan;
+  double shared_cores = 0;  // of this machine, if the nodes are local
+  std::string shortage;     // of memory, for which the run cannot start; empty if there is none
 };
+
+// The same for local nodes, from the sizes alone: a model that cannot possibly fit needs no trial.
+std::string certain_shortage(const Model& model, const MachineOptions& machines);
 
 // Measures a model of whole modules, gives it its parts, and places them. Throws InputError.
 Planning plan_model(Model& model, const ClusterFile& cluster, const MachineOptions& machines, bool paced);

@@ -38,7 +38,7 @@ class TrialProgress {
 
 Costs try_out(const Model& model) {
   TrialProgress progress;
-  TrialOptions options{.threads = std::min(default_threads(1), kMostThreads),
+  TrialOptions options{.threads = std::min(usable_cores(), kMostThreads),
                        .tell = [&](double done) { progress.show(done); }};
   options.most_bytes = std::min(options.most_bytes, memory_limit() / 4);
   return run_trial(model, options);

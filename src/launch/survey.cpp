@@ -101,6 +101,8 @@ float take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& node
   const std::vector<float> tail = fit_round_trips(trips, &RoundTrips::tail);
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (nodes[node].threads == 0) nodes[node].threads = std::min(roll[node].threads, kMaxThreads);
+    if (roll[node].survey)
+      nodes[node].memory = static_cast<double>(std::max<std::int64_t>(0, roll[node].survey->memory));
     Conditions& conditions = nodes[node].conditions;
     conditions.from_command_ms = milliseconds(roll[node].round_trip);
     // A node that hears no other has still been timed from here.

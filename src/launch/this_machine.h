@@ -7,6 +7,9 @@ namespace myelin {
 // The clock of this machine's hosts.
 Nanos monotonic_now();
 
+// That this process may use.
+unsigned usable_cores();
+
 // The compute threads for each of so many nodes on this machine, leaving each a core for its sockets.
 unsigned default_threads(unsigned nodes);
 

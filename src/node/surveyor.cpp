@@ -60,7 +60,7 @@ Nanos Surveyor::poll() {
 }
 
 void Surveyor::finish(const SpeedProbe& probe) {
-  last_ = {probe};
+  last_ = {.probe = probe, .memory = host_.memory_limit()};
   for (const auto& [peer, samples] : std::exchange(samples_, {})) {
     // The first ones waited for the connection, and for the peer's own load to begin.
     const auto settled = std::span(samples).subspan(samples.size() / 4);

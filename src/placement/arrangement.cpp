@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "placement/delays.h"
+#include "placement/memory.h"
 
 namespace myelin {
 namespace {
@@ -23,6 +24,8 @@ constexpr double kUnevenPrice = 20000;  // of either, where the user has asked f
 // Times the sixth power of a node's load: what is not used is there for bursts, and for a failed node's
 // modules.
 constexpr double kFullLoadPrice = 300;
+// Above all others: a slow node loses time, but one that is short of memory cannot run.
+constexpr double kOverfillPrice = 1e8;
 // Even a quiet peer costs a connection, and may stall a node. This keeps brains on nodes of their own.
 constexpr double kPeerPrice = 0.4;
 
@@ -36,6 +39,7 @@ Arrangement::Arrangement(const Problem& problem, std::vector<Pair> homes, const 
       node_pair_of_(problem.nodes.size() * problem.nodes.size()),
       traffic_(problem.nodes.size()),
       work_(problem.nodes.size()),
+      bytes_(problem.nodes.size(), model_bytes(problem.model)),
       extra_ms_(extra_delays(problem.nodes)),
       phase_work_(problem.nodes.size() * problem.costs.phases.size()),
       prices_{std::vector<double>(problem.wiring.links.size()), std::vector<double>(homes_.size())},
@@ -75,6 +79,11 @@ void Arrangement::move(ModuleId module, Pair to) {
   count_module(module, 1);
 }
 
+double Arrangement::overfill(NodeId node) const {
+  const double memory = problem_.nodes[node].memory;
+  return memory > 0 ? std::max(0.0, bytes_[node] / memory - 1) : 0;
+}
+
 double Arrangement::sent_per_tick(NodeId node) const {
   std::int64_t total = 0;
   for (const std::uint32_t node_pair : std::span(node_pair_of_).subspan(node * work_.size(), work_.size()))
@@ -106,6 +115,7 @@ void Arrangement::count_work(ModuleId module, int sign) {
     work_[node] = 0;
     for (double* sum = &phase_work_[node * by_phase.size()]; const double cores : by_phase)
       work_[node] = std::max(work_[node], *sum++ += sign * cores);
+    bytes_[node] += sign * problem_.costs.modules[module].bytes;
     step_price_[node] += sign * prices_.by_step[module] / problem_.copies;
     if (sign > 0) {
       residents_[node].push_back(module);
@@ -175,7 +185,8 @@ double Arrangement::work_price(NodeId node) const {
   const double full = load(node) / overload_;
   const double cube = full * full * full;
   return (kSlightImbalancePrice * off * off + price * excess * excess) * threads / mean_threads_ +
-         step_price_[node] * load(node) + kFullLoadPrice * cube * cube;
+         step_price_[node] * load(node) + kFullLoadPrice * cube * cube +
+         kOverfillPrice * std::sqrt(overfill(node));
 }
 
 }  // namespace myelin

@@ -31,6 +31,8 @@ class Arrangement {
   double work(NodeId node) const { return work_[node]; }
   // The share of its threads' time that this takes.
   double load(NodeId node) const { return work_[node] / problem_.nodes[node].power(); }
+  // By how much of its memory they are too large for it.
+  double overfill(NodeId node) const;
   // Messages a tick, in and out.
   double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
   // What a hop between two nodes takes beyond the usual transit, without the wait behind other messages.
@@ -68,6 +70,7 @@ class Arrangement {
   std::vector<std::uint32_t> node_pair_of_;          // by sender, then receiver
   std::vector<std::int64_t> traffic_;                // by node: the rate of messages in and out
   std::vector<double> work_;
+  std::vector<double> bytes_;
   std::vector<double> extra_ms_;
   std::vector<double> phase_work_;  // by node, then phase
   DelayPrices prices_;

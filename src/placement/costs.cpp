@@ -1,22 +1,35 @@
 #include "placement/costs.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace myelin {
 
 double ModuleCost::peak() const { return std::ranges::max(by_phase); }
 
+double Costs::total() const {
+  double cores = 0;
+  for (const ModuleCost& module : modules) cores += module.cores;
+  return cores;
+}
+
 double Costs::total_in(std::size_t phase) const {
-  double total = 0;
-  for (const ModuleCost& module : modules) total += module.by_phase[phase];
-  return total;
+  double cores = 0;
+  for (const ModuleCost& module : modules) cores += module.by_phase[phase];
+  return cores;
+}
+
+std::size_t Costs::heaviest_phase() const {
+  std::size_t heaviest = 0;
+  for (std::size_t phase = 1; phase < phases.size(); ++phase) {
+    if (total_in(phase) > total_in(heaviest)) heaviest = phase;
+  }
+  return heaviest;
 }
 
 std::vector<double> Costs::work() const {
-  double heaviest = 0;
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) heaviest = std::max(heaviest, total_in(phase));
-  double mean = 0;
-  for (const ModuleCost& module : modules) mean += module.cores;
+  const double heaviest = total_in(heaviest_phase());
+  const double mean = total();
   std::vector<double> work;
   work.reserve(modules.size());
   for (const ModuleCost& module : modules) work.push_back(module.cores * heaviest / mean);
@@ -28,15 +41,20 @@ void Costs::limit_rare_phases(double cores) {
   std::vector<std::pair<double, std::size_t>> totals;
   for (std::size_t phase = 0; phase < phases.size(); ++phase) totals.emplace_back(total_in(phase), phase);
   std::ranges::sort(totals, std::greater());
-  for (double share = 0; const auto& [total, phase] : totals) {
+  for (double share = 0; const auto& [heavy, phase] : totals) {
     share += phases[phase].share;
     if (share <= kRare) continue;
-    cores = std::max(cores, total);
+    cores = std::max(cores, heavy);
     break;
   }
-  for (const auto& [total, phase] : totals) {
-    for (ModuleCost& module : modules)
-      module.by_phase[phase] *= static_cast<float>(std::min(1.0, cores / total));
+  const double mean = total();
+  cores = std::max(cores, mean);
+  for (const auto& [heavy, phase] : totals) {
+    if (heavy <= cores) break;
+    for (ModuleCost& module : modules) {
+      float& own = module.by_phase[phase];
+      own = static_cast<float>(std::lerp(module.cores, double{own}, (cores - mean) / (heavy - mean)));
+    }
   }
 }
 

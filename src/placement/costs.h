@@ -40,12 +40,14 @@ struct Costs {
   MYELIN_FIELDS(phases, modules, activity, speed)
 
   // The cores of all modules together.
+  double total() const;
   double total_in(std::size_t phase) const;
+  std::size_t heaviest_phase() const;
   // By module: its mean, raised so that all add up to the heaviest phase.
   std::vector<double> work() const;
 
-  // Scales down each phase whose total is over `cores`, unless the run is at least that heavy for much of the
-  // time.
+  // Moves toward the mean each phase whose total is over `cores`, unless the run is at least that heavy for
+  // much of the time.
   void limit_rare_phases(double cores);
   // For nodes that take that many times as long.
   void scale(double factor);

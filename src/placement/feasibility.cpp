@@ -1,5 +1,7 @@
 #include "placement/feasibility.h"
 
+#include <numeric>
+
 #include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/pairing.h"
@@ -7,6 +9,7 @@
 namespace myelin {
 namespace {
 
+constexpr double kNodeCores = 0.02;  // of one that only reports and saves
 constexpr double kSyncMs = 0.6;
 constexpr double kLeadMs = double{kDefaultLead} / kMillisecond;
 
@@ -67,11 +70,27 @@ Limit tightest_path(const Problem& problem, const Timing& timing) {
   return limit_of(Limit::Kind::kPath, cycle, timing);
 }
 
-Feasibility judge(const Arrangement& arrangement, double round_trip_ms) {
+// The cores that all nodes take apart from their modules.
+double upkeep(const Arrangement& arrangement) {
+  double cores = 0;
+  for (NodeId node = 0; node < arrangement.problem().nodes.size(); ++node)
+    cores += kNodeCores + arrangement.traffic(node) * kMessageMs;
+  return cores;
+}
+
+Limit whole_machine(const Arrangement& arrangement, double cores) {
+  if (cores == 0) return {};
+  const Problem& problem = arrangement.problem();
+  const double work = std::reduce(problem.work.begin(), problem.work.end()) * problem.copies;
+  return {Limit::Kind::kMachine, {0}, (work + upkeep(arrangement)) / cores};
+}
+
+Feasibility judge(const Arrangement& arrangement, double round_trip_ms, double shared_cores) {
   const Timing timing(arrangement, round_trip_ms / 2);
   const std::size_t nodes = arrangement.problem().nodes.size();
   std::vector<Limit> limits = {
       slowest_module(timing),
+      whole_machine(arrangement, shared_cores),
       busiest_node(Limit::Kind::kNode, nodes, [&](NodeId node) { return arrangement.load(node); }),
       busiest_node(Limit::Kind::kMessages, nodes, [&](NodeId node) { return timing.messages_ms(node); }),
       limit_of(Limit::Kind::kLoop, critical_cycle(timing.vertices(), timing.hops()), timing),
@@ -81,18 +100,19 @@ Feasibility judge(const Arrangement& arrangement, double round_trip_ms) {
   return {.limits = std::move(limits), .pace = pace_of(timing).share};
 }
 
-double longest_round_trip_ms(const Arrangement& arrangement) {
+double longest_round_trip_ms(const Arrangement& arrangement, double shared_cores) {
+  const auto holds = [&](double ms) { return judge(arrangement, ms, shared_cores).real_time(); };
   constexpr double kResolutionMs = 0.02;
-  if (!judge(arrangement, 0).real_time()) return -1;
+  if (!holds(0)) return -1;
   double kept = 0;
   double missed = 4;
-  for (; judge(arrangement, missed).real_time(); missed = std::min(2 * missed, kLongestRoundTripMs)) {
+  for (; holds(missed); missed = std::min(2 * missed, kLongestRoundTripMs)) {
     kept = missed;
     if (kept == kLongestRoundTripMs) return kept;
   }
   while (missed - kept > kResolutionMs) {
     const double middle = (kept + missed) / 2;
-    (judge(arrangement, middle).real_time() ? kept : missed) = middle;
+    (holds(middle) ? kept : missed) = middle;
   }
   return kept;
 }
@@ -101,18 +121,18 @@ std::vector<NodeLoad> node_loads(const Arrangement& arrangement, const Plan& pla
   const Model& model = arrangement.problem().model;
   const std::vector<NodeSpec>& nodes = arrangement.problem().nodes;
   const unsigned copies = arrangement.problem().copies;
-  std::vector<NodeLoad> loads(nodes.size(), {.bytes = model_bytes(model)});
+  const std::vector<double> bytes = node_bytes(model, plan, nodes.size(), copies);
+  std::vector<NodeLoad> loads(nodes.size());
   for (NodeId node = 0; node < nodes.size(); ++node) {
+    loads[node].bytes = bytes[node];
     loads[node].cores = arrangement.work(node);
     loads[node].sent_per_tick = arrangement.sent_per_tick(node);
     for (NodeId peer = 0; peer < nodes.size(); ++peer)
       loads[node].peers += arrangement.batch(node, peer) != 0 ? 1 : 0;
   }
   for (ModuleId module = 0; module < model.part_count(); ++module) {
-    for (const NodeId node : std::span(plan.homes[module]).first(copies)) {
+    for (const NodeId node : std::span(plan.homes[module]).first(copies))
       loads[node].computes.push_back(module);
-      loads[node].bytes += arrangement.problem().costs.modules[module].bytes;
-    }
     if (copies == 1) loads[plan.homes[module][1]].stores.push_back(module);
   }
   return loads;
@@ -122,13 +142,18 @@ std::vector<NodeLoad> node_loads(const Arrangement& arrangement, const Plan& pla
 
 Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
                    const std::vector<NodeSpec>& nodes, const Plan& plan, unsigned copies,
-                   double round_trip_ms) {
+                   double round_trip_ms, double shared_cores) {
   const std::vector<double> work = costs.work();
   const Arrangement arrangement = arrangement_of({model, wiring, nodes, work, costs, copies}, plan);
-  Feasibility result = judge(arrangement, round_trip_ms);
+  Feasibility result = judge(arrangement, round_trip_ms, shared_cores);
   result.nodes = node_loads(arrangement, plan);
-  result.cores = plan.work;
-  result.longest_round_trip_ms = longest_round_trip_ms(arrangement);
+  const double upkeep_of_each = upkeep(arrangement) / copies / static_cast<double>(costs.modules.size());
+  for (ModuleId module = 0; module < costs.modules.size(); ++module) {
+    double slowness = 0;
+    for (const NodeId node : std::span(plan.homes[module]).first(copies)) slowness += 1 / nodes[node].speed;
+    result.cores.push_back(costs.modules[module].cores * slowness / copies + upkeep_of_each);
+  }
+  result.longest_round_trip_ms = longest_round_trip_ms(arrangement, shared_cores);
   return result;
 }
 

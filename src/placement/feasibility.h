@@ -17,6 +17,7 @@ struct NodeLoad {
 struct Limit {
   enum class Kind : std::uint8_t {
     kNode,      // a node's compute threads
+    kMachine,   // the cores of the one machine that all nodes are on
     kMessages,  // the one thread that handles a node's messages
     kModule,    // a module whose tick cannot be split over more threads
     kLoop,      // spikes must come round before the loop's reach is used up
@@ -32,20 +33,24 @@ struct Limit {
 // Longer round trips are not told apart.
 inline constexpr double kLongestRoundTripMs = 1000;
 
+// Halfway between a run with a quarter to spare and one that falls behind, since measurements err either way.
+inline constexpr double kFeasibleShare = 0.9;
+
 struct Feasibility {
   std::vector<NodeLoad> nodes;
-  std::vector<double> cores;  // by module: of one copy on its nodes, on average
+  std::vector<double> cores;  // by module: of one copy on average, with a share of its nodes' upkeep
   std::vector<Limit> limits;  // the tightest of each kind that the model has, the tightest of all first
   // The ms that a tick would take, unpaced, given that delays vary. It is above the share of every loop.
   double pace = 0;
   // Between nodes, with which this placement would still keep time. Negative if none is short enough.
   double longest_round_trip_ms = 0;
   double share() const { return std::max(pace, limits.front().share()); }
-  bool real_time() const { return share() <= 1; }
+  bool real_time() const { return share() <= kFeasibleShare; }
 };
 
+// `shared_cores` are those of the machine, if all nodes are on one.
 Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
                    const std::vector<NodeSpec>& nodes, const Plan& plan, unsigned copies,
-                   double round_trip_ms);
+                   double round_trip_ms, double shared_cores = 0);
 
 }  // namespace myelin

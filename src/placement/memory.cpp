@@ -32,4 +32,12 @@ double model_bytes(const Model& model) {
   return bytes;
 }
 
+std::vector<double> node_bytes(const Model& model, const Plan& plan, std::size_t nodes, unsigned copies) {
+  std::vector<double> bytes(nodes, model_bytes(model));
+  for (ModuleId module = 0; module < plan.bytes.size(); ++module) {
+    for (const NodeId node : std::span(plan.homes[module]).first(copies)) bytes[node] += plan.bytes[module];
+  }
+  return bytes;
+}
+
 }  // namespace myelin

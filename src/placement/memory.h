@@ -1,7 +1,8 @@
-// What is known of a model's memory before anything has been built.
+// The memory of a model, apart from what a trial measures.
 #pragma once
 
 #include "model/wiring.h"
+#include "protocol/plan.h"
 
 namespace myelin {
 
@@ -10,5 +11,8 @@ double least_bytes(const Model& model, const Wiring& wiring, ModuleId module);
 
 // The memory that the decoded model, less its synapse lists, takes on every node.
 double model_bytes(const Model& model);
+
+// By node: the model, and the copies that it computes.
+std::vector<double> node_bytes(const Model& model, const Plan& plan, std::size_t nodes, unsigned copies);
 
 }  // namespace myelin

@@ -50,6 +50,11 @@ Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
   return pins;
 }
 
+// Of those that are known.
+double least_memory(const NodeSpec& one, const NodeSpec& other) {
+  return one.memory > 0 && other.memory > 0 ? std::min(one.memory, other.memory) : one.memory + other.memory;
+}
+
 class Planner {
  public:
   explicit Planner(const Problem& problem)
@@ -80,7 +85,7 @@ class Planner {
       const bool quieter =
           chatty && fuller.load <= kLightLoad && fuller.strain <= std::max(best.strain, kCalmStrain);
       const bool quicker = best.strain > kHighStrain && fuller.strain <= kNotablyLess * best.strain;
-      if (quieter || quicker) best = std::move(fuller);
+      if ((quieter || quicker) && fuller.fits) best = std::move(fuller);
     }
     return best.homes;
   }
@@ -101,6 +106,7 @@ class Planner {
     double strain = 0;    // the ms that a tick takes on the worse side, which a failure leaves to do the work
     double messages = 0;  // that a node sends in a tick
     double load = 0;      // of all its nodes together
+    bool fits = true;     // in their memory
   };
 
   static double strain_of(const Arrangement& arrangement) {
@@ -170,6 +176,7 @@ class Planner {
       for (const Pair& pair : pairs) {
         freedom.in_use.push_back(pair[0]);
         mirror[pair[0]] = pair[1];
+        nodes[pair[0]].memory = least_memory(problem_.nodes[pair[0]], problem_.nodes[pair[1]]);
         // The first sets the pace, but the second must keep up.
         float& speed = nodes[pair[0]].speed;
         speed = std::min(speed, std::midpoint(speed, problem_.nodes[pair[1]].speed));
@@ -188,7 +195,8 @@ class Planner {
       for (Pair& pair : homes) pair[1] = mirror[pair[0]];
     }
     const Arrangement whole(problem_, homes, nodes_in(pairs));
-    return {homes, strain_of(whole), mean_messages(whole), load_on(nodes_in(pairs))};
+    return {homes, strain_of(whole), mean_messages(whole), load_on(nodes_in(pairs)),
+            std::ranges::all_of(nodes_in(pairs), [&](NodeId node) { return whole.overfill(node) == 0; })};
   }
 
   std::vector<Pair> with_pins(std::vector<Pair> homes) const {

@@ -27,7 +27,8 @@ struct SpeedProbe {
 struct NodeSurvey {
   SpeedProbe probe;
   std::vector<RoundTrips> peers;
-  MYELIN_FIELDS(probe, peers)
+  std::int64_t memory = 0;  // the bytes that the node may use, or 0 if that is not known
+  MYELIN_FIELDS(probe, peers, memory)
 };
 
 namespace msg {

@@ -36,7 +36,7 @@ TEST(Check, NamesTheLoopThatTheNetworkIsTooSlowFor) {
   EXPECT_THAT(text, HasSubstr("2.5 ms  m0 -> m1 -> m0"));
   EXPECT_THAT(text, HasSubstr("Real time: not feasible; the limit is the loop m0 -> m1 -> m0"));
   EXPECT_THAT(text, HasSubstr("falls ever further behind"));
-  EXPECT_THAT(text, HasSubstr("this placement tolerates: 4.5 ms"));
+  EXPECT_THAT(text, HasSubstr("this placement tolerates: 4.0 ms"));
 }
 
 TEST(Check, StaysShortForALargeModel) {

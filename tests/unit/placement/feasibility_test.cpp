@@ -78,7 +78,7 @@ TEST(Feasibility, ALoopLosesItsBatchingFromItsReach) {
   Model model = equal_modules(2, 100);
   connect(model, 0, 1, 4);
   connect(model, 1, 0, 2);
-  EXPECT_TRUE(assess_apart(model, 2.3).real_time());
+  EXPECT_TRUE(assess_apart(model, 2.1).real_time());
   const Feasibility slow = assess_apart(model, 2.6);
   EXPECT_FALSE(slow.real_time());
   EXPECT_EQ(slow.limits[0].kind, Limit::Kind::kLoop);
@@ -91,7 +91,7 @@ TEST(Feasibility, TheLongestRoundTripIsWhereTheVerdictTurns) {
   connect(model, 0, 1, 3);
   connect(model, 1, 0, 3);
   const double one_way_ms = assess_apart(model, 0).longest_round_trip_ms / 2;
-  EXPECT_NEAR(one_way_ms, 2.75, 0.1);  // the reach, less waking and the queues
+  EXPECT_NEAR(one_way_ms, 2.45, 0.1);  // nine tenths of the reach, less waking and the queues
   EXPECT_TRUE(assess_apart(model, one_way_ms).real_time());
   EXPECT_FALSE(assess_apart(model, one_way_ms + 0.02).real_time());
 }
@@ -118,7 +118,7 @@ TEST(Feasibility, ManyTightLoopsAreSlowerThanOne) {
 TEST(Feasibility, ALinkWithoutALoopHasOnlyTheLeadToSpare) {
   Model model = equal_modules(2, 100);
   connect(model, 1, 0, 2);
-  EXPECT_TRUE(assess_apart(model, 10).real_time());
+  EXPECT_TRUE(assess_apart(model, 9).real_time());
   const Feasibility slow = assess_apart(model, 12);
   EXPECT_FALSE(slow.real_time());
   EXPECT_EQ(slow.limits[0].kind, Limit::Kind::kPath);

@@ -22,7 +22,8 @@ Model joined_by(std::string_view rule, std::string_view more = "") {
     connect = {}
     weight = 1
     delay = 1
-    {})", rule, more));
+    {})",
+                                 rule, more));
 }
 
 Model tenth_of(const Model& model) {
@@ -34,8 +35,9 @@ Model tenth_of(const Model& model) {
 double inputs_of_each(const Projection& projection) { return projection.synapses() / projection.to.size(); }
 
 TEST(Miniature, EveryRuleKeepsItsInputs) {
-  for (const char* rule : {"'one_to_one'", "'all_to_all'", "{ fixed_outdegree = 30 }", "{ fixed_indegree = 30 }",
-                           "{ fixed_total = 70000 }", "{ probability = 0.01 }", "{ probability = 0.5 }"}) {
+  for (const char* rule :
+       {"'one_to_one'", "'all_to_all'", "{ fixed_outdegree = 30 }", "{ fixed_indegree = 30 }",
+        "{ fixed_total = 70000 }", "{ probability = 0.01 }", "{ probability = 0.5 }"}) {
     const Model model = joined_by(rule);
     const Model small = tenth_of(model);
     EXPECT_EQ(small.modules[1].size(), 1000);

@@ -13,7 +13,8 @@ namespace {
 constexpr Tick kFollow = 500;
 
 Model with_stimuli(const std::vector<std::string>& timings) {
-  std::string text = "[[module]]\nname = 'm'\npopulation = [{ name = 'p', size = 1, cell = 'IF_curr_exp' }]\n";
+  std::string text =
+      "[[module]]\nname = 'm'\npopulation = [{ name = 'p', size = 1, cell = 'IF_curr_exp' }]\n";
   for (std::size_t index = 0; index < timings.size(); ++index)
     text += fmt::format("[[stimulus]]\nto = 'm'\ncurrent = {}\n{}\n", 1U << index, timings[index]);
   return parse_model(text);
@@ -86,7 +87,8 @@ TEST(Timeline, ASplicedModelGetsTheSameDriveInEveryWindow) {
     splice(spliced, windows);
     for (Tick at = 0; const Window& window : windows) {
       for (Tick tick = window.first; tick < window.first + window.ticks; ++tick)
-        ASSERT_EQ(current_at(spliced, at++), current_at(model, tick)) << "round " << round << ", tick " << tick;
+        ASSERT_EQ(current_at(spliced, at++), current_at(model, tick))
+            << "round " << round << ", tick " << tick;
     }
   }
 }

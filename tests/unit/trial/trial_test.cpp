@@ -34,7 +34,8 @@ Model network(NeuronId size, std::string_view more = "") {
     connect = {{ fixed_outdegree = 20 }}
     weight = -0.1
     delay = 1
-    {1})", size, more));
+    {1})",
+                                 size, more));
 }
 
 // The stretch in which the last segment fires most.
@@ -64,7 +65,8 @@ TEST(Trial, AMiniatureGivesTheEventsOfTheWholeModel) {
 }
 
 TEST(Trial, FindsABurstThatComesAfterAnHour) {
-  const Stretch peak = busiest(network(200, "[[stimulus]]\nto = 'out'\ncurrent = 20\nstart = 3600000\nstop = 3600100"));
+  const Stretch peak =
+      busiest(network(200, "[[stimulus]]\nto = 'out'\ncurrent = 20\nstart = 3600000\nstop = 3600100"));
   EXPECT_NEAR(peak.first, 3'600'025, 25);
   EXPECT_GT(peak.rates.back(), 0.3);
 }
