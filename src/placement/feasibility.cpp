@@ -5,11 +5,11 @@
 #include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/pairing.h"
+#include "placement/upkeep.h"
 
 namespace myelin {
 namespace {
 
-constexpr double kNodeCores = 0.02;  // of one that only reports and saves
 constexpr double kSyncMs = 0.6;
 constexpr double kLeadMs = double{kDefaultLead} / kMillisecond;
 
@@ -72,9 +72,9 @@ Limit tightest_path(const Problem& problem, const Timing& timing) {
 
 // The cores that all nodes take apart from their modules.
 double upkeep(const Arrangement& arrangement) {
-  double cores = 0;
+  double cores = kInputLogCores;
   for (NodeId node = 0; node < arrangement.problem().nodes.size(); ++node)
-    cores += kNodeCores + arrangement.traffic(node) * kMessageMs;
+    cores += kNodeCores + arrangement.traffic(node) * kMessageCores;
   return cores;
 }
 

@@ -20,6 +20,7 @@ namespace myelin::trial {
 namespace {
 
 constexpr Tick kTimedTicks = 9;
+constexpr std::size_t kCacheLine = 64;
 // Fewer ticks are timed once they have taken this long.
 constexpr Nanos kLongEnough = 100 * kMillisecond;
 // A shorter tick is not worth waking another thread for.
@@ -33,6 +34,13 @@ double resident_bytes() {
   double resident = 0;
   std::ifstream("/proc/self/statm") >> mapped >> resident;
   return resident * static_cast<double>(sysconf(_SC_PAGESIZE));
+}
+
+// In a run, other modules have had the core since the last tick.
+void clear_cache() {
+  static const Bytes other(2 * std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 1L << 19), 1);
+  const volatile std::uint8_t* bytes = other.data();
+  for (std::size_t at = 0; at < other.size(); at += kCacheLine) static_cast<void>(bytes[at]);
 }
 
 // The module as number 0, and then one of mere spike sources for each module that it hears, itself included.
@@ -103,18 +111,22 @@ class Bench {
   }
 
   // The time that all threads save on the tick of time_alone(). Other programs only ever add to a tick's
-  // time, so the quickest counts.
+  // time, so a quick one counts.
   Nanos time_saved(const Stretch& stretch) {
     if (step_alone_ < kWorthSharing) return 0;
-    return std::max<Nanos>(0, step_alone_ - time_ticks(stretch, setting_.parallel).front());
+    const std::vector<Nanos> times = time_ticks(stretch, setting_.parallel);
+    const Nanos quick = times[times.size() / 3];
+    return std::max<Nanos>(0, step_alone_ - quick);
   }
 
  private:
   // Sorted.
   std::vector<Nanos> time_ticks(const Stretch& stretch, Parallel& parallel) {
     std::vector<Nanos> times;
-    for (Nanos all = 0; std::ssize(times) < kTimedTicks && all < kLongEnough; all += times.back())
+    for (Nanos all = 0; std::ssize(times) < kTimedTicks && all < kLongEnough; all += times.back()) {
+      clear_cache();
       times.push_back(step(stretch, parallel));
+    }
     std::ranges::sort(times);
     return times;
   }
@@ -205,6 +217,7 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   scales[0] = std::min(1.0, setting.most_bytes / least);
   if (scales[0] < 1) rig.model = shrink(rig.model, Segments(rig.model), scales).model;
 
+  clear_cache();  // whose memory is not the module's
   const double bytes_before = resident_bytes();
   Bench bench(setting, rig);
   Timings timings;

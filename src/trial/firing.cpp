@@ -1,6 +1,7 @@
 #include "trial/firing.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "engine/lockstep.h"
 #include "trial/miniature.h"
@@ -9,15 +10,11 @@
 namespace myelin::trial {
 namespace {
 
-// The figures here are compared in journal/measured-costs.md.
-
-// A model of up to this size is tried whole. A larger one is shrunk to it, but by no more than kLeastScale
-// ...
+// A model of up to this size is tried whole. One of n times that is shrunk by the square root of n, since the
+// fewer the neurons, the more inputs they share, which raises their rates. See journal/measured-costs.md.
 constexpr double kWholeNeurons = 20'000;
 constexpr double kWholeSynapses = 20'000'000;
-constexpr double kLeastScale = 1.0 / 32;
-// ... unless it would then still be this many times that size.
-constexpr double kMostWholes = 32;
+constexpr double kMostWholes = 32;  // in a miniature
 
 // Shorter peaks are mostly absorbed by the lead, and in a miniature they are mostly chance.
 constexpr Tick kStretchTicks = 50;
@@ -28,7 +25,7 @@ double scale_for(const Model& model) {
   for (const ModuleSpec& module : model.modules) neurons += module.size();
   for (const Projection& projection : model.projections) synapses += projection.synapses();
   const double wholes = std::max({1.0, neurons / kWholeNeurons, synapses / kWholeSynapses});
-  return std::min(std::max(1 / wholes, kLeastScale), kMostWholes / wholes);
+  return std::min(1 / std::sqrt(wholes), kMostWholes / wholes);
 }
 
 // Shrinking leaves the number of these, so a model with very many is followed for less long.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "placement/upkeep.h"
+#include "protocol/setup.h"
 #include "trial/bench.h"
 #include "trial/phases.h"
 #include "trial/team.h"
@@ -79,6 +81,16 @@ class Trial {
     return neurons;
   }
 
+  // The spikes that it has fired and taken in since its checkpoint, and those of the chunk being written.
+  double tail_bytes(ModuleId module) const {
+    constexpr double kSpikeBytes = 2;
+    const NeuronRange all{0, model_.modules[module].size()};
+    double spikes = spikes_of(segments_, firing_.mean, module, {&all, 1});
+    for (const LinkId id : wiring_.modules[module].incoming)
+      spikes += spikes_of(segments_, firing_.mean, wiring_.links[id].source, wiring_.links[id].senders);
+    return spikes * kSpikeBytes * 2 * kChunkTicks;
+  }
+
   ModuleCost cost_of(ModuleId module) {
     const std::vector<Stretch>& stretches = firing_.stretches;
     std::vector<double> busy;
@@ -98,7 +110,8 @@ class Trial {
                                         stimuli_[module], timed);
     Curve curve;
     for (std::size_t index = 0; index < timed.size(); ++index)
-      curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
+      curve.add(busy[timed[index] - stretches.data()],
+                kSharingFactor * timings.cores[index] + scheduling_cores(wiring_.modules[module]));
     // A stretch may join a burst to a long calm, whose weight the burst must not get. So the stretches give
     // only the bend of the curve, and the mean rates its height.
     double cores = 0;
@@ -108,7 +121,9 @@ class Trial {
       cores += stretches[index].share * curve(busy[index]);
       weighed += stretches[index].share * busy[index];
     }
-    return {.cores = cores * curve(mean) / curve(weighed), .serial = timings.serial, .bytes = timings.bytes};
+    return {.cores = cores * curve(mean) / curve(weighed),
+            .serial = timings.serial,
+            .bytes = timings.bytes + tail_bytes(module)};
   }
 
   MeanActivity activity() const {

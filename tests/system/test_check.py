@@ -17,7 +17,7 @@ def check(myelin, model, *options):
 
 
 def test_the_trial_finds_the_activity_of_a_run(myelin):
-    model = myelin.workload("lab", 2000)
+    model = myelin.workload("lab", 4000)
     checked = check(myelin, model)
     report = json.loads(myelin("report", myelin.run(model, "run", 1000, "--copies", 1), "--json").stdout)
     assert checked["synaptic_events_per_s"] == pytest.approx(report["synaptic_events"], rel=0.2)

@@ -25,6 +25,7 @@ TEST(Costs, ModulesThatPeakAtDifferentTimesShareANode) {
 TEST(Costs, ARareBurstDecidesTheVerdictButNotThePlacement) {
   Costs costs = costs_by_phase({{2, 2}, {2, 2}, {2, 2}, {0.1, 90}, {0.1, 0.1}, {0.1, 0.1}});
   costs.phases = {{0, 0.99}, {5000, 0.01}};
+  costs.modules[3].cores = 1;
   const Feasibility result = placed(costs, equal_nodes(3), 1);
   EXPECT_FALSE(result.real_time());
   for (const NodeLoad& node : result.nodes)

@@ -1,0 +1,22 @@
+// The cores that nodes take around the engine. A trial runs no node, so these come from profiles of whole
+// runs: see journal/measured-costs.md, and benchmarks/check_costs.py to test them.
+#pragma once
+
+#include "model/wiring.h"
+
+namespace myelin {
+
+inline constexpr double kInputLogCores = 0.2;  // of its three members together
+inline constexpr double kNodeCores = 0.03;     // to report, to keep time and to save
+inline constexpr double kMessageCores = 0.04;  // for one a tick, at either end, with the thread that it wakes
+// Over the engine's time on one thread: to wake other threads, and for them to wait for each other.
+inline constexpr double kSharingFactor = 1.25;
+
+// To schedule a copy's steps and pass its frames on. A node does that on one thread at a time.
+inline double scheduling_cores(const ModuleWiring& module) {
+  constexpr double kModuleCores = 0.005;
+  constexpr double kLinkEndCores = 0.0006;
+  return kModuleCores + kLinkEndCores * static_cast<double>(module.incoming.size() + module.outgoing.size());
+}
+
+}  // namespace myelin
