@@ -106,6 +106,7 @@ class ModuleEngine final : public Engine {
   bool ahead_ = false;  // of its step
   unsigned working_ = 1;
   std::atomic<bool> failed_ = false;
+  std::atomic<bool> gave_up_ = false;  // waiting, so that a thread may have left work
   std::uint64_t events_ = 0;
   std::vector<std::span<const NeuronId>> gathered_;
 };

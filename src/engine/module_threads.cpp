@@ -10,16 +10,12 @@ namespace myelin::engine {
 namespace {
 
 constexpr Cost kWorthAThread = 24'000;  // about what waking one costs the caller
-// Of bands that a thread finds nothing in. It then takes others' neurons, having waited about as long as
-// their state takes to move.
+// Waits are counted in looks at a band, of about 5 ns. After this many, a thread takes others' neurons.
 constexpr std::uint32_t kPatience = 256;
-constexpr std::uint32_t kSpinsBeforeYield = 16 * kPatience;
+// No piece takes so long, unless its thread has lost its core.
+constexpr std::uint32_t kLongestWait = 32'768;
+constexpr std::uint32_t kLooksInPause = 4;
 constexpr Slices kQuarter = (1U << kSlices / 4) - 1;
-
-// A piece takes microseconds, unless its thread has lost its core, perhaps to this one.
-void wait_a_little(std::uint32_t spins) {
-  spins < kSpinsBeforeYield ? __builtin_ia32_pause() : std::this_thread::yield();
-}
 
 }  // namespace
 
@@ -47,6 +43,10 @@ void ModuleEngine::run_pass(bool ahead, Parallel& parallel) {
       }
     });
   }
+  if (gave_up_.load(std::memory_order_relaxed)) {
+    gave_up_.store(false, std::memory_order_relaxed);
+    help(Home(layout_.own_bands(), 0, 1), workers_[0]);
+  }
   for (unsigned seat = 0; seat < working_; ++seat) events_ += workers_[seat].delivery.events;
 }
 
@@ -60,8 +60,9 @@ void ModuleEngine::work(std::uint32_t seat) {
   const std::uint32_t pieces = ahead_ ? 0 : source_claims_.size();
   const NeuronRange sources = {pieces * seat / working_, pieces * (seat + 1) / working_};
   fire_sources(sources, worker);
-  for (std::uint32_t spins = 0; !delivery_.is_located(); wait_a_little(spins++)) {
+  for (std::uint64_t idle = 0; !delivery_.is_located(); idle += kLooksInPause) {
     if (failed_.load(std::memory_order_relaxed)) return;
+    idle < kLongestWait ? __builtin_ia32_pause() : std::this_thread::yield();
   }
   const Home home(layout_.own_bands(), seat, working_);
   for (const NeuronRange bands : {home.whole_bands(), home.shared_bands()}) {
@@ -71,8 +72,8 @@ void ModuleEngine::work(std::uint32_t seat) {
   fire_sources({sources.last, pieces}, worker);
   fire_sources({0, sources.first}, worker);
   // Or it would race the others for their first work, and sums and queues would move in every tick.
-  for (std::uint32_t spins = 0; worker.delivery.events == 0 && spins < kPatience / 4; ++spins)
-    wait_a_little(spins);
+  for (std::uint32_t idle = 0; worker.delivery.events == 0 && idle < kPatience; idle += kLooksInPause)
+    __builtin_ia32_pause();
   help(home, worker);
 }
 
@@ -82,14 +83,18 @@ void ModuleEngine::help(const Home& home, Worker& worker) {
   const std::uint32_t start = (is_empty(home.whole_bands()) ? home.shared_bands() : home.whole_bands()).last;
   std::uint32_t idle = 0;
   for (Reach reach = Reach::kUnbegun; !failed_.load(std::memory_order_relaxed);) {
+    const std::uint64_t events = worker.delivery.events;
     bool unfinished = reach == Reach::kUnbegun;
     for (std::uint32_t back = 1; back <= own.size(); ++back) {
       unfinished |= visit(start - back + (start - own.first < back ? own.size() : 0), home, reach, worker);
     }
     if (!unfinished) return;
-    idle += own.size() + 4;
+    idle = (worker.delivery.events == events ? idle : 0) + own.size() + kLooksInPause;
+    // Yielding here would hold up the end of the loop, by a whole time slice on a busy machine.
+    if (idle > kLongestWait && reach == Reach::kNeurons)
+      return gave_up_.store(true, std::memory_order_relaxed);
     reach = idle < kPatience ? Reach::kBegun : Reach::kNeurons;
-    wait_a_little(idle);
+    __builtin_ia32_pause();
   }
 }
 
