@@ -8,11 +8,13 @@
 #include <random>
 #include <set>
 
+#include "launch/model_costs.h"
 #include "model/load.h"
 #include "placement/delays.h"
 #include "placement/feasibility.h"
 #include "placement/pairing.h"
 #include "placement/timing.h"
+#include "splitting/splitting.h"
 
 namespace myelin {
 namespace {
@@ -29,7 +31,7 @@ struct Options {
   float round_trip_ms = 3;
   float spread = 0.45;
   float error = 0.15;
-  float speed = 1;
+  double cores = 0;
   std::vector<unsigned> caps;
 };
 
@@ -43,7 +45,7 @@ std::vector<NodeSpec> draw_machines(const Options& options, std::mt19937& random
     const float speed = std::exp(-0.4F * std::max(badness, -0.2F) + 0.2F * options.spread * normal(random));
     nodes.push_back({.threads = options.threads,
                      .machine = node,
-                     .speed = options.speed * speed,
+                     .speed = speed,
                      .conditions = {round_trip, kTailOverMedian * round_trip}});
   }
   return nodes;
@@ -55,7 +57,7 @@ std::vector<NodeSpec> as_surveyed(std::vector<NodeSpec> nodes, const Options& op
     const float factor = error(random);
     node.conditions.round_trip_ms *= factor;
     node.conditions.tail_ms *= factor;
-    node.speed = std::sqrt(node.speed * error(random) * options.speed);
+    node.speed = std::sqrt(node.speed * error(random));
   }
   return nodes;
 }
@@ -128,8 +130,11 @@ class Player {
 };
 
 void judge(const std::string& name, const Options& options, PlanOptions planning, bool surveyed) {
-  const Model model = load_model(options.model);
-  const Wiring wiring(model);
+  const Model whole = load_model(options.model);
+  Costs whole_costs = model_costs(whole, 0);
+  double cores = 0;
+  for (const ModuleCost& module : whole_costs.modules) cores += module.cores;
+  if (options.cores > 0) whole_costs.scale(options.cores / cores);
   std::array<double, 7> means{};
   for (unsigned set = 0; set < options.sets; ++set) {
     std::mt19937 random(set);
@@ -137,18 +142,24 @@ void judge(const std::string& name, const Options& options, PlanOptions planning
     std::vector<NodeSpec> nodes = as_surveyed(truth, options, random);
     if (surveyed) planning.one_way_ms = usual_conditions(nodes)->round_trip_ms / 2;
     for (NodeSpec& node : nodes) node.conditions = surveyed ? node.conditions : Conditions{};
+    Model model = whole;
+    const Splitting splitting = choose_parts(model, whole_costs, {nodes, 2, planning}, {});
+    model.parts = splitting.parts;
+    const Wiring wiring(model);
+    const Costs& costs = splitting.costs;
     const auto began = std::chrono::steady_clock::now();
-    const Plan plan = plan_placement(model, wiring, nodes, 2, planning);
+    const Plan plan = plan_placement(model, wiring, costs, nodes, 2, planning);
     const double seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
     std::vector<Pair> homes;
     for (const Homes& holders : plan.homes) homes.push_back({holders[0], holders[1]});
-    const Problem problem{model, wiring, truth, plan.work};
+    const std::vector<double> work = costs.work();
+    const Problem problem{model, wiring, truth, work, costs};
     Player player(problem, homes);
     std::set<NodeId> firsts;
     for (const Pair& pair : homes) firsts.insert(pair[0]);
     double failed = 0;
     for (const NodeId node : firsts) failed = std::max(failed, player.pace(true, node));
-    const Feasibility expected = assess(model, wiring, nodes, plan, 2, 2 * planning.one_way_ms);
+    const Feasibility expected = assess(model, wiring, costs, nodes, plan, 2, 2 * planning.one_way_ms);
     const std::array figures = {static_cast<double>(nodes_in(homes).size()),
                                 player.pace(true),
                                 player.pace(false),
@@ -177,7 +188,8 @@ int main(int argc, char** argv) try {
   app.add_option("--round-trip", options.round_trip_ms, "Of the median machine, in ms");
   app.add_option("--spread", options.spread, "Of the logarithms of the machines' round trips");
   app.add_option("--error", options.error, "Of the logarithm of a surveyed figure");
-  app.add_option("--speed", options.speed, "Of the median machine");
+  app.add_option("--cores", options.cores,
+                 "That one copy of the model takes (default: as a trial finds here)");
   app.add_option("--caps", options.caps, "Values of --compute-nodes to try too");
   CLI11_PARSE(app, argc, argv);
   fmt::print("{:<14}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "", "nodes", "hedged", "own side",
