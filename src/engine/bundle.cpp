@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "engine/narrowing.h"
 #include "engine/numerics.h"
 #include "engine/rules.h"
 
@@ -30,10 +31,7 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
     bundle.strip_bands *= 2;
     bundle.strip_width *= 2;
   }
-  bundle.first_strip = bundle.targets.first / bundle.strip_width;
-  bundle.strips = (bundle.targets.last - 1) / bundle.strip_width - bundle.first_strip + 1;
-  bundle.usual_subrow = static_cast<std::uint32_t>(std::min(subrow() + 1.5 * std::sqrt(subrow()) + 1, 128.0));
-  return subrow();
+  return bundle.lay_strips();
 }
 
 // Everything but the synapses.
@@ -57,16 +55,29 @@ Bundle outline(const Projection& projection, double synapses, const SlotLayout& 
   return bundle;
 }
 
-// False if there are none. Redrawn synapses take no memory, and their sizes are drawn for all strips at once.
-bool keep_own_strips(const Projection& projection, const SlotLayout& layout, Bundle& bundle) {
+void connect_own(const Projection& projection, const SlotLayout& layout, Bundle& bundle, Parallel& parallel,
+                 const auto& connect) {
   const NeuronRange own = layout.own_among(bundle.targets);
-  if (is_empty(own) || projection.is_redrawn()) return !is_empty(own);
-  bundle.first_strip = own.first / bundle.strip_width;
-  bundle.strips = (own.last - 1) / bundle.strip_width - bundle.first_strip + 1;
-  return true;
+  if (is_empty(own)) return;
+  // Redrawn synapses take no memory, and their sizes are drawn for all strips at once.
+  if (!projection.is_redrawn()) {
+    bundle.first_strip = own.first / bundle.strip_width;
+    bundle.strips = (own.last - 1) / bundle.strip_width - bundle.first_strip + 1;
+  }
+  connect(bundle);
+  if (own.size() < bundle.kept_targets().size() && can_be_narrowed(projection, bundle, layout))
+    bundle = narrowed(bundle, own, parallel);
 }
 
 }  // namespace
+
+double Bundle::lay_strips() {
+  first_strip = targets.first / strip_width;
+  strips = all_strips();
+  const double subrow = degree / rows_per_source * strip_share();
+  usual_subrow = static_cast<std::uint32_t>(std::min(subrow + 1.5 * std::sqrt(subrow) + 1, 128.0));
+  return subrow;
+}
 
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,
                    const std::function<void(NeuronRange)>& body) {
@@ -87,8 +98,8 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const Key key = weight_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, projection.synapses(), layout, key, weights_of(projection.weight)));
-    if (keep_own_strips(projection, layout, bundles.back()))
-      connect_by_rule(model, index, bundles.back(), parallel);
+    connect_own(projection, layout, bundles.back(), parallel,
+                [&](Bundle& bundle) { connect_by_rule(model, index, bundle, parallel); });
     return bundles;
   }
   MYELIN_CHECK(projection.rows_apart == 0 || apart != nullptr);
@@ -96,8 +107,8 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const WeightBands bands(list);
   for (std::size_t band = 0; band < bands.bands().size(); ++band) {
     bundles.push_back(outline(projection, bands.members(band), layout, key, bands.bands()[band]));
-    if (keep_own_strips(projection, layout, bundles.back()))
-      connect_listed(list, bands, band, bundles.back(), parallel);
+    connect_own(projection, layout, bundles.back(), parallel,
+                [&](Bundle& bundle) { connect_listed(list, bands, band, bundle, parallel); });
   }
   return bundles;
 }

@@ -55,7 +55,8 @@ struct StoredSynapses {
 struct Bundle {
   ModuleId source_module = 0;
   NeuronRange sources;
-  NeuronRange targets;  // slots
+  NeuronRange targets;                  // slots
+  NeuronRange whole_targets = targets;  // more, if it was narrowed
   std::uint32_t min_delay = 1;
   // One of these two is 1, and the other is the number of delays.
   std::uint32_t rows_per_source = 1;
@@ -71,6 +72,9 @@ struct Bundle {
   Key key;
   SubrowTable subrows;
   StoredSynapses stored;
+
+  // Over all targets, once their width is set. Returns a subrow's mean size.
+  double lay_strips();
 
   bool is_stored() const { return !stored.first.empty(); }
   bool is_queued() const { return waits > 1; }

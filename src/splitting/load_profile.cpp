@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "engine/bundle.h"
+#include "engine/narrowing.h"
 #include "model/wiring.h"
 
 namespace myelin {
@@ -32,9 +32,11 @@ NeuronId neuron_at(const ModuleSpec& module, const SlotLayout& layout, std::uint
 // Strips end at the edges of bands and of groups, so cuts there are free. Others suit a module of few bands.
 std::set<NeuronId> possible_cuts(const Model& model, ModuleId module, const SlotLayout& layout) {
   const ModuleSpec& spec = model.modules[module];
-  std::set<NeuronId> cuts;
-  for (NeuronId edge = 0; edge <= kEvenEdges; ++edge) cuts.insert(spec.size() * edge / kEvenEdges);
-  for (const Population& population : spec.populations) cuts.insert(population.neurons.first);
+  std::set<NeuronId> cuts{spec.size()};
+  for (const auto [first, last] : spec.populations | std::views::transform(&Population::neurons)) {
+    for (NeuronId edge = 0; edge < kEvenEdges; ++edge)
+      cuts.insert(first + (last - first) * edge / kEvenEdges);
+  }
   for (std::uint32_t slot = 0; slot < layout.slots(); slot += layout.band_width())
     cuts.insert(neuron_at(spec, layout, slot));
   for (const Actuator& actuator : model.actuators) {
@@ -65,12 +67,20 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
       const double rows = events_a_tick / projection.synapses() * bundle.rows();
       for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) {
         const NeuronRange slots = bundle.slots_of_strip(strip);
-        add_strip({neuron_at(spec, layout, slots.first), neuron_at(spec, layout, slots.last - 1) + 1},
-                  events_a_tick * slots.size() / bundle.targets.size() / bundles.size() + rows * kSubrowWork);
+        const NeuronRange targets{neuron_at(spec, layout, slots.first),
+                                  neuron_at(spec, layout, slots.last - 1) + 1};
+        const double sums = events_a_tick * slots.size() / bundle.targets.size() / bundles.size();
+        add_strip(targets, rows * kSubrowWork);
+        engine::can_be_narrowed(projection, bundle, layout) ? add_divisible(targets, sums)
+                                                            : add_strip(targets, sums);
       }
     }
   }
-  add_cells(spec);
+  for (const Population& population : spec.populations) {
+    const double work = population.neurons.size() * work_of(population.cell);
+    is_source(population.cell) ? add_strip(population.neurons, work)
+                               : add_divisible(population.neurons, work);
+  }
   for (std::size_t edge = 1; edge < edges_.size(); ++edge) {
     edges_[edge].begun += edges_[edge - 1].begun;
     edges_[edge].ended += edges_[edge - 1].ended;
@@ -86,17 +96,11 @@ void LoadProfile::add_strip(NeuronRange targets, double work) {
   edges_[edge_from(targets.last)].ended += work;
 }
 
-void LoadProfile::add_cells(const ModuleSpec& module) {
-  for (const Population& population : module.populations) {
-    if (is_source(population.cell)) {  // drawn whole, like a strip
-      add_strip(population.neurons, population.neurons.size() * kSimpleCellWork);
-      continue;
-    }
-    for (NeuronId first = population.neurons.first; first < population.neurons.last;) {
-      const NeuronId last = std::min(edges_[edge_from(first + 1)].neuron, population.neurons.last);
-      add_strip({first, last}, (last - first) * work_of(population.cell));
-      first = last;
-    }
+void LoadProfile::add_divisible(NeuronRange neurons, double work) {
+  for (NeuronId first = neurons.first; first < neurons.last;) {
+    const NeuronId last = std::min(edges_[edge_from(first + 1)].neuron, neurons.last);
+    add_strip({first, last}, work * (last - first) / neurons.size());
+    first = last;
   }
 }
 

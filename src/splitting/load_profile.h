@@ -24,7 +24,7 @@ class LoadProfile {
     double ended = 0;  // and the work that a part which begins here has none in
   };
 
-  void add_cells(const ModuleSpec& module);
+  void add_divisible(NeuronRange neurons, double work);
   void add_strip(NeuronRange targets, double work);
   std::size_t edge_from(NeuronId neuron) const;
   std::vector<NeuronRange> cut_within(double most, std::size_t parts) const;
