@@ -16,7 +16,8 @@ namespace myelin::engine::HWY_NAMESPACE {
 // How far a supply has been read.
 struct Cursor {
   std::size_t index = 0;
-  std::uint32_t done = 0;  // of a subrow that takes several pieces
+  std::uint32_t done = 0;     // of a subrow that takes several pieces
+  std::uint64_t foreign = 0;  // synapses so far that another part counts
 };
 
 // Returns the batch's size. Writing as much as a usual subrow needs, whatever this one does, makes the loop
@@ -26,7 +27,7 @@ HWY_NOINLINE std::size_t fill_batch(const Subrows& subrows, Cursor& cursor, Batc
   Supply supply(subrows);
   const std::uint32_t usual = subrows.bundle.usual_subrow;
   const std::size_t rows = subrows.rows.size();
-  auto [index, done] = cursor;
+  auto [index, done, foreign] = cursor;
   std::size_t filled = 0;
 #if HWY_TARGET <= HWY_AVX3
   if constexpr (std::is_same_v<Supply, RedrawnSupply> && kShort != 0 && kShort <= kLanes) {
@@ -53,9 +54,9 @@ HWY_NOINLINE std::size_t fill_batch(const Subrows& subrows, Cursor& cursor, Batc
       if ((done += piece) < size) continue;
       done = 0;
     }
-    ++index;
+    foreign += supply.foreign(index++);
   }
-  cursor = {index, done};
+  cursor = {index, done, foreign};
   return filled;
 }
 
@@ -92,20 +93,22 @@ template <class Take>
 std::uint64_t for_each_batch(const Subrows& subrows, const Take& take) {
   const Bundle& bundle = subrows.bundle;
   const bool listed = bundle.weights.kind == Weights::Kind::kListed;
-  const auto fill = !bundle.is_stored() ? batch_filler<RedrawnSupply>(bundle.usual_subrow)
-                    : listed            ? batch_filler<StoredSupply<true>>(bundle.usual_subrow)
-                                        : batch_filler<StoredSupply<false>>(bundle.usual_subrow);
+  const auto fill = !bundle.is_stored()      ? batch_filler<RedrawnSupply>(bundle.usual_subrow)
+                    : bundle.stored.narrowed ? batch_filler<NarrowedSupply>(bundle.usual_subrow)
+                    : listed                 ? batch_filler<StoredSupply<true>>(bundle.usual_subrow)
+                                             : batch_filler<StoredSupply<false>>(bundle.usual_subrow);
   const auto fetch = listed ? fetch_batch<true> : fetch_batch<false>;
   Batch batch;
   std::uint64_t total = 0;
   if (bundle.is_stored()) fetch(subrows, 0);
-  for (Cursor cursor; cursor.index < subrows.rows.size();) {
+  Cursor cursor;
+  while (cursor.index < subrows.rows.size()) {
     const std::size_t size = fill(subrows, cursor, batch);
     if (bundle.is_stored() && cursor.index < subrows.rows.size()) fetch(subrows, cursor.index);
     take(batch, size);
     total += size;
   }
-  return total;
+  return total - cursor.foreign;
 }
 
 }  // namespace myelin::engine::HWY_NAMESPACE

@@ -31,7 +31,10 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
     bundle.strip_bands *= 2;
     bundle.strip_width *= 2;
   }
-  return bundle.lay_strips();
+  bundle.first_strip = bundle.targets.first / bundle.strip_width;
+  bundle.strips = bundle.all_strips();
+  bundle.usual_subrow = usual_size(subrow());
+  return subrow();
 }
 
 // Everything but the synapses.
@@ -66,17 +69,13 @@ void connect_own(const Projection& projection, const SlotLayout& layout, Bundle&
   }
   connect(bundle);
   if (own.size() < bundle.kept_targets().size() && can_be_narrowed(projection, bundle, layout))
-    bundle = narrowed(bundle, own, parallel);
+    narrow(bundle, own, parallel);
 }
 
 }  // namespace
 
-double Bundle::lay_strips() {
-  first_strip = targets.first / strip_width;
-  strips = all_strips();
-  const double subrow = degree / rows_per_source * strip_share();
-  usual_subrow = static_cast<std::uint32_t>(std::min(subrow + 1.5 * std::sqrt(subrow) + 1, 128.0));
-  return subrow;
+std::uint32_t usual_size(double subrow) {
+  return static_cast<std::uint32_t>(std::min(subrow + 1.5 * std::sqrt(subrow) + 1, 128.0));
 }
 
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,

@@ -49,14 +49,15 @@ struct StoredSynapses {
   Buffer<std::uint8_t> wait;  // in the queue
   // No `wait`: it lies above the weight, which is 3 bits of octave and 16 of fraction, in pairs of units.
   bool compact = false;
+  // See narrowing.h. A subrow that has synapses then begins with how many precede its own ones.
+  bool narrowed = false;
 };
 
 // All of a projection's synapses, or for a list those of one band of weights.
 struct Bundle {
   ModuleId source_module = 0;
   NeuronRange sources;
-  NeuronRange targets;                  // slots
-  NeuronRange whole_targets = targets;  // more, if it was narrowed
+  NeuronRange targets;  // slots
   std::uint32_t min_delay = 1;
   // One of these two is 1, and the other is the number of delays.
   std::uint32_t rows_per_source = 1;
@@ -72,9 +73,6 @@ struct Bundle {
   Key key;
   SubrowTable subrows;
   StoredSynapses stored;
-
-  // Over all targets, once their width is set. Returns a subrow's mean size.
-  double lay_strips();
 
   bool is_stored() const { return !stored.first.empty(); }
   bool is_queued() const { return waits > 1; }
@@ -108,6 +106,9 @@ class StripFinder {
   std::uint32_t offset_;
   Divider divided_;
 };
+
+// Few subrows of that mean size are larger.
+std::uint32_t usual_size(double subrow);
 
 // Building fewer is not worth a thread.
 inline constexpr double kSynapsesInPart = 1 << 20;

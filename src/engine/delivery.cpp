@@ -57,7 +57,8 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayo
     if (window.strips.empty()) {
       for (std::uint32_t band = over.first; band < over.last; ++band) windows_over_[band].push_back(&window);
     }
-    const bool counted = channels_.has_lag(layout.own_among({targets.first, targets.first + 1}), lag);
+    const bool counted = bundle.stored.narrowed ||
+                         channels_.has_lag(layout.own_among({targets.first, targets.first + 1}), lag);
     window.strips.push_back({inflow.index, strip, inflow.route.row_cost(strip), targets, counted});
     window.targets = hull(window.targets, targets);
     window.band = window.targets.first / layout.band_width();

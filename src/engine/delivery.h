@@ -61,7 +61,7 @@ class Delivery {
     std::uint32_t strip;
     Cost row_cost;
     NeuronRange slots;
-    bool counted;  // its events: once, for the lag of its first target
+    bool counted;  // its events: once, for the lag of its first target, or by each part for its own
   };
   struct Window {
     NeuronRange slots;

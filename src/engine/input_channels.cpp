@@ -35,7 +35,7 @@ bool InputChannels::has_lag(NeuronRange slots, Tick lag) const {
 
 void InputChannels::add(const Bundle& bundle, std::span<const Origin> origins) {
   for (const Tick lag : {0, 1}) {
-    if (!has_lag(bundle.whole_targets, lag)) continue;
+    if (!has_lag(bundle.targets, lag)) continue;
     const Weights& weights = bundle.weights;
     channels_.push_back({lag, weights.inhibitory, weights.exponent, weights.largest});
     if (!has_lag(layout_.own_among(bundle.targets), lag)) continue;

@@ -33,6 +33,7 @@ class RedrawnSupply {
         generator_(subrows.bundle.key, {0, 0, subrows.bundle.strips_before() + subrows.strip, 0}) {}
 
   HWY_INLINE std::uint32_t size(std::size_t index) const { return table_.size(sizes_[index]); }
+  static std::uint32_t foreign(std::size_t /*index*/) { return 0; }
   template <std::uint32_t kCount>
   HWY_INLINE void write_start(std::size_t index, std::uint32_t /*count*/, Batch& batch,
                               std::size_t at) const {
@@ -47,7 +48,6 @@ class RedrawnSupply {
   SubrowTable::Reader table_;
   const std::uint64_t* sizes_;
 
- private:
   const std::uint32_t* rows_;
   Generator generator_;
 };
@@ -96,7 +96,7 @@ class StoredSupply : public RedrawnSupply {
     }
   }
 
- private:
+ protected:
   static constexpr std::uint32_t kTargetsInPage = 2048;
 
   template <class Value>
@@ -160,6 +160,30 @@ class StoredSupply : public RedrawnSupply {
   const std::uint8_t* wait_;  // or none
   bool compact_;
   bool random_;
+};
+
+// Its subrows are runs of the whole ones, so their random words begin further on.
+class NarrowedSupply : public StoredSupply<false> {
+ public:
+  HWY_INLINE explicit NarrowedSupply(const Subrows& subrows) : StoredSupply(subrows) {}
+
+  HWY_INLINE std::uint32_t size(std::size_t index) const {
+    return std::max(StoredSupply::size(index), 1U) - 1;
+  }
+  HWY_INLINE void write(std::size_t index, std::uint32_t first, std::uint32_t count, std::uint32_t written,
+                        Batch& batch, std::size_t at) const {
+    const std::uint64_t place = place_of(index);
+    if (random_) generator_.fill((targets_[place] & ~3U) + first, rows_[index], batch.words + at, written);
+    copy(place + 1 + first, count, written, batch, at);
+  }
+  template <std::uint32_t kCount>
+  HWY_INLINE void write_start(std::size_t index, std::uint32_t count, Batch& batch, std::size_t at) const {
+    write(index, 0, count, kCount, batch, at);
+  }
+  // Of its synapses, those that are another part's.
+  HWY_INLINE std::uint32_t foreign(std::size_t index) const {
+    return targets_[place_of(index)] & (size(index) == 0 ? 0 : 3U);
+  }
 };
 
 }  // namespace myelin::engine::HWY_NAMESPACE

@@ -19,6 +19,7 @@ constexpr int kWeightBits = 20;           // of a constant weight, and of the la
 constexpr int kMedianBits = 14;           // of lognormal weights, if their tail leaves room
 constexpr double kLognormalReach = 5;     // standard deviations of the logarithm
 constexpr double kUsualByteFactor = 120;  // a pair of bytes must sum within 16 bits
+constexpr int kListedBits = 24;
 constexpr int kOctavesInBand = 7;
 constexpr int kLeastExponent = -126;  // a smaller unit is no float
 

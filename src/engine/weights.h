@@ -10,7 +10,6 @@ namespace myelin::engine {
 
 // No weight is summed in a unit so small that it needs more bits.
 inline constexpr int kSummedWeightBits = 26;
-inline constexpr int kListedBits = 24;
 
 // A normal variable from a random word, in a few byte instructions: each half byte looks up a level, and the
 // levels are summed with uneven factors. They have a normal's moments up to the seventh, so the sum's

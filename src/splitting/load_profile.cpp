@@ -12,6 +12,7 @@ using engine::SlotLayout;
 
 // Work is counted in synaptic events. journal/modules-in-parts.md has the measurements.
 constexpr double kSubrowWork = 10;
+constexpr double kNarrowedSubrowWork = 17;  // more, in each part that has a run of it
 constexpr double kSimpleCellWork = 1;
 constexpr double kConductanceCellWork = 4;
 constexpr double kAdaptiveCellWork = 8;
@@ -70,9 +71,11 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
         const NeuronRange targets{neuron_at(spec, layout, slots.first),
                                   neuron_at(spec, layout, slots.last - 1) + 1};
         const double sums = events_a_tick * slots.size() / bundle.targets.size() / bundles.size();
-        add_strip(targets, rows * kSubrowWork);
-        engine::can_be_narrowed(projection, bundle, layout) ? add_divisible(targets, sums)
-                                                            : add_strip(targets, sums);
+        const double divisible = engine::can_be_narrowed(projection, bundle, layout)
+                                     ? std::max(0.0, sums - rows * kNarrowedSubrowWork)
+                                     : 0;
+        add_strip(targets, rows * kSubrowWork + sums - divisible);
+        add_divisible(targets, divisible);
       }
     }
   }

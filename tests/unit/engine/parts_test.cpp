@@ -63,6 +63,18 @@ void expect_the_same(const Model& model, const Lockstep& whole, const Lockstep& 
   }
 }
 
+void expect_the_same_ticks(const Model& uncut, const Model& model) {
+  Serial serial;
+  Lockstep whole(uncut, {}, serial, serial);
+  Lockstep split(model, {}, serial, serial);
+  for (Tick tick = 0; tick < kTicks && !testing::Test::HasFailure(); ++tick) {
+    whole.step();
+    split.step();
+    expect_the_same(model, whole, split);
+  }
+  EXPECT_GT(std::ranges::max(whole.outputs()[0].probes), 1);
+}
+
 class Parts : public testing::TestWithParam<std::pair<std::uint64_t, NeuronId>> {};
 
 TEST_P(Parts, GiveTheWholeModulesBitsAlsoAfterLoading) {
@@ -103,15 +115,23 @@ TEST(Part, RoundsALongListAsTheWholeModuleDoes) {
                              listed("m.noise", "m.cells", rows) + probe("m.cells[135000:140000]"));
   Model model = uncut;
   model.parts = {{0, {0, 137'000}}, {0, {137'000, 190'000}}};
-  Serial serial;
-  Lockstep whole(uncut, {}, serial, serial);
-  Lockstep split(model, {}, serial, serial);
-  for (Tick tick = 0; tick < kTicks && !HasFailure(); ++tick) {
-    whole.step();
-    split.step();
-    expect_the_same(model, whole, split);
+  expect_the_same_ticks(uncut, model);
+}
+
+// Subrows of hundreds of synapses and of few, in targets that lie across the edge of a band.
+TEST(Part, TakesItsShareOfAStripWithTheWholeModulesWeights) {
+  std::string text = module("m") + population("noise", 300, "SpikeSourcePoisson", "rate = 100") +
+                     integrator("before", 11'000) + integrator("few", 3000) + integrator("after", 11'000) +
+                     probe("m.few");
+  for (const char* rule :
+       {"'all_to_all'", "{probability = 0.3}", "{probability = 0.004}", "{fixed_indegree = 40}"}) {
+    text += projection("m.noise", "m.few", rule, "{lognormal = [0.01, 0.007]}", "{uniform = [1, 3]}");
+    text += projection("m.noise", "m.few", rule, -0.003, 2);
   }
-  EXPECT_GT(std::ranges::max(whole.outputs()[0].probes), 1);
+  const Model uncut = seeded(text);
+  Model model = uncut;
+  model.parts = {{0, {0, 11'301}}, {0, {11'301, 12'002}}, {0, {12'002, 13'503}}, {0, {13'503, 25'300}}};
+  expect_the_same_ticks(uncut, model);
 }
 
 TEST(Part, SavesOnlyItsOwnState) {
