@@ -79,7 +79,7 @@ class Parts : public testing::TestWithParam<std::pair<std::uint64_t, NeuronId>> 
 
 TEST_P(Parts, GiveTheWholeModulesBitsAlsoAfterLoading) {
   const auto [seed, largest] = GetParam();
-  const Model uncut = random_model(seed, largest, 0);
+  const Model uncut = random_model(seed, largest, 0, seed % 2 == 0);
   const Model model = cut_at_random(uncut, seed);
   Serial serial;
   Threads threads;
@@ -131,6 +131,17 @@ TEST(Part, TakesItsShareOfAStripWithTheWholeModulesWeights) {
   const Model uncut = seeded(text);
   Model model = uncut;
   model.parts = {{0, {0, 11'301}}, {0, {11'301, 12'002}}, {0, {12'002, 13'503}}, {0, {13'503, 25'300}}};
+  expect_the_same_ticks(uncut, model);
+}
+
+TEST(Part, HasItsShareOfAMap) {
+  const Model uncut = seeded(module("m") + population("noise", 900, "SpikeSourcePoisson", "rate = 100") +
+                             "shape = [30, 30]\n" + integrator("cells", 90'000) + "shape = [300, 300]\n" +
+                             probe("m.cells[40000:50000]") +
+                             projection("m.noise", "m.cells", "{gaussian = {sigma = 0.1, outdegree = 400}}",
+                                        "{normal = [0.3, 0.1]}", "{uniform = [1, 2]}"));
+  Model model = uncut;
+  model.parts = {{0, {0, 500}}, {0, {500, 45'001}}, {0, {45'001, 90'900}}};
   expect_the_same_ticks(uncut, model);
 }
 
