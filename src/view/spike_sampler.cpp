@@ -43,9 +43,8 @@ SpikeSampler::SpikeSampler(std::shared_ptr<const Setup> setup)
 }
 
 void SpikeSampler::keep(ModuleId part, const Piece& piece) {
-  const auto [module, neurons] = setup_->model.part(part);
+  const ModuleId module = setup_->model.part(part).module;
   const std::vector<NeuronId>& rows = modules_[module].shown;
-  const std::size_t own_rows = count_within(rows, {&neurons, 1});
   for (Tick first = piece.from; const Bytes& item : piece.items) {
     bytes_read_ += item.size();
     decode_spikes(decode_record_block(item).spikes, first, first + kBlockTicks,
@@ -60,7 +59,7 @@ void SpikeSampler::keep(ModuleId part, const Piece& piece) {
           dots.push_back({static_cast<std::uint8_t>(tick), static_cast<std::uint8_t>(row)});
       }
     }
-    const std::size_t kept = std::min(dots.size(), kDotsPerRow * own_rows);
+    const std::size_t kept = std::min(dots.size(), kDotsPerRow * rows.size());
     for (std::size_t index = 0; index < kept; ++index)
       sample.dots.push_back(dots[index * dots.size() / kept]);
     blocks_.try_emplace(first, parts_).first->second[part] = std::move(sample);
@@ -134,13 +133,16 @@ Json SpikeSampler::describe(ModuleId module, Tick from, Tick to) const {
       continue;
     }
     double rate = 0;
+    std::vector<Dot> joined;
     for (const ModuleId part : parts) {
       const Sample& sample = block->second[part];
       const double neuron_seconds = std::max<double>(modules_[module].recorded, 1) * sample.ticks / 1000;
       rate += static_cast<double>(sample.spikes) / neuron_seconds;
-      for (const Dot& dot : sample.dots) {
-        if (first + dot.tick < to) dots.insert(dots.end(), {first - from + dot.tick, dot.row});
-      }
+      joined.insert(joined.end(), sample.dots.begin(), sample.dots.end());
+    }
+    std::ranges::stable_sort(joined, {}, &Dot::tick);
+    for (const Dot& dot : joined) {
+      if (first + dot.tick < to) dots.insert(dots.end(), {first - from + dot.tick, dot.row});
     }
     rates.push_back(std::round(1000 * rate) / 1000);
   }

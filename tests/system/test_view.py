@@ -65,14 +65,14 @@ def fresh_console(request):
         page.errors()
 
 
-@pytest.mark.parametrize("first", [0, 2**40])
-def test_raster_and_rates_are_those_of_the_record(myelin, first):
+@pytest.mark.parametrize(("first", "split"), [(0, "off"), (2**40, "off"), (0, 3)])
+def test_raster_and_rates_are_those_of_the_record(myelin, first, split):
     hidden = table(
         "module.population", {"name": "hidden", "size": 50, "cell": "IF_curr_exp", "record": False}
     )
     model = module("big", hidden, cells("shown", 900, "SpikeSourcePoisson", rate=10.0))
     model += module("small", cells("all", 3, "SpikeSourcePoisson", rate=40.0)) + module("unseen", hidden)
-    myelin.run(myelin.write(model), "run", 5003, "--first-tick", first)
+    myelin.run(myelin.write(model), "run", 5003, "--first-tick", first, "--split", split)
     spikes = collections.defaultdict(list)
     for row in myelin.rows("run", "spikes"):
         neuron = int(row["neuron"]) + (50 if row["module"] == "big" else 0)

@@ -32,7 +32,7 @@ Scenario empty_cluster(std::uint64_t seed) {
 
 }  // namespace
 
-ClusterLife::ClusterLife(std::uint64_t seed) : site_(seed, empty_cluster(seed)) {}
+ClusterLife::ClusterLife(std::uint64_t seed) : site_(seed, empty_cluster(seed)), in_parts_(has_parts(seed)) {}
 
 void ClusterLife::live() {
   add_run();
@@ -83,6 +83,7 @@ void ClusterLife::add_run() {
   Setup setup{.id = random().next() | 1U, .numerics = kNumericsVersion};
   const std::string model = random_model(random(), 0, false);
   setup.model = parse_model(model + random_lists(random(), parse_model(model)));
+  if (in_parts_) setup.model.parts = random_parts(random(), setup.model);
   setup.lists_apart = random().chance(0.8);
   setup.options.end = random().chance(0.3) ? kChunkTicks + random().between(-1, 1) * random().spread(1, 600)
                                            : random().spread(1, 600);

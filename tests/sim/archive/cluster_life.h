@@ -34,6 +34,7 @@ class ClusterLife {
   std::string shortfall(bool rebuild);
 
   Site site_;
+  bool in_parts_;
   World& world_ = site_.world();
   std::vector<SavedRun> runs_;
   std::vector<RunId> deleted_;

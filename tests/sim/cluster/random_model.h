@@ -16,6 +16,9 @@ std::string random_model(Random& random, Tick first_tick, bool lab_timing);
 // Listed projections to append to that model's file.
 std::string random_lists(Random& random, const Model& model);
 
+// Whether a seed's modules are cut into parts.
+constexpr bool has_parts(std::uint64_t seed) { return seed / 1000 % 2 == 1; }
+
 // Cuts some of its modules anywhere but within an actuator.
 std::vector<Part> random_parts(Random& random, const Model& model);
 

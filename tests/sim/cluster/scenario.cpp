@@ -70,7 +70,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
   Random for_parts(seed ^ 0x9a275U);
-  if (seed / 1000 % 2 == 1) setup.model.parts = random_parts(for_parts, setup.model);
+  if (has_parts(seed)) setup.model.parts = random_parts(for_parts, setup.model);
   draw_options(random, mode, setup);
 
   const auto nodes = static_cast<NodeId>(random.one_of({3, 3, 4, 4, 5, 5, 6, 7}));

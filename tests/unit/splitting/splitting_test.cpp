@@ -114,6 +114,12 @@ TEST(Splitting, IsNotPutOffByABurstInOtherModules) {
   EXPECT_LT(verdicts[1].parts, 12);
 }
 
+TEST(Splitting, CutsWhatNoNodeHasTheMemoryFor) {
+  const Model model = seeded(area("a", "Izhikevich"));
+  const std::vector<NodeSpec> nodes(8, {.threads = 8, .memory = 4e8});
+  EXPECT_EQ(choose_parts(model, costs_of(model, {0.1F}), {nodes}, {}).parts.size(), 3);
+}
+
 TEST(Splitting, GoesOnUnpacedUntilTheWorkIsEven) {
   const Cluster local{.machines = 8, .one_way_ms = 0, .paced = false};
   EXPECT_EQ(split(area("a"), {16}, local).parts.size(), 4);
