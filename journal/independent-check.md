@@ -304,7 +304,7 @@ need a check of their own. All of it ran on one machine, at a load of 40 to 110 
 
 ### What was tried
 
-33 scripts drove real processes, with the promises taken from `promises.md`, `operations.md` and `stored-runs.md`.
+32 scripts drove real processes, with the promises taken from `promises.md`, `operations.md` and `stored-runs.md`.
 
 | promise | tried with |
 |---|---|
