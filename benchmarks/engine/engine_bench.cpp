@@ -50,12 +50,16 @@ double time_of(const Work& work) {
 void compare(const Options& options, const Model& model, Parallel& pool) {
   Serial serial;
   Lockstep shared(model, {.threads = options.threads}, serial, pool);
+  Lockstep lone(model, {}, serial, serial);
   std::vector<std::optional<Lockstep>> separate(options.threads);
   pool.for_each(separate.size(), [&](std::size_t index) {
     separate[index].emplace(model, EngineOptions{}, serial, serial);
     for (Tick tick = 0; tick < options.warm_up; ++tick) separate[index]->step();
   });
-  for (Tick tick = 0; tick < options.warm_up; ++tick) shared.step();
+  for (Tick tick = 0; tick < options.warm_up; ++tick) {
+    lone.step();
+    shared.step();
+  }
   const auto turn_of = [](Lockstep& run) {
     std::vector<double> steps(kTurnTicks);
     for (double& step : steps) step = time_of([&] { run.step(); });
@@ -67,24 +71,22 @@ void compare(const Options& options, const Model& model, Parallel& pool) {
   std::vector<double> ahead;
   std::vector<double> rest;
   for (Tick tick = 0; tick < options.ticks; tick += kTurnTicks) {
-    alone.push_back(turn_of(*separate[0]));
+    alone.push_back(turn_of(lone));
     std::atomic<double> rate = 0;
     pool.for_each(separate.size(), [&](std::size_t index) { rate += 1 / turn_of(*separate[index]); });
-    side_by_side.push_back(1 / rate);
-    together.push_back(turn_of(shared));
+    side_by_side.push_back(alone.back() * rate);
+    const double step = turn_of(shared);
+    together.push_back(alone.back() / step);
     const auto has_come = [&](LinkId link) { return shared.wiring().links[link].reach > options.late_reach; };
-    for (Tick step = 0; options.late_reach && step < kTurnTicks; ++step) {
-      ahead.push_back(time_of([&] { shared.prepare(has_come); }));
-      rest.push_back(time_of([&] { shared.step(); }));
+    for (Tick turn = 0; options.late_reach && turn < kTurnTicks; ++turn) {
+      ahead.push_back(time_of([&] { shared.prepare(has_come); }) / step);
+      rest.push_back(time_of([&] { shared.step(); }) / step);
     }
   }
-  const double one = quantile(alone, 0.5);
-  const double all = quantile(together, 0.5);
-  fmt::print("{:.3f} ms alone; on {} threads {:.2f} times as fast, as separate runs {:.2f}", one,
-             options.threads, one / all, one / quantile(side_by_side, 0.5));
+  fmt::print("{:.3f} ms alone; on {} threads {:.2f} times as fast, as separate runs {:.2f}",
+             quantile(alone, 0.5), options.threads, quantile(together, 0.5), quantile(side_by_side, 0.5));
   if (options.late_reach) {
-    fmt::print("; prepare {:.2f} of a step, the rest {:.2f}", quantile(ahead, 0.5) / all,
-               quantile(rest, 0.5) / all);
+    fmt::print("; prepare {:.2f} of a step, the rest {:.2f}", quantile(ahead, 0.5), quantile(rest, 0.5));
   }
   fmt::print("\n");
 }

@@ -9,7 +9,7 @@ namespace myelin::engine {
 namespace {
 
 constexpr Cost kRouteCost = 256;                 // of beginning on a route
-constexpr std::size_t kRoutesWorthAThread = 32;  // to begin them, in a loop of its own
+constexpr std::size_t kRoutesWorthAThread = 64;  // to begin them, in a loop of its own
 
 bool holds(NeuronRange outer, NeuronRange inner) {
   return outer.first <= inner.first && inner.last <= outer.last;
@@ -129,18 +129,21 @@ void Delivery::locate(Workspace& workspace) {
     return load_of(passes_[inflow.index].rows, passes_[inflow.index].rows, inflow.locating_cost);
   };
   if (!locating_.begin(inflows_, load) && !locating_.join(0)) return;
-  // Small pieces wait here, so that their tables are fetched together.
+  // Small pieces wait here, so that their tables are fetched together. A thread must not hoard large ones.
   std::array<std::pair<Route*, NeuronRange>, 16> waiting;
   std::size_t begun = 0;
+  Cost held = 0;
   Burst burst;
   const auto finish = [&] {
+    held = 0;
     burst.fetch();
     for (const auto& [route, rows] : std::span(waiting).first(std::exchange(begun, 0))) route->locate(rows);
   };
   const auto begin = [&](Inflow& inflow, NeuronRange rows) {
     inflow.route.advance(rows, burst);
     waiting[begun++] = {&inflow.route, rows};
-    if (begun == waiting.size()) finish();
+    held += rows.size() * inflow.locating_cost;
+    if (begun == waiting.size() || (longest_to_locate_ != 0 && held >= SharedWork::kShortestPiece)) finish();
   };
   locating_.take(inflows_, load, longest_to_locate_, begin, finish);
 }

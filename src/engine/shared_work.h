@@ -24,6 +24,8 @@ struct Load {
 // Loads laid end to end, from which threads take pieces that shrink toward the end.
 class alignas(64) SharedWork {
  public:
+  static constexpr Cost kShortestPiece = 4096;  // 20 times what it takes to begin on one
+
   // While no thread is at it.
   void reset() {
     threads_.store(0, std::memory_order_relaxed);
@@ -82,8 +84,6 @@ class alignas(64) SharedWork {
   bool is_complete() const { return complete_.load(std::memory_order_acquire); }
 
  private:
-  static constexpr Cost kShortestPiece = 4096;  // 20 times what it takes to begin on one
-
   static std::uint32_t item_at(Load load, Cost start, Cost place) {
     if (place <= start) return 0;
     return place >= start + load.cost ? load.items : __uint128_t{place - start} * load.items / load.cost;
