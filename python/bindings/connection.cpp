@@ -31,6 +31,27 @@ Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, c
   return link.get()->send(sensor, tick, flat(values));
 }
 
+using Numbers = py::array_t<double, py::array::c_style | py::array::forcecast>;
+using Indices = std::optional<py::array_t<std::int64_t, py::array::c_style | py::array::forcecast>>;
+
+Group group_of(const Connection& connection, const std::string& name, const Indices& neurons) {
+  const Group group = group_named(connection.setup().model, name);
+  return neurons ? picked(group, {neurons->data(), neurons->data() + neurons->size()}) : group;
+}
+
+Receipt set(const OpenConnection& link, const std::string& group, const Indices& neurons, Tick tick,
+            const std::map<std::string, Numbers>& values, std::vector<std::vector<Tick>> spike_ticks) {
+  Intervention change{.group = group_of(*link.get(), group, neurons), .spike_ticks = std::move(spike_ticks)};
+  for (const auto& [name, numbers] : values)
+    change.values[name].assign(numbers.data(), numbers.data() + numbers.size());
+  return link.get()->intervene(tick, change);
+}
+
+Receipt silence(const OpenConnection& link, const std::string& group, const Indices& neurons, Tick tick,
+                std::optional<Tick> until) {
+  return link.get()->intervene(tick, lesion(group_of(*link.get(), group, neurons), tick, until));
+}
+
 void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples) {
   NamedValues named;
   for (const auto& [sensor, values] : samples) named[sensor] = flat(values);
@@ -118,6 +139,8 @@ void bind_connection(py::module_& module) {
       .def("time_until", time_until)
       .def("wait_until_running", wait_until_running)
       .def("send", send)
+      .def("set", set)
+      .def("silence", silence)
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)
       .def("wait_until_steps_saved", wait_until_steps_saved)

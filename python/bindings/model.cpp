@@ -6,6 +6,7 @@
 #include "client/run_folder.h"
 #include "engine/engine.h"
 #include "model/cells.h"
+#include "model/intervention.h"
 #include "model/load.h"
 
 namespace myelin::python {
@@ -31,7 +32,8 @@ py::dict describe_module(const ModuleSpec& module) {
 
 py::dict describe_sensor(const Sensor& sensor) {
   return py::dict("name"_a = sensor.name, "module"_a = sensor.to.module, "channels"_a = sensor.channels,
-                  "deadline"_a = sensor.deadline, "delay"_a = sensor.delay);
+                  "deadline"_a = sensor.deadline, "delay"_a = sensor.delay,
+                  "kind"_a = kSensorKinds.at(static_cast<std::size_t>(sensor.kind)));
 }
 
 py::dict describe_actuator(const Actuator& actuator) {
@@ -46,13 +48,15 @@ py::dict describe_probe(const Probe& probe) {
 
 py::dict describe_run(const RunFolder& folder) {
   const Model& model = folder.setup()->model;
+  std::vector<Sensor> sensors = model.sensors;
+  std::erase_if(sensors, std::mem_fn(&Sensor::takes_interventions));
   const auto& options = folder.manifest().options;
   const auto started = options.find(kStartedOption);
   return py::dict("started"_a = started == options.end() ? "" : started->second, "id"_a = folder.setup()->id,
                   "seed"_a = model.seed, "first_tick"_a = folder.setup()->options.first_tick,
                   "paced"_a = folder.setup()->options.paced, "lockstep"_a = folder.setup()->options.lockstep,
                   "modules"_a = describe_each(model.modules, describe_module),
-                  "sensors"_a = describe_each(model.sensors, describe_sensor),
+                  "sensors"_a = describe_each(sensors, describe_sensor),
                   "actuators"_a = describe_each(model.actuators, describe_actuator),
                   "probes"_a = describe_each(model.probes, describe_probe));
 }
@@ -103,6 +107,15 @@ py::bytes synapse_lines(const std::array<Numbers, 4>& columns) {
   return {text.get(), static_cast<std::size_t>(end - text.get())};
 }
 
+// Its module, and what it does.
+py::tuple describe_intervention(const RunFolder& folder, std::uint32_t sensor,
+                                const py::array_t<float, py::array::c_style>& packed) {
+  const Model& model = folder.setup()->model;
+  const std::vector<Intervention> unpacked =
+      unpack_interventions({packed.data(), packed.data() + packed.size()});
+  return py::make_tuple(model.sensors.at(sensor).to.module, describe(unpacked.at(0), model));
+}
+
 }  // namespace
 
 void bind_model(py::module_& module) {
@@ -113,6 +126,7 @@ void bind_model(py::module_& module) {
       .def(py::init(&RunFolder::open))
       .def("path", &RunFolder::path)
       .def("owns", &RunFolder::owns)
+      .def("describe_intervention", describe_intervention)
       .def("describe", describe_run);
 }
 

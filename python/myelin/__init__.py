@@ -7,7 +7,7 @@ from ._core import VERSION as _VERSION
 from ._core import InputError, RunError
 from .connection import Connection, Receipt, Stream, connect
 from .model import Model, Module, Population
-from .records import Input, RunInfo, SpikeBatch, ValueBatch
+from .records import Input, Intervention, RunInfo, SpikeBatch, ValueBatch
 from .rules import (
     Synapses,
     all_to_all,
@@ -32,6 +32,7 @@ __all__ = [
     "Connection",
     "Input",
     "InputError",
+    "Intervention",
     "Job",
     "Model",
     "Module",

@@ -2,6 +2,7 @@
 
 import atexit
 import json
+import operator
 import os
 import threading
 import time
@@ -17,7 +18,8 @@ from numpy.typing import ArrayLike, NDArray
 from . import _core
 from ._core import InputError, RunError
 from ._waiting import in_slices, in_thread
-from .records import Input, SpikeBatch, Status, ValueBatch, run_info
+from .model import Group
+from .records import Input, Intervention, SpikeBatch, Status, ValueBatch, run_info
 
 T = TypeVar("T")
 Reader = TypeVar("Reader", _core.SpikeReader, _core.ValueReader, _core.InputReader)
@@ -166,6 +168,28 @@ class Connection:
         """
         return Receipt(self._link.send(sensor, tick, _sample(values)))
 
+    def set(self, group: Group, tick: int, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
+        """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
+
+        Each is a number, or has one for each neuron. `neurons` picks some by their indices in the group.
+        """
+        lists = params.pop("spike_ticks", [])
+        try:
+            spike_ticks = [[operator.index(each) for each in ticks] for ticks in lists]
+            values = {name: np.asarray(value, np.float64).ravel() for name, value in params.items()}
+        except (TypeError, ValueError, OverflowError) as error:
+            raise InputError(f"set() takes numbers, or sequences of them: {error}") from None
+        return Receipt(self._link.set(str(group), _indices(neurons), tick, values, spike_ticks))
+
+    def silence(
+        self, group: Group, tick: int, until: int | None = None, *, neurons: ArrayLike | None = None
+    ) -> Receipt:
+        """A lesion: the cells fire no spikes from `tick` to `until`, each plus the module's delay.
+
+        With `until` equal to `tick`, it ends their lesions instead.
+        """
+        return Receipt(self._link.silence(str(group), _indices(neurons), tick, until))
+
     def step(self, n: int, samples: Mapping[str, ArrayLike] | None = None) -> dict[str, NDArray[np.float32]]:
         """In lock-step: supplies the same samples for the next `n` ticks, by sensor.
 
@@ -216,13 +240,19 @@ class Connection:
 
     def inputs(self) -> Iterator[Input]:
         """The samples that the input log holds now, by tick, then sensor."""
-        reader = self._keep(lambda: _core.InputReader(self._folder))
-        end = self._known().progress()["end"]
-        while rows := in_thread(reader.next):
-            for sensor, tick, late, values in rows:
-                if tick >= end:
-                    return
-                yield Input(self.info.sensors[sensor].name, tick, "late" if late else "accepted", values)
+        for index, tick, status, values in self._logged():
+            if index < len(self.info.sensors):
+                sensor = self.info.sensors[index]
+                yield Input(
+                    sensor.name, tick, status, values.astype(np.uint32) if sensor.kind == "spikes" else values
+                )
+
+    def interventions(self) -> Iterator[Intervention]:
+        """The same for set() and silence(), in the order in which they act on each module."""
+        for index, tick, status, packed in self._logged():
+            if index >= len(self.info.sensors):
+                module, text = self._folder.describe_intervention(index, packed)
+                yield Intervention(self.info.modules[module].name, tick, status, text)
 
     def status(self) -> dict[str, Any]:
         """What `myelin status --json` prints."""
@@ -246,6 +276,15 @@ class Connection:
             in_thread(self._link.await_first_word)
             self._heard = True
         return self._link
+
+    def _logged(self) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
+        reader = self._keep(lambda: _core.InputReader(self._folder))
+        end = self.end()
+        while rows := in_thread(reader.next):
+            for index, tick, late, values in rows:
+                if tick >= end:
+                    return
+                yield index, tick, "late" if late else "accepted", values
 
     def _while_open(self, held: T) -> T:
         if self._closed:
@@ -282,6 +321,15 @@ def _sample(values: ArrayLike) -> NDArray[np.float32]:
         return np.asarray(values, dtype=np.float32)
     except (TypeError, ValueError, OverflowError) as error:
         raise InputError(f"a sample is a flat sequence of numbers: {error}") from None
+
+
+def _indices(neurons: ArrayLike | None) -> NDArray[np.int64] | None:
+    if neurons is None:
+        return None
+    indices = np.asarray(neurons)
+    if indices.dtype.kind not in "iu" or indices.ndim != 1:
+        raise InputError("neurons is a flat sequence of indices within the group")
+    return indices.astype(np.int64)
 
 
 def _check_ticks(start: int, stop: int | None) -> None:

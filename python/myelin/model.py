@@ -17,6 +17,7 @@ from numpy.typing import ArrayLike
 from . import _core
 from ._core import InputError
 from ._waiting import in_thread
+from .records import SensorKind
 from .rules import Number, Rule, Synapses
 
 Table = dict[str, Any]
@@ -93,8 +94,11 @@ class Model:
         self.seed = seed
         self._tables: Table = {}
 
-    def module(self, name: str, *, nodes: Sequence[str] | None = None) -> Module:
-        return Module(_append(self._tables, "module", name=name, nodes=nodes))
+    def module(
+        self, name: str, *, nodes: Sequence[str] | None = None, interventions: Mapping[str, int] | None = None
+    ) -> Module:
+        """With `interventions`, as in {"deadline": 5, "delay": 20}, it takes set() and silence()."""
+        return Module(_append(self._tables, "module", name=name, nodes=nodes, interventions=interventions))
 
     def project(
         self,
@@ -138,13 +142,23 @@ class Model:
         _append(self._tables, "stimulus", to=to, current=current, start=start, stop=stop, every=every)
 
     def sensor(
-        self, name: str, to: Group, *, deadline: int, delay: int, channels: int = 1, gain: float = 1.0
+        self,
+        name: str,
+        to: Group,
+        *,
+        deadline: int,
+        delay: int,
+        channels: int | None = None,
+        gain: float | None = None,
+        kind: SensorKind | None = None,
     ) -> None:
+        """It has one channel by default, or for spikes one for each neuron."""
         _append(
             self._tables,
             "sensor",
             name=name,
             to=to,
+            kind=kind,
             channels=channels,
             gain=gain,
             deadline=deadline,
@@ -206,7 +220,7 @@ def _quoting(message: str, folder: Path) -> str:
     return "\n    ".join([cause, *quoted])
 
 
-def _append(parent: Table, kind: str, **keys: object) -> Table:
+def _append(parent: Table, kind: str, /, **keys: object) -> Table:
     table = {key: _plain(value) for key, value in keys.items() if value is not None}
     parent.setdefault(kind, []).append(table)
     return table

@@ -98,15 +98,17 @@ def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWB
 
 
 def _sensor_series(window: Window, sensor: SensorInfo) -> pynwb.TimeSeries:
-    if next(_accepted(window, sensor), None) is not None:
+    events = sensor.kind == "spikes"
+    if any(len(sample.values) for sample in _accepted(window, sensor)):
         timing = {"timestamps": _growing(np.float64)}
     else:  # Neo cannot open a file with an empty list of times
         timing = {"starting_time": window.start / _TICKS_PER_S, "rate": _TICKS_PER_S}
+    what = "The channels of accepted events" if events else "Accepted samples"
     return pynwb.TimeSeries(
         name=f"sensor_{sensor.name}",
-        description=f"Accepted samples, at the start of their ticks. Each acts {sensor.delay} ms later.",
+        description=f"{what}, at the start of their ticks. Each acts {sensor.delay} ms later.",
         unit="n.a.",
-        data=_growing(np.float32, sensor.channels),
+        data=_growing(np.uint32) if events else _growing(np.float32, sensor.channels),
         **timing,
     )
 
@@ -178,6 +180,11 @@ def _fill(file: h5py.File, window: Window, counts: Ints, scratch: Path) -> None:
             continue
         series = file[f"stimulus/presentation/sensor_{sensor.name}"]
         samples = _accepted(window, sensor)
+        if sensor.kind == "spikes":
+            for sample in samples:
+                _append(series["data"], sample.values)
+                _append(series["timestamps"], np.full(len(sample.values), sample.tick / _TICKS_PER_S))
+            continue
         while some := list(islice(samples, series["data"].chunks[0])):
             _append(series["data"], np.stack([sample.values for sample in some]))
             _append(series["timestamps"], np.array([sample.tick for sample in some]) / _TICKS_PER_S)

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Status = Literal["accepted", "late"]
+SensorKind = Literal["current", "rate", "spikes"]
 
 # Of the variables that a probe can sample.
 UNITS = {"v": "mV", "u": "mV/ms", "w": "nA", "gsyn_exc": "uS", "gsyn_inh": "uS"}
@@ -39,6 +40,7 @@ class SensorInfo:
     channels: int
     deadline: int
     delay: int
+    kind: SensorKind
 
 
 @dataclass(frozen=True)
@@ -123,4 +125,11 @@ class Input(NamedTuple):
     sensor: str
     tick: int
     status: Status
-    values: NDArray[np.float32]
+    values: NDArray[np.float32] | NDArray[np.uint32]  # a sensor of spikes gives indices
+
+
+class Intervention(NamedTuple):
+    module: str
+    tick: int
+    status: Status
+    text: str  # such as "set v1.exc[0:10] i_offset=0.5"

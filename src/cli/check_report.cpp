@@ -79,12 +79,14 @@ class Report {
     }
     const auto all_synapses =
         static_cast<std::size_t>(std::accumulate(synapses.begin(), synapses.end(), 0.5));
-    out_ << fmt::format("Model: {}, {}, {} in {}\n  {}, {}, {}, {}\n\n",
-                        counted(model_.modules.size(), "module"), counted(neurons, "neuron"),
-                        counted(all_synapses, "synapse"), counted(model_.projections.size(), "projection"),
-                        counted(model_.stimuli.size(), "stimulus", "stimuli"),
-                        counted(model_.sensors.size(), "sensor"),
-                        counted(model_.actuators.size(), "actuator"), counted(model_.probes.size(), "probe"));
+    out_ << fmt::format(
+        "Model: {}, {}, {} in {}\n  {}, {}, {}, {}\n\n", counted(model_.modules.size(), "module"),
+        counted(neurons, "neuron"), counted(all_synapses, "synapse"),
+        counted(model_.projections.size(), "projection"),
+        counted(model_.stimuli.size(), "stimulus", "stimuli"),
+        counted(model_.sensors.size() - std::ranges::count_if(model_.sensors, &Sensor::takes_interventions),
+                "sensor"),
+        counted(model_.actuators.size(), "actuator"), counted(model_.probes.size(), "probe"));
     const auto row = [&](ModuleId id) -> Row {
       return {model_.part_name(id),
               grouped(model_.part(id).neurons.size()),

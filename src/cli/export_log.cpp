@@ -4,6 +4,7 @@
 #include "cli/exporters.h"
 #include "client/log_reader.h"
 #include "client/module_overruns.h"
+#include "model/intervention.h"
 
 namespace myelin {
 namespace {
@@ -59,13 +60,14 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
   constexpr std::string_view kHeader = "sensor,tick,status,values\n";
   Tick end = kNoEnd;
   const auto write_row = [&](std::uint32_t index, const Sample& sample, bool late) {
-    MYELIN_WELL_FORMED(index < model.sensors.size());
     const Sensor& sensor = model.sensors[index];
     // Samples past the end are no part of the run unless it is resumed.
     if (!filter.takes(sample.tick, sensor.to.module) || (selection.to == kNoEnd && sample.tick >= end))
       return;
     out.print(FMT_COMPILE("{},{},{},"), sensor.name, sample.tick, late ? "late" : "accepted");
-    write_values(sample.values, out);
+    if (!sensor.takes_interventions()) return write_values(sample.values, out);
+    for (const Intervention& intervention : unpack_interventions(sample.values))
+      out.write(describe(intervention, model) + '\n');
   };
   if (!selection.follow) {
     InputReader reader(run);
@@ -79,12 +81,19 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
   LogReader log(run, true);
   end = log.progress().end;
   out.write(kHeader);
+  Repeats repeats(model);
   const Tick last_marker = std::min(selection.to, kMaxTick) + msg::kMaxTicksBehind;
   visit_log(log, *run.setup(), last_marker, out, [&](const Entry& entry, Tick) {
     if (const auto* prepare = std::get_if<entry::Prepare>(&entry)) end = std::max(end, prepare->end);
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
-      for (const Sample& sample : seal->accepted) write_row(seal->sensor, sample, false);
-      for (const Sample& sample : seal->late) write_row(seal->sensor, sample, true);
+      MYELIN_WELL_FORMED(seal->sensor < model.sensors.size());
+      for (const bool late : {false, true}) {
+        for (const Sample& sample : late ? seal->late : seal->accepted) {
+          Input input{seal->sensor, sample, late};
+          repeats.fill_in(input);
+          write_row(input.sensor, input.sample, late);
+        }
+      }
     }
   });
 }

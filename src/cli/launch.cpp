@@ -42,6 +42,12 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .stay = options.stay};
   const SensorMode live = run.lockstep ? SensorMode::kLockstep : SensorMode::kLive;
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
+  for (const Sensor& sensor : model.sensors) {
+    if (sensor.delay > 0 || !run.paced) continue;
+    throw InputError(
+        fmt::format("the interventions of module {} have no delay, which only --pace lockstep allows",
+                    model.modules[sensor.to.module].name));
+  }
   if (options.rover) {
     const auto range = rover_sensor(model);
     if (!run.paced) run.sensor_modes[range] = SensorMode::kLockstep;

@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include "base/errors.h"
+#include "model/limits.h"
 
 namespace myelin {
 
@@ -11,7 +12,7 @@ Client::Client(Host& host, std::shared_ptr<const Setup> setup)
       cluster_(*setup_),
       commands_(*setup_, cluster_) {
   for (std::uint32_t sensor = 0; sensor < setup_->model.sensors.size(); ++sensor) {
-    sensors_.emplace_back(cluster_, sensor);
+    sensors_.emplace_back(cluster_, sensor, setup_->model.sensors[sensor].takes_interventions());
   }
 }
 
@@ -66,10 +67,26 @@ void Client::receive(Peer from, ByteView message) {
   }
 }
 
+// Where offers move the run on, none may overtake an intervention, or chance would decide whether it is late.
+void Client::poll_sensors(Outbox& out) {
+  const std::vector<Sensor>& specs = setup_->model.sensors;
+  Tick held_from = kMaxTick;
+  for (std::size_t sensor = 0; sensor < specs.size() && !setup_->options.paced; ++sensor) {
+    if (specs[sensor].takes_interventions())
+      held_from = std::min(held_from, sensors_[sensor].earliest_unanswered());
+  }
+  // All share one connection to each member, so a camera's bulk goes last.
+  for (const bool bulky : {false, true}) {
+    for (std::size_t sensor = 0; sensor < specs.size(); ++sensor) {
+      if ((specs[sensor].channels > limits::kSensorChannels) == bulky) sensors_[sensor].poll(out, held_from);
+    }
+  }
+}
+
 Nanos Client::poll() {
   Outbox out{*host_, setup_->id, host_->now()};
   cluster_.poll(out);
-  for (SensorSender& sensor : sensors_) sensor.poll(out);
+  poll_sensors(out);
   commands_.poll(out);
   inspections_.poll(out);
   std::erase_if(actuators_, [&](const auto& actuator) {

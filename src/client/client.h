@@ -29,6 +29,7 @@ class Client final : public Actor {
   Nanos poll() override;
 
  private:
+  void poll_sensors(Outbox& out);
   void receive_items(NodeId node, msg::Items items);
 
   Host* host_;

@@ -26,7 +26,8 @@ void log_warning(const std::string& warning) {
 
 // Refuses what is certain to have no effect, since a loop seldom reads its receipts.
 void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span<const float> values) {
-  if (const std::string fault = fault_in_sample(setup.model.sensors[sensor], values); !fault.empty()) {
+  if (const std::string fault = fault_in_sample(setup.model, setup.model.sensors[sensor], values);
+      !fault.empty()) {
     throw InputError(fault);
   }
   if (tick < setup.options.first_tick) throw InputError(fmt::format("tick {} is before the run", tick));
@@ -37,6 +38,15 @@ void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span
         "an unpaced run waits for no sample, so all would be late: to close a loop as fast as possible, "
         "start the run with pace=\"lockstep\" or --pace lockstep");
   }
+}
+
+// From the wall clock, so that programs which follow each other keep their order too.
+std::uint64_t next_stamp() {
+  static std::mutex mutex;
+  static std::uint64_t last = 0;
+  const std::lock_guard lock(mutex);
+  return last =
+             std::max<std::uint64_t>(last + 1, std::chrono::system_clock::now().time_since_epoch().count());
 }
 
 }  // namespace
@@ -123,7 +133,23 @@ Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float
 }
 
 Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values) {
-  const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
+  return offer(index_by_name(setup().model.sensors, "sensor", sensor), {{tick, std::move(values)}});
+}
+
+Receipt Connection::intervene(Tick tick, const Intervention& intervention) {
+  if (const std::string fault = fault_in(intervention, setup().model); !fault.empty())
+    throw InputError(fault);
+  const std::uint32_t sensor = interventions_of(setup().model, intervention.group.module);
+  std::vector<float> packed = pack_intervention(intervention, next_stamp());
+  check_sample(setup(), sensor, tick, packed);
+  // The log may not have sealed a step yet that has ended.
+  const bool late = tick < stepped().value_or(0);
+  return offer(sensor,
+               {{tick, std::move(packed)}, late ? msg::Offer::Kind::kLate : msg::Offer::Kind::kSample});
+}
+
+Receipt Connection::offer(std::uint32_t index, msg::Offer offer) {
+  const std::string& sensor = setup().model.sensors[index].name;
   const auto promise = std::make_shared<std::promise<std::optional<msg::Answer>>>();
   Receipt receipt;
   receipt.answer_ = promise->get_future();
@@ -131,7 +157,7 @@ Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::ve
     refusals->note(sensor, answer);
     promise->set_value(answer);
   };
-  session_->change([&](Client& client) { client.sensor(index).offer({{tick, std::move(values)}}, keep); });
+  session_->change([&](Client& client) { client.sensor(index).offer(std::move(offer), keep); });
   return receipt;
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "client/client.h"
+#include "client/interventions.h"
 #include "client/run_folder.h"
 
 namespace myelin {
@@ -70,6 +71,9 @@ class Connection {
   Receipt send(const std::string& sensor, Tick tick, std::vector<float> values);
   // Leaves every check to the input log, and so every error to the receipt.
   Receipt send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values);
+  // Logs a change that acts from `tick` plus its module's delay on. Like send(), it never blocks and throws
+  // InputError. Those for one tick act in the order of the calls.
+  Receipt intervene(Tick tick, const Intervention& intervention);
   // When samples keep being refused, send() and the destructor say so on standard error. `warn` takes that
   // over from send(), and must be given before the first.
   void on_warning(std::function<void(const std::string&)> warn) { warn_ = std::move(warn); }
@@ -109,6 +113,8 @@ class Connection {
   std::string connection_error(NodeId node);
 
  private:
+  Receipt offer(std::uint32_t sensor, msg::Offer offer);
+
   RunFolder folder_;
   std::shared_ptr<Session> session_;
   std::shared_ptr<RefusalWatch> refusals_;

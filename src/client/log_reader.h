@@ -32,7 +32,19 @@ struct Input {
   bool late = false;
 };
 
-// The accepted samples and late markers by tick, then sensor. A tick has at most one for each sensor.
+// Gives back their values to the samples that the log stores as repeats. It must see all, in order.
+class Repeats {
+ public:
+  explicit Repeats(const Model& model) : model_(model), last_(model.sensors.size()) {}
+  void fill_in(Input& input);
+
+ private:
+  const Model& model_;
+  std::vector<std::vector<float>> last_;  // by sensor
+};
+
+// The accepted samples and late markers by tick, then sensor. A tick has at most one for each sensor,
+// but any number of interventions, in the order in which they act.
 class InputReader {
  public:
   // Through all that is sealed now, which may reach past the run's end.
@@ -45,10 +57,13 @@ class InputReader {
  private:
   void take_in(entry::Seal seal);
 
+  std::shared_ptr<const Setup> setup_;
   LogReader log_;
+  Repeats repeats_{setup_->model};
   bool read_all_ = false;
   std::vector<Tick> sealed_;
-  std::vector<std::map<Tick, Input>> waiting_;  // by sensor: a late marker may still come before these
+  std::vector<std::multimap<std::pair<Tick, std::uint64_t>, Input>>
+      waiting_;  // by sensor: a late marker may still come before these
 };
 
 }  // namespace myelin

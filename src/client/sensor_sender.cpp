@@ -13,8 +13,8 @@ std::size_t bytes_on_wire(const msg::Offer& offer) { return 16 + bytes_of(offer.
 
 }  // namespace
 
-SensorSender::SensorSender(const ClusterView& cluster, std::uint32_t sensor)
-    : cluster_(cluster), sensor_(sensor) {}
+SensorSender::SensorSender(const ClusterView& cluster, std::uint32_t sensor, bool intervenes)
+    : cluster_(cluster), sensor_(sensor), intervenes_(intervenes) {}
 
 void SensorSender::offer(msg::Offer offer, Done done, bool replayed) {
   const Tick tick = offer.sample.tick;
@@ -30,7 +30,7 @@ void SensorSender::receive(const msg::Answers& answers) {
     std::vector<Done> answered;
     for (auto [at, end] = pending_.equal_range(answer.tick); at != end;) {
       Pending& pending = at->second;
-      if (pending.fingerprint == answer.fingerprint || pending.offer.kind == msg::Offer::Kind::kNothing) {
+      if (pending.fingerprint == answer.fingerprint) {
         answered.push_back(std::move(pending.done));
         at = pending_.erase(at);
       } else {
@@ -59,6 +59,7 @@ void SensorSender::resend_oldest(Outbox& out) {
   std::size_t bytes = 0;
   for (auto& [tick, pending] : pending_) {
     if (bytes >= kResendBytes) break;
+    if (pending.sent == kNever) continue;
     bytes += bytes_on_wire(pending.offer);
     if (pending.sent > out.now - kResendPeriod) continue;
     pending.sent = out.now;
@@ -67,11 +68,21 @@ void SensorSender::resend_oldest(Outbox& out) {
   send(batch, out);
 }
 
-void SensorSender::poll(Outbox& out) {
+Tick SensorSender::earliest_unanswered() const {
+  const auto found = std::ranges::find(pending_, msg::Offer::Kind::kSample,
+                                       [](const auto& entry) { return entry.second.offer.kind; });
+  return found == pending_.end() ? kMaxTick : found->first;
+}
+
+void SensorSender::poll(Outbox& out, Tick held_from) {
   std::vector<Pending*> batch;
   for (const Tick tick : std::exchange(fresh_, {})) {
     for (auto [at, end] = pending_.equal_range(tick); at != end; ++at) {
       if (at->second.sent != kNever) continue;
+      if (tick >= held_from && !(intervenes_ && at->second.offer.kind != msg::Offer::Kind::kNothing)) {
+        if (fresh_.empty() || fresh_.back() != tick) fresh_.push_back(tick);
+        continue;
+      }
       at->second.sent = out.now;
       batch.push_back(&at->second);
     }

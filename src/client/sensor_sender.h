@@ -14,14 +14,17 @@ class SensorSender {
   // Gets nothing if the run ended before an answer came.
   using Done = std::function<void(const std::optional<msg::Answer>&)>;
 
-  SensorSender(const ClusterView& cluster, std::uint32_t sensor);
+  SensorSender(const ClusterView& cluster, std::uint32_t sensor, bool intervenes = false);
 
   // Goes out at the next poll. `done` is called once, from receive() or poll(), and may offer more.
   void offer(msg::Offer offer, Done done, bool replayed = false);
   std::size_t unanswered() const { return pending_.size(); }
 
   void receive(const msg::Answers& answers);
-  void poll(Outbox& out);
+  // Offers that would let `held_from` or a later tick be sealed stay behind.
+  void poll(Outbox& out, Tick held_from = kMaxTick);
+  // Of the offers that have a sample and no answer. kMaxTick if there are none.
+  Tick earliest_unanswered() const;
 
  private:
   struct Pending {
@@ -37,6 +40,7 @@ class SensorSender {
 
   const ClusterView& cluster_;
   std::uint32_t sensor_;
+  bool intervenes_;
   std::multimap<Tick, Pending> pending_;
   std::vector<Tick> fresh_;          // of the offers that have not gone out yet
   std::uint64_t offered_under_ = 0;  // the clock that the newest message named

@@ -47,6 +47,14 @@ void Steps::begin(Tick ticks, Samples samples) {
   advance();
 }
 
+msg::Offer Steps::next_offer(std::uint32_t sensor) {
+  std::optional<std::vector<float>>& sample = samples_[sensor];
+  if (!sample) return {{offered_}, msg::Offer::Kind::kNothing};
+  if (!setup_.model.sensors[sensor].holds()) return {{offered_, *sample}};
+  if (sample->empty()) return {{offered_}, msg::Offer::Kind::kRepeat};
+  return {{offered_, std::exchange(*sample, {})}};
+}
+
 bool Steps::offer_more() {
   const auto has_room = [&] {
     for (std::uint32_t sensor = 0; sensor < samples_.size(); ++sensor) {
@@ -60,14 +68,13 @@ bool Steps::offer_more() {
     if (answer && answer->outcome == msg::Answer::Outcome::kError && refusal_.empty())
       refusal_ = answer->error;
   };
+  const std::vector<Sensor>& sensors = setup_.model.sensors;
   const Tick before = offered_;
   for (; offered_ < end_ && has_room(); ++offered_) {
     for (std::uint32_t sensor = 0; sensor < samples_.size(); ++sensor) {
-      if (offered_ < sealed_[sensor]) continue;
-      const auto& sample = samples_[sensor];
-      client_.sensor(sensor).offer(
-          sample ? msg::Offer{{offered_, *sample}} : msg::Offer{{offered_}, msg::Offer::Kind::kNothing},
-          answered);
+      // The input log seals interventions along with the sensors, if there are any.
+      const bool follows = sensors[sensor].takes_interventions() && !sensors[0].takes_interventions();
+      if (offered_ >= sealed_[sensor] && !follows) client_.sensor(sensor).offer(next_offer(sensor), answered);
     }
   }
   return offered_ > before;

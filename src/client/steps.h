@@ -30,6 +30,7 @@ class Steps {
   bool saved() const { return saved_ >= end_ || client_.cluster().ended(); }
 
  private:
+  msg::Offer next_offer(std::uint32_t sensor);
   bool offer_more();
   void collect();
   bool complete() const;

@@ -133,7 +133,12 @@ void InputLogMember::poll() {
   if (log_->leadership() != 0) context_.clock.keep(context_.now);
   if (seat_) {
     seat_->coordinator.poll();
-    for (SampleSealer& sealer : seat_->sealers) sealer.poll(!seat_->coordinator.ending());
+    std::optional<Tick> sensed;
+    for (std::size_t sensor = 0; SampleSealer & sealer : seat_->sealers) {
+      sealer.poll(!seat_->coordinator.ending(), sensed);
+      if (run.options.lockstep && !run.model.sensors[sensor++].takes_interventions())
+        sensed = std::min(sensed.value_or(kMaxTick), sealer.proposed());
+    }
     chunk_store_.poll(context_.members);
   }
   archive();

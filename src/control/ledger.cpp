@@ -19,8 +19,9 @@ struct Snapshot {
   std::vector<Ledger::ComparedDigests> compared;
   std::vector<NodeStanding> standings;
   std::vector<NodeId> noted_members;
+  std::vector<InterventionBook> interventions;
   MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, compared, standings,
-                noted_members)
+                noted_members, interventions)
 };
 
 void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
@@ -50,6 +51,7 @@ Ledger::Ledger(const Setup& setup)
       placement_(initial_placement(setup)),
       samples_(setup.model.sensors.size(), Raster(setup.options.first_tick)),
       outcomes_(setup.model.sensors.size()),
+      interventions_(setup.model.sensors.size()),
       usage_(setup.nodes.size()),
       compared_(setup.model.part_count()),
       standings_(setup.nodes.size()),
@@ -99,11 +101,8 @@ void Ledger::take(const entry::Start& start) {
   timed_until_ = start.began;
 }
 
-void Ledger::take(const entry::Seal& seal) {
-  MYELIN_WELL_FORMED(seal.from == progress_.sealed[seal.sensor]);
-  Raster& ticks = samples_[seal.sensor];
+void Ledger::take_samples(const entry::Seal& seal, Raster& ticks) {
   std::vector<std::uint32_t>& outcomes = outcomes_[seal.sensor];
-  outcomes.resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
   auto sample = seal.accepted.begin();
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
     outcomes[slot(tick)] = kNoSample;
@@ -116,6 +115,17 @@ void Ledger::take(const entry::Seal& seal) {
   for (const Sample& late : seal.late) {
     MYELIN_WELL_FORMED(outcomes[slot(late.tick)] == kNoSample);
     outcomes[slot(late.tick)] = kLateSample;
+  }
+}
+
+void Ledger::take(const entry::Seal& seal) {
+  MYELIN_WELL_FORMED(seal.from == progress_.sealed[seal.sensor]);
+  outcomes_[seal.sensor].resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
+  Raster& ticks = samples_[seal.sensor];
+  if (setup_.model.sensors[seal.sensor].takes_interventions()) {
+    interventions_[seal.sensor].take(seal, ticks);
+  } else {
+    take_samples(seal, ticks);
   }
   progress_.sealed[seal.sensor] = seal.to;
   progress_.totals.inputs_accepted += std::ssize(seal.accepted);
@@ -179,10 +189,11 @@ void Ledger::take(const entry::Note& note) {
 }
 
 Bytes Ledger::snapshot() const {
-  Snapshot snapshot{progress_,    placement_, {},         outcomes_,     usage_,
-                    timed_until_, compared_,  standings_, noted_members_};
-  for (const Raster& source : samples_) {
-    snapshot.samples.push_back({0, source.from(), source.to(), encode_values(source)});
+  Snapshot snapshot{progress_,    placement_, {},         outcomes_,      usage_,
+                    timed_until_, compared_,  standings_, noted_members_, interventions_};
+  for (std::size_t sensor = 0; const Raster& source : samples_) {
+    snapshot.samples.push_back(
+        {0, source.from(), source.to(), feed_of(setup_.model.sensors[sensor++]).encode(source)});
   }
   return encode(snapshot);
 }
@@ -192,7 +203,9 @@ void Ledger::restore(ByteView bytes) {
   check_snapshot(setup_, snapshot);
   for (std::size_t sensor = 0; sensor < samples_.size(); ++sensor) {
     const Frame& frame = snapshot.samples[sensor];
-    decode_values(frame.data, frame.from, frame.to, setup_.model.sensors[sensor].channels, samples_[sensor]);
+    feed_of(setup_.model.sensors[sensor]).decode(frame.data, frame.from, frame.to, samples_[sensor]);
+    if (sensor < snapshot.interventions.size())
+      interventions_[sensor] = std::move(snapshot.interventions[sensor]);
   }
   progress_ = std::move(snapshot.progress);
   placement_ = std::move(snapshot.placement);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "control/intervention_book.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -26,6 +27,7 @@ class Ledger {
   const Raster& samples(std::uint32_t sensor) const { return samples_[sensor]; }
   // For a sealed tick, at most kMaxTicksBehind before the seal.
   std::uint32_t outcome(std::uint32_t sensor, Tick tick) const { return outcomes_[sensor][slot(tick)]; }
+  const InterventionBook& interventions(std::uint32_t sensor) const { return interventions_[sensor]; }
 
   // As far as the notes have told.
   const NodeStanding& standing(NodeId node) const { return standings_[node]; }
@@ -41,6 +43,7 @@ class Ledger {
   std::size_t slot(Tick tick) const { return (tick - setup_.options.first_tick) % msg::kMaxTicksBehind; }
 
   void note_compared(const entry::Save& save);
+  void take_samples(const entry::Seal& seal, Raster& ticks);
   void take(const entry::Prepare& prepare);
   void take(const entry::Start& start);
   void take(const entry::Seal& seal);
@@ -56,8 +59,9 @@ class Ledger {
   Placement placement_;
   std::vector<Raster> samples_;
   std::vector<std::vector<std::uint32_t>> outcomes_;
-  std::vector<NodeUsage> usage_;  // by node: the last that was added to the totals
-  Nanos timed_until_ = 0;         // Totals::wall covers the present clock up to here
+  std::vector<InterventionBook> interventions_;  // by sensor
+  std::vector<NodeUsage> usage_;                 // by node: the last that was added to the totals
+  Nanos timed_until_ = 0;                        // Totals::wall covers the present clock up to here
   std::vector<ComparedDigests> compared_;
   std::vector<NodeStanding> standings_;
   std::vector<NodeId> noted_members_;

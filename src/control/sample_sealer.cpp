@@ -30,9 +30,13 @@ constexpr Tick kMaxWitnessedTicks = 64;
 
 Tick most_unsaved(const Model& model) {
   Tick channels = 0;
-  for (const Sensor& sensor : model.sensors) channels += sensor.channels;
-  return std::min(kMaxUnsaved, kMaxUnsavedValues / channels);
+  for (const Sensor& sensor : model.sensors)
+    channels += sensor.kind == Sensor::Kind::kCurrent ? sensor.channels : 0;
+  return std::min(kMaxUnsaved, kMaxUnsavedValues / std::max<Tick>(channels, 1));
 }
+
+// What it counts for against the limits on values.
+std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
 
 }  // namespace
 
@@ -65,16 +69,20 @@ Tick SampleSealer::current_tick() const {
          std::max<Nanos>(context_.run_time() - progress.start_of(progress.hold), 0) / kTickLength;
 }
 
+bool SampleSealer::takes(Kind kind) const {
+  if (kind == Kind::kSample) return true;
+  if (kind == Kind::kLate) return mode_ == SensorMode::kReplay || spec_.takes_interventions();
+  return mode_ != SensorMode::kLive && (kind == Kind::kNothing || (kind == Kind::kRepeat && spec_.holds()));
+}
+
 std::string SampleSealer::malformed(const msg::Offers& offers, const msg::Offer& offer) const {
   const Sample& sample = offer.sample;
   if (offers.replayed != (mode_ == SensorMode::kReplay))
     return "a replay takes its inputs from the input log only";
-  const Kind last = offers.replayed                  ? Kind::kLate
-                    : mode_ == SensorMode::kLockstep ? Kind::kNothing
-                                                     : Kind::kSample;
-  if (offer.kind > last) return "not a sample";
-  if (offer.kind != Kind::kNothing) {
-    if (std::string fault = fault_in_sample(spec_, sample.values); !fault.empty()) return fault;
+  if (!takes(offer.kind)) return "not a sample";
+  if (offer.kind == Kind::kSample || offer.kind == Kind::kLate) {
+    if (std::string fault = fault_in_sample(context_.run->model, spec_, sample.values); !fault.empty())
+      return fault;
   } else if (!sample.values.empty()) {
     return "a tick without a sample has no channels";
   }
@@ -83,16 +91,24 @@ std::string SampleSealer::malformed(const msg::Offers& offers, const msg::Offer&
   return {};
 }
 
-std::string SampleSealer::out_of_range(Tick tick) const {
+bool SampleSealer::is_intervention(const msg::Offer& offer) const {
+  return spec_.takes_interventions() && offer.kind != Kind::kNothing;
+}
+
+std::string SampleSealer::out_of_range(const msg::Offer& offer) const {
+  const Tick tick = offer.sample.tick;
   const Progress& progress = ledger_.progress();
   if (tick < sealed() - msg::kMaxTicksBehind) {
     return fmt::format("tick {} is over {} ticks old", tick, msg::kMaxTicksBehind);
   }
+  if (is_intervention(offer) && interventions_.overfull_with(offer.sample))
+    return "too many interventions wait for their ticks";
   if (tick < sealed()) return {};
-  if (tick > current_tick() + msg::kMaxTicksAhead)
+  if (!is_intervention(offer) && tick > current_tick() + msg::kMaxTicksAhead)
     return fmt::format("tick {} is more than 10 s ahead", tick);
   if (tick >= offers_end() || progress.over()) return fmt::format("the run ends before tick {}", tick);
-  if (tick >= sealed() + msg::kMaxTicksBehind) return "the input log has been stalled for over a minute";
+  if (!is_intervention(offer) && tick >= sealed() + msg::kMaxTicksBehind)
+    return "the input log has been stalled for over a minute";
   return {};
 }
 
@@ -112,9 +128,11 @@ void SampleSealer::receive(Peer from, msg::Offers& offers) {
     const Tick tick = offer.sample.tick;
     if (std::string error = malformed(offers, offer); !error.empty()) {
       refuse(waiter, tick, std::move(error));
-    } else if (error = out_of_range(tick); !error.empty()) {
+    } else if (error = out_of_range(offer); !error.empty()) {
       // Another member's view of the run may be out of date.
       if (log_.leadership() != 0) refuse(waiter, tick, std::move(error));
+    } else if (is_intervention(offer)) {
+      hold_intervention(from, std::move(offer));
     } else if (decided(offer)) {
       answer(waiter, offer);
     } else if (tick < sealed() || offers.clock == 0 || offers.clock == clock_) {
@@ -154,6 +172,15 @@ void SampleSealer::hold(Peer from, msg::Offer offer, bool witnessed) {
   offered_ = true;
 }
 
+void SampleSealer::hold_intervention(Peer from, msg::Offer offer) {
+  const bool timed = context_.run->options.paced && context_.progress.phase == Phase::kRunning;
+  if (timed && !context_.has_clock()) return;
+  const bool on_time =
+      offer.kind == Kind::kSample && (!timed || meets_deadline(offer.sample.tick, context_.run_time()));
+  interventions_.hold(from, std::move(offer.sample), on_time);
+  offered_ = true;
+}
+
 bool SampleSealer::meets_deadline(Tick tick, Nanos run_time) const {
   return run_time <= context_.progress.start_of(tick + spec_.deadline);
 }
@@ -181,6 +208,10 @@ void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
 void SampleSealer::resolve() {
   if (ledger_.progress().over()) pending_.erase(pending_.lower_bound(sealed()), pending_.end());
   pending_.erase(pending_.begin(), pending_.lower_bound(sealed() - msg::kMaxTicksBehind));
+  interventions_.resolve(sealed() - msg::kMaxTicksBehind, [this](Peer peer, msg::Answer answer) {
+    answers_[peer].answers.push_back(std::move(answer));
+  });
+  std::size_t values = 0;
   msg::Offers missed{.sensor = sensor_, .replayed = mode_ == SensorMode::kReplay};
   for (auto next = pending_.begin(); next != pending_.end() && next->first < sealed();) {
     Pending& pending = next->second;
@@ -190,8 +221,8 @@ void SampleSealer::resolve() {
       continue;
     }
     // The leader may never have got it, and it needs a marker.
-    const bool has_room = missed.offers.size() * spec_.channels < kMaxValuesForwarded;
-    if (has_room && !std::exchange(pending.forwarded, true)) missed.offers.push_back(pending.offer);
+    if (values < kMaxValuesForwarded && !std::exchange(pending.forwarded, true))
+      values += weight(missed.offers.emplace_back(pending.offer));
     ++next;
   }
   const NodeId leader = log_.leader();
@@ -223,17 +254,25 @@ void SampleSealer::bear_witness() {
   const Tick from = std::max({witnessed_, sealed(), overdue_.back() - kMaxWitnessedTicks});
   witnessed_ = overdue_.back();
   msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
+  std::size_t values = 0;
   for (auto next = pending_.lower_bound(from); next != pending_.end() && next->first < witnessed_; ++next) {
-    const bool has_room = offers.offers.size() * spec_.channels < kMaxValuesForwarded;
-    if (has_room && next->second.certain) offers.offers.push_back(next->second.offer);
+    if (values < kMaxValuesForwarded && next->second.certain)
+      values += weight(offers.offers.emplace_back(next->second.offer));
   }
   if (!offers.offers.empty()) context_.send(leader, std::move(offers));
 }
 
-Tick SampleSealer::sealable() {
+// Sensors of rates and spikes are limited by what they really bring, since few bring all that they could.
+Tick SampleSealer::unsaved_limit() const {
+  const bool bulky = spec_.kind != Sensor::Kind::kCurrent &&
+                     std::cmp_greater(ledger_.samples(sensor_).count(), kMaxUnsavedValues);
+  return ledger_.progress().saved + (bulky ? kFeedHistory : most_unsaved_);
+}
+
+Tick SampleSealer::sealable(std::optional<Tick> sensed) {
   const Progress& progress = ledger_.progress();
   if (progress.phase != Phase::kRunning || !context_.running()) return proposed_;
-  const Tick limit = std::min(offers_end(), progress.saved + most_unsaved_);
+  const Tick limit = std::min(offers_end(), unsaved_limit());
   const auto past_offers = [&](Tick tick, Tick stop) {
     for (auto next = pending_.find(tick); next != pending_.end() && next->first == tick && tick < stop;
          ++next, ++tick) {
@@ -250,7 +289,7 @@ Tick SampleSealer::sealable() {
     to = past_offers(std::max(proposed_, std::min(overdue_.front(), overdue())), current_tick() + 1);
   } else if (mode_ != SensorMode::kLive) {
     stride = 1;
-    to = past_offers(proposed_, limit);
+    to = spec_.takes_interventions() && sensed ? *sensed : past_offers(proposed_, limit);
   }
   to = std::min(to, limit);
   return std::max(proposed_, to < offers_end() ? round_down(to, stride) : inputs_end(spec_, progress.end));
@@ -267,19 +306,20 @@ void SampleSealer::propose(Tick to) {
       seal.to = std::max(seal.from, tick);
       break;
     }
-    values += spec_.channels;
+    values += weight(pending.offer);
     if (std::exchange(pending.proposed_under, leadership_) == leadership_) continue;
     const bool accepted =
-        tick >= seal.from && pending.offer.kind == Kind::kSample &&
+        tick >= seal.from && pending.offer.kind != Kind::kLate &&
         pending.on_time.value_or(!paced_now() || meets_deadline(tick, context_.clock.time(pending.arrived)));
     (accepted ? seal.accepted : seal.late).push_back(pending.offer.sample);
   }
-  if (seal.to == seal.from && seal.late.empty()) return;
+  interventions_.propose(seal, leadership_);
+  if (seal.to == seal.from && seal.accepted.empty() && seal.late.empty()) return;
   proposed_ = seal.to;
   propose_padded(log_, std::move(seal), kBytesForEachPosition);
 }
 
-void SampleSealer::poll(bool may_seal) {
+void SampleSealer::poll(bool may_seal, std::optional<Tick> sensed) {
   follow_clock();
   const bool offered = std::exchange(offered_, false);
   const bool changed = resolved_at_entry_ != ledger_.progress().entries;
@@ -292,7 +332,7 @@ void SampleSealer::poll(bool may_seal) {
     bear_witness();
   }
   if (leadership_ != 0) {
-    const Tick to = may_seal ? sealable() : proposed_;
+    const Tick to = may_seal ? sealable(sensed) : proposed_;
     if (to > proposed_ || offered || changed) propose(to);
   }
   for (auto& [peer, answers] : answers_) {

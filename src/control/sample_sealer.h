@@ -4,6 +4,7 @@
 #include <map>
 
 #include "consensus/replicated_log.h"
+#include "control/intervention_queue.h"
 #include "control/ledger.h"
 
 namespace myelin {
@@ -16,8 +17,10 @@ class SampleSealer {
   SampleSealer(RunContext& context, const Ledger& ledger, ReplicatedLog& log, std::uint32_t sensor);
 
   void receive(Peer from, msg::Offers& offers);
-  // `may_seal` is false while an entry that ends the run is under way.
-  void poll(bool may_seal);
+  // `may_seal` is false while an entry that ends the run is under way. In lock-step a robot need not say that
+  // it has no intervention: their ticks are sealed as far as `sensed`, where the last sensor has got to.
+  void poll(bool may_seal, std::optional<Tick> sensed = {});
+  Tick proposed() const { return proposed_; }
 
  private:
   struct Waiter {
@@ -41,10 +44,13 @@ class SampleSealer {
   Tick offers_end() const;
   Tick current_tick() const;
 
+  bool takes(msg::Offer::Kind kind) const;
   std::string malformed(const msg::Offers& offers, const msg::Offer& offer) const;
-  std::string out_of_range(Tick tick) const;
+  std::string out_of_range(const msg::Offer& offer) const;
+  bool is_intervention(const msg::Offer& offer) const;
   void follow_clock();
   void hold(Peer from, msg::Offer offer, bool witnessed);
+  void hold_intervention(Peer from, msg::Offer offer);
   bool meets_deadline(Tick tick, Nanos run_time) const;
   bool decided(const msg::Offer& offer) const;
   void answer(const Waiter& waiter, const msg::Offer& offer);
@@ -53,7 +59,8 @@ class SampleSealer {
   Tick overdue() const;
   void watch_deadlines();
   void bear_witness();
-  Tick sealable();
+  Tick unsaved_limit() const;
+  Tick sealable(std::optional<Tick> sensed);
   void propose(Tick to);
 
   RunContext& context_;
@@ -67,6 +74,7 @@ class SampleSealer {
   const Tick most_unsaved_;
 
   std::map<Tick, Pending> pending_;
+  InterventionQueue interventions_{ledger_.interventions(sensor_)};
   std::uint64_t clock_ = 0;  // under which they are held
   std::map<Peer, msg::Answers> answers_;
   std::int64_t resolved_at_entry_ = 0;

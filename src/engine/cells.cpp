@@ -27,10 +27,12 @@ std::size_t arrays_of(const ModuleSpec& module) {
 // Works out a population's terms from its parameters: once, unless one that it needs was drawn.
 class TermWriter {
  public:
-  TermWriter(const Parameters& parameters, CellGroup& group) : parameters_(parameters), group_(group) {}
+  TermWriter(const Parameters& parameters, CellGroup& group, const std::set<std::string>& changed)
+      : parameters_(parameters), group_(group), changed_(changed) {}
 
   template <class Formula, class... Names>
   void set(Term term, const Formula& formula, Names... names) const {
+    if (!changed_.empty() && !(changed_.contains(names) || ...)) return;
     [&](const auto&... arguments) {
       std::vector<float> values(std::max({std::size_t{1}, arguments.drawn.size()...}));
       for (std::size_t neuron = 0; neuron < values.size(); ++neuron) {
@@ -46,16 +48,18 @@ class TermWriter {
   void keep(Term term, const std::vector<float>& values) const {
     const bool varies = values.size() > 1;
     const std::uint32_t origin = round_down(group_.slots.first, kLanes);
-    Buffer<float>& kept = group_.storage.emplace_back(varies ? group_.slots.last - origin : kLanes);
+    Buffer<float>& kept = group_.storage[term];
+    const std::size_t size = varies ? group_.slots.last - origin : kLanes;
+    if (kept.size() != size) kept = Buffer<float>(size);
     std::fill_n(kept.data(), kLanes, values.front());
     std::ranges::copy(values, kept.data() + (group_.slots.first - origin));
     group_.terms[term] = {kept.data(), origin, varies ? UINT32_MAX : 0};
     group_.shared[term] = values.front();
-    group_.varies |= varies && term != Term::kOffset;
   }
 
   const Parameters& parameters_;
   CellGroup& group_;
+  const std::set<std::string>& changed_;
 };
 
 // The share of a decaying value that a tick leaves.
@@ -255,13 +259,25 @@ float CellGroup::potential(const CellState& state, std::uint32_t slot) const {
   return (held ? *terms[Term::kReset].at(slot) : v) + *terms[Term::kRest].at(slot);
 }
 
+void CellGroup::shift_potential(CellState& state, std::uint32_t slot, double change) const {
+  float& v = state.v()[slot];
+  if (std::bit_cast<std::int32_t>(v) <= kHeld || cell == Cell::kIzhikevich)
+    v = static_cast<float>(v + change);
+}
+
+void retune_cells(const Parameters& parameters, const std::set<std::string>& changed, CellGroup& group) {
+  set_terms(TermWriter(parameters, group, changed), spec_of(group.cell));
+  static_assert(Term::kOffset == Term{});
+  group.varies = std::ranges::any_of(std::span(group.terms.values).subspan(1), &Column::mask);
+}
+
 CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, const SlotLayout& layout,
                       CellState& state) {
   const Population& spec = model.modules[module].populations[population];
   const Parameters parameters(model, module, population, layout.own_neurons());
   CellGroup group{spec.cell, layout.own_among(layout.slots_of_population(population)),
                   overlap(spec.neurons, layout.own_neurons()).first};
-  set_terms(TermWriter(parameters, group), spec_of(spec.cell));
+  retune_cells(parameters, {}, group);
   set_initial_state(parameters, group, state);
   return group;
 }

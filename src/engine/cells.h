@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "engine/buffer.h"
+#include "engine/parameters.h"
 #include "engine/slot_layout.h"
 
 namespace myelin::engine {
@@ -115,14 +117,18 @@ struct CellGroup {
   bool varies = false;  // whether any term but the offset differs between neurons
   Terms<Column> terms;
   Terms<float> shared{};  // each term's first value
-  std::vector<Buffer<float>> storage;
+  Terms<Buffer<float>> storage;
 
   // In the units of the model file.
   float potential(const CellState& state, std::uint32_t slot) const;
+  // Unless the neuron is refractory.
+  void shift_potential(CellState& state, std::uint32_t slot, double change) const;
 };
 
 // Of the population's own slots, which must be some. Also sets their initial state.
 CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, const SlotLayout& layout,
                       CellState& state);
+// Works out again the terms that depend on the `changed` parameters, or all if none is named.
+void retune_cells(const Parameters& parameters, const std::set<std::string>& changed, CellGroup& group);
 
 }  // namespace myelin::engine

@@ -17,7 +17,10 @@ struct Header {
   std::vector<float> sensor_currents;
   std::vector<double> actuator_rates;
   std::vector<std::vector<std::vector<NeuronId>>> histories;
-  MYELIN_FIELDS(numerics_version, tick, first_tick, sensor_currents, actuator_rates, histories)
+  std::vector<float> sensor_rates;
+  Bytes interventions;
+  MYELIN_FIELDS(numerics_version, tick, first_tick, sensor_currents, actuator_rates, histories, sensor_rates,
+                interventions)
 };
 
 ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) {
@@ -30,6 +33,8 @@ ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) 
 Bytes ModuleEngine::save(Bytes room) const {
   Header header{kNumericsVersion, tick_, first_tick_, stimuli_.held(), readout_.rates()};
   for (const History& history : histories_) header.histories.push_back(history.ticks());
+  header.sensor_rates = source_sensors_.held();
+  header.interventions = interventions_.save();
   const Bytes encoded = encode(header);
   const std::vector<std::uint64_t> length = {encoded.size()};
   Bytes bytes = std::move(room);
@@ -63,6 +68,9 @@ void ModuleEngine::load(ByteView state) {
     MYELIN_WELL_FORMED(std::ranges::all_of(header.histories[index], std::ranges::is_sorted));
   }
 
+  const FloatMode mode;
+  source_sensors_.load(std::move(header.sensor_rates));
+  interventions_.load(header.interventions);
   tick_ = header.tick;
   first_tick_ = header.first_tick;
   stimuli_.held() = std::move(header.sensor_currents);
@@ -74,7 +82,6 @@ void ModuleEngine::load(ByteView state) {
     std::memcpy(state_.array(array) + layout_.own_slots().first,
                 state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
-  const FloatMode mode;
   ahead_ = false;
   delivery_.restore(tick_);
   if (fresh_input_) fresh_input_->restore(tick_);
@@ -102,6 +109,8 @@ Digest ModuleEngine::digest(Parallel& parallel) const {
   Digest digest = hash(bytes_of(parts), tick_);
   digest = hash(bytes_of(std::vector{first_tick_}), digest);
   digest = hash(bytes_of(stimuli_.held()), digest);
+  if (!source_sensors_.held().empty()) digest = hash(bytes_of(source_sensors_.held()), digest);
+  digest = interventions_.digest(digest);
   digest = hash(bytes_of(readout_.rates()), digest);
   for (const History& history : histories_) {
     for (const std::vector<NeuronId>& spikes : history.ticks()) digest = hash(bytes_of(spikes), digest);

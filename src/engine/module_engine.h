@@ -4,8 +4,9 @@
 
 #include "engine/delivery.h"
 #include "engine/fresh_input.h"
+#include "engine/interventions.h"
 #include "engine/readout.h"
-#include "engine/sources.h"
+#include "engine/source_sensors.h"
 #include "engine/stimuli.h"
 #include "engine/thread_homes.h"
 
@@ -90,6 +91,9 @@ class ModuleEngine final : public Engine {
   CellState state_;
   std::vector<CellGroup> groups_;  // by population
   Sources sources_;
+  std::size_t samples_;  // in each tick
+  SourceSensors source_sensors_;
+  Interventions interventions_;
   Stimuli stimuli_;
   std::unique_ptr<FreshInput> fresh_input_;  // if a probe needs it
   Readout readout_;

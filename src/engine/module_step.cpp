@@ -45,9 +45,13 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
     check(link, intake.links[link]);
     histories_[link].put(intake.links[link].sent, intake.links[link].neurons);
   }
+  MYELIN_CHECK(intake.samples.size() == samples_);
+  interventions_.take(intake.samples, tick_);
+  source_sensors_.take(intake.samples);
   stimuli_.hold(intake.samples);
   run_pass(false, parallel);
   gather_spikes(output.fired);
+  interventions_.silence(tick_, output.fired);
   output.synaptic_events = events_;
   if (fresh_input_) fresh_input_->sum(tick_);
   histories_.back().put(tick_, output.fired);

@@ -50,9 +50,13 @@ Parameters::Values Parameters::of_own(Values all) const {
   return {{first, first + own_.size()}};
 }
 
-const Parameters::Values& Parameters::operator[](std::string_view name) const {
+std::size_t Parameters::index_of(std::string_view name) const {
   const std::vector<Parameter>& specified = spec_of(population_.cell).params;
-  return values_.at(std::ranges::find(specified, name, &Parameter::name) - specified.begin());
+  return std::ranges::find(specified, name, &Parameter::name) - specified.begin();
+}
+
+const Parameters::Values& Parameters::operator[](std::string_view name) const {
+  return values_.at(index_of(name));
 }
 
 Parameters::Values Parameters::initial(const std::string& variable) const {

@@ -20,10 +20,14 @@ class Parameters {
              NeuronRange own = {0, UINT32_MAX});
 
   const Values& operator[](std::string_view name) const;
+  void replace(std::string_view name, std::vector<double> values) {
+    values_.at(index_of(name)) = {std::move(values)};
+  }
   // Has nothing drawn if the model gives no initial value.
   Values initial(const std::string& variable) const;
 
  private:
+  std::size_t index_of(std::string_view name) const;
   Values of_own(Values all) const;
 
   const Population& population_;

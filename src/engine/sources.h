@@ -1,18 +1,20 @@
 #pragma once
 
 #include "engine/buffer.h"
+#include "engine/parameters.h"
 #include "engine/random.h"
 
 namespace myelin::engine {
 
-// A module's spike sources. They have no state: what they fire depends on the tick alone.
+// A module's spike sources. What they fire depends on the tick, and on what sensors and interventions, which
+// keep the state, have told them.
 class Sources {
  public:
   Sources(const Model& model, const Part& part);
 
   // Neurons of one population, for one thread at a time. They are in order, and cover the own sources.
   struct Piece {
-    std::uint32_t source;
+    std::uint32_t population;
     NeuronRange neurons;
   };
   static constexpr NeuronId kLargestPiece = 8192;
@@ -21,6 +23,24 @@ class Sources {
   // Ascending, in `room` for kLargestPiece.
   std::span<const NeuronId> fire(const Piece& piece, Tick tick, Buffer<NeuronId>& room) const;
 
+  // The rest is for populations that have own neurons, and counts from the first of those.
+  NeuronRange own(std::uint32_t population) const { return sources_[population].own; }
+
+  // SpikeSourcePoisson. The rates that sensors add take effect with follow_rates().
+  void tune(std::uint32_t population, const Parameters& parameters);
+  std::span<float> added_rates(std::uint32_t population);
+  void follow_rates(std::uint32_t population);
+
+  // SpikeSourceArray. Besides its spikes, it fires the neurons whose bits are set in events().
+  using Spikes = std::vector<std::pair<Tick, NeuronId>>;  // in order, by their module's numbers
+  static Spikes spikes_of(const Population& population);
+  const Spikes& spikes(std::uint32_t population) const { return sources_[population].spikes; }
+  void set_spikes(std::uint32_t population, Spikes spikes) {
+    sources_[population].spikes = std::move(spikes);
+  }
+  std::span<std::uint64_t> events(std::uint32_t population);
+  void forget_events();
+
  private:
   struct Window {
     Tick start;
@@ -28,18 +48,22 @@ class Sources {
   };
   struct Source {
     NeuronRange neurons;
+    NeuronRange own;
     // SpikeSourcePoisson.
     NoiseKey key;
+    Parameters::Values rates;
+    std::vector<float> added_rates;
     Buffer<std::int32_t> limits;
-    std::vector<Window> windows;  // one for all neurons, or one for each
-    // SpikeSourceArray, in order.
-    std::vector<std::pair<Tick, NeuronId>> spikes;
+    std::vector<Window> windows;  // one for all own neurons, or one for each
+    // SpikeSourceArray.
+    Spikes spikes;
+    std::vector<std::uint64_t> events;
   };
 
-  static Source poisson_source(const Model& model, ModuleId module, std::uint32_t population);
+  static NeuronId* fire_array(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired);
   static NeuronId* fire_poisson(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired);
 
-  std::vector<Source> sources_;
+  std::vector<Source> sources_;  // by population
   std::vector<Piece> pieces_;
 };
 

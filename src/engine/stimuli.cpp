@@ -34,9 +34,10 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
           {stimulus, slots, NoiseKey(model, Purpose::kStimulus, index), PoissonTable(stimulus.rate / 1000)});
     }
   }
-  for (const std::uint32_t index : wiring.sensors) {
-    const Sensor& sensor = model.sensors[index];
-    sensors_.push_back({sensor, layout.slots_of(sensor.to), held_.size()});
+  for (std::size_t sample = 0; sample < wiring.sensors.size(); ++sample) {
+    const Sensor& sensor = model.sensors[wiring.sensors[sample]];
+    if (sensor.kind != Sensor::Kind::kCurrent) continue;
+    sensors_.push_back({sensor, sample, layout.slots_of(sensor.to), held_.size()});
     held_.resize(held_.size() + sensor.channels);
   }
 }
@@ -46,12 +47,11 @@ Stimuli::Selection Stimuli::select(NeuronRange slots) const {
 }
 
 void Stimuli::hold(const std::vector<std::vector<float>>& samples) {
-  MYELIN_CHECK(samples.size() == sensors_.size());
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    const SensorInput& sensor = sensors_[index];
-    MYELIN_CHECK(samples[index].empty() || samples[index].size() == sensor.spec.channels);
+  for (const SensorInput& sensor : sensors_) {
+    const std::vector<float>& sample = samples[sensor.sample];
+    MYELIN_CHECK(sample.empty() || sample.size() == sensor.spec.channels);
     // Any finite sample is accepted, and none may leave a neuron with a state that is not finite.
-    std::ranges::transform(samples[index], held_.data() + sensor.first_held, [&](float value) {
+    std::ranges::transform(sample, held_.data() + sensor.first_held, [&](float value) {
       return static_cast<float>(
           std::clamp(value * sensor.spec.gain, limits::kAmplitude.least, limits::kAmplitude.most));
     });

@@ -31,7 +31,7 @@ class Stimuli {
 
   // One sample for each sensor, or an empty one.
   void hold(const std::vector<std::vector<float>>& samples);
-  // The current of every channel of every sensor. It is part of the module's state.
+  // The current of every channel of every sensor of currents. It is part of the module's state.
   std::vector<float>& held() { return held_; }
   const std::vector<float>& held() const { return held_; }
 
@@ -56,6 +56,7 @@ class Stimuli {
   };
   struct SensorInput {
     const Sensor& spec;
+    std::size_t sample;  // which of a tick's
     NeuronRange slots;
     std::size_t first_held;
   };

@@ -29,49 +29,68 @@ class Feeder {
     if (!await([](const ClusterView& view) { return view.known(); })) return;
     const Progress start = connection_.progress();
     check_inputs_reach(connection_.setup(), inputs_.progress(), start.end);
-    Tick channels = 0;
-    for (const Sensor& sensor : connection_.setup().model.sensors) channels += sensor.channels;
-    const Tick step = std::clamp<Tick>(kBatchValues / channels, 1, kMostBatchTicks);
-    const Tick window = kBatchesInFlight * step * std::ssize(start.sealed);
+    const Tick window = kBatchesInFlight * kMostBatchTicks * std::ssize(start.sealed);
 
     next_ = inputs_.next();
     // The last block is computed whole, so the log may want the inputs of a few ticks past the end.
     const Tick stop = round_up(start.end, kBlockTicks);
-    for (Tick from = std::ranges::min(start.sealed); from < stop; from += step) {
-      Batch batch = read(from, std::min(from + step, stop), start.sealed);
-      if (!await([&](const ClusterView&) { return unanswered_ < window; })) return;
+    for (Tick from = std::ranges::min(start.sealed); from < stop;) {
+      Batch batch = read(from, std::min(from + kMostBatchTicks, stop), start.sealed);
+      const auto has_room = [&](const ClusterView&) {
+        return unanswered_ < window && unanswered_values_ < kBatchesInFlight * kBatchValues;
+      };
+      if (!await(has_room)) return;
       send(batch, start.end);
     }
     await([](const ClusterView&) { return false; });
   }
 
  private:
-  Batch read(Tick from, Tick to, const std::vector<Tick>& sealed) {
-    while (next_ && next_->sample.tick < from) next_ = inputs_.next();
+  // Moves `tick` on to `stop`, or as far as fills a batch.
+  Batch read(Tick& tick, Tick stop, const std::vector<Tick>& sealed) {
+    while (next_ && next_->sample.tick < tick) next_ = inputs_.next();
     Batch batch;
-    for (Tick tick = from; tick < to; ++tick) {
+    for (Tick values = 0; tick < stop && values < kBatchValues; ++tick) {
       for (std::uint32_t sensor = 0; sensor < sealed.size(); ++sensor) {
-        msg::Offer offer{{tick, {}}, msg::Offer::Kind::kNothing};
-        if (next_ && next_->sample.tick == tick && next_->sensor == sensor) {
-          offer = {std::move(next_->sample),
-                   next_->late ? msg::Offer::Kind::kLate : msg::Offer::Kind::kSample};
-          next_ = inputs_.next();
+        bool any = false;
+        for (; next_ && next_->sample.tick == tick && next_->sensor == sensor; next_ = inputs_.next()) {
+          any = true;
+          if (tick >= sealed[sensor])
+            values += std::ssize(batch.emplace_back(sensor, offer_of(*next_)).second.sample.values);
         }
-        if (tick >= sealed[sensor]) batch.emplace_back(sensor, std::move(offer));
+        // An intervention does not end its tick.
+        if (tick >= sealed[sensor] && (!any || sensors_[sensor].takes_interventions()))
+          batch.emplace_back(sensor, msg::Offer{{tick}, msg::Offer::Kind::kNothing});
       }
     }
     return batch;
   }
 
+  msg::Offer offer_of(Input& input) {
+    if (input.late) return {std::move(input.sample), msg::Offer::Kind::kLate};
+    if (sensors_[input.sensor].holds()) {
+      std::vector<float>& last = last_[input.sensor];
+      if (std::ranges::equal(bytes_of(last), bytes_of(input.sample.values)))
+        return {{input.sample.tick}, msg::Offer::Kind::kRepeat};
+      last = input.sample.values;
+    }
+    return {std::move(input.sample)};
+  }
+
   void send(Batch& batch, Tick end) {
-    const auto answered = [this, end](const std::optional<msg::Answer>& answer) {
-      --unanswered_;
-      if (answer && answer->tick < end && answer->outcome == msg::Answer::Outcome::kError)
-        refusal_ = answer->error;
-    };
     connection_.with_client([&](Client& client) {
-      unanswered_ += std::ssize(batch);
-      for (auto& [sensor, offer] : batch) client.sensor(sensor).offer(std::move(offer), answered, true);
+      for (auto& [sensor, offer] : batch) {
+        const Tick values = std::ssize(offer.sample.values);
+        const auto answered = [this, end, values](const std::optional<msg::Answer>& answer) {
+          --unanswered_;
+          unanswered_values_ -= values;
+          if (answer && answer->tick < end && answer->outcome == msg::Answer::Outcome::kError)
+            refusal_ = answer->error;
+        };
+        ++unanswered_;
+        unanswered_values_ += values;
+        client.sensor(sensor).offer(std::move(offer), answered, true);
+      }
     });
   }
 
@@ -92,10 +111,13 @@ class Feeder {
 
   InputReader inputs_;
   std::optional<Input> next_;
-  // These two belong to the connection's client.
+  // These three belong to the connection's client.
   Tick unanswered_ = 0;
+  Tick unanswered_values_ = 0;
   std::string refusal_;
   Connection connection_;
+  const std::vector<Sensor>& sensors_ = connection_.setup().model.sensors;
+  std::vector<std::vector<float>> last_{sensors_.size()};  // by sensor: what a repeat would stand for
 };
 
 }  // namespace

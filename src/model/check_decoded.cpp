@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "base/errors.h"
 #include "model/cells.h"
@@ -18,7 +19,7 @@ void check_distribution(const Distribution& distribution, limits::Bounds bounds)
 
 void check_spike_ticks(const Population& population) {
   const NeuronId lists = population.cell == Cell::kArraySource ? population.neurons.size() : 0;
-  MYELIN_WELL_FORMED(population.spike_ticks.size() == lists);
+  MYELIN_WELL_FORMED(population.spike_ticks.size() == lists || population.spike_ticks.empty());
   for (const std::vector<Tick>& ticks : population.spike_ticks) {
     MYELIN_WELL_FORMED(std::ranges::adjacent_find(ticks, std::greater_equal()) == ticks.end());
     MYELIN_WELL_FORMED(ticks.empty() || (ticks.front() >= 0 && ticks.back() <= limits::kTick));
@@ -126,12 +127,25 @@ void check_channels(const std::string& name, const Group& group, std::uint32_t c
 
 void check_sensors(const Model& model) {
   std::size_t channels = 0;
+  std::int64_t intervened = -1;  // the last module that takes interventions
   for (const Sensor& sensor : model.sensors) {
-    check_targets(model, sensor.to);
-    check_channels(sensor.name, sensor.to, sensor.channels);
+    MYELIN_WELL_FORMED(sensor.kind <= Sensor::Kind::kInterventions &&
+                       sensor.channels <= limits::kSourceChannels);
+    check_ranges(model, sensor.to, [&](Cell cell) { return sensor.drives(cell); });
+    if (sensor.takes_interventions()) {
+      const ModuleSpec& module = model.modules[sensor.to.module];
+      MYELIN_WELL_FORMED(sensor.name == module.name + kInterventionsSuffix &&
+                         sensor.to.size() == module.size());
+      MYELIN_WELL_FORMED(sensor.channels == 1 &&
+                         std::exchange(intervened, sensor.to.module) < sensor.to.module);
+    } else {
+      check_channels(sensor.name, sensor.to, sensor.channels);
+      MYELIN_WELL_FORMED(intervened < 0 && sensor.delay > 0);
+    }
     MYELIN_WELL_FORMED(limits::kAmplitude.hold(sensor.gain));
-    MYELIN_WELL_FORMED(sensor.deadline >= 0 && sensor.deadline < sensor.delay && sensor.delay <= kMaxDelay);
-    channels += sensor.channels;
+    MYELIN_WELL_FORMED(sensor.deadline >= 0 && sensor.delay >= 0 && sensor.delay <= kMaxDelay);
+    MYELIN_WELL_FORMED(sensor.deadline < sensor.delay || sensor.deadline == 0);
+    if (sensor.kind == Sensor::Kind::kCurrent) channels += sensor.channels;
   }
   MYELIN_WELL_FORMED(channels <= limits::kSensorChannels);
 }

@@ -20,7 +20,12 @@ inline constexpr std::size_t kPopulations = 65'536;
 inline constexpr std::size_t kProjections = 262'144;
 inline constexpr std::size_t kGroupRanges = 4'194'304;  // a group counts once for each of its populations
 inline constexpr std::size_t kListedSynapses = 100'000'000;
-inline constexpr std::size_t kSensorChannels = 4096;  // members of the input log hold seconds of them
+inline constexpr std::size_t kSensorChannels = 4096;  // of currents
+
+// In one sensor of rates or spikes.
+inline constexpr std::size_t kSourceChannels = 1 << 20;
+// In one sample of spikes, or of four bytes each in one intervention.
+inline constexpr std::size_t kSampleValues = 1 << 22;
 
 // In one module.
 inline constexpr NeuronId kNeurons = 1U << 24U;

@@ -7,6 +7,7 @@
 #include "model/cells.h"
 #include "model/read_module.h"
 #include "model/read_projection.h"
+#include "model/read_sensors.h"
 #include "model/wiring.h"
 #include "model/wording.h"
 
@@ -30,7 +31,7 @@ std::vector<Field> named_tables(const Field& root, std::string_view key,
 std::vector<ModuleSpec> read_modules(const Field& root) {
   std::vector<ModuleSpec> modules;
   std::size_t populations = 0;
-  for (const Field& table : named_tables(root, "module", {"name", "population", "nodes"})) {
+  for (const Field& table : named_tables(root, "module", {"name", "population", "nodes", "interventions"})) {
     if (modules.size() == limits::kModules) table.fail(past_limit(limits::kModules, "modules in a model"));
     populations += table.tables("population").size();
     if (populations > limits::kPopulations)
@@ -73,36 +74,6 @@ Stimulus read_stimulus(const Field& table, GroupReader& groups) {
   }
   read_window(table, stimulus);
   return stimulus;
-}
-
-std::uint32_t read_channels(const Field& table, const Group& group) {
-  const std::optional<Field> field = table.find("channels");
-  if (!field) return 1;
-  const auto channels = static_cast<std::uint32_t>(field->whole(1, limits::kNeurons));
-  if (group.size() % channels != 0) {
-    field->fail(fmt::format("channels ({}) must divide the group's {} neurons", channels, group.size()));
-  }
-  return channels;
-}
-
-std::vector<Sensor> read_sensors(const Field& root, GroupReader& groups) {
-  std::vector<Sensor> sensors;
-  std::size_t channels = 0;
-  for (const Field& table :
-       named_tables(root, "sensor", {"name", "to", "channels", "gain", "deadline", "delay"})) {
-    Sensor sensor{table.at("name").text(), groups.read_targets(table.at("to"))};
-    sensor.channels = read_channels(table, sensor.to);
-    channels += sensor.channels;
-    if (channels > limits::kSensorChannels)
-      table.fail(past_limit(limits::kSensorChannels, "sensor channels in a model"));
-    if (const auto gain = table.find("gain")) sensor.gain = gain->number(limits::kAmplitude);
-    sensor.deadline = table.at("deadline").whole(0, kMaxDelay - 1);
-    sensor.delay = table.at("delay").whole(1, kMaxDelay);
-    if (sensor.delay <= sensor.deadline)
-      table.at("delay").must_be(fmt::format("more than the deadline ({})", sensor.deadline));
-    sensors.push_back(std::move(sensor));
-  }
-  return sensors;
 }
 
 std::vector<Actuator> read_actuators(const Field& root, GroupReader& groups) {
@@ -157,7 +128,9 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
   model.modules = read_modules(root);
   GroupReader groups(model.modules);
   for (const Field& table : root.tables("stimulus")) model.stimuli.push_back(read_stimulus(table, groups));
-  model.sensors = read_sensors(root, groups);
+  model.sensors = read_sensors(
+      named_tables(root, "sensor", {"name", "to", "kind", "channels", "gain", "deadline", "delay"}),
+      root.tables("module"), model.modules, groups);
   model.actuators = read_actuators(root, groups);
   model.probes = read_probes(root, groups, model.modules);
   // Last, so that a slip elsewhere is reported without waiting for large synapse files.

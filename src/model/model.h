@@ -2,6 +2,7 @@
 // shipped to every node and stored with the run.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -62,7 +63,7 @@ struct Population {
   std::map<std::string, Distribution> params;   // every parameter of the cell, in PyNN's names and units
   std::map<std::string, Distribution> initial;  // only what the file gives
   bool record = true;
-  std::vector<std::vector<Tick>> spike_ticks;  // kArraySource: ascending, for each neuron
+  std::vector<std::vector<Tick>> spike_ticks;  // kArraySource: ascending, for each neuron or for none
   // By parameter or variable: a value for each neuron. Its entry above is then uniform over their range.
   std::map<std::string, std::vector<double>> listed;
   std::optional<Shape> shape;
@@ -159,15 +160,30 @@ struct Stimulus {
   MYELIN_FIELDS(to, kind, rate, amplitude, start, stop, every)
 };
 
+// A stream of inputs. Those of kInterventions stand for modules' declarations: they come last, and are named
+// after their modules.
 struct Sensor {
+  enum class Kind : std::uint8_t { kCurrent, kRate, kSpikes, kInterventions };
   std::string name;
   Group to;
   std::uint32_t channels = 1;
   double gain = 1;
   Tick deadline = 0;
   Tick delay = 1;
-  MYELIN_FIELDS(name, to, channels, gain, deadline, delay)
+  Kind kind = Kind::kCurrent;
+  MYELIN_FIELDS(name, to, channels, gain, deadline, delay, kind)
+
+  bool takes_interventions() const { return kind == Kind::kInterventions; }
+  // A sample then has a value for each channel, and acts until the next. Otherwise it has any number.
+  bool holds() const { return kind == Kind::kCurrent || kind == Kind::kRate; }
+  bool drives(Cell cell) const {
+    if (kind == Kind::kCurrent) return !is_source(cell);
+    return takes_interventions() || cell == (kind == Kind::kRate ? Cell::kPoissonSource : Cell::kArraySource);
+  }
 };
+
+inline constexpr std::array<std::string_view, 3> kSensorKinds = {"current", "rate", "spikes"};
+inline constexpr const char* kInterventionsSuffix = ".interventions";
 
 struct Actuator {
   std::string name;

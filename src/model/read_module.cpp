@@ -48,6 +48,7 @@ void read_params(const Field& table, Population& population) {
 
 void read_spike_ticks(const Field& params, Population& population) {
   params.allow_only({"spike_ticks"}, "SpikeSourceArray parameter");
+  if (!params.find("spike_ticks")) return;
   const NeuronId size = population.neurons.size();
   const std::string shape = fmt::format("an array of {}, with a list of ticks for each neuron", size);
   for (const Field& list : params.at("spike_ticks").items(shape, size)) {
@@ -98,8 +99,7 @@ Population read_population(const Field& table, NeuronId first) {
     population.shape = read_shape(*shape, population.neurons.size());
   population.cell = read_cell(table.at("cell"));
   if (population.cell == Cell::kArraySource) {
-    if (!table.find("params")) table.fail("a SpikeSourceArray needs params = { spike_ticks = [...] }");
-    read_spike_ticks(table.at("params"), population);
+    if (const auto params = table.find("params")) read_spike_ticks(*params, population);
   } else {
     read_params(table, population);
   }

@@ -15,6 +15,7 @@ namespace myelin {
 namespace {
 
 [[noreturn]] void fail_at(const toml::source_region& where, std::string_view cause) {
+  if (!where.path && where.begin.line == 0) throw InputError(std::string(cause));  // it is from no file
   throw InputError(
       fmt::format("{}:{}: {}", where.path ? *where.path : "", std::max(where.begin.line, 1U), cause));
 }

@@ -43,10 +43,17 @@ void check(const Setup& /*setup*/, const entry::Start& start) {
 void check(const Setup& setup, const entry::Seal& seal) {
   MYELIN_WELL_FORMED(seal.sensor < setup.model.sensors.size() && is_tick(seal.from) && is_tick(seal.to));
   MYELIN_WELL_FORMED(seal.from <= seal.to && seal.to - seal.from <= msg::kMaxTicksBehind);
+  const Sensor& sensor = setup.model.sensors[seal.sensor];
+  if (sensor.takes_interventions()) {
+    for (const Sample& sample : seal.accepted)
+      MYELIN_WELL_FORMED(sample.tick >= seal.from && is_tick(sample.tick));
+    for (const Sample& sample : seal.late) MYELIN_WELL_FORMED(is_tick(sample.tick));
+    return;
+  }
   Tick least = seal.from;
   for (const Sample& sample : seal.accepted) {
     MYELIN_WELL_FORMED(sample.tick >= least && sample.tick < seal.to);
-    MYELIN_WELL_FORMED(sample.values.size() == setup.model.sensors[seal.sensor].channels);
+    MYELIN_WELL_FORMED(!sensor.holds() || sample.values.empty() || sample.values.size() == sensor.channels);
     least = sample.tick + 1;
   }
   const Tick oldest = std::max(setup.options.first_tick, seal.to - msg::kMaxTicksBehind);

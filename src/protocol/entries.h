@@ -14,6 +14,7 @@ namespace myelin {
 // The lateness of a tick that no clock paced.
 inline constexpr std::int32_t kUntimed = INT32_MIN;
 
+// An accepted one without values, of a sensor that holds, repeats the accepted one before it.
 struct Sample {
   Tick tick = 0;
   std::vector<float> values;
@@ -74,7 +75,8 @@ struct Start {
 };
 
 // Ticks [from, to) of a sensor have these samples and no others. Each late one is for a tick before `to`
-// that has neither a sample nor a marker yet.
+// that has neither a sample nor a marker yet. Interventions differ: a tick may have several, and they are
+// logged as they come, so an accepted one is for any tick from `from` on, and a late one for any tick.
 struct Seal {
   std::uint32_t sensor = 0;
   Tick from = 0;

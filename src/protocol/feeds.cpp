@@ -5,16 +5,22 @@
 namespace myelin {
 
 Bytes Feed::encode(const Raster& raster) const {
-  return kind == Kind::kLink ? encode_spikes(raster, width) : encode_values(raster);
+  if (kind == Kind::kLink) return encode_spikes(raster, width);
+  return width == 0 ? encode_lists(raster) : encode_values(raster);
 }
 
 void Feed::decode(ByteView data, Tick from, Tick to, Raster& raster) const {
+  if (width == 0) return decode_lists(data, from, to, raster);
   if (kind != Kind::kLink) return decode_values(data, from, to, width, raster);
   decode_spikes(data, from, to, width, raster);
   for (Tick tick = from; tick < to && !data.empty(); ++tick) {
     const auto fired = raster.at(tick);
     MYELIN_WELL_FORMED(count_within(fired, senders) == fired.size());
   }
+}
+
+Feed feed_of(const Sensor& sensor) {
+  return {.kind = Feed::Kind::kSensor, .reach = sensor.delay, .width = sensor.holds() ? sensor.channels : 0};
 }
 
 Feeds::Feeds(const Model& model, const Wiring& wiring) : into_(wiring.modules.size()) {
@@ -34,11 +40,9 @@ Feeds::Feeds(const Model& model, const Wiring& wiring) : into_(wiring.modules.si
     first_of_sensor_.push_back(feeds_.size());
     for (const Share& share : shares_of(model, sensor.to)) {
       into_[share.part].push_back(feeds_.size());
-      feeds_.push_back({.kind = Feed::Kind::kSensor,
-                        .index = index,
-                        .target = share.part,
-                        .reach = sensor.delay,
-                        .width = sensor.channels});
+      Feed& feed = feeds_.emplace_back(feed_of(sensor));
+      feed.index = index;
+      feed.target = share.part;
     }
     ++index;
   }

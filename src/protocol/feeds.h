@@ -28,13 +28,16 @@ struct Feed {
   Tick reach = 0;                    // the target needs the feed's tick k to compute tick k + reach
   Tick batch = 1;                    // a frame is due once this many ticks are unsent
   Tick calm_batch = 1;               // or this many, while the source keeps time
-  std::uint32_t width = 0;           // the source's neurons, or the channels
+  std::uint32_t width = 0;           // the source's neurons, the channels, or 0: any number of values
   std::vector<NeuronRange> senders;  // of a link
 
   Bytes encode(const Raster& raster) const;
   // Overwrites `raster`. Throws DecodeError.
   void decode(ByteView data, Tick from, Tick to, Raster& raster) const;
 };
+
+// Without its number and its target.
+Feed feed_of(const Sensor& sensor);
 
 class Feeds {
  public:

@@ -93,8 +93,8 @@ inline constexpr Tick kMaxTicksAhead = 10'000;
 inline constexpr Tick kMaxTicksBehind = 65'536;  // of the seal: for so long a member remembers its answers
 
 struct Offer {
-  // The last two are for SensorMode::kReplay.
-  enum class Kind : std::uint8_t { kSample, kNothing, kLate };
+  // All but the first are for runs that wait for their sensors. kRepeat stands for the last sample.
+  enum class Kind : std::uint8_t { kSample, kNothing, kLate, kRepeat };
   Sample sample;
   Kind kind = Kind::kSample;
   MYELIN_FIELDS(sample, kind)

@@ -2,21 +2,22 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "base/errors.h"
 
 namespace myelin {
 
 std::vector<float> Raster::floats_at(Tick tick) const {
-  std::vector<float> floats;
-  floats.reserve(at(tick).size());
-  for (const std::uint32_t bits : at(tick)) floats.push_back(std::bit_cast<float>(bits));
+  std::vector<float> floats(at(tick).size());
+  std::ranges::transform(at(tick), floats.begin(),
+                         [](std::uint32_t bits) { return std::bit_cast<float>(bits); });
   return floats;
 }
 
 void Raster::add_floats(std::span<const float> values) {
-  for (const float value : values) values_.push_back(std::bit_cast<std::uint32_t>(value));
+  values_.resize(values_.size() + values.size());
+  std::ranges::transform(values, values_.end() - std::ssize(values),
+                         [](float value) { return std::bit_cast<std::uint32_t>(value); });
 }
 
 void Raster::push_within(std::span<const NeuronId> fired, std::span<const NeuronRange> ranges) {
@@ -69,6 +70,33 @@ std::size_t count_within(std::span<const NeuronId> fired, std::span<const Neuron
   return count;
 }
 
+Bytes encode_lists(const Raster& values) {
+  if (values.count() == 0) return {};
+  Bytes bytes;
+  bytes.reserve((values.count() + (values.to() - values.from())) * sizeof(std::uint32_t));
+  for (Tick tick = values.from(); tick < values.to(); ++tick) {
+    const std::span<const std::uint32_t> row = values.at(tick);
+    const std::uint32_t count = row.size();
+    append(bytes, {reinterpret_cast<const std::uint8_t*>(&count), sizeof count});
+    append(bytes, {reinterpret_cast<const std::uint8_t*>(row.data()), row.size_bytes()});
+  }
+  return bytes;
+}
+
+void decode_lists(ByteView bytes, Tick from, Tick to, Raster& values) {
+  MYELIN_WELL_FORMED(bytes.size() % sizeof(std::uint32_t) == 0);
+  values.reset(from);
+  std::vector<std::uint32_t> words(bytes.empty() ? to - from : bytes.size() / sizeof(std::uint32_t));
+  std::ranges::copy(bytes, reinterpret_cast<std::uint8_t*>(words.data()));
+  std::span<const std::uint32_t> rest = words;
+  for (Tick tick = from; tick < to; ++tick) {
+    MYELIN_WELL_FORMED(!rest.empty() && rest[0] < rest.size());
+    values.push(rest.subspan(1, rest[0]));
+    rest = rest.subspan(1 + rest[0]);
+  }
+  MYELIN_WELL_FORMED(rest.empty());
+}
+
 Bytes encode_values(const Raster& values) {
   Bytes bytes;
   for (Tick tick = values.from(); tick < values.to(); ++tick) {
@@ -81,13 +109,14 @@ Bytes encode_values(const Raster& values) {
 
 void decode_values(ByteView bytes, Tick from, Tick to, std::uint32_t width, Raster& values) {
   values.reset(from);
-  std::vector<std::uint32_t> row(width);
+  std::vector<std::uint32_t> row;
   for (Tick tick = from; tick < to; ++tick) {
     MYELIN_WELL_FORMED(!bytes.empty() && bytes[0] <= 1);
     const std::size_t size = bytes[0] * sizeof(std::uint32_t) * width;
     MYELIN_WELL_FORMED(bytes.size() > size);
-    std::memcpy(row.data(), bytes.data() + 1, size);
-    values.push(std::span(row).first(size / sizeof(std::uint32_t)));
+    row.resize(size / sizeof(std::uint32_t));
+    std::ranges::copy(bytes.subspan(1, size), reinterpret_cast<std::uint8_t*>(row.data()));
+    values.push(row);
     bytes = bytes.subspan(1 + size);
   }
   MYELIN_WELL_FORMED(bytes.empty());

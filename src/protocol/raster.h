@@ -59,6 +59,10 @@ Bytes encode_spikes(const Raster& spikes, NeuronId width);
 // Overwrites `spikes`. Throws DecodeError.
 void decode_spikes(ByteView bytes, Tick from, Tick to, NeuronId width, Raster& spikes);
 
+// Any number of values in each tick.
+Bytes encode_lists(const Raster& values);
+void decode_lists(ByteView bytes, Tick from, Tick to, Raster& values);
+
 // Either `width` values or none in each tick.
 Bytes encode_values(const Raster& values);
 void decode_values(ByteView bytes, Tick from, Tick to, std::uint32_t width, Raster& values);

@@ -5,9 +5,44 @@
 #include <algorithm>
 #include <cmath>
 
-namespace myelin {
+#include "base/errors.h"
+#include "model/intervention.h"
+#include "model/limits.h"
 
-std::string fault_in_sample(const Sensor& sensor, std::span<const float> values) {
+namespace myelin {
+namespace {
+
+std::string fault_in_spikes(const Sensor& sensor, std::span<const float> values) {
+  if (values.size() > limits::kSampleValues)
+    return fmt::format("a sample has at most {} events, not {}", limits::kSampleValues, values.size());
+  const auto is_channel = [channels = static_cast<float>(sensor.channels)](float value) {
+    return value >= 0 && value < channels && value == static_cast<float>(static_cast<std::int32_t>(value));
+  };
+  const auto stray = std::ranges::find_if_not(values, is_channel);
+  if (stray == values.end()) return {};
+  return fmt::format("sensor {} takes the indices of channels that fire, from 0 to {}, not {}", sensor.name,
+                     sensor.channels - 1, *stray);
+}
+
+std::string fault_in_intervention(const Model& model, const Sensor& sensor, std::span<const float> values) {
+  if (values.size() > limits::kSampleValues) {
+    return fmt::format("an intervention takes at most {} MiB: make several, for slices of the group",
+                       limits::kSampleValues * sizeof(float) >> 20U);
+  }
+  try {
+    const std::vector<Intervention> unpacked = unpack_interventions(values);
+    MYELIN_WELL_FORMED(unpacked.size() == 1 && unpacked[0].group.module == sensor.to.module);
+    return fault_in(unpacked[0], model);
+  } catch (const DecodeError&) {
+    return "not an intervention";
+  }
+}
+
+}  // namespace
+
+std::string fault_in_sample(const Model& model, const Sensor& sensor, std::span<const float> values) {
+  if (sensor.takes_interventions()) return fault_in_intervention(model, sensor, values);
+  if (sensor.kind == Sensor::Kind::kSpikes) return fault_in_spikes(sensor, values);
   if (values.size() != sensor.channels) {
     return fmt::format("sensor {} has {} channels, not {}", sensor.name, sensor.channels, values.size());
   }

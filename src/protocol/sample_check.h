@@ -8,6 +8,6 @@
 namespace myelin {
 
 // What is wrong with these values as a sample of that sensor. Empty if nothing is.
-std::string fault_in_sample(const Sensor& sensor, std::span<const float> values);
+std::string fault_in_sample(const Model& model, const Sensor& sensor, std::span<const float> values);
 
 }  // namespace myelin

@@ -1,0 +1,23 @@
+#include "client/interventions.h"
+
+#include <fmt/core.h>
+
+#include "base/errors.h"
+#include "model/group_reader.h"
+
+namespace myelin {
+
+Group group_named(const Model& model, const std::string& name) {
+  const toml::value<std::string> text(name);
+  return GroupReader(model.modules).read(Field(text, "the group"));
+}
+
+Intervention lesion(Group group, Tick tick, std::optional<Tick> until) {
+  if (until && (tick < 0 || *until < tick))
+    throw InputError(fmt::format("a lesion from tick {} cannot end at tick {}", tick, *until));
+  return {.kind = Intervention::Kind::kSilence,
+          .group = std::move(group),
+          .duration = until ? std::optional(*until - tick) : std::nullopt};
+}
+
+}  // namespace myelin

@@ -1,0 +1,14 @@
+// Makes the interventions that Connection::intervene takes. These throw InputError.
+#pragma once
+
+#include "model/intervention.h"
+
+namespace myelin {
+
+// "module", "module.population" or "module.population[first:last]", as in a model file.
+Group group_named(const Model& model, const std::string& name);
+
+// For a lesion from `tick` to `until`, which both act a module's delay later.
+Intervention lesion(Group group, Tick tick, std::optional<Tick> until = {});
+
+}  // namespace myelin

@@ -1,0 +1,185 @@
+#include "engine/interventions.h"
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "model/cells.h"
+
+namespace myelin::engine {
+namespace {
+
+double value_at(const std::vector<double>& values, std::size_t index) {
+  return values[values.size() == 1 ? 0 : index];
+}
+
+}  // namespace
+
+Interventions::Interventions(const Model& model, const ModuleWiring& wiring, const Part& part,
+                             Targets targets)
+    : model_(model), part_(part), populations_(model.modules[part.module].populations), targets_(targets) {
+  if (wiring.sensors.empty() || !model.sensors[wiring.sensors.back()].takes_interventions()) return;
+  sample_ = wiring.sensors.size() - 1;
+  // Now, since drawing them takes many ticks.
+  parameters_.resize(populations_.size());
+  for (std::uint32_t population = 0; population < populations_.size(); ++population) {
+    if (!is_empty(own(population)))
+      parameters_[population].emplace(model, part.module, population, part.neurons);
+  }
+}
+
+NeuronRange Interventions::own(std::uint32_t population) const {
+  return overlap(populations_[population].neurons, part_.neurons);
+}
+
+void Interventions::take(const std::vector<std::vector<float>>& samples, Tick tick) {
+  if (!sample_) return;
+  for (const Intervention& intervention : unpack_interventions(samples[*sample_])) {
+    MYELIN_WELL_FORMED(intervention.group.module == part_.module && fault_in(intervention, model_).empty());
+    digest_.reset();
+    if (intervention.kind == Intervention::Kind::kSet) {
+      set(intervention);
+      continue;
+    }
+    state_.silent_until.resize(part_.neurons.size());
+    const Tick until = intervention.duration ? tick + *intervention.duration : INT64_MAX;
+    const Group silenced = clipped(intervention.group, part_.neurons);
+    for (const NeuronRange& range : silenced.ranges) {
+      for (Tick& end :
+           std::span(state_.silent_until).subspan(range.first - part_.neurons.first, range.size()))
+        end = until == tick ? 0 : std::max(end, until);
+    }
+  }
+}
+
+void Interventions::silence(Tick tick, std::vector<NeuronId>& fired) const {
+  if (state_.silent_until.empty()) return;
+  std::erase_if(fired,
+                [&](NeuronId neuron) { return tick < state_.silent_until[neuron - part_.neurons.first]; });
+}
+
+void Interventions::set(const Intervention& set) {
+  std::map<std::uint32_t, std::vector<Run>> by_population;
+  for (std::size_t index = 0; const NeuronRange& range : set.group.ranges) {
+    const NeuronRange neurons = overlap(range, part_.neurons);
+    const std::uint32_t population =
+        &population_of(model_.modules[part_.module], range.first) - populations_.data();
+    if (!is_empty(neurons))
+      by_population[population].push_back({neurons, index + (neurons.first - range.first)});
+    index += range.size();
+  }
+  for (const auto& [population, runs] : by_population) {
+    if (!set.spike_ticks.empty()) set_spikes(set, population, runs);
+    set_parameters(set, population, runs);
+    set_variables(set, population, runs);
+  }
+}
+
+void Interventions::set_parameters(const Intervention& set, std::uint32_t population,
+                                   std::span<const Run> runs) {
+  const NeuronRange neurons = own(population);
+  const CellGroup& group = targets_.groups[population];
+  std::set<std::string> names;
+  for (const auto& [name, given] : set.values) {
+    if (has_variable(populations_[population].cell, name)) continue;
+    names.insert(name);
+    const Parameters::Values& before = (*parameters_[population])[name];
+    std::vector<double> values = before.drawn;
+    values.resize(neurons.size(), values.front());
+    for (const Run& run : runs) {
+      for (NeuronId step = 0; step < run.neurons.size(); ++step)
+        values[run.neurons.first - neurons.first + step] = value_at(given, run.index + step);
+    }
+    // Potentials are kept above rest, and must stay where they are.
+    for (NeuronId index = 0; name == "v_rest" && index < neurons.size(); ++index) {
+      if (values[index] == before[index]) continue;
+      group.shift_potential(targets_.state, group.slots.first + index, before[index] - values[index]);
+    }
+    // Cells that share their parameters are advanced faster.
+    if (std::ranges::adjacent_find(values, std::not_equal_to()) == values.end()) values = {values.front()};
+    parameters_[population]->replace(name, values);
+    state_.populations[population].parameters[name] = std::move(values);
+  }
+  if (!names.empty()) retune(population, names);
+}
+
+void Interventions::set_variables(const Intervention& set, std::uint32_t population,
+                                  std::span<const Run> runs) {
+  const CellGroup& group = targets_.groups[population];
+  for (const auto& [name, given] : set.values) {
+    if (!has_variable(populations_[population].cell, name)) continue;
+    const bool from_rest = name == "v" && group.cell != Cell::kIzhikevich;
+    const Parameters::Values rest =
+        from_rest ? (*parameters_[population])["v_rest"] : Parameters::Values{{0}};
+    float* variable = (name == "v" ? targets_.state.v() : targets_.state.adaptation()) + group.slots.first;
+    for (const Run& run : runs) {
+      for (NeuronId step = 0; step < run.neurons.size(); ++step) {
+        const NeuronId index = run.neurons.first - group.first_neuron + step;
+        variable[index] = static_cast<float>(value_at(given, run.index + step) - rest[index]);
+      }
+    }
+  }
+}
+
+void Interventions::set_spikes(const Intervention& set, std::uint32_t population, std::span<const Run> runs) {
+  Sources::Spikes spikes = targets_.sources.spikes(population);
+  std::erase_if(spikes, [&](const auto& spike) {
+    const auto run = std::ranges::partition_point(
+        runs, [&](const Run& each) { return each.neurons.last <= spike.second; });
+    return run != runs.end() && run->neurons.first <= spike.second;
+  });
+  for (const Run& run : runs) {
+    for (NeuronId step = 0; step < run.neurons.size(); ++step) {
+      for (const Tick tick : set.spike_ticks[run.index + step])
+        spikes.emplace_back(tick, run.neurons.first + step);
+    }
+  }
+  std::ranges::sort(spikes);
+  spikes.erase(std::ranges::unique(spikes).begin(), spikes.end());
+  state_.populations[population].spikes = spikes;
+  targets_.sources.set_spikes(population, std::move(spikes));
+}
+
+void Interventions::retune(std::uint32_t population, const std::set<std::string>& names) {
+  if (is_source(populations_[population].cell)) {
+    targets_.sources.tune(population, *parameters_[population]);
+  } else {
+    retune_cells(*parameters_[population], names, targets_.groups[population]);
+  }
+}
+
+Bytes Interventions::save() const {
+  return state_.populations.empty() && state_.silent_until.empty() ? Bytes() : encode(state_);
+}
+
+void Interventions::load(ByteView saved) {
+  State state = saved.empty() ? State() : decode<State>(saved);
+  MYELIN_WELL_FORMED(state.silent_until.empty() || state.silent_until.size() == part_.neurons.size());
+  std::map<std::uint32_t, Changes> differing = std::exchange(state_, state).populations;
+  digest_.reset();
+  differing.merge(state.populations);
+  for (const auto& [population, unused] : differing) {
+    MYELIN_WELL_FORMED(population < parameters_.size() && parameters_[population]);
+    const Population& spec = populations_[population];
+    const auto found = state_.populations.find(population);
+    const Changes changes = found == state_.populations.end() ? Changes() : found->second;
+    if (spec.cell == Cell::kArraySource) {
+      MYELIN_WELL_FORMED(!changes.spikes || std::ranges::is_sorted(*changes.spikes));
+      targets_.sources.set_spikes(population, changes.spikes.value_or(Sources::spikes_of(spec)));
+      continue;
+    }
+    parameters_[population].emplace(model_, part_.module, population, part_.neurons);
+    for (const auto& [name, values] : changes.parameters) {
+      MYELIN_WELL_FORMED(spec.params.contains(name) &&
+                         (values.size() == 1 || values.size() == own(population).size()));
+      parameters_[population]->replace(name, values);
+    }
+    retune(population, {});
+  }
+}
+
+Digest Interventions::digest(Digest before) const {
+  if (!sample_) return before;
+  if (!digest_) digest_ = hash(save());
+  return hash(bytes_of(std::vector{*digest_}), before);
+}
+
+}  // namespace myelin::engine

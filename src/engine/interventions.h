@@ -1,0 +1,71 @@
+// What interventions have changed in a module: parameters, sources' ticks and lesions. It is part of its
+// state.
+#pragma once
+
+#include <set>
+
+#include "engine/cells.h"
+#include "engine/sources.h"
+#include "model/intervention.h"
+#include "model/wiring.h"
+
+namespace myelin::engine {
+
+class Interventions {
+ public:
+  // What they act on.
+  struct Targets {
+    std::vector<CellGroup>& groups;  // by population
+    CellState& state;
+    Sources& sources;
+  };
+
+  Interventions(const Model& model, const ModuleWiring& wiring, const Part& part, Targets targets);
+
+  // Carries out those among the samples, before `tick` is computed.
+  void take(const std::vector<std::vector<float>>& samples, Tick tick);
+  // Takes the spikes of silenced neurons out.
+  void silence(Tick tick, std::vector<NeuronId>& fired) const;
+
+  // Empty until something has changed.
+  Bytes save() const;
+  // Throws DecodeError.
+  void load(ByteView saved);
+  Digest digest(Digest before) const;
+
+ private:
+  // Of one population's own neurons.
+  struct Changes {
+    std::map<std::string, std::vector<double>> parameters;
+    std::optional<Sources::Spikes> spikes;
+    MYELIN_FIELDS(parameters, spikes)
+  };
+  struct State {
+    std::map<std::uint32_t, Changes> populations;
+    std::vector<Tick> silent_until;  // for each own neuron, once there has been a lesion
+    MYELIN_FIELDS(populations, silent_until)
+  };
+  // Own neurons of an intervention's group, and the index of the first within it.
+  struct Run {
+    NeuronRange neurons;
+    std::size_t index;
+  };
+
+  void set(const Intervention& set);
+  void set_parameters(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
+  void set_variables(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
+  void set_spikes(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
+  void retune(std::uint32_t population, const std::set<std::string>& names);
+  NeuronRange own(std::uint32_t population) const;
+
+  const Model& model_;
+  const Part part_;
+  const std::vector<Population>& populations_;
+  const Targets targets_;
+  std::optional<std::size_t> sample_;                  // which of a tick's is theirs
+  std::vector<std::optional<Parameters>> parameters_;  // by population, as they are now
+  State state_;
+  mutable std::optional<Digest> digest_;  // of the state, which seldom changes
+};
+
+}  // namespace myelin::engine

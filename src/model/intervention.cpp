@@ -1,0 +1,174 @@
+#include "model/intervention.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "model/cells.h"
+#include "model/wiring.h"
+#include "model/wording.h"
+
+namespace myelin {
+namespace {
+
+// The encoded intervention follows, padded to a whole value.
+struct Prefix {
+  std::uint64_t stamp;
+  std::uint64_t bytes;
+  std::size_t values() const { return (sizeof(Prefix) + bytes + sizeof(float) - 1) / sizeof(float); }
+};
+
+Prefix prefix_of(std::span<const float> packed) {
+  Prefix prefix{};
+  MYELIN_WELL_FORMED(packed.size_bytes() >= sizeof prefix);
+  std::memcpy(&prefix, packed.data(), sizeof prefix);
+  MYELIN_WELL_FORMED(prefix.bytes <= packed.size_bytes() - sizeof prefix);
+  return prefix;
+}
+
+bool is_well_formed(const Group& group, const Model& model) {
+  if (group.module >= model.modules.size() || group.ranges.empty()) return false;
+  const ModuleSpec& module = model.modules[group.module];
+  NeuronId next = 0;
+  return std::ranges::all_of(group.ranges, [&](const NeuronRange& range) {
+    return range.first >= std::exchange(next, range.last) && range.first < range.last &&
+           range.last <= module.size() && range.last <= population_of(module, range.first).neurons.last;
+  });
+}
+
+std::string fault_in_values(const std::string& name, std::span<const double> values,
+                            const Population& population) {
+  const CellSpec& spec = spec_of(population.cell);
+  const auto parameter = std::ranges::find(spec.params, name, &Parameter::name);
+  if (parameter == spec.params.end() && !has_variable(population.cell, name)) {
+    std::vector<std::string_view> known = names_of(spec.params);
+    known.insert(known.end(), spec.variables.begin(), spec.variables.end());
+    if (population.cell == Cell::kArraySource) known.emplace_back("spike_ticks");
+    return fmt::format("in population \"{}\": {}", population.name,
+                       unknown_name(fmt::format("{} parameter", spec.name), name, known));
+  }
+  const limits::Bounds bounds = parameter == spec.params.end() ? limits::kVoltage : parameter->bounds;
+  const auto outside = std::ranges::find_if(values, [&](double value) { return !bounds.hold(value); });
+  if (outside == values.end()) return {};
+  return fmt::format("{} must be from {:g} to {:g}, not {}", name, bounds.least, bounds.most, *outside);
+}
+
+std::string fault_in_spike_ticks(const Intervention& set, const ModuleSpec& module) {
+  if (set.spike_ticks.size() != set.group.size())
+    return fmt::format("spike_ticks needs a list for each of the {} neurons", set.group.size());
+  for (const NeuronRange& range : set.group.ranges) {
+    const Population& population = population_of(module, range.first);
+    if (population.cell != Cell::kArraySource)
+      return fmt::format("population \"{}\" is no SpikeSourceArray, and has no spike_ticks", population.name);
+  }
+  for (const std::vector<Tick>& ticks : set.spike_ticks) {
+    if (std::ranges::any_of(ticks, [](Tick tick) { return tick < 0 || tick > limits::kTick; }))
+      return fmt::format("a tick in spike_ticks must be from 0 to {}", limits::kTick);
+  }
+  return {};
+}
+
+std::string fault_in_set(const Intervention& set, const ModuleSpec& module) {
+  if (set.values.empty() && set.spike_ticks.empty()) return "there is nothing to set";
+  const NeuronId size = set.group.size();
+  for (const auto& [name, values] : set.values) {
+    if (values.size() != 1 && values.size() != size) {
+      return fmt::format("{} has {} values: give one, or one for each of the {} neurons", in_quotes(name),
+                         values.size(), size);
+    }
+    for (std::size_t index = 0; const NeuronRange& range : set.group.ranges) {
+      const std::span own = values.size() == 1 ? values : std::span(values).subspan(index, range.size());
+      std::string fault = fault_in_values(name, own, population_of(module, range.first));
+      if (!fault.empty()) return fault;
+      index += range.size();
+    }
+  }
+  return set.spike_ticks.empty() ? "" : fault_in_spike_ticks(set, module);
+}
+
+}  // namespace
+
+std::uint32_t interventions_of(const Model& model, ModuleId module) {
+  const auto found = std::ranges::find_if(model.sensors, [&](const Sensor& sensor) {
+    return sensor.takes_interventions() && sensor.to.module == module;
+  });
+  if (found != model.sensors.end()) return found - model.sensors.begin();
+  throw InputError(fmt::format(
+      "module \"{}\" takes no interventions: it must declare interventions = {{ deadline = 5, delay = 20 }}, "
+      "or the like",
+      model.modules[module].name));
+}
+
+Group picked(const Group& group, std::span<const std::int64_t> indices) {
+  const NeuronId size = group.size();
+  if (indices.empty() || indices.front() < 0 || indices.back() >= size ||
+      std::ranges::adjacent_find(indices, std::greater_equal()) != indices.end())
+    throw InputError(fmt::format("neurons must be ascending indices, each once, from 0 to {}", size - 1));
+  Group some{group.module};
+  auto index = indices.begin();
+  for (std::int64_t passed = 0; const NeuronRange& range : group.ranges) {
+    for (; index != indices.end() && *index < passed + range.size(); ++index) {
+      const auto neuron = static_cast<NeuronId>(range.first + (*index - passed));
+      if (some.ranges.empty() || some.ranges.back().last != neuron || neuron == range.first)
+        some.ranges.push_back({neuron, neuron});
+      ++some.ranges.back().last;
+    }
+    passed += range.size();
+  }
+  return some;
+}
+
+std::string fault_in(const Intervention& intervention, const Model& model) {
+  if (intervention.kind > Intervention::Kind::kSilence || !is_well_formed(intervention.group, model))
+    return "not an intervention";
+  if (intervention.kind == Intervention::Kind::kSet)
+    return fault_in_set(intervention, model.modules[intervention.group.module]);
+  const Tick duration = intervention.duration.value_or(0);
+  return duration < 0 || duration > limits::kTick ? "a lesion cannot end before it begins" : "";
+}
+
+std::string describe(const Intervention& intervention, const Model& model) {
+  MYELIN_WELL_FORMED(fault_in(intervention, model).empty());
+  const ModuleSpec& module = model.modules[intervention.group.module];
+  const bool silences = intervention.kind == Intervention::Kind::kSilence;
+  std::string text = silences ? "silence" : "set";
+  const auto out = std::back_inserter(text);
+  for (const NeuronRange& range : intervention.group.ranges) {
+    const Population& population = population_of(module, range.first);
+    fmt::format_to(out, " {}.{}", module.name, population.name);
+    if (range.size() == population.neurons.size()) continue;
+    fmt::format_to(out, "[{}:{}]", range.first - population.neurons.first,
+                   range.last - population.neurons.first);
+  }
+  if (silences) return intervention.duration ? fmt::format("{} for {}", text, *intervention.duration) : text;
+  for (const auto& [name, values] : intervention.values)
+    fmt::format_to(out, " {}={}", name, fmt::join(values, " "));
+  for (const char* before = " spike_ticks="; const std::vector<Tick>& ticks : intervention.spike_ticks)
+    fmt::format_to(out, "{}[{}]", std::exchange(before, " "), fmt::join(ticks, " "));
+  return text;
+}
+
+std::vector<float> pack_intervention(const Intervention& intervention, std::uint64_t stamp) {
+  const Bytes bytes = encode(intervention);
+  const Prefix prefix{stamp, bytes.size()};
+  std::vector<float> packed(prefix.values());
+  std::memcpy(packed.data(), &prefix, sizeof prefix);
+  std::memcpy(packed.data() + sizeof prefix / sizeof(float), bytes.data(), bytes.size());
+  return packed;
+}
+
+std::uint64_t stamp_of(std::span<const float> packed) { return prefix_of(packed).stamp; }
+
+std::vector<Intervention> unpack_interventions(std::span<const float> packed) {
+  std::vector<Intervention> interventions;
+  while (!packed.empty()) {
+    const Prefix prefix = prefix_of(packed);
+    const ByteView bytes(reinterpret_cast<const std::uint8_t*>(packed.data()) + sizeof prefix, prefix.bytes);
+    interventions.push_back(decode<Intervention>(bytes));
+    packed = packed.subspan(prefix.values());
+  }
+  return interventions;
+}
+
+}  // namespace myelin

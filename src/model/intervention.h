@@ -1,0 +1,41 @@
+// A change that is made to a running model from outside. It is an input, and travels as a sensor's sample
+// does.
+#pragma once
+
+#include <span>
+
+#include "model/model.h"
+
+namespace myelin {
+
+struct Intervention {
+  enum class Kind : std::uint8_t { kSet, kSilence };
+  Kind kind = Kind::kSet;
+  // Its ranges ascend and lie within one population each, but need not adjoin.
+  Group group;
+  // kSet. By parameter or variable: one value for all of the group's neurons, or one for each.
+  std::map<std::string, std::vector<double>> values;
+  // kSet, of SpikeSourceArrays: none, or the ticks that replace each neuron's.
+  std::vector<std::vector<Tick>> spike_ticks;
+  // kSilence. 0 ends a lesion, and none makes it last.
+  std::optional<Tick> duration;
+  MYELIN_FIELDS(kind, group, values, spike_ticks, duration)
+};
+
+// The index, among the sensors, of the one that takes a module's interventions. Throws InputError.
+std::uint32_t interventions_of(const Model& model, ModuleId module);
+// Some of a group's neurons, by ascending index within it. Throws InputError.
+Group picked(const Group& group, std::span<const std::int64_t> indices);
+
+// What is wrong with it. Empty if nothing is.
+std::string fault_in(const Intervention& intervention, const Model& model);
+// Such as "set v1.exc[0:10] i_offset=0.5" or "silence v1.inh for 200".
+std::string describe(const Intervention& intervention, const Model& model);
+
+// As a sample's values, which are only its bits. Those for one tick act in the order of their stamps.
+std::vector<float> pack_intervention(const Intervention& intervention, std::uint64_t stamp);
+// These throw DecodeError. The second takes any number of them, one after the other.
+std::uint64_t stamp_of(std::span<const float> packed);
+std::vector<Intervention> unpack_interventions(std::span<const float> packed);
+
+}  // namespace myelin

@@ -1,0 +1,113 @@
+#include "model/read_sensors.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "model/cells.h"
+#include "model/wiring.h"
+#include "model/wording.h"
+
+namespace myelin {
+namespace {
+
+using Kind = Sensor::Kind;
+
+Kind read_kind(const Field& table) {
+  const std::optional<Field> field = table.find("kind");
+  if (!field) return Kind::kCurrent;
+  const auto found = std::ranges::find(kSensorKinds, field->text());
+  if (found == kSensorKinds.end())
+    field->fail(unknown_name("sensor kind", field->text(), {kSensorKinds.begin(), kSensorKinds.end()}));
+  return static_cast<Kind>(found - kSensorKinds.begin());
+}
+
+// Only those of the group's populations that this kind drives.
+Group read_driven(const Field& field, const Sensor& sensor, const std::vector<ModuleSpec>& modules,
+                  GroupReader& groups) {
+  if (sensor.kind == Kind::kCurrent) return groups.read_targets(field);
+  Group group = groups.read(field);
+  std::erase_if(group.ranges, [&](const NeuronRange& range) {
+    return !sensor.drives(population_of(modules[group.module], range.first).cell);
+  });
+  if (group.ranges.empty()) {
+    const Cell wanted = sensor.kind == Kind::kRate ? Cell::kPoissonSource : Cell::kArraySource;
+    field.fail(fmt::format("a sensor of this kind drives a {}, and {} has none", spec_of(wanted).name,
+                           in_quotes(field.text())));
+  }
+  return group;
+}
+
+// Without a clock there is no deadline, so interventions may act at once.
+void read_lookahead(const Field& table, Sensor& sensor) {
+  sensor.deadline = table.at("deadline").whole(0, kMaxDelay - 1);
+  sensor.delay = table.at("delay").whole(sensor.takes_interventions() ? 0 : 1, kMaxDelay);
+  if (sensor.delay <= sensor.deadline && sensor.deadline > 0)
+    table.at("delay").must_be(fmt::format("more than the deadline ({})", sensor.deadline));
+}
+
+Sensor read_sensor(const Field& table, const std::vector<ModuleSpec>& modules, GroupReader& groups) {
+  Sensor sensor{.name = table.at("name").text(), .kind = read_kind(table)};
+  sensor.to = read_driven(table.at("to"), sensor, modules, groups);
+  sensor.channels = read_channels(table, sensor.to, sensor.kind == Kind::kSpikes ? sensor.to.size() : 1);
+  if (sensor.channels > limits::kSourceChannels && sensor.kind != Kind::kCurrent)
+    table.fail(past_limit(limits::kSourceChannels, "channels of a sensor"));
+  if (const auto gain = table.find("gain")) {
+    if (sensor.kind == Kind::kSpikes) gain->fail("a sensor of spikes has no gain");
+    sensor.gain = gain->number(limits::kAmplitude);
+  }
+  read_lookahead(table, sensor);
+  return sensor;
+}
+
+// One that nothing can make fire is a slip.
+void check_arrays(const Field& table, ModuleId id, const ModuleSpec& module,
+                  const std::vector<Sensor>& sensors) {
+  const std::vector<Field> tables = table.tables("population");
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const Population& population = module.populations[index];
+    if (population.cell != Cell::kArraySource || !population.spike_ticks.empty()) continue;
+    const auto drives = [&](const Sensor& sensor) {
+      return sensor.to.module == id && !clipped(sensor.to, population.neurons).ranges.empty();
+    };
+    if (std::ranges::none_of(sensors, drives))
+      tables[index].fail("a SpikeSourceArray needs params = { spike_ticks = [...] }, or a sensor of spikes");
+  }
+}
+
+}  // namespace
+
+std::uint32_t read_channels(const Field& table, const Group& group, std::uint32_t standard) {
+  const std::optional<Field> field = table.find("channels");
+  if (!field) return standard;
+  const auto channels = static_cast<std::uint32_t>(field->whole(1, limits::kNeurons));
+  if (group.size() % channels != 0) {
+    field->fail(fmt::format("channels ({}) must divide the group's {} neurons", channels, group.size()));
+  }
+  return channels;
+}
+
+std::vector<Sensor> read_sensors(const std::vector<Field>& tables, const std::vector<Field>& module_tables,
+                                 const std::vector<ModuleSpec>& modules, GroupReader& groups) {
+  std::vector<Sensor> sensors;
+  std::size_t currents = 0;
+  for (const Field& table : tables) {
+    const Sensor& sensor = sensors.emplace_back(read_sensor(table, modules, groups));
+    if (sensor.kind == Kind::kCurrent && (currents += sensor.channels) > limits::kSensorChannels)
+      table.fail(past_limit(limits::kSensorChannels, "sensor channels in a model"));
+  }
+  for (ModuleId module = 0; module < modules.size(); ++module) {
+    const Field& table = module_tables[module];
+    if (const std::optional<Field> declared = table.find("interventions")) {
+      declared->allow_only({"deadline", "delay"}, "interventions key");
+      read_lookahead(*declared,
+                     sensors.emplace_back(Sensor{.name = modules[module].name + kInterventionsSuffix,
+                                                 .to = groups.read(table.at("name")),
+                                                 .kind = Kind::kInterventions}));
+    }
+    check_arrays(table, module, modules[module], sensors);
+  }
+  return sensors;
+}
+
+}  // namespace myelin

@@ -1,0 +1,137 @@
+"""run.set() and run.silence()."""
+
+import math
+import os
+import signal
+
+import myelin
+import numpy as np
+import pytest
+from harness import wait_until
+
+DELAY = 7
+
+
+def lesionable(deadline=2, delay=DELAY):
+    model = myelin.Model(seed=5)
+    brain = model.module("brain", interventions={"deadline": deadline, "delay": delay})
+    brain.population("noise", 50, "SpikeSourcePoisson", params={"rate": 1000})
+    brain.population("clock", 2, "SpikeSourceArray", params={"spike_ticks": [[5, 60], [70]]})
+    cells = brain.population("cells", 40, "IF_curr_exp")
+    model.probe(cells, "v")
+    model.module("fixed").population("cells", 4, "IF_curr_exp")
+    return model
+
+
+def raster(run):
+    """By tick and neuron of the first module."""
+    fired = np.zeros((run.saved(), run.info.modules[0].size), bool)
+    for batch in run.spikes("brain", follow=False):
+        fired[batch.tick, batch.neuron] = True
+    return fired
+
+
+def potentials(run):
+    return np.concatenate([batch.values[0] for batch in run.probes(follow=False)])
+
+
+@pytest.mark.parametrize("split", ["off", "brain=3"])
+def test_each_acts_from_its_tick_plus_the_delay(cli, split):
+    with myelin.start(lesionable(), "run", 128, pace="lockstep", split=split) as job, job.connect() as run:
+        receipts = [
+            run.silence("brain.noise[10:40]", 3, until=30),
+            run.silence("brain.noise", 20, neurons=[0, 12]),
+            run.silence("brain.noise[0:1]", 40, until=40),
+            run.set("brain.noise", 100, rate=1000),
+            run.set("brain.noise", 100, rate=0),
+            run.set("brain.cells[20:40]", 10, i_offset=np.linspace(0.1, 0.5, 20), tau_m=10),
+            run.set("brain.cells[0:5]", 10, v_rest=-60),
+            run.set("brain.cells", 50, neurons=[7], v=-55),
+            run.set("brain.clock[0:1]", 10, spike_ticks=[[30, 31]]),
+        ]
+        assert [each.result(60) for each in receipts] == ["accepted"] * 9
+        run.step(64)
+        assert run.set("brain.noise", 63, rate=0).result(60) == "late"
+        run.step(64)
+
+    with myelin.connect("run") as run:
+        fired, v, logged = raster(run), potentials(run), list(run.interventions())
+    expected = np.ones((128, 50), bool)
+    expected[3 + DELAY : 30 + DELAY, 10:40] = expected[20 + DELAY :, 12] = False
+    expected[20 + DELAY : 40 + DELAY, 0] = expected[100 + DELAY :] = False
+    np.testing.assert_array_equal(fired[:, :50], expected)
+    assert np.argwhere(fired[:, 50:52]).tolist() == [[5, 0], [30, 0], [31, 0], [70, 1]]
+
+    assert (v[: 10 + DELAY] == -65).all()
+    since = np.arange(1, 129 - 10 - DELAY)
+    rise = np.outer(1 - np.exp(-since / 10), 10 * np.linspace(0.1, 0.5, 20))
+    np.testing.assert_allclose(v[10 + DELAY :, 20:], -65 + rise, atol=1e-3)
+    np.testing.assert_allclose(v[10 + DELAY :, 0], -60 - 5 * np.exp(-since / 20), atol=1e-3)
+    assert v[49 + DELAY, 7] == -65 and v[50 + DELAY, 7] == pytest.approx(-65 + 10 * math.exp(-1 / 20))
+
+    assert logged[0] == ("brain", 3, "accepted", "silence brain.noise[10:40] for 27")
+    assert [(each.status, each.text) for each in logged[-3:]] == [
+        ("late", "set brain.noise rate=0"),
+        ("accepted", "set brain.noise rate=1000"),
+        ("accepted", "set brain.noise rate=0"),
+    ]
+    rows = [tuple(row.values()) for row in cli.rows("run", "inputs")]
+    assert rows == [("brain.interventions", str(each.tick), each.status, each.text) for each in logged]
+    assert cli.digest(myelin.replay("run", "again")) == cli.digest("run")
+    assert cli.export("again", "inputs") == cli.export("run", "inputs")
+
+
+def test_bad_ones_are_refused_by_name():
+    with myelin.start(lesionable(), "run", 32, pace="lockstep") as job, job.connect() as run:
+        for cause, attempt in {
+            "must declare interventions": lambda: run.silence("fixed", 0),
+            '^unknown module "brian"': lambda: run.silence("brian", 0),
+            "cannot end": lambda: run.silence("brain", 5, until=4),
+            "ascending": lambda: run.silence("brain.clock", 5, neurons=[2]),
+            "tau_m": lambda: run.set("brain.cells", 0, tau_n=3),
+            "must be from 0 to 1000": lambda: run.set("brain.noise", 0, rate=-1),
+            "not nan": lambda: run.set("brain.cells", 0, v=math.nan),
+            "each of the 40": lambda: run.set("brain.cells", 0, cm=[1, 2]),
+            "numbers": lambda: run.set("brain.cells", 0, cm="big"),
+            "nothing to set": lambda: run.set("brain.cells", 0),
+            "before the run": lambda: run.set("brain.cells", -1, cm=1),
+            "the run ends": lambda: run.set("brain.cells", 32, cm=1).result(60),
+        }.items():
+            with pytest.raises(myelin.InputError, match=cause):
+                attempt()
+        run.step(32)
+        assert not list(run.interventions())
+
+
+def test_only_lockstep_can_do_without_a_delay():
+    with pytest.raises(myelin.InputError, match="lockstep"):
+        myelin.run(lesionable(0, 0), "paced", 10)
+    with myelin.start(lesionable(0, 0), "run", 64, pace="lockstep") as job, job.connect() as run:
+        run.step(32)
+        run.set("brain.noise", run.tick(), rate=0)
+        run.step(32)
+    with myelin.connect("run") as run:
+        assert raster(run)[:, 0].tolist() == [True] * 32 + [False] * 32
+
+
+def test_they_outlive_a_killed_node_a_checkpoint_and_a_resume(cli):
+    job = myelin.start(lesionable(5, 20), "run", 10_000_000, nodes=4)
+    with job.connect() as run:
+        assert run.wait_until_running()
+        first = run.tick() + 2000
+        receipts = [run.silence("brain.noise[0:10]", first), run.set("brain.cells", first, i_offset=2)]
+        assert [each.result(60) for each in receipts] == ["accepted"] * 2
+        wait_until(lambda: run.saved() > 100, "some ticks are saved")
+        assert run.silence("brain.noise", 0).result(60) == "late"
+        leader = next(node for node in run.status()["nodes"] if "input_leader" in node["roles"])
+        os.kill(leader["pid"], signal.SIGKILL)
+        second = run.tick() + 2000
+        assert run.set("brain.noise[40:50]", second, rate=0).result(60) == "accepted"
+        wait_until(lambda: run.saved() > max(second, 4096) + 500, "a checkpoint has them")
+        job.stop()
+        end = run.saved() + 100
+    with myelin.connect(myelin.resume("run", end)) as run:
+        fired = raster(run)
+    assert fired[:, 0].sum() == first + 20 and fired[:, 40].sum() == second + 20 and fired[:, 20].all()
+    assert fired[-100:, 52:].any(axis=0).all() and not fired[: first + 20, 52:].any()
+    assert cli.digest(myelin.replay("run", "again")) == cli.digest("run")
