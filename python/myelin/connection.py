@@ -123,6 +123,7 @@ class Connection:
 
     def saved(self) -> int:
         """Every tick before this one is saved."""
+        self._await_steps()
         return self._known().progress()["saved"]
 
     def end(self) -> int:
@@ -256,14 +257,17 @@ class Connection:
 
     def status(self) -> dict[str, Any]:
         """What `myelin status --json` prints."""
+        self._await_steps()
         return dict(json.loads(in_thread(lambda: _core.status(self._folder))))
 
     def report(self) -> dict[str, Any]:
         """What `myelin report --json` prints."""
+        self._await_steps()
         return dict(json.loads(in_thread(lambda: _core.report(self._folder))))
 
     def digest(self) -> str:
         """What `myelin digest` prints."""
+        self._await_steps()
         return f"{in_thread(lambda: _core.digest(self._folder, _selection(None, 0, None, False))):016x}"
 
     def owns(self, file: str | os.PathLike[str]) -> bool:
@@ -286,12 +290,18 @@ class Connection:
                     return
                 yield index, tick, "late" if late else "accepted", values
 
+    def _await_steps(self) -> None:
+        """step() returns a moment before its ticks are saved, and nothing that is read here may miss them."""
+        if self.stepped is not None and not self._mid_step:
+            in_slices(self._link.wait_until_steps_saved)
+
     def _while_open(self, held: T) -> T:
         if self._closed:
             raise RunError("the connection to the run is closed")
         return held
 
     def _keep(self, make: Callable[[], Reader]) -> Reader:
+        self._await_steps()
         reader = in_thread(self._while_open(make))
         self._readers.add(reader)
         return reader
@@ -302,8 +312,7 @@ class Connection:
 
     def _flush(self) -> None:
         deadline = time.monotonic() + _FLUSH_S
-        if self.stepped is not None and self.stepped == self.end():
-            in_slices(self._link.wait_until_steps_saved, _FLUSH_S)
+        self._await_steps()
         while unanswered := self._link.unanswered():
             if time.monotonic() > deadline:
                 warnings.warn(f"closing with {unanswered} samples unanswered", RuntimeWarning, stacklevel=3)

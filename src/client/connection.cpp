@@ -92,7 +92,11 @@ Progress Connection::progress() {
 }
 
 Progress Connection::certain_progress() {
-  return myelin::certain_progress(*session_, RunClaim::stands(folder_.path()));
+  Progress progress = myelin::certain_progress(*session_, RunClaim::stands(folder_.path()));
+  // The record tells of saved ticks sooner than the next status does.
+  session_->look(
+      [&](Client&, Nanos) { progress.saved = std::max(progress.saved, steps_ ? steps_->seen_saved() : 0); });
+  return progress;
 }
 
 Tick Connection::tick() {

@@ -80,7 +80,7 @@ std::map<NodeId, msg::Inspection> Checker::inspect(const msg::Inspect& request) 
 }
 
 void Checker::read_logs() {
-  for (auto& [node, found] : inspect({})) {
+  for (auto& [node, found] : inspect({.saved = result_.progress.saved})) {
     for (HeldItems& held : found.held) streams_[held.stream].logged.emplace_back(node, std::move(held));
     for (const StreamRange& range : found.listed) streams_[range.stream].listed.emplace_back(node, range);
     // A live run may have moved on, and then a later state does as well.

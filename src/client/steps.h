@@ -28,6 +28,7 @@ class Steps {
   // Asks until the ticks before end() are saved, or the run has ended.
   void watch_saving();
   bool saved() const { return saved_ >= end_ || client_.cluster().ended(); }
+  Tick seen_saved() const { return saved_; }
 
  private:
   msg::Offer next_offer(std::uint32_t sensor);

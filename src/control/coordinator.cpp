@@ -81,7 +81,10 @@ void Coordinator::applied(const Entry& entry) {
   }
   if (is_any_of<entry::Note>(entry) && notes_under_way_ > 0) --notes_under_way_;
   if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note>(entry)) {
-    if (ledger_.progress().over()) bulletins_.announce();
+    const Progress& progress = ledger_.progress();
+    const bool stepped =
+        context_.run->options.lockstep && std::exchange(stepped_, progress.stepped()) != progress.stepped();
+    if (stepped || progress.over()) bulletins_.announce();
     return;
   }
   deciding_ = ending_ = false;

@@ -51,6 +51,7 @@ class Coordinator {
   Nanos leading_since_ = 0;
   bool deciding_ = false;
   bool ending_ = false;
+  Tick stepped_ = 0;       // as last announced
   bool reported_ = false;  // there may be more to save
   std::optional<entry::Publish> published_;
 

@@ -61,12 +61,19 @@ class Inspector {
     std::ranges::copy(disk.module_log.problems, std::back_inserter(found_.problems));
     files_.evict(layout::lists(run_));
     for (const auto& [module, tail] : disk.module_log.tails) {
-      attempt([&, id = module, state = StreamRange{module, tail.base(), tail.end()}] {
+      attempt([&, id = module, state = StreamRange{module, tail.base(), tail.reach()}] {
         if (read_lists(files_, *disk.setup, id)) found_.states.push_back(state);
       });
       HeldItems& held = found_.held.emplace_back(HeldItems{module, tail.start()});
-      for (Tick tick = tail.start(); tick < tail.end(); tick += kBlockTicks)
-        add_item(held, tail.block_at(tick)->record);
+      for (Tick tick = tail.start(); tick < tail.reach(); tick += kBlockTicks) {
+        const Block& block = *tail.block_at(tick);
+        const Tick saved = found_.request.saved;
+        if (block.is_stub() && (saved <= tick || saved > block.reach())) break;
+        add_item(held, block.record);
+        // Good copies may differ in how far they have got past the saved mark.
+        if (saved > tick && saved < block.to() && !block.tick_digests.empty())
+          held.hashes.back() = block.digest_at(saved);
+      }
     }
   }
 

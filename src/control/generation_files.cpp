@@ -42,7 +42,7 @@ msg::Holdings read_holdings(Files& files, RunId run) {
   if (disk.outcome) holdings.known = disk.outcome->progress;
   if (disk.setup) holdings.roster = {disk.setup->generation, disk.setup->nodes};
   for (const auto& [module, tail] : disk.module_log.tails)
-    holdings.states.push_back({module, tail.base(), tail.end()});
+    holdings.states.push_back({module, tail.base(), tail.reach()});
   try {
     if (const auto log = log_of(files, run)) holdings.log = encode(*log);
   } catch (const RunError& error) {

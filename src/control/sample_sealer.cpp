@@ -58,7 +58,7 @@ bool SampleSealer::paced_now() const { return context_.run->options.paced && con
 // A run that waits for its sensor may skip no tick, in case it is extended.
 Tick SampleSealer::offers_end() const {
   const Tick end = ledger_.progress().end;
-  return mode_ == SensorMode::kLive || context_.run->options.lockstep ? end : inputs_end(spec_, end);
+  return mode_ == SensorMode::kLive ? end : inputs_end(context_.run->options, spec_, end);
 }
 
 Tick SampleSealer::current_tick() const {
@@ -292,7 +292,8 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) {
     to = spec_.takes_interventions() && sensed ? *sensed : past_offers(proposed_, limit);
   }
   to = std::min(to, limit);
-  return std::max(proposed_, to < offers_end() ? round_down(to, stride) : inputs_end(spec_, progress.end));
+  return std::max(proposed_, to < offers_end() ? round_down(to, stride)
+                                               : inputs_end(context_.run->options, spec_, progress.end));
 }
 
 void SampleSealer::propose(Tick to) {

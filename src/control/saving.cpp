@@ -82,8 +82,9 @@ Entry save_block(const RunContext& context, const FailureDetector& detector, Ove
 Entry next_save(const RunContext& context, const Progress& progress, const FailureDetector& detector,
                 OverrunTracer& tracer) {
   entry::Save all{.from = progress.saved, .to = progress.saved};
-  while (all.to < progress.end) {
-    const Tick to = std::min(round_down(all.to, kBlockTicks) + kBlockTicks, progress.end);
+  const Tick end = saving_end(context.run->options, progress);
+  while (all.to < end) {
+    const Tick to = std::min(round_down(all.to, kBlockTicks) + kBlockTicks, end);
     Entry next = save_block(context, detector, tracer, all.to, to);
     const auto* block = std::get_if<entry::Save>(&next);
     if (block == nullptr && all.to == all.from) return next;

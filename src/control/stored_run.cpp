@@ -152,12 +152,13 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
     if (const Tail* tail = state_->tail(disk, stream, kOutline)) {
       const Tick stop = std::min(answer.limit, state_->confirmed(*tail, stream, known));
       answer.items = state_->items(disk, tail->blocks(from, stop));
+      if (!answer.items.empty()) answer.limit = limit_of_items(state_->setup->options, answer.limit, stop);
     }
     const auto& salvage = state_->module_log(disk, kOutline).salvage;
     if (answer.items.empty() && salvage.contains(stream)) {
       std::vector<SavedDigest> saved = state_->digests.at(stream);
       saved.push_back(known);
-      answer.items = state_->items(disk, trusted_blocks(salvage.at(stream), from, saved));
+      answer.items = state_->items(disk, trusted_blocks(salvage.at(stream), from, answer.limit, saved));
     }
     return answer;
   }
@@ -174,7 +175,7 @@ StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const
   const Tail* tail = state_->tail(disk, module, kEverything);
   if (tail == nullptr) return {};
   // One that ends before the saved mark is given as far as it goes.
-  if (tail->end() >= progress().saved &&
+  if (tail->reach() >= progress().saved &&
       std::max(tail->start(), state_->confirmed(*tail, module)) < progress().saved)
     return {};
   Recovery recovery{tail->checkpoint_by(progress().saved)};
@@ -182,7 +183,7 @@ StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const
   if (!recovery.checkpoint ||
       !read_lists(*state_->disks[disk].files, *state_->setup, module, recovery.lists.get()))
     return {};
-  for (Tick tick = recovery.checkpoint->tick; tick < tail->end(); tick += kBlockTicks) {
+  for (Tick tick = recovery.checkpoint->tick; tick < tail->reach(); tick += kBlockTicks) {
     recovery.blocks.push_back(tail->block_at(tick));
   }
   return recovery;

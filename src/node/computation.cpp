@@ -85,8 +85,8 @@ void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint) {
   Tail& tail = log_.tail(module_);
   if (block->from < tail.start()) return;
   const bool is_new = block->from == tail.end();
-  if (is_new ? !tail.continues_with(*block) : tail.block_at(block->from)->digest != block->digest)
-    return fail(fmt::format(" differs from its log in ticks {} to {}", block->from, block->to() - 1));
+  if (is_new ? !tail.continues_with(*block) : !tail.matches({block->reach(), block->digest}))
+    return fail(fmt::format(" differs from its log in ticks {} to {}", block->from, block->reach() - 1));
   if (is_new) tail.extend(block);
   if (checkpoint) tail.add(checkpoint);
 }

@@ -54,7 +54,8 @@ void Copy::expect(const SavedDigest& saved) {
 }
 
 void Copy::confirm() {
-  for (; !expected_.empty() && expected_.begin()->first <= tail().end(); expected_.erase(expected_.begin())) {
+  for (; !expected_.empty() && expected_.begin()->first <= tail().reach();
+       expected_.erase(expected_.begin())) {
     const SavedDigest saved{expected_.begin()->first, expected_.begin()->second};
     if (saved.tick <= confirmed_.tick) continue;
     if (tail().matches(saved)) {
@@ -146,16 +147,17 @@ Tick Copy::checkpoints_wanted_after() const {
 }
 
 void Copy::fetch() {
-  if (std::exchange(fetched_from_, tail().end()) != tail().end()) fetch_at_ = 0;
+  if (std::exchange(fetched_from_, tail().reach()) != tail().reach()) fetch_at_ = 0;
   const Tick saved = context_.progress.saved;
   // A tail is pruned only once it is confirmed, and after a restart only a shipment may be able to do that.
   const bool unconfirmed = confirmed_.tick + kChunkTicks <= std::min(saved, tail().end());
   const bool full = usable() && !has_room(tail(), saved) && !unconfirmed;
   if (source_ == kNoNode || full || !context_.reached(fetch_at_)) return;
   context_.wake_at(fetch_at_ = context_.now + kFetchAgain);
-  context_.send(
-      source_, msg::Fetch{module_, usable() ? tail().end() : -1, checkpoints_wanted_after(), !needs_blocks()},
-      Channel::kBulk);
+  context_.send(source_,
+                msg::Fetch{module_, usable() ? tail().end() : -1, checkpoints_wanted_after(), !needs_blocks(),
+                           usable() ? tail().reach() : 0},
+                Channel::kBulk);
 }
 
 void Copy::receive(NodeId from, msg::Shipment& shipment) {
@@ -184,7 +186,7 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
 
 BlockSummary Copy::summarize(Tick from, Tick to) const {
   const Block& block = *tail().block_at(from);
-  BlockSummary summary{.from = from, .to = to, .digest = block.digest};
+  BlockSummary summary{.from = from, .to = to, .digest = block.digest_at(to)};
   if (block.clock == context_.progress.clock) summary.finished = block.finished;
   for (Tick index = from - block.from; index < to - block.from; ++index) {
     summary.activity += {block.spikes[index], block.link_spikes[index], block.synaptic_events[index]};
@@ -205,15 +207,16 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .durable = log_.durable(module_),
                           .gap_from = chunk_store_.checked(),
                           .gap_to = chunk_store_.archived(),
-                          .held = tail().end(),
+                          .held = tail().reach(),
                           .lists_lacking = lists_.lacking(),
                           .tick_cost = computation_ ? computation_->tick_cost() : 0}};
   const std::size_t when_paced = context_.now > heard_at_ + kStall ? kStalledSummaries : kPacedSummaries;
   const std::size_t most =
       std::min(most_blocks, context_.run->options.paced ? when_paced : kUnpacedSummaries);
-  const Tick stop = log_.error().empty() && !wrong_ && lists_.lacking() == 0
-                        ? std::min(report.status.durable, context_.progress.end)
-                        : 0;
+  const Tick stop =
+      log_.error().empty() && !wrong_ && lists_.lacking() == 0
+          ? std::min(report.status.durable, saving_end(context_.run->options, context_.progress))
+          : 0;
   for (Tick from = std::max(context_.progress.saved, tail().base());
        from < stop && report.blocks.size() < most;) {
     from = report.blocks
@@ -224,12 +227,17 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
 }
 
 std::optional<std::vector<Bytes>> Copy::recent_items(Tick from, const SavedDigest& vouched) const {
-  if (from < tail().start() || from >= tail().end()) {
+  if (!has_tick(from)) {
     std::vector<Bytes> salvaged = log_.salvaged_items(module_, from, vouched);
     return salvaged.empty() ? std::nullopt : std::optional(std::move(salvaged));
   }
-  const Tick own = std::min(context_.progress.saved, confirmed_.tick);
-  return tail().items(from, std::max(own, tail().matches(vouched) ? vouched.tick : 0));
+  return tail().items(from, served_until(from, vouched));
+}
+
+Tick Copy::served_until(Tick from, const SavedDigest& vouched) const {
+  if (!has_tick(from)) return vouched.tick;
+  return std::max(std::min(context_.progress.saved, confirmed_.tick),
+                  tail().matches(vouched) ? vouched.tick : 0);
 }
 
 }  // namespace myelin

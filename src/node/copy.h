@@ -28,7 +28,7 @@ class Copy {
 
   bool held() const { return context_.placement.find(module_, context_.self) != nullptr; }
   // It is no longer a holder, and has nothing that anyone could need.
-  bool spent() const { return !held() && tail().end() < context_.progress.saved && all_archived(); }
+  bool spent() const { return !held() && tail().reach() < context_.progress.saved && all_archived(); }
   bool settled() const {
     return all_archived() && snapshots_.idle() &&
            (!held() || (chunk_store_.idle() && lists_.lacking() == 0 && !behind() && checked()));
@@ -40,15 +40,18 @@ class Copy {
   // The saved mark says only that two copies agreed, and this may be a third. So it serves and archives no
   // more than what has matched the saved digests.
   const SavedDigest& confirmed() const { return confirmed_; }
+  // How far an answer from that tick on is right.
+  Tick served_until(Tick from, const SavedDigest& vouched) const;
   // Items from that tick on, if they are still in memory. None unless they are confirmed or vouched for.
   std::optional<std::vector<Bytes>> recent_items(Tick from, const SavedDigest& vouched = {}) const;
   void doubt(Tick position) { chunk_store_.doubt(position); }
 
  private:
   Tail& tail() const { return log_.tail(module_); }
+  bool has_tick(Tick tick) const { return tick >= tail().start() && tick < tail().reach(); }
   bool all_archived() const;
   bool usable() const;
-  bool behind() const { return tail().end() < context_.progress.saved || !usable(); }
+  bool behind() const { return tail().reach() < context_.progress.saved || !usable(); }
   bool needs_blocks() const;
   bool checked() const { return wrong_ || confirmed_.tick >= context_.progress.saved; }
 

@@ -163,6 +163,7 @@ Tick Participant::synced() const {
     const Tick durable = log_.durable(module);
     if (stays && durable >= context_.progress.saved) least = std::min(least, durable);
   }
+  if (context_.run->options.lockstep) least = std::min(least, context_.progress.stepped());
   return least;
 }
 

@@ -16,11 +16,11 @@ Tick rebuild_module(const Setup& setup, ModuleId module, const StoredRun::Recove
   stepper.load(*recovery.checkpoint, serial);
   for (const BlockPtr& logged : recovery.blocks) {
     stepper.take_logged(*logged);
-    stepper.run(logged->to(), serial);
-    stepper.close_block(serial);
+    stepper.run(logged->reach(), serial);
+    logged->is_stub() ? stepper.cut_stub() : stepper.close_block(serial);
     if (stepper.block->digest != logged->digest) {
       throw RunError(fmt::format("module {} differs from its log in ticks {} to {}", name, logged->from,
-                                 logged->to() - 1));
+                                 logged->reach() - 1));
     }
   }
   return stepper.tick();

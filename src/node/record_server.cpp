@@ -93,7 +93,11 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   } else if (const auto copy = copies_.find(read.stream); copy != copies_.end()) {
     items = copy->second.recent_items(read.from, read.known);
     // The asker turns to another holder, but must not conclude that these ticks are lost.
-    if (items && items->empty()) answer.limit = copy->second.confirmed().tick;
+    if (items) {
+      answer.limit = items->empty() ? copy->second.confirmed().tick
+                                    : limit_of_items(context_.run->options, answer.limit,
+                                                     copy->second.served_until(read.from, read.known));
+    }
   }
   if (items) {
     answer.items = std::move(*items);

@@ -125,6 +125,10 @@ bool Reporter::due(Tick synced) {
   for (const auto& [node, child] : children_) synced_ = std::min(synced_, child.synced);
   pressing_ = synced_ != reported_synced_ || progress.phase == Phase::kPreparing;
   if (!context_.reached(reported_ + rest_)) return false;
+  // A robot may be waiting. A summary begins at the saved mark, which can move within its block.
+  const bool step_synced =
+      context_.run->options.lockstep && synced_ >= progress.stepped() && synced_ > progress.saved;
+  if (step_synced && (pressing_ || reported_saved_ != progress.saved)) return true;
   return context_.reached(reported_ + kReportGap) ||
          (pressing_ && context_.reached(pressed_ + kLeastReportGap));
 }
@@ -150,6 +154,7 @@ void Reporter::send(msg::Report report) {
   rest_ = std::ssize(report.copies) * kRestForEachCopy;
   if (pressing_) pressed_ = context_.now;
   reported_synced_ = synced_;
+  reported_saved_ = context_.progress.saved;
   report.serial = ++serial_;
   report.reading = context_.clock.read(context_.now);
   report.round_trip = context_.clock.round_trip();

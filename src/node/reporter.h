@@ -56,6 +56,7 @@ class Reporter {
   bool pressing_ = false;
   Tick synced_ = kMaxTick;
   Tick reported_synced_ = kMaxTick;
+  Tick reported_saved_ = 0;
   std::int64_t serial_ = 0;
   std::set<NodeId> inviters_;
 

@@ -41,7 +41,8 @@ bool Shipper::congested(NodeId to) {
 
 void Shipper::prepare(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) {
   const Tick saved = context_.progress.saved;
-  if (tail.end() - asker.fetch.from < (asker.fetch.only_if_ahead ? kFarAhead : 1)) return;
+  const Tick ahead = tail.reach() - std::max(asker.fetch.from, asker.fetch.reach);
+  if (ahead < (asker.fetch.only_if_ahead ? kFarAhead : 1)) return;
   const bool afresh = asker.fetch.from < tail.start();
   if ((afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) || congested(to))
     return;

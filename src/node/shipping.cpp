@@ -21,7 +21,7 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
                                            Tick confirmed) {
   msg::Shipment shipment{.module = fetch.module, .afresh = fetch.from < tail.start(), .saved = saved};
   Tick tick = std::max(fetch.from, tail.start());
-  if (tick >= tail.end()) return std::nullopt;
+  if (tick >= tail.reach()) return std::nullopt;
 
   // Not just the newest: the asker can prune only behind one that is well under the saved mark.
   auto next = tail.checkpoints().begin();
@@ -35,10 +35,10 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
     tick += kBlockTicks;
     while (next != last && (*next)->tick <= tick && (bytes < kFullShipment || shipment.checkpoints.empty()))
       add_checkpoint();
-  } while (tick < tail.end() && bytes < kFullShipment);
+  } while (tick < tail.reach() && bytes < kFullShipment);
 
   confirmed = std::min(confirmed, tick);
-  if (confirmed > tail.start()) shipment.confirmed = {confirmed, tail.block_at(confirmed - 1)->digest};
+  if (confirmed > tail.start()) shipment.confirmed = {confirmed, tail.digest_at(confirmed)};
   return shipment;
 }
 

@@ -48,10 +48,20 @@ struct Block {
   std::uint64_t clock = 0;
   Nanos finished = 0;  // on that clock
   Holdups holdups;
+  // Only in lock-step, where a step may end at any tick: of the history before the block and the output
+  // since, after each tick. A *stub* has fewer than a block's ticks, and is padded with empty ones.
+  std::vector<Digest> tick_digests;
   MYELIN_FIELDS(module, from, previous, digest, record, unrecorded, intake, spikes, link_spikes,
-                synaptic_events, lateness_us, clock, finished, holdups)
+                synaptic_events, lateness_us, clock, finished, holdups, tick_digests)
 
   Tick to() const { return from + kBlockTicks; }
+  // The end of the ticks that it really has.
+  Tick reach() const { return tick_digests.empty() ? to() : from + std::ssize(tick_digests); }
+  bool is_stub() const { return reach() < to(); }
+  // For a saved mark after `from`, up to reach().
+  Digest digest_at(Tick mark) const {
+    return tick_digests.empty() || mark == to() ? digest : tick_digests[mark - from - 1];
+  }
   std::size_t bytes() const;
 };
 
@@ -63,6 +73,12 @@ struct Checkpoint {
   Bytes state;
   MYELIN_FIELDS(module, tick, digest, state)
 };
+
+// How far an answer's items count, if its holder is confirmed only to that tick. Without stubs, a block that
+// is confirmed at all is whole and right.
+inline Tick limit_of_items(const RunOptions& options, Tick saved, Tick confirmed) {
+  return options.lockstep ? std::min(saved, confirmed) : saved;
+}
 
 using BlockPtr = std::shared_ptr<const Block>;
 using CheckpointPtr = std::shared_ptr<const Checkpoint>;

@@ -99,7 +99,7 @@ void check(const Blueprint& /*run*/, const msg::Resume& resume) {
 }
 
 void check(const Blueprint& run, const msg::Fetch& fetch) {
-  MYELIN_WELL_FORMED(fetch.from == -1 || is_block_start(run, fetch.from));
+  MYELIN_WELL_FORMED((fetch.from == -1 || is_block_start(run, fetch.from)) && is_tick(fetch.reach));
 }
 
 void check(const Blueprint& run, const msg::Shipment& shipment) {
@@ -234,7 +234,8 @@ void check_members(const Setup& setup, const std::vector<NodeId>& members) {
 
 void check_logged(const Setup& setup, const BlockPtr& block) {
   MYELIN_WELL_FORMED(block && is_module(setup, block->module) && is_block_start(setup, block->from));
-  MYELIN_WELL_FORMED(is_time(block->finished) && block->holdups.fits(kBlockTicks));
+  MYELIN_WELL_FORMED(is_time(block->finished) && block->holdups.fits(kBlockTicks) &&
+                     block->reach() <= block->to());
   for (const std::size_t ticks : {block->spikes.size(), block->link_spikes.size(),
                                   block->synaptic_events.size(), block->lateness_us.size()})
     MYELIN_WELL_FORMED(ticks == kBlockTicks);

@@ -34,7 +34,8 @@ struct Inspect {
   // The start of the chunk to read of every module, and that of the input log's.
   Tick tick = kLogs;
   std::int64_t entry = kLogs;
-  MYELIN_FIELDS(tick, entry)
+  Tick saved = 0;  // as the asker knows it
+  MYELIN_FIELDS(tick, entry, saved)
   bool operator==(const Inspect&) const = default;
 
   bool of_logs() const { return tick == kLogs; }

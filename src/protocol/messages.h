@@ -160,7 +160,8 @@ struct Fetch {
   Tick checkpoint = 0;  // the asker wants only later ones
   // The asker computes these ticks itself, and wants them only from a twin that is far ahead.
   bool only_if_ahead = false;
-  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead)
+  Tick reach = 0;  // of the asker's stub, if it has one
+  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach)
 };
 
 struct Shipment {

@@ -23,11 +23,6 @@ enum class SensorMode : std::uint8_t {
   kReplay,    // unpaced: the run waits to be told what another run logged for every tick
 };
 
-// Modules compute their last block whole, so a run may take in a sensor's ticks a little past its end.
-inline Tick inputs_end(const Sensor& sensor, Tick end) {
-  return std::max(end, round_up(end, kBlockTicks) - sensor.delay);
-}
-
 struct RunOptions {
   Tick first_tick = 0;  // a multiple of kChunkTicks
   Tick end = 0;         // until a stop or a resume moves it
@@ -46,6 +41,15 @@ struct RunOptions {
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at)
 };
+
+// Except in lock-step only whole blocks are saved, so the last is computed past the run's end,
+inline Tick computed_end(const RunOptions& options, Tick end) {
+  return options.lockstep ? end : round_up(end, kBlockTicks);
+}
+// and may take in a sensor's ticks from there.
+inline Tick inputs_end(const RunOptions& options, const Sensor& sensor, Tick end) {
+  return std::max(end, computed_end(options, end) - sensor.delay);
+}
 
 struct Setup {
   RunId id = 0;

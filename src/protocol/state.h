@@ -86,8 +86,15 @@ struct Progress {
                 last_digests)
 
   bool over() const { return phase == Phase::kFinished || phase == Phase::kFailed; }
+  // In lock-step: where the robot's last step ends.
+  Tick stepped() const { return sealed.empty() ? end : std::min(end, std::ranges::min(sealed)); }
   Nanos start_of(Tick tick) const { return origin + tick * kTickLength; }
 };
+
+// Modules may be a sensor's delay ahead of a robot's step, but only steps are saved.
+inline Tick saving_end(const RunOptions& options, const Progress& progress) {
+  return options.lockstep ? progress.stepped() : progress.end;
+}
 
 struct Holder {
   NodeId node = 0;

@@ -20,9 +20,10 @@ struct RunnerState {
   Gate gate = Gate::kHeld;
   bool hurried = false;
   bool prepared = false;
+  bool step_unsaved = false;  // a robot's step ends in the open block, and no stub has its ticks
 };
 
-enum class Job : std::uint8_t { kNone, kCloseBlock, kLoad, kReplay, kStep, kPrepare };
+enum class Job : std::uint8_t { kNone, kCloseBlock, kLoad, kReplay, kStep, kPrepare, kCutStub };
 
 constexpr Job next_job(const RunnerState& state) {
   using Gate = RunnerState::Gate;
@@ -32,6 +33,7 @@ constexpr Job next_job(const RunnerState& state) {
   if (!state.loaded) return Job::kNone;
   if (state.gate == Gate::kLogged) return Job::kReplay;
   if (state.gate == Gate::kOpen) return Job::kStep;
+  if (state.step_unsaved) return Job::kCutStub;
   // Early sums do not fit the first-level cache, so they are made only when time is short.
   return state.gate == Gate::kStarved && state.hurried && !state.prepared ? Job::kPrepare : Job::kNone;
 }

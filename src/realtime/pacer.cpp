@@ -17,8 +17,7 @@ Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
   if (!view_.has_clock || view_.over()) return {0, kNever};
   if (view_.phase == Phase::kPreparing) return {view_.hold, kNever};
 
-  // Only whole blocks are saved, so the last is computed past the run's end.
-  const Gate open{round_up(view_.end, kBlockTicks), kNever};
+  const Gate open{computed_end(options_, view_.end), kNever};
   if (!options_.paced) return open;
   const Nanos elapsed = now + options_.lead - view_.start_of(view_.hold);
   const Tick limit = round_down(view_.hold + (elapsed < 0 ? 0 : elapsed / kTickLength + 1), step);

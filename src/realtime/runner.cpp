@@ -55,7 +55,7 @@ void Runner::obey(RunnerOrders orders) {
 }
 
 void Runner::start_over() {
-  tick_ = -1;
+  tick_ = stub_reach_ = -1;
   block_complete_ = false;
   orders_.checkpoint.reset();
   logged_.clear();
@@ -71,12 +71,15 @@ Nanos Runner::poll(Tick limit) {
   while (!logged_.empty() && logged_.front()->to() <= tick_) logged_.pop_front();
 
   using Gate = RunnerState::Gate;
-  RunnerState state{.block_complete = block_complete_,
-                    .active = !context_.view.over() && listening_from_ >= 0,
-                    .has_checkpoint = orders_.checkpoint != nullptr,
-                    .loaded = tick_ >= 0,
-                    .hurried = context_.pacer.hurried(tick_, context_.now),
-                    .prepared = prepared_};
+  RunnerState state{
+      .block_complete = block_complete_,
+      .active = !context_.view.over() && listening_from_ >= 0,
+      .has_checkpoint = orders_.checkpoint != nullptr,
+      .loaded = tick_ >= 0,
+      .hurried = context_.pacer.hurried(tick_, context_.now),
+      .prepared = prepared_,
+      .step_unsaved = context_.view.stepped <= tick_ &&
+                      context_.view.stepped > std::max(stub_reach_, round_down(tick_, kBlockTicks))};
   Tick in_hand = 0;
   if (!logged_.empty()) {
     state.gate = Gate::kLogged;
@@ -106,6 +109,9 @@ Nanos Runner::poll(Tick limit) {
       break;
     case Job::kPrepare:
       prepare();
+      break;
+    case Job::kCutStub:
+      cut_stub();
       break;
     case Job::kNone:
       break;
@@ -272,6 +278,21 @@ void Runner::stepped(Tick stop, const JobTimes& times) {
   for (const FeedId feed : outgoing_) outlets_.moved(feed);
 }
 
+void Runner::cut_stub() {
+  stub_reach_ = tick_;
+  submit(
+      tick_, 1, [](Stepper& stepper, Parallel&) { stepper.cut_stub(); },
+      [this](const JobTimes&) { hand_back_block(); });
+}
+
+void Runner::hand_back_block() {
+  timekeeper_.stamp(*stepper_->block);
+  context_.host->post_back([output = orders_.output, block = BlockPtr(std::move(stepper_->block)),
+                            checkpoint = std::move(stepper_->checkpoint)] {
+    if (output->heeded) output->take_block(block, checkpoint);
+  });
+}
+
 // A job of its own, so that the block's last frames need not wait for it.
 void Runner::close_block() {
   block_complete_ = false;
@@ -280,13 +301,9 @@ void Runner::close_block() {
       has_logged_intake_ ? rank_of_catching_up(tick_) : tick_, threads_for(timekeeper_.cost(), 1),
       [](Stepper& stepper, Parallel& parallel) { stepper.close_block(parallel); },
       [this](const JobTimes&) {
-        timekeeper_.stamp(*stepper_->block);
         if (std::exchange(orders_.wants_checkpoint, false) && !stepper_->checkpoint)
           stepper_->add_checkpoint();
-        context_.host->post_back([output = orders_.output, block = BlockPtr(std::move(stepper_->block)),
-                                  checkpoint = std::move(stepper_->checkpoint)] {
-          if (output->heeded) output->take_block(block, checkpoint);
-        });
+        hand_back_block();
         make_checkpoint_room();
       });
 }

@@ -48,7 +48,9 @@ class Runner {
   void prepare();
   void step(Tick in_hand);
   void stepped(Tick stop, const JobTimes& times);
+  void cut_stub();
   void close_block();
+  void hand_back_block();
   void make_checkpoint_room();
   void for_each_source(const auto& visit);
 
@@ -68,6 +70,7 @@ class Runner {
   std::deque<BlockPtr> logged_;
 
   Tick tick_ = -1;  // the next to compute
+  Tick stub_reach_ = -1;
   bool busy_ = false;
   bool block_complete_ = false;
   bool prepared_ = false;

@@ -87,7 +87,7 @@ void Stepper::take_logged(const Block& logged) {
   MYELIN_WELL_FORMED(logged.intake.size() == intake_.size());
   for (std::size_t index = 0; index < intake_.size(); ++index) {
     const Feed& feed = run_->feeds[run_->feeds.into(module_)[index]];
-    feed.decode(logged.intake[index], logged.from - feed.reach, logged.to() - feed.reach, intake_[index]);
+    feed.decode(logged.intake[index], logged.from - feed.reach, logged.reach() - feed.reach, intake_[index]);
   }
 }
 
@@ -150,6 +150,11 @@ void Stepper::step(Parallel& parallel) {
   open_.spikes.push_back(output_.fired.size());
   open_.link_spikes.push_back(link_spikes);
   open_.synaptic_events.push_back(output_.synaptic_events);
+  if (!run_->options.lockstep) return;
+  Digest digest = open_.tick_digests.empty() ? digest_ : open_.tick_digests.back();
+  for (const ByteView part : {bytes_of(output_.fired), bytes_of(output_.probes), bytes_of(output_.actuators)})
+    digest = hash(part, digest);
+  open_.tick_digests.push_back(digest);
 }
 
 std::span<const NeuronId> Stepper::project(std::span<const NeuronId> fired) {
@@ -157,6 +162,30 @@ std::span<const NeuronId> Stepper::project(std::span<const NeuronId> fired) {
            std::ranges::lower_bound(fired, projecting_.last)};
   push_packed(projected, fired);
   return fired;
+}
+
+void Stepper::cut_stub() {
+  block = std::make_shared<Block>(open_);
+  MYELIN_CHECK(block->is_stub());
+  const auto padded = [&](Raster spikes) {
+    while (spikes.to() < open_.to()) spikes.close_tick();
+    return encode_spikes(spikes, size_);
+  };
+  RecordBlock record{open_.tick_digests.back(), padded(recorded_), record_.probes, record_.actuators};
+  record.probes.resize(kBlockTicks * wiring_.probe_values);
+  record.actuators.resize(kBlockTicks * wiring_.actuator_values);
+  block->digest = record.digest;
+  block->record = encode_record_block(record);
+  block->unrecorded = padded(unrecorded_);
+  for (std::size_t index = 0; index < intake_.size(); ++index) {
+    const Feed& feed = run_->feeds[run_->feeds.into(module_)[index]];
+    Raster taken(intake_[index].from());
+    taken.extend(intake_[index], tick() - feed.reach);
+    block->intake.push_back(feed.encode(taken));
+  }
+  block->spikes.resize(kBlockTicks);
+  block->link_spikes.resize(kBlockTicks);
+  block->synaptic_events.resize(kBlockTicks);
 }
 
 void Stepper::close_block(Parallel& parallel) {

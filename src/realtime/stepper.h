@@ -27,6 +27,8 @@ class Stepper {
   void prepare(Parallel& parallel);
   // Once the open block is computed.
   void close_block(Parallel& parallel);
+  // In lock-step: gives what the open block has so far, which stays open.
+  void cut_stub();
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
   void recall(const std::vector<BlockPtr>& blocks);
 
@@ -39,7 +41,7 @@ class Stepper {
   // What the last call gave.
   Raster projected;               // the spikes that may cross a link, packed as in dense_ticks.h
   std::vector<Raster> actuators;  // for each of the module's
-  std::shared_ptr<Block> block;   // that it closed, without times
+  std::shared_ptr<Block> block;   // that it closed or cut, without times
   CheckpointPtr checkpoint;       // if one is due at that block's end
 
  private:

@@ -77,7 +77,8 @@ class Stint {
     const Tick unsealed = progress_.sealed[sensor_];
     ActuatorReader wheels = connection_.actuator(kWheelsActuator, first);
     const Sensor& sensor = connection_.setup().model.sensors[sensor_];
-    for (Tick tick = first; carry_on() && tick < inputs_end(sensor, progress_.end);) {
+    for (Tick tick = first;
+         carry_on() && tick < inputs_end(connection_.setup().options, sensor, progress_.end);) {
       if (tick >= first + kLockstepLag) {
         const std::optional<ActuatorValue> value = wheels.next(kLookInterval);
         if (!value && wheels.finished()) return;

@@ -22,7 +22,7 @@ bool read_what_is_left(Files& files, const std::string& path, RunId run,
 Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails) {
   Bytes file = file_header(FileKind::kModuleLog, run);
   for (const auto& [module, tail] : tails) {
-    for (Tick tick = tail.start(); tick < tail.end(); tick += kBlockTicks)
+    for (Tick tick = tail.start(); tick < tail.reach(); tick += kBlockTicks)
       append_record(file, encode(LogRecord(tail.block_at(tick))), run);
     for (const CheckpointPtr& checkpoint : tail.checkpoints())
       append_record(file, encode(LogRecord(checkpoint)), run);

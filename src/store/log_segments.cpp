@@ -22,7 +22,10 @@ struct Found {
 std::optional<Tail> chain_through(const CheckpointPtr& base, const Found& found) {
   // Earlier whole chunks may not be archived yet, so they stay in the chain.
   Tick start = base->tick;
-  while (found.blocks.contains(start - kBlockTicks)) start -= kBlockTicks;
+  const auto is_whole = [&](Tick from) {
+    return found.blocks.contains(from) && !found.blocks.at(from)->is_stub();
+  };
+  while (is_whole(start - kBlockTicks)) start -= kBlockTicks;
   start = round_up(start, kChunkTicks);
   if (start > base->tick) return std::nullopt;
 
@@ -41,7 +44,7 @@ std::optional<Tail> best_chain(const Found& found) {
   std::optional<Tail> best;
   for (const auto& [tick, checkpoint] : found.checkpoints) {
     // A chain further on is one that the node gave up for starting too late.
-    if (best && found.last_written >= best->start() && found.last_written < best->end()) break;
+    if (best && found.last_written >= best->start() && found.last_written < best->reach()) break;
     if (best && tick <= best->end()) continue;
     if (auto tail = chain_through(checkpoint, found)) best = std::move(tail);
   }
@@ -50,7 +53,7 @@ std::optional<Tail> best_chain(const Found& found) {
 
 // Whether the disk loses no tick of the record by going on from `tail`.
 bool supersedes(Files& files, RunId run, const Tail& tail, const Tail& other) {
-  if (tail.end() < other.end()) return false;
+  if (tail.reach() < other.reach()) return false;
   const ModuleId module = tail.checkpoints().front()->module;
   return tail.start() <= other.start() ||
          files.exists(layout::chunk(run, module, tail.start() - kChunkTicks));
@@ -62,23 +65,26 @@ LogRecord strip(const LogRecord& record, Tick record_from) {
     return std::make_shared<Checkpoint>(
         Checkpoint{(*checkpoint)->module, (*checkpoint)->tick, (*checkpoint)->digest});
   const Block& block = *std::get<BlockPtr>(record);
-  return std::make_shared<Block>(Block{block.module, block.from, block.previous, block.digest,
-                                       block.from < record_from ? Bytes() : block.record});
+  const auto link = std::make_shared<Block>(Block{block.module, block.from, block.previous, block.digest,
+                                                  block.from < record_from ? Bytes() : block.record});
+  link->tick_digests = block.tick_digests;
+  return link;
 }
 
 // Kept tails were compared before they were copied, so they count before what this node wrote.
 void collect(const LogRecord& record, const RecordPlace& place, bool kept, std::map<ModuleId, Found>& found) {
-  const auto put = [&](auto& by_tick, Tick tick, const auto& logged) {
-    if (kept || !by_tick.contains(tick)) by_tick[tick] = logged;
-  };
   if (const auto* block = std::get_if<BlockPtr>(&record)) {
     Found& pieces = found[(*block)->module];
-    put(pieces.blocks, (*block)->from, *block);
-    put(pieces.places, (*block)->from, place);
+    BlockPtr& held = pieces.blocks[(*block)->from];
+    if (!held || (*block)->reach() + (kept ? 1 : 0) > held->reach()) {
+      held = *block;
+      pieces.places[held->from] = place;
+    }
     pieces.last_written = kept ? std::max(pieces.last_written, (*block)->from) : (*block)->from;
   } else {
     const auto& checkpoint = std::get<CheckpointPtr>(record);
-    put(found[checkpoint->module].checkpoints, checkpoint->tick, checkpoint);
+    CheckpointPtr& held = found[checkpoint->module].checkpoints[checkpoint->tick];
+    if (kept || !held) held = checkpoint;
   }
 }
 

@@ -46,7 +46,7 @@ void ModuleLog::splice(ModuleId module) {
 std::vector<Bytes> ModuleLog::salvaged_items(ModuleId module, Tick from, const SavedDigest& vouched) const {
   const auto salvage = salvage_.find(module);
   if (salvage == salvage_.end()) return {};
-  return items_of(trusted_blocks(salvage->second, from, {&vouched, 1}));
+  return items_of(trusted_blocks(salvage->second, from, vouched.tick, {&vouched, 1}));
 }
 
 void ModuleLog::release_salvage() {
@@ -54,7 +54,7 @@ void ModuleLog::release_salvage() {
   const auto superfluous = [&](const auto& salvage) {
     const auto logged = logged_.find(salvage.first);
     if (logged == logged_.end()) return context_.placement.find(salvage.first, context_.self) == nullptr;
-    return logged->second.tail.end() >= context_.progress.saved;
+    return logged->second.tail.reach() >= context_.progress.saved;
   };
   if (std::erase_if(salvage_, superfluous) > 0) written_starts_ = -1;
 }
@@ -68,7 +68,12 @@ void ModuleLog::poll() {
     return;
   }
   waiting_since_ = std::min(waiting_since_, context_.now);
-  const bool all = behind == std::ssize(logged_) && context_.run->options.paced;
+  const RunOptions& options = context_.run->options;
+  const auto has_step = [&](const auto& entry) {
+    return entry.second.tail.reach() >= context_.progress.stepped();
+  };
+  const bool all = options.lockstep ? std::ranges::all_of(logged_, has_step)
+                                    : behind == std::ssize(logged_) && options.paced;
   if (all || context_.reached(waiting_since_ + kGatherTime)) write();
 }
 
@@ -89,6 +94,11 @@ std::vector<LogRecord> ModuleLog::take_unwritten(Segment& segment) {
     for (; logged.written < logged.tail.end(); logged.written += kBlockTicks) {
       records.emplace_back(logged.tail.block_at(logged.written));
       note(logged.written);
+    }
+    if (std::max(logged.written, logged.written_stub) < logged.tail.reach()) {
+      records.emplace_back(logged.tail.block_at(logged.written));
+      note(logged.written);
+      logged.written_stub = logged.tail.reach();
     }
     // After the blocks: a checkpoint that outlived them in a crash would pass for the start of a newer tail.
     for (const CheckpointPtr& checkpoint : logged.tail.checkpoints()) {
@@ -122,7 +132,8 @@ void ModuleLog::write() {
   const std::vector<SegmentNumber> removed = obsolete();
   std::vector<Mark> marks;
   marks.reserve(logged_.size());
-  for (const auto& [module, logged] : logged_) marks.push_back({module, logged.identity, logged.written});
+  for (const auto& [module, logged] : logged_)
+    marks.push_back({module, logged.identity, logged.tail.reach()});
 
   needs_new_segment_ = false;
   written_starts_ = starts();
@@ -163,7 +174,7 @@ void ModuleLog::write() {
 void ModuleLog::rewrite() {
   for (auto& [module, logged] : logged_) {
     logged.written = logged.tail.start();
-    logged.written_checkpoint = -1;
+    logged.written_stub = logged.written_checkpoint = -1;
   }
   for (auto& [number, segment] : segments_) segment = {};
   needs_new_segment_ = true;

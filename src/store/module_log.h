@@ -38,10 +38,12 @@ class ModuleLog {
     Tail tail;
     std::uint64_t identity;  // tells a tail from one that it replaced while a write was under way
     Tick written = tail.start();
+    Tick written_stub = -1;  // its reach
     Tick written_checkpoint = -1;
     Tick durable = tail.start();
     bool behind() const {
-      return written < tail.end() || written_checkpoint < tail.checkpoints().back()->tick;
+      return std::max(written, written_stub) < tail.reach() ||
+             written_checkpoint < tail.checkpoints().back()->tick;
     }
   };
   struct Segment {

@@ -2,11 +2,18 @@
 
 namespace myelin {
 
-std::vector<BlockPtr> trusted_blocks(const Salvage& salvage, Tick from, std::span<const SavedDigest> saved) {
+std::vector<BlockPtr> trusted_blocks(const Salvage& salvage, Tick from, Tick limit,
+                                     std::span<const SavedDigest> saved) {
   Salvage trusted;
   for (const SavedDigest& mark : saved) {
-    Digest digest = mark.digest;
-    for (auto link = salvage.find(round_down(mark.tick - 1, kBlockTicks));
+    const auto last = salvage.find(round_down(mark.tick - 1, kBlockTicks));
+    if (last == salvage.end()) continue;
+    const Block& block = *last->second;
+    if (mark.tick > block.reach() || block.digest_at(mark.tick) != mark.digest) continue;
+    // A tick's digest says nothing of the later ticks of its block.
+    if (block.tick_digests.empty() || mark.tick >= std::min(limit, block.to())) trusted.insert(*last);
+    Digest digest = block.previous;
+    for (auto link = salvage.find(block.from - kBlockTicks);
          link != salvage.end() && link->second->digest == digest && trusted.insert(*link).second;
          link = salvage.find(link->first - kBlockTicks))
       digest = link->second->previous;

@@ -11,7 +11,8 @@ namespace myelin {
 using Salvage = std::map<Tick, BlockPtr>;
 
 // The blocks from the one that holds `from` on, within its chunk, that a chain of digests leads to from a
-// `saved` one.
-std::vector<BlockPtr> trusted_blocks(const Salvage& salvage, Tick from, std::span<const SavedDigest> saved);
+// `saved` one, and that are right in all their ticks before `limit`.
+std::vector<BlockPtr> trusted_blocks(const Salvage& salvage, Tick from, Tick limit,
+                                     std::span<const SavedDigest> saved);
 
 }  // namespace myelin

@@ -31,8 +31,8 @@ std::size_t Tail::bytes() const {
 }
 
 const BlockPtr& Tail::block_at(Tick tick) const {
-  MYELIN_CHECK(tick >= start_ && tick < end());
-  return blocks_[(tick - start_) / kBlockTicks];
+  MYELIN_CHECK(tick >= start_ && tick < reach());
+  return tick < end() ? blocks_[(tick - start_) / kBlockTicks] : stub_;
 }
 
 CheckpointPtr Tail::checkpoint_by(Tick tick) const {
@@ -46,20 +46,29 @@ CheckpointPtr Tail::checkpoint_by(Tick tick) const {
 std::vector<BlockPtr> Tail::blocks(Tick from, Tick limit) const {
   std::vector<BlockPtr> blocks;
   if (from < start_ || from >= limit) return blocks;
-  const Tick stop = std::min({limit, end(), round_down(from, kChunkTicks) + kChunkTicks});
+  const Tick stop = std::min({limit, reach(), round_down(from, kChunkTicks) + kChunkTicks});
   for (Tick tick = round_down(from, kBlockTicks); tick < stop; tick += kBlockTicks)
     blocks.push_back(block_at(tick));
   return blocks;
 }
 
 bool Tail::continues_with(const Block& block) const {
-  if (block.to() == base() && block.digest != checkpoints_.front()->digest) return false;
+  if (stub_) {
+    const Tick common = std::min(stub_->reach(), block.reach());
+    if (block.digest_at(common) != stub_->digest_at(common)) return false;
+  }
+  if (block.reach() == base() && block.digest != checkpoints_.front()->digest) return false;
   if (!blocks_.empty()) return block.previous == blocks_.back()->digest;
   return base() != start_ || block.previous == checkpoints_.front()->digest;
 }
 
 void Tail::extend(BlockPtr block) {
   MYELIN_CHECK(block->from == end() && continues_with(*block));
+  if (block->is_stub()) {
+    if (block->reach() > reach()) stub_ = std::move(block);
+    return;
+  }
+  stub_.reset();
   bytes_ += block->bytes();
   blocks_.push_back(std::move(block));
 }

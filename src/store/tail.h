@@ -10,7 +10,8 @@ namespace myelin {
 std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks);
 
 // A module's recent past, in memory and mirrored in the module log: an unbroken chain of blocks from the
-// start of a chunk, and the checkpoints among them. The oldest checkpoint is the base.
+// start of a chunk, and the checkpoints among them. The oldest checkpoint is the base. In lock-step a stub
+// may follow the whole blocks.
 class Tail {
  public:
   // `base` is at or after `start`.
@@ -19,6 +20,8 @@ class Tail {
 
   Tick start() const { return start_; }
   Tick end() const { return start_ + static_cast<Tick>(blocks_.size()) * kBlockTicks; }
+  // With the stub.
+  Tick reach() const { return stub_ ? stub_->reach() : end(); }
   Tick base() const { return checkpoints_.front()->tick; }
   std::size_t bytes() const;
 
@@ -32,10 +35,12 @@ class Tail {
 
   // Whether it holds the tick before that mark, with that digest.
   bool matches(const SavedDigest& saved) const {
-    return saved.tick > start_ && saved.tick <= end() && block_at(saved.tick - 1)->digest == saved.digest;
+    return saved.tick > start_ && saved.tick <= reach() && digest_at(saved.tick) == saved.digest;
   }
+  Digest digest_at(Tick mark) const { return block_at(mark - 1)->digest_at(mark); }
   // Whether a block that begins at end() has the same past as this tail.
   bool continues_with(const Block& block) const;
+  // Of two stubs it keeps the longer.
   void extend(BlockPtr block);
   // Ignored unless it is the newest, and within the blocks.
   void add(CheckpointPtr checkpoint);
@@ -45,6 +50,7 @@ class Tail {
  private:
   Tick start_;
   std::deque<BlockPtr> blocks_;
+  BlockPtr stub_;
   std::vector<CheckpointPtr> checkpoints_;
   std::size_t bytes_ = 0;  // of the blocks
 };

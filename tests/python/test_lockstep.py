@@ -1,9 +1,14 @@
 """A robot and a run in lock-step."""
 
+import itertools
+import os
+import signal
+
 import myelin
 import numpy as np
 import pytest
-from networks import loop_model
+from harness import wait_until
+from networks import exported_spikes, loop_model, spike_rows
 
 
 def drive(run, steps, ticks=20):
@@ -26,6 +31,48 @@ def test_the_same_robot_gives_the_same_record(cli):
         saved = np.concatenate([batch.values[0] for batch in run.actuators()])
         np.testing.assert_array_equal(trials[0], saved[19::20])
         assert [(each.tick, each.status) for each in run.inputs()] == [(k, "accepted") for k in range(1000)]
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_step_is_saved_when_it_ends_and_no_tick_after_it(cli, copies):
+    with myelin.start(loop_model(), "run", 1000, pace="lockstep", copies=copies) as job, job.connect() as run:
+        rows = []
+        for ticks in (1, 19, 12, 5, 5, 70):
+            run.step(ticks, {"light": [1, 0]})
+            assert run.saved() == run.tick()
+            rows.append(spike_rows(run, follow=False))
+            assert exported_spikes(cli, "run") == rows[-1]
+    assert cli.status("run")["saved_ticks"] == 112
+    assert all(later[: len(earlier)] == earlier for earlier, later in itertools.pairwise(rows))
+    cli("verify", "run")
+    assert exported_spikes(cli, myelin.replay("run", "again")) == rows[-1]
+
+
+def test_steps_outlive_killed_nodes_and_a_resume(cli):
+    def step(run):
+        return run.step(10, {"light": [run.tick() % 3, 1]})["muscle"]
+
+    with myelin.start(loop_model(), "calm", 600, pace="lockstep") as job, job.connect() as run:
+        calm = [step(run) for _ in range(60)]
+    seen = []
+    with myelin.start(loop_model(), "run", 410, pace="lockstep", nodes=5) as job, job.connect() as run:
+        for key, role in (("roles", "input_leader"), ("computes", "motor")):
+            seen += [step(run) for _ in range(9)]
+            holders = wait_until(
+                lambda: [node for node in run.status()["nodes"] if node["up"] and role in node[key]],  # noqa: B023
+                f"a node has {role}",
+            )
+            os.kill(holders[0]["pid"], signal.SIGKILL)
+        seen += [step(run) for _ in range(23)]
+    resumed = cli.start("resume", "run", "--ticks", 600)
+    wait_until(lambda: cli.status("run")["phase"] == "running", "the run is resumed")
+    with myelin.connect("run") as run:
+        assert run.tick() == 410
+        seen += [step(run) for _ in range(19)]
+    resumed.wait()
+    np.testing.assert_array_equal(seen, calm)
+    assert cli.digest("run") == cli.digest("calm") == cli.digest(myelin.replay("run", "again"))
+    cli("verify", "run")
 
 
 def test_a_bad_step_loses_nothing():

@@ -24,7 +24,7 @@ bool Audit::holds_state(std::size_t disk, ModuleId module, bool rebuild) {
   Tick reached = recovery.checkpoint->tick;
   for (const BlockPtr& block : recovery.blocks) {
     require(block->from == reached, "n{} has a gap in the log of m{} at tick {}", disk, module, reached);
-    reached = block->to();
+    reached = block->reach();
   }
   if (reached < saved || recovery.checkpoint->tick > saved) return false;
   require(!rebuild || rebuild_module(cluster_.setup(), module, recovery) >= saved,
