@@ -107,8 +107,8 @@ void History::check_totals(const Totals& totals) const {
   std::int64_t accepted = 0;
   std::int64_t late = 0;
   for (const InputLog::Sensor& sensor : log_.sensors()) {
-    accepted += std::ssize(sensor.accepted);
-    late += std::ssize(sensor.late);
+    accepted += std::ssize(sensor.accepted) + std::ssize(sensor.interventions);
+    late += std::ssize(sensor.late) + std::ssize(sensor.late_interventions);
   }
   require(totals.activity.fields() == log_.activity().fields() && totals.inputs_accepted == accepted &&
               totals.inputs_late == late && totals.overrun_ticks == log_.overrun_ticks(),
@@ -162,6 +162,11 @@ void History::check_none_skipped(std::uint32_t sensor) const {
 }
 
 void History::check_sensors() const {
+  for (const auto& [sensor, id, late] : receipts_) {
+    const InputLog::Sensor& logged = log_.sensors()[sensor];
+    require(late ? logged.late_interventions.contains(id) : logged.interventions.contains(id),
+            "the log contradicts the receipt of an intervention for tick {}", id.first);
+  }
   for (const auto& [key, offer] : offers_) {
     const auto& [sensor, tick, values] = key;
     if (!offer.outcome) continue;
@@ -176,6 +181,7 @@ void History::check_sensors() const {
   }
   for (std::uint32_t sensor = 0; sensor < log_.sensors().size(); ++sensor) {
     const InputLog::Sensor& logged = log_.sensors()[sensor];
+    if (logged.takes_interventions) continue;
     for (const auto& [tick, values] : logged.late) offered(sensor, tick, values);
     if (setup_.options.sensor_modes[sensor] != SensorMode::kLive) check_none_skipped(sensor);
     for (const auto& [tick, values] : logged.accepted) {

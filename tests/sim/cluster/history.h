@@ -50,6 +50,9 @@ class History {
   void see_offer(std::uint32_t sensor, const Sample& sample);
   void see_arrival(std::uint32_t sensor, const Sample& sample, Nanos time);
   void see_answer(std::uint32_t sensor, const Sample& sample, msg::Answer::Outcome outcome);
+  void see_receipt(std::uint32_t sensor, InputLog::InterventionId id, bool late) {
+    receipts_.emplace_back(sensor, id, late);
+  }
   void see_clock(msg::ClockReading reading, Nanos time);
   // When a tick began by the slowest clock that any leader showed, in true time.
   Nanos start_of(Tick tick, std::uint64_t clock) const;
@@ -82,6 +85,7 @@ class History {
   std::vector<Agreed> intakes_;
   std::vector<Agreed> actuators_;
   std::map<OfferKey, Offered> offers_;
+  std::vector<std::tuple<std::uint32_t, InputLog::InterventionId, bool>> receipts_;
   std::map<std::uint64_t, Nanos> clock_offsets_;
 };
 

@@ -3,13 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "model/intervention.h"
 #include "sim/cluster/violation.h"
 
 namespace myelin::sim {
 
 InputLog::InputLog(const Setup& setup)
     : sensors_(setup.model.sensors.size(), Sensor{.sealed = setup.options.first_tick}),
-      saved_(setup.options.first_tick) {}
+      saved_(setup.options.first_tick) {
+  for (std::size_t index = 0; index < sensors_.size(); ++index)
+    sensors_[index].takes_interventions = setup.model.sensors[index].takes_interventions();
+}
 
 void InputLog::see(std::int64_t index, const Bytes& entry) {
   require(index <= size(), "the log skips from entry {} to {}", size(), index);
@@ -23,6 +27,7 @@ void InputLog::apply(const entry::Seal& seal) {
   require(seal.from == sensor.sealed && seal.to >= seal.from, "a seal of ticks {} to {} follows tick {}",
           seal.from, seal.to, sensor.sealed);
   sensor.sealed = seal.to;
+  if (sensor.takes_interventions) return apply_interventions(seal, sensor);
   for (const auto& [tick, values] : seal.accepted) {
     require(tick >= seal.from && tick < seal.to && sensor.accepted.emplace(tick, values).second,
             "tick {} got a sample after its seal, or two", tick);
@@ -32,6 +37,20 @@ void InputLog::apply(const entry::Seal& seal) {
     require(tick < seal.to && !sensor.accepted.contains(tick) && sensor.late.emplace(tick, values).second,
             "tick {} has a late marker before its seal, beside a sample, or twice", tick);
   }
+}
+
+void InputLog::apply_interventions(const entry::Seal& seal, Sensor& sensor) {
+  const auto new_id = [&](const Sample& sample) {
+    const InterventionId id{sample.tick, stamp_of(sample.values)};
+    require(!sensor.interventions.contains(id) && !sensor.late_interventions.contains(id),
+            "an intervention for tick {} is logged twice", sample.tick);
+    return id;
+  };
+  for (const Sample& sample : seal.accepted) {
+    require(sample.tick >= seal.from, "tick {} got an intervention after its seal", sample.tick);
+    sensor.interventions.emplace(new_id(sample), sample.values);
+  }
+  for (const Sample& sample : seal.late) sensor.late_interventions.insert(new_id(sample));
 }
 
 void InputLog::apply(const entry::Save& save) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/entries.h"
 
@@ -9,11 +10,15 @@ namespace myelin::sim {
 // The input log as readers were given it. Each method throws Violation.
 class InputLog {
  public:
+  using InterventionId = std::pair<Tick, std::uint64_t>;  // its tick and its stamp
   struct Sensor {
+    bool takes_interventions = false;
     Tick sealed = 0;
     std::map<Tick, std::vector<float>> accepted;
     std::map<Tick, std::vector<float>> late;
     std::map<Tick, std::uint64_t> clock_of;  // under which each accepted sample was sealed
+    std::map<InterventionId, std::vector<float>> interventions;
+    std::set<InterventionId> late_interventions;
   };
 
   explicit InputLog(const Setup& setup);
@@ -32,6 +37,7 @@ class InputLog {
 
  private:
   void apply(const entry::Seal& seal);
+  static void apply_interventions(const entry::Seal& seal, Sensor& sensor);
   void apply(const entry::Save& save);
   void apply(const entry::Prepare& prepare) { clock_ = prepare.clock; }
   void apply(const entry::Start& start);

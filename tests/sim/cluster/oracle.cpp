@@ -8,7 +8,12 @@ namespace {
 std::vector<float> sample_for(const InputLog::Sensor& sensor, Tick tick) {
   require(tick < sensor.sealed, "a saved tick depends on tick {} of a sensor, which is not sealed", tick);
   const auto found = sensor.accepted.find(tick);
-  return found == sensor.accepted.end() ? std::vector<float>() : found->second;
+  if (found != sensor.accepted.end()) return found->second;
+  std::vector<float> packed;
+  for (auto next = sensor.interventions.lower_bound({tick, 0});
+       next != sensor.interventions.end() && next->first.first == tick; ++next)
+    packed.insert(packed.end(), next->second.begin(), next->second.end());
+  return packed;
 }
 
 // What those neurons add to their module's output.

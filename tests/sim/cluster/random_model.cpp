@@ -115,6 +115,28 @@ std::string random_model(Random& random, Tick first_tick, bool lab_timing) {
   return ModelWriter(random, first_tick, lab_timing).write();
 }
 
+std::string with_experiments(Random& random, std::string file) {
+  const auto lookahead = [&](const char* separator) {
+    const Tick deadline = random.between(0, 8);
+    return fmt::format("deadline = {}{}delay = {}", deadline, separator, deadline + random.spread(1, 40));
+  };
+  const auto declaration = [&] { return fmt::format("interventions = {{ {} }}\n", lookahead(", ")); };
+  constexpr std::string_view kFirstModule = "name = 'm0'\n";
+  file.insert(file.find(kFirstModule) + kFirstModule.size(), declaration());
+  file += "[[module]]\nname = 'eye'\n" + (random.chance(0.5) ? declaration() : "");
+  file += "[[module.population]]\nname = 'rate'\nsize = 8\ncell = 'SpikeSourcePoisson'\n";
+  file += "[[module.population]]\nname = 'spikes'\nsize = 80\ncell = 'SpikeSourceArray'\n";
+  file +=
+      "[[projection]]\nfrom = 'eye'\nto = 'm0.main'\nconnect = { fixed_outdegree = 1 }\nweight = 0.2\ndelay "
+      "= 3\n";
+  for (const char* kind : {"rate", "spikes"}) {
+    file +=
+        fmt::format("[[sensor]]\nname = '{0}'\nto = 'eye.{0}'\nkind = '{0}'\n{1}\n", kind, lookahead("\n"));
+    if (kind == std::string_view("rate")) file += "channels = 4\ngain = 200\n";
+  }
+  return file;
+}
+
 std::string random_lists(Random& random, const Model& model) {
   std::string text;
   for (const ModuleSpec& module : model.modules) {

@@ -19,6 +19,9 @@ std::string random_lists(Random& random, const Model& model);
 // Whether a seed's modules are cut into parts.
 constexpr bool has_parts(std::uint64_t seed) { return seed / 1000 % 2 == 1; }
 
+// That file with a module of sources, which sensors of rates and of spikes drive, and with interventions.
+std::string with_experiments(Random& random, std::string file);
+
 // Cuts some of its modules anywhere but within an actuator.
 std::vector<Part> random_parts(Random& random, const Model& model);
 

@@ -31,7 +31,7 @@ class Rogue final : public Actor {
       case 1:
         return msg::Subscribe{{{static_cast<FeedId>(index() + random_.below(16)), tick()}}};
       case 2:
-        return msg::Offers{index(), {{{tick(), std::vector<float>(3)}}}};  // no sensor has three channels
+        return msg::Offers{index(), {{{tick(), std::vector<float>(3, -1)}}}};  // no sensor takes that
       default:
         return msg::StatusRequest{tick(), tick(), true};
     }

@@ -67,11 +67,19 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   // From a stream of their own, so that a seed's other draws do not depend on them.
   Random for_lists(seed ^ 0x115757U);
   if (seed % 3 != 0) scenario.model_file += random_lists(for_lists, parse_model(scenario.model_file));
+  Random for_experiments(seed ^ 0xe8be7U);
+  const bool experiments = seed / 2000 % 2 == 1 && mode == Mode::kStorm;
+  if (experiments) scenario.model_file = with_experiments(for_experiments, scenario.model_file);
   setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
   Random for_parts(seed ^ 0x9a275U);
   if (has_parts(seed)) setup.model.parts = random_parts(for_parts, setup.model);
   draw_options(random, mode, setup);
+  if (experiments && for_experiments.chance(0.5)) {
+    setup.options.paced = false;
+    setup.options.lockstep = true;
+    std::ranges::fill(setup.options.sensor_modes, SensorMode::kLockstep);
+  }
 
   const auto nodes = static_cast<NodeId>(random.one_of({3, 3, 4, 4, 5, 5, 6, 7}));
   for (NodeId node = 0; node < nodes; ++node) {
@@ -124,7 +132,10 @@ std::string describe(const Scenario& scenario) {
   return fmt::format(
       "{} nodes, members {}, homes{}, {} copies, {}, ticks {} to {}, {} sensors, {} us one way, {} us a sync",
       setup.nodes.size(), fmt::join(setup.plan.members, ","), homes, options.copies,
-      options.paced ? "paced" : "unpaced", options.first_tick, options.end, setup.model.sensors.size(),
+      options.paced      ? "paced"
+      : options.lockstep ? "lock-step"
+                         : "unpaced",
+      options.first_tick, options.end, setup.model.sensors.size(),
       (scenario.wires.delay + options.link_delay) / kMicrosecond, scenario.speed.sync / kMicrosecond);
 }
 

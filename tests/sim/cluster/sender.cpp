@@ -17,6 +17,7 @@ constexpr bool is_contested(Tick tick) { return tick % 8 == 3; }
 Sender::Sender(Cluster& cluster, std::uint32_t sensor, bool sloppy)
     : User(cluster, "a sensor's client"),
       sensor_(sensor),
+      spec_(cluster.setup().model.sensors[sensor]),
       mode_(cluster.setup().options.sensor_modes[sensor]),
       sloppiness_(sloppy ? cluster.random().one_of({0.005, 0.02, 0.15}) : 0) {}
 
@@ -27,7 +28,11 @@ void Sender::forget() {
 
 Sample Sender::sample(Tick tick, int variant) const {
   Random random(cluster_.setup().id + static_cast<std::uint64_t>(tick) * 8 + sensor_ * 2 + variant);
-  Sample sample{tick, std::vector<float>(cluster_.setup().model.sensors[sensor_].channels)};
+  Sample sample{tick, std::vector<float>(spec_.holds() ? spec_.channels : random.below(6))};
+  if (!spec_.holds()) {
+    for (float& value : sample.values) value = static_cast<float>(random.below(spec_.channels));
+    return sample;
+  }
   for (float& value : sample.values) value = static_cast<float>(random.unit() * 2 - 1);
   return sample;
 }
@@ -69,6 +74,7 @@ void Sender::send_live(Client& client, Tick tick) {
   if (slips() && random.chance(0.2)) {
     Sample nonsense = sample(tick);
     const std::size_t flaw = random.below(3);
+    if (!spec_.holds()) nonsense.values.push_back(-1);
     if (flaw == 0) nonsense.values.push_back(0);
     if (flaw == 1) nonsense.values[0] = std::numeric_limits<float>::quiet_NaN();
     if (flaw == 2) nonsense.tick += 1000 * msg::kMaxTicksAhead;
@@ -80,10 +86,13 @@ void Sender::send_live(Client& client, Tick tick) {
 void Sender::send_in_step(Client& client) {
   const Progress& progress = client.cluster().progress();
   next_ = std::max(next_, progress.sealed[sensor_]);
-  for (; unanswered_ < 64 && next_ < inputs_end(cluster_.setup().model.sensors[sensor_], progress.end);
-       ++next_) {
-    const Kind kind = kind_in_step(mode_, next_);
-    send(client, {kind == Kind::kNothing ? Sample{next_} : sample(next_), kind});
+  for (; unanswered_ < 64 && next_ < inputs_end(cluster_.setup().options, spec_, progress.end); ++next_) {
+    const bool lockstep = cluster_.setup().options.lockstep;
+    // A robot that reads the record before it goes on.
+    if (lockstep && next_ % 53 == sensor_ && progress.saved < next_) break;
+    Kind kind = spec_.takes_interventions() ? Kind::kNothing : kind_in_step(mode_, next_);
+    if (lockstep && spec_.holds() && next_ % 3 != 0) kind = Kind::kRepeat;
+    send(client, {kind == Kind::kNothing || kind == Kind::kRepeat ? Sample{next_} : sample(next_), kind});
   }
 }
 

@@ -55,6 +55,12 @@ void Trial::add_users() {
     add_user<Reader>(streams);
   }
   for (std::uint32_t sensor = 0; sensor < model.sensors.size(); ++sensor) {
+    const RunOptions& options = cluster_.setup().options;
+    if (model.sensors[sensor].takes_interventions()) {
+      add_user<Intervener>(sensor);
+      // Only there does somebody have to say that a tick has no more.
+      if (options.lockstep || options.sensor_modes[sensor] == SensorMode::kLive) continue;
+    }
     add_user<Sender>(sensor, !is_timed(mode_) && random.chance(0.7));
   }
   for (std::uint32_t actuator = 0; actuator < model.actuators.size(); ++actuator) {

@@ -92,10 +92,28 @@ class Sender final : public User {
   Sample sample(Tick tick, int variant = 0) const;
 
   std::uint32_t sensor_;
+  const Sensor& spec_;
   SensorMode mode_;
   double sloppiness_;
   Tick next_ = 0;
   std::size_t unanswered_ = 0;
+};
+
+// Sets parameters and makes lesions, several for a tick, late, on time and far ahead.
+class Intervener final : public User {
+ public:
+  Intervener(Cluster& cluster, std::uint32_t sensor) : User(cluster, "an experimenter"), sensor_(sensor) {}
+  bool satisfied() const override { return unanswered_ == 0; }
+
+ private:
+  Nanos act(Client& client, Nanos now) override;
+  void forget() override { unanswered_ = due_ = 0; }
+  void intervene(Client& client, Tick tick);
+
+  std::uint32_t sensor_;
+  std::uint64_t stamp_ = 0;
+  std::size_t unanswered_ = 0;
+  Nanos due_ = 0;
 };
 
 }  // namespace myelin::sim

@@ -1,0 +1,72 @@
+#include "model/intervention.h"
+#include "sim/cluster/users.h"
+#include "sim/cluster/violation.h"
+
+namespace myelin::sim {
+namespace {
+
+using Outcome = msg::Answer::Outcome;
+
+Intervention random_intervention(Random& random, const Model& model, ModuleId module) {
+  const Population& population = random.pick(model.modules[module].populations);
+  const NeuronId first = population.neurons.first + random.below(population.neurons.size());
+  const NeuronRange neurons{first, static_cast<NeuronId>(random.between(first + 1, population.neurons.last))};
+  Intervention change{.group = {module, {neurons}}};
+  const auto set = [&](const char* name, double least, double most) {
+    change.values[name].resize(random.chance(0.5) ? 1 : neurons.size());
+    for (double& value : change.values[name]) value = std::lerp(least, most, random.unit());
+  };
+  if (random.chance(0.3)) {
+    change.kind = Intervention::Kind::kSilence;
+    change.duration = random.between(0, 300);
+  } else if (population.cell == Cell::kArraySource) {
+    const Tick base = Tick{random.one_of({0, 1})} << 32U;
+    change.spike_ticks.assign(neurons.size(),
+                              {base + random.between(0, 1000), base + random.between(0, 9000)});
+  } else if (population.cell == Cell::kPoissonSource) {
+    set("rate", 0, 100);
+  } else if (random.chance(0.3)) {
+    set("v", -70, -55);
+  } else if (population.cell == Cell::kIzhikevich) {
+    set("d", 1, 8);
+  } else {
+    random.chance(0.5) ? set("tau_m", 15, 25) : set("v_rest", -67, -62);
+  }
+  return change;
+}
+
+}  // namespace
+
+void Intervener::intervene(Client& client, Tick tick) {
+  const Setup& setup = cluster_.setup();
+  const Intervention change =
+      random_intervention(cluster_.random(), setup.model, setup.model.sensors[sensor_].to.module);
+  const InputLog::InterventionId id{tick, ++stamp_};
+  ++unanswered_;
+  const auto answered = [this, id](const std::optional<msg::Answer>& answer) {
+    --unanswered_;
+    if (!answer) return;
+    if (answer->outcome != Outcome::kError) {
+      cluster_.tally()
+          .counts[answer->outcome == Outcome::kLate ? "interventions late" : "interventions accepted"]++;
+      return cluster_.history().see_receipt(sensor_, id, answer->outcome == Outcome::kLate);
+    }
+    require(answer->error.starts_with("the run ends") || answer->error.ends_with("ticks old"),
+            "an intervention for tick {} was refused: {}", id.first, answer->error);
+  };
+  client.sensor(sensor_).offer({{tick, pack_intervention(change, stamp_)}}, answered,
+                               setup.options.sensor_modes[sensor_] == SensorMode::kReplay);
+}
+
+Nanos Intervener::act(Client& client, Nanos now) {
+  const ClusterView& view = client.cluster();
+  if (!view.known() || view.ended()) return kNever;
+  if (now < due_) return due_;
+  Random& random = cluster_.random();
+  const Tick ahead = random.chance(0.8) ? random.between(-10, 40) : random.spread(1, 5000);
+  const Tick tick = std::max(cluster_.setup().options.first_tick, view.tick(now) + ahead);
+  for (auto left = random.spread(1, 4); left > 0 && unanswered_ < 64; --left) intervene(client, tick);
+  return due_ = now + random.spread(1, 100) * kMillisecond;
+}
+
+}  // namespace myelin::sim
