@@ -32,7 +32,7 @@ void InheritedLog::take_seal(entry::Seal seal) {
   seal.to = std::min(seal.to, at_);
   for (auto* samples : {&seal.accepted, &seal.late})
     std::erase_if(*samples, [&](const Sample& sample) { return sample.tick >= at_; });
-  if (seal.from < seal.to || !seal.late.empty()) append(std::move(seal));
+  if (seal.from < seal.to || !seal.accepted.empty() || !seal.late.empty()) append(std::move(seal));
 }
 
 void InheritedLog::take_save(const entry::Save& save) {

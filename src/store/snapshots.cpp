@@ -30,7 +30,7 @@ std::optional<Snapshot> read_file(Files& files, const Setup& setup, Tick tick, M
 
 std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options, Tick tick, Tick to) {
   Snapshot snapshot{tail.checkpoint_by(snapshot_base(options, tick))};
-  if (!snapshot.checkpoint || tail.end() < std::max(tick, to)) return std::nullopt;
+  if (!snapshot.checkpoint || tail.end() < tick || tail.reach() < to) return std::nullopt;
   for (Tick from = snapshot.checkpoint->tick; from < to; from += kBlockTicks)
     snapshot.blocks.push_back(tail.block_at(from));
   return snapshot;
@@ -59,7 +59,7 @@ std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Ti
   }
   if (lacking.empty()) return found;
   for (const auto& [module, tail] : recover_log(files, setup, std::nullopt, lacking).tails) {
-    if (auto snapshot = snapshot_of(tail, setup.options, tick, tail.end()))
+    if (auto snapshot = snapshot_of(tail, setup.options, tick, tail.reach()))
       found.emplace(module, std::move(*snapshot));
   }
   return found;
