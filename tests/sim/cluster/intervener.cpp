@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "model/intervention.h"
 #include "sim/cluster/users.h"
 #include "sim/cluster/violation.h"
