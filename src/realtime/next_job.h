@@ -18,7 +18,7 @@ struct RunnerState {
   bool has_checkpoint = false;
   bool loaded = false;
   Gate gate = Gate::kHeld;
-  bool hurried = false;
+  bool may_prepare = false;  // time is short, and threads are not
   bool prepared = false;
   bool step_unsaved = false;  // a robot's step ends in the open block, and no stub has its ticks
 };
@@ -34,8 +34,7 @@ constexpr Job next_job(const RunnerState& state) {
   if (state.gate == Gate::kLogged) return Job::kReplay;
   if (state.gate == Gate::kOpen) return Job::kStep;
   if (state.step_unsaved) return Job::kCutStub;
-  // Early sums do not fit the first-level cache, so they are made only when time is short.
-  return state.gate == Gate::kStarved && state.hurried && !state.prepared ? Job::kPrepare : Job::kNone;
+  return state.gate == Gate::kStarved && state.may_prepare && !state.prepared ? Job::kPrepare : Job::kNone;
 }
 
 }  // namespace myelin

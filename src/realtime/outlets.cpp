@@ -91,14 +91,17 @@ Tick Outlets::unsent(FeedId feed, Subscription& subscription) const {
   return subscription.next < source->from() ? 0 : source->to() - subscription.next;
 }
 
-// A source that keeps time sends larger batches, if their hop is still quick enough for them.
+// A long link leaves its hop a round trip and two ticks, which is twice what a usual one takes. A short one
+// sends larger batches while its source keeps time, if the hop is still quick enough for them.
 Tick Outlets::due_batch(FeedId feed, Peer peer, Tick next_tick) const {
   const Feed& spec = context_.run->feeds[feed];
-  if (spec.calm_batch == spec.batch || peer == context_.self) return spec.batch;
-  const Nanos left_for_transit = (spec.reach - spec.calm_batch) * kTickLength;
+  if (spec.kind != Feed::Kind::kLink || peer == context_.self) return spec.batch;
+  const Nanos round_trip = context_.round_trips.to(peer);
   const bool calm = !context_.pacer.hurried(next_tick - 1, context_.now) &&
-                    context_.round_trips.to(peer) / 2 <= left_for_transit;
-  return calm ? spec.calm_batch : spec.batch;
+                    round_trip / 2 <= (spec.reach - spec.calm_batch) * kTickLength;
+  if (calm || !context_.pacer.keeps_time()) return calm ? spec.calm_batch : spec.batch;
+  const Tick kept_for_the_hop = (round_trip + kTickLength / 2) / kTickLength + 2;
+  return std::clamp(spec.reach - kept_for_the_hop, std::max<Tick>(spec.batch / 2, 1), spec.batch);
 }
 
 // Messages are what a run pays for, so each goes as late as its most pressing frame allows.
@@ -106,11 +109,13 @@ void Outlets::review(FeedId feed, Subscription& subscription) {
   const Feed& spec = context_.run->feeds[feed];
   const Peer peer = subscription.peer;
   const Tick ticks = unsent(feed, subscription);
-  if (ticks <= (peer == context_.self ? spec.batch - 1 : spec.batch / 2)) return;
+  // Frames that are not due ride along, which gives their receivers slack for no message more.
+  const Tick next_tick = subscription.next + ticks;
+  const Tick batch = due_batch(feed, peer, next_tick);
+  if (ticks < std::min({batch, spec.batch, std::max<Tick>(spec.batch / 4, 2)})) return;
   Subscriber& subscriber = subscribers_[peer];
   if (!std::exchange(subscription.ripe, true)) subscriber.ripe.push_back(feed);
-  const Tick next_tick = subscription.next + ticks;
-  if (peer == context_.self || ticks < due_batch(feed, peer, next_tick)) return;
+  if (peer == context_.self || ticks < batch) return;
 
   const Nanos now = context_.now;
   if (subscriber.due_since == kNever) due_.push_back(peer);
@@ -119,8 +124,7 @@ void Outlets::review(FeedId feed, Subscription& subscription) {
   const Nanos ration = std::max<Tick>(spec.batch / 2, 1) * kTickLength / kCatchUpRate;
   subscriber.soonest = std::min(subscriber.soonest,
                                 is_link && context_.pacer.keeps_time() ? subscriber.sent_at + ration : now);
-  subscriber.latest =
-      std::min(subscriber.latest, is_link ? now + context_.pacer.allowance(next_tick - 1, now) : now);
+  subscriber.latest = std::min(subscriber.latest, is_link ? now + context_.allowance(next_tick - 1) : now);
 }
 
 // `visit` says whether it wants more. What it leaves is reviewed again.

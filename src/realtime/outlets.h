@@ -37,7 +37,7 @@ class Outlets {
     bool expected = false;  // a job is about to make it due
   };
   struct Subscriber {
-    std::vector<FeedId> ripe;  // at least half due, and so worth a ride with those that are
+    std::vector<FeedId> ripe;  // due, or worth a ride with those that are
     int expected = 0;
     Nanos sent_at = INT64_MIN;
     Nanos due_since = kNever;

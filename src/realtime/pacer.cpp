@@ -1,17 +1,8 @@
 #include "realtime/pacer.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace myelin {
-namespace {
-
-// Enough under a tick that a step which varies does not fall behind.
-constexpr double kCalmAllowance = 0.75 * kTickLength;
-// A thread that is woken for less work than this gains little more than its waking takes.
-constexpr double kLeastAllowance = 0.25 * kTickLength;
-
-}  // namespace
 
 Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
   if (!view_.has_clock || view_.over()) return {0, kNever};
@@ -31,10 +22,6 @@ double Pacer::urgency(Tick tick, Nanos now) const {
   if (!keeps_time() || calm_for <= 0) return 1;
   return std::clamp(1 - static_cast<double>(at_risk_from(tick) - now) / static_cast<double>(calm_for), 0.0,
                     1.0);
-}
-
-Nanos Pacer::allowance(Tick tick, Nanos now) const {
-  return static_cast<Nanos>(std::lerp(kCalmAllowance, kLeastAllowance, urgency(tick, now)));
 }
 
 std::int32_t Pacer::lateness_us(Tick tick, Nanos now) const {

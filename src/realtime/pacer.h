@@ -23,9 +23,6 @@ class Pacer {
   double urgency(Tick tick, Nanos now) const;
   Nanos at_risk_from(Tick tick) const { return view_.start_of(tick) - options_.lead / 2; }
   bool hurried(Tick tick, Nanos now) const { return urgency(tick, now) > 0.5; }
-  // How long that tick's step may take, and its frames wait for others to share a message. Taking less costs
-  // more threads and messages.
-  Nanos allowance(Tick tick, Nanos now) const;
   // Of a tick that is finished now, or kUntimed.
   std::int32_t lateness_us(Tick tick, Nanos now) const;
 

@@ -76,7 +76,7 @@ Nanos Runner::poll(Tick limit) {
       .active = !context_.view.over() && listening_from_ >= 0,
       .has_checkpoint = orders_.checkpoint != nullptr,
       .loaded = tick_ >= 0,
-      .hurried = context_.pacer.hurried(tick_, context_.now),
+      .may_prepare = context_.pacer.hurried(tick_, context_.now) && context_.effort.affords_preparing(),
       .prepared = prepared_,
       .step_unsaved = context_.view.stepped <= tick_ &&
                       context_.view.stepped > std::max(stub_reach_, round_down(tick_, kBlockTicks))};
@@ -154,8 +154,7 @@ Tick Runner::rank_of_catching_up(Tick tick) const { return has_twin() ? kMaxTick
 // The fewest that do `cost` for each of `ticks` within its allowance. In a hurry, all of the ticks should
 // take no longer than that, if one thread can do it.
 double Runner::threads_for(Nanos cost, Tick ticks) const {
-  const double threads =
-      static_cast<double>(cost) / static_cast<double>(context_.pacer.allowance(tick_, context_.now));
+  const double threads = static_cast<double>(cost) / static_cast<double>(context_.allowance(tick_));
   if (threads > 1 || !context_.pacer.hurried(tick_, context_.now)) return threads;
   return std::min(threads * static_cast<double>(ticks), 1.0);
 }

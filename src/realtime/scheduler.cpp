@@ -75,13 +75,14 @@ void Scheduler::disconnected(Peer peer) {
   is_client(peer) ? outlets_.forget(peer) : inlets_.disconnected(peer);
 }
 
-// Where a tick is little work, waking a thread costs more than computing does. Two at a time halve that for a
-// millisecond of the lead.
-Tick Scheduler::pacing_step() const {
+void Scheduler::move_gate() {
   Nanos cost = 0;
   for (const auto& [module, runner] : runners_) cost += runner.tick_cost();
-  const bool light = cost < context_.run->nodes[context_.self].threads * kTickLength / 3;
-  return light && context_.run->options.lead >= 4 * kTickLength ? 2 : 1;
+  context_.effort.set_cost(cost);
+  // Two ticks at a time halve the wake-ups, for a millisecond of the lead.
+  const bool in_pairs = context_.effort.light() && context_.run->options.lead >= 4 * kTickLength;
+  gate_ = context_.pacer.gate(context_.now, in_pairs ? 2 : 1);
+  poll_all_at_ = INT64_MIN;
 }
 
 void Scheduler::pass_on_own_frames() {
@@ -109,10 +110,7 @@ void Scheduler::poll_runners(Tick limit) {
 
 Nanos Scheduler::poll() {
   read_clock();
-  if (context_.now >= gate_.moves_at) {
-    gate_ = context_.pacer.gate(context_.now, pacing_step());
-    poll_all_at_ = INT64_MIN;
-  }
+  if (context_.now >= gate_.moves_at) move_gate();
   Nanos wake = kNever;
   // A module that turns to this node for a feed may get it at once.
   for (bool asked_itself = true; std::exchange(asked_itself, false);) {

@@ -32,7 +32,7 @@ class Scheduler final : public TickActor {
 
  private:
   void read_clock();
-  Tick pacing_step() const;
+  void move_gate();
   void pass_on_own_frames();
   void poll_runners(Tick limit);
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "realtime/effort.h"
 #include "realtime/frame_echoes.h"
 #include "realtime/pacer.h"
 
@@ -14,7 +15,7 @@ struct TickFigures {
   Nanos round_trip = 0;  // of late
 };
 
-// What the parts of the tick path share. Only the Scheduler sets the view and the time.
+// What the parts of the tick path share. Only the Scheduler sets the view, the effort and the time.
 class TickContext {
  public:
   TickContext(std::shared_ptr<TickHost> machine, NodeId id, std::shared_ptr<const Blueprint> blueprint)
@@ -27,6 +28,7 @@ class TickContext {
   }
   const std::vector<Holder>& holders(ModuleId module) const { return view.placement->holders[module]; }
   Nanos stalled() const { return static_cast<Nanos>(figures.stages.stalled.nanos); }
+  Nanos allowance(Tick tick) const { return effort.allowance(pacer.urgency(tick, now)); }
   // How long to wait for a node's answer or its next frame: frames may be two ticks apart.
   Nanos patience(NodeId node) const { return std::max(round_trips.to(node), 2 * kTickLength) + kTickLength; }
 
@@ -35,6 +37,7 @@ class TickContext {
   const std::shared_ptr<const Blueprint> run;
   RunView view;
   const Pacer pacer{run->options, view};
+  Effort effort{run->nodes[self].threads};
   Nanos now = 0;  // on this machine's clock
 
   FrameEchoes round_trips;

@@ -18,10 +18,10 @@ TEST(NextJob, FollowsFromTheRunnersState) {
       {{.active = true, .loaded = true, .gate = Gate::kLogged}, Job::kReplay},
       {{.active = true, .loaded = true, .gate = Gate::kOpen}, Job::kStep},
       {{.active = true, .loaded = true, .gate = Gate::kOpen, .prepared = true}, Job::kStep},
-      {{.active = true, .loaded = true, .gate = Gate::kHeld, .hurried = true}, Job::kNone},
+      {{.active = true, .loaded = true, .gate = Gate::kHeld, .may_prepare = true}, Job::kNone},
       {{.active = true, .loaded = true, .gate = Gate::kStarved}, Job::kNone},
-      {{.active = true, .loaded = true, .gate = Gate::kStarved, .hurried = true}, Job::kPrepare},
-      {{.active = true, .loaded = true, .gate = Gate::kStarved, .hurried = true, .prepared = true},
+      {{.active = true, .loaded = true, .gate = Gate::kStarved, .may_prepare = true}, Job::kPrepare},
+      {{.active = true, .loaded = true, .gate = Gate::kStarved, .may_prepare = true, .prepared = true},
        Job::kNone},
   };
   for (const auto& row : table) EXPECT_EQ(next_job(row.first), row.second) << "row " << &row - table;

@@ -1,0 +1,28 @@
+// How hard a node tries. Threads and messages buy time only while the machine has cores to spare. On a
+// crowded one, each thread that is woken and each packet slows all the others.
+#pragma once
+
+#include "base/types.h"
+
+namespace myelin {
+
+class Effort {
+ public:
+  explicit Effort(unsigned threads) : threads_(threads) {}
+
+  // What a tick of all the node's modules has lately cost, in the time of all threads.
+  void set_cost(Nanos cost) { load_ = static_cast<double>(cost) / kTickLength / threads_; }
+
+  // How long a step may take, and its frames wait for others to share a message. `urgency` is the pacer's.
+  Nanos allowance(double urgency) const;
+  // Whether to do a step's work in two parts, one while a frame is awaited, at about a tenth more cost.
+  bool affords_preparing() const;
+  // Where a tick is little work, waking a thread costs more than computing does.
+  bool light() const;
+
+ private:
+  unsigned threads_;
+  double load_ = 0;  // the share of its threads that real time takes
+};
+
+}  // namespace myelin
