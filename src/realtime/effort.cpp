@@ -12,6 +12,8 @@ constexpr double kCalmAllowance = 0.75;
 constexpr double kLeastAllowance = 0.25;
 // The share of its threads above which a machine is crowded.
 constexpr double kCrowded = 0.6;
+// Ten times the turn that ends one.
+constexpr Nanos kWorthAJob = 40 * kMicrosecond;
 
 }  // namespace
 
@@ -21,7 +23,12 @@ Nanos Effort::allowance(double urgency) const {
   return static_cast<Nanos>(std::lerp(kCalmAllowance, least, urgency) * kTickLength);
 }
 
-bool Effort::affords_preparing() const { return load_ < kCrowded; }
+// Each module asks for twice its share of the threads, since about half of them are waiting for frames.
+Nanos Effort::allowance_without_pace() const {
+  return static_cast<Nanos>(std::clamp(load_ / 2, kLeastAllowance / 2, kCalmAllowance) * kTickLength);
+}
+
+bool Effort::affords_preparing(Nanos tick_cost) const { return load_ < kCrowded && tick_cost >= kWorthAJob; }
 
 bool Effort::light() const { return load_ < kCrowded / 2; }
 

@@ -15,8 +15,10 @@ class Effort {
 
   // How long a step may take, and its frames wait for others to share a message. `urgency` is the pacer's.
   Nanos allowance(double urgency) const;
+  // The same where no clock holds the run back, so that threads have nothing better to do.
+  Nanos allowance_without_pace() const;
   // Whether to do a step's work in two parts, one while a frame is awaited, at about a tenth more cost.
-  bool affords_preparing() const;
+  bool affords_preparing(Nanos tick_cost) const;
   // Where a tick is little work, waking a thread costs more than computing does.
   bool light() const;
 

@@ -76,7 +76,8 @@ Nanos Runner::poll(Tick limit) {
       .active = !context_.view.over() && listening_from_ >= 0,
       .has_checkpoint = orders_.checkpoint != nullptr,
       .loaded = tick_ >= 0,
-      .may_prepare = context_.pacer.hurried(tick_, context_.now) && context_.effort.affords_preparing(),
+      .may_prepare =
+          context_.pacer.hurried(tick_, context_.now) && context_.effort.affords_preparing(tick_cost()),
       .prepared = prepared_,
       .step_unsaved = context_.view.stepped <= tick_ &&
                       context_.view.stepped > std::max(stub_reach_, round_down(tick_, kBlockTicks))};

@@ -28,7 +28,9 @@ class TickContext {
   }
   const std::vector<Holder>& holders(ModuleId module) const { return view.placement->holders[module]; }
   Nanos stalled() const { return static_cast<Nanos>(figures.stages.stalled.nanos); }
-  Nanos allowance(Tick tick) const { return effort.allowance(pacer.urgency(tick, now)); }
+  Nanos allowance(Tick tick) const {
+    return pacer.keeps_time() ? effort.allowance(pacer.urgency(tick, now)) : effort.allowance_without_pace();
+  }
   // How long to wait for a node's answer or its next frame: frames may be two ticks apart.
   Nanos patience(NodeId node) const { return std::max(round_trips.to(node), 2 * kTickLength) + kTickLength; }
 
