@@ -80,7 +80,7 @@ void Keeper::hear(RunId run, const msg::Inspection& found) {
   const auto tails =
       std::ranges::count_if(found.held, [](const HeldItems& held) { return held.stream != kLogStream; });
   const bool lacks_lists = found.request.of_logs() && std::ssize(found.states) < tails;
-  if (lacks_lists || !found.damaged_chunks.empty()) shelf_.doubt(run);
+  if (lacks_lists || !found.damaged_chunks.empty() || !found.problems.empty()) shelf_.doubt(run);
   if (found.request.of_logs()) shelf_.look_soon(run);
   context_.wake = INT64_MIN;
 }

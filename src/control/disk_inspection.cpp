@@ -7,6 +7,7 @@
 #include "store/layout.h"
 #include "store/list_files.h"
 #include "store/run_on_disk.h"
+#include "store/snapshots.h"
 
 namespace myelin {
 namespace {
@@ -59,6 +60,7 @@ class Inspector {
     found_.module_log_damaged = !disk.module_log.problems.empty();
     std::ranges::copy(disk.problems, std::back_inserter(found_.problems));
     std::ranges::copy(disk.module_log.problems, std::back_inserter(found_.problems));
+    if (disk.setup) attempt([&] { note_damaged_snapshots(files_, *disk.setup, found_.problems); });
     files_.evict(layout::lists(run_));
     for (const auto& [module, tail] : disk.module_log.tails) {
       attempt([&, id = module, state = StreamRange{module, tail.base(), tail.reach()}] {

@@ -140,20 +140,6 @@ std::optional<Outcome> check_outcomes(const RunFolder& folder, std::vector<std::
   return found;
 }
 
-void check_snapshots(const RunFolder& folder, std::vector<std::string>& problems) {
-  const Setup& setup = *folder.setup();
-  for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
-    const auto files = open_files(folder.node_data(setup.plan.homes[module][0]));
-    for (std::uint32_t number = 0; number < setup.options.snapshots.size(); ++number) {
-      const std::string path = layout::snapshot(setup.id, module, number);
-      if (!files->exists(path) || is_snapshot_file(files->read(path), setup.id, module, number)) continue;
-      problems.push_back(
-          fmt::format("module {}: the snapshot at tick {} is damaged, so a fork will recompute it",
-                      setup.model.part_name(module), setup.options.snapshots[number]));
-    }
-  }
-}
-
 }  // namespace
 
 void check_new_folder(const fs::path& out) {
@@ -203,7 +189,8 @@ Gathered check_gathered(const RunFolder& folder) {
   Gathered check;
   const std::optional<Outcome> outcome = check_outcomes(folder, check.problems);
   if (!outcome) return check;
-  check_snapshots(folder, check.problems);
+  for (NodeId node = 0; node < setup.nodes.size(); ++node)
+    note_damaged_snapshots(*open_files(folder.node_data(node)), setup, check.problems);
   check.ticks = outcome->progress.saved - setup.options.first_tick;
   for (const auto& [stream, from, to, home] : extents(setup, *outcome)) {
     const auto files = open_files(folder.node_data(home));

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "platform/record_file.h"
+#include "store/file_numbers.h"
 #include "store/layout.h"
 #include "store/log_segments.h"
 
@@ -44,6 +45,19 @@ void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapsho
 
 bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number) {
   return single_record(file, FileKind::kSnapshot, salt_of(run, module, number)).has_value();
+}
+
+void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::string>& problems) {
+  for (const auto& [module, folder] : numbered_in(files, layout::snapshots(setup.id))) {
+    for (const auto& [number, name] : numbered_in(files, layout::snapshots(setup.id) + '/' + folder)) {
+      if (module >= setup.model.part_count() || number >= setup.options.snapshots.size()) continue;
+      const Tick tick = setup.options.snapshots[number];
+      files.evict(layout::snapshot(setup.id, module, number));
+      if (read_file(files, setup, tick, module)) continue;
+      problems.push_back(fmt::format("the snapshot of module {} at tick {} is damaged",
+                                     setup.model.part_name(module), tick));
+    }
+  }
 }
 
 std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,

@@ -28,6 +28,9 @@ std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options,
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot);
 bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number);
 
+// Reads every snapshot on the disk, and adds a line for each that is damaged.
+void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::string>& problems);
+
 // Those that the disk has, in files or in its module log. They have not been compared with the record.
 // `modules` are in order.
 std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,

@@ -57,6 +57,17 @@ def test_trials_fork_from_a_warm_brain_through_the_loss_of_a_node(cli):
     assert len(cli.rows("trial", "spikes", "--module", "lgn")) > 100
 
 
+def test_a_robot_that_steps_a_fork_as_it_stepped_the_parent_gets_the_same():
+    def steps(job, indices):
+        with job, job.connect() as run:
+            return [run.step(20, {"light": [index % 3, 1]})["muscle"].tolist() for index in indices]
+
+    whole = steps(myelin.start(seeing_model(), "parent", 600, pace="lockstep", snapshot_at=340), range(30))
+    assert steps(myelin.start_fork("parent", "fork", 340, 600, pace="lockstep"), range(17, 30)) == whole[17:]
+    with myelin.connect("parent") as parent, myelin.connect("fork") as fork:
+        assert fork.digest() == parent.digest()
+
+
 def test_gaussian_targets_lie_around_their_sources():
     synapses = seeing_model().synapses(-2)
     rows = (synapses.target // 8 + 0.5) / 8 - (synapses.source // 16 + 0.5) / 16

@@ -141,3 +141,18 @@ def test_a_model_records_all_spikes_unless_the_script_chose(chosen, expected):
     first, _ = cells_of(1), cells_of(1)
     first.record("spikes" if chosen else "v")
     assert [each["record"] for each in model_tables()["module"][0]["population"]] == expected
+
+
+@pytest.mark.parametrize("cell", ["IF_cond_exp", "IF_cond_alpha"])
+def test_a_recorded_conductance_peaks_at_the_weight(cell):
+    source = sim.Population(1, sim.SpikeSourceArray(spike_times=[5]))
+    cells = sim.Population(1, getattr(sim, cell)(tau_syn_I=3))
+    synapse = sim.StaticSynapse(weight=0.02, delay=2)
+    sim.Projection(source, cells, sim.AllToAllConnector(), synapse, receptor_type="inhibitory")
+    cells.record(["gsyn_exc", "gsyn_inh"])
+    sim.run(30)
+    signals = {signal.name: signal for signal in cells.get_data().segments[0].analogsignals}
+    inhibition = signals["gsyn_inh"].rescale("uS").magnitude[:, 0]
+    assert inhibition.argmax() == (10 if cell == "IF_cond_alpha" else 7)
+    assert inhibition.max() == pytest.approx(0.02, rel=1e-5)
+    assert not signals["gsyn_exc"].magnitude.any()

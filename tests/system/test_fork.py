@@ -85,6 +85,20 @@ def test_samples_before_the_fork_are_inherited(myelin):
         assert_replays(myelin, f"fork{at}")
 
 
+def test_the_rover_drives_on_in_a_fork_of_a_run_that_is_still_going(myelin):
+    parent = myelin.start("run", myelin.write(MODEL), "--out", "parent", "--ticks", 10**7, "--rover")
+    myelin.wait_for_saved("parent", 1000)
+    myelin("fork", "parent", "--at", 900, "--out", "fork", "--ticks", 1500, "--rover", "--pace", "off")
+    myelin("stop", "parent")
+    parent.wait(1)
+    assert record(myelin, "fork", 0, 900) == record(myelin, "parent", 0, 900)
+    own = [row for row in myelin.rows("fork", "inputs") if int(row["tick"]) >= 900]
+    assert [(int(row["tick"]), row["status"]) for row in own] == [
+        (tick, "accepted") for tick in range(900, 1500)
+    ]
+    assert_replays(myelin, "fork")
+
+
 def test_a_gathered_run_keeps_its_snapshots_and_its_end(myelin, parent):
     myelin("gather", parent, "--out", "gathered")
     expected = record(myelin, myelin.run("model.toml", "longer", END + 99), 0, END + 99)
@@ -159,6 +173,10 @@ def test_a_cluster_keeps_snapshots_and_forks_on_two_machines(myelin):
         shutil.rmtree(myelin.folder / f"data{node}")
         cluster.start(node)
         wait_until(is_repaired, "both runs have two copies again")
+    damaged = next(myelin.folder.glob("data*/*/snapshots/*/*"))
+    damaged.write_bytes(damaged.read_bytes()[:-1])
+    assert "at tick 4192 is damaged" in str(myelin("verify", "parent", status=1))
+    wait_until(lambda: myelin("verify", "parent", status=None).returncode == 0, "the snapshot is mended")
     assert not fork(myelin, "parent", "here", SNAPSHOT, END)
     cluster.kill(1)
     assert not fork(myelin, "parent", "there", SNAPSHOT, END, *there)
