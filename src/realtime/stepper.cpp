@@ -20,6 +20,12 @@ bool checkpoint_due(ModuleId module, Tick tick) {
   return tick % kChunkTicks == module * kStagger % kChunkTicks;
 }
 
+// A paced run is spared the checkpoints for its end, which all modules would make in the same tick.
+bool may_be_forked(const RunOptions& options, Tick tick) {
+  return std::ranges::binary_search(options.snapshots, tick) ||
+         (!options.paced && tick == round_down(options.end, kBlockTicks));
+}
+
 }  // namespace
 
 Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
@@ -68,8 +74,8 @@ void Stepper::load(const Checkpoint& from, Parallel& parallel) {
 
 void Stepper::open_block() {
   open_ = {.module = module_, .from = tick(), .previous = digest_};
-  makes_checkpoint_ = checkpoint_due(module_, open_.to()) ||
-                      std::ranges::binary_search(run_->options.snapshots, open_.to() + kLongestReach);
+  makes_checkpoint_ =
+      checkpoint_due(module_, open_.to()) || may_be_forked(run_->options, open_.to() + kLongestReach);
   open_.spikes.reserve(kBlockTicks);
   open_.link_spikes.reserve(kBlockTicks);
   open_.synaptic_events.reserve(kBlockTicks);

@@ -68,6 +68,22 @@ def test_a_robot_that_steps_a_fork_as_it_stepped_the_parent_gets_the_same():
         assert fork.digest() == parent.digest()
 
 
+def test_parts_change_no_gaussian_synapse_and_no_probed_conductance(cli):
+    model = myelin.Model()
+    sheet = model.module("m").population("sheet", 40_000, "IF_cond_exp", shape=(200, 200))
+    model.poisson(sheet, rate=3000, weight=0.002)
+    weight, delay = myelin.normal(0.001, 0.0002), myelin.uniform(1, 9)
+    model.project(sheet, sheet, myelin.gaussian(0.1, 30), weight=weight, delay=delay)
+    model.project(sheet, sheet, myelin.fixed_outdegree(40), weight=-0.001, delay=delay)
+    for first in range(5, 40_000, 6500):
+        model.probe(sheet[first : first + 2], "gsyn_exc")
+        model.probe(sheet[first + 1], "gsyn_inh")
+    whole, cut = (myelin.run(model, f"in{parts}", 100, pace=False, split=parts) for parts in [1, 3])
+    assert cli.digest(cut) == cli.digest(whole)
+    assert cli.rows(cut, "probes") == cli.rows(whole, "probes")
+    assert all(float(row["value"]) > 0 for row in cli.rows(whole, "probes", "--from", 99))
+
+
 def test_gaussian_targets_lie_around_their_sources():
     synapses = seeing_model().synapses(-2)
     rows = (synapses.target // 8 + 0.5) / 8 - (synapses.source // 16 + 0.5) / 16

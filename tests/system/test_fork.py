@@ -151,6 +151,20 @@ def test_bad_ticks_are_refused(myelin, options, cause):
     assert not (myelin.folder / "fork").exists()
 
 
+def test_snapshots_are_made_while_a_node_is_dead(myelin):
+    cluster = Cluster(myelin, 4).start()
+    ticks = range(1500, 4000, 500)
+    options = ["--cluster", cluster.file, "--ticks", 4000, "--snapshot-at", ",".join(map(str, ticks))]
+    run = myelin.start("run", myelin.write(MODEL), "--out", "parent", *options)
+    myelin.wait_for_saved("parent", 1000)
+    cluster.kill(0)
+    run.wait()
+    myelin("gather", "parent", "--out", "gathered")
+    for at in ticks[::2]:
+        assert not fork(myelin, "gathered", f"fork{at}", at, 4000)
+        assert myelin.digest(f"fork{at}") == myelin.digest("parent")
+
+
 def test_a_cluster_keeps_snapshots_and_forks_on_two_machines(myelin):
     cluster = Cluster(myelin, 4).start()
     there = ["--cluster", cluster.file]
