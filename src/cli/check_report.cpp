@@ -217,9 +217,10 @@ class Report {
     const double mean = std::reduce(feasibility_.cores.begin(), feasibility_.cores.end());
     const Costs& costs = checked_.splitting.costs;
     const std::size_t phase = costs.heaviest_phase();
-    if (costs.total_in(phase) < kNotablePeak * mean) return fmt::format("{:.2f} cores a copy", mean);
-    return fmt::format("{:.2f} cores a copy, with a peak of {:.2f} near tick {},", mean,
-                       costs.total_in(phase), costs.phases[phase].first);
+    const double peak = mean + costs.total_in(phase) - costs.total();
+    if (peak < kNotablePeak * mean) return fmt::format("{:.2f} cores a copy", mean);
+    return fmt::format("{:.2f} cores a copy, with a peak of {:.2f} near tick {},", mean, peak,
+                       costs.phases[phase].first);
   }
 
   const Checked& checked_;

@@ -7,6 +7,11 @@ namespace myelin {
 
 double ModuleCost::peak() const { return std::ranges::max(by_phase); }
 
+void ModuleCost::scale(double factor) {
+  cores *= factor;
+  for (float& in_phase : by_phase) in_phase *= static_cast<float>(factor);
+}
+
 double Costs::total() const {
   double cores = 0;
   for (const ModuleCost& module : modules) cores += module.cores;
@@ -59,10 +64,7 @@ void Costs::limit_rare_phases(double cores) {
 }
 
 void Costs::scale(double factor) {
-  for (ModuleCost& module : modules) {
-    module.cores *= factor;
-    for (float& cores : module.by_phase) cores *= static_cast<float>(factor);
-  }
+  for (ModuleCost& module : modules) module.scale(factor);
 }
 
 }  // namespace myelin

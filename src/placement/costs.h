@@ -20,6 +20,8 @@ struct ModuleCost {
   MYELIN_FIELDS(cores, by_phase, serial, bytes)
 
   double peak() const;
+  // Of its time.
+  void scale(double factor);
   // Its longest tick, with that many threads to itself.
   double tick_ms(double threads) const { return peak() * (serial + (1 - serial) / threads); }
 };

@@ -91,7 +91,11 @@ Feasibility judge(const Arrangement& arrangement, double round_trip_ms, double s
   std::vector<Limit> limits = {
       slowest_module(timing),
       whole_machine(arrangement, shared_cores),
-      busiest_node(Limit::Kind::kNode, nodes, [&](NodeId node) { return arrangement.load(node); }),
+      busiest_node(Limit::Kind::kNode, nodes,
+                   [&](NodeId node) {
+                     return arrangement.load(node) + arrangement.traffic(node) * kMessageCores /
+                                                         arrangement.problem().nodes[node].power();
+                   }),
       busiest_node(Limit::Kind::kMessages, nodes, [&](NodeId node) { return timing.messages_ms(node); }),
       limit_of(Limit::Kind::kLoop, critical_cycle(timing.vertices(), timing.hops()), timing),
       tightest_path(arrangement.problem(), timing)};

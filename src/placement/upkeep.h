@@ -9,6 +9,7 @@ namespace myelin {
 inline constexpr double kInputLogCores = 0.2;  // of its three members together
 inline constexpr double kNodeCores = 0.03;     // to report, to keep time and to save
 inline constexpr double kMessageCores = 0.04;  // for one a tick, at either end, with the thread that it wakes
+inline constexpr double kLoggedByteCores = 4.5e-6;  // for one a tick: to hash, copy and save it
 // Over the engine's time on one thread: to wake other threads, and for them to wait for each other.
 inline constexpr double kSharingFactor = 1.25;
 

@@ -7,6 +7,7 @@
 #include "protocol/setup.h"
 #include "trial/bench.h"
 #include "trial/phases.h"
+#include "trial/pooling.h"
 #include "trial/team.h"
 
 namespace myelin {
@@ -60,6 +61,9 @@ class Trial {
       options_.tell((1 + (module + 1) / modules) / 2);
     }
     find_phases(firing_.stretches, cores_, costs);
+    pool_like_modules(model_, wiring_, mean_busyness_, costs.modules);
+    for (ModuleId module = 0; module < model_.modules.size(); ++module)
+      add_upkeep(module, costs.modules[module]);
     return costs;
   }
 
@@ -81,14 +85,27 @@ class Trial {
     return neurons;
   }
 
-  // The spikes that it has fired and taken in since its checkpoint, and those of the chunk being written.
-  double tail_bytes(ModuleId module) const {
-    constexpr double kSpikeBytes = 2;
+  // In a tick: what it fires, takes in and reads out.
+  double logged_bytes(ModuleId module) const {
+    constexpr double kSpikeBytes = 1.5;
+    const ModuleWiring& wired = wiring_.modules[module];
     const NeuronRange all{0, model_.modules[module].size()};
     double spikes = spikes_of(segments_, firing_.mean, module, {&all, 1});
-    for (const LinkId id : wiring_.modules[module].incoming)
+    for (const LinkId id : wired.incoming)
       spikes += spikes_of(segments_, firing_.mean, wiring_.links[id].source, wiring_.links[id].senders);
-    return spikes * kSpikeBytes * 2 * kChunkTicks;
+    return spikes * kSpikeBytes +
+           static_cast<double>((wired.probe_values + wired.actuator_values) * sizeof(float));
+  }
+
+  // From the engine's cost to a copy's.
+  void add_upkeep(ModuleId module, ModuleCost& cost) const {
+    const double logged = logged_bytes(module);
+    const double fixed = scheduling_cores(wiring_.modules[module]) + logged * kLoggedByteCores;
+    cost.scale(kSharingFactor);
+    cost.cores += fixed;
+    for (float& cores : cost.by_phase) cores += static_cast<float>(fixed);
+    // Its ticks since the checkpoint, and those of the chunk that is being written.
+    cost.bytes += logged * 2 * kChunkTicks;
   }
 
   ModuleCost cost_of(ModuleId module) {
@@ -99,6 +116,7 @@ class Trial {
       busy.push_back(busyness(module, stretch.rates) + draws(module, stretch.middle));
       mean += stretch.share * draws(module, stretch.middle);
     }
+    mean_busyness_.push_back(mean);
     const auto usual = std::ranges::min_element(busy, {}, [&](double one) { return std::abs(one - mean); });
     const auto [least, most] = std::ranges::minmax_element(busy);
     std::vector<const Stretch*> timed;
@@ -110,8 +128,7 @@ class Trial {
                                         stimuli_[module], timed);
     Curve curve;
     for (std::size_t index = 0; index < timed.size(); ++index)
-      curve.add(busy[timed[index] - stretches.data()],
-                kSharingFactor * timings.cores[index] + scheduling_cores(wiring_.modules[module]));
+      curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
     // A stretch may join a burst to a long calm, whose weight the burst must not get. So the stretches give
     // only the bend of the curve, and the mean rates its height.
     double cores = 0;
@@ -121,9 +138,7 @@ class Trial {
       cores += stretches[index].share * curve(busy[index]);
       weighed += stretches[index].share * busy[index];
     }
-    return {.cores = cores * curve(mean) / curve(weighed),
-            .serial = timings.serial,
-            .bytes = timings.bytes + tail_bytes(module)};
+    return {.cores = cores * curve(mean) / curve(weighed), .serial = timings.serial, .bytes = timings.bytes};
   }
 
   MeanActivity activity() const {
@@ -149,6 +164,7 @@ class Trial {
   Team team_;
   Firing firing_;
   std::vector<std::vector<const Stimulus*>> stimuli_;  // by module
+  std::vector<double> mean_busyness_;                  // by module
   std::vector<std::vector<float>> cores_;              // by stretch, then module
 };
 

@@ -10,6 +10,8 @@
 #include "model/load.h"
 #include "trial/firing.h"
 #include "trial/phases.h"
+#include "trial/pooling.h"
+#include "unit/placement/networks.h"
 
 namespace myelin::trial {
 namespace {
@@ -92,6 +94,14 @@ TEST(Trial, MeasuresStoredSynapsesAlsoOfAModuleThatIsTooLargeToBuild) {
     EXPECT_GE(costs.modules[1].bytes, 4e7);
     EXPECT_GT(costs.modules[1].cores, 0);
   }
+}
+
+TEST(Pooling, EvensOutNoiseButNotRealDifferences) {
+  const Model model = modules_of({100, 100, 100, 100, 100, 200});
+  Costs costs = costs_by_phase({{0.75}, {1}, {1.75}, {1.25}, {5}, {1.25}});
+  pool_like_modules(model, Wiring(model), {1, 1, 2, 1, 1, 1}, costs.modules);
+  for (ModuleId module = 0; const double cores : {1.0, 1.0, 2.0, 1.0, 5.0, 1.25})
+    EXPECT_NEAR(costs.modules[module++].peak(), cores, 1e-6);
 }
 
 TEST(Phases, AlikeStretchesShareOneAndModulesKeepTheirPeaks) {

@@ -1,0 +1,47 @@
+#include "trial/pooling.h"
+
+#include <algorithm>
+
+#include "placement/memory.h"
+
+namespace myelin::trial {
+namespace {
+
+// A module that is further from the median than this really differs.
+constexpr double kNoise = 1.5;
+
+// Its populations, and how much it stores.
+using Build = std::pair<std::vector<std::pair<Cell, NeuronId>>, double>;
+
+double median(const std::vector<ModuleId>& modules, const auto& value_of) {
+  std::vector<double> values(modules.size());
+  std::ranges::transform(modules, values.begin(), value_of);
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+}  // namespace
+
+void pool_like_modules(const Model& model, const Wiring& wiring, const std::vector<double>& busyness,
+                       std::vector<ModuleCost>& costs) {
+  std::map<Build, std::vector<ModuleId>> by_build;
+  for (ModuleId module = 0; module < costs.size(); ++module) {
+    Build build{{}, least_bytes(model, wiring, module)};
+    for (const Population& population : model.modules[module].populations)
+      build.first.emplace_back(population.cell, population.neurons.size());
+    by_build[build].push_back(module);
+  }
+  const auto unit_cost = [&](ModuleId module) { return costs[module].cores / busyness[module]; };
+  for (const auto& [build, modules] : by_build) {
+    const double usual = median(modules, unit_cost);
+    const double serial = median(modules, [&](ModuleId module) { return costs[module].serial; });
+    for (const ModuleId module : modules) {
+      const double factor = usual / unit_cost(module);
+      if (factor > kNoise || factor * kNoise < 1) continue;
+      costs[module].scale(factor);
+      costs[module].serial = serial;
+    }
+  }
+}
+
+}  // namespace myelin::trial

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "model/wiring.h"
+#include "placement/costs.h"
+
+namespace myelin::trial {
+
+// A machine's speed drifts by a tenth or more from one module's timing to the next, and placement would
+// follow that noise. So modules of one build, whose costs for their `busyness` are close, all get the median
+// of those.
+void pool_like_modules(const Model& model, const Wiring& wiring, const std::vector<double>& busyness,
+                       std::vector<ModuleCost>& costs);
+
+}  // namespace myelin::trial
