@@ -138,7 +138,7 @@ void recompute(Origin& parent, const Model& model, const Arguments& arguments, c
              arguments.at - 1, arguments.at);
   Lineage lineage = parent.lineage(options.machines);
   lineage.replayed = &parent.run();
-  exit_unless(launch(model, {}, options, lineage));
+  if (!launch(model, {}, options, lineage)) throw RunError("no fork was made, and nothing of it is kept");
 }
 
 void fork_run(Arguments& arguments) {
