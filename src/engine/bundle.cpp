@@ -62,12 +62,15 @@ void connect_own(const Projection& projection, const SlotLayout& layout, Bundle&
                  const auto& connect) {
   const NeuronRange own = layout.own_among(bundle.targets);
   if (is_empty(own)) return;
-  // Redrawn synapses take no memory, and their sizes are drawn for all strips at once.
+  // The sizes of redrawn subrows are drawn for all strips at once.
+  if (projection.is_redrawn()) connect(bundle);
+  bundle.first_strip = own.first / bundle.strip_width;
+  bundle.strips = (own.last - 1) / bundle.strip_width - bundle.first_strip + 1;
   if (!projection.is_redrawn()) {
-    bundle.first_strip = own.first / bundle.strip_width;
-    bundle.strips = (own.last - 1) / bundle.strip_width - bundle.first_strip + 1;
+    connect(bundle);
+  } else if (bundle.strips < bundle.all_strips()) {
+    bundle.subrows = bundle.subrows.of_strips(bundle.rows(), bundle.strips_before(), bundle.strips);
   }
-  connect(bundle);
   if (own.size() < bundle.kept_targets().size() && can_be_narrowed(projection, bundle, layout))
     narrow(bundle, own, parallel);
 }

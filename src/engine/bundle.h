@@ -64,7 +64,7 @@ struct Bundle {
   std::uint32_t waits = 1;
   std::uint32_t strip_bands = 1;  // a power of two
   std::uint32_t strip_width = 0;
-  // The strips that are kept: a part stores only those with some of its own slots.
+  // The strips that are kept: a part has only those with some of its own slots.
   std::uint32_t first_strip = 0;  // of the module's, which start at slot 0
   std::uint32_t strips = 1;
   std::uint32_t usual_subrow = 0;  // few are larger

@@ -23,7 +23,8 @@ class Packer {
   static constexpr std::size_t kMostWords = kMostRows * kLongest;
 
   HWY_INLINE explicit Packer(const Subrows& subrows)
-      : subrows_(subrows), generator_(subrows.bundle.key, {0, 0, subrows.strip, 0}) {}
+      : subrows_(subrows),
+        generator_(subrows.bundle.key, {0, 0, subrows.bundle.strips_before() + subrows.strip, 0}) {}
 
   // Appends the words of some rows from `index` on, unless few rows are left or one of them is long.
   HWY_INLINE bool pack(std::size_t& index, std::uint32_t* words, std::size_t& filled) const {

@@ -23,4 +23,16 @@ void SubrowTable::set_sizes(std::size_t first, std::uint64_t before, std::span<c
   }
 }
 
+SubrowTable SubrowTable::of_strips(std::uint32_t rows, std::uint32_t first, std::uint32_t strips) const {
+  SubrowTable table(rows, strips, mask());
+  std::vector<std::uint32_t> sizes(strips);
+  std::uint64_t before = 0;
+  for (std::uint32_t row = 0; row < rows; ++row) {
+    for (std::uint32_t strip = 0; strip < strips; ++strip) sizes[strip] = size(row, first + strip);
+    table.set_sizes(std::size_t{row} * strips, before, sizes);
+    for (const std::uint32_t synapses : sizes) before += synapses;
+  }
+  return table;
+}
+
 }  // namespace myelin::engine

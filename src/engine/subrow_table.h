@@ -49,6 +49,9 @@ class SubrowTable {
   // Sets the subrows from `first` on, which `before` synapses precede. Safe to call for others at once.
   void set_sizes(std::size_t first, std::uint64_t before, std::span<const std::uint32_t> sizes);
 
+  // A table of the sizes in some of its strips.
+  SubrowTable of_strips(std::uint32_t rows, std::uint32_t first, std::uint32_t strips) const;
+
   std::uint32_t strips_in_word() const { return sizeof(std::uint64_t) / entry_bytes_; }
   Words words_from(std::uint32_t strip) const {
     return {entries_.data() + strip * entry_bytes_, strips_ * entry_bytes_, entry_bytes_, top_bits_};
