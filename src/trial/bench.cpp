@@ -124,6 +124,7 @@ class Bench {
   std::vector<Nanos> time_ticks(const Stretch& stretch, Parallel& parallel) {
     std::vector<Nanos> times;
     for (Nanos all = 0; std::ssize(times) < kTimedTicks && all < kLongEnough; all += times.back()) {
+      if (&parallel == &serial_) setting_.yardstick.time_once();
       clear_cache();
       times.push_back(step(stretch, parallel));
     }

@@ -3,6 +3,7 @@
 
 #include "model/wiring.h"
 #include "trial/firing.h"
+#include "trial/yardstick.h"
 
 namespace myelin::trial {
 
@@ -17,7 +18,8 @@ struct BenchSetting {
   const Wiring& wiring;
   const Segments& segments;
   Parallel& parallel;
-  double most_bytes;  // a larger module is timed in miniature
+  Yardstick& yardstick;  // is timed beside the ticks on one thread
+  double most_bytes;     // a larger module is timed in miniature
 };
 
 // `stimuli` are those of the module. The busiest stretch comes last.

@@ -8,7 +8,7 @@ namespace myelin::trial {
 namespace {
 
 // A module that is further from the median than this really differs.
-constexpr double kNoise = 1.5;
+constexpr double kNoise = 1.2;
 
 // Its populations, and how much it stores.
 using Build = std::pair<std::vector<std::pair<Cell, NeuronId>>, double>;

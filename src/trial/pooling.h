@@ -5,7 +5,7 @@
 
 namespace myelin::trial {
 
-// A machine's speed drifts by a tenth or more from one module's timing to the next, and placement would
+// Timings of equal modules still differ by a twentieth or so, and placement would
 // follow that noise. So modules of one build, whose costs for their `busyness` are close, all get the median
 // of those.
 void pool_like_modules(const Model& model, const Wiring& wiring, const std::vector<double>& busyness,

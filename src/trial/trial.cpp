@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "placement/upkeep.h"
 #include "protocol/setup.h"
@@ -55,12 +56,17 @@ class Trial {
 
   Costs costs() {
     Costs costs{.activity = activity()};
+    std::vector<double> slowness;  // of the core, while each was timed
     const auto modules = static_cast<double>(model_.modules.size());
     for (ModuleId module = 0; module < model_.modules.size(); ++module) {
       costs.modules.push_back(cost_of(module));
+      slowness.push_back(yardstick_.take());
       options_.tell((1 + (module + 1) / modules) / 2);
     }
     find_phases(firing_.stretches, cores_, costs);
+    const double usual = std::reduce(slowness.begin(), slowness.end()) / modules;
+    for (ModuleId module = 0; module < model_.modules.size(); ++module)
+      costs.modules[module].scale(usual / slowness[module]);
     pool_like_modules(model_, wiring_, mean_busyness_, costs.modules);
     for (ModuleId module = 0; module < model_.modules.size(); ++module)
       add_upkeep(module, costs.modules[module]);
@@ -124,8 +130,8 @@ class Trial {
     timed.push_back(&stretches[usual - busy.begin()]);
     if (*most > kNotablyOff * *usual) timed.push_back(&stretches[most - busy.begin()]);
 
-    const Timings timings = time_module({model_, wiring_, segments_, team_, options_.most_bytes}, module,
-                                        stimuli_[module], timed);
+    const Timings timings = time_module({model_, wiring_, segments_, team_, yardstick_, options_.most_bytes},
+                                        module, stimuli_[module], timed);
     Curve curve;
     for (std::size_t index = 0; index < timed.size(); ++index)
       curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
@@ -162,6 +168,7 @@ class Trial {
   Wiring wiring_;
   Segments segments_;
   Team team_;
+  Yardstick yardstick_;
   Firing firing_;
   std::vector<std::vector<const Stimulus*>> stimuli_;  // by module
   std::vector<double> mean_busyness_;                  // by module

@@ -98,7 +98,7 @@ TEST(Trial, MeasuresStoredSynapsesAlsoOfAModuleThatIsTooLargeToBuild) {
 
 TEST(Pooling, EvensOutNoiseButNotRealDifferences) {
   const Model model = modules_of({100, 100, 100, 100, 100, 200});
-  Costs costs = costs_by_phase({{0.75}, {1}, {1.75}, {1.25}, {5}, {1.25}});
+  Costs costs = costs_by_phase({{0.875}, {1}, {1.875}, {1.125}, {5}, {1.25}});
   pool_like_modules(model, Wiring(model), {1, 1, 2, 1, 1, 1}, costs.modules);
   for (ModuleId module = 0; const double cores : {1.0, 1.0, 2.0, 1.0, 5.0, 1.25})
     EXPECT_NEAR(costs.modules[module++].peak(), cores, 1e-6);
