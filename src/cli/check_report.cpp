@@ -185,8 +185,9 @@ class Report {
 
   void verdict() const {
     const Limit& tightest = feasibility_.limits.front();
-    const std::string_view margin =
-        feasibility_.share() > kComfortableShare ? "feasible, with little to spare" : "feasible";
+    const std::string_view margin = feasibility_.share() > kComfortableShare * (1 - feasibility_.stalled)
+                                        ? "feasible, with little to spare"
+                                        : "feasible";
     out_ << fmt::format(
         "\nReal time: {}; {}\n", checked_.feasible() ? margin : "not feasible",
         checked_.shortage.empty() ? "the limit is " + checked_.subject(tightest) : checked_.shortage);
@@ -200,6 +201,10 @@ class Report {
     if (loop != feasibility_.limits.end() && loop->share() > 1)
       out_ << fmt::format("  That loop would fit with {:.0f} ms more of delays along it\n",
                           std::ceil(loop->needed_ms - loop->allowed_ms));
+    if (feasibility_.stalled >= 0.01) {
+      out_ << fmt::format("  These machines stall, so no limit may be over {:.0f}%\n",
+                          100 * feasibility_.allowed_share());
+    }
     const double pace = feasibility_.pace;
     out_ << fmt::format(
         "  As delays vary, a tick takes {:.2f} ms{}\n", pace,

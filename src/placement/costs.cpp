@@ -44,6 +44,7 @@ std::vector<double> Costs::work() const {
 void Costs::limit_rare_phases(double cores) {
   constexpr double kRare = 0.1;
   std::vector<std::pair<double, std::size_t>> totals;
+  totals.reserve(phases.size());
   for (std::size_t phase = 0; phase < phases.size(); ++phase) totals.emplace_back(total_in(phase), phase);
   std::ranges::sort(totals, std::greater());
   for (double share = 0; const auto& [heavy, phase] : totals) {

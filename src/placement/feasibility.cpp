@@ -85,6 +85,23 @@ Limit whole_machine(const Arrangement& arrangement, double cores) {
   return {Limit::Kind::kMachine, {0}, (work + upkeep(arrangement)) / cores};
 }
 
+// Every node waits for one whose host has stopped it, and delays that vary use up the lead.
+double stalled_share(const Arrangement& arrangement) {
+  constexpr double kMost = 0.5;
+  const std::vector<NodeSpec>& nodes = arrangement.problem().nodes;
+  double stolen = 0;
+  double spread_ms = 0;
+  double computing = 0;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (arrangement.residents(node).empty()) continue;
+    const Conditions& own = nodes[node].conditions;
+    stolen = std::max<double>(stolen, own.stolen);
+    spread_ms += own.tail_ms - own.round_trip_ms;
+    ++computing;
+  }
+  return std::min(kMost, stolen + spread_ms / computing / 2 / kLeadMs);
+}
+
 Feasibility judge(const Arrangement& arrangement, double round_trip_ms, double shared_cores) {
   const Timing timing(arrangement, round_trip_ms / 2);
   const std::size_t nodes = arrangement.problem().nodes.size();
@@ -101,7 +118,7 @@ Feasibility judge(const Arrangement& arrangement, double round_trip_ms, double s
       tightest_path(arrangement.problem(), timing)};
   std::erase_if(limits, [](const Limit& limit) { return limit.where.empty(); });
   std::ranges::stable_sort(limits, std::greater(), &Limit::share);
-  return {.limits = std::move(limits), .pace = pace_of(timing).share};
+  return {.limits = std::move(limits), .pace = pace_of(timing).share, .stalled = stalled_share(arrangement)};
 }
 
 double longest_round_trip_ms(const Arrangement& arrangement, double shared_cores) {

@@ -44,8 +44,10 @@ struct Feasibility {
   double pace = 0;
   // Between nodes, with which this placement would still keep time. Negative if none is short enough.
   double longest_round_trip_ms = 0;
+  double stalled = 0;  // the share of time that the machines' stalls take
+  double allowed_share() const { return kFeasibleShare * (1 - stalled); }
   double share() const { return std::max(pace, limits.front().share()); }
-  bool real_time() const { return share() <= kFeasibleShare; }
+  bool real_time() const { return share() <= allowed_share(); }
 };
 
 // `shared_cores` are those of the machine, if all nodes are on one.

@@ -62,6 +62,7 @@ class Observer {
     for (const Stretch& stretch : stretches_) all += stretch.share;
     for (Stretch& stretch : stretches_) stretch.share /= all;
     std::vector<float> mean;
+    mean.reserve(weighted_spikes_.size());
     for (SegmentId id = 0; const double spikes : weighted_spikes_)
       mean.push_back(static_cast<float>(spikes / all / small_.neurons[id++].size()));
     return {std::move(stretches_), std::move(mean)};

@@ -46,6 +46,18 @@ TEST(Costs, FeasibleMeansSomeTimeToSpare) {
   EXPECT_FALSE(placed(costs_by_phase({{0.95}}), equal_nodes(3, 1), 1).real_time());
 }
 
+TEST(Costs, MachinesThatStallMustHaveMoreToSpare) {
+  const auto holds = [](float cores, float tail_ms, float stolen) {
+    std::vector<NodeSpec> nodes = equal_nodes(3, 1);
+    for (NodeSpec& node : nodes) node.conditions = {.round_trip_ms = 1, .tail_ms = tail_ms, .stolen = stolen};
+    return placed(costs_by_phase({{cores}}), nodes, 1).real_time();
+  };
+  EXPECT_TRUE(holds(0.75, 1.5, 0.01));
+  EXPECT_FALSE(holds(0.75, 1.5, 0.25));
+  EXPECT_FALSE(holds(0.75, 6, 0.01));
+  EXPECT_TRUE(holds(0.4, 6, 0.25));
+}
+
 TEST(Costs, LocalNodesShareOneMachinesCores) {
   const Costs costs = costs_by_phase({{2}, {2}, {2}});
   EXPECT_TRUE(placed(costs, equal_nodes(3), 1, 12).real_time());
