@@ -70,22 +70,15 @@ auto batch_filler(std::uint32_t usual_subrow) {
   return usual_subrow <= 64 ? fill_batch<Supply, 64> : fill_batch<Supply, 0>;
 }
 
-// Fetches what the batch that starts at row `index` will read. The lines are listed first, since the fewer
-// instructions lie between the misses, the more of them are under way at once.
+// Fetches what the batch that starts at row `index` will read.
 template <bool kListed>
 HWY_NOINLINE void fetch_batch(const Subrows& subrows, std::size_t index) {
-  constexpr std::size_t kBurst = 512;
   StoredSupply<kListed> supply(subrows);
-  std::array<std::uintptr_t, kBurst + StoredSupply<kListed>::kMostLines> lines;
+  Burst burst;
   const std::size_t rows = subrows.rows.size();
-  for (std::size_t synapses = 0; synapses < kBatch && index < rows;) {
-    std::uintptr_t* end = lines.data();
-    for (; synapses < kBatch && index < rows && end < &lines[kBurst]; synapses += supply.size(index++))
-      end = supply.list_lines(index, end);
-#pragma GCC unroll 4
-    for (const std::uintptr_t line : std::span(lines.data(), end))
-      __builtin_prefetch(std::bit_cast<const void*>(line));
-  }
+  for (std::size_t synapses = 0; synapses < kBatch && index < rows; synapses += supply.size(index++))
+    burst.end_at(supply.list_lines(index, burst.room_for(supply.kMostLines)));
+  burst.fetch();
 }
 
 // Calls take(batch, size) until it has seen every synapse, and returns their number.

@@ -12,9 +12,10 @@ NeuronRange start_of(NeuronRange part) { return {part.first, std::min(part.first
 void LocatedRows::prefetch(NeuronRange part, Burst& burst) const {
   part = start_of(part);
   const auto for_each_row = [&](const auto& address_of) {
-    burst.add(part.size(), [&](const void** lines) {
-      return std::ranges::transform(rows_.subspan(part.first, part.size()), lines, address_of).out;
-    });
+    std::uintptr_t* lines = burst.room_for(part.size());
+    for (const std::uint32_t row : rows_.subspan(part.first, part.size()))
+      *lines++ = std::bit_cast<std::uintptr_t>(address_of(row));
+    burst.end_at(lines);
   };
   const SubrowTable::Words table = bundle_.subrows.words_from(0);
   const std::size_t last = table.row_bytes + sizeof(std::uint64_t) - 1;
@@ -26,14 +27,8 @@ void LocatedRows::prefetch(NeuronRange part, Burst& burst) const {
                   run_of = bundle_.stored.run_of_row](std::uint32_t row) { return firsts + run_of(row); });
   }
   for (std::size_t word = 0, count = words(bundle_); word < count; ++word) {
-    for (const std::uint64_t* words : {sizes_, places_}) {
-      if (words == nullptr) continue;
-      burst.add(kRowsAtOnce, [&](const void** lines) {
-        for_each_line(words + word * rows_.size() + part.first, part.size(),
-                      [&](const void* line) { *lines++ = line; });
-        return lines;
-      });
-    }
+    burst.add(sizes_ + word * rows_.size() + part.first, part.size());
+    if (places_ != nullptr) burst.add(places_ + word * rows_.size() + part.first, part.size());
   }
 }
 

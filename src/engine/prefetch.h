@@ -4,7 +4,8 @@
 #pragma once
 
 #include <array>
-#include <cstddef>
+#include <bit>
+#include <cstdint>
 #include <span>
 
 namespace myelin::engine {
@@ -26,27 +27,33 @@ template <class T>
                 [](const void* line) __attribute__((always_inline)) { __builtin_prefetch(line); });
 }
 
-// Collects addresses from several places, and fetches them together.
+// Collects addresses and fetches them together. The fewer instructions lie between the misses, the more of
+// them are under way at once.
 class Burst {
  public:
-  static constexpr std::size_t kMost = 512;
-
-  std::size_t size() const { return end_ - lines_.data(); }
-  // Calls write(first), which puts up to `most` addresses there and returns their end.
-  template <class Write>
-  [[gnu::always_inline]] void add(std::size_t most, const Write& write) {
-    if (size() + most > kMost) fetch();
-    end_ = write(end_);
+  // Where to write up to `most` addresses, and then where they end.
+  [[gnu::always_inline]] std::uintptr_t* room_for(std::size_t most) {
+    if (size_ + most > lines_.size()) fetch();
+    return lines_.data() + size_;
+  }
+  [[gnu::always_inline]] void end_at(const std::uintptr_t* end) { size_ = end - lines_.data(); }
+  template <class T>
+  void add(const T* first, std::size_t count) {
+    for_each_line(first, count, [this](const void* line) {
+      *room_for(1) = std::bit_cast<std::uintptr_t>(line);
+      ++size_;
+    });
   }
   [[gnu::always_inline]] void fetch() {
 #pragma GCC unroll 4
-    for (const void* line : std::span(lines_.data(), end_)) __builtin_prefetch(line);
-    end_ = lines_.data();
+    for (const std::uintptr_t line : std::span(lines_).first(size_))
+      __builtin_prefetch(std::bit_cast<const void*>(line));
+    size_ = 0;
   }
 
  private:
-  std::array<const void*, kMost> lines_;
-  const void** end_ = lines_.data();
+  std::array<std::uintptr_t, 768> lines_;
+  std::uint32_t size_ = 0;
 };
 
 // For each line of a loop that goes through an array. The processor's own prefetching stops at every page.

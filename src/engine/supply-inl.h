@@ -106,7 +106,7 @@ class StoredSupply : public RedrawnSupply {
     alignas(64) static constexpr std::uint64_t kSteps[] = {0, 64, 128, 192, 256, 320, 384, 448};
     std::uintptr_t line = std::bit_cast<std::uintptr_t>(values) & -kCacheLine;
     std::uintptr_t* const end =
-        lines + (std::bit_cast<std::uintptr_t>(values + count) - line + 63) / kCacheLine;
+        lines + (std::bit_cast<std::uintptr_t>(values + count) - line + kCacheLine - 1) / kCacheLine;
     do {
       hn::StoreU(hn::Set(tag, line) + hn::Load(tag, kSteps), tag, lines);
       line += hn::MaxLanes(tag) * kCacheLine;
