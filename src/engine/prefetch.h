@@ -21,10 +21,16 @@ template <class T, class Visit>
   visit(bytes + count * sizeof(T) - 1);
 }
 
+// A load whose value goes unused, so others may be writing it. Unlike a prefetch instruction, it is not
+// dropped when many are under way.
+[[gnu::always_inline]] inline void touch(const void* line) {
+  asm volatile("cmpb $0, (%0)" : : "r"(line) : "cc");
+}
+
+// The values must exist.
 template <class T>
 [[gnu::always_inline]] inline void prefetch(const T* first, std::size_t count = 1) {
-  for_each_line(first, count,
-                [](const void* line) __attribute__((always_inline)) { __builtin_prefetch(line); });
+  for_each_line(first, count, [](const void* line) { touch(line); });
 }
 
 // Collects addresses and fetches them together. The fewer instructions lie between the misses, the more of
@@ -48,6 +54,8 @@ class Burst {
 #pragma GCC unroll 4
     for (const std::uintptr_t line : std::span(lines_).first(size_))
       __builtin_prefetch(std::bit_cast<const void*>(line));
+#pragma GCC unroll 4
+    for (const std::uintptr_t line : std::span(lines_).first(size_)) touch(std::bit_cast<const void*>(line));
     size_ = 0;
   }
 

@@ -81,8 +81,10 @@ class StoredSupply : public RedrawnSupply {
   HWY_INLINE void write(std::size_t index, std::uint32_t first, std::uint32_t count, std::uint32_t written,
                         Batch& batch, std::size_t at) const {
     if (random_) RedrawnSupply::write(index, first, count, written, batch, at);
-    if (HWY_UNLIKELY(count == kPiece) && first + kTargetsInPage < size(index))
-      prefetch(targets_ + place_of(index) + first + kTargetsInPage, kPiece);
+    if (HWY_UNLIKELY(count == kPiece) && first + kTargetsInPage < size(index)) {
+      for (std::size_t ahead = 0; ahead < kPiece; ahead += kCacheLine / sizeof *targets_)
+        prefetch_next_page(targets_ + place_of(index) + first + ahead);
+    }
     copy(place_of(index) + first, count, written, batch, at);
   }
   template <std::uint32_t kCount>
