@@ -5,8 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <cmath>
+#include <map>
 #include <random>
-#include <set>
 
 #include "launch/model_costs.h"
 #include "model/load.h"
@@ -19,7 +19,7 @@
 namespace myelin {
 namespace {
 
-constexpr Tick kTicks = 1200;
+constexpr Tick kTicks = 500;
 constexpr double kTransitSigma = 0.55;
 constexpr float kTailOverMedian = 1.65;  // of a round trip, whose two ways each have that sigma
 
@@ -129,6 +129,31 @@ class Player {
   std::vector<std::vector<double>> done_;  // by tick, then copy
 };
 
+struct Paces {
+  double hedged = 0;
+  double own_side = 0;
+  double one_dead = 0;  // whichever first holder is missed most
+};
+
+// Each phase of activity is played as if it lasted, and counts for its share of the ticks.
+Paces play(const Problem& whole, const std::vector<Pair>& homes) {
+  Paces paces;
+  std::map<NodeId, double> without;
+  for (const Pair& pair : homes) without[pair[0]] = 0;
+  for (std::size_t phase = 0; phase < whole.costs.phases.size(); ++phase) {
+    Costs costs{{LoadPhase{}}, whole.costs.modules};
+    for (ModuleCost& module : costs.modules) module.by_phase = {module.by_phase[phase]};
+    const Problem problem{whole.model, whole.wiring, whole.nodes, whole.work, costs};
+    Player player(problem, homes);
+    const double share = whole.costs.phases[phase].share;
+    paces.hedged += share * player.pace(true);
+    paces.own_side += share * player.pace(false);
+    for (auto& [node, pace] : without) pace += share * player.pace(true, node);
+  }
+  for (const auto& [node, pace] : without) paces.one_dead = std::max(paces.one_dead, pace);
+  return paces;
+}
+
 void judge(const std::string& name, const Options& options, PlanOptions planning, bool surveyed) {
   const Model whole = load_model(options.model);
   Costs whole_costs = model_costs(whole, 0);
@@ -152,18 +177,12 @@ void judge(const std::string& name, const Options& options, PlanOptions planning
     const double seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
     std::vector<Pair> homes;
     for (const Homes& holders : plan.homes) homes.push_back({holders[0], holders[1]});
-    const std::vector<double> work = costs.work();
-    const Problem problem{model, wiring, truth, work, costs};
-    Player player(problem, homes);
-    std::set<NodeId> firsts;
-    for (const Pair& pair : homes) firsts.insert(pair[0]);
-    double failed = 0;
-    for (const NodeId node : firsts) failed = std::max(failed, player.pace(true, node));
+    const Paces paces = play({model, wiring, truth, plan.work, costs}, homes);
     const Feasibility expected = assess(model, wiring, costs, nodes, plan, 2, 2 * planning.one_way_ms);
     const std::array figures = {static_cast<double>(nodes_in(homes).size()),
-                                player.pace(true),
-                                player.pace(false),
-                                failed,
+                                paces.hedged,
+                                paces.own_side,
+                                paces.one_dead,
                                 expected.pace,
                                 std::ranges::max(expected.nodes, {}, &NodeLoad::cores).cores,
                                 seconds};

@@ -174,11 +174,14 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   setup.options.forked_at = lineage.forked_at;
   setup.options.snapshots = snapshot_blocks(options, lineage.forked_at.value_or(options.first_tick));
   const RunManifest manifest = manifest_for(setup, options, cluster, lineage.replayed);
-  setup.model.parts.clear();
-  refuse_for(certain_shortage(setup.model, options.machines));
-  Planning planning = plan_model(setup.model, cluster, options.machines, setup.options.paced);
-  refuse_for(planning.shortage);
-  setup.plan = std::move(planning.plan);
+  const auto plan = [&] {
+    setup.model.parts.clear();
+    refuse_for(certain_shortage(setup.model, options.machines));
+    Planning planning = plan_model(setup.model, cluster, options.machines, setup.options.paced);
+    refuse_for(planning.shortage);
+    setup.plan = std::move(planning.plan);
+  };
+  plan();
 
   catch_interrupts();
   const bool existed = fs::exists(options.out);
@@ -193,6 +196,12 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     lineage.inherit(setup, local_disks(options.out, setup));
   } else if (cluster.can_launch()) {
     start_absent_nodes(cluster);
+    // Those that have only now started are surveyed too.
+    if (!std::ranges::all_of(cluster.nodes, &Conditions::measured, &NodeSpec::conditions)) {
+      cluster = choose_nodes(options.machines);
+      setup.nodes = cluster.nodes;
+      plan();
+    }
   }
   open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   const Tick end = setup.options.end;

@@ -25,15 +25,30 @@ std::optional<Conditions> usual_conditions(const std::vector<NodeSpec>& nodes) {
 
 std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes) {
   const Conditions usual = usual_conditions(nodes).value_or(Conditions{});
+  // One that did not answer when others did may be down.
+  Conditions worst;
+  for (const NodeSpec& node : nodes) {
+    for (const auto figure : Conditions::kFigures)
+      worst.*figure = std::max(worst.*figure, node.conditions.*figure);
+  }
   std::vector<double> extra;
   extra.reserve(nodes.size());
   for (const NodeSpec& node : nodes) {
-    const Conditions& own = node.conditions.measured() ? node.conditions : usual;
+    const Conditions& own = node.conditions.measured() ? node.conditions : worst;
     const double round_trip = own.round_trip_ms + kTailWeight * (own.tail_ms - own.round_trip_ms);
     // A round trip has four ends, and only one end of a hop wakes.
     extra.push_back((round_trip - usual.round_trip_ms) / 4 + (own.wake_ms - usual.wake_ms) / 2);
   }
   return extra;
+}
+
+double first_side_gain_ms(const std::vector<NodeSpec>& nodes) {
+  const std::optional<Conditions> usual = usual_conditions(nodes);
+  if (!usual) return 0;
+  std::vector<NodeSpec> better = nodes;
+  std::erase_if(better,
+                [&](const NodeSpec& node) { return node.conditions.round_trip_ms > usual->round_trip_ms; });
+  return (usual->round_trip_ms - usual_conditions(better).value_or(*usual).round_trip_ms) / 2;
 }
 
 std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes) {

@@ -14,6 +14,10 @@ std::optional<Conditions> usual_conditions(const std::vector<NodeSpec>& nodes);
 // for a good node.
 std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes);
 
+// How much quicker than between usual nodes a frame is between two of the first side, which has the better
+// half.
+double first_side_gain_ms(const std::vector<NodeSpec>& nodes);
+
 // By node, in ms: what it would add to a sample's way as a member of the input log.
 std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes);
 

@@ -2,13 +2,18 @@
 
 #include <numeric>
 
+#include "placement/delays.h"
 #include "placement/problem.h"
 #include "protocol/batch.h"
 
 namespace myelin {
 
 Cutter::Cutter(const Model& model, const Costs& costs, const SplitConditions& conditions)
-    : model_(model), costs_(costs), conditions_(conditions), inner_(model.modules.size()) {
+    : model_(model),
+      costs_(costs),
+      conditions_(conditions),
+      one_way_ms_(conditions.options.one_way_ms - first_side_gain_ms(conditions.nodes)),
+      inner_(model.modules.size()) {
   std::vector<double> memories;
   for (const NodeSpec& node : conditions.nodes) {
     powers_.push_back(node.power());
@@ -78,8 +83,7 @@ Cutting Cutter::weighed(ModuleId module, const LoadProfile& profile, Cutting cut
   std::vector<Edge> hops;
   for (const auto& [ends, reach] : links) {
     const auto [source, target] = ends;
-    const double cost = conditions_.options.one_way_ms + kWakeMs +
-                        kStepInHop * whole_ms * cutting.shares[target] +
+    const double cost = one_way_ms_ + kWakeMs + kStepInHop * whole_ms * cutting.shares[target] +
                         kQueueMs * (messages[source] + messages[target]) / 2;
     hops.push_back({source, target, cost, static_cast<double>(reach)});
   }

@@ -49,8 +49,9 @@ class Cutter {
   const Model& model_;
   const Costs& costs_;
   const SplitConditions& conditions_;
-  std::vector<double> powers_;                         // of the nodes, the best first
-  double memory_;                                      // or 0 if it is not known
+  double one_way_ms_;           // the loops between parts are the tightest, so they get the best nodes
+  std::vector<double> powers_;  // of the nodes, the best first
+  double memory_;               // or 0 if it is not known
   std::vector<std::vector<const Projection*>> inner_;  // by module
 };
 

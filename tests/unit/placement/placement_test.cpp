@@ -366,6 +366,14 @@ TEST(Placement, LeavesNodesWithLongRoundTripsAsSpares) {
   }
 }
 
+TEST(Placement, ChoosesANodeThatDidNotAnswerLast) {
+  std::vector<NodeSpec> nodes = uneven_nodes(12, 9);
+  nodes[0].conditions = {};
+  const Plan plan = plan_as_surveyed(equal_modules(10), nodes, {.fill = Fill::kEven, .most_computing = 10});
+  EXPECT_THAT(plan.homes, Each(Each(testing::Ne(0))));
+  EXPECT_THAT(plan.members, Each(testing::Ne(0)));
+}
+
 TEST(Placement, PutsALoopThatMustBeCutOnTheBestNodes) {
   Model model = equal_modules(6, 2'000'000);
   for (ModuleId module = 0; module < 6; ++module) connect(model, module, (module + 1) % 6, 40);
