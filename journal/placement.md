@@ -104,7 +104,7 @@ The constants were then set to those, and the queueing term by hand. They give a
 used in the fitting. A sweep of `--link-delay` on one machine was void: it had twice as many running threads as cores.
 
 **Speeds.** The machines took 0.4 to 1.4 s for the same second of a region, and with three modules on a node the run was late whenever both twins were slow. Nodes now probe the engine,
-and slow ones mirror fast ones. A pair is planned by its mean speed, because a slow twin that cannot keep up at all would be replaced. I have tested this on made-up speeds only.
+and slow ones mirror fast ones. A pair is planned by its mean speed, because a slow twin that cannot keep up at all would be replaced. I have tested this on made-up speeds only. It has since given way to [a survey under load](choosing-machines.md).
 
 Wrong guesses in this round:
 

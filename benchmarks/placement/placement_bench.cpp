@@ -176,6 +176,7 @@ void judge(const std::string& name, const Options& options, PlanOptions planning
     const Plan plan = plan_placement(model, wiring, costs, nodes, 2, planning);
     const double seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
     std::vector<Pair> homes;
+    homes.reserve(plan.homes.size());
     for (const Homes& holders : plan.homes) homes.push_back({holders[0], holders[1]});
     const Paces paces = play({model, wiring, truth, plan.work, costs}, homes);
     const Feasibility expected = assess(model, wiring, costs, nodes, plan, 2, 2 * planning.one_way_ms);
