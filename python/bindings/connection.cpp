@@ -73,17 +73,6 @@ std::optional<bool> wait_until_steps_saved(const OpenConnection& link, double ti
   return saved ? std::optional(true) : std::nullopt;
 }
 
-std::size_t unanswered(const OpenConnection& link) {
-  std::size_t count = 0;
-  const auto connection = link.get();
-  connection->with_client([&](Client& client) {
-    for (std::uint32_t sensor = 0; sensor < connection->setup().model.sensors.size(); ++sensor) {
-      count += client.sensor(sensor).unanswered();
-    }
-  });
-  return count;
-}
-
 py::dict progress(const OpenConnection& link) {
   using namespace py::literals;
   const Progress progress = without_gil([connection = link.get()] { return connection->certain_progress(); });
@@ -144,7 +133,7 @@ void bind_connection(py::module_& module) {
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)
       .def("wait_until_steps_saved", wait_until_steps_saved)
-      .def("unanswered", unanswered)
+      .def("unanswered", [](const OpenConnection& link) { return link.get()->unanswered(); })
       .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {
         return link.get()->actuator(name, start.value_or(msg::kFromNow));
       });

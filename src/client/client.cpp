@@ -1,7 +1,6 @@
 #include "client/client.h"
 
 #include "base/errors.h"
-#include "model/limits.h"
 
 namespace myelin {
 
@@ -75,12 +74,7 @@ void Client::poll_sensors(Outbox& out) {
     if (specs[sensor].takes_interventions())
       held_from = std::min(held_from, sensors_[sensor].earliest_unanswered());
   }
-  // All share one connection to each member, so a camera's bulk goes last.
-  for (const bool bulky : {false, true}) {
-    for (std::size_t sensor = 0; sensor < specs.size(); ++sensor) {
-      if ((specs[sensor].channels > limits::kSensorChannels) == bulky) sensors_[sensor].poll(out, held_from);
-    }
-  }
+  for (SensorSender& sensor : sensors_) sensor.poll(out, held_from);
 }
 
 Nanos Client::poll() {

@@ -8,6 +8,7 @@
 #include "client/refusal_watch.h"
 #include "client/session.h"
 #include "client/steps.h"
+#include "model/limits.h"
 #include "protocol/sample_check.h"
 
 namespace myelin {
@@ -38,6 +39,11 @@ void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span
         "an unpaced run waits for no sample, so all would be late: to close a loop as fast as possible, "
         "start the run with pace=\"lockstep\" or --pace lockstep");
   }
+}
+
+// Its samples get connections and a thread of their own, so that no other's miss their deadlines behind them.
+bool is_bulky(const Setup& setup, const Sensor& sensor) {
+  return setup.options.paced && sensor.channels > limits::kSensorChannels;
 }
 
 // From the wall clock, so that programs which follow each other keep their order too.
@@ -77,11 +83,15 @@ Connection::Connection(RunFolder folder)
     : folder_(std::move(folder)),
       session_(std::make_shared<Session>(folder_)),
       refusals_(std::make_shared<RefusalWatch>()),
-      warn_(log_warning) {}
+      warn_(log_warning) {
+  if (std::ranges::any_of(setup().model.sensors, std::bind_front(is_bulky, std::cref(setup()))))
+    bulk_session_ = std::make_shared<Session>(folder_);
+}
 
 Connection::~Connection() {
   if (!session_) return;
   session_->close();
+  if (bulk_session_) bulk_session_->close();
   std::ranges::for_each(refusals_->take_warnings(true), log_warning);
 }
 
@@ -161,8 +171,20 @@ Receipt Connection::offer(std::uint32_t index, msg::Offer offer) {
     refusals->note(sensor, answer);
     promise->set_value(answer);
   };
-  session_->change([&](Client& client) { client.sensor(index).offer(std::move(offer), keep); });
+  Session& session = is_bulky(setup(), setup().model.sensors[index]) ? *bulk_session_ : *session_;
+  session.change([&](Client& client) { client.sensor(index).offer(std::move(offer), keep); });
   return receipt;
+}
+
+std::size_t Connection::unanswered() {
+  std::size_t count = 0;
+  const auto add = [&](Client& client, Nanos) {
+    for (std::uint32_t sensor = 0; sensor < setup().model.sensors.size(); ++sensor)
+      count += client.sensor(sensor).unanswered();
+  };
+  session_->look(add);
+  if (bulk_session_) bulk_session_->look(add);
+  return count;
 }
 
 void Connection::begin_step(Tick ticks, NamedValues samples) {

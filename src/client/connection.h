@@ -74,6 +74,8 @@ class Connection {
   // Logs a change that acts from `tick` plus its module's delay on. Like send(), it never blocks and throws
   // InputError. Those for one tick act in the order of the calls.
   Receipt intervene(Tick tick, const Intervention& intervention);
+  // Samples and interventions without an answer.
+  std::size_t unanswered();
   // When samples keep being refused, send() and the destructor say so on standard error. `warn` takes that
   // over from send(), and must be given before the first.
   void on_warning(std::function<void(const std::string&)> warn) { warn_ = std::move(warn); }
@@ -117,6 +119,7 @@ class Connection {
 
   RunFolder folder_;
   std::shared_ptr<Session> session_;
+  std::shared_ptr<Session> bulk_session_;  // if the run has a camera
   std::shared_ptr<RefusalWatch> refusals_;
   std::shared_ptr<Steps> steps_;  // belongs to the session's client
   std::function<void(const std::string&)> warn_;

@@ -195,7 +195,8 @@ void RecordStream::search_afresh() {
 void RecordStream::poll(Outbox& out) {
   if (cluster_.stored() && next_ >= limit() && !fetched_all()) error_ = cluster_.doubt();
   // Never asking past the limit keeps two streams of one client from displacing each other's waiting Read.
-  if (!cluster_.known() || fetched_all() || next_ > limit() || bytes_ >= kBytesAhead) return;
+  if (!cluster_.known() || fetched_all() || (next_ > limit() && !request_.ahead) || bytes_ >= kBytesAhead)
+    return;
   if (asked_ != kNoNode && !gave_up_on_asked(out)) return;
   asked_ = kNoNode;
   ask_next(out);

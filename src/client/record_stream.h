@@ -25,6 +25,7 @@ class RecordStream {
     std::int64_t to = kNoEnd;    // or the run's end, whichever is first
     NodeId only = kNoNode;       // to read one node's copy
     bool waits_with_run = true;  // for a holder that is down, as long as the run itself does
+    bool ahead = false;  // asks before it knows `from` to be saved; for a client's only waiting stream
   };
 
   // `spread` picks the holder to ask first.

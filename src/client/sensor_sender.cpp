@@ -41,7 +41,7 @@ void SensorSender::receive(const msg::Answers& answers) {
   }
 }
 
-void SensorSender::send(const std::vector<Pending*>& batch, Outbox& out) {
+void SensorSender::send(const std::vector<Pending*>& batch, std::span<const NodeId> members, Outbox& out) {
   for (auto next = batch.begin(); next != batch.end();) {
     offered_under_ = cluster_.progress().clock;
     msg::Offers message{.sensor = sensor_, .replayed = (*next)->replayed, .clock = offered_under_};
@@ -50,7 +50,7 @@ void SensorSender::send(const std::vector<Pending*>& batch, Outbox& out) {
       message.offers.push_back((*next)->offer);
       bytes += bytes_on_wire((*next)->offer);
     }
-    out.send(cluster_.members(), std::move(message));
+    out.send(members, std::move(message));
   }
 }
 
@@ -65,7 +65,11 @@ void SensorSender::resend_oldest(Outbox& out) {
     pending.sent = out.now;
     batch.push_back(&pending);
   }
-  send(batch, out);
+  // Behind a long queue the first copy may still be waiting, and a second would make the queue longer.
+  std::vector<NodeId> members = cluster_.members();
+  std::erase_if(members,
+                [&](NodeId node) { return out.host.backlog(node, Channel::kUrgent) > kMessageBytes; });
+  send(batch, members, out);
 }
 
 Tick SensorSender::earliest_unanswered() const {
@@ -87,7 +91,7 @@ void SensorSender::poll(Outbox& out, Tick held_from) {
       batch.push_back(&at->second);
     }
   }
-  send(batch, out);
+  send(batch, cluster_.members(), out);
 
   give_up_ = cluster_.ended() && !pending_.empty() ? std::min(give_up_, out.now + kGraceAfterEnd) : kNever;
   if (pending_.empty()) return;

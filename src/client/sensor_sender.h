@@ -35,7 +35,7 @@ class SensorSender {
     Done done;
   };
 
-  void send(const std::vector<Pending*>& batch, Outbox& out);
+  void send(const std::vector<Pending*>& batch, std::span<const NodeId> members, Outbox& out);
   void resend_oldest(Outbox& out);
 
   const ClusterView& cluster_;

@@ -94,7 +94,7 @@ bool Steps::advance() {
 }
 
 void Steps::watch_saving() {
-  if (!last_tick_ && !saved()) last_tick_ = client_.read({0, end_ - 1, end_});
+  if (!last_tick_ && !saved()) last_tick_ = client_.read({.from = end_ - 1, .to = end_, .ahead = true});
 }
 
 bool Steps::complete() const {

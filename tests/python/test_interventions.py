@@ -81,6 +81,20 @@ def test_each_acts_from_its_tick_plus_the_delay(cli, split):
     assert cli.export("again", "inputs") == cli.export("run", "inputs")
 
 
+def test_a_fork_within_a_block_inherits_those_before_it(cli):
+    with myelin.start(lesionable(), "run", 410, pace="lockstep") as job, job.connect() as run:
+        run.set("brain.noise[0:10]", 20, rate=0)
+        run.silence("brain.noise[10:20]", 398)
+        run.silence("brain.noise[20:30]", 400)
+        run.step(410)
+    with myelin.start_fork("run", "fork", 400, 450, pace="lockstep") as job, job.connect() as run:
+        assert run.wait_until_running() and run.tick() == 400
+        run.step(50)
+        assert raster(run)[:, [0, 10, 20]].sum(axis=0).tolist() == [20 + DELAY, 398 + DELAY, 450]
+    assert cli.digest(myelin.replay("fork", "again")) == cli.digest("fork")
+
+
+@pytest.mark.filterwarnings("ignore:sensor brain.interventions")
 def test_bad_ones_are_refused_by_name():
     with myelin.start(lesionable(), "run", 32, pace="lockstep") as job, job.connect() as run:
         for cause, attempt in {

@@ -10,7 +10,7 @@ import pytest
 from harness import REPOSITORY
 
 
-@pytest.mark.parametrize("page", ["python.md", "pynn.md", "files.md"])
+@pytest.mark.parametrize("page", ["python.md", "pynn.md", "files.md", "experiments.md"])
 def test_a_pages_examples_run_in_order(cli, monkeypatch, page):
     monkeypatch.setenv("PATH", f"{cli.program.parent}:{os.environ['PATH']}")
     blocks = re.findall(r"^```(\w+)\n(.*?)^```", (REPOSITORY / "docs" / page).read_text(), re.M | re.S)
@@ -34,3 +34,10 @@ def test_the_mujoco_rover_closes_the_loop_and_draws_its_path(cli):
     assert samples[0][0] == 0 < samples[0][-1]
     cli("replay", "run", "--out", "again")
     assert cli.digest("again") == cli.digest("run")
+
+
+def test_the_cartpole_is_balanced_the_same_way_twice(cli):
+    command = [sys.executable, REPOSITORY / "examples" / "gymnasium_cartpole.py", "--steps", "200", "--out"]
+    one, two = (subprocess.check_output([*command, out], text=True) for out in ("one", "two"))
+    assert one == two and one.endswith(": 200\n")
+    assert cli.digest("one") == cli.digest("two")

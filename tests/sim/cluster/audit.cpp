@@ -56,7 +56,11 @@ void Audit::check_stream(StreamId stream, std::int64_t from, std::int64_t to) {
     for (std::size_t disk = 0; disk < disks_.size(); ++disk) {
       std::vector<Bytes>& items = chunk[disk];
       if (items.empty() && holders.count() < copies_) {
-        items = stored_->read(disk, {stream, at}).items;
+        msg::Items answer = stored_->read(disk, {stream, at});
+        items = std::move(answer.items);
+        // As for a reader, nothing counts past the answer's limit. A disk with less of a block does not hold
+        // it.
+        if (!items.empty() && answer.limit < std::min(to, at + std::ssize(items) * step)) items.pop_back();
         std::ranges::reverse(items);
       }
       if (items.empty()) continue;

@@ -26,6 +26,31 @@ TEST(Tail, TakesOnlyTheNextBlockOfItsOwnPast) {
   EXPECT_EQ(tail.end(), 64);
 }
 
+// Of lock-step, with the digest 100 + t at each mark t.
+BlockPtr cut_at(Tick reach) {
+  Block block = testing::example_block(round_down(reach - 1, kBlockTicks));
+  while (std::ssize(block.tick_digests) < reach - block.from)
+    block.tick_digests.push_back(101 + block.from + block.tick_digests.size());
+  return std::make_shared<Block>(std::move(block));
+}
+
+TEST(Tail, KeepsTheLongestStubUntilItsBlockIsWhole) {
+  Tail tail = tail_to(32);
+  for (const Tick reach : {40, 50, 45}) tail.extend(cut_at(reach));
+  EXPECT_EQ(tail.end(), 32);
+  EXPECT_EQ(tail.reach(), 50);
+  EXPECT_TRUE(tail.matches({41, 141}));
+  EXPECT_FALSE(tail.matches({41, 142}));
+  EXPECT_FALSE(tail.matches({51, 151}));
+  Block other = *cut_at(64);
+  other.tick_digests[49 - 32] += 1;
+  EXPECT_FALSE(tail.continues_with(other));
+  tail.extend(cut_at(64));
+  EXPECT_EQ(tail.end(), 64);
+  EXPECT_EQ(tail.reach(), 64);
+  EXPECT_TRUE(tail.matches({41, 141}));
+}
+
 TEST(Tail, BlocksBeforeItsBaseMustLeadToIt) {
   Tail tail(0, checkpoint_at(64));
   tail.extend(block_at(0));
