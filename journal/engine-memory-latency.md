@@ -31,7 +31,7 @@ So the floor of a tick, on a free core, is the sum of these, in ms. An event is 
 |---|---|---|---|---|---|---|---|
 | `cerebellar` | 2.1 | 1.0 | 1.4 | | 4.5 | 16.1 | 9.5 |
 | `mammal` | 2.6 | 0.3 | 1.4 | | 4.3 | 13.6 | 9.4 |
-| `sleep` | 2.9 | 0.3 | 1.5 | 0.5 | 5.2 | 14.5 | 11.7 |
+| `sleep` | 2.9 | 0.3 | 1.5 | 0.5 | 5.2 | 14.5 | 10.6 |
 
 The last two columns are the least medians seen, each on a busy machine, and not from one run. A core whose sibling is busy takes about 1.5 times as long
 for the events, and sums wider than the first-level cache 1.5 times again.
@@ -49,11 +49,37 @@ ratio repeats to about 0.04. Each row includes those above it. Between the first
 | Sums fetched before the first add | 0.62 | 0.70 to 0.82 | 0.80 | 1.01 |
 | 16 routes' tables in one burst; subrows of up to 64 with no inner loop | 0.58 | 0.70 to 0.74 | 0.77 | 1.00 |
 | Small arrays on shared huge pages | 0.56 | 0.69 | 0.78 | 0.93 |
+| [Short subrows packed](engine-long-chains.md), and real loads in place of prefetches: three runs, on a seed not tuned on | 0.51, 0.55, 0.51 | 0.64, 0.66, 0.64 | 0.65, 0.67, 0.66 | 0.87, 0.80, 0.87 |
+| The same with `avx2-vaes`, one run | 0.58 | 0.71 | 0.73 | 0.94 |
+
+A lone `region`, which is in cache, took 1.02, 0.98 and 1.08 in those runs.
 
 Putting all of `malloc` on huge pages gave 0.01 to 0.02 more. It was left, since a vector that grows in a step could then wait for 2 MB to be zeroed.
 Fetching a page ahead within a long subrow took `all_to_all` to 0.92 of the release.
 
-ZEN3
+## Prefetches are dropped
+
+On a quiet Zen 3, before the last step, the gain was far smaller. Seconds for a simulated second, ten programs side by side, the median and range of six:
+
+| | release | then |
+|---|---|---|
+| `cerebellar` | 23.3 (20.3 to 25.1) | 18.2 (16.2 to 19.7) |
+| `mammal` | 19.5 (18.1 to 20.5) | 17.7 (16.8 to 18.5) |
+| `sleep` | 35.3 (32.7 to 37.4) | 30.6 (29.0 to 33.9) |
+| `lab` | 13.9 (13.0 to 16.7) | 13.3 (12.5 to 15.5) |
+
+There `cerebellar` still spent 21% of its time copying targets that had all been prefetched a batch before. That suggests that the processor drops prefetches when
+its queue of misses is full. A load cannot be dropped. On Zen 5, against the build before:
+
+| loads for | `cerebellar` | `mammal` | `sleep` | `lab` |
+|---|---|---|---|---|
+| the sums | 0.99 | 0.95 | 0.90 | 0.93 |
+| the sums and the routes | 0.97 | 0.94 | 0.90 | 0.92 |
+| bursts, in place of their prefetches | 1.06 | 1.03 | 0.99 | |
+| bursts, after their prefetches | 0.97 | 0.99 | 0.99 | |
+
+The second and the last are built. The last is meant for Zen 3, and costs the survey's `fixed_indegree` 6% on Zen 5. On Zen 3, batches of 2,048, a nearer or no
+prefetch of the state, and bursts into the second-level cache had all been within 4%.
 
 ## What did not
 
@@ -85,5 +111,6 @@ In a virtual machine that has given its memory back, the first touch of it is 30
 ## Wrong guesses
 
 - That prefetches are best spread among the arithmetic. One that misses the TLB seems not to retire until its page is found, so only a tight loop has many under way.
+- That a prefetch always fetches.
 - That sums are always in cache. Each module has its own, and when 50 take turns they are in main memory.
 - That a smaller `usual_subrow` only saves work. With 255 delays it chose the loop for 4 words, whose mispredictions cost about a tenth.
