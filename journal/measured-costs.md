@@ -64,7 +64,8 @@ neurons on one node, that alone made the run late while every limit was under 30
 
 With a factor of 1.25 for sharing, runs that kept time had 0.74 to 1.09 of their `cpu_s` predicted, 0.93 on average, over 12 runs from 100 neurons to 300,000.
 For that, and the table above, the factor is now 1.4. Runs that fell behind, which on this machine all larger ones did, had 0.47 to 0.73: they send 3 to 8 times
-the messages. No large run has yet been compared on a quiet machine.
+the messages. With 1.4, and a load of 35 from other work, 12 of 17 models were within 25%. The other five were at 0.51 to 0.67, and all had late ticks.
+No large run has yet been compared on a quiet machine.
 
 A module in parts is priced by shares of the whole. For a million cells with 5 inputs each, three parts took 1.8 times the whole where the shares gave 1.16.
 Timing the parts themselves would mend that, but cuts follow the survey, and would miss the cache.
