@@ -214,8 +214,8 @@ TEST(SharedStrips, GiveTheSameBitsHoweverAStepIsDivided) {
   }
 }
 
-// Tasks look the due rows up together if they are many. Here those are 10,000 or more in every tick.
-TEST(Tasks, GiveTheSameBitsInABurst) {
+// Threads look the due rows up together. Here those are 10,000 or more in every tick.
+TEST(SharedSteps, GiveTheSameBitsInABurst) {
   const std::string delays = "{uniform = [1, 3]}";
   const Model model =
       seeded(module("m") + population("s", 4001, "SpikeSourcePoisson", "rate = 400") +
@@ -264,8 +264,8 @@ TEST(SparseRows, ArriveAsInTheReferenceAlsoAfterACheckpoint) {
   EXPECT_GT(spikes, 40'000U);
 }
 
-// Tasks take over each other's bands when every strip is one band, as in this model.
-TEST(Tasks, GiveTheSameBitsInWhateverOrderTheyRun) {
+// A thread takes over the bands of those that have not begun.
+TEST(SharedSteps, GiveTheSameBitsInWhateverOrderTheyRun) {
   struct Backwards final : Parallel {
     void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {
       while (count > 0) body(--count);
