@@ -71,6 +71,10 @@ It is flat, so I did not build a search that places several cuttings and compare
 - One aim for the whole run let a burst in other modules hide a module that is always too slow, and parts made for a burst made the calm between bursts
   late. Aims now go by phase.
 
+The simulation showed what the rule guards against. Seed 1240 cut delta cells at random through a delay of 1 ms, and when a failure put the parts on two
+machines 0.7 ms apart, the run fell 242 ms behind. Timed seeds now cut only through delays of 2 ms or more, as their other links have. A run that is
+forced into such parts has the same risk, even if they begin on one node.
+
 ## Split against whole, and against a bigger machine
 
 Wall seconds for 1,500 ticks at `--scale 0.125`, `--nodes 6 --copies 1 --pace off`, alternately. The machine's 32 cores had a load of 30 to 50, so

@@ -23,6 +23,17 @@ Tick draw_length(Random& random, Mode mode) {
   return random.between(5 * kChunkTicks, 6 * kChunkTicks);
 }
 
+// A timed run has the links of `lab`, of 2 ticks or more. A cut through shorter delays can leave a loop that
+// no network keeps in time.
+void draw_parts(Random& random, Mode mode, Model& model) {
+  const auto is_too_short = [&](const Link& link) {
+    return link.lookahead < 2 && model.part(link.source).module == model.part(link.target).module;
+  };
+  do {
+    model.parts = random_parts(random, model);
+  } while (is_timed(mode) && std::ranges::any_of(Wiring(model).links, is_too_short));
+}
+
 void draw_options(Random& random, Mode mode, Setup& setup) {
   RunOptions& options = setup.options;
   options.end = options.first_tick + draw_length(random, mode);
@@ -73,7 +84,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
   Random for_parts(seed ^ 0x9a275U);
-  if (has_parts(seed)) setup.model.parts = random_parts(for_parts, setup.model);
+  if (has_parts(seed)) draw_parts(for_parts, mode, setup.model);
   draw_options(random, mode, setup);
   if (experiments && for_experiments.chance(0.5)) {
     setup.options.paced = false;
