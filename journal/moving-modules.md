@@ -38,11 +38,13 @@ In the simulation's `drift`, two nodes of one thread are 40% full, beside idle o
 | bursts every 3 s, or a wave (54 seeds) | | | | none |
 
 The rows for 110% came from a throwaway change to `kHeavySteps`. They show the price of waiting 8 s: a node that is really overloaded is late until then. With two copies, a
-machine at 110% is called too slow first, and is tried again as a third holder after 10 s.
+machine at 110% is called too slow first, and is tried again as a third holder after 10 s. If it is still overloaded, its modules' homes then follow them.
 
 A trial with real processes, one of them squeezed onto one core, was void: the machine had more running threads than cores, and both runs took 48 s for 30.
 
 ## Wrong guesses
 
 - That costs should be averaged over 750 ms. A burst of 9 ms a tick then still counted as a full node 2 s later, so bursts every 3 s moved a module. It is 250 ms.
+- That a third copy which is on time proves its machine sound. On one at 110%, the first copies to catch up were handed back, and it was called too slow at 4, 18 and 54 s.
+  Now that waits until all its copies are live and it is under 80%. Of four such seeds, one still had a second verdict in a minute; I did not trace it.
 - That giving up a move was enough. The next module then went to the same spare.

@@ -100,6 +100,18 @@ Sighting FailureDetector::sighting(ModuleId module, NodeId node) const {
   return {status(module, node), nodes_[node].due, nodes_[node].meter.service_ms()};
 }
 
+std::optional<double> FailureDetector::load(NodeId node) const {
+  double threads = 0;
+  for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
+    const Holder* holder = context_.placement.find(module, node);
+    if (holder == nullptr || !holder->computes) continue;
+    const CopyStatus* found = status(module, node);
+    if (found == nullptr || !found->live) return std::nullopt;
+    threads += meter(node).threads_used(module);
+  }
+  return threads / context_.run->nodes[node].threads;
+}
+
 std::optional<Tick> FailureDetector::lag(ModuleId module, NodeId node) const {
   const Sighting seen = sighting(module, node);
   if (!due_tick() || seen.status == nullptr || seen.status->computed < 0) return std::nullopt;

@@ -45,6 +45,8 @@ class FailureDetector {
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
   // Empty in an unpaced run.
   const ServiceMeter& meter(NodeId node) const { return nodes_[node].meter; }
+  // The share of its threads that its computing copies need, once all of them are live.
+  std::optional<double> load(NodeId node) const;
   // How many ticks behind the clock a copy was at its node's last report, if it computes and the run is
   // paced.
   std::optional<Tick> lag(ModuleId module, NodeId node) const;

@@ -184,6 +184,8 @@ entry::Place repair_placement(const RunContext& context, const FailureDetector& 
 
 bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, NodeId holder) {
   const auto lag = detector.lag(module, third);
+  // Its copies catch up one by one, so the first would be handed over to a machine that is as slow as ever.
+  if (lag && detector.ever_slow(third) && detector.load(third).value_or(1) > kFullLoad) return false;
   return !lag || *lag <= std::max<Tick>(detector.lag(module, holder).value_or(*lag), 0);
 }
 

@@ -160,6 +160,18 @@ TEST_F(RebalancerTest, ANewHomeThatDoesNotKeepUpIsGivenUp) {
   EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 3));
 }
 
+TEST_F(RebalancerTest, ANodeThatWasTooSlowGetsNothingBackWhileItIsStillOverloaded) {
+  machines[0].slowness = 3;
+  ledger.apply(entry::Note{0, "n0 failed: too slow", NodeStanding{0, 0, true, true}});
+  detector.review_as_noted(ledger);
+  play(kSecond);
+  for (int second = 0; second < 60; ++second) {
+    play(kSecond);
+    for (const Holders& holders : context.placement.holders) ASSERT_NE(holders[0].node, 0) << second;
+  }
+  EXPECT_EQ(computing().count(0), 0);
+}
+
 TEST_F(RebalancerTest, NothingGoesToANodeWithoutTheMemory) {
   machines[0].slowness = 2.2;
   machines[2].memory = 1;
