@@ -58,4 +58,4 @@ Events are logged as sent, 4 bytes each. Six paced seconds, with the log's leade
 
 At a million, the machine's load decides the figures and not the camera. The third run of each of the last two rows had the camera on connections of its own, which
 cannot show on loopback: they are for a real network, where a whole frame to three members takes many milliseconds. Ten million does not keep time here. The profile is flat,
-and 41% is the nodes' own threads copying and encrypting. Sorting and Elias-Fano coding at the client would cut the bytes about fourfold, and is the next thing to try.
+and 41% of it is on the nodes' own threads, where copying and encrypting lead. Sorting and Elias-Fano coding at the client would cut the bytes about fourfold, and is the next thing to try.
