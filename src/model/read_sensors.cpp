@@ -46,6 +46,7 @@ void read_lookahead(const Field& table, Sensor& sensor) {
     table.at("delay").must_be(fmt::format("more than the deadline ({})", sensor.deadline));
 }
 
+// Without its lookahead.
 Sensor read_sensor(const Field& table, const std::vector<ModuleSpec>& modules, GroupReader& groups) {
   Sensor sensor{.name = table.at("name").text(), .kind = read_kind(table)};
   sensor.to = read_driven(table.at("to"), sensor, modules, groups);
@@ -56,7 +57,6 @@ Sensor read_sensor(const Field& table, const std::vector<ModuleSpec>& modules, G
     if (sensor.kind == Kind::kSpikes) gain->fail("a sensor of spikes has no gain");
     sensor.gain = gain->number(limits::kAmplitude);
   }
-  read_lookahead(table, sensor);
   return sensor;
 }
 
@@ -92,9 +92,10 @@ std::vector<Sensor> read_sensors(const std::vector<Field>& tables, const std::ve
   std::vector<Sensor> sensors;
   std::size_t currents = 0;
   for (const Field& table : tables) {
-    const Sensor& sensor = sensors.emplace_back(read_sensor(table, modules, groups));
+    Sensor& sensor = sensors.emplace_back(read_sensor(table, modules, groups));
     if (sensor.kind == Kind::kCurrent && (currents += sensor.channels) > limits::kSensorChannels)
       table.fail(past_limit(limits::kSensorChannels, "sensor channels in a model"));
+    read_lookahead(table, sensor);
   }
   for (ModuleId module = 0; module < modules.size(); ++module) {
     const Field& table = module_tables[module];
