@@ -72,6 +72,10 @@ Of `region`'s 250 µs, about 35 are serial or waiting: 7 to begin the routes, 4 
 About 25 more go to sums that cross between cores. A band's 50 KB take about 9 µs to fetch and clear, which is more than a sparse strip takes to sum. That is why
 low fan-outs and queues scale worst. Their strips are part of the format, so they cannot be narrowed to suit the threads.
 
+A step costs about 1 µs more than it did, spread over finding rows, claiming work and opening sums. For 40 modules of 2,000 neurons on one thread that is 0.51 to 0.52 ms
+a tick (once 0.86) against 0.46 to 0.47. Passing over routes with no spike under way and none arriving, without reading them, gained nothing on a busy Zen 5
+(0.250 against 0.248, the best of nine runs each), and was not kept.
+
 ## Two ticks at one visit: not built
 
 It would halve the trips that state makes to main memory. To find the most that could give, a build let all bands of all modules share one band's state in each
