@@ -56,6 +56,7 @@ Events are logged as sent, 4 bytes each. Six paced seconds, with the log's leade
 | 1,000,000, three runs | 41, 38; 35, 36; 248, 189 | 18; 81; 150 | 6.00 |
 | 10,000,000, three runs | 249, 639; 674, 928; 661, 2,537 | over 5,900 | 6.3 to 8.9 |
 
+At a load of 15, a million gave 6 and 10 late samples and 1 late tick, and setting, stepping and waiting took 5.3 ms.
 At a million, the machine's load decides the figures and not the camera. The third run of each of the last two rows had the camera on connections of its own, which
 cannot show on loopback: they are for a real network, where a whole frame to three members takes many milliseconds. Ten million does not keep time here. The profile is flat,
 and 41% of it is on the nodes' own threads, where copying and encrypting lead. Sorting and Elias-Fano coding at the client would cut the bytes about fourfold, and is the next thing to try.

@@ -4,7 +4,9 @@ import os
 import signal
 
 import myelin
+import myelin.nwb
 import numpy as np
+import pynwb
 import pytest
 from harness import wait_until
 
@@ -98,3 +100,18 @@ def test_a_sensor_needs_sources_of_its_kind():
         model.sensor("s", model.module("m").population("p", 4, cell), deadline=1, delay=2, **options)
         with pytest.raises(myelin.InputError, match=cause):
             myelin.check(model)
+
+
+def test_nwb_has_a_row_for_each_event():
+    model = myelin.Model()
+    pixels = model.module("eye").population("pixels", 9, "SpikeSourceArray")
+    model.sensor("events", pixels, kind="spikes", deadline=0, delay=1)
+    with myelin.start(model, "run", 5, pace="lockstep") as job, job.connect() as run:
+        run.step(2, {"events": [7, 3]})
+        run.step(3, {"events": []})
+    with myelin.connect("run") as run:
+        myelin.nwb.write(run, "run.nwb")
+    with pynwb.NWBHDF5IO("run.nwb") as file:
+        series = file.read().stimulus["sensor_events"]
+        assert series.data[:].tolist() == [7, 3, 7, 3]
+        assert series.timestamps[:].tolist() == [0, 0, 0.001, 0.001]
