@@ -9,6 +9,9 @@
 #include "client/key_file.h"
 
 namespace myelin {
+
+static bool operator==(const Conditions& one, const Conditions& two) { return one.fields() == two.fields(); }
+
 namespace {
 
 using testing::HasSubstr;
