@@ -23,6 +23,14 @@ struct Header {
                 interventions)
 };
 
+// A module that has neither sensors' rates nor interventions leaves those two out, so that its checkpoints
+// are the same bytes in every release with these numerics.
+Bytes encode_header(const Header& header) {
+  if (!header.sensor_rates.empty() || !header.interventions.empty()) return encode(header);
+  return encode(std::tie(header.numerics_version, header.tick, header.first_tick, header.sensor_currents,
+                         header.actuator_rates, header.histories));
+}
+
 ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) {
   return {reinterpret_cast<const std::uint8_t*>(state.array(array) + slots.first),
           slots.size() * sizeof(float)};
@@ -35,7 +43,7 @@ Bytes ModuleEngine::save(Bytes room) const {
   for (const History& history : histories_) header.histories.push_back(history.ticks());
   header.sensor_rates = source_sensors_.held();
   header.interventions = interventions_.save();
-  const Bytes encoded = encode(header);
+  const Bytes encoded = encode_header(header);
   const std::vector<std::uint64_t> length = {encoded.size()};
   Bytes bytes = std::move(room);
   bytes.clear();
