@@ -25,7 +25,7 @@ TEST(NextJob, FollowsFromTheRunnersState) {
        Job::kNone},
       {{.active = true, .loaded = true, .gate = Gate::kOpen, .step_unsaved = true}, Job::kStep},
       {{.active = true, .loaded = true, .gate = Gate::kHeld, .step_unsaved = true}, Job::kCutStub},
-      {{.active = true, .loaded = true, .gate = Gate::kStarved, .hurried = true, .step_unsaved = true},
+      {{.active = true, .loaded = true, .gate = Gate::kStarved, .may_prepare = true, .step_unsaved = true},
        Job::kCutStub},
   };
   for (const auto& row : table) EXPECT_EQ(next_job(row.first), row.second) << "row " << &row - table;
