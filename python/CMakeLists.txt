@@ -24,6 +24,15 @@ else()
     file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/myelin/${part} ${package}/${part} SYMBOLIC)
   endforeach()
 
+  # A wheel puts pyNN/myelin.py into PyNN's own folder. Here that folder is made of links too.
+  set(pynn ${CMAKE_CURRENT_BINARY_DIR}/pyNN)
+  file(MAKE_DIRECTORY ${pynn})
+  file(GLOB parts ${Python_SITELIB}/pyNN/* pyNN/myelin.py)
+  foreach(part ${parts})
+    cmake_path(GET part FILENAME name)
+    file(CREATE_LINK ${part} ${pynn}/${name} SYMBOLIC)
+  endforeach()
+
   # What benchmarks/python_client.py compares the package with.
   add_executable(read_bench ${PROJECT_SOURCE_DIR}/benchmarks/client/read_bench.cpp)
   target_link_libraries(read_bench PRIVATE client)

@@ -98,7 +98,7 @@ def run_source(celltype):
         (lambda _: sim.setup(timestep=0.1), "timestep of 0.1"),
         (lambda _: sim.HH_cond_exp(), "HH_cond_exp"),
         (lambda _: sim.STDPMechanism(), "STDPMechanism"),
-        (lambda _: sim.ACSource(), "ACSource"),
+        (lambda _: sim.NoisyCurrentSource(dt=0.1), "dt of 0.1"),
         (lambda _: sim.Population(1, mock.HH_cond_exp()), "HH_cond_exp"),
         (lambda _: sim.run(0.5), "0.5 ms"),
         (lambda _: run_source(sim.SpikeSourceArray(spike_times=[1.2, 1.7])), "two spikes"),
@@ -111,7 +111,7 @@ def run_source(celltype):
         (lambda cells: cells.record("v", sampling_interval=0.5), "sampling_interval"),
         (lambda cells: cells.initialize(gsyn_exc=1), "gsyn_exc"),
         (lambda cells: (cells.set(cm=-1), sim.run(1)), "cm must be"),
-        (lambda cells: (sim.run(1), cells.set(tau_m=5)), "changing tau_m"),
+        (lambda cells: (sim.run(1), cells.initialize(gsyn_exc=0)), "initializing gsyn_exc"),
         (lambda cells: (sim.run(1), connect(cells)), "creating a Projection"),
     ],
 )

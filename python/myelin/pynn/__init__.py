@@ -41,7 +41,7 @@ from .control import (
     setup,
     to_model,
 )
-from .electrodes import DCSource, StepCurrentSource
+from .electrodes import ACSource, DCSource, NoisyCurrentSource, StepCurrentSource
 from .models import (
     EIF_cond_exp_isfa_ista,
     IF_cond_alpha,
@@ -60,6 +60,7 @@ from .populations import Assembly, Population, PopulationView
 from .projections import Projection
 
 __all__ = [
+    "ACSource",
     "AllToAllConnector",
     "ArrayConnector",
     "Assembly",
@@ -83,6 +84,7 @@ __all__ = [
     "Izhikevich",
     "NativeRNG",
     "Network",
+    "NoisyCurrentSource",
     "NumpyRNG",
     "OneToOneConnector",
     "Population",

@@ -7,6 +7,7 @@ from typing import Any
 import neo
 import numpy as np
 import quantities as pq
+from neo.core.spiketrainlist import SpikeTrainList
 from pyNN import recording
 
 from .recording import Recorder
@@ -111,7 +112,8 @@ def block_of(selections: list[Selection]) -> neo.Block:
         trial = parts[0][1]
         segment = neo.Segment(f"segment{number:03d}", block.description, rec_datetime=trial.began)
         segment.annotate(**trial.annotations)
-        segment.spiketrains = [train for part in parts for train in _trains(*part)]
+        # From a plain list, Neo would compare each train with all before it.
+        segment.spiketrains = SpikeTrainList([train for part in parts for train in _trains(*part)], segment)
         segment.analogsignals = _merged([signal for part in parts for signal in _signals(*part)])
         block.segments.append(segment)
         block.rec_datetime = block.rec_datetime or trial.began

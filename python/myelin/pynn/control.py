@@ -1,5 +1,6 @@
 """PyNN's module-level functions."""
 
+import atexit
 import os
 from types import SimpleNamespace
 from typing import Any
@@ -18,9 +19,8 @@ from .populations import Population
 from .projections import Projection
 from .segment import Segment
 from .simulator import snapped, state
-from .translation import poisson_drives, translate, with_recorded_spikes
-
-_RUN_OPTIONS = {*MachineOptions.__annotations__, "pace", "lead"}
+from .translation import translate, with_recorded_spikes
+from .waveforms import Steps
 
 
 class _Clock:
@@ -47,6 +47,7 @@ class _Clock:
 
 
 _clock = _Clock()
+atexit.register(lambda: _clock.segment.discard())
 
 
 def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) -> int:
@@ -63,8 +64,9 @@ def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) 
         state.max_delay = float(extra["max_delay"])
     state.rng_seed = int(extra.get("rng_seed", extra.get("seed")) or 0)
     state.out = os.path.abspath(extra["out"]) if extra.get("out") is not None else None
-    options: Any = {name: value for name, value in extra.items() if name in _RUN_OPTIONS}
+    options: Any = {name: value for name, value in extra.items() if name in MachineOptions.__annotations__}
     state.options = options
+    state.paced = extra.get("pace") in (True, "on")
     return 0
 
 
@@ -101,6 +103,7 @@ def reset(annotations: dict[str, Any] | None = None) -> None:
     state.segment_counter += 1
     for population in state.all(Population):
         population.recorder.next_trial(annotations)
+        population.assigned.clear()
     for source in state.all(CurrentSource):
         source.restart()
 
@@ -112,7 +115,12 @@ def to_model() -> Model:
     """
     state.refuse_once_running("to_model()")
     recorded = with_recorded_spikes() or state.all(Population)
-    return translate(History().until_now(), poisson_drives(), 0, recorded)[0]
+    for source in state.all(CurrentSource):
+        if source.targets and not isinstance(source.waveform(), Steps):
+            raise NotImplementedError(f"a model has no {type(source).__name__}: use a sensor in its place")
+    history = History()
+    history.note_present()
+    return translate(history, 0, recorded)[0]
 
 
 run, run_until = common.build_run(SimpleNamespace(state=_clock))

@@ -1,8 +1,9 @@
-"""Current sources whose amplitude is constant between steps."""
+"""Current sources."""
 
 import math
 import warnings
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -11,11 +12,26 @@ from pyNN import common
 from pyNN.parameters import ParameterSpace
 from pyNN.standardmodels import StandardCurrentSource, electrodes
 
+from .generators import seed_from
 from .models import SameNames
-from .populations import Cells, parts_of
-from .simulator import NEVER, snapped, state
+from .populations import Cells, Population, parts_of
+from .simulator import NEVER, Floats, Indices, hashed, snapped, state
+from .waveforms import Noise, Sine, Steps, Waveform
 
-Step = tuple[int, int, float]  # first tick, the tick after the last, nA
+
+@dataclass(frozen=True, eq=False)
+class Injection:
+    """A source as it is until its next change."""
+
+    waveform: Waveform
+    targets: list[tuple[Population, Indices]]
+    size: int  # of all targets together
+
+    def at(self, tick: int) -> Iterator[tuple[Population, Indices, Floats]]:
+        currents, first = self.waveform.at(tick, self.size), 0
+        for population, cells in self.targets:
+            yield population, cells, currents[first : first + len(cells)]
+            first += len(cells)
 
 
 class CurrentSource(StandardCurrentSource):
@@ -24,7 +40,8 @@ class CurrentSource(StandardCurrentSource):
         super().__init__(**parameters)
         self.targets: list[Cells] = []
         self.set_native_parameters(self.native_parameters)
-        self._delivered: list[Step] = []
+        self._delivered: list[tuple[int, int, Injection]] = []
+        self._injection: Injection | None = None
         state.all(CurrentSource).append(self)
 
     def __getattr__(self, name: str) -> Any:
@@ -47,6 +64,7 @@ class CurrentSource(StandardCurrentSource):
             self.targets, self._delivered = [], []
             state.all(CurrentSource).append(self)
         self.targets += parts
+        self._injection = None
 
     def set_native_parameters(self, parameters: ParameterSpace) -> None:
         parameters.shape = (1,)
@@ -55,6 +73,7 @@ class CurrentSource(StandardCurrentSource):
             values[name] = np.array(value.value, float) if hasattr(value, "value") else float(value)
         self._check(values)
         self._values.update(values)
+        self._injection = None
 
     def _check(self, values: dict[str, Any]) -> None:
         raise NotImplementedError
@@ -62,22 +81,33 @@ class CurrentSource(StandardCurrentSource):
     def get_native_parameters(self) -> ParameterSpace:
         return ParameterSpace(self._values, self.get_schema(), (1,))
 
-    def steps(self) -> Iterator[Step]:
+    def waveform(self) -> Waveform:
         raise NotImplementedError
 
+    def injection(self) -> Injection:
+        if self._injection is None:
+            targets = [(part.whole, part.indices) for part in self.targets]
+            self._injection = Injection(self.waveform(), targets, sum(part.size for part in self.targets))
+        return self._injection
+
     def note_run(self, start: int, stop: int) -> None:
-        self._delivered += within(self.steps(), start, stop)
+        self._delivered.append((start, stop, self.injection()))
 
     def restart(self) -> None:
-        self._delivered = []
+        self._delivered, self._injection = [], None
 
     def record(self) -> None:
         """The current is always known, so there is nothing to switch on."""
 
     def _get_data(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        amplitudes = np.zeros(int(state.t) + 1)
-        for start, stop, amplitude in [*self._delivered, *within(self.steps(), int(state.t), NEVER)]:
-            amplitudes[start:stop] = amplitude
+        """The mean over the targets, as in NEST."""
+        now = int(state.t)
+        amplitudes = np.zeros(now + 1)
+        for start, stop, injection in [*self._delivered, (now, now + 1, self.injection())]:
+            ticks = [start, *injection.waveform.changes(start + 1, stop)]
+            for first, end in zip(ticks, [*ticks[1:], stop]):
+                currents = injection.waveform.at(first, injection.size or 1)
+                amplitudes[first:end] = currents.mean() if np.ptp(currents) else currents[0]
         return np.arange(len(amplitudes), dtype=float), amplitudes
 
 
@@ -89,8 +119,9 @@ class DCSource(SameNames, CurrentSource, electrodes.DCSource):
                 f"a DCSource from {start} to {stop} ms is too short for the 1 ms step", stacklevel=2
             )
 
-    def steps(self) -> Iterator[Step]:
-        yield _tick(self.start), _tick(self.stop), self.amplitude
+    def waveform(self) -> Waveform:
+        start = _tick(self.start)
+        return Steps([start, max(start, _tick(self.stop))], [self.amplitude, 0.0])
 
 
 class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
@@ -103,16 +134,44 @@ class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
                 "of a StepCurrentSource's times in one 1 ms step, only the last counts", stacklevel=2
             )
 
-    def steps(self) -> Iterator[Step]:
+    def waveform(self) -> Waveform:
         if len(self.times) != len(self.amplitudes):
             raise ValueError("a StepCurrentSource needs as many amplitudes as times")
-        ticks = [_tick(time) for time in self.times]
-        return zip(ticks, [*ticks[1:], NEVER], self.amplitudes.tolist())
+        return Steps([_tick(time) for time in self.times], self.amplitudes.tolist())
 
 
-def within(steps: Iterable[Step], start: int, end: int) -> list[Step]:
-    clipped = ((max(first, start), min(stop, end), amplitude) for first, stop, amplitude in steps)
-    return [(first, stop, amplitude) for first, stop, amplitude in clipped if first < stop and amplitude]
+class ACSource(SameNames, CurrentSource, electrodes.ACSource):
+    def _check(self, values: dict[str, Any]) -> None:
+        if not abs(values["frequency"]) <= 500:
+            raise NotImplementedError(
+                f"an ACSource of {values['frequency']:g} Hz is too fast for the 1 ms step"
+            )
+
+    def waveform(self) -> Waveform:
+        return Sine(
+            _tick(self.start), _tick(self.stop), 1, self.offset, self.amplitude, self.frequency, self.phase
+        )
+
+
+class NoisyCurrentSource(SameNames, CurrentSource, electrodes.NoisyCurrentSource):
+    """Each target gets noise of its own, as in NEST."""
+
+    def __init__(self, *, rng: Any = None, **parameters: Any) -> None:
+        super().__init__(**{"dt": state.dt, **parameters})
+        self._seed = seed_from([rng] if rng else [])
+
+    def _check(self, values: dict[str, Any]) -> None:
+        if not values["dt"] >= 1 or snapped(values["dt"]) % 1:
+            raise NotImplementedError(
+                f"a NoisyCurrentSource's dt of {values['dt']} ms is not a number of 1 ms steps"
+            )
+        if not values["stdev"] >= 0:
+            raise ValueError("a NoisyCurrentSource's stdev must be 0 or more")
+
+    def waveform(self) -> Waveform:
+        alike = [each for each in state.all(CurrentSource) if isinstance(each, NoisyCurrentSource)]
+        seed = hashed(self._seed or (state.rng_seed, alike.index(self)), state.segment_counter)
+        return Noise(_tick(self.start), _tick(self.stop), round(self.dt), self.mean, self.stdev, seed)
 
 
 def _tick(time: float) -> int:

@@ -1,106 +1,93 @@
-"""The inputs that a script may change between run() calls, each with the time from which it held.
+"""All that a script may change between run() calls, each with the time from which it held.
 
-A model cannot be changed once it runs. But it can be run again, to the same bits, as a model in which the
-change was scheduled from the start.
+The changes reach the run as interventions. They are kept because a run that is to record more has to be made
+anew, to the same bits.
 """
 
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .. import model
-from .electrodes import CurrentSource, Step, within
-from .populations import Population
-from .simulator import NEVER, Indices, snapped, state
+from .electrodes import CurrentSource, Injection
+from .poisson import Drive, drives_now, poisson_drives
+from .populations import VARIABLES, Population
+from .projections import Projection
+from .simulator import Floats, Indices, state
+
+Parameters = dict[str, NDArray[Any]]
 
 
-@dataclass(frozen=True)
+class Assignment(NamedTuple):
+    population: Population
+    cells: Indices
+    variable: str
+    values: Floats
+
+
+@dataclass(frozen=True, eq=False)
 class Epoch:
-    start: int = field(compare=False)
-    steps: dict[CurrentSource, list[Step]]
-    targets: dict[CurrentSource, list[model.Population]]
-    offsets: dict[Population, list[float]]
-    spike_ticks: dict[Population, list[list[int]]]
+    """It shares with the one before whatever has not changed."""
 
-    @staticmethod
-    def now() -> "Epoch":
-        def having(parameter: str) -> list[Population]:
-            return [each for each in state.all(Population) if parameter in each.parameters]
-
-        return Epoch(
-            int(state.t),
-            {source: list(source.steps()) for source in state.all(CurrentSource)},
-            {
-                source: [group for part in source.targets for group in groups_of(part.whole, part.indices)]
-                for source in state.all(CurrentSource)
-            },
-            {each: each.parameters["i_offset"].tolist() for each in having("i_offset")},
-            {
-                each: [_firing_ticks(each, times.value) for times in each.parameters["spike_times"]]
-                for each in having("spike_times")
-            },
-        )
+    start: int
+    parameters: dict[Population, Parameters]
+    injections: list[Injection]
+    drives: dict[Population, Drive]
+    assignments: list[Assignment]  # made at its start
 
 
-@dataclass(frozen=True)
 class History:
-    epochs: tuple[Epoch, ...] = ()
+    def __init__(self) -> None:
+        self.epochs: list[Epoch] = []
+        self.initial: dict[Population, dict[str, Floats]] = {}
+        self.drive_projections: dict[Population, Projection] = {}
 
-    def until_now(self) -> "History":
-        now = Epoch.now()
-        return self if self.epochs and self.epochs[-1] == now else History((*self.epochs, now))
-
-    def currents(self) -> Iterator[tuple[model.Population, Step]]:
-        """On top of the first epoch's i_offset."""
-        for epoch, end in self._spans():
-            for source, groups in epoch.targets.items():
-                yield from (
-                    (group, step)
-                    for step in within(epoch.steps[source], epoch.start, end)
-                    for group in groups
-                )
-            for population, offsets in epoch.offsets.items():
-                change = np.subtract(offsets, self.epochs[0].offsets[population])
-                for first, stop in _stretches(np.diff(change) != 0):
-                    if change[first]:
-                        yield population.group[first:stop], (epoch.start, end, change[first])
-
-    def spike_ticks(self, population: Population) -> list[list[int]]:
-        spans = [(epoch.spike_ticks[population], epoch.start, end) for epoch, end in self._spans()]
-        return [
-            [tick for ticks, start, end in spans for tick in ticks[neuron] if start <= tick < end]
-            for neuron in range(population.size)
-        ]
-
-    def _spans(self) -> Iterator[tuple[Epoch, int]]:
-        return zip(self.epochs, [*(epoch.start for epoch in self.epochs[1:]), NEVER])
-
-
-def groups_of(population: Population, indices: Indices) -> list[model.Population]:
-    """The contiguous slices that make up those cells."""
-    if not len(indices):
-        return []
-    ordered, whole = np.sort(indices), population.group
-    return [
-        whole[ordered[first] : ordered[stop - 1] + 1] for first, stop in _stretches(np.diff(ordered) != 1)
-    ]
-
-
-def _stretches(breaks: NDArray[np.bool_]) -> Iterator[tuple[int, int]]:
-    """Half-open ranges of a sequence, where breaks[i] parts its items i and i + 1."""
-    edges = (np.flatnonzero(breaks) + 1).tolist()
-    return zip([0, *edges], [*edges, len(breaks) + 1])
-
-
-def _firing_ticks(population: Population, times: NDArray[np.float64]) -> list[int]:
-    """A spike's time is the end of its tick, so a time between two steps goes to the later, as in NEST."""
-    stamps = np.ceil(snapped(times))
-    if not np.all(stamps >= 1):
-        raise NotImplementedError(f"spike_times of {population.label}: only times above 0 ms are supported")
-    if (repeats := stamps[1:][np.diff(stamps) == 0]).size:
-        raise NotImplementedError(
-            f"spike_times of {population.label}: two spikes in the 1 ms step that ends at {repeats[0]:g} ms"
+    def note_present(self) -> None:
+        """In place of what was noted for a run() that failed."""
+        now, populations = int(state.t), state.all(Population)
+        if self.epochs and self.epochs[-1].start == now:
+            self.epochs.pop()
+        last = self.epochs[-1] if self.epochs else None
+        if last is None:
+            self.drive_projections = poisson_drives()
+            self.initial = {
+                each: {name: each.initial(name) for name in VARIABLES if name in each.initial_values}
+                for each in populations
+            }
+        epoch = Epoch(
+            now,
+            {each: each.parameters for each in populations},
+            [source.injection() for source in state.all(CurrentSource) if source.targets],
+            drives_now(self.drive_projections, last.drives if last else None),
+            [
+                Assignment(each, np.flatnonzero(chosen), name, each.initial(name)[chosen])
+                for each in populations
+                for name, chosen in each.assigned.items()
+            ],
         )
-    return [int(stamp) - 1 for stamp in stamps[stamps < NEVER]]
+        if last is None or _differs(epoch, last):
+            self.epochs.append(epoch)
+
+    def drives(self) -> list[tuple[Population, Drive, int, int | None]]:
+        """Each with the time from which it held, and that until which it did, in the order of the first."""
+        spans: list[tuple[Population, Drive, int, int | None]] = []
+        holding: dict[tuple[Population, Drive], int] = {}
+        for epoch in self.epochs:
+            for ended in holding.keys() - epoch.drives.items():
+                place = holding.pop(ended)
+                spans[place] = (*spans[place][:3], epoch.start)
+            for source, drive in epoch.drives.items():
+                if (source, drive) not in holding:
+                    holding[source, drive] = len(spans)
+                    spans.append((source, drive, epoch.start, None))
+        return spans
+
+
+def _differs(epoch: Epoch, last: Epoch) -> bool:
+    return bool(
+        epoch.assignments
+        or epoch.injections != last.injections
+        or epoch.drives != last.drives
+        or any(values is not last.parameters[each] for each, values in epoch.parameters.items())
+    )

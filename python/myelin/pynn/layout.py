@@ -14,11 +14,11 @@ def by_module() -> dict[str, list[Population]]:
     return modules
 
 
-def model_with(keys: dict[Population, dict[str, Any]]) -> Model:
+def model_with(keys: dict[Population, dict[str, Any]], interventions: dict[str, int] | None = None) -> Model:
     """The modules and populations, each with those keys of its table."""
     model = Model(state.seed())
     for name, populations in by_module().items():
-        module = model.module(name)
+        module = model.module(name, interventions=interventions)
         for population in populations:
             module.population(population.name, population.size, population.cell, **keys.get(population, {}))
     return model

@@ -6,6 +6,7 @@ import warnings
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from pyNN import common, errors
 from pyNN.parameters import LazyArray, ParameterSpace, simplify
 from pyNN.random import NumpyRNG
@@ -20,7 +21,6 @@ from .simulator import Floats, Indices, state
 
 DEFAULT_MODULE = "main"
 VARIABLES = ("v", "u", "w")  # that may have an initial value
-_CHANGEABLE = ("i_offset", "spike_times")  # a change of these can be written into a model, with its time
 
 
 class Sampled:
@@ -120,7 +120,6 @@ class Cells(Recorded, Sampled, common.BasePopulation):
         super().set(**with_rows_listed(parameters))
 
     def initialize(self, **initial_values: Any) -> None:
-        state.refuse_once_running("initialize()")
         for variable, value in initial_values.items():
             known = self.celltype.default_initial_values
             if variable not in known:
@@ -130,6 +129,10 @@ class Cells(Recorded, Sampled, common.BasePopulation):
                 raise NotImplementedError(f"an initial {variable} other than 0 is not supported")
             values = self.whole.initial(variable)
             values[self.indices] = drawn
+            if variable not in VARIABLES:
+                state.refuse_once_running(f"initializing {variable}")
+            elif state.t:
+                self.whole.assigned.setdefault(variable, np.zeros(self.whole.size, bool))[self.indices] = True
             self.whole.initial_values[variable] = LazyArray(simplify(values), shape=values.shape, dtype=float)
 
     def _set_cell_initial_value(self, cell: Any, variable: str, value: float) -> None:
@@ -145,13 +148,12 @@ class Cells(Recorded, Sampled, common.BasePopulation):
         return ParameterSpace(values, self.celltype.get_schema(), (self.size,))
 
     def _set_parameters(self, parameter_space: ParameterSpace) -> None:
-        stored = self.whole.parameters
-        changes = {name: _copied(value) for name, value in parameter_space.evaluate(simplify=True).items()}
-        for name in changes.keys() - _CHANGEABLE:
-            if np.any(stored[name][self.indices] != changes[name]):
-                state.refuse_once_running(f"changing {name}")
-        for name, value in changes.items():
-            stored[name][self.indices] = value
+        """Replaces what it changes, so that the history can hold on to the old values."""
+        stored = dict(self.whole.parameters)
+        for name, value in parameter_space.evaluate(simplify=True).items():
+            stored[name] = stored[name].copy()
+            stored[name][self.indices] = _copied(value)
+        self.whole.parameters = stored
 
 
 class PopulationView(Cells, common.PopulationView):
@@ -175,6 +177,8 @@ class Population(Cells, common.Population):
         state.announce_change_of(module)
         self.whole = self
         self.module = module
+        # By variable: the cells that initialize() has set since the last run().
+        self.assigned: dict[str, NDArray[np.bool_]] = {}
         super().__init__(*arguments, **keywords)
         self.name = re.sub(r"[^A-Za-z0-9_-]", "_", self.label)[:90]
         taken = {other.name for other in state.all(Population)}
@@ -206,7 +210,7 @@ class Population(Cells, common.Population):
         self._mask_local = np.ones(self.size, bool)
         space = self.celltype.native_parameters
         space.shape = (self.size,)
-        self.parameters = {
+        self.parameters: dict[str, Any] = {
             name: np.zeros(self.size, object if name == "spike_times" else float) for name, _ in space.items()
         }
         self._set_parameters(space)

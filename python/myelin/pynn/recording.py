@@ -18,12 +18,15 @@ class Recorder(recording.Recorder):
         super().__init__(population, file)
         self.earlier: list[Trial] = []
         self.trial = Trial(state.segment_counter, population.size)
+        self._indices: dict[str, Indices] = {}
         self.has_run = False  # in this trial, if only for 0 ms
 
     def indices(self, variable: str) -> Indices:
         """Of the cells that are being recorded."""
-        ids = self.recorded.get(recording.Variable(variable, None, None), ())
-        return np.sort(np.fromiter(ids, np.int64)) - int(self.population.first_id)
+        if variable not in self._indices:
+            ids = self.recorded.get(recording.Variable(variable, None, None), ())
+            self._indices[variable] = np.sort(np.fromiter(ids, np.int64)) - int(self.population.first_id)
+        return self._indices[variable]
 
     def next_trial(self, annotations: dict[str, Any] | None) -> None:
         if self.trial.stop:
@@ -52,6 +55,7 @@ class Recorder(recording.Recorder):
         super().record(self.population.celltype.recordable if is_all else variables, ids, sampling_interval)
 
     def _record(self, variable: Any, new_ids: Any, sampling_interval: float | None = None) -> None:
+        self._indices.pop(variable.name, None)
         if variable.name != "spikes":
             self.sampling_interval = sampling_interval or self.sampling_interval
             self.trial.sampling_interval = round(self.sampling_interval)
@@ -60,8 +64,9 @@ class Recorder(recording.Recorder):
         first = int(self.population.first_id)
         among = self.population.indices if filter_ids is None else np.array(filter_ids, np.int64) - first
         cells = self.cells_with_data(self.trial, "spikes", among)
-        return {first + cell: len(train) for cell, train in zip(cells.tolist(), self.trial.trains(cells))}
+        return dict(zip((first + cells).tolist(), self.trial.spike_counts[cells].tolist()))
 
     def _reset(self) -> None:
         """What has been recorded stays."""
+        self._indices.clear()
         self.sampling_interval = state.dt

@@ -39,6 +39,7 @@ class State(common.control.BaseState):
         self.given_min_delay: float | None = None
         self.max_delay = 255.0
         self.options: RunOptions = {}
+        self.paced = False
         self.out: str | None = None
         self.rng_seed = 0
         self.stand_ins: dict[Any, Any] = {}  # for each NativeRNG

@@ -1,47 +1,22 @@
 """Writes the script's network as a model."""
 
-import warnings
 from typing import Any
 
 import numpy as np
 from pyNN.parameters import simplify
 
-from .. import rules
+from .. import model as models
 from ..model import Model
 from ..records import UNITS
-from .history import History, groups_of
+from .history import Epoch, History, Parameters
 from .layout import model_with
-from .populations import VARIABLES, Population, parts_of
+from .poisson import check_rates, window
+from .populations import Population, parts_of
 from .projections import Projection
-from .simulator import NEVER, Floats, snapped, state
-
-# Above this rate, one spike a tick at most has a tenth less variance than a Poisson process.
-_NEARLY_POISSON_HZ = 100
+from .simulator import NEVER, Floats, Indices, snapped, state
+from .waveforms import Steps
 
 Probe = tuple[Population, str, range]
-
-
-def poisson_drives() -> dict[Population, Projection]:
-    """The Poisson sources that only give each target its own unrecorded train.
-
-    Those become stimuli, which draw a count for each tick and so are exact at any rate.
-    """
-    outputs: dict[Population, list[Projection]] = {}
-    for projection in state.all(Projection):
-        for part in parts_of(projection.pre):
-            outputs.setdefault(part.whole, []).append(projection)
-    return {
-        source: projection
-        for source, (projection, *others) in outputs.items()
-        if source.cell == "SpikeSourcePoisson"
-        and not others
-        and not len(source.recorder.indices("spikes"))
-        and all(np.all(values == values[0]) for values in source.parameters.values())
-        and (native := projection.native)
-        and native.rule == rules.one_to_one()
-        and not isinstance(native.weight, dict)
-        and not isinstance(native.delay, dict)
-    }
 
 
 def with_recorded_spikes() -> list[Population]:
@@ -49,90 +24,110 @@ def with_recorded_spikes() -> list[Population]:
 
 
 def translate(
-    history: History, drives: dict[Population, Projection], first_tick: int, recorded: list[Population]
+    history: History, first_tick: int, recorded: list[Population], interventions: dict[str, int] | None = None
 ) -> tuple[Model, list[Probe]]:
-    """The model, with 0 ms at `first_tick`, and what each of its probes samples."""
+    """The model as it is at 0 ms, which is `first_tick`, and what each of its probes samples."""
+    first = history.epochs[0]
     model = model_with(
         {
-            each: _keys(each, history, each in drives, first_tick) | {"record": each in recorded}
+            each: {
+                "params": _params(each, first, first_tick),
+                "initial": {name: simplify(values) for name, values in history.initial[each].items()},
+                "record": each in recorded,
+            }
             for each in state.all(Population)
-        }
+        },
+        interventions,
     )
+    unused = [
+        projection
+        for source, projection in history.drive_projections.items()
+        if all(source in epoch.drives for epoch in history.epochs)
+    ]
     for projection in state.all(Projection):
-        if projection in drives.values():
+        if projection in unused:
             projection.add_placeholders(model)
         else:
             projection.add_to(model)
-    # Before the currents, whose number may grow: a stimulus's draws depend on its index.
-    for source, projection in drives.items():
-        _add_drive(model, source, projection, first_tick)
-    for group, (start, stop, amplitude) in history.currents():
-        model.current(
-            group, amplitude, start=first_tick + start, stop=first_tick + stop if stop < NEVER else None
-        )
+    # Before the currents: a stimulus's draws depend on its index.
+    _add_drives(model, history, first_tick)
+    _add_steps(model, first, first_tick)
     probes = []
     for population in state.all(Population):
         for variable in UNITS:
-            for group in groups_of(population, population.recorder.indices(variable)):
+            for group in _groups_of(population, population.recorder.indices(variable)):
                 model.probe(group, variable)
                 probes.append((population, variable, group.neurons))
     return model, probes
 
 
-def _keys(population: Population, history: History, is_drive: bool, first_tick: int) -> dict[str, Any]:
-    values = dict(population.parameters)
-    params: dict[str, Any]
-    if population.cell == "SpikeSourceArray":
-        params = {
-            "spike_ticks": [[first_tick + tick for tick in each] for each in history.spike_ticks(population)]
+def engine_parameters(population: Population, epoch: Epoch, first_tick: int) -> Parameters:
+    values = epoch.parameters[population]
+    if population.cell != "SpikeSourcePoisson":
+        return values
+    start, stop = window(population, values)
+    rates = np.zeros(population.size) if population in epoch.drives else values["rate"]
+    check_rates(population, rates)
+    return {"rate": rates, "start": first_tick + start, "duration": stop - start}
+
+
+def firing_ticks(population: Population, times: Floats, first_tick: int) -> list[int]:
+    """A spike's time is the end of its tick, so a time between two steps goes to the later, as in NEST."""
+    stamps = np.ceil(snapped(times))
+    if not np.all(stamps >= 1):
+        raise NotImplementedError(f"spike_times of {population.label}: only times above 0 ms are supported")
+    if (repeats := stamps[1:][np.diff(stamps) == 0]).size:
+        raise NotImplementedError(
+            f"spike_times of {population.label}: two spikes in the 1 ms step that ends at {repeats[0]:g} ms"
+        )
+    return [first_tick + int(stamp) - 1 for stamp in stamps[stamps < NEVER]]
+
+
+def _params(population: Population, epoch: Epoch, first_tick: int) -> dict[str, Any]:
+    values = engine_parameters(population, epoch, first_tick)
+    if "spike_times" in values:
+        return {
+            "spike_ticks": [
+                firing_ticks(population, each.value, first_tick) for each in values["spike_times"]
+            ]
         }
-    elif is_drive:
-        params = {"rate": 0}
-    else:
-        if population.cell == "SpikeSourcePoisson":
-            _check_rates(population)
-            start, stop = _window(population)
-            values |= {"start": first_tick + start, "duration": stop - start}
-        else:
-            values["i_offset"] = np.array(history.epochs[0].offsets[population])
-        params = {name: simplify(each) for name, each in values.items()}
-    return {
-        "params": params,
-        "initial": {
-            name: simplify(population.initial(name))
-            for name in VARIABLES
-            if name in population.initial_values
-        },
-    }
+    return {name: simplify(each) for name, each in values.items()}
 
 
-def _window(source: Population) -> tuple[Floats, Floats]:
-    """For each Poisson source, its first tick and the one after its last."""
-    start, duration = source.parameters["start"], source.parameters["duration"]
-    if not (np.all(start >= 0) and np.all(duration >= 0)):
-        raise ValueError(f"start and duration of {source.label} must be 0 or more")
-    first, stop = np.ceil(snapped(np.minimum([start, start + duration], NEVER)))
-    return first, stop
-
-
-def _check_rates(source: Population) -> None:
-    rate = source.parameters["rate"].max()
-    trouble = (
-        f"SpikeSourcePoisson {source.label} at {rate:g} Hz fires at most once in 1 ms. It is exact "
-        "if it is unrecorded, has one rate, and feeds a single OneToOneConnector with one weight and delay"
-    )
-    if rate > 1000:
-        raise NotImplementedError(trouble)
-    if rate > _NEARLY_POISSON_HZ:
-        warnings.warn(trouble, stacklevel=2)
-
-
-def _add_drive(model: Model, source: Population, projection: Projection, first_tick: int) -> None:
-    native = projection.native
-    assert native and not isinstance(native.weight, dict) and not isinstance(native.delay, dict)
-    rate = source.parameters["rate"][0]
-    first, stop = (int(ticks[0]) for ticks in _window(source))
-    if first < stop:
+def _add_drives(model: Model, history: History, first_tick: int) -> None:
+    for source, drive, since, until in history.drives():
+        projection = history.drive_projections[source]
+        native = projection.native
+        assert native and not isinstance(native.weight, dict) and not isinstance(native.delay, dict)
+        first = max(drive.first, since)
+        if first >= drive.stop:
+            continue
+        stop = min(drive.stop, until or NEVER)
         arrival = first_tick + int(native.delay)
-        target = parts_of(projection.post)[0].group
-        model.poisson(target, rate=rate, weight=native.weight, start=arrival + first, stop=arrival + stop)
+        # One that was changed before it began is silent, but keeps its index.
+        model.poisson(
+            parts_of(projection.post)[0].group,
+            rate=drive.rate if first < stop else 0,
+            weight=native.weight,
+            start=arrival + first,
+            stop=arrival + max(stop, first + 1),
+        )
+
+
+def _add_steps(model: Model, epoch: Epoch, first_tick: int) -> None:
+    for injection in epoch.injections:
+        if isinstance(injection.waveform, Steps):
+            groups = [group for whole, cells in injection.targets for group in _groups_of(whole, cells)]
+            for start, stop, amplitude in injection.waveform.pulses():
+                end = first_tick + stop if stop < NEVER else None
+                for group in groups:
+                    model.current(group, amplitude, start=first_tick + start, stop=end)
+
+
+def _groups_of(population: Population, indices: Indices) -> list[models.Population]:
+    """The contiguous slices that make up those cells."""
+    if not len(indices):
+        return []
+    ordered, whole = np.sort(indices), population.group
+    stretches = np.split(ordered, np.flatnonzero(np.diff(ordered) != 1) + 1)
+    return [whole[each[0] : each[-1] + 1] for each in stretches]

@@ -29,16 +29,21 @@ class Trial:
         self.sampling_interval = 1
         self.annotations: dict[str, Any] = {}
         self.pieces: dict[str, list[Piece]] = defaultdict(list)
+        self.spike_counts = np.zeros(size, np.int64)
         self._size = size
-        # By variable: for each cell, the time at which it was last cleared.
+        # By variable: for each cell, the time at which it was last cleared, and that at which its data ends.
         self._cleared: dict[str, Indices] = defaultdict(lambda: np.zeros(size, np.int64))
+        self._ends: dict[str, Indices] = defaultdict(lambda: np.zeros(size, np.int64))
+
+    def add(self, variable: str, piece: Piece) -> None:
+        self.pieces[variable].append(piece)
+        self._ends[variable][piece.cells] = piece.stop
+        if variable == "spikes":
+            self.spike_counts += np.bincount(piece.values[0], minlength=self._size)
 
     def recorded(self, variable: str) -> NDArray[np.bool_]:
         """For each cell, whether it has data that has not been cleared."""
-        cleared, found = self._cleared[variable], np.zeros(self._size, bool)
-        for piece in self.pieces[variable]:
-            found[piece.cells] |= cleared[piece.cells] < piece.stop
-        return found
+        return self._cleared[variable] < self._ends[variable]
 
     def was_cleared(self, variable: str, cells: Indices) -> bool:
         """For any of those cells, up to the trial's end."""
@@ -71,6 +76,8 @@ class Trial:
         """All but the sample at the end, with which the next signal starts."""
         cleared = self._cleared[variable]
         cleared[cells] = self.stop
+        if variable == "spikes":
+            self.spike_counts[cells] = 0
         kept = []
         for piece in self.pieces[variable]:
             if np.any(cleared[piece.cells] < piece.stop):

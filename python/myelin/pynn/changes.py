@@ -1,0 +1,90 @@
+"""Turns what the script has changed into interventions."""
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from pyNN import errors
+
+from .electrodes import Injection
+from .history import Epoch, Parameters
+from .populations import Population
+from .simulator import Floats, Indices
+from .translation import engine_parameters, firing_ticks
+from .waveforms import Steps
+
+
+class Change(NamedTuple):
+    time: int
+    population: Population
+    cells: Indices
+    name: str
+    values: Any  # one for each cell
+
+
+class Changes:
+    """Follows a run from 0 ms, and knows what its engine holds."""
+
+    def __init__(self, first: Epoch, first_tick: int) -> None:
+        self._first_tick = first_tick
+        self._epoch = first
+        self._stimuli = [each for each in first.injections if isinstance(each.waveform, Steps)]
+        self._offsets = {
+            each: values["i_offset"] for each, values in first.parameters.items() if "i_offset" in values
+        }
+
+    def between(self, start: int, stop: int, epoch: Epoch) -> Iterator[Change]:
+        """In the order of time. The epoch holds throughout."""
+        if epoch is not self._epoch:
+            yield from self._entering(epoch)
+            self._epoch = epoch
+        # i_offset carries every current that is not in the model, and cancels those that no longer hold.
+        signed = [(1, each) for each in epoch.injections if each not in self._stimuli]
+        signed += [(-1, each) for each in self._stimuli if each not in epoch.injections]
+        times = {time for _, each in signed for time in each.waveform.changes(start, stop)}
+        for time in sorted({start, *times}):
+            yield from self._currents(time, signed, everywhere=time == epoch.start)
+
+    def _entering(self, epoch: Epoch) -> Iterator[Change]:
+        for population, values in epoch.parameters.items():
+            if values is not self._epoch.parameters[population]:
+                _check_levels(population, values)
+                yield from self._parameters(population, epoch)
+        for each in epoch.assignments:
+            yield Change(epoch.start, each.population, each.cells, each.variable, each.values)
+
+    def _parameters(self, population: Population, epoch: Epoch) -> Iterator[Change]:
+        old, new = (engine_parameters(population, each, self._first_tick) for each in (self._epoch, epoch))
+        for name, values in new.items():
+            if name == "spike_times":
+                cells = np.flatnonzero([now is not was for now, was in zip(values, old[name])])
+                ticks = [firing_ticks(population, each.value, self._first_tick) for each in values[cells]]
+                yield Change(epoch.start, population, cells, "spike_ticks", ticks)
+            elif name != "i_offset":
+                cells = np.flatnonzero(values != old[name])
+                yield Change(epoch.start, population, cells, name, values[cells])
+
+    def _currents(self, time: int, signed: list[tuple[int, Injection]], everywhere: bool) -> Iterator[Change]:
+        parameters = self._epoch.parameters
+        totals: dict[Population, Floats] = {}
+        for sign, injection in signed:
+            for population, cells, currents in injection.at(time):
+                if population not in totals:
+                    totals[population] = np.zeros(population.size)
+                np.add.at(totals[population], cells, sign * currents)
+        for population in self._offsets if everywhere else totals:
+            offsets = parameters[population]["i_offset"] + totals.get(population, 0)
+            cells = np.flatnonzero(offsets != self._offsets[population])
+            self._offsets[population] = offsets
+            yield Change(time, population, cells, "i_offset", offsets[cells])
+
+
+def _check_levels(population: Population, values: Parameters) -> None:
+    """As the loader does for a model. The engine cannot, since it gets one parameter at a time."""
+    if "v_reset" not in values:
+        return
+    threshold, firing = values["v_thresh"], values.get("v_spike", values["v_thresh"])
+    if np.any(values["v_reset"] >= firing):
+        raise errors.InvalidParameterValueError(f"v_reset of {population.label} must be below where it fires")
+    if np.any((threshold > firing) & np.isfinite(threshold)):
+        raise errors.InvalidParameterValueError(f"v_thresh of {population.label} must not be above v_spike")

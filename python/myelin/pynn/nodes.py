@@ -1,0 +1,52 @@
+"""Nodes that stay up for as long as the script wants them, and no longer than it lives."""
+
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from .. import running
+from ..connection import Connection
+from ..model import Model
+from .simulator import NEVER, state
+
+# A lock-step run waits for ever, and a script that is killed, or a pool's worker, runs no exit handlers.
+_WATCHDOG = 'read line || { "$0" stop "$1"; rm -rf "$2"; }'
+
+
+@contextmanager
+def lockstep_run(model: Model, first_tick: int) -> Iterator[Connection]:
+    with ExitStack() as stack:
+        scratch = tempfile.mkdtemp(prefix="myelin-pynn-")
+        stack.callback(shutil.rmtree, scratch, ignore_errors=True)
+        folder = Path(scratch) / "run" if state.out is None else _unused_folder(Path(state.out))
+        options: running.RunOptions = {
+            "copies": 1,
+            **state.options,
+            "pace": "lockstep",
+            "first_tick": first_tick,
+        }
+        job = running.start(model, folder, NEVER // 4, **options)
+        stack.callback(job.stop)
+        watchdog = subprocess.Popen(
+            ["/bin/sh", "-c", _WATCHDOG, running.PROGRAM, folder, scratch],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+        stack.callback(watchdog.communicate, b"\n")
+        connection = job.connect()
+        stack.callback(connection.close, flush=False)
+        if not connection.wait_until_running():
+            job.wait()  # which says why
+        yield connection
+
+
+def _unused_folder(parent: Path) -> Path:
+    number = 0
+    while (folder := parent / f"run-{number}").exists():
+        number += 1
+    return folder
