@@ -81,6 +81,17 @@ its queue of misses is full. A load cannot be dropped. On Zen 5, against the bui
 The second and the last are built. The last is meant for Zen 3, and costs the survey's `fixed_indegree` 6% on Zen 5. On Zen 3, batches of 2,048, a nearer or no
 prefetch of the state, and bursts into the second-level cache had all been within 4%.
 
+The result on a quiet Zen 3 is still far from that on Zen 5. Five programs side by side, the median and range of three runs in turn, with equal digests:
+
+| | release | now | ratio |
+|---|---|---|---|
+| `cerebellar` | 18.9 (18.1 to 20.1) | 13.5 (13.3 to 14.9) | 0.71 |
+| `mammal` | 17.3 (16.9 to 21.6) | 15.4 (15.1 to 15.6) | 0.89 |
+| `sleep` | 28.9 (27.5 to 30.2) | 23.5 (22.7 to 28.4) | 0.81 |
+| `lab` | 11.6 (11.4 to 13.8) | 11.8 (11.3 to 13.6) | 1.02 |
+
+Before the loads, the adding loop with its lognormal weights was 33 to 44% of a tick there, and `sleep`'s EIF cells 27%. Both seem bound by 256-bit arithmetic.
+
 ## What did not
 
 | option | result |
