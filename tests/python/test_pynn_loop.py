@@ -230,3 +230,33 @@ def test_the_cells_of_a_large_population_each_get_their_train():
     (segment,) = cells.get_data().segments
     assert [len(train) for train in segment.spiketrains] == [0, 1] * 1500
     assert segment.spiketrains[-1].segment is segment
+
+
+def test_forked_workers_leave_their_parents_run_alone():
+    script = """
+import multiprocessing
+import pyNN.myelin as sim
+
+def count(current):
+    sim.setup(threads=1)
+    cells = sim.Population(1, sim.IF_curr_exp(i_offset=current))
+    cells.record("spikes")
+    sim.run(50)
+    return cells.mean_spike_count()
+
+sim.setup(threads=1, out="runs")
+sim.Population(1, sim.IF_curr_exp()).record(["spikes", "v"])
+sim.run(5)
+with multiprocessing.get_context("fork").Pool(2) as pool:
+    print(pool.map(count, [0, 2]), sim.run(5))
+"""
+    assert (
+        subprocess.check_output([sys.executable, "-c", script], text=True, timeout=60) == "[0.0, 4.0] 10.0\n"
+    )
+    assert runs() == ["run-0"]
+
+
+def test_a_native_generator_draws_from_its_seed():
+    first, second = (sim.RandomDistribution("uniform", (0, 1), rng=sim.NativeRNG(seed=4)) for _ in range(2))
+    drawn = first.next(5).tolist()
+    assert drawn == second.next(5).tolist() != first.next(5).tolist()

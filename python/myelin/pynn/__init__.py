@@ -10,7 +10,7 @@ from pyNN.connectors import (
     OneToOneConnector,
 )
 from pyNN.network import Network
-from pyNN.random import NativeRNG, NumpyRNG, RandomDistribution
+from pyNN.random import NumpyRNG, RandomDistribution
 from pyNN.space import Space
 
 from .connectors import (
@@ -42,6 +42,7 @@ from .control import (
     to_model,
 )
 from .electrodes import ACSource, DCSource, NoisyCurrentSource, StepCurrentSource
+from .generators import NativeRNG
 from .models import (
     EIF_cond_exp_isfa_ista,
     IF_cond_alpha,

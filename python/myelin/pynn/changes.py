@@ -39,8 +39,9 @@ class Changes:
             yield from self._entering(epoch)
             self._epoch = epoch
         # i_offset carries every current that is not in the model, and cancels those that no longer hold.
-        signed = [(1, each) for each in epoch.injections if each not in self._stimuli]
-        signed += [(-1, each) for each in self._stimuli if each not in epoch.injections]
+        differing = set(epoch.injections) ^ set(self._stimuli)
+        signed = [(1, each) for each in epoch.injections if each in differing]
+        signed += [(-1, each) for each in self._stimuli if each in differing]
         times = {time for _, each in signed for time in each.waveform.changes(start, stop)}
         for time in sorted({start, *times}):
             yield from self._currents(time, signed, everywhere=time == epoch.start)

@@ -4,6 +4,7 @@ import math
 import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -86,7 +87,10 @@ class CurrentSource(StandardCurrentSource):
 
     def injection(self) -> Injection:
         if self._injection is None:
-            targets = [(part.whole, part.indices) for part in self.targets]
+            targets = [
+                (whole, np.concatenate([part.indices for part in parts]))
+                for whole, parts in groupby(self.targets, lambda part: part.whole)
+            ]
             self._injection = Injection(self.waveform(), targets, sum(part.size for part in self.targets))
         return self._injection
 

@@ -7,16 +7,22 @@ from copy import copy
 from typing import Any
 
 from lazyarray import larray
-from pyNN.random import NativeRNG, NumpyRNG, RandomDistribution
+from pyNN import random
+from pyNN.random import NumpyRNG, RandomDistribution
 
 from .simulator import hashed, state
 
 _PYNN_DEFAULT_SEED = 151985012  # of a connector that is given no generator
 
 
+class NativeRNG(random.NativeRNG):
+    def next(self, *arguments: Any, **keywords: Any) -> Any:
+        return usable(self).next(*arguments, **keywords)
+
+
 def usable(rng: Any) -> Any:
-    """A NativeRNG draws nothing by itself. It starts anew at setup(), from its own seed or `rng_seed`."""
-    if not isinstance(rng, NativeRNG):
+    """A NativeRNG has no state of its own. It starts anew at setup(), from its own seed or `rng_seed`."""
+    if not isinstance(rng, random.NativeRNG):
         return rng
     if rng not in state.stand_ins:
         seed = hashed(state.rng_seed, len(state.stand_ins)) if rng.seed is None else rng.seed

@@ -13,7 +13,7 @@ from ..records import UNITS
 from .changes import Change, Changes
 from .history import Epoch, History
 from .layout import by_module
-from .nodes import lockstep_run
+from .nodes import start_lockstep
 from .populations import Population
 from .simulator import state
 from .translation import translate, with_recorded_spikes
@@ -24,6 +24,9 @@ Pieces = dict[tuple[Population, str], Piece]
 _IN_THE_NEXT_TICK = {"deadline": 0, "delay": 0}
 _VALUES_AT_ONCE = 2**19  # well within what one intervention may hold
 _PACED_STEP = 20
+
+# A forked child must not free its parent's connection, whose threads it does not have.
+_inherited: list["LiveRun"] = []
 
 
 class LiveRun:
@@ -39,7 +42,7 @@ class LiveRun:
             (each, name): each.recorder.indices(name) for each in state.all(Population) for name in UNITS
         }
         with ExitStack() as stack:
-            self._run = stack.enter_context(lockstep_run(model, first_tick))
+            self._run = start_lockstep(model, first_tick, stack)
             now = int(state.t)
             for epoch, end in zip(history.epochs, [*(each.start for each in history.epochs[1:]), now]):
                 self._advance(epoch, end)
@@ -55,6 +58,8 @@ class LiveRun:
     def close(self) -> None:
         if self._owner == os.getpid():
             self._stack.close()
+        else:
+            _inherited.append(self)
 
     def serves(self, epoch: Epoch) -> bool:
         """Whether its model has the stimuli and the probes that are needed now."""

@@ -3,8 +3,7 @@
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
 from .. import running
@@ -16,33 +15,32 @@ from .simulator import NEVER, state
 _WATCHDOG = 'read line || { "$0" stop "$1"; rm -rf "$2"; }'
 
 
-@contextmanager
-def lockstep_run(model: Model, first_tick: int) -> Iterator[Connection]:
-    with ExitStack() as stack:
-        scratch = tempfile.mkdtemp(prefix="myelin-pynn-")
-        stack.callback(shutil.rmtree, scratch, ignore_errors=True)
-        folder = Path(scratch) / "run" if state.out is None else _unused_folder(Path(state.out))
-        options: running.RunOptions = {
-            "copies": 1,
-            **state.options,
-            "pace": "lockstep",
-            "first_tick": first_tick,
-        }
-        job = running.start(model, folder, NEVER // 4, **options)
-        stack.callback(job.stop)
-        watchdog = subprocess.Popen(
-            ["/bin/sh", "-c", _WATCHDOG, running.PROGRAM, folder, scratch],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-            start_new_session=True,
-        )
-        stack.callback(watchdog.communicate, b"\n")
-        connection = job.connect()
-        stack.callback(connection.close, flush=False)
-        if not connection.wait_until_running():
-            job.wait()  # which says why
-        yield connection
+def start_lockstep(model: Model, first_tick: int, stack: ExitStack) -> Connection:
+    """Closing the stack stops it."""
+    scratch = tempfile.mkdtemp(prefix="myelin-pynn-")
+    stack.callback(shutil.rmtree, scratch, ignore_errors=True)
+    folder = Path(scratch) / "run" if state.out is None else _unused_folder(Path(state.out))
+    options: running.RunOptions = {
+        "copies": 1,
+        **state.options,
+        "pace": "lockstep",
+        "first_tick": first_tick,
+    }
+    job = running.start(model, folder, NEVER // 4, **options)
+    stack.callback(job.stop)
+    watchdog = subprocess.Popen(
+        ["/bin/sh", "-c", _WATCHDOG, running.PROGRAM, folder, scratch],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+        start_new_session=True,
+    )
+    stack.callback(watchdog.communicate, b"\n")
+    connection = job.connect()
+    stack.callback(connection.close, flush=False)
+    if not connection.wait_until_running():
+        job.wait()  # which says why
+    return connection
 
 
 def _unused_folder(parent: Path) -> Path:
