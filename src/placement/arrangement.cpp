@@ -120,7 +120,7 @@ void Arrangement::count_work(ModuleId module, int sign) {
     if (sign > 0) {
       residents_[node].push_back(module);
     } else {
-      std::erase(residents_[node], module);
+      residents_[node].erase(std::ranges::find(residents_[node], module));
     }
     cost_ += work_price(node);
   }

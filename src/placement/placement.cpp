@@ -13,6 +13,7 @@
 #include "placement/first_fit.h"
 #include "placement/pace.h"
 #include "placement/search.h"
+#include "placement/upkeep.h"
 
 namespace myelin {
 namespace {
@@ -23,9 +24,12 @@ constexpr double kMessageBudget = 5;
 constexpr double kLightLoad = 0.45;
 constexpr double kCalmStrain = 0.75;
 // They are also tried when a tick takes more than this many ms, and kept if they help. What a node does not
-// use is there for a failed one's modules, and for bursts.
+// use is there for a failed one's modules, for bursts, and for its network, which is slow on a full machine.
 constexpr double kHighStrain = 0.9;
-constexpr double kHighestLoad = 0.75;
+constexpr double kHighestLoad = 2.0 / 3;
+// A node is bad if it adds this much more to a loop than the median one. Such machines also stall, which the
+// pace does not show, so up to a quarter are spared whatever it says. See journal/choosing-machines.md.
+constexpr double kBadHopMs = 0.25;
 // A rare peak that the nodes could not ride anyway counts as this load. It then keeps them all in use, but
 // does not decide how the rest of the time goes.
 constexpr double kRarePeakLoad = 0.6;
@@ -70,24 +74,10 @@ class Planner {
     std::vector<Pair> pairs = pair_up(problem_.nodes, hop_ms_, separation_);
     while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
     pairs = pair_as_pinned(without_odd_node(pairs), pins_, separation_);
-    // Each takes a search of its own, so they are made side by side.
-    std::vector<std::future<Draft>> fuller_drafts;
-    for (const std::vector<Pair>& fewer : fewer_nodes(pairs)) {
-      const bool quick = problem_.work.size() <= kQuicklyPlaced;
-      fuller_drafts.push_back(
-          std::async(quick ? std::launch::deferred : std::launch::async, &Planner::draft_on, this, fewer));
+    if (const std::vector<Pair> good = without_bad_nodes(pairs); good != pairs) {
+      if (Draft draft = best_draft(good); draft.fits) return std::move(draft.homes);
     }
-    Draft best = draft_on(pairs);
-    for (std::future<Draft>& future : fuller_drafts) {
-      const bool chatty = best.messages > kMessageBudget;
-      if (!chatty && best.strain <= kHighStrain) break;
-      Draft fuller = future.get();
-      const bool quieter =
-          chatty && fuller.load <= kLightLoad && fuller.strain <= std::max(best.strain, kCalmStrain);
-      const bool quicker = best.strain > kHighStrain && fuller.strain <= kNotablyLess * best.strain;
-      if ((quieter || quicker) && fuller.fits) best = std::move(fuller);
-    }
-    return best.homes;
+    return best_draft(pairs).homes;
   }
 
   // With one computing copy, second holders only store: they are spread so that a failure is too.
@@ -109,6 +99,28 @@ class Planner {
     bool fits = true;     // in their memory
   };
 
+  // On those pairs, or on fewer of them.
+  Draft best_draft(const std::vector<Pair>& pairs) const {
+    // Each takes a search of its own, so they are made side by side.
+    std::vector<std::future<Draft>> fuller_drafts;
+    for (const std::vector<Pair>& fewer : fewer_nodes(pairs)) {
+      const bool quick = problem_.work.size() <= kQuicklyPlaced;
+      fuller_drafts.push_back(
+          std::async(quick ? std::launch::deferred : std::launch::async, &Planner::draft_on, this, fewer));
+    }
+    Draft best = draft_on(pairs);
+    for (std::future<Draft>& future : fuller_drafts) {
+      const bool chatty = best.messages > kMessageBudget;
+      if (!chatty && best.strain <= kHighStrain) break;
+      Draft fuller = future.get();
+      const bool quieter =
+          chatty && fuller.load <= kLightLoad && fuller.strain <= std::max(best.strain, kCalmStrain);
+      const bool quicker = best.strain > kHighStrain && fuller.strain <= kNotablyLess * best.strain;
+      if ((quieter || quicker) && fuller.fits) best = std::move(fuller);
+    }
+    return best;
+  }
+
   static double strain_of(const Arrangement& arrangement) {
     const Timing timing(arrangement, arrangement.problem().options.one_way_ms);
     double most = pace_of(timing).share;
@@ -121,18 +133,41 @@ class Planner {
     std::vector<std::vector<Pair>> choices;
     if (problem_.options.fill == Fill::kEven || pinned()) return choices;
     while (pairs.size() > 1 && choices.size() < kMostFullerDrafts) {
-      pairs.resize(fewer_than(pairs.size()));
-      if (load_on(nodes_in(pairs)) > kHighestLoad) break;
+      pairs.resize(evenly_filled(pairs.size() * 3 / 4));
+      if (!have_room(pairs, peak_work(), kHighestLoad)) break;
       choices.push_back(pairs);
     }
     return choices;
   }
 
-  // A quarter fewer, and no more than it takes to give each the same number of modules.
-  std::size_t fewer_than(std::size_t pairs) const {
+  // Without the worst pairs, as far as the others have room for the usual work, and for a peak that all could
+  // ride.
+  std::vector<Pair> without_bad_nodes(const std::vector<Pair>& all) const {
+    if (problem_.options.fill == Fill::kEven || pinned() || !usual_conditions(problem_.nodes)) return all;
+    std::vector<double> sorted_ms = hop_ms_;
+    std::ranges::sort(sorted_ms);
+    const double bad_ms = sorted_ms[sorted_ms.size() / 2] + kBadHopMs;
+    const auto worse_ms = [&](const Pair& pair) { return std::max(hop_ms_[pair[0]], hop_ms_[pair[1]]); };
+    const auto bad = static_cast<std::size_t>(
+        std::ranges::count_if(all, [&](const Pair& pair) { return worse_ms(pair) > bad_ms; }));
+    const std::size_t spared = std::min(bad, all.size() / 4);
+    if (spared == 0) return all;
+    std::vector<Pair> pairs = all;
+    while (pairs.size() > evenly_filled(all.size() - spared)) {
+      std::vector<Pair> rest = pairs;
+      rest.erase(std::ranges::max_element(rest, {}, worse_ms));
+      if (!have_room(rest, problem_.costs.total(), kHighestLoad)) break;
+      if (!have_room(rest, peak_work(), 1) && have_room(all, peak_work(), 1)) break;
+      pairs = std::move(rest);
+    }
+    return pairs;
+  }
+
+  // No more of so many pairs than it takes to give each the same number of modules.
+  std::size_t evenly_filled(std::size_t pairs) const {
     const std::size_t modules = (problem_.work.size() * problem_.copies + 1) / 2;
     const auto share = [&](std::size_t among) { return (modules + among - 1) / among; };
-    return share(share(pairs * 3 / 4));
+    return share(share(pairs));
   }
 
   bool pinned() const {
@@ -236,7 +271,21 @@ class Planner {
   double load_on(const std::vector<NodeId>& nodes) const {
     double threads = 0;
     for (const NodeId node : nodes) threads += problem_.nodes[node].power();
-    return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0) * problem_.copies / threads;
+    return peak_work() * problem_.copies / threads;
+  }
+
+  double peak_work() const { return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0); }
+
+  // Whether a copy's `work` and their own upkeep stay within that share of their threads. The best nodes are
+  // partly those whose probe was lucky, so none counts as faster than usual.
+  bool have_room(const std::vector<Pair>& pairs, double work, double load) const {
+    constexpr double kUpkeep = kNodeCores + 2 * kMessageBudget * kMessageCores;
+    double room = 0;
+    for (const NodeId node : nodes_in(pairs)) {
+      const NodeSpec& spec = problem_.nodes[node];
+      room += load * spec.threads * std::min(1.0F, spec.speed) - kUpkeep;
+    }
+    return work * problem_.copies <= room;
   }
 
   const Problem& problem_;

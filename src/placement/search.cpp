@@ -18,7 +18,9 @@ constexpr double kFirstTolerance = 2;
 // they make up only a small part.
 constexpr std::size_t kPricings = 48;
 constexpr double kNewestPart = 0.02;
-constexpr std::size_t kStepsToExchange = 12;  // one in so many is of two nodes' whole contents
+// One step in so many is of two nodes' whole contents. It moves all their modules, so it is rarer for many.
+constexpr std::size_t kStepsToExchange = 12;
+constexpr std::size_t kStepsPerResident = 3;
 
 // Polishing finds the pace after every step, which takes a visit to each link of the model.
 constexpr std::size_t kPolishPerModule = 200;
@@ -49,7 +51,9 @@ class Search {
         freedom_(freedom),
         timing_(arrangement, arrangement.problem().options.one_way_ms),
         share_(pace_of(timing_).share),
-        nodes_differ_(usual_conditions(problem_.nodes).has_value()) {}
+        nodes_differ_(usual_conditions(problem_.nodes).has_value()),
+        steps_to_exchange_(std::max(
+            kStepsToExchange, kStepsPerResident * modules() * problem_.copies / freedom.in_use.size())) {}
 
   // Prices each link and module by its part in the pace, which is quick but overlooks how they interact.
   void draft() {
@@ -129,7 +133,7 @@ class Search {
   // Takes one at random, and takes it back unless the arrangement is then `acceptable`.
   void step(const auto& acceptable) {
     const ModuleId module = below(modules());
-    if (nodes_differ_ && below(kStepsToExchange) == 0) return exchange_nodes(homes(module)[0], acceptable);
+    if (nodes_differ_ && below(steps_to_exchange_) == 0) return exchange_nodes(homes(module)[0], acceptable);
     const ModuleId other = counterpart(module);
     Move mine{module, homes(module)};
     Move theirs{other, homes(other)};
@@ -191,6 +195,7 @@ class Search {
   DelayPrices prices_;
   double share_;
   bool nodes_differ_;
+  std::size_t steps_to_exchange_;
   std::mt19937 random_;  // NOLINT(cert-msc32-c, cert-msc51-cpp): plans must repeat
 };
 

@@ -366,6 +366,42 @@ TEST(Placement, LeavesNodesWithLongRoundTripsAsSpares) {
   }
 }
 
+// Of 40 surveyed nodes, for 40 modules of that many cores whose loops have plenty of time.
+std::set<NodeId> computing_nodes(const std::vector<NodeSpec>& nodes, float cores, unsigned delay = 40) {
+  Model model = equal_modules(40);
+  for (ModuleId module = 0; module < 40; ++module) connect(model, module, (module + 1) % 40, delay);
+  const Costs costs{.phases = {{}}, .modules = std::vector(40, ModuleCost{cores, {cores}})};
+  std::set<NodeId> used;
+  for (const Homes& homes : plan_placement(model, Wiring(model), costs, nodes, 2, {.one_way_ms = 1.7}).homes)
+    used.insert(homes.begin(), homes.end());
+  return used;
+}
+
+TEST(Placement, SparesBadNodesUnlessTheWorkNeedsThem) {
+  for (const float worst_ms : {3.0F, 6.0F, 10.0F}) {
+    const std::vector<NodeSpec> nodes = uneven_nodes(40, worst_ms);
+    const std::set<NodeId> used = computing_nodes(nodes, 1.4F);
+    EXPECT_EQ(used.size(), 28);
+    for (const NodeId node : used) EXPECT_LT(nodes[node].conditions.round_trip_ms, 0.8 * worst_ms);
+    EXPECT_EQ(computing_nodes(nodes, 2.5F).size(), 40);
+  }
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 1.2F), 1.4F).size(), 40);
+}
+
+TEST(Placement, DoesNotCrowdTheBestNodesForTightLoops) {
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1).size(), 28);
+}
+
+TEST(Placement, SharesTheMostModulesAmongThreeSurveyedNodes) {
+  Model model = equal_modules(4096, 32);
+  for (ModuleId module = 0; module < 4096; ++module) connect(model, module, (module + 1) % 4096, 4);
+  std::array<int, 3> held{};
+  for (const Homes& homes : plan_as_surveyed(model, uneven_nodes(3, 2)).homes) {
+    for (const NodeId node : homes) ++held.at(node);
+  }
+  EXPECT_THAT(held, Each(testing::Gt(2400)));
+}
+
 TEST(Placement, ChoosesANodeThatDidNotAnswerLast) {
   std::vector<NodeSpec> nodes = uneven_nodes(12, 9);
   nodes[0].conditions = {};
