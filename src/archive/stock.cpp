@@ -135,8 +135,8 @@ class Stocktaker {
       found_.list_pieces.push_back(list_pieces(setup, module));
       found_.modules.push_back(setup.model.part_name(module));
     }
-    for (const auto& holders : stored_->placement().holders)
-      found_.holders.push_back({holders[0].node, holders[1].node});
+    for (ModuleId module = 0; module < stored_->placement().holders.size(); ++module)
+      found_.holders.push_back(stored_->placement().staying(module));
   }
 
   Files& files_;

@@ -114,7 +114,7 @@ int Checker::machines(const std::vector<NodeId>& nodes) const {
 // Of the nodes that are meant to have the stream.
 std::vector<NodeId> Checker::lacking(StreamId stream, const std::vector<NodeId>& have) const {
   std::vector<NodeId> nodes = members_;
-  if (stream != kLogStream) nodes = {placement_.holders[stream][0].node, placement_.holders[stream][1].node};
+  if (stream != kLogStream) nodes = placement_.staying(stream);
   std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(have, node) > 0; });
   return nodes;
 }

@@ -59,7 +59,7 @@ void Coordinator::receive(const msg::ClockProbe& answer) {
   if (answer.asker != identity_ || !lacks_clock_of(*answer.reading)) return;
   // One that was held up would set it far ahead. The longer the leader has had to ask, the more will do.
   const Nanos allowed = answer.sent - leading_since_ + 4 * context_.run->options.link_delay;
-  if (context_.now - answer.sent <= allowed) context_.clock.start(*answer.reading, answer.sent);
+  if (context_.now - answer.sent <= allowed) context_.start_clock(*answer.reading, answer.sent);
 }
 
 void Coordinator::receive(const msg::Resume& resume) {
@@ -73,7 +73,7 @@ void Coordinator::receive(const msg::Stop& stop) {
 void Coordinator::applied(const Entry& entry) {
   if (const auto* prepare = std::get_if<entry::Prepare>(&entry);
       prepare != nullptr && prepare->clock == proposed_clock_) {
-    context_.clock.start({prepare->clock, context_.now}, context_.now);
+    context_.start_clock({prepare->clock, context_.now}, context_.now);
   }
   if (is_any_of<entry::Prepare>(entry)) {
     usage_at_ = 0;
@@ -109,7 +109,7 @@ void Coordinator::poll() {
     leading_since_ = context_.now;
     deciding_ = ending_ = false;
     reported_ = true;
-    if (context_.led_since == kNever) bulletins_.announce();
+    if (!context_.led()) bulletins_.announce();
     notes_under_way_ = 0;
     resume_.reset();
   }

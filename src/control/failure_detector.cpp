@@ -88,7 +88,7 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
   entry.meter.see(report, context_.now);
   Slowness::Evidence evidence{.due = due, .usual_service_ms = usual_service_ms_};
   for (const auto& [own, blocks] : report.copies) {
-    const NodeId twin = twin_of(own.module, node);
+    const NodeId twin = context_.placement.twin(own.module, node);
     if (twin == kNoNode) continue;
     evidence.copies.push_back({{&own, entry.due, entry.meter.service_ms()}, sighting(own.module, twin)});
     if (!blocks.empty()) evidence.copies.back().events = blocks.back().activity.synaptic_events;
@@ -116,12 +116,6 @@ std::optional<Tick> FailureDetector::lag(ModuleId module, NodeId node) const {
   const Sighting seen = sighting(module, node);
   if (!due_tick() || seen.status == nullptr || seen.status->computed < 0) return std::nullopt;
   return seen.lag();
-}
-
-NodeId FailureDetector::twin_of(ModuleId module, NodeId node) const {
-  const std::vector<Holder>& holders = context_.placement.holders[module];
-  if (holders[0].node == node) return holders[1].node;
-  return holders[1].node == node ? holders[0].node : kNoNode;
 }
 
 std::string FailureDetector::describe(Slowness::Verdict verdict) const {

@@ -77,8 +77,6 @@ class FailureDetector {
   std::optional<Tick> due_tick() const;
   bool silent(NodeId node) const;
   void watch(NodeId node, const msg::Report& report, Tick due);
-  // kNoNode unless the node is one of the two holders that are meant to stay.
-  NodeId twin_of(ModuleId module, NodeId node) const;
   Sighting sighting(ModuleId module, NodeId node) const;
   std::string describe(Slowness::Verdict verdict) const;
   void compare_service_times();

@@ -33,7 +33,7 @@ void InputLogMember::apply(LogIndex index, ByteView bytes) {
   recent_.push_back(std::make_shared<Bytes>(bytes.begin(), bytes.end()));
   bytes_since_snapshot_ += bytes.size();
   if ((index + 1) % kChunkPositions == 0) end_chunk();
-  context_.now = context_.host.now();
+  context_.update_now();
   context_.wake_at(context_.now);
   context_.adopt(ledger_.progress(), &ledger_.placement());
   if (seat_) seat_->coordinator.applied(entry);
@@ -91,8 +91,7 @@ void InputLogMember::receive(const msg::Stop& stop) {
 void InputLogMember::follow_membership() {
   const std::vector<NodeId>& members = log_->members();
   if (std::ranges::find(members, context_.self) == members.end()) return seat_.reset();
-  // Bulletins say who the members are, but there are none until the members have found each other.
-  if (log_->leadership() != 0 || context_.led_since == kNever) context_.members = members;
+  context_.suggest_members(members, log_->leadership() != 0);
   if (seat_) return;
   Seat& seat = seat_.emplace(context_, ledger_, *log_);
   for (std::uint32_t sensor = 0; sensor < context_.run->model.sensors.size(); ++sensor) {
@@ -130,7 +129,7 @@ void InputLogMember::poll() {
   if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);
 
   follow_membership();
-  if (log_->leadership() != 0) context_.clock.keep(context_.now);
+  if (log_->leadership() != 0) context_.keep_clock();
   if (seat_) {
     seat_->coordinator.poll();
     std::optional<Tick> sensed;

@@ -65,17 +65,17 @@ class Relief {
     const auto waits_in_vain = [&](const Holder& third) {
       return third.computes && trends_.unfit[third.node];
     };
-    if (pinned(module) || std::ranges::none_of(std::span(holders(module)).subspan(2), waits_in_vain)) return;
+    if (pinned(module) || std::ranges::none_of(context_.placement.extras(module), waits_in_vain)) return;
     give_homes(
-        module, {holders(module)[0].node, holders(module)[1].node},
+        module, context_.placement.staying(module),
         fmt::format("module {} stays where it is: its home does not keep up", run_.model.part_name(module)));
   }
 
   // One copy of a module at a time, so that the other is there to hide the hand-over.
   bool may_move(Resident copy, NodeId to) {
     const ModuleId module = copy.module;
-    if (moved_[module] || trends_.resting[module] || holders(module).size() > 2 || pinned(module) ||
-        trends_.unfit[to] || !detector_.healthy(to) || detector_.ever_slow(to) ||
+    if (moved_[module] || trends_.resting[module] || !context_.placement.extras(module).empty() ||
+        pinned(module) || trends_.unfit[to] || !detector_.healthy(to) || detector_.ever_slow(to) ||
         to == holders(module)[copy.slot].node)
       return false;
     const NodeSpec& from = run_.nodes[holders(module)[copy.slot].node];

@@ -92,8 +92,8 @@ void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint) {
 }
 
 void Computation::fail(const std::string& failure) {
-  context_.failure = fmt::format("module {} on {}{}", context_.run->model.part_name(module_),
-                                 context_.run->nodes[context_.self].name, failure);
+  context_.fail(fmt::format("module {} on {}{}", context_.run->model.part_name(module_),
+                            context_.run->nodes[context_.self].name, failure));
   start_over();
 }
 

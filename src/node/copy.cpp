@@ -5,18 +5,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/block_summaries.h"
+
 namespace myelin {
 namespace {
 
-constexpr Nanos kFetchAgain = 100 * kMillisecond;
-// A report is repeated until the saved mark moves, so it names only the next blocks.
-constexpr std::size_t kPacedSummaries = 16;
-constexpr std::size_t kUnpacedSummaries = 128;
-// While it stands still, such as after a failure, long reports would only keep the members from sealing.
-constexpr std::size_t kStalledSummaries = 2;
-constexpr Nanos kStall = 100 * kMillisecond;
 constexpr Tick kMostRecomputed = 512;
-constexpr std::size_t kMaxExpected = 64;
 
 }  // namespace
 
@@ -26,73 +20,71 @@ Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module)
       port_(port),
       module_(module),
       chunk_store_(context, module, tail().start()),
-      shipper_(context),
-      confirmed_{tail().start()},
-      heard_(context.run->options.first_tick) {}
+      shipper_(context) {}
 
-bool Copy::usable() const {
-  return starts_early_enough(tail(), context_.run->options.first_tick, context_.progress.saved);
+CopyFacts::Tail Copy::tail_state() const {
+  const Tick saved = context_.progress.saved;
+  if (!starts_early_enough(tail(), context_.run->options.first_tick, saved))
+    return CopyFacts::Tail::kUnusable;
+  return tail().reach() < saved ? CopyFacts::Tail::kShortOfSaved : CopyFacts::Tail::kReachesSaved;
+}
+
+CopyFacts Copy::facts() const {
+  const Holder* holder = context_.placement.find(module_, context_.self);
+  const Tick saved = context_.progress.saved;
+  CopyFacts facts{.role = role(),
+                  .computes = holder != nullptr && holder->computes,
+                  .run_over = context_.progress.over(),
+                  .wrong = confirmation_.wrong(),
+                  .tail = tail_state(),
+                  .full = !has_room(tail(), saved),
+                  .unconfirmed = confirmed().tick + kChunkTicks <= std::min(saved, tail().end()),
+                  .runner = CopyFacts::Runner::kNone,
+                  .late = late_};
+  if (computation_) {
+    facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
+    facts.far_behind = computation_->tick() + kMostRecomputed < std::max(tail().end(), saved);
+  }
+  return facts;
+}
+
+bool Copy::settled() const {
+  if (!all_archived() || !snapshots_.idle()) return false;
+  return !held() || (chunk_store_.idle() && lists_.lacking() == 0 &&
+                     tail_state() == CopyFacts::Tail::kReachesSaved && confirmation_.finished());
 }
 
 bool Copy::all_archived() const {
-  return chunk_store_.archived() + kChunkTicks > std::min(context_.progress.saved, confirmed_.tick);
-}
-
-void Copy::hear(const msg::Source& source) {
-  if (source.newest.tick > heard_) heard_at_ = context_.now;
-  heard_ = std::max(heard_, source.newest.tick);
-  // An old tail never reaches the newest, yet may have the only other copy of what it was compared for.
-  expect(source.compared);
-  expect(source.newest);
-}
-
-void Copy::expect(const SavedDigest& saved) {
-  expected_[saved.tick] = saved.digest;
-  confirm();
-  // The oldest stay, so that a copy which trails the saved mark reaches some.
-  if (expected_.size() > kMaxExpected) expected_.erase(std::prev(expected_.end(), 2));
-}
-
-void Copy::confirm() {
-  for (; !expected_.empty() && expected_.begin()->first <= tail().reach();
-       expected_.erase(expected_.begin())) {
-    const SavedDigest saved{expected_.begin()->first, expected_.begin()->second};
-    if (saved.tick <= confirmed_.tick) continue;
-    if (tail().matches(saved)) {
-      confirmed_ = saved;
-    } else if (!wrong_ || context_.failure.empty()) {
-      wrong_ = true;
-      context_.failure =
-          fmt::format("the copy of module {} on {} differs from the saved one in ticks {} to {}",
-                      context_.run->model.part_name(module_), context_.run->nodes[context_.self].name,
-                      confirmed_.tick, saved.tick - 1);
-    }
-  }
-}
-
-bool Copy::needs_blocks() const {
-  return held() && (behind() || (!context_.progress.over() && (!computation_ || !computation_->live())));
+  return chunk_store_.archived() + kChunkTicks > std::min(context_.progress.saved, confirmed().tick);
 }
 
 void Copy::poll(Tick paced_limit) {
-  const Holder* holder = context_.placement.find(module_, context_.self);
-  if (holder == nullptr || !holder->computes || wrong_) {
-    computation_.reset();
-    lists_.forgo();
-  } else if (!computation_ && !context_.progress.over()) {
-    if (auto lists = lists_.take()) computation_.emplace(context_, log_, port_, module_, std::move(lists));
-  }
+  start_or_stop_runner();
   if (held()) lists_.poll();
-  confirm();
+  confirmation_.poll();
   keep_record();
   if (computation_) computation_->poll();
-  // A copy that keeps up takes nothing from its twin, so that their digests are independent. One that trails
-  // takes the twin's blocks, so that the record does not wait for it.
-  late_ = computation_ && context_.run->options.paced && computation_->tick() + kBlockTicks < paced_limit;
-  if (computation_ && context_.run->options.paced && context_.running() && !late_)
-    context_.wake_at(context_.now + (computation_->tick() + kBlockTicks + 1 - paced_limit) * kTickLength);
-  if (needs_blocks() || late_) fetch();
-  if (!wrong_) shipper_.poll(tail(), confirmed_.tick);
+  watch_pace(paced_limit);
+  fetcher_.poll(tail(), facts());
+  if (!confirmation_.wrong()) shipper_.poll(tail(), confirmed().tick);
+}
+
+void Copy::start_or_stop_runner() {
+  const RunnerAction action = next_runner_action(facts());
+  if (action == RunnerAction::kStop) {
+    computation_.reset();
+    lists_.forgo();
+  } else if (action == RunnerAction::kStart) {
+    if (auto lists = lists_.take()) computation_.emplace(context_, log_, port_, module_, std::move(lists));
+  }
+}
+
+void Copy::watch_pace(Tick paced_limit) {
+  late_ = false;
+  if (!computation_ || !context_.run->options.paced) return;
+  const Tick to_spare = computation_->tick() + kBlockTicks - paced_limit;
+  late_ = to_spare < 0;
+  if (context_.running() && !late_) context_.wake_at(context_.now + (to_spare + 1) * kTickLength);
 }
 
 void Copy::keep_record() {
@@ -107,11 +99,11 @@ void Copy::keep_record() {
       return items;
     });
   }
-  const Tick needed = snapshots_.poll(tail(), confirmed_.tick);
+  const Tick needed = snapshots_.poll(tail(), confirmed().tick);
   tail().prune(std::min(context_.progress.saved - kLongestReach, needed), chunk_store_.archived());
   if (chunk_store_.checked() == chunk_store_.archived() || !held()) return;
   // Old chunks come from the same twin over the same connection, and saving waits only for the tail.
-  if (source_ != kNoNode && context_.running() && tail().end() + kLongestReach < context_.progress.saved)
+  if (fetcher_.has_source() && context_.running() && tail().end() + kLongestReach < context_.progress.saved)
     return;
   std::vector<NodeId> holders;
   for (const Holder& holder : context_.placement.holders[module_]) holders.push_back(holder.node);
@@ -130,71 +122,31 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
 
 void Copy::fetch_from(NodeId source) {
   lists_.fetch_from(source);
-  if (std::exchange(source_, source) != source) fetch_at_ = 0;
-}
-
-// A checkpoint is as large as many blocks, and saving waits for the blocks behind it. A copy that trails by
-// little makes its own, and a holder on its way out needs only enough of them to prune.
-Tick Copy::checkpoints_wanted_after() const {
-  const Tick newest = tail().checkpoints().back()->tick;
-  if (computation_) {
-    const bool near =
-        computation_->tick() + kMostRecomputed >= std::max(tail().end(), context_.progress.saved);
-    return near ? kMaxTick : newest;
-  }
-  const auto staying = std::span(context_.placement.holders[module_]).first(2);
-  return std::ranges::count(staying, context_.self, &Holder::node) > 0 ? newest : newest + kChunkTicks - 1;
-}
-
-void Copy::fetch() {
-  if (std::exchange(fetched_from_, tail().reach()) != tail().reach()) fetch_at_ = 0;
-  const Tick saved = context_.progress.saved;
-  // A tail is pruned only once it is confirmed, and after a restart only a shipment may be able to do that.
-  const bool unconfirmed = confirmed_.tick + kChunkTicks <= std::min(saved, tail().end());
-  const bool full = usable() && !has_room(tail(), saved) && !unconfirmed;
-  if (source_ == kNoNode || full || !context_.reached(fetch_at_)) return;
-  context_.wake_at(fetch_at_ = context_.now + kFetchAgain);
-  context_.send(source_,
-                msg::Fetch{module_, usable() ? tail().end() : -1, checkpoints_wanted_after(), !needs_blocks(),
-                           usable() ? tail().reach() : 0},
-                Channel::kBulk);
+  fetcher_.fetch_from(source);
 }
 
 void Copy::receive(NodeId from, msg::Shipment& shipment) {
-  context_.progress.saved = std::max(context_.progress.saved, shipment.saved);
-  expect(shipment.confirmed);
-  if (!pieces_.complete(from, shipment) || (!needs_blocks() && !late_)) return;
+  context_.learn_saved(shipment.saved);
+  confirmation_.expect(shipment.confirmed);
+  const CopyState state = state_of(facts());
+  if (!pieces_.complete(from, shipment) || !takes_shipments(state)) return;
   const Tick start = shipment.blocks.front()->from;
-  if (shipment.afresh && (tail().end() < start || !usable())) {
+  if (shipment.afresh && (tail().end() < start || state == CopyState::kStranded)) {
     // The old tail may hold the only other copy of a chunk.
-    if (heard_ < std::min(start, tail().end()) || !all_archived()) return;
+    if (confirmation_.heard() < std::min(start, tail().end()) || !all_archived()) return;
     log_.put(module_, Tail(start, shipment.checkpoints.front()));
     chunk_store_.restart_at(start);
-    confirmed_ = {start};
-    wrong_ = false;
+    confirmation_.start_over();
     if (computation_) computation_->start_over();
   }
   if (!unpack_shipment(shipment, tail())) {
     const std::vector<NodeSpec>& nodes = context_.run->nodes;
-    context_.failure = fmt::format("the copies of module {} on {} and {} differ before tick {}",
-                                   context_.run->model.part_name(module_), nodes[context_.self].name,
-                                   nodes[from].name, tail().end());
+    context_.fail(fmt::format("the copies of module {} on {} and {} differ before tick {}",
+                              context_.run->model.part_name(module_), nodes[context_.self].name,
+                              nodes[from].name, tail().end()));
   }
   log_.splice(module_);
-  expect(shipment.confirmed);
-}
-
-BlockSummary Copy::summarize(Tick from, Tick to) const {
-  const Block& block = *tail().block_at(from);
-  BlockSummary summary{.from = from, .to = to, .digest = block.digest_at(to)};
-  if (block.clock == context_.progress.clock) summary.finished = block.finished;
-  for (Tick index = from - block.from; index < to - block.from; ++index) {
-    summary.activity += {block.spikes[index], block.link_spikes[index], block.synaptic_events[index]};
-    if (!context_.run->options.paced) continue;
-    summary.lateness_us.push_back(block.lateness_us[index]);
-    if (!block.holdups.empty()) summary.holdups.append(block.holdups, index);
-  }
-  return summary;
+  confirmation_.expect(shipment.confirmed);
 }
 
 msg::CopyReport Copy::report(std::size_t most_blocks) const {
@@ -210,18 +162,9 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .held = tail().reach(),
                           .lists_lacking = lists_.lacking(),
                           .tick_cost = computation_ ? computation_->tick_cost() : 0}};
-  const std::size_t when_paced = context_.now > heard_at_ + kStall ? kStalledSummaries : kPacedSummaries;
-  const std::size_t most =
-      std::min(most_blocks, context_.run->options.paced ? when_paced : kUnpacedSummaries);
-  const Tick stop =
-      log_.error().empty() && !wrong_ && lists_.lacking() == 0
-          ? std::min(report.status.durable, saving_end(context_.run->options, context_.progress))
-          : 0;
-  for (Tick from = std::max(context_.progress.saved, tail().base());
-       from < stop && report.blocks.size() < most;) {
-    from = report.blocks
-               .emplace_back(summarize(from, std::min(round_down(from, kBlockTicks) + kBlockTicks, stop)))
-               .to;
+  if (log_.error().empty() && !confirmation_.wrong() && lists_.lacking() == 0) {
+    report.blocks =
+        summarize_unsaved(context_, tail(), report.status.durable, confirmation_.heard_at(), most_blocks);
   }
   return report;
 }
@@ -236,7 +179,7 @@ std::optional<std::vector<Bytes>> Copy::recent_items(Tick from, const SavedDiges
 
 Tick Copy::served_until(Tick from, const SavedDigest& vouched) const {
   if (!has_tick(from)) return vouched.tick;
-  return std::max(std::min(context_.progress.saved, confirmed_.tick),
+  return std::max(std::min(context_.progress.saved, confirmed().tick),
                   tail().matches(vouched) ? vouched.tick : 0);
 }
 

@@ -35,10 +35,10 @@ Copy* Participant::copy_of(ModuleId module) {
 }
 
 void Participant::receive(Peer from, Message& message) {
-  context_.now = context_.host.now();
+  context_.update_now();
   if (std::holds_alternative<msg::Frames>(message) || std::holds_alternative<msg::Subscribe>(message))
     return port_.forward(from, std::move(message));
-  if (!is_client(from) && from != context_.self) ++context_.sent.received;
+  context_.count_received(from);
   std::visit(Overloaded{
                  [&](const msg::Read& read) { server_.receive(from, read); },
                  [&](msg::Offers& offers) { member_.receive(from, offers); },
@@ -91,7 +91,7 @@ void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
 }
 
 void Participant::disconnected(Peer peer) {
-  context_.now = context_.host.now();
+  context_.update_now();
   port_.post([peer](Scheduler& scheduler) { scheduler.disconnected(peer); });
   if (is_client(peer)) server_.forget(peer);
 }
@@ -118,11 +118,10 @@ Nanos Participant::poll() {
   constexpr int kRounds = 4;
   const Nanos enough_at = context_.host.now() + kTickLength;
   for (int round = 0; round < kRounds && (round == 0 || context_.host.now() < enough_at); ++round) {
-    for (Message& message : std::exchange(context_.to_self, {})) receive(context_.self, message);
-    context_.now = context_.host.now();
-    context_.wake = kNever;
+    for (Message& message : context_.take_own_messages()) receive(context_.self, message);
+    context_.begin_poll();
     poll_parts();
-    if (context_.to_self.empty() && context_.wake > context_.now) return context_.wake;
+    if (!context_.has_own_messages() && context_.wake > context_.now) return context_.wake;
   }
   return context_.now;
 }
@@ -158,10 +157,8 @@ void Participant::poll_copies(Tick limit) {
 Tick Participant::synced() const {
   Tick least = kMaxTick;
   for (const auto& [module, copy] : copies_) {
-    const auto& holders = context_.placement.holders[module];
-    const bool stays = holders[0].node == context_.self || holders[1].node == context_.self;
     const Tick durable = log_.durable(module);
-    if (stays && durable >= context_.progress.saved) least = std::min(least, durable);
+    if (stays(copy.role()) && durable >= context_.progress.saved) least = std::min(least, durable);
   }
   if (context_.run->options.lockstep) least = std::min(least, context_.progress.stepped());
   return least;

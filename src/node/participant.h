@@ -26,7 +26,7 @@ class Participant {
   const Progress& progress() const { return context_.progress; }
   bool in_progress() const { return context_.has_clock() && !progress().over(); }
   // It has heard from a leader lately.
-  bool led() const { return context_.led_since != kNever; }
+  bool led() const { return context_.led(); }
   bool settled() const;
 
  private:

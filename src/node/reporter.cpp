@@ -41,22 +41,21 @@ Reporter::Reporter(RunContext& context, const TickPort& port, bool founding)
 }
 
 void Reporter::notice_break() {
-  if (context_.now > heard_ + kLongBreak) context_.led_since = kNever;
+  if (context_.now > heard_ + kLongBreak) context_.lose_leader();
 }
 
 std::optional<msg::Notice> Reporter::receive(NodeId from, msg::Bulletin& bulletin) {
   notice_break();
   // A leader that was paused and replaced would send this node's reports to the wrong members.
-  const bool stale = bulletin.progress.entries < newest_entries_ && context_.led_since != kNever;
+  const bool stale = bulletin.progress.entries < newest_entries_ && context_.led();
   std::optional<msg::Notice> own;
   const auto found = std::ranges::find(bulletin.notices, context_.self, &msg::Notice::node);
   if (found != bulletin.notices.end()) own = std::move(*found);
   if (!stale) {
     newest_entries_ = bulletin.progress.entries;
     heard_ = context_.now;
-    context_.led_since = std::min(context_.led_since, context_.now);
     leader_ = bulletin.leader;
-    context_.members = bulletin.members;
+    context_.hear_leader(bulletin.members);
     context_.adopt(bulletin.progress, bulletin.placement ? &*bulletin.placement : nullptr);
     set_clock(from, bulletin);
     if (own) take(*own);
@@ -70,10 +69,7 @@ void Reporter::set_clock(NodeId from, const msg::Bulletin& bulletin) {
   if (from == context_.self) transit_ = 0;
   // Before a reboot this machine had another clock.
   if (from == context_.self || !bulletin.echo || bulletin.echo->incarnation != usage_.incarnation) return;
-  const Nanos sent = bulletin.echo->sent + bulletin.echo->held;
-  if (bulletin.reading.clock == 0 || bulletin.reading.clock != context_.progress.clock || sent > context_.now)
-    return;
-  context_.clock.observe(bulletin.reading, sent, context_.now);
+  if (!context_.follow_clock(bulletin.reading, bulletin.echo->sent + bulletin.echo->held)) return;
   transit_ = std::min(bulletin.transit + context_.clock.round_trip() / 2, kMaxTime);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "platform/host.h"
 #include "protocol/run_clock.h"
@@ -19,47 +20,92 @@ struct Blueprint : Setup {
 inline constexpr Tick kLongestReach = kMaxDelay + 1;
 inline constexpr Tick kFeedHistory = 2 * kLongestReach;
 
-// What one node knows of its run, shared by the state machines on that node.
+// What one node knows of its run. The state machines on that node read it directly, and change it only by
+// the calls here, which hold the rules for each field.
 class RunContext {
+ protected:
+  struct State {
+    Nanos now = 0;
+    Nanos wake = kNever;
+    Progress progress;
+    Tick logged_saved = 0;
+    Placement placement;
+    std::vector<NodeId> members;
+    RunClock clock;
+    Nanos led_since = kNever;
+    Usage sent;
+    std::string failure;
+  };
+  State state_;
+
  public:
   RunContext(Host& machine, NodeId id, std::shared_ptr<const Blueprint> blueprint);
+  RunContext(const RunContext&) = delete;
+  RunContext& operator=(const RunContext&) = delete;
 
-  // A message to this node itself waits in `to_self`.
-  void send(Peer to, Message message, Channel channel = Channel::kUrgent);
-  void send(const std::vector<NodeId>& to, Message message);
-  // An envelope that was encoded on another thread. Not to this node itself.
-  void send_encoded(Peer to, Bytes message, Channel channel);
-  // Takes whichever of the two are newer than what it has.
-  void adopt(const Progress& newer, const Placement* placed);
+  Host& host;
+  const NodeId self;
+  const std::shared_ptr<const Blueprint> run;
 
-  bool has_clock() const { return clock.knows(progress.clock); }
-  bool running() const { return progress.phase == Phase::kRunning && has_clock(); }
-  Nanos run_time() const { return clock.time(now); }
+  // --- Local time.
+  const Nanos& now = state_.now;  // at which the present message, entry or poll began
+  const Nanos& wake = state_.wake;
+  void update_now() { state_.now = host.now(); }
+  // Each poll asks anew for the next.
+  void begin_poll();
   // Asks for a poll no later than that local time.
-  void wake_at(Nanos local) { wake = std::min(wake, local); }
+  void wake_at(Nanos local) { state_.wake = std::min(wake, local); }
   // Whether a deadline has passed. If not, asks for a poll when it does.
   bool reached(Nanos local) {
     if (now < local) wake_at(local);
     return now >= local;
   }
 
-  Host& host;
-  const NodeId self;
-  const std::shared_ptr<const Blueprint> run;
+  // --- Messages.
+  const Usage& sent = state_.sent;  // messages both ways, other than the tick path's
+  // A message to this node itself waits for take_own_messages().
+  void send(Peer to, Message message, Channel channel = Channel::kUrgent);
+  void send(const std::vector<NodeId>& to, Message message);
+  // An envelope that was encoded on another thread. Not to this node itself.
+  void send_encoded(Peer to, Bytes message, Channel channel);
+  void count_received(Peer from);
+  bool has_own_messages() const { return !to_self_.empty(); }
+  std::deque<Message> take_own_messages() { return std::exchange(to_self_, {}); }
 
-  Nanos now = 0;  // the local time at which the present message or poll began
-  Nanos wake = kNever;
-  std::deque<Message> to_self;
+  // --- What the input log has decided. It only moves forward, whoever tells of it first.
+  const Progress& progress = state_.progress;
+  // The saved mark that goes with the rest of `progress`, whose own may be ahead.
+  const Tick& logged_saved = state_.logged_saved;
+  const Placement& placement = state_.placement;
+  // Takes whichever of the two are newer than what it has.
+  void adopt(const Progress& newer, const Placement* placed);
+  void learn_saved(Tick saved) { state_.progress.saved = std::max(progress.saved, saved); }
 
-  Progress progress;
-  Tick logged_saved;  // the saved mark that goes with the rest of `progress`, whose own may be ahead
-  Placement placement;
-  std::vector<NodeId> members;
-  RunClock clock;
-  Nanos led_since = kNever;  // since when bulletins have come without a long break
+  // --- Who leads.
+  const std::vector<NodeId>& members = state_.members;
+  const Nanos& led_since = state_.led_since;  // since when bulletins have come without a long break
+  bool led() const { return led_since != kNever; }
+  void hear_leader(const std::vector<NodeId>& its_members);
+  void lose_leader() { state_.led_since = kNever; }
+  // As this node's own input log has them. They count only if it leads, or nobody does.
+  void suggest_members(const std::vector<NodeId>& logged, bool leads);
 
-  Usage sent;           // messages both ways, other than the tick path's
-  std::string failure;  // a reason to stop the run, for the leader
+  // --- The run's clock. The leader starts it and keeps it, and the others follow.
+  const RunClock& clock = state_.clock;
+  bool has_clock() const { return clock.knows(progress.clock); }
+  bool running() const { return progress.phase == Phase::kRunning && has_clock(); }
+  Nanos run_time() const { return clock.time(now); }
+  void start_clock(msg::ClockReading reading, Nanos local) { state_.clock.start(reading, local); }
+  void keep_clock() { state_.clock.keep(now); }
+  // Returns false, and does nothing, unless the reading is of the run's present clock.
+  bool follow_clock(msg::ClockReading reading, Nanos asked_at);
+
+  // --- A reason to stop the run, for the leader. Only a resume clears it.
+  const std::string& failure = state_.failure;
+  void fail(std::string reason) { state_.failure = std::move(reason); }
+
+ private:
+  std::deque<Message> to_self_;
 };
 
 }  // namespace myelin

@@ -9,6 +9,17 @@ const Holder* Placement::find(ModuleId module, NodeId node) const {
   return found == holders[module].end() ? nullptr : &*found;
 }
 
+HolderRole Placement::role(ModuleId module, NodeId node) const {
+  if (node == holders[module][0].node) return HolderRole::kPrimary;
+  if (node == holders[module][1].node) return HolderRole::kSecondary;
+  return find(module, node) != nullptr ? HolderRole::kExtra : HolderRole::kNone;
+}
+
+NodeId Placement::twin(ModuleId module, NodeId node) const {
+  const HolderRole own = role(module, node);
+  return stays(own) ? holders[module][own == HolderRole::kPrimary ? 1 : 0].node : kNoNode;
+}
+
 const Homes& Placement::homes(const Plan& plan, ModuleId module) const {
   const auto found = new_homes.find(module);
   return found == new_homes.end() ? plan.homes[module] : found->second;

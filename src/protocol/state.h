@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "protocol/setup.h"
 
@@ -103,9 +104,21 @@ struct Holder {
   bool operator==(const Holder&) const = default;
 };
 
+// What a node is to a module.
+enum class HolderRole : std::uint8_t {
+  kNone,
+  kPrimary,    // with one computing copy, the one that computes
+  kSecondary,  // the primary's twin
+  kExtra,      // it is down, or it is handing over or taking over
+};
+
+constexpr bool stays(HolderRole role) {
+  return role == HolderRole::kPrimary || role == HolderRole::kSecondary;
+}
+
 struct Placement {
   std::int64_t version = 0;
-  // By module. The first two are the ones meant to stay; the others are down, or are handing over.
+  // By module, in the order of their roles.
   std::vector<std::vector<Holder>> holders;
   std::map<ModuleId, Homes> new_homes;  // in place of the plan's
   MYELIN_FIELDS(version, holders, new_homes)
@@ -113,6 +126,12 @@ struct Placement {
   // Where a module belongs while all is well.
   const Homes& homes(const Plan& plan, ModuleId module) const;
   const Holder* find(ModuleId module, NodeId node) const;
+  HolderRole role(ModuleId module, NodeId node) const;
+  // The primary and the secondary.
+  Homes staying(ModuleId module) const { return {holders[module][0].node, holders[module][1].node}; }
+  std::span<const Holder> extras(ModuleId module) const { return std::span(holders[module]).subspan(2); }
+  // kNoNode unless the node stays.
+  NodeId twin(ModuleId module, NodeId node) const;
 };
 
 Progress initial_progress(const Setup& setup);

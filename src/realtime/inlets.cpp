@@ -161,7 +161,7 @@ void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const {
   }
   if (nodes.size() < 2) return;
   // First holders hear first holders and second hear second, so one machine's loss stalls one side only.
-  const bool second = context_.holders(feed.target).front().node != context_.self;
+  const bool second = context_.view.placement->role(feed.target, context_.self) != HolderRole::kPrimary;
   if (nodes[0] != context_.self && (second || nodes[1] == context_.self)) std::swap(nodes[0], nodes[1]);
   if (!hedging_.suspects(nodes[0])) nodes.resize(1);
 }

@@ -114,7 +114,7 @@ void ChunkStore::receive(NodeId from, msg::Items& items) {
   // A node that is not sure the chunk is complete may yet write it.
   if (items.limit >= checked_ + kChunkPositions) lacking_.insert(from);
   if (lacking_.size() + 1 < context_.run->nodes.size()) return;
-  context_.failure = fmt::format("no good copy is left of {}", name_chunk());
+  context_.fail(fmt::format("no good copy is left of {}", name_chunk()));
   ask_at_ = context_.now + kRetryTime;
   lacking_.clear();
   step_ = Step::kAsk;

@@ -89,8 +89,8 @@ void ListStore::visited(bool good, const std::string& error) {
   const bool lost = also_lack_.size() == sources().size() && context_.running() &&
                     context_.progress.saved > context_.run->options.first_tick;
   if (lost)
-    context_.failure = fmt::format(
-        "no node has a good copy of the synapse lists of module {}; `myelin resume` restores them", name);
+    context_.fail(fmt::format(
+        "no node has a good copy of the synapse lists of module {}; `myelin resume` restores them", name));
   const bool asked_all = missing_;
   go_to(next_);
   missing_ = true;

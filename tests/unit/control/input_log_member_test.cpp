@@ -57,8 +57,7 @@ struct Follower final : Actor {
   }
   void disconnected(Peer /*peer*/) override {}
   Nanos poll() override {
-    context.now = context.host.now();
-    context.wake = kNever;
+    context.begin_poll();
     member.poll();
     return context.wake;
   }

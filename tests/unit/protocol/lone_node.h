@@ -9,6 +9,14 @@
 
 namespace myelin::testing {
 
+// A test sets what the rest of the node would have learnt.
+struct EditableContext : RunContext {
+  using RunContext::RunContext;
+  Progress& progress = state_.progress;
+  Placement& placement = state_.placement;
+  RunClock& clock = state_.clock;
+};
+
 class LoneNode : private Host, private TickHost {
  public:
   explicit LoneNode(Setup setup = example_setup())
@@ -25,7 +33,7 @@ class LoneNode : private Host, private TickHost {
   void run_for(Nanos time, const std::function<void()>& poll) {
     for (; time > 0; time -= kMillisecond) {
       world_.run_for(kMillisecond);
-      context.now = now();
+      context.update_now();
       poll();
     }
   }
@@ -69,7 +77,7 @@ class LoneNode : private Host, private TickHost {
   sim::World world_{1, 1};
 
  public:
-  RunContext context;
+  EditableContext context;
   std::vector<std::pair<Peer, Message>> sent;
   std::vector<std::pair<Peer, Message>> datagrams;
   std::vector<std::int64_t> ranks;  // of the tick path's jobs

@@ -1,0 +1,41 @@
+#include "node/block_summaries.h"
+
+namespace myelin {
+namespace {
+
+// A report is repeated until the saved mark moves, so it names only the next blocks.
+constexpr std::size_t kPacedSummaries = 16;
+constexpr std::size_t kUnpacedSummaries = 128;
+// While it stands still, such as after a failure, long reports would only keep the members from sealing.
+constexpr std::size_t kStalledSummaries = 2;
+constexpr Nanos kStall = 100 * kMillisecond;
+
+BlockSummary summarize(const RunContext& context, const Block& block, Tick from, Tick to) {
+  BlockSummary summary{.from = from, .to = to, .digest = block.digest_at(to)};
+  if (block.clock == context.progress.clock) summary.finished = block.finished;
+  for (Tick index = from - block.from; index < to - block.from; ++index) {
+    summary.activity += {block.spikes[index], block.link_spikes[index], block.synaptic_events[index]};
+    if (!context.run->options.paced) continue;
+    summary.lateness_us.push_back(block.lateness_us[index]);
+    if (!block.holdups.empty()) summary.holdups.append(block.holdups, index);
+  }
+  return summary;
+}
+
+}  // namespace
+
+std::vector<BlockSummary> summarize_unsaved(const RunContext& context, const Tail& tail, Tick durable,
+                                            Nanos saved_at, std::size_t most) {
+  const std::size_t when_paced = context.now > saved_at + kStall ? kStalledSummaries : kPacedSummaries;
+  most = std::min(most, context.run->options.paced ? when_paced : kUnpacedSummaries);
+  const Tick stop = std::min(durable, saving_end(context.run->options, context.progress));
+  std::vector<BlockSummary> summaries;
+  for (Tick from = std::max(context.progress.saved, tail.base()); from < stop && summaries.size() < most;
+       from = summaries.back().to) {
+    const Tick to = std::min(round_down(from, kBlockTicks) + kBlockTicks, stop);
+    summaries.push_back(summarize(context, *tail.block_at(from), from, to));
+  }
+  return summaries;
+}
+
+}  // namespace myelin

@@ -1,0 +1,78 @@
+// Where a copy stands in getting level with its module, and what it does next.
+#pragma once
+
+#include "protocol/state.h"
+
+namespace myelin {
+
+// What a copy sees of itself and its run.
+struct CopyFacts {
+  enum class Tail : std::uint8_t { kUnusable, kShortOfSaved, kReachesSaved };
+  enum class Runner : std::uint8_t { kNone, kReplaying, kLive };
+
+  HolderRole role = HolderRole::kPrimary;
+  bool computes = true;  // by the placement
+  bool run_over = false;
+  bool wrong = false;  // it differs from the saved digests
+  Tail tail = Tail::kReachesSaved;
+  bool full = false;         // the tail may not grow
+  bool unconfirmed = false;  // a whole chunk of its saved ticks has yet to be matched with a saved digest
+  Runner runner = Runner::kLive;
+  bool late = false;        // the runner trails the clock by over a block
+  bool far_behind = false;  // it has more to recompute than a checkpoint is worth
+};
+
+enum class CopyState : std::uint8_t {
+  kStranded,    // its tail starts too late to be of use, and must be replaced
+  kCatchingUp,  // it lacks saved ticks
+  kStoring,     // it has no runner, and takes its twin's blocks
+  kReplaying,   // its runner has yet to reach the end of the tail
+  kLate,        // it takes its twin's blocks too, so that the record does not wait for it
+  kLive,        // it takes nothing from its twin, so that their digests are independent
+  kComplete,    // the run is over, and it has every saved tick
+  kReleased,    // it is no longer a holder
+};
+
+constexpr CopyState state_of(const CopyFacts& copy) {
+  if (copy.role == HolderRole::kNone) return CopyState::kReleased;
+  if (copy.tail == CopyFacts::Tail::kUnusable) return CopyState::kStranded;
+  if (copy.tail == CopyFacts::Tail::kShortOfSaved) return CopyState::kCatchingUp;
+  if (copy.run_over) return copy.late ? CopyState::kLate : CopyState::kComplete;
+  if (copy.runner == CopyFacts::Runner::kNone) return CopyState::kStoring;
+  if (copy.runner == CopyFacts::Runner::kReplaying) return CopyState::kReplaying;
+  return copy.late ? CopyState::kLate : CopyState::kLive;
+}
+
+constexpr bool takes_shipments(CopyState state) {
+  return state != CopyState::kLive && state != CopyState::kComplete && state != CopyState::kReleased;
+}
+
+enum class RunnerAction : std::uint8_t { kKeep, kStart, kStop };
+
+constexpr RunnerAction next_runner_action(const CopyFacts& copy) {
+  if (copy.role == HolderRole::kNone || !copy.computes || copy.wrong) return RunnerAction::kStop;
+  return copy.runner == CopyFacts::Runner::kNone && !copy.run_over ? RunnerAction::kStart
+                                                                   : RunnerAction::kKeep;
+}
+
+enum class FetchAction : std::uint8_t { kNone, kWholeTail, kNextBlocks, kNextBlocksIfAhead };
+
+constexpr FetchAction next_fetch(const CopyFacts& copy) {
+  const CopyState state = state_of(copy);
+  if (state == CopyState::kStranded) return FetchAction::kWholeTail;
+  // A tail is pruned only once it is confirmed, and after a restart only a shipment may be able to do that.
+  if (!takes_shipments(state) || (copy.full && !copy.unconfirmed)) return FetchAction::kNone;
+  return state == CopyState::kLate ? FetchAction::kNextBlocksIfAhead : FetchAction::kNextBlocks;
+}
+
+enum class WantedCheckpoints : std::uint8_t { kNone, kAnyNewer, kOneInAChunk };
+
+// A checkpoint is as large as many blocks, and saving waits for the blocks behind it. A copy that trails by
+// little makes its own, and a holder on its way out needs only enough of them to prune.
+constexpr WantedCheckpoints checkpoints_wanted(const CopyFacts& copy) {
+  if (copy.runner != CopyFacts::Runner::kNone)
+    return copy.far_behind ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kNone;
+  return stays(copy.role) ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kOneInAChunk;
+}
+
+}  // namespace myelin

@@ -1,0 +1,33 @@
+#include "node/tail_fetcher.h"
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kFetchAgain = 100 * kMillisecond;
+
+Tick checkpoints_after(const Tail& tail, WantedCheckpoints wanted) {
+  if (wanted == WantedCheckpoints::kNone) return kMaxTick;
+  return tail.checkpoints().back()->tick + (wanted == WantedCheckpoints::kOneInAChunk ? kChunkTicks - 1 : 0);
+}
+
+}  // namespace
+
+void TailFetcher::fetch_from(NodeId source) {
+  if (std::exchange(source_, source) != source) due_ = 0;
+}
+
+void TailFetcher::poll(const Tail& tail, const CopyFacts& copy) {
+  const FetchAction action = next_fetch(copy);
+  if (action == FetchAction::kNone) return;
+  if (std::exchange(reach_, tail.reach()) != tail.reach()) due_ = 0;
+  if (!has_source() || !context_.reached(due_)) return;
+  context_.wake_at(due_ = context_.now + kFetchAgain);
+  const bool whole = action == FetchAction::kWholeTail;
+  context_.send(
+      source_,
+      msg::Fetch{module_, whole ? -1 : tail.end(), checkpoints_after(tail, checkpoints_wanted(copy)),
+                 action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach()},
+      Channel::kBulk);
+}
+
+}  // namespace myelin

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "node/recovery.h"
+#include "store/module_log.h"
+
+namespace myelin {
+
+// Asks another holder's Shipper for what a copy lacks: as soon as the tail has grown, or else after a wait.
+class TailFetcher {
+ public:
+  TailFetcher(RunContext& context, ModuleId module) : context_(context), module_(module) {}
+
+  void fetch_from(NodeId source);
+  bool has_source() const { return source_ != kNoNode; }
+  void poll(const Tail& tail, const CopyFacts& copy);
+
+ private:
+  RunContext& context_;
+  const ModuleId module_;
+  NodeId source_ = kNoNode;
+  Nanos due_ = 0;
+  Tick reach_ = -1;  // of the tail, when it last had something to ask
+};
+
+}  // namespace myelin
