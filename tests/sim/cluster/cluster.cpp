@@ -56,7 +56,8 @@ class WatchedNode final : public Actor, private Host {
       cluster_.leader_ = id_;
       heard_ = true;
     }
-    if (const auto reports = incarnation_ ? std::nullopt : open_if<msg::Reports>(message))
+    // A command may take a node out of its run for a while, and it comes back as a new incarnation.
+    if (const auto reports = heard_ ? std::nullopt : open_if<msg::Reports>(message))
       incarnation_ = reports->reports.front().usage.incarnation;
     host_.send(to, channel, std::move(message));
   }
