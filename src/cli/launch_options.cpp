@@ -13,6 +13,7 @@
 #include "launch/this_machine.h"
 #include "model/wording.h"
 #include "placement/delays.h"
+#include "platform/ordinary_machine.h"
 
 namespace myelin {
 namespace {
@@ -71,6 +72,13 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
   add_number(command, "--link-loss", options.link_loss_percent, 0.0, 100 * kMaxLinkLoss,
              "The share of UDP packets between nodes to drop")
       ->type_name("PERCENT");
+  add_number(command, "--ordinary", options.ordinary, 0U, 1'000'000U,
+             "Give each node the uneven delay and the stalls of a shared virtual machine")
+      ->type_name("SEED");
+}
+
+Nanos MachineOptions::added_delay() const {
+  return link_delay + link_jitter + (ordinary ? OrdinaryMachine::kUsualDelay : 0);
 }
 
 void add_launch_options(CLI::App& command, LaunchOptions& options) {
@@ -117,7 +125,7 @@ PlanOptions plan_options(const MachineOptions& options, const std::vector<NodeSp
   if (options.cluster.empty()) plan.one_way_ms = 0;
   if (const auto usual = usual_conditions(nodes)) plan.one_way_ms = usual->round_trip_ms / 2;
   if (options.round_trip) plan.one_way_ms = static_cast<double>(*options.round_trip) / kMillisecond / 2;
-  plan.one_way_ms += static_cast<double>(options.link_delay + options.link_jitter) / kMillisecond;
+  plan.one_way_ms += static_cast<double>(options.added_delay()) / kMillisecond;
   return plan;
 }
 

@@ -43,7 +43,7 @@ CLI::App& add_command(CLI::App& app, const char* name, const char* subject, cons
 
 RoundTrip round_trip_of(const MachineOptions& machines, const ClusterFile& cluster) {
   const auto with_link_delay = [&](Nanos network) {
-    return static_cast<double>(network + 2 * (machines.link_delay + machines.link_jitter)) / kMillisecond;
+    return static_cast<double>(network + 2 * machines.added_delay()) / kMillisecond;
   };
   if (machines.round_trip) return {with_link_delay(*machines.round_trip)};
   if (machines.cluster.empty()) return {with_link_delay(0), "on one machine"};

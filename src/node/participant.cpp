@@ -16,7 +16,9 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
       server_(context_, member_, copies_),
       reporter_(context_, port_, founding) {
   const RunOptions& options = context_.run->options;
-  host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
+  LinkConditions conditions{options.link_delay, options.link_jitter, options.link_loss};
+  if (options.ordinary) conditions.machine.emplace(*options.ordinary, self, context_.now);
+  host.impair_links(conditions);
   for (const ModuleId module : log_.modules()) open_copy(module);
   lifeline_.on_disk(
       host, DiskLane::kArchive, [run = id()](Files& files) { return read_outcome(files, run); },

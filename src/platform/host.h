@@ -3,8 +3,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "platform/files.h"
+#include "platform/ordinary_machine.h"
 #include "platform/tick_host.h"
 
 namespace myelin {
@@ -20,8 +22,12 @@ enum class DiskLane : std::uint8_t { kInputLog, kModuleLog, kArchive, kUpkeep };
 // A worse network between nodes than the real one, for trying a model out.
 struct LinkConditions {
   Nanos delay = 0;
-  Nanos jitter = 0;  // up to this much more delay, without a change of order
-  double loss = 0;   // the chance that a datagram's packet is dropped
+  Nanos jitter = 0;                        // up to this much more delay, without a change of order
+  double loss = 0;                         // the chance that a datagram's packet is dropped
+  std::optional<OrdinaryMachine> machine;  // whose delay comes on top, and whose stalls hold up the tick path
+
+  bool delays() const { return delay + jitter > 0 || machine; }
+  Nanos delay_without_jitter(Nanos now) const { return delay + (machine ? machine->delay(now) : 0); }
 };
 
 class Host {

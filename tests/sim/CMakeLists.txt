@@ -1,6 +1,6 @@
 add_library(sim_world STATIC world/disk.cpp world/machine.cpp world/network.cpp world/tick_loop.cpp world/timeline.cpp)
 target_include_directories(sim_world PUBLIC ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(sim_world PUBLIC base)
+target_link_libraries(sim_world PUBLIC platform)
 
 add_executable(test_sim_world world/world_test.cpp)
 target_link_libraries(test_sim_world PRIVATE sim_world GTest::gtest_main)
@@ -11,7 +11,7 @@ target_link_libraries(test_sim_growth PRIVATE sim_world node client GTest::gtest
 gtest_discover_tests(test_sim_growth DISCOVERY_MODE PRE_TEST)
 
 add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/site.cpp cluster/scenario.cpp
-               cluster/random_model.cpp)
+               cluster/ordinary_scenario.cpp cluster/random_model.cpp)
 target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
@@ -41,6 +41,7 @@ add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
+add_test(NAME sim.ordinary COMMAND myelin_sim --mode ordinary --seed 0)
 add_test(NAME sim.a_seed_repeats_itself COMMAND myelin_sim --seeds 400..419 --twice)
 
 # Passes if the check that should catch the planted bug does so on some seed.

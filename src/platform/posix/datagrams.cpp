@@ -90,10 +90,10 @@ void Datagrams::transmit(Peer to, Bytes message, Nanos now) {
 Nanos Datagrams::flush(Nanos now, PacketBatch& packets, std::vector<Overflow>& overflows) {
   batch_ = &packets;
   // One delay for the whole turn, so that its packets share a system call as they do without one.
-  const bool delays = conditions_.delay + conditions_.jitter > 0 && !outgoing_.empty();
-  const Nanos due =
-      delays ? now + conditions_.delay + std::uniform_int_distribution<Nanos>(0, conditions_.jitter)(random_)
-             : now;
+  const bool delays = conditions_.delays() && !outgoing_.empty();
+  const Nanos due = delays ? now + conditions_.delay_without_jitter(now) +
+                                 std::uniform_int_distribution<Nanos>(0, conditions_.jitter)(random_)
+                           : now;
   for (auto& [to, message] : outgoing_) {
     if (delays && !is_client(to)) {
       delayed_.emplace(last_due_[to] = std::max(last_due_[to], due), std::pair(to, std::move(message)));

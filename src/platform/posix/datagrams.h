@@ -42,6 +42,7 @@ class Datagrams {
   // The connection has taken so many bytes of its overflow.
   void acknowledge(Peer peer, std::size_t bytes);
   void impair(const LinkConditions& conditions) { conditions_ = conditions; }
+  const LinkConditions& conditions() const { return conditions_; }
 
   void send(Peer to, Bytes message) { outgoing_.emplace_back(to, std::move(message)); }
   void receive(std::span<std::uint8_t> packet, Nanos now);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "platform/posix/thread.h"
 
 namespace myelin::posix {
 namespace {
@@ -68,8 +69,10 @@ void Network::send(Peer to, Channel channel, Bytes message) {
 // A connection may close here, and its handler send more, so the lists can grow meanwhile.
 void Network::flush() {
   std::optional<Clock::time_point> due;
-  if (delay_.max() > 0 && !unflushed_links_.empty())
-    due = Clock::now() + std::chrono::nanoseconds(delay_(random_));
+  if (conditions_.delays() && !unflushed_links_.empty()) {
+    const Nanos jitter = std::uniform_int_distribution<Nanos>(0, conditions_.jitter)(random_);
+    due = Clock::now() + std::chrono::nanoseconds(conditions_.delay_without_jitter(monotonic_now()) + jitter);
+  }
   const bool earliest = due && (delayed_.empty() || *due < delayed_.begin()->first);
   for (std::size_t index = 0; index < unflushed_links_.size(); ++index) {
     if (due) delayed_.emplace(*due, unflushed_links_[index]);
@@ -100,9 +103,9 @@ std::size_t Network::backlog(Peer to, Channel channel) {
 }
 
 void Network::impair_links(const LinkConditions& conditions) {
-  const auto [delay, jitter, loss] = conditions;
-  MYELIN_CHECK(delay >= 0 && jitter >= 0 && loss >= 0 && loss <= 1);
-  if (station_.self != kNoNode) delay_ = std::uniform_int_distribution<Nanos>(delay, delay + jitter);
+  MYELIN_CHECK(conditions.delay >= 0 && conditions.jitter >= 0 && conditions.loss >= 0 &&
+               conditions.loss <= 1);
+  if (station_.self != kNoNode) conditions_ = conditions;
   if (station_.ticks != nullptr)
     station_.ticks->with_datagrams([&](Datagrams& datagrams) { datagrams.impair(conditions); });
 }

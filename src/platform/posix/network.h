@@ -47,7 +47,7 @@ class Network {
 
   std::vector<PeerLink*> unflushed_links_;
   std::vector<Peer> unflushed_clients_;
-  std::uniform_int_distribution<Nanos> delay_{0, 0};
+  LinkConditions conditions_;
   std::multimap<Clock::time_point, PeerLink*> delayed_;
   Timer delay_timer_;
 

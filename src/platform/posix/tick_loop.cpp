@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
 #include <utility>
 
 namespace myelin::posix {
@@ -15,6 +16,12 @@ std::unique_ptr<PacketSocket> open_socket(const Endpoint& local) {
                  error.code().message());
     return nullptr;
   }
+}
+
+// Meanwhile no frame comes or goes and no job begins, since it is called in a turn.
+void sit_out_stall(const OrdinaryMachine& machine) {
+  const Nanos now = monotonic_now();
+  std::this_thread::sleep_for(std::chrono::nanoseconds(machine.stalled_until(now) - now));
 }
 
 }  // namespace
@@ -32,6 +39,7 @@ void TickLoop::turn(const auto& event) {
   {
     std::unique_lock lock(mutex_, std::defer_lock);
     lock_soon(lock);
+    if (const auto& machine = datagrams_.conditions().machine) sit_out_stall(*machine);
     event();
     end_turn(outcome);
   }

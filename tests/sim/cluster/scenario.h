@@ -13,17 +13,19 @@ enum class Mode : std::uint8_t {
   kDiverge,   // one copy of a module computes a wrong spike
   kNoise,     // moments of delay in a healthy cluster, which must cost no samples
   kDrift,     // activity or a machine changes, and only a lasting change may move modules
+  kOrdinary,  // a brain like `lab` on 40 shared virtual machines: how well does it keep time?
 };
 
 // Then the model, the network and the clients are like those for which real time is promised.
 constexpr bool is_timed(Mode mode) {
-  return mode == Mode::kFailover || mode == Mode::kNoise || mode == Mode::kDrift;
+  return mode == Mode::kFailover || mode == Mode::kNoise || mode == Mode::kDrift || mode == Mode::kOrdinary;
 }
 
 // In Mode::kDrift, the steps that a tick takes at first. A node is then 40% full.
 inline constexpr int kCalmSteps = 4;
 
 struct Scenario {
+  std::string name;  // for the tally, in a mode of several kinds
   std::string model_file;
   std::shared_ptr<const Setup> setup;
   Wires wires;  // without faults
@@ -32,6 +34,8 @@ struct Scenario {
 
 Mode usual_mode(std::uint64_t seed);
 Scenario draw_scenario(std::uint64_t seed, Mode mode);
+// For Mode::kOrdinary.
+Scenario ordinary_scenario(std::uint64_t seed);
 std::string describe(const Scenario& scenario);
 
 }  // namespace myelin::sim

@@ -20,6 +20,7 @@ class Trial {
   void measure_failover();
   void endure_noise();
   void follow_drift();
+  void measure_pace();
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);

@@ -169,6 +169,23 @@ void Machine::send(Peer to, Channel channel, Bytes message) {
 
 std::size_t Machine::backlog(Peer to, Channel channel) { return network_.backlog(*this, to, channel); }
 
+void Machine::impair_links(const LinkConditions& conditions) {
+  const bool watched = std::exchange(link_, conditions).machine.has_value();
+  if (!watched) watch_for_stalls();
+}
+
+void Machine::watch_for_stalls() {
+  constexpr Nanos kGlance = 250 * kMicrosecond;
+  if (!link_.machine) return;
+  const Nanos stall = link_.machine->stalled_until(now()) - now();
+  if (stall > 0) pause();
+  timeline_.after(stall > 0 ? stall : kGlance, [this, life = life_, stall] {
+    if (life != life_) return;
+    if (stall > 0) resume();
+    watch_for_stalls();
+  });
+}
+
 void Machine::compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) {
   ticks_.run_job(
       {.rank = rank, .work = std::move(work), .done = [this, done = std::move(done)](const JobTimes&) {

@@ -21,6 +21,8 @@ struct Speed {
   Nanos compute = 100 * kMicrosecond;
   Nanos step = 0;  // see Machine::spend_step
   unsigned compute_threads = 2;
+  // If set, a job takes as many idle threads as it is worth, and its steps then cost so many times as much.
+  std::optional<double> cost_of_sharing;
   Nanos sync = 400 * kMicrosecond;
   double long_sync_chance = 0;
   Nanos long_sync = 15 * kMillisecond;
@@ -73,7 +75,7 @@ class Machine final : public Host {
   Nanos cpu_used() override { return cpu_; }
   void send(Peer to, Channel channel, Bytes message) override;
   std::size_t backlog(Peer to, Channel channel) override;
-  void impair_links(const LinkConditions& conditions) override { link_ = conditions; }
+  void impair_links(const LinkConditions& conditions) override;
   std::shared_ptr<TickHost> tick_host() override { return {std::shared_ptr<void>(), &ticks_}; }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override;
@@ -104,6 +106,7 @@ class Machine final : public Host {
   Nanos spend_turn(std::size_t inputs);
   Nanos true_time_of(Nanos wake);
   void read(Input& input, const std::function<void()>& receive);
+  void watch_for_stalls();
   void turn_at(Nanos time);
   void turn();
   void handle(Input& input);

@@ -1,5 +1,6 @@
 #include "sim/world/tick_loop.h"
 
+#include <cmath>
 #include <utility>
 
 #include "sim/world/network.h"
@@ -22,6 +23,7 @@ void TickLoop::end_process() {
   actor_.reset();
   waiting_.clear();
   computing_.clear();
+  busy_threads_ = 0;
 }
 
 void TickLoop::drive(std::shared_ptr<TickActor> actor) {
@@ -71,19 +73,32 @@ void TickLoop::run_job(ComputeJob job) {
   start_job();
 }
 
+Nanos TickLoop::spend(Nanos time) {
+  if (width_ == 1) return spent_ += time;
+  return spent_ +=
+         std::llround(static_cast<double>(time) * machine_.speed.cost_of_sharing.value_or(1) / width_);
+}
+
 void TickLoop::start_job() {
-  if (waiting_.empty() || computing_.size() >= machine_.speed.compute_threads) return;
+  const Speed& speed = machine_.speed;
+  if (waiting_.empty() || busy_threads_ >= speed.compute_threads) return;
   const std::uint64_t number = jobs_++;
-  computing_.emplace(number, std::move(waiting_.extract(waiting_.begin()).mapped()));
-  JobTimes times{now(), machine_.vary(machine_.speed.compute)};
-  machine_.later(times.thread_time, [this, number, times]() mutable {
+  const ComputeJob& job =
+      computing_.emplace(number, std::move(waiting_.extract(waiting_.begin()).mapped())).first->second;
+  const double most = speed.cost_of_sharing ? speed.compute_threads - busy_threads_ : 1;
+  const auto width = static_cast<unsigned>(std::clamp(std::ceil(job.threads), 1.0, most));
+  busy_threads_ += width;
+  JobTimes times{now(), machine_.vary(speed.compute)};
+  machine_.later(times.thread_time, [this, number, width, times]() mutable {
     Serial serial;
+    width_ = width;
     std::exchange(computing_.at(number).work, nullptr)(serial);
-    times.thread_time += spent_;
+    times.thread_time += spent_ * width;
     machine_.cpu_ += times.thread_time;
-    machine_.later(std::exchange(spent_, 0), [this, number, times] {
+    machine_.later(std::exchange(spent_, 0), [this, number, width, times] {
+      busy_threads_ -= width;
       computing_.extract(number).mapped().done(times);
-      start_job();
+      for (unsigned freed = 0; freed < width; ++freed) start_job();
     });
   });
 }

@@ -19,7 +19,7 @@ class TickLoop final : public TickHost {
   void wake();
   void end_process();
   // The job that runs takes so much longer. Returns how long it has taken then.
-  Nanos spend(Nanos time) { return spent_ += time; }
+  Nanos spend(Nanos time);
   // As compute(), but `done` is called outside any turn.
   void run_job(ComputeJob job);
 
@@ -43,6 +43,8 @@ class TickLoop final : public TickHost {
   std::multimap<std::int64_t, ComputeJob> waiting_;
   std::map<std::uint64_t, ComputeJob> computing_;
   std::uint64_t jobs_ = 0;
+  unsigned busy_threads_ = 0;
+  unsigned width_ = 1;  // of the job that runs
   Nanos spent_ = 0;
   std::shared_ptr<TickActor> actor_;
 };
