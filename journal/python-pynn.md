@@ -34,6 +34,8 @@ Others warn, or are refused.
 
 ## Changes between runs
 
+This was the first design. [pynn-loop.md](pynn-loop.md) has what replaced it.
+
 Runs are deterministic, so a changed current or spike list is written into a new model with its time, and that is run from 0.
 The cost is quadratic in the number of changes. Without a change the run is resumed, for 0.4 to 0.7 s a call. Deferring `run()` until data
 is asked for would be faster still, but would move errors and timings away from the call that caused them.
