@@ -20,6 +20,9 @@ namespace myelin::trial {
 namespace {
 
 constexpr Tick kTimedTicks = 9;
+// Among very many modules, errors even out.
+constexpr std::size_t kManyModules = 256;
+constexpr Tick kTimedTicksOfMany = 3;
 constexpr std::size_t kCacheLine = 64;
 // Fewer ticks are timed once they have taken this long.
 constexpr Nanos kLongEnough = 100 * kMillisecond;
@@ -122,8 +125,9 @@ class Bench {
  private:
   // Sorted.
   std::vector<Nanos> time_ticks(const Stretch& stretch, Parallel& parallel) {
+    const Tick ticks = setting_.model.modules.size() > kManyModules ? kTimedTicksOfMany : kTimedTicks;
     std::vector<Nanos> times;
-    for (Nanos all = 0; std::ssize(times) < kTimedTicks && all < kLongEnough; all += times.back()) {
+    for (Nanos all = 0; std::ssize(times) < ticks && all < kLongEnough; all += times.back()) {
       if (&parallel == &serial_) setting_.yardstick.time_once();
       clear_cache();
       times.push_back(step(stretch, parallel));
@@ -215,7 +219,8 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
 
   const double least = least_bytes(setting.model, setting.wiring, module);
   std::vector<double> scales(rig.model.modules.size(), 1);
-  scales[0] = std::min(1.0, setting.most_bytes / least);
+  const auto ticks = static_cast<double>(lead_in + each * std::ssize(stretches));
+  scales[0] = std::min({1.0, setting.most_bytes / least, setting.most_ticks / ticks});
   if (scales[0] < 1) rig.model = shrink(rig.model, Segments(rig.model), scales).model;
 
   clear_cache();  // whose memory is not the module's

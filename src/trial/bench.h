@@ -20,6 +20,7 @@ struct BenchSetting {
   Parallel& parallel;
   Yardstick& yardstick;  // is timed beside the ticks on one thread
   double most_bytes;     // a larger module is timed in miniature
+  double most_ticks;     // and so is one that needs more ticks than this
 };
 
 // `stimuli` are those of the module. The busiest stretch comes last.

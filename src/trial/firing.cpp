@@ -57,7 +57,10 @@ class Observer {
     if (++ticks_ == kStretchTicks) close_stretch();
   }
 
+  bool has_begun() const { return !stretches_.empty(); }
+
   Firing finish() && {
+    if (ticks_ > 0) close_stretch();
     double all = 0;
     for (const Stretch& stretch : stretches_) all += stretch.share;
     for (Stretch& stretch : stretches_) stretch.share /= all;
@@ -85,7 +88,7 @@ class Observer {
 }  // namespace
 
 Firing observe_firing(const Model& model, const Segments& segments, Parallel& parallel,
-                      const std::function<void(double)>& tell) {
+                      const std::function<void(double)>& tell, std::chrono::seconds longest) {
   const double scale = scale_for(model);
   std::vector<Window> windows = choose_windows(model, follow_for(model, segments));
   Tick ticks = 0;
@@ -97,10 +100,15 @@ Firing observe_firing(const Model& model, const Segments& segments, Parallel& pa
   Serial serial;
   Lockstep run(small.model, {}, scale < 1 ? parallel : serial, serial);
   Observer observer(segments, small);
+  const auto began = std::chrono::steady_clock::now();
+  const auto spent = [&] { return std::chrono::steady_clock::now() - began; };
   for (const Window& window : windows) {
     for (Tick tick = window.first; tick < window.first + window.ticks; ++tick) {
+      if (observer.has_begun() && spent() >= longest) return std::move(observer).finish();
       run.step();
-      if (window.weight > 0) observer.count(run.outputs(), tick, window.weight);
+      // With too little time to let the start die away, the start is what there is to go by.
+      const double weight = window.weight == 0 && 2 * spent() >= longest ? 1 : window.weight;
+      if (weight > 0) observer.count(run.outputs(), tick, weight);
       tell(std::min(1.0, static_cast<double>(run.tick()) / static_cast<double>(ticks)));
     }
   }

@@ -1,6 +1,8 @@
 // How fast a model's neurons fire over time, as its miniature shows.
 #pragma once
 
+#include <chrono>
+
 #include "base/parallel.h"
 #include "trial/segments.h"
 
@@ -19,9 +21,11 @@ struct Firing {
   std::vector<float> mean;  // rates, over a whole run
 };
 
-// The same on every machine. `tell` gets the share that is done.
+// The same on every machine, unless it takes `longest` and makes do with what it has seen. `tell` gets the
+// share that is done.
 Firing observe_firing(const Model& model, const Segments& segments, Parallel& parallel,
-                      const std::function<void(double)>& tell);
+                      const std::function<void(double)>& tell,
+                      std::chrono::seconds longest = std::chrono::seconds(20));
 
 // In a tick.
 double spikes_of(const Segments& segments, const std::vector<float>& rates, ModuleId module,

@@ -52,6 +52,10 @@ class Trial {
         stimuli_(model.modules.size()),
         cores_(firing_.stretches.size()) {
     for (const Stimulus& stimulus : model.stimuli) stimuli_[stimulus.to.module].push_back(&stimulus);
+    double in_tick = 0;
+    for (ModuleId module = 0; module < model.modules.size(); ++module)
+      in_tick += busyness(module, firing_.mean);
+    most_ticks_ = options.most_work / in_tick;
   }
 
   Costs costs() {
@@ -130,8 +134,9 @@ class Trial {
     timed.push_back(&stretches[usual - busy.begin()]);
     if (*most > kNotablyOff * *usual) timed.push_back(&stretches[most - busy.begin()]);
 
-    const Timings timings = time_module({model_, wiring_, segments_, team_, yardstick_, options_.most_bytes},
-                                        module, stimuli_[module], timed);
+    const Timings timings =
+        time_module({model_, wiring_, segments_, team_, yardstick_, options_.most_bytes, most_ticks_}, module,
+                    stimuli_[module], timed);
     Curve curve;
     for (std::size_t index = 0; index < timed.size(); ++index)
       curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
@@ -173,6 +178,7 @@ class Trial {
   std::vector<std::vector<const Stimulus*>> stimuli_;  // by module
   std::vector<double> mean_busyness_;                  // by module
   std::vector<std::vector<float>> cores_;              // by stretch, then module
+  double most_ticks_ = 0;                              // of each module at its full size
 };
 
 }  // namespace

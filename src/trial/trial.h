@@ -11,7 +11,8 @@ namespace myelin {
 
 struct TrialOptions {
   unsigned threads = 1;
-  double most_bytes = 2e9;                           // of one module; a larger one is timed in miniature
+  double most_bytes = 2e9;  // of one module; a larger one is timed in miniature
+  double most_work = 1e11;  // events and cell updates in timing all modules; beyond it, likewise
   std::function<void(double)> tell = [](double) {};  // the share that is done, often
 };
 

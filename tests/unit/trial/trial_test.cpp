@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "engine/lockstep.h"
@@ -93,6 +94,25 @@ TEST(Trial, MeasuresStoredSynapsesAlsoOfAModuleThatIsTooLargeToBuild) {
     const Costs costs = run_trial(model, {.most_bytes = most_bytes});
     EXPECT_GE(costs.modules[1].bytes, 4e7);
     EXPECT_GT(costs.modules[1].cores, 0);
+  }
+}
+
+TEST(Trial, MakesDoWithWhatItHasSeenWhenItsTimeIsUp) {
+  Model model = network(2000);
+  model.modules[0].populations[0].params["rate"].a = 1000;
+  Serial serial;
+  const Firing firing =
+      observe_firing(model, Segments(model), serial, [](double) {}, std::chrono::seconds(0));
+  ASSERT_EQ(firing.stretches.size(), 1);
+  EXPECT_EQ(firing.stretches[0].share, 1);
+  EXPECT_EQ(firing.stretches[0].rates.front(), 1);
+  EXPECT_EQ(firing.mean.front(), 1);
+}
+
+TEST(Trial, StillCostsEveryModuleWhenItCannotAffordTheirFullSize) {
+  for (const ModuleCost& module : run_trial(network(2000), {.most_work = 1000}).modules) {
+    EXPECT_GT(module.cores, 0);
+    EXPECT_TRUE(std::isfinite(module.cores));
   }
 }
 
