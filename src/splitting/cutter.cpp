@@ -42,7 +42,7 @@ double Cutter::power_for(std::size_t parts) const {
 }
 
 Cutting Cutter::whole(ModuleId module) const {
-  return {{{0, model_.modules[module].size()}}, {1}, costs_.modules[module].tick_ms(power_for(1))};
+  return {{{0, model_.modules[module].size()}}, {1}, {1}, costs_.modules[module].tick_ms(power_for(1))};
 }
 
 Cutting Cutter::fewest(ModuleId module) const {
@@ -51,7 +51,7 @@ Cutting Cutter::fewest(ModuleId module) const {
   const LoadProfile profile = profile_of(module);
   for (std::size_t parts = 2; parts <= most_parts(module); ++parts) {
     Cutting cutting = into(module, profile, parts);
-    if (bytes * std::ranges::max(cutting.shares) <= memory_) return cutting;
+    if (bytes * std::ranges::max(cutting.memory_shares) <= memory_) return cutting;
   }
   return whole(module);
 }
@@ -72,7 +72,10 @@ Cutting Cutter::as_in(ModuleId module, const std::vector<Part>& parts) const {
 }
 
 Cutting Cutter::weighed(ModuleId module, const LoadProfile& profile, Cutting cutting) const {
-  for (const NeuronRange part : cutting.parts) cutting.shares.push_back(profile.share(part));
+  for (const NeuronRange part : cutting.parts) {
+    cutting.shares.push_back(profile.share(part));
+    cutting.memory_shares.push_back(profile.memory_share(part));
+  }
   const double whole_ms = costs_.modules[module].tick_ms(power_for(cutting.parts.size()));
   cutting.step_ms = whole_ms * std::ranges::max(cutting.shares);
   const auto links = reaches(module, cutting.parts);

@@ -10,6 +10,7 @@ namespace myelin {
 struct Cutting {
   std::vector<NeuronRange> parts;
   std::vector<double> shares;
+  std::vector<double> memory_shares;
   double step_ms = 0;        // of its slowest part, at its peak
   Cycle loop;                // the tightest among them
   double loop_steps_ms = 0;  // what computing adds to its cost

@@ -13,6 +13,7 @@ using engine::SlotLayout;
 // Work is counted in synaptic events. journal/modules-in-parts.md has the measurements.
 constexpr double kSubrowWork = 10;
 constexpr double kNarrowedSubrowWork = 17;  // more, in each part that has a run of it
+constexpr double kSpikeWork = 32;  // to take it in and find its row, in each part that its projection reaches
 constexpr double kSimpleCellWork = 1;
 constexpr double kConductanceCellWork = 4;
 constexpr double kAdaptiveCellWork = 8;
@@ -62,9 +63,9 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
   for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
     const Projection& projection = model.projections[index];
     if (projection.to.module != module) continue;
+    const double events_a_tick = events[index] / 1000.0;
     const std::vector<engine::Bundle> bundles = engine::build_bundles(model, index, layout, serial);
     for (const engine::Bundle& bundle : bundles) {
-      const double events_a_tick = events[index] / 1000.0;
       const double rows = events_a_tick / projection.synapses() * bundle.rows();
       for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) {
         const NeuronRange slots = bundle.slots_of_strip(strip);
@@ -74,7 +75,8 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
         const double divisible = engine::can_be_narrowed(projection, bundle, layout)
                                      ? std::max(0.0, sums - rows * kNarrowedSubrowWork)
                                      : 0;
-        add_strip(targets, rows * kSubrowWork + sums - divisible);
+        // Most subrows of a very sparse projection are empty, and cost next to nothing.
+        add_strip(targets, std::min(rows, sums) * kSubrowWork + sums - divisible);
         add_divisible(targets, divisible);
       }
     }
@@ -84,9 +86,21 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
     is_source(population.cell) ? add_strip(population.neurons, work)
                                : add_divisible(population.neurons, work);
   }
-  for (std::size_t edge = 1; edge < edges_.size(); ++edge) {
-    edges_[edge].begun += edges_[edge - 1].begun;
-    edges_[edge].ended += edges_[edge - 1].ended;
+  stored_ = edges_;
+  for (std::size_t index = 0; index < model.projections.size(); ++index) {
+    const Projection& projection = model.projections[index];
+    if (projection.to.module != module || events[index] == 0) continue;
+    const double spikes = events[index] / 1000.0 / projection.synapses() * projection.from.size();
+    add_strip(engine::extent(projection.to), spikes * kSpikeWork);
+  }
+  add_up(stored_);
+  add_up(edges_);
+}
+
+void LoadProfile::add_up(std::vector<Edge>& edges) {
+  for (std::size_t edge = 1; edge < edges.size(); ++edge) {
+    edges[edge].begun += edges[edge - 1].begun;
+    edges[edge].ended += edges[edge - 1].ended;
   }
 }
 
@@ -107,8 +121,8 @@ void LoadProfile::add_divisible(NeuronRange neurons, double work) {
   }
 }
 
-double LoadProfile::share(NeuronRange part) const {
-  return (edges_[edge_from(part.last)].begun - edges_[edge_from(part.first)].ended) / edges_.back().begun;
+double LoadProfile::share_of(const std::vector<Edge>& edges, NeuronRange part) const {
+  return (edges[edge_from(part.last)].begun - edges[edge_from(part.first)].ended) / edges.back().begun;
 }
 
 // Each part but the last is as long as `most` allows, and leaves an edge for each of the others.

@@ -14,8 +14,10 @@ class LoadProfile {
   // Into that many parts, or as many as it can have, so that the heaviest is as light as can be.
   std::vector<NeuronRange> cut(std::size_t parts) const;
   // Of the module's work, for one of those parts. A strip of targets is summed whole by every part that holds
-  // some of it, so shares may add up to more than 1.
-  double share(NeuronRange part) const;
+  // some of it, and a spike is looked up by every part that it may reach, so shares may add up to more
+  // than 1.
+  double share(NeuronRange part) const { return share_of(edges_, part); }
+  double memory_share(NeuronRange part) const { return share_of(stored_, part); }
 
  private:
   struct Edge {
@@ -24,12 +26,15 @@ class LoadProfile {
     double ended = 0;  // and the work that a part which begins here has none in
   };
 
+  static void add_up(std::vector<Edge>& edges);
+  double share_of(const std::vector<Edge>& edges, NeuronRange part) const;
   void add_divisible(NeuronRange neurons, double work);
   void add_strip(NeuronRange targets, double work);
   std::size_t edge_from(NeuronId neuron) const;
   std::vector<NeuronRange> cut_within(double most, std::size_t parts) const;
 
-  std::vector<Edge> edges_;  // where it may be cut, with both ends
+  std::vector<Edge> edges_;   // where it may be cut, with both ends
+  std::vector<Edge> stored_;  // the same without the looking up of spikes, which takes no memory
 };
 
 }  // namespace myelin

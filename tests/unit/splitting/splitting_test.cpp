@@ -62,6 +62,15 @@ TEST(LoadProfile, ChargesAStripToEveryPartThatHoldsSomeOfIt) {
   for (const NeuronRange part : profile.cut(2)) EXPECT_GT(profile.share(part), 0.99);
 }
 
+TEST(LoadProfile, ChargesEveryPartForLookingUpTheSpikesOfASparseModule) {
+  const Model model = seeded(module("m") + population("cells", 1'000'000, "IF_curr_exp") +
+                             projection("m", "m", "{fixed_indegree = 5}", 0.01, 1));
+  const LoadProfile profile(model, 0, std::vector{20.0F * 5'000'000});
+  double all = 0;
+  for (const NeuronRange part : profile.cut(3)) all += profile.share(part);
+  EXPECT_GT(all, 1.5);
+}
+
 TEST(Splitting, LeavesWholeWhatOneMachineCanDo) {
   const Splitting splitting = split(area("a") + area("b"), {5, 0.1F});
   EXPECT_TRUE(splitting.parts.empty());
@@ -74,7 +83,8 @@ TEST(Splitting, TakesTheFewestPartsThatLeaveTimeToSpare) {
   EXPECT_EQ(splitting.verdicts[0].module, 1);
   EXPECT_EQ(splitting.verdicts[0].parts, 4);
   EXPECT_EQ(splitting.verdicts[0].limit, Limit::kNone);
-  EXPECT_NEAR(splitting.costs.modules[2].cores, 5, 0.1);
+  // A quarter, and the spikes that each part has to look up.
+  EXPECT_NEAR(splitting.costs.modules[2].cores, 5.3, 0.1);
 }
 
 TEST(Splitting, KeepsAModuleWholeIfItsPartsWouldWaitLongerThanItComputes) {
@@ -93,7 +103,7 @@ TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
   const Splitting splitting = split(area("a", "Izhikevich") + area("b"), {40, 8.5});
   ASSERT_EQ(splitting.verdicts.size(), 1);
   EXPECT_GT(splitting.verdicts[0].parts, 3);
-  EXPECT_THAT(splitting.verdicts[0].tick_ms, testing::AllOf(testing::Gt(1), testing::Lt(1.5)));
+  EXPECT_THAT(splitting.verdicts[0].tick_ms, testing::AllOf(testing::Gt(1), testing::Lt(1.55)));
 }
 
 TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
@@ -123,6 +133,17 @@ TEST(Splitting, CutsWhatNoNodeHasTheMemoryFor) {
 TEST(Splitting, GoesOnUnpacedUntilTheWorkIsEven) {
   const Cluster local{.machines = 8, .one_way_ms = 0, .paced = false};
   EXPECT_EQ(split(area("a"), {16}, local).parts.size(), 4);
+}
+
+TEST(Splitting, CutsForARareBurstOnlyIfTheRunIsPaced) {
+  const Model model = seeded(area("a") + area("b") + area("c"));
+  Costs costs = costs_of(model, {2, 2, 2});
+  costs.phases = {{0, 0.98}, {100, 0.02}};
+  for (ModuleCost& module : costs.modules) module.by_phase.push_back(2);
+  costs.modules[0].by_phase[1] = 10;
+  const std::vector<NodeSpec> nodes(6, {.threads = 8});
+  EXPECT_EQ(choose_parts(model, costs, {nodes, 2, {.one_way_ms = 0}, true}, {}).parts.size(), 4);
+  EXPECT_TRUE(choose_parts(model, costs, {nodes, 2, {.one_way_ms = 0}, false}, {}).parts.empty());
 }
 
 TEST(Splitting, NeverDividesAnActuatorOrMovesAPinnedModule) {
