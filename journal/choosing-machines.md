@@ -53,3 +53,21 @@ The trial ran on a crowded machine, and another one moved these by up to a third
 - That a module's step is that of its quicker copy. Once steps counted for less in a hop, the search overfilled one node to make its twins look quick.
 - That the measured round trip could go straight into the choice of parts. At the median's 1.5 ms one way, `sleep` kept a module of 28 cores whole, and its heaviest
   phase took 3.8 ms where the blind plan took 2.0. Parts are now cut for the first side's round trip.
+
+## Real machines overruled the pace
+
+On 40 real machines `lab` took 1.23 to 1.33 s a second on 28 nodes, 1.45 to 1.7 on 20, and 1.6 on all 40. The planner took all 40 in one run of three, and
+always for `tight` and `sleep`. The model above prefers 20 because nothing stalls in it and a full machine's network stays quick; and a choice between drafts
+5% apart follows the survey's noise. So two rules now come before the pace:
+
+- Bad machines, up to a quarter, are spared if the mean work fits the rest. Rounding to equal numbers of modules makes that 28 nodes for 40 regions, whether two machines are bad or twenty.
+  Going by the heaviest phase was rejected, since a rare peak counts as 0.6 of all nodes, which no three quarters of them have room for.
+- Nodes are filled to two thirds, not three quarters, with their messages, and with no credit for a lucky speed probe.
+
+The 0.25 ms that makes a machine bad is a guess, not a fit. These rules were checked on made-up surveys only.
+
+## Thousands of modules on three nodes
+
+`check --cluster` had not ended after 60 s for 1,024 or 4,096 modules. Exchanging two nodes' contents, one step in twelve, moved every module, and only surveyed nodes
+try it, so local runs hid it. Made rarer in proportion to a node's modules, it took 0.55 and 1.55 s, together with a removal of residents in constant time. That removal
+was dropped: it reorders the search's draws, and one node of eight then ended with 1.41 times its share, where a test allows 1.3. So that bound is not a guarantee.

@@ -100,3 +100,15 @@ One region of 1.5 million neurons, for 1,000 ticks, at a load of 40 to 50:
 | the same, 0.8 ms apart | 4.4, 5.1, 4.1 | 17 to 19 |
 
 These say more about the busy machine than about the two designs, apart from the core-seconds: parts cost about a sixth more than a bigger machine.
+
+## Parts were priced too low
+
+On 40 real machines, parts took `sleep` from 782 messages a tick to 1,429, and from 403 core-seconds to 480. Three things had made cuts look better than they are:
+
+| | was | is |
+|---|---|---|
+| Every part looks up every spike. A million cells with 5 inputs each take 1.8 times the whole in three parts | priced at 1.16 | 1.54. A spike counts as 32 events in each part, and empty subrows as none. Enough for 1.8 would overprice dense areas |
+| The aim where real time is missed or not asked for | evenly spread work, which no run reaches | half as much again. The table of aims above was flat in that direction |
+| What a first cut must gain | a tenth, in any phase | a fifth; unpaced, of the whole run |
+
+At `--scale 0.125` on six nodes of 4 threads, unpaced, all three brains now stay whole.
