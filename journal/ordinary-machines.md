@@ -28,10 +28,10 @@ Seconds for a second. The simulation ran four sets (seeds 0 to 11) for 2,000 tic
 
 | | release, real | rebuilt, real | simulation |
 |---|---|---|---|
-| `lab` | 1.3 to 1.55 | 1.22 to 1.35 | 1.00, with 29% of ticks late |
+| `lab` | 1.3 to 1.55 | 1.22 to 1.35 | 1.00 to 1.01, with 37% of ticks late |
 | `lab`, with steps held at 0.7 ms and no load | | 1.03 to 1.09 | as above, since its steps are like that |
 | a tenth of the work | 1.00, with 17% late | | 1.00, none late |
-| `tight` | 2.2 to 2.7 | 2.05 | up to 1.28, about 1.2 at the median, all late |
+| `tight` | 2.2 to 2.7 | 2.05 | up to 1.29, all late |
 
 The simulation accepted every sample. Locally, with 2,000 neurons a region on 8 nodes of one thread, `--ordinary 1` and a busy host, one run each of 5 s:
 `lab` kept pace with 4% late and `tight` took 1.14; both accepted 99.8% of samples or more.
