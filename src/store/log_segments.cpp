@@ -65,8 +65,8 @@ LogRecord strip(const LogRecord& record, Tick record_from) {
     return std::make_shared<Checkpoint>(
         Checkpoint{(*checkpoint)->module, (*checkpoint)->tick, (*checkpoint)->digest});
   const Block& block = *std::get<BlockPtr>(record);
-  const auto link = std::make_shared<Block>(Block{block.module, block.from, block.previous, block.digest,
-                                                  block.from < record_from ? Bytes() : block.record});
+  auto link = std::make_shared<Block>(Block{block.module, block.from, block.previous, block.digest,
+                                            block.from < record_from ? Bytes() : block.record});
   link->tick_digests = block.tick_digests;
   return link;
 }
