@@ -41,18 +41,18 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            "# source,target,weight,delay\n0.0e+00,1.9e+01,5.0e-01,2.0e+00\n9.0,0.0,-1.25,255.0\n",
            ",source,target,weight,delay,note\n0,0,19,0.5,2,\"a, b\nc\"\n1,9,0,-1.25,255,\n",
            "# columns = ['i', 'j', 'weight', 'delay']\n0.0e+00\t1.9e+01\t0.5\t2.0\n9.0\t0.0\t-1.25\t255.0\n",
-           "#columns=(\"j\", \"i\", \"delay\", \"U\", \"weight\")\r\n19 0\t2 0.1 0.5\r\n0 9 255 0.1 "
-           "-1.25\r\n",
+           ("#columns=(\"j\", \"i\", \"delay\", \"U\", \"weight\")\r\n19 0\t2 0.1 0.5\r\n0 9 255 0.1 "
+            "-1.25\r\n"),
            "# columns = ['weight', 'delay']\n0 19 0.5 2\n9 0 -1.25 255\n",
            "0.0e+00 1.9e+01 5.0e-01 2.0e+00\n9.0e+00 0.0e+00 -1.25e+00 2.55e+02\n",
            "# source target weight delay\n0 19 0.5 2\n9 0 -1.25 255\n# the end, at last\n",
            "# source target weight delay\n0,19,0.5,2\n9,0,-1.25,255\n",
            "# source, target, weight, delay\n0 19 0.5 2\n9 0 -1.25 255\n",
            "# a \"title\n#\n# target source weight delay\n# - - nA ms\n19\t0\t0.5\t2\n0\t9\t-1.25\t255\n",
-           "# each source has a target, a weight and a "
-           "delay\ntarget;source;weight;delay\n19;0;0.5;2\n0;9;-1.25;255",
-           "  source  target  weight  delay \n       0      19    0.50      2\n       9       0   -1.25    "
-           "255 \n",
+           ("# each source has a target, a weight and a "
+            "delay\ntarget;source;weight;delay\n19;0;0.5;2\n0;9;-1.25;255"),
+           ("  source  target  weight  delay \n       0      19    0.50      2\n       9       0   -1.25    "
+            "255 \n"),
            "sep=;\r\nsource;target;weight;delay\r\n0;19;0.5;2\r\n9;0;-1.25;255\r\n",
            "# id,source,target,weight,delay\n# 1,0,19,0.5,2\n#2,9,0,-1.25,255\n",
        }) {
