@@ -85,6 +85,13 @@ struct StoredLog {
   std::vector<NodeId> members;
   std::vector<std::size_t> intact;    // the disks that have a log, and show no loss from it
   std::vector<std::string> problems;  // damage, and disagreement between members
+
+  // Members compact at different times, so a disk may still have entries before `first`.
+  struct Earlier {
+    LogIndex first = 0;
+    std::vector<Bytes> entries;
+  };
+  std::vector<Earlier> earlier;  // by disk
 };
 
 // Holds every entry that any member applied, given the disks of all members. While they run, the last entries

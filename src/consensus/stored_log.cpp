@@ -47,6 +47,14 @@ std::optional<LogIndex> find_conflict(const LogState& copy, const LogState& newe
   return copy.commit > newest.end() ? std::optional(newest.end()) : std::nullopt;
 }
 
+// All before `end` is committed. A log of the newest's ballot is part of that one, whatever its commit mark.
+StoredLog::Earlier committed_before(LogIndex end, const LogState& copy, const LogState& newest) {
+  end = std::min({end, copy.end(), copy.accepted == newest.accepted ? end : copy.commit});
+  StoredLog::Earlier earlier{copy.first()};
+  for (LogIndex index = copy.first(); index < end; ++index) earlier.entries.push_back(copy.at(index));
+  return earlier;
+}
+
 }  // namespace
 
 void found_log(Files& files, const std::string& folder, Digest salt, const std::vector<NodeId>& founders) {
@@ -56,6 +64,7 @@ void found_log(Files& files, const std::string& folder, Digest salt, const std::
 
 StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt) {
   StoredLog stored;
+  stored.earlier.resize(disks.size());
   const std::vector<Copy> copies = load_copies(disks, LogFile(folder, salt), stored.problems);
   if (copies.empty()) return stored;
   const auto greatest = [&](auto key) -> const Copy& {
@@ -83,6 +92,8 @@ StoredLog read_stored_log(std::span<Files* const> disks, const std::string& fold
   for (LogIndex index = stored.first; index < std::min(commit, newest.log.end()); ++index) {
     stored.entries.push_back(newest.log.at(index));
   }
+  for (const Copy& copy : copies)
+    stored.earlier[copy.disk] = committed_before(stored.first, copy.log, newest.log);
   return stored;
 }
 

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "consensus/replicated_log.h"
+#include "control/generation_files.h"
 #include "control/ledger.h"
 #include "protocol/checks.h"
 #include "store/chunks.h"
@@ -163,11 +164,15 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
     return answer;
   }
   const StoredLog& log = state_->input_log;
+  const bool compacted = from < log.first;
+  if (compacted && has_other_generation(*state_->disks[disk].files, *state_->setup)) return answer;
+  const std::vector<Bytes>& entries = compacted ? log.earlier[disk].entries : log.entries;
+  const LogIndex first = compacted ? log.earlier[disk].first : log.first;
   const LogIndex stop =
-      std::min(round_down(from, kChunkPositions) + kChunkPositions, log.first + std::ssize(log.entries));
+      std::min(round_down(from, kChunkPositions) + kChunkPositions, first + std::ssize(entries));
   std::size_t bytes = 0;
-  for (LogIndex index = from; index >= log.first && index < stop && bytes < kAnswerBytesFromDisk; ++index)
-    bytes += answer.items.emplace_back(log.entries[index - log.first]).size();
+  for (LogIndex index = from; index >= first && index < stop && bytes < kAnswerBytesFromDisk; ++index)
+    bytes += answer.items.emplace_back(entries[index - first]).size();
   return answer;
 }
 

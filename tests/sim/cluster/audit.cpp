@@ -1,8 +1,10 @@
 #include "sim/cluster/audit.h"
 
+#include "consensus/log_file.h"
 #include "node/rebuild.h"
 #include "platform/record_file.h"
 #include "sim/cluster/violation.h"
+#include "store/chunks.h"
 #include "store/layout.h"
 
 namespace myelin::sim {
@@ -48,6 +50,18 @@ void Audit::check_saved(bool rebuild) {
   }
 }
 
+// A reader gets the entries that any of the disks has.
+void Audit::keep_own_entries(std::size_t disk, std::int64_t from, std::vector<Bytes>& entries) {
+  const RunId run = cluster_.setup().id;
+  if (entries.empty() || !read_chunk(disks_[disk], run, kLogStream, from).empty()) return;
+  const auto log = consensus::LogFile(layout::input_log(run), run).load(disks_[disk]).state;
+  LogIndex end = from;
+  while (log && end >= log->first() && end < std::min(log->end(), from + std::ssize(entries)) &&
+         log->at(end) == entries[end - from])
+    ++end;
+  entries.resize(end - from);
+}
+
 void Audit::check_stream(StreamId stream, std::int64_t from, std::int64_t to) {
   const std::int64_t step = positions_per_item(stream);
   std::vector<std::vector<Bytes>> chunk(disks_.size());  // by disk: the items from `at` on, in reverse
@@ -61,6 +75,7 @@ void Audit::check_stream(StreamId stream, std::int64_t from, std::int64_t to) {
         // As for a reader, nothing counts past the answer's limit. A disk with less of a block does not hold
         // it.
         if (!items.empty() && answer.limit < std::min(to, at + std::ssize(items) * step)) items.pop_back();
+        if (stream == kLogStream) keep_own_entries(disk, at, items);
         std::ranges::reverse(items);
       }
       if (items.empty()) continue;

@@ -27,6 +27,7 @@ class Audit {
 
   std::uint32_t machine_of(std::size_t disk) const { return cluster_.setup().nodes[disk].machine; }
   bool holds_state(std::size_t disk, ModuleId module, bool rebuild);
+  void keep_own_entries(std::size_t disk, std::int64_t from, std::vector<Bytes>& entries);
   void check_stream(StreamId stream, std::int64_t from, std::int64_t to);
 
   Cluster& cluster_;
