@@ -156,13 +156,17 @@ TEST(Placement, MirrorsTwoSidesThatNeedNothingFromEachOther) {
   for (const unsigned count : {4, 20, 21}) {
     std::vector<NodeSpec> nodes = equal_nodes(count);
     for (NodeId node = 0; node < count; ++node) nodes[node].zone = node % 4 < 2 ? "east" : "west";
-    std::map<NodeId, NodeId> mirror;
-    for (const Homes& homes : plan_of(with_delays(busy_brain(), 10), nodes).homes) {
-      EXPECT_EQ(mirror.try_emplace(homes[0], homes[1]).first->second, homes[1]);
-      EXPECT_EQ(nodes[homes[0]].zone, "east");
-      EXPECT_EQ(nodes[homes[1]].zone, "west");
-    }
-    EXPECT_EQ(mirror.size(), count / 2);
+    const auto mirrored_pairs = [&](const Model& model) {
+      std::map<NodeId, NodeId> mirror;
+      for (const Homes& homes : plan_of(model, nodes).homes) {
+        EXPECT_EQ(mirror.try_emplace(homes[0], homes[1]).first->second, homes[1]);
+        EXPECT_EQ(nodes[homes[0]].zone, "east");
+        EXPECT_EQ(nodes[homes[1]].zone, "west");
+      }
+      return mirror.size();
+    };
+    EXPECT_EQ(mirrored_pairs(with_delays(busy_brain(), 10)), count / 2);
+    EXPECT_GE(mirrored_pairs(busy_brain()), 2);  // tight links leave spares
   }
 }
 

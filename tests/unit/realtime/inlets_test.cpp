@@ -77,7 +77,7 @@ TEST_F(InletsTest, WithTheLeadInHandTheTwinIsAskedOnlyAfterASilence) {
 
 TEST_F(InletsTest, WithHalfTheLeadGoneItIsAskedAtOnceAndLetGoLater) {
   EXPECT_THAT(asked(kMillisecond, 4), ElementsAre(Pair(2, 0)));
-  EXPECT_THAT(asked(60 * kMillisecond), ElementsAre(Pair(2, msg::kCancel)));
+  EXPECT_THAT(asked(50 * kMillisecond), ElementsAre(Pair(2, msg::kCancel)));
 }
 
 TEST_F(InletsTest, ASupplierFarBehindItsTwinIsToldToSkipAhead) {
