@@ -24,7 +24,7 @@ test: configure-python
 	cmake --build $(BUILD) --parallel $(JOBS)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --timeout 600 --output-on-failure
 	$(wildcard spec/check.sh)
-	env --default-signal=INT,HUP $(VENV)/pytest --numprocesses $(PYTEST_JOBS)
+	env --default-signal=INT,HUP $(VENV)/pytest --numprocesses $(PYTEST_JOBS) --dist worksteal
 
 sanitize: sanitize-address sanitize-thread
 
