@@ -112,3 +112,11 @@ On 40 real machines, parts took `sleep` from 782 messages a tick to 1,429, and f
 | What a first cut must gain | a tenth, in any phase | a fifth; unpaced, of the whole run |
 
 At `--scale 0.125` on six nodes of 4 threads, unpaced, all three brains now stay whole.
+Seconds for 1,500 ticks, without the start, in turn, with equal digests. The 32 cores had a load of 75 to 92, so the last two columns, which are the same plan,
+show the noise. Half the first release's time was not reached here.
+
+| | 01a7080 | `auto` | `off` |
+|---|---|---|---|
+| `mammal` | 4.59, 4.08, 4.41 | 4.11, 3.54, 3.61 | 4.10, 3.71, 3.16 |
+| `cerebellar` | 7.43, 5.01, 5.86 | 3.88, 3.12, 3.66 | 3.25, 2.99, 4.37 |
+| `sleep` | 7.26, 3.81 | 4.47, 3.32 | 4.67, 4.72 |
