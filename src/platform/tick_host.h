@@ -32,6 +32,8 @@ struct ComputeJob {
   double threads = kAllThreads;
   std::function<void(Parallel&)> work;  // if it throws, the process ends
   std::function<void(const JobTimes&)> done;
+  // It is likely to end sooner than a sleeping thread would get to a packet, so none is woken for one.
+  bool brief = false;
 };
 
 class TickActor {

@@ -8,8 +8,7 @@ namespace {
 
 // In ticks. Enough under one that a step which varies does not fall behind.
 constexpr double kCalmAllowance = 0.75;
-// A thread that is woken for less work than this gains little more than its waking takes.
-constexpr double kLeastAllowance = 0.25;
+constexpr double kLeastAllowance = static_cast<double>(Effort::kBrief) / kTickLength;
 // The share of its threads above which a machine is crowded.
 constexpr double kCrowded = 0.6;
 // Ten times the turn that ends one.
@@ -28,8 +27,11 @@ Nanos Effort::allowance_without_pace() const {
   return static_cast<Nanos>(std::clamp(load_ / 2, kLeastAllowance / 2, kCalmAllowance) * kTickLength);
 }
 
-bool Effort::affords_preparing(Nanos tick_cost) const { return load_ < kCrowded && tick_cost >= kWorthAJob; }
+// A brief step is prepared on the thread that has just computed the last, and so wakes nobody.
+bool Effort::affords_preparing(Nanos tick_cost) const {
+  return tick_cost >= kWorthAJob && load_ < (is_brief(tick_cost) ? kCalmAllowance : kCrowded);
+}
 
-bool Effort::light() const { return load_ < kCrowded / 2; }
+bool Effort::light() const { return load_ < kCrowded / 2 || is_brief(mean_cost_); }
 
 }  // namespace myelin

@@ -9,6 +9,8 @@ namespace {
 constexpr Nanos kSuspicionTime = kBlockTicks * kTickLength;
 // Late nodes that are passed by at once. Each adds up to a message a tick to this node's.
 constexpr std::size_t kBudget = 4;
+// Twins that turn out to be no quicker are heard for only a small part of the time.
+constexpr Nanos kTrialGap = 16 * kSuspicionTime;
 
 }  // namespace
 
@@ -26,7 +28,12 @@ Nanos Hedging::starved(NodeId preferred, Tick tick, Nanos since) {
     const Nanos at_risk = context_.pacer.at_risk_from(tick);
     Supplier& supplier = suppliers_[preferred];
     if (context_.now >= at_risk) count_wait(supplier, std::max(since, at_risk));
-    if (context_.now < at_risk || supplier.waited >= wait_worth_hedging_) due = std::min(due, at_risk);
+    if (context_.now < at_risk) {
+      due = std::min(due, at_risk);
+    } else if (context_.now >= supplier.next_trial && supplier.waited >= wait_worth_hedging_) {
+      supplier.next_trial = context_.now + kTrialGap;
+      due = context_.now;
+    }
   }
   if (context_.now < due) return due;
   suspect(preferred);
@@ -48,6 +55,7 @@ void Hedging::count_wait(Supplier& supplier, Nanos since) {
 }
 
 void Hedging::overtaken(NodeId preferred, Tick ticks) {
+  if (ticks > 1) suppliers_[preferred].next_trial = INT64_MIN;
   if (ticks * kTickLength > patience(preferred)) suspect(preferred);
 }
 

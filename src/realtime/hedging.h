@@ -8,7 +8,8 @@ namespace myelin {
 //
 // Whichever frame comes first wins, so asking both hides a machine that is slow, stalled or gone. It also
 // doubles that machine's messages, and messages slow a network. So a silent node is always passed by, and a
-// late one only while a deadline is at risk and it is among those that have been waited for longest.
+// late one only while a deadline is at risk, it is among those that have been waited for longest, and that
+// helps.
 class Hedging {
  public:
   explicit Hedging(const TickContext& context) : context_(context), suppliers_(context.run->nodes.size()) {}
@@ -26,7 +27,8 @@ class Hedging {
  private:
   struct Supplier {
     Nanos suspected_until = INT64_MIN;
-    Nanos waited = 0;  // of late, with a deadline at risk
+    Nanos next_trial = INT64_MIN;  // of its twins, while it is only late
+    Nanos waited = 0;              // of late, with a deadline at risk
     Nanos counted_until = INT64_MIN;
   };
 

@@ -13,7 +13,8 @@ constexpr std::size_t kMaxBacklog = 4 << 20;
 // In bytes or spikes. Coding them holds up the whole tick path.
 constexpr std::size_t kFullMessage = 256 << 10;
 // Catching up may take this many times the messages of keeping time. With more it might never end.
-constexpr Nanos kCatchUpRate = 3;
+constexpr Nanos kCatchUpRate = 2;
+constexpr Nanos kSlackForEachHold = 6;
 
 }  // namespace
 
@@ -124,7 +125,16 @@ void Outlets::review(FeedId feed, Subscription& subscription) {
   const Nanos ration = std::max<Tick>(spec.batch / 2, 1) * kTickLength / kCatchUpRate;
   subscriber.soonest = std::min(subscriber.soonest,
                                 is_link && context_.pacer.keeps_time() ? subscriber.sent_at + ration : now);
-  subscriber.latest = std::min(subscriber.latest, is_link ? now + context_.allowance(next_tick - 1) : now);
+  subscriber.latest =
+      std::min(subscriber.latest, is_link ? now + longest_hold(spec, peer, next_tick - 1, ticks) : now);
+}
+
+// Once time is short, a frame spends only a small part of its hop's slack on waiting for company.
+Nanos Outlets::longest_hold(const Feed& link, Peer peer, Tick newest, Tick ticks) const {
+  const Nanos allowance = context_.allowance(newest);
+  if (!context_.pacer.keeps_time() || !context_.pacer.hurried(newest, context_.now)) return allowance;
+  const Nanos slack = (link.reach - ticks + 1) * kTickLength - context_.round_trips.to(peer) / 2;
+  return std::clamp(slack / kSlackForEachHold, allowance / kSlackForEachHold, allowance);
 }
 
 // `visit` says whether it wants more. What it leaves is reviewed again.

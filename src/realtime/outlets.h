@@ -53,6 +53,7 @@ class Outlets {
   void stop_expecting(Subscription& subscription);
   Tick unsent(FeedId feed, Subscription& subscription) const;
   Tick due_batch(FeedId feed, Peer peer, Tick next_tick) const;
+  Nanos longest_hold(const Feed& link, Peer peer, Tick newest, Tick ticks) const;
   void review(FeedId feed, Subscription& subscription);
   void for_each_ripe(Peer peer, const auto& visit);
   const Raster& cut(FeedId id, Subscription& subscription);

@@ -152,19 +152,21 @@ bool Runner::has_twin() const {
 // It must not hold back the modules that keep time, unless nobody else is computing this one.
 Tick Runner::rank_of_catching_up(Tick tick) const { return has_twin() ? kMaxTick + tick : tick; }
 
-// The fewest that do `cost` for each of `ticks` within its allowance. In a hurry, all of the ticks should
-// take no longer than that, if one thread can do it.
+// The fewest that do `cost` for each of `ticks` within its allowance. Jobs that share a thread wait for each
+// other, so there all of the ticks count, and in a hurry each job that is worth a wake-up gets one.
 double Runner::threads_for(Nanos cost, Tick ticks) const {
-  const double threads = static_cast<double>(cost) / static_cast<double>(context_.allowance(tick_));
-  if (threads > 1 || !context_.pacer.hurried(tick_, context_.now)) return threads;
-  return std::min(threads * static_cast<double>(ticks), 1.0);
+  const auto share = [&](Nanos time) { return static_cast<double>(cost) / static_cast<double>(time); };
+  const Nanos allowance = context_.allowance(tick_);
+  if (share(allowance) > 1) return share(allowance);
+  const bool hurried = context_.pacer.hurried(tick_, context_.now);
+  return std::min(
+      share(hurried ? std::min(allowance, Effort::kBrief) : allowance) * static_cast<double>(ticks), 1.0);
 }
 
 // With many ticks in hand nobody is waiting for the first of them, and longer jobs cost less.
 Tick Runner::ticks_for_a_job(Tick in_hand) const {
   constexpr Nanos kLongestJob = 2 * kTickLength;
-  const bool trifling = timekeeper_.cost() < kTickLength / 10;
-  const Tick stride = std::max<Tick>(stride_, trifling ? 2 : 1);
+  const Tick stride = std::max<Tick>(stride_, Effort::is_brief(timekeeper_.cost()) ? 2 : 1);
   const Tick affordable = kLongestJob / std::max(timekeeper_.duration(), kMicrosecond);
   return std::min(std::max(stride - tick_ % stride, std::min(in_hand / 3, affordable)), in_hand);
 }
@@ -192,7 +194,8 @@ void Runner::submit(Tick rank, double threads, Work work, Done done) {
       if (output->heeded) output->fail(*error);
     });
   };
-  context_.host->compute({rank, threads, attempt, lifeline_.guard(ended)});
+  const bool brief = threads <= 1 && rank < kMaxTick && Effort::is_brief(timekeeper_.cost());
+  context_.host->compute({rank, threads, attempt, lifeline_.guard(ended), brief});
 }
 
 void Runner::for_each_source(const auto& visit) {

@@ -78,7 +78,7 @@ void Scheduler::disconnected(Peer peer) {
 void Scheduler::move_gate() {
   Nanos cost = 0;
   for (const auto& [module, runner] : runners_) cost += runner.tick_cost();
-  context_.effort.set_cost(cost);
+  context_.effort.set_cost(cost, runners_.size());
   // Two ticks at a time halve the wake-ups, for a millisecond of the lead.
   const bool in_pairs = context_.effort.light() && context_.run->options.lead >= 4 * kTickLength;
   gate_ = context_.pacer.gate(context_.now, in_pairs ? 2 : 1);

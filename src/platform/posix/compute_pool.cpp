@@ -66,6 +66,7 @@ void ComputePool::serve(Worker& self) {
       run_job(self, lock);
     } else if (computing_ < threads_ && loops_seen != loops_opened_) {
       ++computing_;
+      listen_unless_brief();
       lock.unlock();
       help(self, loops_seen);
       lock_soon(lock);
@@ -81,6 +82,8 @@ void ComputePool::run_job(Worker& self, Lock& lock) {
   waiting_jobs_ = jobs_.size();
   ++computing_;
   const Demand demand = demand_of(job);
+  brief_jobs_ += job.brief ? 1 : 0;
+  listen_unless_brief();
   wake_for_jobs(lock);
 
   self.job_width = static_cast<unsigned>((demand + kOneThread - 1) / kOneThread);
@@ -91,6 +94,7 @@ void ComputePool::run_job(Worker& self, Lock& lock) {
 
   lock_soon(lock);
   --computing_;
+  brief_jobs_ -= job.brief ? 1 : 0;
   demand_ -= demand;
   lock.unlock();
   handlers_.finished(job, times);
@@ -116,8 +120,13 @@ void ComputePool::help(const Worker& self, std::uint64_t& loops_seen) {
   if (waiting_jobs_ > 0) loops_seen = 0;
 }
 
+void ComputePool::listen_unless_brief() {
+  if (muted_ != (brief_jobs_ > 0)) room_.mute(muted_ = !muted_);
+}
+
 void ComputePool::sleep(Lock& lock) {
   using Kind = WaitingRoom::Event::Kind;
+  listen_unless_brief();
   ++asleep_;
   lock.unlock();
   const WaitingRoom::Event event = room_.wait();

@@ -19,6 +19,7 @@ class ComputePool {
   enum class Priority : std::uint8_t { kUsual, kLow };
   // All are called on the pool's threads, and may submit jobs.
   struct Handlers {
+    // After a brief job it must also see to the other two, which may not have been called meanwhile.
     std::function<void(const ComputeJob&, const JobTimes&)> finished;
     std::function<void()> readable;  // the descriptor that the room watches
     std::function<void()> alarm;
@@ -57,6 +58,7 @@ class ComputePool {
   void run_job(Worker& self, Lock& lock);
   void help(const Worker& self, std::uint64_t& loops_seen);
   void sleep(Lock& lock);
+  void listen_unless_brief();
   void announce_loop(std::size_t helpers);
   std::size_t missing_threads() const;
   void wake_for_jobs(Lock& lock);
@@ -69,8 +71,10 @@ class ComputePool {
 
   std::mutex mutex_;
   std::multimap<std::int64_t, ComputeJob> jobs_;
-  Demand demand_ = 0;          // of the waiting and the running jobs
-  std::size_t computing_ = 0;  // threads that run a job or help one
+  Demand demand_ = 0;           // of the waiting and the running jobs
+  std::size_t computing_ = 0;   // threads that run a job or help one
+  std::size_t brief_jobs_ = 0;  // running
+  bool muted_ = false;
   std::size_t asleep_ = 0;
   std::vector<std::uint32_t> silent_bells_;  // the others have been rung
 

@@ -24,6 +24,11 @@ void sit_out_stall(const OrdinaryMachine& machine) {
   std::this_thread::sleep_for(std::chrono::nanoseconds(machine.stalled_until(now) - now));
 }
 
+PacketInbox& this_threads_inbox() {
+  thread_local PacketInbox inbox;
+  return inbox;
+}
+
 }  // namespace
 
 // What a turn leaves to be done once the next may begin.
@@ -32,10 +37,15 @@ struct TickLoop::Outcome {
   std::vector<ComputeJob> aside_jobs;
   PacketBatch packets;
   bool posted_back = false;
+
+  static Outcome& of_this_thread() {
+    thread_local Outcome outcome;
+    return outcome;
+  }
 };
 
 void TickLoop::turn(const auto& event) {
-  thread_local Outcome outcome;
+  Outcome& outcome = Outcome::of_this_thread();
   {
     std::unique_lock lock(mutex_, std::defer_lock);
     lock_soon(lock);
@@ -51,6 +61,19 @@ void TickLoop::turn(const auto& event) {
   for (const NodeId node : narrowed) with_datagrams([node](Datagrams& datagrams) { datagrams.narrow(node); });
 }
 
+// `event` shares the first turn.
+void TickLoop::receive_packets(const auto& event) {
+  PacketInbox& inbox = this_threads_inbox();
+  for (bool first = true; first || inbox.size() == PacketInbox::kSlots; first = false) {
+    socket_->receive(inbox);
+    turn([&] {
+      if (first) event();
+      const Nanos time = now();
+      for (std::size_t slot = 0; slot < inbox.size(); ++slot) datagrams_.receive(inbox[slot], time);
+    });
+  }
+}
+
 void TickLoop::end_turn(Outcome& outcome) {
   Nanos wake = actor_ ? actor_->poll() : kNever;
   std::vector<Datagrams::Overflow> overflows;
@@ -63,7 +86,7 @@ void TickLoop::end_turn(Outcome& outcome) {
     });
   }
   // An alarm that is too early costs less than setting it in every turn.
-  if (wake < alarm_) pool_.room().set_alarm(alarm_ = wake);
+  if (wake < alarm_ || alarm_ <= time) pool_.room().set_alarm(alarm_ = wake);
   outcome.jobs.swap(jobs_);
   outcome.aside_jobs.swap(aside_jobs_);
   outcome.posted_back = std::exchange(posted_back_, false);
@@ -80,10 +103,13 @@ TickLoop::TickLoop(std::size_t threads, const Endpoint& local, std::size_t nodes
                      node_thread_.receive(from, kept);
                    });
                  }),
-      pool_(threads, {.finished = [this](const ComputeJob& job,
-                                         const JobTimes& times) { turn([&] { job.done(times); }); },
-                      .readable = [this] { receive_packets(); },
-                      .alarm = [this] { turn([this] { alarm_ = kNever; }); }}),
+      pool_(threads, {.finished =
+                          [this](const ComputeJob& job, const JobTimes& times) {
+                            const auto end_job = [&] { job.done(times); };
+                            job.brief&& socket_ ? receive_packets(end_job) : turn(end_job);
+                          },
+                      .readable = [this] { receive_packets([] {}); },
+                      .alarm = [this] { turn([] {}); }}),
       // A thread of low priority must not hold the mutex.
       aside_pool_(threads,
                   {.finished =
@@ -98,18 +124,6 @@ TickLoop::TickLoop(std::size_t threads, const Endpoint& local, std::size_t nodes
 void TickLoop::stop() {
   pool_.stop();
   aside_pool_.stop();
-}
-
-void TickLoop::receive_packets() {
-  thread_local PacketInbox inbox;
-  do {
-    socket_->receive(inbox);
-    if (inbox.size() == 0) return;
-    turn([this] {
-      const Nanos time = now();
-      for (std::size_t slot = 0; slot < inbox.size(); ++slot) datagrams_.receive(inbox[slot], time);
-    });
-  } while (inbox.size() == PacketInbox::kSlots);
 }
 
 void TickLoop::with_datagrams(const std::function<void(Datagrams&)>& use) {

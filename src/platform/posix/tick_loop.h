@@ -41,7 +41,7 @@ class TickLoop final : public TickHost {
 
   void turn(const auto& event);
   void end_turn(Outcome& outcome);
-  void receive_packets();
+  void receive_packets(const auto& event);
 
   const NodeThread node_thread_;
   const std::unique_ptr<PacketSocket> socket_;  // null if the port is taken

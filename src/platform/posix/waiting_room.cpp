@@ -19,6 +19,7 @@ int checked(int result) {
 }
 
 constexpr unsigned kKindShift = 32;
+constexpr std::uint32_t kEachChange = EPOLLIN | EPOLLET;
 
 }  // namespace
 
@@ -27,10 +28,11 @@ WaitingRoom::WaitingRoom(std::size_t bells)
       // The kernel grants a timerfd no slack.
       alarm_(checked(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC))),
       closed_(checked(::eventfd(0, EFD_CLOEXEC))) {
-  add(alarm_, {Event::Kind::kAlarm}, true);
-  add(closed_, {Event::Kind::kNothing}, false);
+  control(EPOLL_CTL_ADD, alarm_, {Event::Kind::kAlarm}, kEachChange);
+  control(EPOLL_CTL_ADD, closed_, {Event::Kind::kNothing}, EPOLLIN);
   for (std::uint32_t bell = 0; bell < bells; ++bell)
-    add(bells_.emplace_back(checked(::eventfd(0, EFD_CLOEXEC))), {Event::Kind::kBell, bell}, true);
+    control(EPOLL_CTL_ADD, bells_.emplace_back(checked(::eventfd(0, EFD_CLOEXEC))),
+            {Event::Kind::kBell, bell}, kEachChange);
 }
 
 WaitingRoom::~WaitingRoom() {
@@ -38,10 +40,20 @@ WaitingRoom::~WaitingRoom() {
   for (const int descriptor : bells_) ::close(descriptor);
 }
 
-void WaitingRoom::add(int descriptor, Event event, bool once_for_each_change) const {
-  epoll_event entry{.events = once_for_each_change ? EPOLLIN | EPOLLET : EPOLLIN,
+void WaitingRoom::control(int operation, int descriptor, Event event, std::uint32_t when) const {
+  epoll_event entry{.events = when,
                     .data = {.u64 = static_cast<std::uint64_t>(event.kind) << kKindShift | event.bell}};
-  checked(::epoll_ctl(poller_, EPOLL_CTL_ADD, descriptor, &entry));
+  checked(::epoll_ctl(poller_, operation, descriptor, &entry));
+}
+
+void WaitingRoom::watch(int descriptor) {
+  control(EPOLL_CTL_ADD, watched_ = descriptor, {Event::Kind::kReadable}, kEachChange);
+}
+
+void WaitingRoom::mute(bool muted) const {
+  const std::uint32_t when = muted ? std::uint32_t{EPOLLET} : kEachChange;
+  control(EPOLL_CTL_MOD, alarm_, {Event::Kind::kAlarm}, when);
+  if (watched_ >= 0) control(EPOLL_CTL_MOD, watched_, {Event::Kind::kReadable}, when);
 }
 
 void WaitingRoom::set_alarm(Nanos time) const {

@@ -21,7 +21,9 @@ class WaitingRoom {
   ~WaitingRoom();
 
   // An event comes each time that more can be read from it.
-  void watch(int descriptor) { add(descriptor, {Event::Kind::kReadable}, true); }
+  void watch(int descriptor);
+  // While muted, neither that nor the alarm wakes anyone. What is still due afterwards does.
+  void mute(bool muted) const;
   // On the monotonic clock. It replaces the last.
   void set_alarm(Nanos time) const;
   // Ringing a bell again before its event has come may wake nobody more.
@@ -32,11 +34,12 @@ class WaitingRoom {
   Event wait() const;
 
  private:
-  void add(int descriptor, Event event, bool once_for_each_change) const;
+  void control(int operation, int descriptor, Event event, std::uint32_t when) const;
 
   int poller_;
   int alarm_;
   int closed_;
+  int watched_ = -1;
   std::vector<int> bells_;
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 Effort with_load(double share) {
   Effort effort(8);
-  effort.set_cost(static_cast<Nanos>(share * 8 * kTickLength));
+  effort.set_cost(static_cast<Nanos>(share * 8 * kTickLength), 1);
   return effort;
 }
 

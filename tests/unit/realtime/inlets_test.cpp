@@ -80,6 +80,18 @@ TEST_F(InletsTest, WithHalfTheLeadGoneItIsAskedAtOnceAndLetGoLater) {
   EXPECT_THAT(asked(50 * kMillisecond), ElementsAre(Pair(2, msg::kCancel)));
 }
 
+TEST_F(InletsTest, ATwinThatIsNoQuickerIsLetGoThoughTheRunStaysLate) {
+  std::vector<std::pair<Peer, Tick>> of_twin;
+  for (Tick tick = 0; tick < 200; ++tick) {
+    for (const auto& want : asked(kMillisecond, 0)) {
+      if (want.first == 2) of_twin.push_back(want);
+    }
+    frame(1, tick, tick + 1);
+    if (of_twin.size() == 1) frame(2, tick, tick + 1);
+  }
+  EXPECT_THAT(of_twin, ElementsAre(Pair(2, 0), Pair(2, msg::kCancel)));
+}
+
 TEST_F(InletsTest, ASupplierFarBehindItsTwinIsToldToSkipAhead) {
   inlets.disconnected(1);
   EXPECT_THAT(asked(5 * kMillisecond), ElementsAre(Pair(2, 0)));
