@@ -339,3 +339,37 @@ A wrong guess, which the message of edce64e still gives: that two members which 
 program waited for them too. Only a member that takes over 20 s to read its disk would have, and that was not tried.
 
 `myelin_sim --many-runs` now also edits the cluster, and halts, stops and resumes runs on other machines. None of 420 seeds failed, nor any of 400 usual ones.
+
+## The tick path, parts, moves, lock-step and forks
+
+A model that wrote none of it checked 166b599, and again **b930979**, which has its one mend. All ran on one machine, at a load of 70 to 120 on 32 cores.
+No history broke a promise.
+
+| changed test, since 7d24c50 | as strict? |
+|---|---|
+| The audit heeds an answer's limit, and a block's reach; the oracle computes whole modules and slices them | Stricter |
+| Timed seeds cut only through delays of 2 ms or more | The test was wrong: no system keeps a loop of 1 ms in time over 0.7 ms. Other seeds still cut anywhere |
+| The mirror was checked with 10 ms links only | No. Tight links are back, where 7 pairs of 10 are used |
+| The estimates of memory lost their tests with those of work | No. Two are back. The cost of thousands of tiny populations has none |
+| A twin is let go within 60 ms, not 50 | No, and needlessly: 50 again |
+| Feasibility's turning points, and the tolerated 4.0 ms | Yes: they moved by the documented tenth to spare |
+| The failure detector's cases; a copy's first two ranks; packets, datagrams, the pool, the rogue, `end_all`, the simulated tick loop | Yes, for the new rules |
+| A split tick may take 1.55 ms, not 1.5 | Looser by 3%, since parts are now charged for looking up spikes |
+
+| promise | tried with | at 166b599 | at b930979 |
+|---|---|---|---|
+| All five; forks; earlier runs stay whole | the recorder, on five nodes of three threads, seven modules split, 2% loss. Six random kills, pauses, slowings or wiped disks, a fork of the live run, a blackout, and forks that lose a node while their parent is read | 4 runs | 1 |
+| In lock-step the same robot gives the same record | a closed loop with interventions, through six faults, against a calm run that is not split | 4 | 4 |
+| A step is saved when it ends | three blackouts, each with a wiped disk, and then a fork with a node down | 2 | 2 |
+| An intervention or event acts if and only if it was accepted | about 2,000 of each around their deadlines, through six faults, against the spikes that follow by counting | 2 | 2 |
+| A move changes no spike | as a module moves, its old home, its new one, the leader or every node is killed | 4 | |
+| No data race | four such runs under ThreadSanitizer | no report | |
+| Fresh seeds, of which none failed | | 1,500 from 883201250 | 300 from 883502850, and 100 of `failover` |
+
+Between the two, with the mend, 600 seeds from 883302500 and 40 of `--many-runs` passed. Reading the pool, the tick loop and the runner showed no lost wake-up.
+Not tried: separate machines, full sizes, and a move for a long round trip.
+
+**Finding 20, from seed 2782: the system and the audit were both wrong.** One member had compacted its log, and two had not. The reader of a local run's disks saw only the
+compacted one, so damage to that member's chunk would have hidden entries that two disks had. And the audit counted every disk, even an empty one, as
+holding the joint log's entries, so it never checked that those had two copies. Both now go by each disk's own log. Trusting that log only up to its own
+commit mark was not enough: the seed then failed at entry 4,090, since the mark is stored late. A log of the newest ballot is trusted whole.
