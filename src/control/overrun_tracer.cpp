@@ -63,7 +63,12 @@ OverrunTracer::Step OverrunTracer::trace(const FirstCopies& copies, ModuleId mod
   if (parent == nullptr && tick > run_.options.first_tick && inherited_.tick == tick - 1)
     parent = &inherited_;
   if (feed != kNoFeed && run_.feeds[feed].kind == Feed::Kind::kLink) {
-    if (const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - holdups.compute_us[index])) {
+    const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - holdups.compute_us[index]);
+    // A frame that lay unread while this node was stalled was not held up by its link.
+    const OverrunCause stall{Kind::kStall, 0, holdups.node};
+    const bool lay_unread = sent != nullptr && parent != nullptr && parent->lateness_us > sent->lateness_us &&
+                            parent->losses.front().cause == stall && sent->losses.front().cause != stall;
+    if (sent != nullptr && !lay_unread) {
       parent = sent;
       step.link = feed;
     }

@@ -90,6 +90,14 @@ TEST_F(OverrunTracerTest, AStallIsToBlameUntilTheRunHasCaughtUp) {
   EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
 }
 
+TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotRead) {
+  stall = during(1, 100, 101, 200'000, 0);
+  const auto reach = static_cast<std::int32_t>(run.feeds[run.feeds.into(1).front()].reach);
+  transit = during(1, 101, 102, 200'000 + reach * 1000, 1000);
+  play();
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
+}
+
 TEST_F(OverrunTracerTest, ASlowModuleIsToBlameEvenWhereItsReceiverIsLater) {
   compute = during(0, 100, 300, 1500, 300);
   transit = during(1, 0, kTicks, 5500, 100);
