@@ -367,6 +367,7 @@ No history broke a promise.
 | Fresh seeds, of which none failed | | 1,500 from 883201250 | 300 from 883502850, and 100 of `failover` |
 
 Between the two, with the mend, 600 seeds from 883302500 and 40 of `--many-runs` passed. Reading the pool, the tick loop and the runner showed no lost wake-up.
+ce0bda2 then changed how threads wake. At **ef6da29**, which has it, five of these runs, 200 seeds from 883702900 and 100 of `failover` passed, without a sanitizer.
 Not tried: separate machines, full sizes, and a move for a long round trip.
 
 **Finding 20, from seed 2782: the system and the audit were both wrong.** One member had compacted its log, and two had not. The reader of a local run's disks saw only the
