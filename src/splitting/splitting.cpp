@@ -94,21 +94,6 @@ class Splitter {
     return conditions_.paced || mean(cut) < kWorthwhile * mean(uncut) ? cut : uncut;
   }
 
-  // A run that falls behind anyway gains little from parts for a module's lesser peaks, and pays for their
-  // messages all the time.
-  bool is_enough(ModuleId module, const Cutting& cutting, const std::vector<double>& aims) const {
-    if (meets(module, cutting, aims)) return true;
-    if (!conditions_.paced || mean(aims) <= 1) return false;
-    std::vector<double> ticks;
-    std::vector<double> tolerable;
-    const double lesser_peak = std::min(std::ranges::max(aims), mean(aims) / kBusyShare);
-    for (std::size_t phase = 0; phase < aims.size(); ++phase) {
-      ticks.push_back(tick_ms(module, cutting, phase));
-      tolerable.push_back(std::max(aims[phase], lesser_peak));
-    }
-    return mean(ticks) <= 1 && meets(module, cutting, tolerable);
-  }
-
   // For a module that misses real time even at best: what is wrong with the fewest parts that compute in
   // time.
   void explain(Verdict& verdict, const Cutting& best) const {
@@ -176,7 +161,7 @@ Splitting choose_parts(const Model& model, const Costs& costs, const SplitCondit
   splitting.costs.modules.clear();
   for (ModuleId module = 0; module < model.modules.size(); ++module) {
     const Cutting& chosen = *std::ranges::find_if(
-        ladders[module], [&](const Cutting& cutting) { return splitter.is_enough(module, cutting, paces); });
+        ladders[module], [&](const Cutting& cutting) { return splitter.meets(module, cutting, paces); });
     for (std::size_t part = 0; part < chosen.parts.size(); ++part) {
       splitting.parts.push_back({module, chosen.parts[part]});
       splitting.costs.modules.push_back(

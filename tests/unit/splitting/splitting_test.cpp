@@ -124,22 +124,6 @@ TEST(Splitting, IsNotPutOffByABurstInOtherModules) {
   EXPECT_LT(verdicts[1].parts, 12);
 }
 
-TEST(Splitting, LeavesLesserPeaksWholeInARunThatFallsBehindAnyway) {
-  std::string pinned = area("a");
-  pinned.insert(module("a").size(), "nodes = ['n1']\n");
-  const Model model = seeded(pinned + area("peaking"));
-  const std::vector<NodeSpec> nodes(40, {.threads = 8});
-  const auto parts_beside = [&](float pinned_peak) {
-    Costs costs = costs_of(model, {1, 1});
-    costs.phases = {{0, 0.5}, {100, 0.3}, {200, 0.2}};
-    costs.modules[0].by_phase = {1, pinned_peak, 1};
-    costs.modules[1].by_phase = {1, 1, 10};
-    return choose_parts(model, costs, {nodes, 2, {.one_way_ms = 0.8}}, {}).parts.size();
-  };
-  EXPECT_EQ(parts_beside(5), 3);
-  EXPECT_EQ(parts_beside(30), 0);
-}
-
 TEST(Splitting, CutsWhatNoNodeHasTheMemoryFor) {
   const Model model = seeded(area("a", "Izhikevich"));
   const std::vector<NodeSpec> nodes(8, {.threads = 8, .memory = 4e8});
