@@ -120,3 +120,27 @@ show the noise. Half the first release's time was not reached here.
 | `mammal` | 4.59, 4.08, 4.41 | 4.11, 3.54, 3.61 | 4.10, 3.71, 3.16 |
 | `cerebellar` | 7.43, 5.01, 5.86 | 3.88, 3.12, 3.66 | 3.25, 2.99, 4.37 |
 | `sleep` | 7.26, 3.81 | 4.47, 3.32 | 4.67, 4.72 |
+
+## On a second set of machines, parts did not pay
+
+40 machines of 8 cores, two copies, the rover, ce0bda2. Seconds for a simulated second in runs of 3,000 or 4,000 ticks, with messages a tick in brackets. The machines grew worse as the series went on.
+
+| seed 51 | the release | `auto` | `off` |
+|---|---|---|---|
+| `mammal` | 3.66 | 2.04, 3.10 | 2.52, 3.05 |
+| `cerebellar` | 7.84 | 2.40, 2.28 | 2.09, 2.29 |
+| `sleep` | 7.95 (717) | 7.40 (3,162), 6.20 (2,583) | 4.82 (806), 4.89 (842) |
+
+`auto` cut `sleep` into 96 parts, to bring each module's peak toward 0.75 ms, although two modules held the run at 2.3 ms in their turn of the wave. By hand, cutting only those over 2.3 ms gave 4.06 (1,305), and
+halving only those two gave 4.31 (955). So I built that as a rule (2c045e1): in a run that falls behind anyway, a module that keeps time on average is not cut for its lesser peaks.
+
+| `sleep`, seed 55 | |
+|---|---|
+| the release | 6.90 (748) |
+| without the rule | 4.88 (1,147), 5.40 (2,489) |
+| with it | 6.15 (1,890), 5.51 (1,824), 5.01 (1,950) |
+
+No gain showed, so it is taken back. The same program and model sent twice the messages from one start to the next, which I put down to the survey: its figures decide the parts more than the rule does.
+A first form, which loosened the aim for every module, gave 4.94 and 4.97 against 6.2 to 7.4 on two other seeds, but left a steadily overloaded module whole beside a burst.
+
+What is missing is a price for a part's messages *outside* its own module. `Cutter` counts only those between parts, and each part also has all of its module's links to other machines.

@@ -96,3 +96,36 @@ host, gives 1.22 to 1.35. The model that motivated this work assumed machines th
 - That batches on long links made every link nearly critical, so that sending them early would help. It sent more and gained nothing measurable. Riding along, which is free, is kept.
 - That sleeping was the enemy on a shared host. Spinning changed little.
 - That the hop's wake-ups were the main loss. They are now 0.04 ms, and `lab` gained only about a seventh.
+
+## On one machine it lost
+
+The issue's two local rows, on the idle Zen 3 (8 nodes of 3 threads, 20,000 neurons a module). Here a step takes 0.2 ms, so waking is as dear as computing, and 32 virtual cores are nearly full.
+
+| | `lab`, 2+1: s a second; cores | `tight`, 2+0.5 |
+|---|---|---|
+| the release, in two series | 1.00 to 1.03; 21 to 22 | 1.24 to 1.34; 21 to 23 |
+| the first version (9d438ff) | 1.19; 26 | 1.27; 26.5 |
+| no thread woken for a packet while a brief job runs | about 4 cores fewer | |
+| and no hedging of late peers | 1.00, 26 to 30% late; 21 to 22 | |
+| kept (ce0bda2): that muting, hedging that backs off unless the twin is quicker, two ticks in a brief job | 1.00 to 1.03, 35 to 99% late; 22 to 24 | 1.30 to 1.33; 27 |
+
+The release was 3 to 44% late in that last series. With 2,000 neurons a module both keep time, but the new path takes 4.4 to 5.0 cores against 4.0 to 4.2 for `lab`, and a burst is
+60 to 65 ms late against 33 to 38. The release's one thread took many packets at each waking and batched by accident. Here each packet can wake a thread, and a step that is free to begin waits
+0.25 to 0.7 ms for one. **This is a regression for small modules, and it is not solved.** The next design to try: while steps are brief, one thread keeps the sockets and polls them.
+
+## Set 2
+
+40 new machines; bare ping under load 3.6 ms on the median one (2.0 to 5.3), 0 to 11% stolen. ce0bda2 against the release, in turn, seeds 51 to 53, 8,000 ticks.
+
+| `lab` | s a second | cores | samples accepted, % |
+|---|---|---|---|
+| as placed, on 28, 35 and 30 nodes | 1.39, 1.62, 1.65 | 142, 164, 148 | 93.1, 95.8, 99.8 |
+| the release, on 40 | 1.52, 1.45, 1.42 | 148, 147, 144 | 87.2, 94.4, 99.4 |
+| the last two seeds again, held to 28 nodes | 1.66, 1.41 | 153, 143 | 96.3, 99.2 |
+
+So the seventh that set 1 showed did not repeat: over both sets the means are 1.47 and 1.48. `tight` gained a tenth on both. Half a round trip is 2.0 to 2.5 ms on the median node, of a hop's 3, and
+the slowest node's is 3.7 to 5.6. No 5-minute run was made on this set, as the short ones already fell behind.
+
+Twenty minutes later the set was worse: the rover's machine pinged at 5.3 ms and lost 15%. `lab` with 20,000 neurons then took 1.00 with 7.8% late on the 28 nodes that the survey chose, all but one
+tick of that for the input log, against the release's 1.15 on all 40. Forced onto all 40, with four readers and a power cut, it took 1.43; its readers and its replay agreed. One run each.
+So choosing machines is worth more there than anything in the hop.
