@@ -128,4 +128,4 @@ the slowest node's is 3.7 to 5.6. No 5-minute run was made on this set, as the s
 
 Twenty minutes later the set was worse: the rover's machine pinged at 5.3 ms and lost 15%. `lab` with 20,000 neurons then took 1.00 with 7.8% late on the 28 nodes that the survey chose, all but one
 tick of that for the input log, against the release's 1.15 on all 40. Forced onto all 40, with four readers and a power cut, it took 1.43; its readers and its replay agreed. One run each.
-So choosing machines is worth more there than anything in the hop.
+That points to the choice of machines as the larger gain, but these runs differ in too much to show it.
