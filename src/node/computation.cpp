@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/inherited_blocks.h"
+
 namespace myelin {
 
 bool has_room(const Tail& tail, Tick saved) {
@@ -60,7 +62,8 @@ void Computation::offer_tail(RunnerOrders& orders) {
   if (reached < tail.start() || reached + 2 * kBlockTicks < newest->tick) {
     orders.checkpoint = newest;
     checkpoint_ = handed_until_ = newest->tick;
-    const Tick needed = std::max(tail.start(), context_.progress.saved - kFeedHistory);
+    const Tick needed =
+        std::max(first_whole_block(context_.run->options, tail), context_.progress.saved - kFeedHistory);
     for (Tick from = round_down(needed, kBlockTicks); from < newest->tick; from += kBlockTicks)
       orders.recent.push_back(tail.block_at(from));
   }

@@ -21,6 +21,9 @@ void Confirmation::hear(const msg::Source& source) {
 
 void Confirmation::expect(const SavedDigest& saved) {
   constexpr std::size_t kMaxExpected = 64;
+  // A parent in lock-step saved within blocks, and a fork may not have the digests of those ticks.
+  const Tick inherited = round_down(context_.run->options.forked_at.value_or(0), kBlockTicks);
+  if (saved.tick < inherited && saved.tick % kBlockTicks != 0) return;
   expected_[saved.tick] = saved.digest;
   poll();
   // The oldest stay, so that a copy which trails the saved mark reaches some.

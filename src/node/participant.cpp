@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "store/inherited_blocks.h"
 #include "store/node_files.h"
 
 namespace myelin {
@@ -103,7 +104,7 @@ void Participant::follow_placement() {
   placement_version_ = context_.placement.version;
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (context_.placement.find(module, context_.self) == nullptr || copies_.contains(module)) continue;
-    log_.put(module, Tail::at_first_tick(module, context_.run->options.first_tick));
+    log_.put(module, empty_tail(context_.run->options, module));
     open_copy(module);
   }
 }

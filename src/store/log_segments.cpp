@@ -1,11 +1,13 @@
 #include "store/log_segments.h"
 
 #include <charconv>
+#include <set>
 #include <utility>
 
 #include "base/codec.h"
 #include "platform/record_file.h"
 #include "protocol/checks.h"
+#include "store/inherited_blocks.h"
 #include "store/layout.h"
 
 namespace myelin {
@@ -163,6 +165,7 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
   RecoveredLog log;
   std::map<ModuleId, Found> found;
   std::optional<std::map<ModuleId, Found>> before_damage;  // in each file; once that differs
+  std::set<ModuleId> with_record_only;
   Bytes framing;
   append_record(framing, {}, setup.id);
   RecordPlace place;
@@ -173,6 +176,8 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
     std::visit([&](const auto& logged) { check_logged(setup, logged); }, record);
     const ModuleId module = std::visit([](const auto& logged) { return logged->module; }, record);
     if (!only_modules.empty() && !std::ranges::binary_search(only_modules, module)) return;
+    const auto* block = std::get_if<BlockPtr>(&record);
+    if (block != nullptr && is_record_only(setup.options, **block)) with_record_only.insert(module);
     if (only_record_from) record = strip(record, *only_record_from);
     if (stored.beyond_damage && !before_damage) before_damage = found;
     collect(record, place, kept, found);
@@ -204,6 +209,8 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
       std::optional<Tail> sure = best_chain((*before_damage)[module]);
       if (sure && (!tail || !supersedes(files, setup.id, *tail, *sure))) tail = std::move(sure);
     }
+    if (tail) tail->prune(record_only_limit(setup.options), tail->start());
+    if (tail && with_record_only.contains(module)) tail->disown_first_state();
     if (tail) log.tails.emplace(module, std::move(*tail));
     log.places[module] = std::move(pieces.places);
     if (!log.problems.empty()) log.salvage[module] = std::move(pieces.blocks);

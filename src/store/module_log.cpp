@@ -87,6 +87,7 @@ Tick ModuleLog::starts() const {
 std::vector<LogRecord> ModuleLog::take_unwritten(Segment& segment) {
   std::vector<LogRecord> records;
   for (auto& [module, logged] : logged_) {
+    if (logged.tail.blank()) continue;
     const auto note = [&, id = module](Tick tick) {
       segment.newest[id] = std::max(segment.newest[id], tick);
     };

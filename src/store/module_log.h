@@ -43,7 +43,7 @@ class ModuleLog {
     Tick durable = tail.start();
     bool behind() const {
       return std::max(written, written_stub) < tail.reach() ||
-             written_checkpoint < tail.checkpoints().back()->tick;
+             (!tail.blank() && written_checkpoint < tail.checkpoints().back()->tick);
     }
   };
   struct Segment {

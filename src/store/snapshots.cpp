@@ -39,8 +39,10 @@ std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options,
 
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot) {
   const ModuleId module = snapshot.checkpoint->module;
+  const Bytes record = encode(snapshot);
+  if (record.size() > UINT32_MAX) throw RunError("a snapshot holds 4 GiB of a module: cut it with --split");
   files.replace(layout::snapshot(run, module, number),
-                single_record_file(FileKind::kSnapshot, encode(snapshot), salt_of(run, module, number)));
+                single_record_file(FileKind::kSnapshot, record, salt_of(run, module, number)));
 }
 
 bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number) {

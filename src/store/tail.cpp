@@ -1,6 +1,7 @@
 #include "store/tail.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -36,6 +37,7 @@ const BlockPtr& Tail::block_at(Tick tick) const {
 }
 
 CheckpointPtr Tail::checkpoint_by(Tick tick) const {
+  if (stateless_) return nullptr;
   CheckpointPtr newest;
   for (const CheckpointPtr& checkpoint : checkpoints_) {
     if (checkpoint->tick <= tick) newest = checkpoint;
@@ -76,13 +78,21 @@ void Tail::extend(BlockPtr block) {
 void Tail::add(CheckpointPtr checkpoint) {
   const Tick tick = checkpoint->tick;
   if (tick <= checkpoints_.back()->tick || tick > end() || tick % kBlockTicks != 0) return;
-  if (block_at(tick - 1)->digest == checkpoint->digest) checkpoints_.push_back(std::move(checkpoint));
+  if (block_at(tick - 1)->digest != checkpoint->digest) return;
+  if (std::exchange(stateless_, false)) checkpoints_.clear();
+  checkpoints_.push_back(std::move(checkpoint));
+}
+
+void Tail::disown_first_state() {
+  if (base() != start_ || checkpoints_.front()->digest != 0) return;
+  stateless_ = checkpoints_.size() == 1;
+  if (!stateless_) checkpoints_.erase(checkpoints_.begin());
 }
 
 void Tail::prune(Tick settled, Tick archived) {
   while (checkpoints_.size() > 1 && checkpoints_[1]->tick <= settled)
     checkpoints_.erase(checkpoints_.begin());
-  const Tick keep = round_down(std::min({base(), archived, end()}), kChunkTicks);
+  const Tick keep = round_down(std::min({checkpoints_.front()->tick, archived, end()}), kChunkTicks);
   for (; start_ < keep; start_ += kBlockTicks) {
     bytes_ -= blocks_.front()->bytes();
     blocks_.pop_front();

@@ -22,7 +22,10 @@ class Tail {
   Tick end() const { return start_ + static_cast<Tick>(blocks_.size()) * kBlockTicks; }
   // With the stub.
   Tick reach() const { return stub_ ? stub_->reach() : end(); }
-  Tick base() const { return checkpoints_.front()->tick; }
+  // kMaxTick if it has no state to begin from.
+  Tick base() const { return stateless_ ? kMaxTick : checkpoints_.front()->tick; }
+  // It has neither a state nor a block.
+  bool blank() const { return stateless_ && reach() == start_; }
   std::size_t bytes() const;
 
   const BlockPtr& block_at(Tick tick) const;
@@ -46,13 +49,16 @@ class Tail {
   void add(CheckpointPtr checkpoint);
   // Makes the newest checkpoint at or before `settled` the base, and drops archived chunks before it.
   void prune(Tick settled, Tick archived);
+  // Its blocks do not lead on from the state at the run's first tick. See inherited_blocks.h.
+  void disown_first_state();
 
  private:
   Tick start_;
   std::deque<BlockPtr> blocks_;
   BlockPtr stub_;
   std::vector<CheckpointPtr> checkpoints_;
-  std::size_t bytes_ = 0;  // of the blocks
+  std::size_t bytes_ = 0;   // of the blocks
+  bool stateless_ = false;  // its only checkpoint is disowned, and just anchors the chain
 };
 
 }  // namespace myelin

@@ -44,6 +44,26 @@ TEST_F(RecoveryTest, JoinsSegmentsAndKeepsModulesApart) {
   EXPECT_THAT(recover().segments, ElementsAre(0, 1));
 }
 
+// As an earlier release left the disk of a fork's new holder.
+TEST_F(RecoveryTest, BlocksWithOnlyTheRecordDoNotLeadOnFromTheFirstState) {
+  Raster spikes(0);
+  spikes.push(std::vector<NeuronId>{0});
+  while (spikes.to() < kBlockTicks) spikes.close_tick();
+  Block inherited = *block_at(0);
+  inherited.record = encode_record_block({inherited.digest, encode_spikes(spikes, 1)});
+  std::ranges::fill(inherited.spikes, 0);
+  write(0, {checkpoint_at(0), std::make_shared<Block>(inherited)});
+  write_blocks(0, kBlockTicks, 1024);
+  EXPECT_EQ(span(), std::tuple(0, 0, 1024));
+
+  setup.options.forked_at = 1000;
+  EXPECT_EQ(span(), std::tuple(0, kMaxTick, 1024));
+  EXPECT_EQ(recover().tails.at(0).checkpoint_by(1024), nullptr);
+  EXPECT_EQ(recover_log(disk, setup, kMaxTick).tails.at(0).base(), kMaxTick);
+  write(0, {checkpoint_at(960)});
+  EXPECT_EQ(span(), std::tuple(0, 960, 1024));
+}
+
 TEST_F(RecoveryTest, ATornWriteCostsOnlyItselfAndIsNoProblem) {
   write(0, {checkpoint_at(0), block_at(0)});
   const std::size_t synced = disk.read(path(0)).size();
