@@ -66,7 +66,7 @@ bool Supervisor::run(std::function<void()> on_root) {
   on_root_ = std::move(on_root);
   connection_.with_client([&](Client& client) {
     client.cluster().survey(true);
-    client.commands().open(mode_ == Mode::kFound && !setup_.options.forked_at);
+    client.commands().open(mode_ == Mode::kFound);
   });
   try {
     follow();

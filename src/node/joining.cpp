@@ -31,6 +31,14 @@ void check_can_join(const Setup& setup, const NodeIdentity& identity, bool found
   }
 }
 
+// Whether the disk is as a new run expects it. A fork's past has been put there, and its members vote with
+// that.
+bool is_untouched(Files& files, const Setup& setup, bool member) {
+  if (!setup.options.forked_at) return files.list(layout::run_folder(setup.id)).empty();
+  return !files.exists(layout::setup(setup.id)) &&
+         (!member || !files.list(layout::input_log(setup.id)).empty());
+}
+
 Joined recover(Files& files, Setup setup, bool founding) {
   RecoveredLog log = recover_log(files, setup);
   const auto run = std::make_shared<const Blueprint>(std::move(setup));
@@ -60,9 +68,10 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
   Setup setup = check_opened(files, identity, run, open);
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
   enter_generation(files, run, {setup.generation, setup.nodes});
-  const bool founding = open.founding && files.list(layout::run_folder(run)).empty();
   const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };
-  if (founding && std::ranges::count(setup.plan.members, identity.names[identity.id], name_of) > 0)
+  const bool member = std::ranges::count(setup.plan.members, identity.names[identity.id], name_of) > 0;
+  const bool founding = open.founding && is_untouched(files, setup, member);
+  if (founding && member && !setup.options.forked_at)
     found_log(files, layout::input_log(run), run, setup.plan.members);
   write_setup(files, run, open.setup_file);
   write_list_pieces(files, run, open.lists);
