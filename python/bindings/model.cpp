@@ -3,6 +3,8 @@
 #include <cmath>
 
 #include "bindings.h"
+#include "client/figures.h"
+#include "client/fork_facts.h"
 #include "client/run_folder.h"
 #include "engine/engine.h"
 #include "model/cells.h"
@@ -58,7 +60,8 @@ py::dict describe_run(const RunFolder& folder) {
                   "modules"_a = describe_each(model.modules, describe_module),
                   "sensors"_a = describe_each(sensors, describe_sensor),
                   "actuators"_a = describe_each(model.actuators, describe_actuator),
-                  "probes"_a = describe_each(model.probes, describe_probe));
+                  "probes"_a = describe_each(model.probes, describe_probe),
+                  "fork"_a = json_text(fork_facts(*folder.setup()), -1));
 }
 
 py::tuple synapses(const std::filesystem::path& file, std::uint32_t projection) {

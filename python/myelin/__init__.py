@@ -7,7 +7,7 @@ from ._core import VERSION as _VERSION
 from ._core import InputError, RunError
 from .connection import Connection, Receipt, Stream, connect
 from .model import Model, Module, Population
-from .records import Input, Intervention, RunInfo, SpikeBatch, ValueBatch
+from .records import ForkInfo, Input, Intervention, RunInfo, SpikeBatch, ValueBatch
 from .rules import (
     Synapses,
     all_to_all,
@@ -30,6 +30,7 @@ __version__ = _VERSION
 __all__ = [
     "PROGRAM",
     "Connection",
+    "ForkInfo",
     "Input",
     "InputError",
     "Intervention",

@@ -15,6 +15,8 @@ from .records import UNITS
 def block(run: Connection, modules: Modules = None, start: int = 0, stop: int | None = None) -> neo.Block:
     """One segment with the saved ticks [start, stop)."""
     whole = neo.Block(name=run.path.name, file_origin=str(run.path), seed=run.info.seed)
+    if run.info.fork:
+        whole.annotate(**run.info.fork.annotations())
     whole.segments.append(_segment(Window.of(run, modules, start, stop)))
     return whole
 

@@ -1,5 +1,6 @@
 """Writes a run as an NWB file, in bounded memory: pynwb lays the file out, and the data is streamed in."""
 
+import json
 import os
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -80,13 +81,19 @@ def _accepted(window: Window, sensor: SensorInfo) -> Iterator[Input]:
 
 def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWBFile:
     run, info = window.run, window.run.info
+    description = f"Ticks {window.start} to {window.stop} of a simulation with seed {info.seed}"
+    if fork := info.fork:
+        description += f", forked from {fork.parent or 'another'} at tick {fork.tick} with seed {fork.seed}"
     defaults = {
-        "session_description": f"Ticks {window.start} to {window.stop} of a simulation with seed {info.seed}",
+        "session_description": description,
         "identifier": f"myelin-{info.id:016x}-{window.start}-{window.stop}",
         "session_start_time": metadata.get("session_start_time") or _start_time(run),
         "was_generated_by": [["myelin", VERSION]],
     }
     file = pynwb.NWBFile(**{**defaults, **metadata})
+    if info.fork:
+        facts = json.dumps(info.fork.annotations())
+        file.add_scratch(facts, name="fork", description="The run that this one was forked from, as JSON")
     if len(counts):
         file.units = _units(window, counts)
     for series in _sampled_series(window):

@@ -1,6 +1,7 @@
 """What a run says about its model, and the pieces in which its record is read."""
 
-from dataclasses import dataclass
+import json
+from dataclasses import asdict, dataclass
 from datetime import datetime
 from typing import Any, Literal, NamedTuple
 
@@ -59,6 +60,21 @@ class ProbeInfo:
 
 
 @dataclass(frozen=True)
+class ForkInfo:
+    """Where a fork came from. One that an earlier release made knows only its tick and seed."""
+
+    tick: int  # the first that is its own
+    seed: int  # of stimuli and Poisson sources from there on
+    parent: str | None = None  # its folder at the time
+    parent_id: str | None = None  # as in its run.json
+    interventions_left_behind: int | None = None
+
+    def annotations(self) -> dict[str, int | str]:
+        """As exported files name them."""
+        return {f"fork_{name}": value for name, value in asdict(self).items() if value is not None}
+
+
+@dataclass(frozen=True)
 class RunInfo:
     """Everything is in declared order, so the record's indices point into these tuples."""
 
@@ -72,6 +88,7 @@ class RunInfo:
     probes: tuple[ProbeInfo, ...]
     started: datetime | None  # runs of version 0.1.0 do not say
     lockstep: bool
+    fork: ForkInfo | None
 
     def probed(self, probe: int) -> list[tuple[str, int]]:
         """For each column of a probe's values: the population, and the neuron's index within it."""
@@ -84,6 +101,7 @@ class RunInfo:
 
 
 def run_info(described: dict[str, Any]) -> RunInfo:
+    fork = json.loads(described["fork"])
     return RunInfo(
         described["id"],
         described["seed"],
@@ -98,6 +116,7 @@ def run_info(described: dict[str, Any]) -> RunInfo:
         tuple(ProbeInfo(**each) for each in described["probes"]),
         datetime.fromisoformat(described["started"]) if described["started"] else None,
         described["lockstep"],
+        ForkInfo(**fork) if fork else None,
     )
 
 

@@ -67,4 +67,9 @@ Bytes serve_encoded(Files& files, RunId run, ByteView request) {
   return encode(serve(files, run, decode<ForkRequest>(request)));
 }
 
+Bytes fork_part(ByteView whole, std::size_t offset) {
+  const ByteView part = whole.subspan(offset, std::min(kForkPartBytes, whole.size() - offset));
+  return {part.begin(), part.end()};
+}
+
 }  // namespace myelin::archive

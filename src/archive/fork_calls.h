@@ -48,4 +48,8 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
 ForkAnswer serve(Files& files, RunId run, const ForkRequest& request);
 Bytes serve_encoded(Files& files, RunId run, ByteView request);
 
+// Of an encoded request or answer, what one message carries.
+inline constexpr std::size_t kForkPartBytes = 4 << 20;
+Bytes fork_part(ByteView whole, std::size_t offset);
+
 }  // namespace myelin::archive

@@ -1,6 +1,5 @@
 #include "archive/keeper.h"
 
-#include "archive/fork_calls.h"
 #include "base/overloaded.h"
 
 namespace myelin::archive {
@@ -28,7 +27,7 @@ void Keeper::handle(Peer from, RunId run, Message message) {
                  [&](const PartRequest& request) { supplier_.receive(from, run, request); },
                  [&](const Part& part) { fetcher_.receive(from, run, part); },
                  [&](const Delete& /*request*/) { erase(run); },
-                 [&](ForkCall& call) { serve(from, run, std::move(call)); },
+                 [&](ForkCall& call) { forks_.receive(from, run, std::move(call)); },
                  [](const ForkReply& /*for_a_command*/) {},
              },
              message);
@@ -57,16 +56,6 @@ void Keeper::send_inventory(Peer to, RunId run, const InventoryRequest& request)
   };
   live ? context_.on_disk([run](Files& files) { return measure(files, run); }, answer)
        : shelf_.look(run, answer);
-}
-
-// A user waits for it, so it is not paced like the upkeep.
-void Keeper::serve(Peer to, RunId run, ForkCall call) {
-  lifeline_.on_disk(
-      context_.host, DiskLane::kArchive,
-      [run, call = std::move(call)](Files& files) { return serve_encoded(files, run, call.request); },
-      [this, to, run](Bytes answer, const std::string& error) {
-        context_.send(to, run, ForkReply{std::move(answer), error});
-      });
 }
 
 void Keeper::erase(RunId run) {
@@ -105,6 +94,7 @@ Nanos Keeper::poll(OpenRun open, Stage stage) {
     handle(context_.self, run, std::move(message));
   shelf_.poll();
   supplier_.poll();
+  forks_.poll();
   fetcher_.poll();
   steward_.poll(shelf_.has_anything());
   context_.poll_disk();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/fetcher.h"
+#include "archive/fork_server.h"
 #include "archive/steward.h"
 #include "archive/supplier.h"
 #include "protocol/inspection.h"
@@ -27,7 +28,6 @@ class Keeper {
   void handle(Peer from, RunId run, Message message);
   void send_catalog(Peer to, const CatalogRequest& request);
   void send_inventory(Peer to, RunId run, const InventoryRequest& request);
-  void serve(Peer to, RunId run, ForkCall call);
   void erase(RunId run);
 
   Context context_;
@@ -37,7 +37,7 @@ class Keeper {
   Fetcher fetcher_;
   Steward steward_{context_};
   Stage stage_;
-  Lifeline lifeline_;
+  ForkServer forks_{context_};
   std::set<Peer> askers_;  // that wait for a look
 };
 

@@ -90,16 +90,19 @@ struct Delete {
   MYELIN_FIELDS()
 };
 
-// From a command that makes a fork, which sends each once and waits. See fork_calls.h.
+// From a command that makes a fork, which sends each once and waits for its reply. See fork_calls.h.
 struct ForkCall {
-  Bytes request;
-  MYELIN_FIELDS(request)
+  Bytes request;  // a part of it; without any, this asks for the answer's next part
+  bool more = false;
+  bool continues = false;  // an earlier call
+  MYELIN_FIELDS(request, more, continues)
 };
 
 struct ForkReply {
-  Bytes answer;
+  Bytes answer;  // a part of it
   std::string error;
-  MYELIN_FIELDS(answer, error)
+  bool more = false;
+  MYELIN_FIELDS(answer, error, more)
 };
 
 using Message = std::variant<CatalogRequest, Catalog, InventoryRequest, InventoryAnswer, Order, PartRequest,

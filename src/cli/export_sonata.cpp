@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "cli/exporters.h"
+#include "client/fork_facts.h"
 #include "client/spike_reader.h"
 
 namespace myelin {
@@ -43,6 +44,26 @@ void set_attribute(hid_t object, const char* name, hid_t type, const void* value
   const Handle space(count == 1 ? H5Screate(H5S_SCALAR) : H5Screate_simple(1, &count, nullptr));
   const Handle attribute(H5Acreate2(object, name, type, space, H5P_DEFAULT, H5P_DEFAULT));
   checked(H5Awrite(attribute, type, values));
+}
+
+void set_text(hid_t object, const char* name, const char* value, H5T_cset_t characters) {
+  const Handle text(H5Tcopy(H5T_C_S1));
+  checked(H5Tset_size(text, H5T_VARIABLE));
+  checked(H5Tset_cset(text, characters));
+  set_attribute(object, name, text, static_cast<const void*>(&value));
+}
+
+void describe_fork(hid_t file, const Setup& setup) {
+  const nlohmann::ordered_json facts = fork_facts(setup);
+  for (const auto& [key, fact] : facts.items()) {
+    const std::string name = "fork_" + key;
+    if (fact.is_string()) {
+      set_text(file, name.c_str(), fact.get<std::string>().c_str(), H5T_CSET_UTF8);
+    } else {
+      const auto number = fact.get<std::uint64_t>();
+      set_attribute(file, name.c_str(), H5T_NATIVE_UINT64, &number);
+    }
+  }
 }
 
 void mark_sorted_by_time(hid_t group) {
@@ -91,10 +112,7 @@ struct Report {
     const hsize_t chunk = std::clamp<hsize_t>(timestamps.size(), kLeastChunk, kLargestChunk);
     Handle(create_column(group, "node_ids", H5T_STD_U64LE, chunk)).close();
     const Handle times(create_column(group, "timestamps", H5T_IEEE_F64LE, chunk));
-    const Handle text(H5Tcopy(H5T_C_S1));
-    checked(H5Tset_size(text, H5T_VARIABLE));
-    const char* const units = "ms";
-    set_attribute(times, "units", text, static_cast<const void*>(&units));
+    set_text(times, "units", "ms", H5T_CSET_ASCII);
     created = true;
   }
 
@@ -160,6 +178,7 @@ void export_spikes_sonata(const RunFolder& run, const Selection& selection, Outp
   const std::array<std::uint32_t, 2> version{0, 1};
   set_attribute(file, "magic", H5T_NATIVE_UINT32, &magic);
   set_attribute(file, "version", H5T_NATIVE_UINT32, version.data(), version.size());
+  describe_fork(file, *run.setup());
   write_spikes(run, selection, Handle(H5Gcreate2(file, "spikes", H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT)));
   file.close();
 }

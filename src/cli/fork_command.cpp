@@ -28,12 +28,16 @@ struct Arguments {
 };
 
 // A run to fork from, and the state that has been found of it.
-class Origin {
+class Parent {
  public:
-  explicit Origin(const fs::path& folder) : run_(RunFolder::open(folder)), record_(run_) {}
+  explicit Parent(const fs::path& folder) : run_(RunFolder::open(folder)), record_(run_) {}
 
   const RunFolder& run() const { return run_; }
   Tick saved() const { return record_.progress().saved; }
+  ForkOrigin origin_at(Tick at) {
+    return {at, run_.setup()->id, run_.path().string(),
+            count_later_interventions(run_.setup()->model, record_of(record_, interrupted), at)};
+  }
 
   // Whether a fork can begin there without recomputing.
   bool seek(Tick at) {
@@ -59,7 +63,7 @@ class Origin {
     for (ModuleId part = 0; !snapshots_.empty() && part < model.part_count(); ++part)
       machines.parts.push_back(model.part(part));
     return {.forked_at = at_, .inherit = [this](const Setup& fork, const NodeDisks& disks) {
-              inherit(fork, disks, record_, std::exchange(snapshots_, {}), interrupted);
+              inherit(fork, disks, record_of(record_, interrupted), std::exchange(snapshots_, {}));
             }};
   }
 
@@ -96,7 +100,7 @@ class ScratchRun {
   const fs::path path;
 };
 
-void check_ticks(const Arguments& arguments, const Origin& parent) {
+void check_ticks(const Arguments& arguments, const Parent& parent) {
   const Tick first = parent.run().setup()->options.first_tick;
   const LaunchOptions& options = arguments.options;
   if (options.first_tick != 0 && options.first_tick != first)
@@ -125,7 +129,7 @@ Model model_for(const Setup& parent, const MachineOptions& machines) {
 }
 
 // Replays the parent up to the fork's tick, from as late as it can.
-void recompute(Origin& parent, const Model& model, const Arguments& arguments, const fs::path& out) {
+void recompute(Parent& parent, const Model& model, const Arguments& arguments, const fs::path& out) {
   const Tick first = parent.run().setup()->options.first_tick;
   LaunchOptions options{.machines = arguments.options.machines,
                         .out = out,
@@ -149,31 +153,37 @@ void fork_run(Arguments& arguments) {
       start_absent_nodes(cluster);
   }
   std::optional<ScratchRun> scratch;
-  std::optional<Origin> origin(arguments.parent);
-  check_numerics(origin->run());
-  check_ticks(arguments, *origin);
-  if (origin->run().owns(options.out))
+  std::optional<Parent> parent(arguments.parent);
+  check_numerics(parent->run());
+  check_ticks(arguments, *parent);
+  if (parent->run().owns(options.out))
     throw InputError(options.out.string() + " is among the run's own files");
-  options.first_tick = origin->run().setup()->options.first_tick;
+  options.first_tick = parent->run().setup()->options.first_tick;
   snapshot_blocks(options, arguments.at);  // refuses bad ones before any recomputing
-  const std::string model_text = model_text_of(origin->run());
-  Model model = model_for(*origin->run().setup(), options.machines);
+  const std::string model_text = model_text_of(parent->run());
+  Model model = model_for(*parent->run().setup(), options.machines);
+  const ForkOrigin origin = parent->origin_at(arguments.at);
+  if (const std::uint64_t left = origin.interventions_left_behind) {
+    fmt::print(stderr, "the fork leaves behind {} intervention{} for tick {} or later\n", left,
+               left == 1 ? "" : "s", arguments.at);
+  }
 
   const bool cuts_anew =
       !keeps_parts(model, options.machines) && arguments.at >= options.first_tick + kBlockTicks;
-  if (cuts_anew || !origin->seek(arguments.at)) {
-    recompute(*origin, model, arguments, scratch.emplace(options.out).path);
-    if (!origin.emplace(scratch->path).seek(arguments.at))
+  if (cuts_anew || !parent->seek(arguments.at)) {
+    recompute(*parent, model, arguments, scratch.emplace(options.out).path);
+    if (!parent.emplace(scratch->path).seek(arguments.at))
       throw RunError("the recomputed state cannot be read");
   }
   if (const auto seed = std::exchange(options.seed, std::nullopt)) {
     std::erase_if(model.reseedings, [&](const Reseeding& later) { return later.tick >= arguments.at; });
     model.reseedings.push_back({arguments.at, *seed});
   }
-  Lineage lineage = origin->lineage(options.machines);
+  Lineage lineage = parent->lineage(options.machines);
+  lineage.origin = origin;
   lineage.inherit = [&, inherit = lineage.inherit](const Setup& setup, const NodeDisks& disks) {
     inherit(setup, disks);
-    origin.reset();
+    parent.reset();
     scratch.reset();
   };
   exit_unless(launch(std::move(model), model_text, options, lineage));

@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "cli/planning.h"
 #include "client/archive_survey.h"
+#include "client/fork_facts.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
@@ -173,6 +174,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, lineage.replayed != nullptr);
   setup.options.forked_at = lineage.forked_at;
+  setup.options.origin = lineage.replayed ? origin_of(lineage.replayed->setup()->options) : lineage.origin;
   setup.options.snapshots = snapshot_blocks(options, lineage.forked_at.value_or(options.first_tick));
   const RunManifest manifest = manifest_for(setup, options, cluster, lineage.replayed);
   const auto plan = [&] {

@@ -21,6 +21,7 @@ void start_absent_nodes(const ClusterFile& cluster);
 struct Lineage {
   const RunFolder* replayed = nullptr;  // its inputs
   std::optional<Tick> forked_at;
+  std::optional<ForkOrigin> origin;
   // Of a fork: puts its past on these disks, once it is planned.
   std::function<void(const Setup&, const NodeDisks&)> inherit;
 };

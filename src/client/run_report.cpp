@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "client/figures.h"
+#include "client/fork_facts.h"
 #include "client/log_reader.h"
 #include "client/node_loads.h"
 #include "client/overrun_causes.h"
@@ -105,6 +106,7 @@ Json run_report(const RunFolder& folder) {
   report["most_overruns"] = most_overruns(setup.model, timing.overruns());
   causes.describe(report);
   loads.describe(report);
+  if (Json fork = fork_facts(setup); !fork.is_null()) report["fork"] = std::move(fork);
   if (!rover.empty()) report["rover"] = std::move(rover);
   return report;
 }

@@ -3,7 +3,6 @@
 #include <future>
 #include <utility>
 
-#include "client/chunk_reader.h"
 #include "fork/inherited_log.h"
 
 namespace myelin {
@@ -11,7 +10,7 @@ namespace {
 
 constexpr std::size_t kWritesAtOnce = 16;
 
-// A block before the checkpoint serves only as part of the record.
+// A block before the checkpoint serves only as part of the record. See store/inherited_blocks.h.
 Block from_record(ModuleId module, Tick from, Bytes item, std::size_t feeds) {
   Block block{
       .module = module, .from = from, .digest = decode_record_block(item).digest, .record = std::move(item)};
@@ -30,25 +29,24 @@ BlockPtr untimed(Block block) {
   return std::make_shared<Block>(std::move(block));
 }
 
-class Heir {
+class PastWriter {
  public:
-  Heir(const Setup& fork, const NodeDisks& disks, StreamReader& parent,
-       const std::function<bool()>& interrupted)
-      : fork_(fork), disks_(disks), parent_(parent), interrupted_(interrupted) {}
+  PastWriter(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent)
+      : fork_(fork), disks_(disks), parent_(parent) {}
 
   void take_module(const Snapshot& snapshot) {
     const Checkpoint& base = *snapshot.checkpoint;
     const Homes& homes = fork_.plan.homes[base.module];
     const Tick start = round_down(base.tick, kChunkTicks);
-    ChunkReader record(parent_, {base.module, fork_.options.first_tick, base.tick}, interrupted_);
+    const auto next_chunk = parent_.read(base.module, fork_.options.first_tick, base.tick);
     Digest previous = 0;
     for (Tick chunk = fork_.options.first_tick; chunk < start; chunk += kChunkTicks) {
-      std::vector<Bytes> items = record.next();
+      std::vector<Bytes> items = next_chunk();
       previous = decode_record_block(items.back()).digest;
       store(homes, archive::PutChunk{base.module, chunk, std::move(items)});
     }
     Snapshot tail{snapshot.checkpoint};
-    for (Tick from = start; Bytes & item : record.next()) {
+    for (Tick from = start; Bytes & item : next_chunk()) {
       Block block = from_record(base.module, std::exchange(from, from + kBlockTicks), std::move(item),
                                 snapshot.blocks.front()->intake.size());
       block.previous = std::exchange(previous, block.digest);
@@ -63,10 +61,10 @@ class Heir {
   void take_log(const std::vector<Snapshot>& snapshots) {
     InheritedLog log(fork_, snapshots,
                      [&](archive::ForkRequest request) { store(fork_.plan.members, std::move(request)); });
-    ChunkReader entries(parent_, {kLogStream, 0, parent_.progress().entries}, interrupted_);
-    for (std::vector<Bytes> items; !log.complete() && !(items = entries.next()).empty();) {
-      for (const Bytes& item : items) log.take(decode_entry(item));
-    }
+    parent_.for_each_entry([&](Entry entry) {
+      log.take(std::move(entry));
+      return !log.complete();
+    });
     log.finish();
   }
 
@@ -79,26 +77,37 @@ class Heir {
     const auto shared = std::make_shared<const archive::ForkRequest>(std::move(request));
     for (const NodeId node : nodes) {
       await_writes(kWritesAtOnce - 1);
-      writes_.push_back(
-          std::async(std::launch::async, [this, node, shared] { disks_[node]->call(fork_.id, *shared); }));
+      writes_.push_back(std::async(disks_[node]->launch(),
+                                   [this, node, shared] { disks_[node]->call(fork_.id, *shared); }));
     }
   }
 
   const Setup& fork_;
   const NodeDisks& disks_;
-  StreamReader& parent_;
-  const std::function<bool()>& interrupted_;
+  const ParentRecord& parent_;
   std::deque<std::future<void>> writes_;
 };
 
 }  // namespace
 
-void inherit(const Setup& fork, const NodeDisks& disks, StreamReader& parent,
-             const std::vector<Snapshot>& snapshots, const std::function<bool()>& interrupted) {
-  Heir heir(fork, disks, parent, interrupted);
-  for (const Snapshot& snapshot : snapshots) heir.take_module(snapshot);
-  heir.take_log(snapshots);
-  heir.await_writes(0);
+void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
+             const std::vector<Snapshot>& snapshots) {
+  PastWriter writer(fork, disks, parent);
+  for (const Snapshot& snapshot : snapshots) writer.take_module(snapshot);
+  writer.take_log(snapshots);
+  writer.await_writes(0);
+}
+
+std::uint64_t count_later_interventions(const Model& model, const ParentRecord& parent, Tick at) {
+  if (std::ranges::none_of(model.sensors, &Sensor::takes_interventions)) return 0;
+  std::uint64_t count = 0;
+  parent.for_each_entry([&](const Entry& entry) {
+    const auto* seal = std::get_if<entry::Seal>(&entry);
+    if (seal != nullptr && model.sensors.at(seal->sensor).takes_interventions())
+      count += std::ranges::count_if(seal->accepted, [&](const Sample& sample) { return sample.tick >= at; });
+    return true;
+  });
+  return count;
 }
 
 }  // namespace myelin

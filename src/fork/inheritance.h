@@ -1,15 +1,19 @@
 // A fork begins as a run that has saved the whole blocks before its tick, and sealed every sample before it.
-// Its nodes find that on their disks when they open it, and go on as after a restart.
+// Its nodes find that on their disks when they open it, and go on as after a restart, except that the
+// input log's members may vote at once.
 #pragma once
 
-#include "client/stream_reader.h"
 #include "fork/node_disk.h"
+#include "fork/parent_record.h"
 
 namespace myelin {
 
 // Copies the parent's record, samples and snapshots to the homes and members in the fork's plan. Throws
 // RunError.
-void inherit(const Setup& fork, const NodeDisks& disks, StreamReader& parent,
-             const std::vector<Snapshot>& snapshots, const std::function<bool()>& interrupted);
+void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
+             const std::vector<Snapshot>& snapshots);
+
+// How many accepted interventions are for tick `at` or a later one. A fork from there does not inherit them.
+std::uint64_t count_later_interventions(const Model& model, const ParentRecord& parent, Tick at);
 
 }  // namespace myelin

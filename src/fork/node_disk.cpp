@@ -39,20 +39,32 @@ class RemoteDisk final : public NodeDisk, Actor {
   RemoteDisk(Address node, Bytes key) : node_(std::move(node)), key_(std::move(key)) {}
 
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
-    Bytes message = archive::encode_message(run, archive::ForkCall{encode(request)});
+    const Bytes whole = encode(request);
     const std::lock_guard one_at_a_time(mutex_);
-    if (message.size() > kMaxMessageBytes) failure_ = "cannot be sent over 1 GiB at once; try --split";
+    for (std::size_t offset = 0; offset < whole.size(); offset += archive::kForkPartBytes) {
+      exchange(run, {.request = archive::fork_part(whole, offset),
+                     .more = offset + archive::kForkPartBytes < whole.size(),
+                     .continues = offset > 0});
+    }
+    Bytes answer = std::move(reply_.answer);
+    while (reply_.more) {
+      exchange(run, {.continues = true});
+      append(answer, reply_.answer);
+    }
+    return decode<archive::ForkAnswer>(answer);
+  }
+
+ private:
+  void exchange(RunId run, archive::ForkCall call) {
     if (failure_.empty()) {
       if (!host_) host_ = PosixHost::open({.nodes = {node_}, .key = key_});
-      unsent_ = std::move(message);
+      unsent_ = archive::encode_message(run, std::move(call));
       heard_ = ping_at_ = host_->now();
       host_->run(*this);
     }
     if (!failure_.empty()) throw RunError(fmt::format("node {}: {}", node_.name, failure_));
-    return decode<archive::ForkAnswer>(std::exchange(answer_, {}));
   }
 
- private:
   void receive(Peer /*from*/, ByteView bytes) override {
     heard_ = host_->now();
     connected_ = true;
@@ -62,8 +74,8 @@ class RemoteDisk final : public NodeDisk, Actor {
     archive::Message message = archive::decode_message(content->message);
     auto* reply = std::get_if<archive::ForkReply>(&message);
     MYELIN_WELL_FORMED(reply != nullptr);
-    answer_ = std::move(reply->answer);
-    end(std::move(reply->error));
+    reply_ = std::move(*reply);
+    end(reply_.error);
   }
 
   void disconnected(Peer node) override { end("no connection: " + host_->connection_error(node)); }
@@ -94,7 +106,7 @@ class RemoteDisk final : public NodeDisk, Actor {
   std::string failure_;  // for good, since a late answer could not be told from the next
 
   Bytes unsent_;
-  Bytes answer_;
+  archive::ForkReply reply_;
   Nanos heard_ = 0;
   Nanos ping_at_ = 0;
   std::size_t backlog_ = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "archive/fork_calls.h"
 #include "client/run_folder.h"
 
@@ -11,6 +13,8 @@ class NodeDisk {
   virtual ~NodeDisk() = default;
   // Blocks, and may be called from several threads. Throws RunError.
   virtual archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) = 0;
+  // For calls that need not wait for each other.
+  virtual std::launch launch() const { return std::launch::async; }
 };
 
 using NodeDisks = std::vector<std::unique_ptr<NodeDisk>>;  // by node

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "fork/node_disk.h"
 #include "protocol/checks.h"
+#include "store/inherited_blocks.h"
 
 namespace myelin {
 namespace {
@@ -29,8 +29,8 @@ std::vector<Snapshot> fetch(NodeDisk& disk, RunId run, Tick tick, std::vector<Mo
 
 class Search {
  public:
-  Search(const RunFolder& run, StreamReader& record, Tick tick)
-      : setup_(*run.setup()), record_(record), tick_(tick), disks_(disks_of(run)) {}
+  Search(const Setup& run, const NodeDisks& disks, const ParentRecord& record, Tick tick)
+      : setup_(run), disks_(disks), record_(record), tick_(tick) {}
 
   // Each module's first home, then its second, then every other node.
   std::optional<std::vector<Snapshot>> run() && {
@@ -54,10 +54,10 @@ class Search {
     std::vector<std::future<std::vector<Snapshot>>> answers;
     for (const auto& [node, modules] : asked)
       answers.push_back(
-          std::async(std::launch::async, fetch, std::ref(*disks_[node]), setup_.id, tick_, modules));
+          std::async(disks_[node]->launch(), fetch, std::ref(*disks_[node]), setup_.id, tick_, modules));
     for (auto& answer : answers) {
       for (Snapshot& snapshot : answer.get()) {
-        if (const ModuleId module = module_of(snapshot); is_saved(snapshot))
+        if (const ModuleId module = module_of(snapshot); is_whole(snapshot) && is_saved(snapshot))
           found_[module] = std::move(snapshot);
       }
     }
@@ -69,27 +69,40 @@ class Search {
     return snapshot.checkpoint->module;
   }
 
+  // The fork takes the counts of its last saved ticks from an entry that may cover a chunk's length of later
+  // ones, and must subtract those. A disk that fell behind lacks them.
+  bool is_whole(const Snapshot& snapshot) const {
+    const auto record_only = [&](const BlockPtr& block) { return is_record_only(setup_.options, *block); };
+    if (snapshot.blocks.empty() || std::ranges::any_of(snapshot.blocks, record_only)) return false;
+    return std::ranges::binary_search(setup_.options.snapshots, tick_) ||
+           snapshot.blocks.back()->reach() >= std::min(record_.progress.saved, tick_ + kChunkTicks);
+  }
+
   // A disk may have a copy that was never compared. Digests chain, so the last one tells.
   bool is_saved(const Snapshot& snapshot) {
     const auto last = std::ranges::find(snapshot.blocks, tick_, &Block::to);
     if (last == snapshot.blocks.end()) return false;
-    const Piece piece =
-        record_.next(record_.open({snapshot.checkpoint->module, tick_ - kBlockTicks, tick_})).value();
-    return decode_record_block(piece.items.at(0)).digest == (*last)->digest;
+    const std::vector<Bytes> items = record_.read(snapshot.checkpoint->module, tick_ - kBlockTicks, tick_)();
+    return decode_record_block(items.at(0)).digest == (*last)->digest;
   }
 
   const Setup& setup_;
-  StreamReader& record_;
+  const NodeDisks& disks_;
+  const ParentRecord& record_;
   const Tick tick_;
-  const NodeDisks disks_;
   std::vector<Snapshot> found_ = std::vector<Snapshot>(setup_.model.part_count());
 };
 
 }  // namespace
 
+std::optional<std::vector<Snapshot>> find_snapshots(const Setup& run, const NodeDisks& disks,
+                                                    const ParentRecord& record, Tick tick) {
+  if (tick == run.options.first_tick) return std::vector<Snapshot>();
+  return Search(run, disks, record, tick).run();
+}
+
 std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick) {
-  if (tick == run.setup()->options.first_tick) return std::vector<Snapshot>();
-  return Search(run, record, tick).run();
+  return find_snapshots(*run.setup(), disks_of(run), record_of(record, [] { return false; }), tick);
 }
 
 }  // namespace myelin

@@ -1,12 +1,14 @@
 #pragma once
 
-#include "client/stream_reader.h"
-#include "store/snapshots.h"
+#include "fork/node_disk.h"
+#include "fork/parent_record.h"
 
 namespace myelin {
 
 // Every module's snapshot at the start of a saved block, each of which matches the record. Nothing unless the
 // disks that answer have them all. At the run's first tick none is needed, and the list is empty.
+std::optional<std::vector<Snapshot>> find_snapshots(const Setup& run, const NodeDisks& disks,
+                                                    const ParentRecord& record, Tick tick);
 std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick);
 
 }  // namespace myelin

@@ -23,6 +23,15 @@ enum class SensorMode : std::uint8_t {
   kReplay,    // unpaced: the run waits to be told what another run logged for every tick
 };
 
+// Where a fork came from. It is only told to users.
+struct ForkOrigin {
+  Tick tick = 0;
+  RunId parent_id = 0;
+  std::string parent;  // its folder at the time
+  std::uint64_t interventions_left_behind = 0;
+  MYELIN_FIELDS(tick, parent_id, parent, interventions_left_behind)
+};
+
 struct RunOptions {
   Tick first_tick = 0;  // a multiple of kChunkTicks
   Tick end = 0;         // until a stop or a resume moves it
@@ -41,8 +50,9 @@ struct RunOptions {
   // Every node acts as an OrdinaryMachine of that set. It only slows a run: it is for trying a model or a
   // change on one machine before a cluster. See journal/ordinary-machines.md.
   std::optional<std::uint32_t> ordinary;
+  std::optional<ForkOrigin> origin;  // also in a replay of a fork
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
-                link_loss, lockstep, stay, snapshots, forked_at, ordinary)
+                link_loss, lockstep, stay, snapshots, forked_at, ordinary, origin)
 };
 
 // Except in lock-step only whole blocks are saved, so the last is computed past the run's end,

@@ -1,11 +1,15 @@
 """run.set() and run.silence()."""
 
+import json
 import math
 import os
 import signal
 
 import myelin
+import myelin.neo
+import myelin.nwb
 import numpy as np
+import pynwb
 import pytest
 from harness import wait_until
 
@@ -92,6 +96,29 @@ def test_a_fork_within_a_block_inherits_those_before_it(cli):
         run.step(50)
         assert raster(run)[:, [0, 10, 20]].sum(axis=0).tolist() == [20 + DELAY, 398 + DELAY, 450]
     assert cli.digest(myelin.replay("fork", "again")) == cli.digest("fork")
+
+
+def test_a_fork_says_what_it_leaves_behind(cli):
+    with myelin.start(lesionable(), "run", 100, pace="lockstep") as job, job.connect() as run:
+        for tick in [10, 49, 50, 90]:
+            run.silence("brain.noise[0:10]", tick, until=tick + 5)
+        run.step(100)
+        assert run.info.fork is None
+        parent = {"parent": str(run.path), "parent_id": f"{run.info.id:016x}"}
+    said = cli(
+        "fork", "run", "--at", 50, "--ticks", 80, "--out", "fork", "--pace", "off", "--seed", 77
+    ).stderr
+    assert "leaves behind 2 interventions" in said
+    with myelin.connect("fork") as fork:
+        assert [each.tick for each in fork.interventions()] == [10, 49]
+        assert fork.info.seed == 5
+        assert fork.info.fork == myelin.ForkInfo(tick=50, seed=77, interventions_left_behind=2, **parent)
+        expected = {f"fork_{name}": value for name, value in fork.report()["fork"].items()}
+        assert len(expected) == 5 and expected.items() <= myelin.neo.block(fork).annotations.items()
+        myelin.nwb.write(fork, "fork.nwb")
+    with pynwb.NWBHDF5IO("fork.nwb") as io:
+        assert json.loads(io.read().get_scratch("fork", convert=False).data) == expected
+    assert pynwb.validate(path="fork.nwb") == []
 
 
 @pytest.mark.filterwarnings("ignore:sensor brain.interventions")

@@ -1,7 +1,9 @@
 """Forks of local, gathered and cluster runs."""
 
+import json
 import shutil
 
+import h5py
 import pytest
 from cluster import Cluster
 from harness import wait_until
@@ -196,3 +198,50 @@ def test_a_cluster_keeps_snapshots_and_forks_on_two_machines(myelin):
     assert not fork(myelin, "parent", "there", SNAPSHOT, END, *there)
     myelin("delete", "parent", "--yes")
     assert record(myelin, "here") == record(myelin, "there") == record(myelin, "recomputed") == expected
+
+
+def test_an_early_fork_outlives_each_of_its_disks(myelin):
+    """Its first blocks have only the record, so a new holder must not begin with the model's first state."""
+    myelin.run(myelin.write(MODEL), "parent", 700)
+    expected = myelin.digest(myelin.run("model.toml", "longer", 1200))
+    cluster = Cluster(myelin, 3).start()
+    fork(myelin, "parent", "early", 700, 800, "--cluster", cluster.file)
+    for node in range(3):
+        cluster.kill(node)
+        shutil.rmtree(myelin.folder / f"data{node}")
+        cluster.start(node)
+        wait_until(lambda: myelin("verify", "early", status=None).returncode == 0, "it has two copies again")
+    assert not fork(myelin, "early", "next", 800, 1200)
+    myelin("resume", "early", "--ticks", 1200)
+    assert myelin.digest("early") == myelin.digest("next") == expected
+
+
+def test_a_state_larger_than_a_message_part_goes_to_and_from_a_cluster(myelin):
+    cluster = Cluster(myelin, 3).start()
+    there = ["--cluster", cluster.file, "--split", "off"]
+    large = module("large", cells("cells", 900_000, "IF_curr_exp")) + probe("large.cells[0:1]", "v")
+    myelin.run(myelin.write(MODEL + large), "parent", 400, "--snapshot-at", 320, *there)
+    assert max(file.stat().st_size for file in myelin.folder.glob("data*/*/snapshots/*/*")) > 2 * 2**22
+    assert not fork(myelin, "parent", "fork", 320, 400, *there)
+    assert myelin.digest("fork") == myelin.digest("parent")
+
+
+def test_a_fork_tells_where_it_came_from(myelin):
+    myelin.run(myelin.write(MODEL), "parent", 100)
+    fork(myelin, "parent", "child", 70, 200, "--seed", 2**64 - 1)
+    fork(myelin, "child", "grandchild", 150, 200)
+    myelin("gather", "grandchild", "--out", "gathered")
+    myelin("replay", "grandchild", "--out", "replayed")
+    expected = {
+        "tick": 150,
+        "seed": 2**64 - 1,
+        "parent": str((myelin.folder / "child").resolve()),
+        "parent_id": json.loads((myelin.folder / "child/run.json").read_text())["id"],
+        "interventions_left_behind": 0,
+    }
+    assert "fork" not in myelin.report("parent")
+    for run in ["grandchild", "gathered", "replayed"]:
+        assert myelin.report(run)["fork"] == expected
+    myelin("export", "grandchild", "spikes", "--format", "sonata", "--output", "spikes.h5")
+    with h5py.File(myelin.folder / "spikes.h5") as file:
+        assert {name: file.attrs[f"fork_{name}"] for name in expected} == expected
