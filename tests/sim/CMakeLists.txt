@@ -15,9 +15,9 @@ add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/sit
 target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
-file(GLOB cluster_sources CONFIGURE_DEPENDS archive/*.cpp cluster/*.cpp)
+file(GLOB cluster_sources CONFIGURE_DEPENDS archive/*.cpp cluster/*.cpp fork/*.cpp)
 add_executable(myelin_sim main.cpp life_cycle/site.cpp ${cluster_sources})
-target_link_libraries(myelin_sim PRIVATE sim_world node client CLI11::CLI11)
+target_link_libraries(myelin_sim PRIVATE sim_world node fork CLI11::CLI11)
 
 # See cluster/wrapped.cpp.
 set(build_engine _ZN6myelin6Engine5buildERKNS_5ModelERKNS_6WiringEjRKNS_13EngineOptionsERNS_8ParallelE)
@@ -39,6 +39,8 @@ add_test(NAME sim.experiments COMMAND myelin_sim --seeds 2000..2059)
 add_test(NAME sim.experiments_in_parts COMMAND myelin_sim --seeds 3000..3039)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
+add_test(NAME sim.forks COMMAND myelin_sim --forks --seeds 0..39)
+add_test(NAME sim.forks_of_experiments_in_parts COMMAND myelin_sim --forks --seeds 3000..3029)
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
 add_test(NAME sim.ordinary COMMAND myelin_sim --mode ordinary --seed 0)

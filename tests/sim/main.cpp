@@ -10,6 +10,7 @@
 #include "sim/archive/cluster_life.h"
 #include "sim/cluster/trial.h"
 #include "sim/cluster/violation.h"
+#include "sim/fork/fork_line.h"
 
 namespace myelin::sim {
 namespace {
@@ -21,6 +22,7 @@ struct Options {
   std::optional<Mode> mode;
   Plant plant = Plant::kNone;
   bool many_runs = false;
+  bool forks = false;
   bool twice = false;
   bool fail_fast = false;
   int verbose = 0;
@@ -46,7 +48,7 @@ struct Outcome {
   Digest trace = 0;
 };
 
-Outcome outcome_of(World& world, const std::function<void()>& run) {
+Outcome outcome_of(auto& subject, const std::function<void()>& run) {
   std::string failure;
   try {
     run();
@@ -55,6 +57,7 @@ Outcome outcome_of(World& world, const std::function<void()>& run) {
   } catch (const std::exception& error) {
     failure = fmt::format("exception: {}", error.what());
   }
+  World& world = subject.world();
   if (!failure.empty()) failure += fmt::format(" (at {} ms)", world.now() / kMillisecond);
   return {failure, world.trace()};
 }
@@ -62,12 +65,17 @@ Outcome outcome_of(World& world, const std::function<void()>& run) {
 Outcome run_once(std::uint64_t seed, const Options& options, Tally& tally) {
   if (options.many_runs) {
     ClusterLife life(seed);
-    return outcome_of(life.world(), [&] { life.live(); });
+    return outcome_of(life, [&] { life.live(); });
   }
-  Trial trial(seed, options.mode.value_or(usual_mode(seed)), options.plant, tally);
+  if (options.forks) {
+    ForkLine line(seed, tally);
+    return outcome_of(line, [&] { line.run(); });
+  }
+  const Mode mode = options.mode.value_or(usual_mode(seed));
+  Trial trial(seed, mode, draw_scenario(seed, mode), options.plant, tally);
   spdlog::debug("{}", trial.scenario().model_file);
   spdlog::info("{}", describe(trial.scenario()));
-  return outcome_of(trial.world(), [&] { trial.run(); });
+  return outcome_of(trial, [&] { trial.run(); });
 }
 
 std::string run_seed(std::uint64_t seed, const Options& options, Tally& tally) {
@@ -144,6 +152,7 @@ void add_options(CLI::App& app, Options& options) {
                                             {"empty-disk-vote", Plant::kEmptyDiskVote}};
   app.add_option("--plant", options.plant, "A bug to plant")->transform(CLI::CheckedTransformer(plants));
   app.add_flag("--many-runs", options.many_runs, "A cluster's life through many runs, and their repair");
+  app.add_flag("--forks", options.forks, "A run, a fork of it and a fork of that, each in storms");
   app.add_flag("--fail-fast", options.fail_fast, "Stop after the first failure");
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare the traces");
   app.add_flag("-v,--verbose", options.verbose, "Print the faults and the nodes' logs; twice for more");

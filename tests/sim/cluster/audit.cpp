@@ -38,7 +38,11 @@ void Audit::check_saved(bool rebuild) {
   const Tick saved = progress().saved;
   require(saved >= cluster_.history().saved() || cluster_.degraded != kNoNode,
           "{} ticks were saved, but the synced logs show {}", cluster_.history().saved(), saved);
-  if (saved == cluster_.setup().options.first_tick || saved < cluster_.history().saved()) return;
+  // Until a fork saves a tick of its own, its holders may have yet to get their synapse lists from its
+  // folder.
+  if (saved == round_down(first_own_tick(cluster_.setup()), kBlockTicks) ||
+      saved < cluster_.history().saved())
+    return;
   const ModuleId rebuilt = cluster_.random().below(cluster_.setup().model.part_count());
   for (ModuleId module = 0; module < cluster_.setup().model.part_count(); ++module) {
     Machines holders;

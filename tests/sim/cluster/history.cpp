@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "sim/cluster/oracle.h"
+#include "sim/cluster/scenario.h"
 #include "sim/cluster/violation.h"
 
 namespace myelin::sim {
@@ -153,7 +154,7 @@ void History::check_none_skipped(std::uint32_t sensor) const {
   // A stop leaves unsealed what would not have acted yet.
   require(logged.sealed + setup_.model.sensors[sensor].delay >= saved_, "tick {} was never sealed",
           logged.sealed);
-  for (Tick tick = setup_.options.first_tick; tick < std::min(saved_, logged.sealed); ++tick) {
+  for (Tick tick = first_own_tick(setup_); tick < std::min(saved_, logged.sealed); ++tick) {
     const Kind kind = kind_in_step(setup_.options.sensor_modes[sensor], tick);
     require(logged.accepted.contains(tick) == (kind == Kind::kSample) &&
                 logged.late.contains(tick) == (kind == Kind::kLate),
@@ -182,9 +183,12 @@ void History::check_sensors() const {
   for (std::uint32_t sensor = 0; sensor < log_.sensors().size(); ++sensor) {
     const InputLog::Sensor& logged = log_.sensors()[sensor];
     if (logged.takes_interventions) continue;
-    for (const auto& [tick, values] : logged.late) offered(sensor, tick, values);
+    for (const auto& [tick, values] : logged.late) {
+      if (tick >= first_own_tick(setup_)) offered(sensor, tick, values);
+    }
     if (setup_.options.sensor_modes[sensor] != SensorMode::kLive) check_none_skipped(sensor);
     for (const auto& [tick, values] : logged.accepted) {
+      if (tick < first_own_tick(setup_)) continue;
       const Nanos arrived = offered(sensor, tick, values).arrived;
       const std::uint64_t clock = logged.clock_of.at(tick);
       if (!setup_.options.paced || !log_.origins().contains(clock) || !clock_offsets_.contains(clock))

@@ -66,7 +66,7 @@ Nanos Intervener::act(Client& client, Nanos now) {
   if (now < due_) return due_;
   Random& random = cluster_.random();
   const Tick ahead = random.chance(0.8) ? random.between(-10, 40) : random.spread(1, 5000);
-  const Tick tick = std::max(cluster_.setup().options.first_tick, view.tick(now) + ahead);
+  const Tick tick = std::max(first_own_tick(cluster_.setup()), view.tick(now) + ahead);
   for (auto left = random.spread(1, 4); left > 0 && unanswered_ < 64; --left) intervene(client, tick);
   return due_ = now + random.spread(1, 100) * kMillisecond;
 }

@@ -34,6 +34,8 @@ Operator::Operator(Cluster& cluster)
       members_(cluster.setup().plan.members) {}
 
 void Operator::forget() {
+  // A fork has saved ticks from the start, so the next command is a resume.
+  if (cluster_.setup().options.forked_at) founding_ = false;
   opened_ = false;
   resumed_after_.reset();
   redundant_since_ = kNever;

@@ -39,7 +39,8 @@ class Operator final : public User {
   bool founding_ = true;
   Tick doubted_ = 0;  // later ticks are saved with the machines as they are now
   bool opened_ = false;
-  bool was_redundant_ = false;
+  bool was_redundant_ =
+      cluster_.setup().options.forked_at.has_value();  // its members have logs from the start
   bool was_refused_ = false;
   bool interrupting_ = false;
   std::optional<std::uint64_t> resumed_after_;  // a clock

@@ -24,6 +24,11 @@ constexpr bool is_timed(Mode mode) {
 // In Mode::kDrift, the steps that a tick takes at first. A node is then 40% full.
 inline constexpr int kCalmSteps = 4;
 
+// The inputs before it are a fork's parent's.
+inline Tick first_own_tick(const Setup& setup) {
+  return setup.options.forked_at.value_or(setup.options.first_tick);
+}
+
 struct Scenario {
   std::string name;  // for the tally, in a mode of several kinds
   std::string model_file;

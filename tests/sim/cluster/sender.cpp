@@ -63,12 +63,12 @@ void Sender::send_live(Client& client, Tick tick) {
   Random& random = cluster_.random();
   const auto slips = [&] { return random.chance(sloppiness_); };
   const auto nearby = [&] {
-    return std::max(cluster_.setup().options.first_tick, tick + random.between(-30, 10));
+    return std::max(first_own_tick(cluster_.setup()), tick + random.between(-30, 10));
   };
   if (!random.chance(2 * sloppiness_)) send(client, {sample(tick)});
   if (slips()) send(client, {sample(nearby())});
   if (slips())
-    send(client, {sample(std::max(cluster_.setup().options.first_tick, tick - random.spread(1, 5000)))});
+    send(client, {sample(std::max(first_own_tick(cluster_.setup()), tick - random.spread(1, 5000)))});
   if (const Tick other = nearby(); is_contested(other) && random.chance(2 * sloppiness_))
     send(client, {sample(other, 1)});
   if (slips() && random.chance(0.2)) {
@@ -105,7 +105,7 @@ Nanos Sender::act(Client& client, Nanos now) {
   }
   if (view.progress().phase != Phase::kRunning) return kNever;
   const Tick tick = std::min(view.tick(now), view.progress().end - 1);
-  next_ = std::max({next_, tick - 20, cluster_.setup().options.first_tick});
+  next_ = std::max({next_, tick - 20, first_own_tick(cluster_.setup())});
   for (; next_ <= tick; ++next_) send_live(client, next_);
   const std::optional<Nanos> time = view.time(now);
   const Nanos until_next = time ? view.progress().start_of(next_) - *time : 0;

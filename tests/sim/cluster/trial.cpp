@@ -17,9 +17,9 @@ constexpr Nanos kLongestRepair = 30 * kSecond;
 
 }  // namespace
 
-Trial::Trial(std::uint64_t seed, Mode mode, Plant plant, Tally& tally)
+Trial::Trial(std::uint64_t seed, Mode mode, Scenario scenario, Plant plant, Tally& tally)
     : mode_(mode),
-      scenario_(draw_scenario(seed, mode)),
+      scenario_(std::move(scenario)),
       cluster_(seed, scenario_, plant, tally),
       operator_(add_user<Operator>()) {}
 
@@ -118,6 +118,11 @@ void Trial::wait_for_next_storm() {
 void Trial::repeat_failed_launch() {
   if (world().run_until([&] { return cluster_.progress().clock != 0; }, kLongestStall)) return;
   const Setup& setup = cluster_.setup();
+  if (setup.options.forked_at) {
+    cluster_.note("fork failed to start, and was resumed");
+    operator_.machine().kill();
+    return operator_.start();
+  }
   const consensus::LogFile log(layout::input_log(setup.id), setup.id);
   bool unstored = false;
   int blank = 0;

@@ -7,12 +7,13 @@ namespace myelin::sim {
 
 class Trial {
  public:
-  Trial(std::uint64_t seed, Mode mode, Plant plant, Tally& tally);
+  Trial(std::uint64_t seed, Mode mode, Scenario scenario, Plant plant, Tally& tally);
   ~Trial();
 
   // Throws Violation, or whatever ended a node.
   void run();
   World& world() { return cluster_.world(); }
+  Cluster& cluster() { return cluster_; }
   const Scenario& scenario() const { return scenario_; }
 
  private:
