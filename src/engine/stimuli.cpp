@@ -20,6 +20,13 @@ std::vector<std::uint32_t> reaching(const std::vector<Input>& inputs, NeuronRang
   return indices;
 }
 
+template <class Input>
+Timetable timetable(const std::vector<Input>& inputs, NeuronRange slots) {
+  std::vector<Timetable::Entry> entries;
+  for (const std::uint32_t index : reaching(inputs, slots)) entries.push_back({&inputs[index].spec, index});
+  return Timetable(std::move(entries));
+}
+
 }  // namespace
 
 Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout) {
@@ -43,7 +50,7 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
 }
 
 Stimuli::Selection Stimuli::select(NeuronRange slots) const {
-  return {reaching(noises_, slots), reaching(currents_, slots), reaching(sensors_, slots)};
+  return {timetable(noises_, slots), timetable(currents_, slots), reaching(sensors_, slots)};
 }
 
 void Stimuli::hold(const std::vector<std::vector<float>>& samples) {
@@ -62,9 +69,9 @@ void Stimuli::draw_noise(const Selection& selection, Tick tick, NeuronRange slot
   drawn.tick = tick;
   drawn.origin = round_down(slots.first, kLanes);
   drawn.noises.clear();
-  for (const std::uint32_t index : selection.noises) {
+  for (const std::uint32_t index : selection.noises.on(tick)) {
     const Noise& noise = noises_[index];
-    if (!noise.spec.is_on(tick) || !noise.table.is_small()) continue;
+    if (!noise.table.is_small()) continue;
     if (drawn.counts.size() == drawn.noises.size()) drawn.counts.emplace_back(slots.last - drawn.origin);
     const NeuronRange driven = overlap(slots, noise.slots);
     draw_counts(noise.table, noise.key.at(tick), tick, driven,
@@ -75,10 +82,10 @@ void Stimuli::draw_noise(const Selection& selection, Tick tick, NeuronRange slot
 
 void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots, const Drawn& drawn,
                         CellState& state) const {
-  for (const std::uint32_t index : selection.noises) {
+  for (const std::uint32_t index : selection.noises.on(tick)) {
     const Noise& noise = noises_[index];
     const NeuronRange driven = overlap(slots, noise.slots);
-    if (is_empty(driven) || !noise.spec.is_on(tick)) continue;
+    if (is_empty(driven)) continue;
     const auto weight = static_cast<float>(std::abs(noise.spec.amplitude));
     float* inputs = state.input(noise.spec.amplitude < 0);
     const auto found = drawn.tick == tick ? std::ranges::find(drawn.noises, index) : drawn.noises.end();
@@ -93,14 +100,13 @@ void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots
 
 Column Stimuli::currents(const Selection& selection, Tick tick, NeuronRange slots, const Column& offsets,
                          float* scratch) const {
-  const auto current_is_on = [&](std::uint32_t index) { return currents_[index].spec.is_on(tick); };
-  if (selection.sensors.empty() && std::ranges::none_of(selection.currents, current_is_on)) return offsets;
+  const std::span<const std::uint32_t> on = selection.currents.on(tick);
+  if (selection.sensors.empty() && on.empty()) return offsets;
   const std::uint32_t origin = round_down(slots.first, kLanes);
   for (std::uint32_t slot = origin; slot < slots.last; slot += kLanes) {
     std::memcpy(scratch + (slot - origin), offsets.at(slot), kLanes * sizeof(float));
   }
-  for (const std::uint32_t index : selection.currents) {
-    if (!current_is_on(index)) continue;
+  for (const std::uint32_t index : on) {
     const Current& current = currents_[index];
     add_current(overlap(slots, current.slots), static_cast<float>(current.spec.amplitude), scratch, origin);
   }

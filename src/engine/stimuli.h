@@ -4,6 +4,7 @@
 #include "engine/cells.h"
 #include "engine/poisson.h"
 #include "engine/random.h"
+#include "engine/timetable.h"
 #include "model/wiring.h"
 
 namespace myelin::engine {
@@ -12,8 +13,8 @@ class Stimuli {
  public:
   // Those that reach some slots of one population.
   struct Selection {
-    std::vector<std::uint32_t> noises;
-    std::vector<std::uint32_t> currents;
+    Timetable noises;
+    Timetable currents;
     std::vector<std::uint32_t> sensors;
   };
 

@@ -50,8 +50,12 @@ class Trial {
         team_(options.threads),
         firing_(observe_firing(model, segments_, team_, [&](double done) { options.tell(done / 2); })),
         stimuli_(model.modules.size()),
+        noises_(model.modules.size()),
         cores_(firing_.stretches.size()) {
-    for (const Stimulus& stimulus : model.stimuli) stimuli_[stimulus.to.module].push_back(&stimulus);
+    for (const Stimulus& stimulus : model.stimuli) {
+      stimuli_[stimulus.to.module].push_back(&stimulus);
+      if (stimulus.kind == Stimulus::Kind::kPoisson) noises_[stimulus.to.module].push_back(&stimulus);
+    }
     double in_tick = 0;
     for (ModuleId module = 0; module < model.modules.size(); ++module)
       in_tick += busyness(module, firing_.mean);
@@ -89,8 +93,8 @@ class Trial {
 
   double draws(ModuleId module, Tick tick) const {
     double neurons = 0;
-    for (const Stimulus* stimulus : stimuli_[module]) {
-      if (stimulus->kind == Stimulus::Kind::kPoisson && stimulus->is_on(tick)) neurons += stimulus->to.size();
+    for (const Stimulus* stimulus : noises_[module]) {
+      if (stimulus->is_on(tick)) neurons += stimulus->to.size();
     }
     return neurons;
   }
@@ -176,6 +180,7 @@ class Trial {
   Yardstick yardstick_;
   Firing firing_;
   std::vector<std::vector<const Stimulus*>> stimuli_;  // by module
+  std::vector<std::vector<const Stimulus*>> noises_;   // those of them that draw
   std::vector<double> mean_busyness_;                  // by module
   std::vector<std::vector<float>> cores_;              // by stretch, then module
   double most_ticks_ = 0;                              // of each module at its full size
