@@ -6,6 +6,7 @@
 #include <set>
 
 #include "model/cells.h"
+#include "model/whole_ticks.h"
 #include "model/wording.h"
 
 namespace myelin {
@@ -34,6 +35,27 @@ Distribution read_neuron_values(const Field& field, limits::Bounds bounds, Popul
   return {Distribution::Kind::kUniform, least, most};
 }
 
+// Of those that are not drawn at random.
+void snap_given_times(Population& population) {
+  std::map<std::string, std::vector<double>> given = population.listed;
+  for (const auto& [name, value] : population.params) {
+    const bool uniform = value.kind == Distribution::Kind::kUniform;
+    if (value.b == (uniform ? value.a : 0)) given.try_emplace(name, 1, value.a);
+  }
+  const auto before = given;
+  snap_times(given);
+  for (auto& [name, values] : given) {
+    if (values == before.at(name)) continue;
+    const auto [least, most] = std::ranges::minmax(values);
+    if (values.size() == 1 && !population.listed.contains(name)) {
+      population.params[name] = {.a = least};
+    } else {
+      population.params[name] = {Distribution::Kind::kUniform, least, most};
+      population.listed[name] = std::move(values);
+    }
+  }
+}
+
 void read_params(const Field& table, Population& population) {
   const CellSpec& spec = spec_of(population.cell);
   const std::optional<Field> given = table.find("params");
@@ -43,6 +65,7 @@ void read_params(const Field& table, Population& population) {
     population.params.emplace(param.name, field ? read_neuron_values(*field, param.bounds, population)
                                                 : Distribution{.a = param.standard});
   }
+  snap_given_times(population);
   if (const auto conflict = parameter_conflict(population)) given.value_or(table).fail(*conflict);
 }
 

@@ -16,6 +16,7 @@
 #include "base/errors.h"
 #include "model/limits.h"
 #include "model/synapse_header.h"
+#include "model/whole_ticks.h"
 #include "model/wording.h"
 
 namespace myelin {
@@ -139,7 +140,7 @@ class Rows {
   }
 
   void set(Column column, std::string_view text) {
-    const double value = number_in(text);
+    const double value = column == kDelay ? snapped(number_in(text)) : number_in(text);
     const limits::Bounds bounds = bounds_[column];
     if (!bounds.hold(value) || (column != kWeight && value != static_cast<std::uint32_t>(value))) {
       const bool comma = text.find(',') != std::string_view::npos;

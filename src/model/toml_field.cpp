@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "model/whole_ticks.h"
 #include "model/wording.h"
 
 namespace myelin {
@@ -136,8 +137,8 @@ double Field::number(limits::Bounds bounds) const {
 std::int64_t Field::whole(std::int64_t least, std::int64_t most) const {
   std::optional<std::int64_t> value = node_->value_exact<std::int64_t>();
   if (const auto real = node_->value_exact<double>();
-      real && std::abs(*real) < 0x1p63 && *real == std::floor(*real)) {
-    value = static_cast<std::int64_t>(*real);
+      real && std::abs(*real) < 0x1p63 && snapped(*real) == std::round(*real)) {
+    value = std::llround(*real);
   }
   if (!value || *value < least || *value > most)
     must_be(fmt::format("a whole number from {} to {}", least, most));
