@@ -12,7 +12,7 @@ namespace myelin {
 namespace {
 
 // As many as a usual node has. They show how well a module's tick can be shared.
-constexpr unsigned kMostThreads = 8;
+constexpr double kMostCores = 8;
 constexpr float kMostUnlike = 3;  // in speed, of two machines
 
 class TrialProgress {
@@ -36,21 +36,22 @@ class TrialProgress {
   bool shown_ = false;
 };
 
-Costs try_out(const Model& model) {
+Costs try_out(const Model& model, const TrialMeans& means) {
   TrialProgress progress;
-  TrialOptions options{.threads = std::min(usable_cores(), kMostThreads),
-                       .tell = [&](double done) { progress.show(done); }};
-  options.most_bytes = std::min(options.most_bytes, memory_limit() / 4);
-  return run_trial(model, options);
+  return run_trial(model, {.threads = std::max(1U, static_cast<unsigned>(means.cores)),
+                           .most_bytes = means.bytes,
+                           .tell = [&](double done) { progress.show(done); }});
 }
 
 }  // namespace
 
 Costs model_costs(const Model& model, float usual_speed) {
-  const CostCache cache(user_cache_folder(), model);
+  const TrialMeans means{std::min(usable_cores(), kMostCores),
+                         std::min(TrialOptions().most_bytes, memory_limit() / 4)};
+  const CostCache cache(user_cache_folder(), model, means);
   std::optional<Costs> known = cache.find();
   const bool complete = known && (known->speed > 0 || usual_speed == 0);
-  Costs costs = known ? std::move(*known) : try_out(model);
+  Costs costs = known ? std::move(*known) : try_out(model, means);
   if (!complete) {
     if (usual_speed > 0) costs.speed = probe_speed(1).speed;
     cache.keep(costs);

@@ -1,14 +1,15 @@
 #pragma once
 
 #include "base/types.h"
+#include "launch/cgroup_limits.h"
 
 namespace myelin {
 
 // The clock of this machine's hosts.
 Nanos monotonic_now();
 
-// That this process may use.
-unsigned usable_cores();
+// That this process may use. A quota makes it a fraction.
+double usable_cores(const CgroupLimits& limits = cgroup_limits());
 
 // The compute threads for each of so many nodes on this machine, leaving each a core for its sockets.
 unsigned default_threads(unsigned nodes);

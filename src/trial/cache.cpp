@@ -40,11 +40,12 @@ std::string program() {
                      fs::last_write_time("/proc/self/exe", ignored).time_since_epoch().count());
 }
 
-Digest key_of(const Model& model) {
+Digest key_of(const Model& model, const TrialMeans& means) {
   const auto but_the_seed = [](std::uint64_t /*seed*/, const auto&... rest) {
     return encode(std::tie(rest...));
   };
-  return hash(std::apply(but_the_seed, model.fields()), hash(encode(program() + processor())));
+  return hash(std::apply(but_the_seed, model.fields()),
+              hash(encode(means), hash(encode(program() + processor()))));
 }
 
 std::string name_of(Digest key) { return fmt::format("{:016x}", key); }
@@ -69,7 +70,8 @@ fs::path user_cache_folder() {
   return home.empty() ? home : home / ".cache/myelin/costs";
 }
 
-CostCache::CostCache(fs::path folder, const Model& model) : folder_(std::move(folder)), key_(key_of(model)) {}
+CostCache::CostCache(fs::path folder, const Model& model, const TrialMeans& means)
+    : folder_(std::move(folder)), key_(key_of(model, means)) {}
 
 std::optional<Costs> CostCache::find() const {
   if (folder_.empty()) return std::nullopt;

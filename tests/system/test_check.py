@@ -1,6 +1,7 @@
 """What `check` measures, and how the measurement is remembered."""
 
 import json
+import os
 
 import pytest
 from models import cells, module, noisy_ring, projection, stimulus
@@ -43,6 +44,19 @@ def test_costs_are_remembered_for_any_seed_but_not_for_another_model(myelin, cac
     assert check(myelin, "model.toml") == first
     assert [file.read_bytes() for file in cache.iterdir()] == [kept]
     check(myelin, myelin.write(noisy_ring(800)))
+    assert len(list(cache.iterdir())) == 2
+
+
+def test_a_trial_on_one_core_does_not_serve_a_command_with_more(myelin, cache):
+    model, cores = myelin.write(noisy_ring()), os.sched_getaffinity(0)
+    if len(cores) < 2:
+        pytest.skip("it needs two cores")
+    os.sched_setaffinity(0, {min(cores)})
+    try:
+        check(myelin, model)
+    finally:
+        os.sched_setaffinity(0, cores)
+    check(myelin, model)
     assert len(list(cache.iterdir())) == 2
 
 

@@ -7,6 +7,8 @@
 #include <fstream>
 #include <map>
 
+#include "launch/this_machine.h"
+
 namespace myelin {
 namespace {
 
@@ -43,6 +45,11 @@ TEST(CgroupLimits, VersionOneHasAMountForEachController) {
                                            {"cpu,cpuacct/cpu.cfs_period_us", "50000"}});
   EXPECT_EQ(limits.cores, 3);
   EXPECT_EQ(limits.bytes, 7000);
+}
+
+TEST(CgroupLimits, AShareOfACoreIsNotAWholeOne) {
+  EXPECT_EQ(usable_cores(limits_with({{"self", "0::/"}, {"cpu.max", "25000 100000"}})), 0.25);
+  EXPECT_GE(usable_cores({}), 1);
 }
 
 TEST(CgroupLimits, NoQuotaIsNoLimit) {
