@@ -55,10 +55,13 @@ class TimedRun:
 def timed_run(
     myelin: Program, text: str, ticks: int, threads: int = 1, nodes: int = 3, isa: str = ""
 ) -> Iterator[TimedRun]:
-    """One computing copy, with saving on. The run's folder lasts as long as the context."""
+    """One computing copy of whole modules, so that `threads` is all that a module has. Saving is on.
+
+    The run's folder lasts as long as the context.
+    """
     with tempfile.TemporaryDirectory(prefix="myelin-benchmark-") as folder:
         model, run = Path(folder) / "model.toml", Path(folder) / "run"
         model.write_text(text)
         options = ["--ticks", ticks, "--threads", threads, "--nodes", nodes, "--pace", "off", "--copies", 1]
-        cost = measure(myelin.command("run", model, "--out", run, *options), isa)
+        cost = measure(myelin.command("run", model, "--out", run, *options, "--split", "off"), isa)
         yield TimedRun(model, run, cost, json.loads(myelin.output("report", run, "--json")))
