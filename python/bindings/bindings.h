@@ -55,20 +55,25 @@ py::array_t<T> to_array(std::vector<T> values) {
 }
 
 // Something that one thread may close while another waits on it. Both calls need the GIL.
+// A forked process has none of its threads, so there it can be neither used nor destroyed.
 template <class T>
 class Closable {
  public:
   template <class... Arguments>
   explicit Closable(const Arguments&... arguments)
-      : held_(without_gil([&] { return std::make_shared<T>(arguments...); })) {}
+      : held_(without_gil([&] { return new T(arguments...); }), [owner = owner_](const T* held) {
+          if (getpid() == owner) delete held;
+        }) {}
 
   std::shared_ptr<T> get() const {
+    if (getpid() != owner_) throw RunError("a forked process must open a connection of its own");
     if (!held_) throw RunError("the connection to the run is closed");
     return held_;
   }
   void close() { held_.reset(); }
 
  private:
+  pid_t owner_ = getpid();
   std::shared_ptr<T> held_;
 };
 

@@ -3,6 +3,7 @@
 
 #include "bindings.h"
 #include "client/figures.h"
+#include "rover/rover.h"
 
 namespace myelin::python {
 namespace {
@@ -44,7 +45,7 @@ Receipt set(const OpenConnection& link, const std::string& group, const Indices&
   Intervention change{.group = group_of(*link.get(), group, neurons), .spike_ticks = std::move(spike_ticks)};
   for (const auto& [name, numbers] : values)
     change.values[name].assign(numbers.data(), numbers.data() + numbers.size());
-  return link.get()->intervene(tick, change);
+  return link.get()->intervene(tick, std::move(change));
 }
 
 Receipt silence(const OpenConnection& link, const std::string& group, const Indices& neurons, Tick tick,
@@ -79,6 +80,24 @@ py::dict progress(const OpenConnection& link) {
   return py::dict("saved"_a = progress.saved, "end"_a = progress.end);
 }
 
+// How far a lock-step run gets with the input that it has. The rover supplies its own.
+Tick supplied(const OpenConnection& link) {
+  const std::shared_ptr<Connection> connection = link.get();
+  const Progress progress = without_gil([&] { return connection->certain_progress(); });
+  if (!connection->folder().manifest().options.contains(kRoverOption)) return progress.stepped();
+  Tick least = progress.end;
+  for (std::size_t index = 0; const Sensor& sensor : connection->setup().model.sensors) {
+    if (sensor.name != kRangeSensor && !sensor.takes_interventions())
+      least = std::min(least, progress.sealed[index]);
+    ++index;
+  }
+  return least;
+}
+
+void catch_up(const OpenConnection& link) {
+  without_gil([connection = link.get()] { connection->catch_up(); });
+}
+
 // Until then, asking for the progress or the time would wait with the GIL held.
 void await_first_word(const OpenConnection& link) {
   without_gil([connection = link.get()] { connection->progress(); });
@@ -104,7 +123,8 @@ std::optional<std::string> result(const Receipt& receipt, double timeout) {
   return outcome == Receipt::Outcome::kAccepted ? "accepted" : "late";
 }
 
-py::object next_value(ActuatorReader& reader, double timeout) {
+py::object next_value(const Closable<ActuatorReader>& held, double timeout) {
+  ActuatorReader& reader = *held.get();
   std::optional<ActuatorValue> value = reader.next(0);
   if (!value && timeout > 0) value = without_gil([&] { return reader.next(to_nanos(timeout)); });
   if (value) return py::make_tuple(value->tick, to_array(std::move(value->values)));
@@ -116,13 +136,16 @@ py::object next_value(ActuatorReader& reader, double timeout) {
 
 void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
-  py::class_<ActuatorReader>(module, "ActuatorReader").def("next", next_value);
+  py::class_<Closable<ActuatorReader>>(module, "ActuatorReader").def("next", next_value);
   py::class_<OpenConnection>(module, "Connection")
       .def(py::init(&open_connection))
       .def("give_last_warnings", [](const OpenConnection& link) { link.get()->give_last_warnings(); })
       .def("close", &OpenConnection::close)
       .def("await_first_word", await_first_word)
       .def("progress", progress)
+      .def("supplied", supplied)
+      .def("catch_up", catch_up)
+      .def("outdated", [](const OpenConnection& link) { return link.get()->outdated(); })
       .def("tick", [](const OpenConnection& link) { return link.get()->tick(); })
       .def("ended", [](const OpenConnection& link) { return link.get()->ended(); })
       .def("time_until", time_until)
@@ -135,7 +158,7 @@ void bind_connection(py::module_& module) {
       .def("wait_until_steps_saved", wait_until_steps_saved)
       .def("unanswered", [](const OpenConnection& link) { return link.get()->unanswered(); })
       .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {
-        return link.get()->actuator(name, start.value_or(msg::kFromNow));
+        return Closable<ActuatorReader>(link.get()->actuator(name, start.value_or(msg::kFromNow)));
       });
 }
 

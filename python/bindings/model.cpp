@@ -128,6 +128,7 @@ void bind_model(py::module_& module) {
   py::class_<RunFolder>(module, "RunFolder")
       .def(py::init(&RunFolder::open))
       .def("path", &RunFolder::path)
+      .def("has_command", [](const RunFolder& folder) { return RunClaim::stands(folder.path()); })
       .def("owns", &RunFolder::owns)
       .def("describe_intervention", describe_intervention)
       .def("describe", describe_run);

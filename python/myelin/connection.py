@@ -91,6 +91,8 @@ class Connection:
         self.path: Path = self._folder.path()
         self.info = run_info(self._folder.describe())
         self._link = _core.Connection(self._folder)
+        self._earlier_links: list[_core.Connection] = []  # from before a resume; streams may still read them
+        self._owner = os.getpid()
         self._heard = False
         self._closed = False
         self.stepped: int | None = None  # where this connection's steps have got to
@@ -106,7 +108,7 @@ class Connection:
 
     def close(self, flush: bool = True) -> None:
         """With `flush`, first waits for the answers to the samples already sent, so that none is dropped."""
-        if self._closed:
+        if self._closed or self._owner != os.getpid():
             return
         self._closed = True
         try:
@@ -114,27 +116,31 @@ class Connection:
                 self._flush()
                 self._link.give_last_warnings()
         finally:
-            for held in [self._link, *self._readers]:
+            for held in [self._link, *self._earlier_links, *self._readers]:
                 held.close()
 
     def tick(self) -> int:
         """The tick that the run's clock is in now. In lock-step, the first of the next step."""
-        return self._known().tick()
+        by_itself = self.info.paced or self.stepped is not None
+        return (self._known() if by_itself else self._current()).tick()
 
     def saved(self) -> int:
         """Every tick before this one is saved."""
         self._await_steps()
-        return self._known().progress()["saved"]
+        return self._current().progress()["saved"]
 
     def end(self) -> int:
         """The run is to have every tick before this one."""
-        return self._known().progress()["end"]
+        return self._current().progress()["end"]
 
     def ended(self) -> bool:
-        return self._known().ended()
+        # A loop that keeps time has none to wait for the network.
+        keeps_time = self.info.paced and self._folder.has_command()
+        return (self._known() if keeps_time else self._current()).ended()
 
     def wait_until_running(self, timeout: float | None = None) -> bool:
         """Waits for the run's clock to start. False if the run ended, or the time ran out, first."""
+        self._follow_resume()
         return bool(in_slices(self._link.wait_until_running, timeout))
 
     def time_until(self, tick: int) -> float | None:
@@ -152,7 +158,7 @@ class Connection:
         if not running:
             return
         tick = self.tick()
-        while tick < self._link.progress()["end"] and not self.ended():
+        while tick < self._link.progress()["end"] and not self._link.ended():
             wait = self.time_until(tick)
             if wait is None or wait > 0:
                 time.sleep(min(wait or 0.001, 0.001))
@@ -276,10 +282,23 @@ class Connection:
 
     def _known(self) -> _core.Connection:
         """The link, once the run's first word has come. After that, asking it never waits."""
+        self._follow_resume()
         if not self._heard:
             in_thread(self._link.await_first_word)
             self._heard = True
         return self._link
+
+    def _current(self) -> _core.Connection:
+        """The link, once it knows all that happened before this call."""
+        link = self._known()
+        link.catch_up()
+        return link
+
+    def _follow_resume(self) -> None:
+        if self._link.outdated():
+            self._earlier_links.append(self._link)
+            self._link = _core.Connection(self._folder)
+            self._heard, self._mid_step, self.stepped = False, False, None
 
     def _logged(self) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
         reader = self._keep(lambda: _core.InputReader(self._folder))
@@ -323,6 +342,24 @@ class Connection:
 def connect(run: str | os.PathLike[str]) -> Connection:
     """Opens a run's folder. The run may be starting, live or over."""
     return Connection(run)
+
+
+def finish_supplied(run: Path) -> bool:
+    """Lets a lock-step run save what it has been given. False if it then waits for more."""
+    own = [each for each in _open_connections if each._owner == os.getpid() and not each._closed]
+    own = [each for each in own if each.path == run.resolve()]
+    with Connection(run) as watch:
+        if not (watch.info.lockstep and watch.wait_until_running()):
+            return True
+        for connection in own:
+            connection._flush()
+        end, supplied = watch.end(), watch._current().supplied()
+        # A model without inputs waits for no step.
+        if not watch.info.sensors and (steps := [each.stepped for each in own if each.stepped is not None]):
+            supplied = min(supplied, max(steps))
+        while supplied < end and watch.saved() < supplied and not watch.ended():
+            time.sleep(0.001)
+        return supplied >= end or watch.ended()
 
 
 def _sample(values: ArrayLike) -> NDArray[np.float32]:

@@ -13,7 +13,7 @@ import numpy as np
 
 from . import _core
 from ._core import InputError, RunError
-from .connection import Connection
+from .connection import Connection, finish_supplied
 from .model import Model, model_file
 
 PROGRAM = Path(__file__).parent / "bin" / "myelin"
@@ -52,17 +52,18 @@ class RunOptions(MachineOptions, total=False):
 class Job:
     """A run in the background. Leaving a `with` block waits for it.
 
-    It stops the run instead after an exception, or if the block took steps and they ended early.
+    It stops the run instead after an exception, or if in lock-step its input ends early.
     """
 
     def __init__(self, out: Path, arguments: list[str]) -> None:
         self.path = out
+        self._owner = os.getpid()
         self._stopped = False
-        self._connections: list[Connection] = []
+        self._connections: list[Connection] = []  # so that none is freed with samples on their way
         with tempfile.TemporaryFile() as log:
             # In a session of its own: it would take Ctrl-C followed by stop() as an order to quit at once.
             self._process = subprocess.Popen(
-                [PROGRAM, *arguments],
+                _command(arguments),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -70,14 +71,14 @@ class Job:
             )
             self._log = os.dup(log.fileno())
         self._last_words = ""
-        _running[self] = os.getpid()
+        _running[self] = True
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
         try:
-            if error is None and not self._stepped_short():
+            if error is None and self._owner == os.getpid() and self._can_finish():
                 self.wait()
         finally:
             self.stop()
@@ -89,7 +90,7 @@ class Job:
         return connection
 
     def done(self) -> bool:
-        return self._process.poll() is not None
+        return self._own_process().poll() is not None
 
     def wait(self, timeout: float | None = None) -> None:
         """Until every tick is saved. Raises TimeoutError, InputError or RunError."""
@@ -102,23 +103,29 @@ class Job:
 
     def stop(self) -> None:
         """Ends the run at a saved tick, from which `resume` can go on."""
+        if self._owner != os.getpid():
+            return  # a forked child leaves its parent's run alone
         if not self.done():
             self._stopped = True
             self._process.terminate()
         self._reap(None)
 
-    def _stepped_short(self) -> bool:
-        """Then the run would wait for ever."""
-        if all(connection.stepped is None for connection in self._connections):
-            return False
-        for connection in self._connections:
-            connection.close()
-        with Connection(self.path) as run:
-            return not run.ended() and run.saved() < run.end()
+    def _own_process(self) -> subprocess.Popen[bytes]:
+        if self._owner != os.getpid():
+            raise RunError("only the process that started a run can wait for its job")
+        return self._process
+
+    def _can_finish(self) -> bool:
+        try:
+            return self.done() or finish_supplied(self.path)
+        except (InputError, RunError):
+            if _core.holds_run(self.path) and not self.done():
+                raise
+            return True  # the command says better what went wrong
 
     def _reap(self, timeout: float | None) -> int:
-        status = self._process.wait(timeout)
-        if _running.pop(self, None):
+        status = self._own_process().wait(timeout)
+        if _running.pop(self, False):
             start = max(0, os.fstat(self._log).st_size - _LAST_WORDS_BYTES)
             self._last_words = os.pread(self._log, _LAST_WORDS_BYTES, start).decode(errors="replace")
             os.close(self._log)
@@ -128,7 +135,7 @@ class Job:
 def check(model: Model | FilePath, **options: Unpack[CheckOptions]) -> str:
     """What `myelin check` prints. Raises InputError for a bad model."""
     with model_file(model) as file:
-        command = [str(PROGRAM), "check", str(file), *_flags(options)]
+        command = _command(["check", str(file), *_flags(options)])
         result = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
         _raise_for(result.returncode, result.stderr)
     return result.stdout
@@ -143,8 +150,7 @@ def start(model: Model | FilePath, out: FilePath, ticks: int, **options: Unpack[
 
 def run(model: Model | FilePath, out: FilePath, ticks: int, **options: Unpack[RunOptions]) -> Path:
     """Runs a model until every tick is saved, and returns the run's folder."""
-    with start(model, out, ticks, **options) as job:
-        return job.path
+    return _to_its_end(start(model, out, ticks, **options))
 
 
 def replay(
@@ -152,10 +158,8 @@ def replay(
 ) -> Path:
     """Runs the same model on the logged inputs, unpaced."""
     folder = Path(out).absolute()
-    with Job(
-        folder, ["replay", os.path.abspath(source), *_flags({"out": folder, "ticks": ticks, **options})]
-    ):
-        return folder
+    flags = _flags({"out": folder, "ticks": ticks, **options})
+    return _to_its_end(Job(folder, ["replay", os.path.abspath(source), *flags]))
 
 
 def start_resume(run: FilePath, ticks: int | None = None) -> Job:
@@ -175,8 +179,7 @@ def start_resume(run: FilePath, ticks: int | None = None) -> Job:
 def resume(run: FilePath, ticks: int | None = None) -> Path:
     """Goes on from the last saved tick, up to `ticks` in all."""
     folder = Path(run).absolute()
-    with Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]):
-        return folder
+    return _to_its_end(Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]))
 
 
 def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[RunOptions]) -> Job:
@@ -188,8 +191,19 @@ def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unp
 
 def fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[RunOptions]) -> Path:
     """A new run that is `run` before tick `at`, and goes on from there up to `ticks` in all."""
-    with start_fork(run, out, at, ticks, **options) as job:
-        return job.path
+    return _to_its_end(start_fork(run, out, at, ticks, **options))
+
+
+def _command(arguments: list[str]) -> list[str]:
+    """A script that is killed, or a pool's worker, runs no exit handlers, so the program watches it."""
+    return [str(PROGRAM), f"--end-with={os.getpid()}", *arguments]
+
+
+def _to_its_end(job: Job) -> Path:
+    """In lock-step too, where another program takes the steps."""
+    with job:
+        job.wait()
+    return job.path
 
 
 def _begin(folder: Path, arguments: list[str]) -> Job:
@@ -232,12 +246,11 @@ def _raise_for(status: int, errors: str) -> None:
     raise (InputError if status == _BAD_INPUT else RunError)(message)
 
 
-_running: dict[Job, int] = {}
+_running: dict[Job, bool] = {}
 
 
 @atexit.register
 def _stop_all() -> None:
-    """So that a script leaves no nodes behind. A forked child leaves its parent's alone."""
-    for job, owner in list(_running.items()):
-        if owner == os.getpid():
-            job.stop()
+    """So that a script leaves no nodes behind."""
+    for job in list(_running):
+        job.stop()

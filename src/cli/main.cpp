@@ -19,6 +19,7 @@
 #include "cli/status_command.h"
 #include "cli/verify_command.h"
 #include "cli/view_command.h"
+#include "launch/interrupts.h"
 
 namespace {
 
@@ -40,6 +41,7 @@ int main(int argc, char** argv) {
   CLI::App app("Runs a spiking brain in real time on many machines, and loses no spike when one fails.",
                "myelin");
   app.set_version_flag("--version", "myelin " MYELIN_VERSION);
+  app.add_option_function<pid_t>("--end-with", end_with)->group("");  // for the Python package
   app.require_subcommand(0, 1);
   for (const auto add : {add_demo_command,   add_check_command,  add_run_command,    add_replay_command,
                          add_resume_command, add_fork_command,   add_stop_command,   add_status_command,

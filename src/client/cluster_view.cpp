@@ -151,6 +151,21 @@ void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {
   out.send(nodes, msg::StatusRequest{out.host.now(), placement_.version, surveying_});
 }
 
+void ClusterView::refresh_all() {
+  refresh();
+  if (leader_ == kNoNode) next_round_ = 0;
+}
+
+bool ClusterView::current_as_of(Nanos local) const {
+  const auto answered = [&](const NodeView& node) {
+    return node.status && node.status->request_sent >= local;
+  };
+  const auto settled = [&](NodeId member) { return answered(nodes_[member]) || !nodes_[member].reachable; };
+  if (stored_) return true;
+  if (leader_ != kNoNode) return answered(nodes_[leader_]);
+  return std::ranges::any_of(nodes_, answered) && std::ranges::all_of(members_, settled);
+}
+
 bool ClusterView::surveyed() const {
   const auto settled = [](const NodeView& node) { return node.status || node.disconnections > 0; };
   return stored_ || std::ranges::all_of(nodes_, settled);

@@ -56,6 +56,10 @@ class ClusterView {
   void survey(bool on);
   // Asks at the next poll.
   void refresh() { next_request_ = 0; }
+  // The same, of every node if none leads.
+  void refresh_all();
+  // The progress has all that the run had saved, and any end that it had come to, at that local time.
+  bool current_as_of(Nanos local) const;
   void ask(std::span<const NodeId> nodes, Outbox& out) const;
   // As in Testimony.
   void expect_end(Tick ordered_end) { ordered_end_ = ordered_end; }

@@ -9,6 +9,7 @@
 #include "client/session.h"
 #include "client/steps.h"
 #include "model/limits.h"
+#include "model/whole_ticks.h"
 #include "protocol/sample_check.h"
 
 namespace myelin {
@@ -119,6 +120,14 @@ bool Connection::ended() {
   return once_known(*session_, [](const ClusterView& cluster, Nanos) { return cluster.ended(); });
 }
 
+void Connection::catch_up() {
+  const Nanos asked = session_->look([](Client&, Nanos now) { return now; });
+  session_->change([](Client& client) { client.cluster().refresh_all(); });
+  wait_until([&](const ClusterView& cluster) { return cluster.current_as_of(asked); }, kSecond);
+}
+
+bool Connection::outdated() { return session_->outdated(); }
+
 std::optional<Nanos> Connection::time_until(Tick tick) {
   return once_known(*session_, [&](const ClusterView& cluster, Nanos now) -> std::optional<Nanos> {
     const std::optional<Nanos> time = cluster.time(now);
@@ -150,9 +159,10 @@ Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::ve
   return offer(index_by_name(setup().model.sensors, "sensor", sensor), {{tick, std::move(values)}});
 }
 
-Receipt Connection::intervene(Tick tick, const Intervention& intervention) {
+Receipt Connection::intervene(Tick tick, Intervention intervention) {
   if (const std::string fault = fault_in(intervention, setup().model); !fault.empty())
     throw InputError(fault);
+  snap_times(intervention.values);
   const std::uint32_t sensor = interventions_of(setup().model, intervention.group.module);
   std::vector<float> packed = pack_intervention(intervention, next_stamp());
   check_sample(setup(), sensor, tick, packed);

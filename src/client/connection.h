@@ -66,6 +66,10 @@ class Connection {
   // paced and running.
   std::optional<Nanos> time_until(Tick tick);
   bool ended();
+  // Those answer from the run's latest word, which may be 25 ms old. This waits for a new one, if one comes.
+  void catch_up();
+  // The run was at rest on its disks, and has been started again since. That takes a new connection.
+  bool outdated();
 
   // Never blocks. Throws InputError for an unknown sensor, a malformed sample, or a run that takes none.
   Receipt send(const std::string& sensor, Tick tick, std::vector<float> values);
@@ -73,7 +77,7 @@ class Connection {
   Receipt send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values);
   // Logs a change that acts from `tick` plus its module's delay on. Like send(), it never blocks and throws
   // InputError. Those for one tick act in the order of the calls.
-  Receipt intervene(Tick tick, const Intervention& intervention);
+  Receipt intervene(Tick tick, Intervention intervention);
   // Samples and interventions without an answer.
   std::size_t unanswered();
   // When samples keep being refused, send() and the destructor say so on standard error. `warn` takes that

@@ -163,6 +163,15 @@ void RunFolder::reread_manifest() {
   }
 }
 
+RunFolder RunFolder::as_it_is_now() const {
+  RunFolder now = *this;
+  if (holds_run(path_)) now.reread_manifest();
+  // `open` may have found the cluster file in another place.
+  if (const fs::path file = manifest_.cluster_file(); !file.empty())
+    now.manifest_.options[kClusterOption] = file;
+  return now;
+}
+
 bool RunFolder::owns(const fs::path& file) const {
   std::error_code unreadable;
   const fs::path whole = fs::weakly_canonical(fs::absolute(file), unreadable);

@@ -15,6 +15,7 @@ namespace myelin {
 // Keys of RunManifest::options.
 inline constexpr const char* kClusterOption = "cluster";    // the cluster file
 inline constexpr const char* kEndOption = "end";            // as last asked for: a stop moves the log's
+inline constexpr const char* kRoverOption = "rover";        // present if the run has the rover
 inline constexpr const char* kGatheredOption = "gathered";  // present in a folder that `gather` made
 
 // What `run.json` holds beside the format's version and the run's id.
@@ -67,6 +68,8 @@ class RunFolder {
   std::vector<std::string> damaged_setups() const;
   void write_manifest(RunManifest manifest);
   void reread_manifest();
+  // With the ports, processes and end of the run's latest start, unless the folder is gone.
+  RunFolder as_it_is_now() const;
   // Stores the nodes that the run has now, if they are of another generation, and opens the folder again.
   void adopt(const msg::Roster& roster);
 

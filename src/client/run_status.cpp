@@ -203,8 +203,9 @@ Json run_status(const RunFolder& folder) {
   session.wait([](Client& client) { return client.cluster().known(); }, kWaitForRun, kEndure);
   session.wait([](Client& client) { return survey_is_complete(client.cluster()); }, kWaitForStragglers,
                kEndure);
+  const RunFolder present = folder.as_it_is_now();
   Json status =
-      session.look([&](Client& client, Nanos now) { return describe_run(folder, client.cluster(), now); });
+      session.look([&](Client& client, Nanos now) { return describe_run(present, client.cluster(), now); });
   const bool at_rest = session.change([](Client& client) {
     ClusterView& cluster = client.cluster();
     cluster.survey(false);

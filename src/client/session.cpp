@@ -18,8 +18,8 @@ constexpr Nanos kPatience = 60 * kSecond;
 
 }  // namespace
 
-Session::Session(RunFolder folder)
-    : folder_(std::move(folder)),
+Session::Session(const RunFolder& folder)
+    : folder_(folder.as_it_is_now()),
       addresses_(folder_.addresses()),
       patience_(folder_.manifest().local || RunClaim::stands(folder_.path()) ? kPatience
                                                                              : kPatienceWithoutSignOfLife) {
@@ -186,6 +186,13 @@ bool Session::wait(const std::function<bool(Client&)>& done, Nanos timeout, Sile
 
 void Session::after_events(Hook hook) {
   change([&](Client&) { hooks_.push_back(std::move(hook)); });
+}
+
+// Each start of a local run has new ports.
+bool Session::outdated() {
+  return look([&](Client& client, Nanos) {
+    return client.cluster().stored() && folder_.as_it_is_now().addresses() != addresses_;
+  });
 }
 
 std::string Session::connection_error(NodeId node) {

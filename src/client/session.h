@@ -12,7 +12,7 @@ namespace myelin {
 
 class Session final : Actor {
  public:
-  explicit Session(RunFolder folder);
+  explicit Session(const RunFolder& folder);
   ~Session() override { close(); }
   // From then on the other calls throw RunError, as they do whatever ended the session's thread.
   void close();
@@ -51,6 +51,8 @@ class Session final : Actor {
   using Hook = std::function<Nanos(Client&, Nanos)>;
   void after_events(Hook hook);
   std::string connection_error(NodeId node);
+  // It reads the disks as they were, and the nodes have been started again since.
+  bool outdated();
 
  private:
   void receive(Peer from, ByteView message) override;

@@ -1,7 +1,10 @@
 #include "launch/interrupts.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <csignal>
+#include <thread>
 
 namespace myelin {
 namespace {
@@ -25,5 +28,18 @@ void catch_interrupts() {
 bool interrupted() { return caught > 0; }
 
 bool impatient() { return caught > 1; }
+
+// PR_SET_PDEATHSIG would fire when the parent's thread ends, and a pipe stays open in the parent's forks.
+void end_with(pid_t parent) {
+  // The parent may have passed on either way of not hearing it.
+  std::signal(SIGTERM, SIG_DFL);
+  sigset_t terminate{};
+  sigaddset(&terminate, SIGTERM);
+  pthread_sigmask(SIG_UNBLOCK, &terminate, nullptr);
+  std::thread([parent] {
+    while (getppid() == parent) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    if (!interrupted()) kill(getpid(), SIGTERM);
+  }).detach();
+}
 
 }  // namespace myelin

@@ -9,7 +9,6 @@
 namespace myelin {
 
 // Keys of RunManifest::options.
-inline constexpr const char* kRoverOption = "rover";         // present if the run has the rover
 inline constexpr const char* kSourceIdOption = "source_id";  // of a replay
 
 class LocalProcesses {

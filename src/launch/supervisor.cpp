@@ -20,6 +20,7 @@ constexpr Nanos kSurveyPeriod = 500 * kMillisecond;  // a survey takes time from
 constexpr Nanos kVouchAfter = 3 * kSecond;
 constexpr Nanos kTimeToReach = 8 * kSecond;  // for a cluster's nodes, which may be starting too
 constexpr Nanos kTimeToLead = 20 * kSecond;
+constexpr Nanos kTimeToSaveSteps = kSecond;
 constexpr Nanos kTimeToStop = 5 * kSecond;
 constexpr Nanos kClientGrace = 3 * kSecond;
 constexpr std::size_t kQuorum = 2;
@@ -77,6 +78,7 @@ bool Supervisor::run(std::function<void()> on_root) {
     line_.record(error.what());
     throw;
   }
+  if (interrupted() && under_way_ && setup_.options.lockstep) await_steps();
   if (interrupted()) stop();
   withdraw();
   const Progress& progress = last_.progress;
@@ -231,6 +233,17 @@ void Supervisor::remember_end() {
   RunManifest manifest = folder_.manifest();
   const std::string end = std::to_string(end_);
   if (std::exchange(manifest.options[kEndOption], end) != end) folder_.write_manifest(std::move(manifest));
+}
+
+// A robot's step returns a moment before its ticks are saved, and the robot may end at once.
+void Supervisor::await_steps() {
+  const Nanos deadline = monotonic_now() + kTimeToSaveSteps;
+  connection_.catch_up();
+  look();
+  const Tick stepped = last_.progress.stepped();
+  while (last_.progress.saved < stepped && !last_.progress.over() && !impatient() &&
+         monotonic_now() < deadline)
+    look();
 }
 
 void Supervisor::stop() {

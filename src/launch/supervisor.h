@@ -43,6 +43,7 @@ class Supervisor {
   void check_going();
   void steer();
   void remember_end();
+  void await_steps();
   void stop();
   void withdraw();
   void report();

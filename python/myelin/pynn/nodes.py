@@ -11,7 +11,7 @@ from ..connection import Connection
 from ..model import Model
 from .simulator import NEVER, state
 
-# A lock-step run waits for ever, and a script that is killed, or a pool's worker, runs no exit handlers.
+# A script that is killed, or a pool's worker, runs no exit handlers. The folder can go once the run is over.
 _WATCHDOG = 'read line || { "$0" stop "$1"; rm -rf "$2"; }'
 
 
