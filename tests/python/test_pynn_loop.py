@@ -168,6 +168,37 @@ def test_a_changed_step_source_drops_its_old_steps():
     )
 
 
+def test_many_short_sources_add_up_however_the_run_is_divided():
+    def potentials(turns, made_at):
+        sim.setup(threads=1)
+        cell = sim.Population(1, sim.IF_curr_exp(v_thresh=np.inf))
+        cell.record("v")
+        sim.run(made_at)
+        for start in range(60, 1, -3):
+            cell.inject(sim.DCSource(amplitude=start / 64, start=start, stop=start + start % 7))
+        cell.inject(sim.StepCurrentSource(times=[5, 9, 30], amplitudes=[1, 0, 0.25]))
+        for until in turns:
+            sim.run_until(until)
+        return voltage(cell)
+
+    in_the_model = potentials([80], made_at=0)
+    assert np.ptp(in_the_model) > 5
+    for turns in ([80], range(2, 81), range(5, 81, 5)):
+        np.testing.assert_array_equal(potentials(turns, made_at=1), in_the_model)
+
+
+def test_times_lose_their_rounding_errors_from_the_start_and_in_a_change():
+    over, under = np.nextafter(3, 4), np.nextafter(1, 0)
+    sim.setup(timestep=under, min_delay=over, threads=1)
+    cells = sim.Population(2, sim.IF_curr_exp(i_offset=100, tau_refrac=[over, 3]))
+    cells.record(["spikes", "v"], sampling_interval=under)
+    cells.inject(sim.NoisyCurrentSource(mean=0, stdev=0, dt=under))
+    sim.run(20)
+    cells[1:].set(tau_refrac=over)
+    sim.run(20)
+    assert trains(cells) == [list(range(1, 41, 4))] * 2
+
+
 def test_an_ac_source_has_its_phase_at_its_start():
     cells = integrators(1)
     source = sim.ACSource(start=3, stop=9, amplitude=2, offset=1, frequency=250, phase=90)

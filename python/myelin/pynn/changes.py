@@ -39,12 +39,19 @@ class Changes:
             yield from self._entering(epoch)
             self._epoch = epoch
         # i_offset carries every current that is not in the model, and cancels those that no longer hold.
-        differing = set(epoch.injections) ^ set(self._stimuli)
-        signed = [(1, each) for each in epoch.injections if each in differing]
-        signed += [(-1, each) for each in self._stimuli if each in differing]
-        times = {time for _, each in signed for time in each.waveform.changes(start, stop)}
-        for time in sorted({start, *times}):
-            yield from self._currents(time, signed, everywhere=time == epoch.start)
+        wanted, built_in = (_during(start, stop, each) for each in (epoch.injections, self._stimuli))
+        differing = set(wanted) ^ set(built_in)
+        signed = [(1, each) for each in wanted if each in differing]
+        signed += [(-1, each) for each in built_in if each in differing]
+        changing: dict[int, set[int]] = {start: set(range(len(signed)))}
+        for index, (_, injection) in enumerate(signed):
+            for time in injection.waveform.changes(start, stop):
+                changing.setdefault(time, set()).add(index)
+        flowing: set[int] = set()
+        for time in sorted(changing):
+            flowing |= changing[time]
+            yield from self._currents(time, [signed[index] for index in sorted(flowing)], time == epoch.start)
+            flowing = {index for index in flowing if _flows(signed[index][1], time)}
 
     def _entering(self, epoch: Epoch) -> Iterator[Change]:
         for population, values in epoch.parameters.items():
@@ -78,6 +85,16 @@ class Changes:
             cells = np.flatnonzero(offsets != self._offsets[population])
             self._offsets[population] = offsets
             yield Change(time, population, cells, "i_offset", offsets[cells])
+
+
+def _flows(injection: Injection, tick: int) -> bool:
+    first, stop = injection.waveform.span
+    return first <= tick < stop
+
+
+def _during(start: int, stop: int, injections: list[Injection]) -> list[Injection]:
+    """Those that flow in a tick from the one before `start` up to `stop`."""
+    return [each for each in injections if each.waveform.span[0] < stop and each.waveform.span[1] >= start]
 
 
 def _check_levels(population: Population, values: Parameters) -> None:

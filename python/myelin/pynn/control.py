@@ -52,16 +52,16 @@ atexit.register(lambda: _clock.segment.discard())
 
 def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) -> int:
     """Also takes `rng_seed`, `out` and the options of `myelin.run`. Other backends' options are ignored."""
-    if timestep != 1:
+    if snapped(timestep) != 1:
         raise NotImplementedError(f"a timestep of {timestep} ms is not supported: it is always 1 ms")
     common.setup(timestep, min_delay, **extra)
     _clock.segment.discard()
     _clock.segment = Segment()
     state.clear()
     if min_delay != "auto":
-        state.given_min_delay = float(min_delay)
+        state.given_min_delay = float(snapped(min_delay))
     if extra.get("max_delay", "auto") != "auto":
-        state.max_delay = float(extra["max_delay"])
+        state.max_delay = float(snapped(extra["max_delay"]))
     state.rng_seed = int(extra.get("rng_seed", extra.get("seed")) or 0)
     state.out = os.path.abspath(extra["out"]) if extra.get("out") is not None else None
     options: Any = {name: value for name, value in extra.items() if name in MachineOptions.__annotations__}

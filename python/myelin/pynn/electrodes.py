@@ -1,6 +1,5 @@
 """Current sources."""
 
-import math
 import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -8,7 +7,7 @@ from itertools import groupby
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from pyNN import common
 from pyNN.parameters import ParameterSpace
 from pyNN.standardmodels import StandardCurrentSource, electrodes
@@ -16,7 +15,7 @@ from pyNN.standardmodels import StandardCurrentSource, electrodes
 from .generators import seed_from
 from .models import SameNames
 from .populations import Cells, Population, parts_of
-from .simulator import NEVER, Floats, Indices, hashed, snapped, state
+from .simulator import NEVER, Floats, Indices, hashed, is_steps, snapped, state
 from .waveforms import Noise, Sine, Steps, Waveform
 
 
@@ -43,7 +42,11 @@ class CurrentSource(StandardCurrentSource):
         self.set_native_parameters(self.native_parameters)
         self._delivered: list[tuple[int, int, Injection]] = []
         self._injection: Injection | None = None
-        state.all(CurrentSource).append(self)
+        self._join_network()
+
+    def _join_network(self) -> None:
+        self._network = state.all(CurrentSource)
+        self._network.append(self)
 
     def __getattr__(self, name: str) -> Any:
         if name not in self.default_parameters:
@@ -61,9 +64,9 @@ class CurrentSource(StandardCurrentSource):
             raise TypeError("Can't inject current into a spike source.")
         for part in parts:
             part.refuse_if_stale()
-        if self not in state.all(CurrentSource):  # it was made before setup()
+        if self._network is not state.all(CurrentSource):  # it was made before setup()
             self.targets, self._delivered = [], []
-            state.all(CurrentSource).append(self)
+            self._join_network()
         self.targets += parts
         self._injection = None
 
@@ -95,7 +98,10 @@ class CurrentSource(StandardCurrentSource):
         return self._injection
 
     def note_run(self, start: int, stop: int) -> None:
-        self._delivered.append((start, stop, self.injection()))
+        injection, delivered = self.injection(), self._delivered
+        if delivered and delivered[-1][2] is injection:
+            start = delivered.pop()[0]
+        delivered.append((start, stop, injection))
 
     def restart(self) -> None:
         self._delivered, self._injection = [], None
@@ -131,9 +137,9 @@ class DCSource(SameNames, CurrentSource, electrodes.DCSource):
 class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
     def _check(self, values: dict[str, Any]) -> None:
         times = values["times"]
-        if not (np.all(times >= 0) and np.all(np.diff(times) > 0)):
+        if not (np.all(snapped(times) >= 0) and np.all(np.diff(times) > 0)):
             raise ValueError("a StepCurrentSource's times must increase from 0 or later")
-        if len({_tick(time) for time in times}) < len(times):
+        if np.any(np.diff(_ticks(times)) == 0):
             warnings.warn(
                 "of a StepCurrentSource's times in one 1 ms step, only the last counts", stacklevel=2
             )
@@ -141,7 +147,7 @@ class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
     def waveform(self) -> Waveform:
         if len(self.times) != len(self.amplitudes):
             raise ValueError("a StepCurrentSource needs as many amplitudes as times")
-        return Steps([_tick(time) for time in self.times], self.amplitudes.tolist())
+        return Steps(_ticks(self.times).tolist(), self.amplitudes.tolist())
 
 
 class ACSource(SameNames, CurrentSource, electrodes.ACSource):
@@ -164,8 +170,13 @@ class NoisyCurrentSource(SameNames, CurrentSource, electrodes.NoisyCurrentSource
         super().__init__(**{"dt": state.dt, **parameters})
         self._seed = seed_from([rng] if rng else [])
 
+    def _join_network(self) -> None:
+        super()._join_network()
+        self._number = len(state.all(NoisyCurrentSource))
+        state.all(NoisyCurrentSource).append(self)
+
     def _check(self, values: dict[str, Any]) -> None:
-        if not values["dt"] >= 1 or snapped(values["dt"]) % 1:
+        if not is_steps(values["dt"]):
             raise NotImplementedError(
                 f"a NoisyCurrentSource's dt of {values['dt']} ms is not a number of 1 ms steps"
             )
@@ -173,11 +184,14 @@ class NoisyCurrentSource(SameNames, CurrentSource, electrodes.NoisyCurrentSource
             raise ValueError("a NoisyCurrentSource's stdev must be 0 or more")
 
     def waveform(self) -> Waveform:
-        alike = [each for each in state.all(CurrentSource) if isinstance(each, NoisyCurrentSource)]
-        seed = hashed(self._seed or (state.rng_seed, alike.index(self)), state.segment_counter)
+        seed = hashed(self._seed or (state.rng_seed, self._number), state.segment_counter)
         return Noise(_tick(self.start), _tick(self.stop), round(self.dt), self.mean, self.stdev, seed)
 
 
 def _tick(time: float) -> int:
+    return int(_ticks(time))
+
+
+def _ticks(times: ArrayLike) -> Indices:
     """The nearest. Halves all go up, so that a pulse of whole ms keeps its length."""
-    return math.floor(snapped(np.clip(time, 0, NEVER)) + 0.5)
+    return np.floor(snapped(np.clip(times, 0, NEVER)) + 0.5).astype(np.int64)

@@ -63,7 +63,7 @@ def drives_now(
 def window(source: Population, parameters: dict[str, Floats]) -> tuple[Floats, Floats]:
     """For each Poisson source, its first tick and the one after its last."""
     start, duration = parameters["start"], parameters["duration"]
-    if not (np.all(start >= 0) and np.all(duration >= 0)):
+    if not (np.all(snapped(start) >= 0) and np.all(snapped(duration) >= 0)):
         raise ValueError(f"start and duration of {source.label} must be 0 or more")
     first, stop = np.ceil(snapped(np.minimum([start, start + duration], NEVER)))
     return first, stop

@@ -6,7 +6,7 @@ import numpy as np
 from pyNN import recording
 
 from . import simulator
-from .simulator import Indices, snapped, state
+from .simulator import Indices, is_steps, state
 from .trial import Trial
 
 
@@ -47,7 +47,7 @@ class Recorder(recording.Recorder):
     ) -> None:
         if locations is not None:
             raise NotImplementedError("locations are not supported: cells are points")
-        if sampling_interval is not None and (snapped(sampling_interval) % 1 or sampling_interval < 1):
+        if sampling_interval is not None and not is_steps(sampling_interval):
             raise NotImplementedError(
                 f"a sampling_interval of {sampling_interval} ms is not a number of 1 ms steps"
             )

@@ -85,4 +85,10 @@ def snapped(times: ArrayLike) -> Floats:
     return np.round(np.asarray(times, float), 6)
 
 
+def is_steps(interval: float) -> bool:
+    """Whether it is one time step, or several."""
+    steps = snapped(interval)
+    return bool(steps >= 1 and steps % 1 == 0)
+
+
 state = State()

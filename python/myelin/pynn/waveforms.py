@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -14,6 +15,13 @@ from .simulator import NEVER, Floats
 class Steps:
     ticks: list[int]  # ascending
     amplitudes: list[float]
+
+    @cached_property
+    def span(self) -> tuple[int, int]:
+        """There is no current before the first of these ticks, nor from the second on."""
+        if not self.ticks:
+            return 0, 0
+        return self.ticks[0], NEVER if self.amplitudes[-1] else self.ticks[-1]
 
     def changes(self, start: int, stop: int) -> Sequence[int]:
         """The ticks of [start, stop) in which the current may differ from that of the tick before."""
@@ -36,6 +44,10 @@ class _Sampled:
     start: int
     stop: int
     interval: int
+
+    @cached_property
+    def span(self) -> tuple[int, int]:
+        return self.start, self.stop
 
     def changes(self, start: int, stop: int) -> Sequence[int]:
         first = max(self.start, start + (self.start - start) % self.interval)
