@@ -157,6 +157,8 @@ void Cluster::see_progress(const Progress& progress) {
     spdlog::info("** phase {}, saved {} of {}, {} entries", static_cast<int>(progress.phase), progress.saved,
                  progress.end, progress.entries);
   }
+  // A fork begins with what it has inherited.
+  if (setup().options.forked_at && progress_.entries == 0) marks_[0] = {progress.saved, progress.entries};
   if (progress.saved > progress_.saved) marks_[world_.now()] = {progress.saved, progress.entries};
   progress_ = progress;
   history_.see_saved(progress.saved);
