@@ -152,7 +152,7 @@ void Trial::weather_storms() {
     if (random.chance(audit_share)) Audit(cluster_).check_saved(random.chance(0.1));
   };
   Nemesis nemesis(cluster_, operator_, users_);
-  const double loss_chance = random.one_of({0.0, 0.5, 1.0});
+  const double loss_chance = cluster_.setup().options.forked_at ? 1 : random.one_of({0.0, 0.5, 1.0});
   for (auto storms = random.spread(1, 8); storms > 0 && !finished(); --storms) {
     wait_for_next_storm();
     nemesis.storm(random.spread(50, 2500) * kMillisecond,

@@ -54,7 +54,7 @@ void ForkLine::run() {
 
 void ForkLine::draw_snapshots(RunOptions& options) {
   std::set<Tick> ticks;
-  for (auto left = random_.below(3); left > 0; --left)
+  for (auto left = random_.between(1, 3); left > 0; --left)
     ticks.insert(round_down(random_.between(options.forked_at.value_or(options.first_tick), options.end),
                             kBlockTicks));
   ticks.erase(options.first_tick);
@@ -80,8 +80,8 @@ Tick ForkLine::draw_tick(Tick saved, bool promised) {
   const RunOptions& options = trial_->scenario().setup->options;
   if (promised) return random_.chance(0.1) ? options.first_tick : saved;
   Tick near = random_.one_of({saved, round_down(saved, kChunkTicks), options.forked_at.value_or(saved)});
-  if (!options.snapshots.empty() && random_.chance(0.5)) near = random_.pick(options.snapshots);
-  const Tick off = random_.chance(0.5) ? random_.between(-1, kBlockTicks) : random_.between(-1000, 300);
+  if (!options.snapshots.empty() && random_.chance(0.7)) near = random_.pick(options.snapshots);
+  const Tick off = random_.chance(0.8) ? random_.between(-1, kBlockTicks) : random_.between(-1000, 300);
   return std::clamp(near + off, options.first_tick, saved);
 }
 
@@ -118,7 +118,7 @@ void ForkLine::fork() {
   {
     const ForkSource parent(scenario.setup, disks_but_one());
     require(parent.saved() == trial_->cluster().history().saved(), "saved ticks are lost with one machine");
-    for (bool promised = random_.chance(0.3);; promised = true) {
+    for (bool promised = random_.chance(0.2);; promised = true) {
       at = draw_tick(parent.saved(), promised);
       scenario.setup = std::make_shared<const Setup>(draw_fork(at));
       if (parent.bequeath(*scenario.setup, disks)) break;
