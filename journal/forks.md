@@ -15,7 +15,7 @@ Only the last was built, so the others were compared by what they would touch.
 | a run whose first tick is the fork's | first ticks are multiples of 4,096, the earlier record would be missing, and a replay would need the state as an input |
 | hard links to the parent's chunks | a chunk is salted with its run's id, and a cluster's fork may have other homes |
 | one run that replays up to the tick, and then goes live | always recomputes, and the sealer would change its mode in mid-run |
-| **write the disks of a run that has saved those ticks, and open it** | nodes already recover from such disks. They need to know nothing of forks |
+| **write the disks of a run that has saved those ticks, and open it** | nodes already recover from such disks. I thought that they need know nothing of forks, [wrongly](forks-that-lose-nothing.md) |
 
 The command writes chunks, a tail for each module and a seeded input log, before any node has the setup. The saved mark is the start of the block that
 holds the tick, since the rest of that block depends on the new seed and samples. Samples are sealed up to the tick itself. Every snapshot is compared with

@@ -80,6 +80,18 @@ TEST_F(CopyTest, AFullTailFetchesOnlyUntilItIsConfirmed) {
   EXPECT_FALSE(fetch_at(20));
 }
 
+TEST_F(CopyTest, AForkComparesInheritedBlocksOnlyAtTheirEnds) {
+  myelin::Setup fork = *context.run;
+  fork.options.forked_at = 1000;
+  RunContext forked(context.host, 0, std::make_shared<Blueprint>(fork));
+  log.tail(0).extend(testing::block_at(0));
+  Confirmation confirmation(forked, log, 0);
+  confirmation.expect({20, 0xbad});  // where a parent in lock-step ended a step
+  EXPECT_FALSE(confirmation.wrong());
+  confirmation.expect({kBlockTicks, 0xbad});
+  EXPECT_TRUE(confirmation.wrong());
+}
+
 TEST_F(CopyTest, AHolderOnItsWayOutAsksForOneCheckpointInAChunk) {
   context.placement.holders[0] = {{1, true}, {3, true}, {0, false}};
   EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kChunkTicks - 1);
