@@ -221,7 +221,13 @@ def test_a_state_larger_than_a_message_part_goes_to_and_from_a_cluster(myelin):
     there = ["--cluster", cluster.file, "--split", "off"]
     large = module("large", cells("cells", 900_000, "IF_curr_exp")) + probe("large.cells[0:1]", "v")
     myelin.run(myelin.write(MODEL + large), "parent", 400, "--snapshot-at", 320, *there)
-    assert max(file.stat().st_size for file in myelin.folder.glob("data*/*/snapshots/*/*")) > 2 * 2**22
+    # A cluster's nodes may still be writing it when the command ends.
+    wait_until(
+        lambda: any(
+            file.stat().st_size > 2 * 2**22 for file in myelin.folder.glob("data*/*/snapshots/*/0000")
+        ),
+        "a snapshot of over two parts is stored",
+    )
     assert not fork(myelin, "parent", "fork", 320, 400, *there)
     assert myelin.digest("fork") == myelin.digest("parent")
 
