@@ -10,6 +10,11 @@ namespace myelin {
 LogReader::LogReader(const RunFolder& folder, bool follow)
     : reader_(folder, follow), stream_(reader_.open({kLogStream, 0, follow ? kNoEnd : progress().entries})) {}
 
+LogReader::LogReader(StreamReader reader, std::int64_t from)
+    : reader_(std::move(reader)),
+      stream_(reader_.open({kLogStream, from, progress().entries})),
+      position_(from) {}
+
 std::optional<Entry> LogReader::next() {
   if (index_ == piece_.items.size()) {
     std::optional<Piece> piece = reader_.next(stream_);
@@ -17,7 +22,10 @@ std::optional<Entry> LogReader::next() {
     piece_ = std::move(*piece);
     index_ = 0;
   }
-  return decode_entry(piece_.items[index_++]);
+  ++position_;
+  Entry entry = decode_entry(piece_.items[index_++]);
+  if (const auto* save = std::get_if<entry::Save>(&entry)) saved_before_ = save->from;
+  return entry;
 }
 
 void Repeats::fill_in(Input& input) {
@@ -38,16 +46,32 @@ InputReader::InputReader(const RunFolder& folder)
       sealed_(initial_progress(*folder.setup()).sealed),
       waiting_(sealed_.size()) {}
 
-void InputReader::take_in(entry::Seal seal) {
-  MYELIN_WELL_FORMED(seal.sensor < sealed_.size());
-  sealed_[seal.sensor] = seal.to;
+// False at the log's end.
+bool InputReader::read(LogReader& log) {
+  const bool scouting = &log != &log_;
+  if (scout_ && !scouting && scout_->position() == log.position()) scout_.reset();
+  std::optional<Entry> entry = log.next();
+  auto* seal = entry ? std::get_if<entry::Seal>(&*entry) : nullptr;
+  if (seal == nullptr) return entry.has_value();
+  MYELIN_WELL_FORMED(seal->sensor < sealed_.size());
+  if (!scouting) sealed_[seal->sensor] = seal->to;
   for (const bool late : {false, true}) {
-    for (Sample& sample : late ? seal.late : seal.accepted) {
-      const bool stamped = setup_->model.sensors[seal.sensor].takes_interventions();
+    for (Sample& sample : late ? seal->late : seal->accepted) {
+      const bool for_scout = scout_ && late && sample.tick < seal->to - msg::kMaxTicksBehind;
+      if (for_scout != scouting) continue;
+      const bool stamped = setup_->model.sensors[seal->sensor].takes_interventions();
       const std::pair place(sample.tick, stamped ? stamp_of(sample.values) : 0);
-      waiting_[seal.sensor].emplace(place, Input{seal.sensor, std::move(sample), late});
+      waiting_[seal->sensor].emplace(place, Input{seal->sensor, std::move(sample), late});
     }
   }
+  return true;
+}
+
+// If not, it goes a step further.
+bool InputReader::scouted_past(Tick tick) {
+  if (tick < log_.marked()) return true;
+  if (!scout_) scout_ = log_.branch();
+  return tick < scout_->marked() || !read(*scout_);
 }
 
 std::optional<Input> InputReader::next() {
@@ -60,14 +84,13 @@ std::optional<Input> InputReader::next() {
   for (;;) {
     auto& earliest = *std::ranges::min_element(waiting_, {}, first_tick);
     if (!earliest.empty() && (read_all_ || first_tick(earliest) < std::ranges::min(sealed_) - kWindow)) {
+      if (!read_all_ && !scouted_past(first_tick(earliest))) continue;
       Input input = std::move(earliest.extract(earliest.begin()).mapped());
       repeats_.fill_in(input);
       return input;
     }
     if (read_all_) return std::nullopt;
-    std::optional<Entry> entry = log_.next();
-    read_all_ = !entry;
-    if (auto* seal = entry ? std::get_if<entry::Seal>(&*entry) : nullptr) take_in(std::move(*seal));
+    read_all_ = !read(log_);
   }
 }
 

@@ -12,18 +12,29 @@ class LogReader {
   // With `follow` it goes on until the run ends, and otherwise through progress().entries.
   LogReader(const RunFolder& folder, bool follow);
 
+  // Another, which begins at this one's next entry and does not follow.
+  LogReader branch() const { return {reader_, position_}; }
+
   // As it was when the reader was made.
   const Progress& progress() const { return reader_.progress(); }
+  // Of the next entry.
+  std::int64_t position() const { return position_; }
+  // Every input before this tick has been read, if it is also far enough behind the seal.
+  Tick marked() const { return msg::oldest_markable(kMaxTick, saved_before_); }
   // Nothing at the end. Throws RunError.
   std::optional<Entry> next();
   // Whether next() would return within that time.
   bool wait(Nanos timeout) { return index_ < piece_.items.size() || reader_.wait(stream_, timeout); }
 
  private:
+  LogReader(StreamReader reader, std::int64_t from);
+
   StreamReader reader_;
   StreamReader::Handle stream_;
   Piece piece_;
   std::size_t index_ = 0;
+  std::int64_t position_ = 0;
+  Tick saved_before_ = 0;  // the last Save, which a marker's leader may not have applied yet
 };
 
 struct Input {
@@ -55,10 +66,14 @@ class InputReader {
   std::optional<Input> next();
 
  private:
-  void take_in(entry::Seal seal);
+  bool read(LogReader& log);
+  bool scouted_past(Tick tick);
 
   std::shared_ptr<const Setup> setup_;
   LogReader log_;
+  // A late run may mark a tick hours after its seal. This goes ahead for those markers alone, so that the
+  // samples in between need not wait in memory.
+  std::optional<LogReader> scout_;
   Repeats repeats_{setup_->model};
   bool read_all_ = false;
   std::vector<Tick> sealed_;

@@ -58,7 +58,8 @@ void SensorSender::resend_oldest(Outbox& out) {
   std::vector<Pending*> batch;
   std::size_t bytes = 0;
   for (auto& [tick, pending] : pending_) {
-    if (bytes >= kResendBytes) break;
+    // A sealed tick is answered at once, or as soon as it has its marker.
+    if (bytes >= (tick < cluster_.progress().sealed[sensor_] ? kMessageBytes : kResendBytes)) break;
     if (pending.sent == kNever) continue;
     bytes += bytes_on_wire(pending.offer);
     if (pending.sent > out.now - kResendPeriod) continue;

@@ -138,6 +138,7 @@ void InputLogMember::poll() {
       if (run.options.lockstep && !run.model.sensors[sensor++].takes_interventions())
         sensed = std::min(sensed.value_or(kMaxTick), sealer.proposed());
     }
+    rereader_.poll(recent_);
     chunk_store_.poll(context_.members);
   }
   archive();

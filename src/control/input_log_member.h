@@ -4,6 +4,7 @@
 
 #include "control/coordinator.h"
 #include "control/patience.h"
+#include "control/sample_rereader.h"
 #include "control/sample_sealer.h"
 #include "store/chunk_store.h"
 
@@ -56,9 +57,10 @@ class InputLogMember final : private LogUser {
   Ledger ledger_;
   // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them.
   LogIndex recent_from_ = 0;
-  std::deque<std::shared_ptr<const Bytes>> recent_;
+  SampleRereader::Entries recent_;
   std::deque<std::optional<Bytes>> snapshots_;
   ChunkStore chunk_store_;
+  SampleRereader rereader_{context_, ledger_, chunk_store_};
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Seat> seat_;
   std::size_t snapshot_bytes_ = 0;  // of the last

@@ -9,22 +9,26 @@ InterventionBook::Key InterventionBook::key_of(const Sample& intervention) {
   return {intervention.tick, stamp_of(intervention.values), fingerprint(intervention.values)};
 }
 
-void InterventionBook::take(const entry::Seal& seal, Raster& feed) {
+void InterventionBook::feed(const entry::Seal& seal, Waiting& waiting, Raster& ticks) {
+  for (const Sample& intervention : seal.accepted) waiting[key_of(intervention)] = intervention.values;
+  for (Tick tick = seal.from; tick < seal.to; ++tick) {
+    for (auto next = waiting.begin(); next != waiting.end() && next->first.tick == tick;
+         next = waiting.erase(next)) {
+      ticks.add_floats(next->second);
+    }
+    ticks.close_tick();
+  }
+}
+
+void InterventionBook::take(const entry::Seal& seal, Raster& ticks) {
   for (const Sample& late : seal.late) MYELIN_WELL_FORMED(accepted_.emplace(key_of(late), false).second);
   for (const Sample& intervention : seal.accepted) {
-    const Key key = key_of(intervention);
-    MYELIN_WELL_FORMED(accepted_.emplace(key, true).second);
-    waiting_values_ += (waiting_[key] = intervention.values).size();
+    MYELIN_WELL_FORMED(accepted_.emplace(key_of(intervention), true).second);
+    waiting_values_ += intervention.values.size();
   }
-  for (Tick tick = seal.from; tick < seal.to; ++tick) {
-    for (auto next = waiting_.begin(); next != waiting_.end() && next->first.tick == tick;
-         next = waiting_.erase(next)) {
-      feed.add_floats(next->second);
-      waiting_values_ -= next->second.size();
-    }
-    feed.close_tick();
-  }
-  accepted_.erase(accepted_.begin(), accepted_.lower_bound({seal.to - msg::kMaxTicksBehind}));
+  const std::size_t fed = ticks.count();
+  feed(seal, waiting_, ticks);
+  waiting_values_ -= ticks.count() - fed;
 }
 
 std::optional<bool> InterventionBook::accepted(const Key& key) const {

@@ -22,18 +22,24 @@ class InterventionBook {
   // Throws DecodeError.
   static Key key_of(const Sample& intervention);
 
-  // Notes the seal's interventions, and adds its ticks to the module's feed.
-  void take(const entry::Seal& seal, Raster& feed);
+  using Waiting = std::map<Key, std::vector<float>>;  // for their ticks to be sealed
+  // Adds the seal's ticks to the module's feed, with those of its own and the earlier interventions that are
+  // due.
+  static void feed(const entry::Seal& seal, Waiting& waiting, Raster& ticks);
+
+  // The same, and notes their outcomes.
+  void take(const entry::Seal& seal, Raster& ticks);
+  std::map<Key, bool>& outcomes() { return accepted_; }
   // Whether it was accepted, or nothing if it is not in the log.
   std::optional<bool> accepted(const Key& key) const;
-  // Of those that wait for their ticks.
+  const Waiting& waiting() const { return waiting_; }
   std::size_t waiting_values() const { return waiting_values_; }
 
   MYELIN_FIELDS(accepted_, waiting_, waiting_values_)
 
  private:
   std::map<Key, bool> accepted_;
-  std::map<Key, std::vector<float>> waiting_;
+  Waiting waiting_;
   std::size_t waiting_values_ = 0;
 };
 

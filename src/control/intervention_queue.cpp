@@ -42,9 +42,9 @@ void InterventionQueue::resolve(Tick oldest, const std::function<void(Peer, msg:
   });
 }
 
-void InterventionQueue::propose(entry::Seal& seal, std::uint64_t leadership) {
+void InterventionQueue::propose(entry::Seal& seal, Tick oldest, std::uint64_t leadership) {
   for (auto& [key, held] : held_) {
-    if (key.tick < seal.to - msg::kMaxTicksBehind && key.tick < seal.from) continue;
+    if (key.tick < oldest) continue;
     if (std::exchange(held.proposed_under, leadership) == leadership) continue;
     (held.on_time && key.tick >= seal.from ? seal.accepted : seal.late).push_back(held.intervention);
   }

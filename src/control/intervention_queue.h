@@ -20,8 +20,8 @@ class InterventionQueue {
   void hold(Peer from, Sample intervention, bool on_time);
   // Answers those that the log has, and forgets those for ticks before `oldest`.
   void resolve(Tick oldest, const std::function<void(Peer, msg::Answer)>& answer);
-  // Adds to the seal those that have not been proposed under this leadership.
-  void propose(entry::Seal& seal, std::uint64_t leadership);
+  // Adds to the seal those from `oldest` on that have not been proposed under this leadership.
+  void propose(entry::Seal& seal, Tick oldest, std::uint64_t leadership);
 
  private:
   struct Held {

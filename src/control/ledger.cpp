@@ -9,6 +9,10 @@
 namespace myelin {
 namespace {
 
+// Of all sensors' samples. They are in each snapshot, and a member reads no offers while it makes one.
+constexpr std::size_t kMostKeptValues = 1 << 24;
+constexpr std::ptrdiff_t kMostOldOutcomes = 1 << 16;
+
 struct Snapshot {
   Progress progress;
   Placement placement;
@@ -20,8 +24,10 @@ struct Snapshot {
   std::vector<NodeStanding> standings;
   std::vector<NodeId> noted_members;
   std::vector<InterventionBook> interventions;
+  std::map<std::uint32_t, Ledger::Backlog> backlogs;
+  std::vector<Ledger::OldOutcomes> old_outcomes;
   MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, compared, standings,
-                noted_members, interventions)
+                noted_members, interventions, backlogs, old_outcomes)
 };
 
 void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
@@ -37,9 +43,22 @@ void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
   }
   for (std::size_t sensor = 0; sensor < sealed.size(); ++sensor) {
     const Frame& frame = snapshot.samples[sensor];
-    MYELIN_WELL_FORMED(frame.from >= 0 && frame.from <= frame.to && frame.to == sealed[sensor]);
+    MYELIN_WELL_FORMED(frame.from >= 0 && frame.from <= frame.to);
+    MYELIN_WELL_FORMED(snapshot.backlogs.contains(sensor) ? frame.to < sealed[sensor]
+                                                          : frame.to == sealed[sensor]);
     MYELIN_WELL_FORMED(std::ssize(snapshot.outcomes[sensor]) ==
-                       std::min(frame.to - setup.options.first_tick, msg::kMaxTicksBehind));
+                       std::min(sealed[sensor] - setup.options.first_tick, msg::kMaxTicksBehind));
+  }
+  for (const auto& [sensor, backlog] : snapshot.backlogs)
+    MYELIN_WELL_FORMED(sensor < sealed.size() && backlog.next >= 0 &&
+                       backlog.next < snapshot.progress.entries);
+}
+
+void feed_samples(const entry::Seal& seal, Raster& ticks) {
+  auto sample = seal.accepted.begin();
+  for (Tick tick = seal.from; tick < seal.to; ++tick) {
+    if (sample != seal.accepted.end() && sample->tick == tick) ticks.add_floats((sample++)->values);
+    ticks.close_tick();
   }
 }
 
@@ -51,6 +70,7 @@ Ledger::Ledger(const Setup& setup)
       placement_(initial_placement(setup)),
       samples_(setup.model.sensors.size(), Raster(setup.options.first_tick)),
       outcomes_(setup.model.sensors.size()),
+      old_outcomes_(setup.model.sensors.size()),
       interventions_(setup.model.sensors.size()),
       usage_(setup.nodes.size()),
       compared_(setup.model.part_count()),
@@ -101,33 +121,101 @@ void Ledger::take(const entry::Start& start) {
   timed_until_ = start.began;
 }
 
-void Ledger::take_samples(const entry::Seal& seal, Raster& ticks) {
-  std::vector<std::uint32_t>& outcomes = outcomes_[seal.sensor];
-  auto sample = seal.accepted.begin();
+std::uint32_t Ledger::outcome(std::uint32_t sensor, Tick tick) const {
+  if (tick >= progress_.sealed[sensor] - msg::kMaxTicksBehind) return outcomes_[sensor][slot(tick)];
+  const auto& old = old_outcomes_[sensor].by_tick;
+  const auto found = old.find(tick);
+  return found == old.end() ? kNoSample : found->second;
+}
+
+void Ledger::note_outcomes(const entry::Seal& seal) {
+  std::vector<std::uint32_t>& recent = outcomes_[seal.sensor];
+  std::map<Tick, std::uint32_t>& old = old_outcomes_[seal.sensor].by_tick;
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
-    outcomes[slot(tick)] = kNoSample;
-    if (sample != seal.accepted.end() && sample->tick == tick) {
-      outcomes[slot(tick)] = fingerprint(sample->values);
-      ticks.add_floats((sample++)->values);
-    }
-    ticks.close_tick();
+    if (const std::uint32_t before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
+      old.emplace_hint(old.end(), tick - msg::kMaxTicksBehind, before);
   }
+  for (const Sample& sample : seal.accepted) recent[slot(sample.tick)] = fingerprint(sample.values);
   for (const Sample& late : seal.late) {
-    MYELIN_WELL_FORMED(outcomes[slot(late.tick)] == kNoSample);
-    outcomes[slot(late.tick)] = kLateSample;
+    std::uint32_t& outcome =
+        late.tick >= seal.to - msg::kMaxTicksBehind ? recent[slot(late.tick)] : old[late.tick];
+    MYELIN_WELL_FORMED(outcome == kNoSample);
+    outcome = kLateSample;
   }
 }
 
-void Ledger::take(const entry::Seal& seal) {
-  MYELIN_WELL_FORMED(seal.from == progress_.sealed[seal.sensor]);
-  outcomes_[seal.sensor].resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
-  Raster& ticks = samples_[seal.sensor];
-  if (setup_.model.sensors[seal.sensor].takes_interventions()) {
-    interventions_[seal.sensor].take(seal, ticks);
-  } else {
-    take_samples(seal, ticks);
+// Old outcomes go only when there are too many, so a sender that is merely far behind still gets its markers.
+void Ledger::forget_outcomes(std::uint32_t sensor) {
+  const Tick sealed = progress_.sealed[sensor];
+  Tick& from = old_outcomes_[sensor].from;
+  from = std::max(from, msg::oldest_markable(sealed, progress_.saved));
+  const auto forget = [&](auto& outcomes, auto tick_of) {
+    for (; !outcomes.empty(); outcomes.erase(outcomes.begin())) {
+      const Tick tick = std::invoke(tick_of, outcomes.begin()->first);
+      const bool surplus = std::ssize(outcomes) > kMostOldOutcomes && tick < sealed - msg::kMaxTicksBehind;
+      if (tick >= from && !surplus) break;
+      from = std::max(from, tick + 1);
+    }
+  };
+  forget(old_outcomes_[sensor].by_tick, std::identity());
+  forget(interventions_[sensor].outcomes(), &InterventionBook::Key::tick);
+}
+
+bool Ledger::has_room(std::uint32_t sensor) const {
+  const Raster& ticks = samples_[sensor];
+  const Tick unsaved = ticks.to() - progress_.saved;
+  const std::size_t most_values = kMostKeptValues / std::max<std::size_t>(samples_.size(), 4);
+  return unsaved < kFeedHistory || (unsaved < kMaxUnsavedTicks && ticks.count() < most_values);
+}
+
+void Ledger::drop_saved(Raster& ticks) const {
+  ticks.drop_before(std::min(progress_.saved - kFeedHistory, ticks.to()));
+}
+
+std::optional<LogIndex> Ledger::next_to_reread() const {
+  std::optional<LogIndex> first;
+  for (const auto& [sensor, backlog] : backlogs_) {
+    if (has_room(sensor)) first = std::min(first.value_or(backlog.next), backlog.next);
   }
-  progress_.sealed[seal.sensor] = seal.to;
+  return first;
+}
+
+void Ledger::reread(LogIndex index, const Entry& entry) {
+  const auto* seal = std::get_if<entry::Seal>(&entry);
+  for (auto& [sensor, backlog] : backlogs_) {
+    if (backlog.next != index) continue;
+    if (seal != nullptr && seal->sensor == sensor) {
+      if (!has_room(sensor)) continue;
+      Raster& ticks = samples_[sensor];
+      MYELIN_WELL_FORMED(seal->from == ticks.to());
+      setup_.model.sensors[sensor].takes_interventions()
+          ? InterventionBook::feed(*seal, backlog.waiting, ticks)
+          : feed_samples(*seal, ticks);
+      drop_saved(ticks);
+      ++rereads_;
+    }
+    ++backlog.next;
+  }
+  if (seal != nullptr && samples_.at(seal->sensor).to() == progress_.sealed[seal->sensor])
+    backlogs_.erase(seal->sensor);
+}
+
+void Ledger::take(const entry::Seal& seal) {
+  const std::uint32_t sensor = seal.sensor;
+  MYELIN_WELL_FORMED(seal.from == progress_.sealed[sensor]);
+  outcomes_[sensor].resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
+  if (seal.to > seal.from && !has_room(sensor) && !backlogs_.contains(sensor))
+    backlogs_[sensor] = {progress_.entries - 1, interventions_[sensor].waiting()};
+  const bool kept = !backlogs_.contains(sensor);
+  if (setup_.model.sensors[sensor].takes_interventions()) {
+    Raster unkept(seal.from);
+    interventions_[sensor].take(seal, kept ? samples_[sensor] : unkept);
+  } else {
+    note_outcomes(seal);
+    if (kept) feed_samples(seal, samples_[sensor]);
+  }
+  progress_.sealed[sensor] = seal.to;
+  forget_outcomes(sensor);
   progress_.totals.inputs_accepted += std::ssize(seal.accepted);
   progress_.totals.inputs_late += std::ssize(seal.late);
 }
@@ -162,7 +250,7 @@ void Ledger::take(const entry::Save& save) {
     before = usage;
     if (standings_[usage.node].incarnation == 0) standings_[usage.node].incarnation = usage.incarnation;
   }
-  for (Raster& source : samples_) source.drop_before(std::min(save.to - kFeedHistory, source.to()));
+  for (Raster& source : samples_) drop_saved(source);
 }
 
 void Ledger::take(const entry::Place& place) {
@@ -189,8 +277,9 @@ void Ledger::take(const entry::Note& note) {
 }
 
 Bytes Ledger::snapshot() const {
-  Snapshot snapshot{progress_,    placement_, {},         outcomes_,      usage_,
-                    timed_until_, compared_,  standings_, noted_members_, interventions_};
+  Snapshot snapshot{progress_,      placement_,     {},        outcomes_,
+                    usage_,         timed_until_,   compared_, standings_,
+                    noted_members_, interventions_, backlogs_, old_outcomes_};
   for (std::size_t sensor = 0; const Raster& source : samples_) {
     snapshot.samples.push_back(
         {0, source.from(), source.to(), feed_of(setup_.model.sensors[sensor++]).encode(source)});
@@ -209,7 +298,11 @@ void Ledger::restore(ByteView bytes) {
   }
   progress_ = std::move(snapshot.progress);
   placement_ = std::move(snapshot.placement);
+  backlogs_ = std::move(snapshot.backlogs);
   outcomes_ = std::move(snapshot.outcomes);
+  old_outcomes_ = std::move(snapshot.old_outcomes);
+  while (old_outcomes_.size() < samples_.size())
+    old_outcomes_.push_back({progress_.sealed[old_outcomes_.size()] - msg::kMaxTicksBehind});
   usage_ = std::move(snapshot.usage);
   usage_.resize(setup_.nodes.size());  // the run may have gained nodes since
   timed_until_ = snapshot.timed_until;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "consensus/replicated_log.h"
 #include "control/intervention_book.h"
 #include "protocol/run_context.h"
 
@@ -11,7 +12,11 @@ namespace myelin {
 inline constexpr std::uint32_t kNoSample = 0;
 inline constexpr std::uint32_t kLateSample = 1;
 
-// The state that the input log's entries add up to: the same on every member, and on any later reading.
+// Sealed ticks further than this past the saved mark are not kept in memory.
+inline constexpr Tick kMaxUnsavedTicks = 32'768;
+
+// The state that the input log's entries add up to: the same on every member, and on any later reading, but
+// for how far samples() have got.
 class Ledger {
  public:
   explicit Ledger(const Setup& setup);
@@ -23,11 +28,33 @@ class Ledger {
 
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }
-  // The recently sealed ticks.
+  // The sealed ticks around the saved mark. They end before the seal if the sensor has a backlog.
   const Raster& samples(std::uint32_t sensor) const { return samples_[sensor]; }
-  // For a sealed tick, at most kMaxTicksBehind before the seal.
-  std::uint32_t outcome(std::uint32_t sensor, Tick tick) const { return outcomes_[sensor][slot(tick)]; }
+  // The first tick whose outcome, or whose interventions', is still known.
+  Tick oldest_known(std::uint32_t sensor) const { return old_outcomes_[sensor].from; }
+  // For a sealed tick from there on.
+  std::uint32_t outcome(std::uint32_t sensor, Tick tick) const;
   const InterventionBook& interventions(std::uint32_t sensor) const { return interventions_[sensor]; }
+
+  // A sensor's seals that found no room in samples(). They must be read from the log again.
+  struct Backlog {
+    LogIndex next = 0;
+    InterventionBook::Waiting waiting;  // before that entry
+    MYELIN_FIELDS(next, waiting)
+  };
+  const std::map<std::uint32_t, Backlog>& backlogs() const { return backlogs_; }
+  // The first entry that a backlog with room needs.
+  std::optional<LogIndex> next_to_reread() const;
+  void reread(LogIndex index, const Entry& entry);
+  // Changes whenever samples() do.
+  std::int64_t revision() const { return progress_.entries + rereads_; }
+
+  // Of the ticks over kMaxTicksBehind before the seal.
+  struct OldOutcomes {
+    Tick from = 0;
+    std::map<Tick, std::uint32_t> by_tick;  // without kNoSample
+    MYELIN_FIELDS(from, by_tick)
+  };
 
   // As far as the notes have told.
   const NodeStanding& standing(NodeId node) const { return standings_[node]; }
@@ -43,7 +70,10 @@ class Ledger {
   std::size_t slot(Tick tick) const { return (tick - setup_.options.first_tick) % msg::kMaxTicksBehind; }
 
   void note_compared(const entry::Save& save);
-  void take_samples(const entry::Seal& seal, Raster& ticks);
+  bool has_room(std::uint32_t sensor) const;
+  void drop_saved(Raster& ticks) const;
+  void note_outcomes(const entry::Seal& seal);
+  void forget_outcomes(std::uint32_t sensor);
   void take(const entry::Prepare& prepare);
   void take(const entry::Start& start);
   void take(const entry::Seal& seal);
@@ -58,7 +88,10 @@ class Ledger {
   Progress progress_;
   Placement placement_;
   std::vector<Raster> samples_;
+  std::map<std::uint32_t, Backlog> backlogs_;  // by sensor
+  std::int64_t rereads_ = 0;
   std::vector<std::vector<std::uint32_t>> outcomes_;
+  std::vector<OldOutcomes> old_outcomes_;
   std::vector<InterventionBook> interventions_;  // by sensor
   std::vector<NodeUsage> usage_;                 // by node: the last that was added to the totals
   Nanos timed_until_ = 0;                        // Totals::wall covers the present clock up to here

@@ -14,26 +14,19 @@ namespace {
 using Kind = msg::Offer::Kind;
 using Outcome = msg::Answer::Outcome;
 
-// Sealed ticks stay in memory until they are saved, so the seal may only get so far ahead.
-constexpr Tick kMaxUnsaved = 32'768;
-constexpr Tick kMaxUnsavedValues = 1 << 24;
 // Each chunk ends with a snapshot of the recent samples, which a chunk should outweigh.
 constexpr std::size_t kBytesForEachPosition = 8192;
 constexpr Tick kUnpacedStride = 1024;
 constexpr std::size_t kMaxWaiters = 64;
 // A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
-// At the most channels this is 32 ticks, so the seal gains on the clock unless a commit takes as long.
-constexpr std::size_t kMaxValuesUnderWay = 1 << 17;
+constexpr std::size_t kValuesUnderWay = 1 << 17;
+// With slow commits that would not keep up with the clock, so more may follow at twice the clock's speed.
+constexpr std::size_t kMaxValuesUnderWay = 1 << 22;
+// Held for a log that has fallen behind the clock.
+constexpr std::size_t kMaxValuesOverdue = 1 << 25;
 constexpr std::size_t kMaxValuesForwarded = 1 << 15;
 // Longer than a take-over.
 constexpr Tick kMaxWitnessedTicks = 64;
-
-Tick most_unsaved(const Model& model) {
-  Tick channels = 0;
-  for (const Sensor& sensor : model.sensors)
-    channels += sensor.kind == Sensor::Kind::kCurrent ? sensor.channels : 0;
-  return std::min(kMaxUnsaved, kMaxUnsavedValues / std::max<Tick>(channels, 1));
-}
 
 // What it counts for against the limits on values.
 std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
@@ -50,8 +43,7 @@ SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, Replicated
       mode_(context.run->options.sensor_modes[sensor]),
       // Both cost a little of the sensor's slack. Fewer seals mean fewer messages and syncs.
       stride_(std::clamp<Tick>((spec_.delay - spec_.deadline) / 3, 1, 4)),
-      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)),
-      most_unsaved_(most_unsaved(context.run->model)) {}
+      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)) {}
 
 bool SampleSealer::paced_now() const { return context_.run->options.paced && context_.running(); }
 
@@ -98,17 +90,13 @@ bool SampleSealer::is_intervention(const msg::Offer& offer) const {
 std::string SampleSealer::out_of_range(const msg::Offer& offer) const {
   const Tick tick = offer.sample.tick;
   const Progress& progress = ledger_.progress();
-  if (tick < sealed() - msg::kMaxTicksBehind) {
-    return fmt::format("tick {} is over {} ticks old", tick, msg::kMaxTicksBehind);
-  }
+  if (tick < oldest()) return fmt::format("tick {} is over {} ticks old", tick, msg::kMaxTicksBehind);
   if (is_intervention(offer) && interventions_.overfull_with(offer.sample))
     return "too many interventions wait for their ticks";
   if (tick < sealed()) return {};
   if (!is_intervention(offer) && tick > current_tick() + msg::kMaxTicksAhead)
     return fmt::format("tick {} is more than 10 s ahead", tick);
   if (tick >= offers_end() || progress.over()) return fmt::format("the run ends before tick {}", tick);
-  if (!is_intervention(offer) && tick >= sealed() + msg::kMaxTicksBehind)
-    return "the input log has been stalled for over a minute";
   return {};
 }
 
@@ -148,6 +136,9 @@ void SampleSealer::hold(Peer from, msg::Offer offer, bool witnessed) {
     return;
   // The leader may have seen it a moment earlier, and refused it as too far ahead. If not, it comes again.
   if (log_.leadership() == 0 && tick > current_tick() + msg::kMaxTicksAhead / 2) return;
+  // The log has stalled, or cannot take so much. The sample comes again, and is then marked as late.
+  const Tick behind = std::min(tick, current_tick()) - sealed();
+  if (behind >= std::min<Tick>(msg::kMaxTicksBehind, kMaxValuesOverdue / weight(offer))) return;
   const Waiter waiter{from, fingerprint(offer.sample.values)};
   const auto [held, is_first] = pending_.try_emplace(tick);
   Pending& pending = held->second;
@@ -207,8 +198,8 @@ void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
 
 void SampleSealer::resolve() {
   if (ledger_.progress().over()) pending_.erase(pending_.lower_bound(sealed()), pending_.end());
-  pending_.erase(pending_.begin(), pending_.lower_bound(sealed() - msg::kMaxTicksBehind));
-  interventions_.resolve(sealed() - msg::kMaxTicksBehind, [this](Peer peer, msg::Answer answer) {
+  pending_.erase(pending_.begin(), pending_.lower_bound(oldest()));
+  interventions_.resolve(oldest(), [this](Peer peer, msg::Answer answer) {
     answers_[peer].answers.push_back(std::move(answer));
   });
   std::size_t values = 0;
@@ -241,7 +232,8 @@ void SampleSealer::watch_deadlines() {
   const bool begun = context_.run_time() >= context_.progress.start_of(tick);
   if (leadership_ != 0 || !pending_.empty())
     context_.wake_at(context_.clock.local(context_.progress.start_of(begun ? tick + 1 : tick)));
-  if (!begun || (std::exchange(watched_, tick) == tick && !overdue_.empty())) return;
+  if (!begun || (watched_ == tick && !overdue_.empty())) return;
+  catching_up_to_ = proposed_ + 2 * std::clamp<Tick>(tick - std::exchange(watched_, tick), 1, kBlockTicks);
   overdue_.push_back(overdue());
   if (std::ssize(overdue_) > grace_ + 1) overdue_.pop_front();
 }
@@ -262,17 +254,11 @@ void SampleSealer::bear_witness() {
   if (!offers.offers.empty()) context_.send(leader, std::move(offers));
 }
 
-// Sensors of rates and spikes are limited by what they really bring, since few bring all that they could.
-Tick SampleSealer::unsaved_limit() const {
-  const bool bulky = spec_.kind != Sensor::Kind::kCurrent &&
-                     std::cmp_greater(ledger_.samples(sensor_).count(), kMaxUnsavedValues);
-  return ledger_.progress().saved + (bulky ? kFeedHistory : most_unsaved_);
-}
-
 Tick SampleSealer::sealable(std::optional<Tick> sensed) {
   const Progress& progress = ledger_.progress();
   if (progress.phase != Phase::kRunning || !context_.running()) return proposed_;
-  const Tick limit = std::min(offers_end(), unsaved_limit());
+  // A paced run's seal follows the clock however late the modules are. Any other has no reason to run away.
+  const Tick limit = std::min(offers_end(), (paced_now() ? sealed() : progress.saved) + kMaxUnsavedTicks);
   const auto past_offers = [&](Tick tick, Tick stop) {
     for (auto next = pending_.find(tick); next != pending_.end() && next->first == tick && tick < stop;
          ++next, ++tick) {
@@ -299,11 +285,10 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) {
 void SampleSealer::propose(Tick to) {
   entry::Seal seal{.sensor = sensor_, .from = proposed_, .to = to};
   std::size_t values = 0;
-  for (auto next = pending_.lower_bound(to - msg::kMaxTicksBehind);
-       next != pending_.end() && next->first < seal.to; ++next) {
+  for (auto next = pending_.lower_bound(oldest()); next != pending_.end() && next->first < seal.to; ++next) {
     auto& [tick, pending] = *next;
     if (pending.offer.kind == Kind::kNothing) continue;
-    if (values >= kMaxValuesUnderWay) {
+    if (values >= (tick >= sealed() && tick < catching_up_to_ ? kMaxValuesUnderWay : kValuesUnderWay)) {
       seal.to = std::max(seal.from, tick);
       break;
     }
@@ -314,7 +299,7 @@ void SampleSealer::propose(Tick to) {
         pending.on_time.value_or(!paced_now() || meets_deadline(tick, context_.clock.time(pending.arrived)));
     (accepted ? seal.accepted : seal.late).push_back(pending.offer.sample);
   }
-  interventions_.propose(seal, leadership_);
+  interventions_.propose(seal, oldest(), leadership_);
   if (seal.to == seal.from && seal.accepted.empty() && seal.late.empty()) return;
   proposed_ = seal.to;
   propose_padded(log_, std::move(seal), kBytesForEachPosition);

@@ -40,6 +40,7 @@ class SampleSealer {
   };
 
   Tick sealed() const { return ledger_.progress().sealed[sensor_]; }
+  Tick oldest() const { return ledger_.oldest_known(sensor_); }
   bool paced_now() const;
   Tick offers_end() const;
   Tick current_tick() const;
@@ -59,7 +60,6 @@ class SampleSealer {
   Tick overdue() const;
   void watch_deadlines();
   void bear_witness();
-  Tick unsaved_limit() const;
   Tick sealable(std::optional<Tick> sensed);
   void propose(Tick to);
 
@@ -71,7 +71,6 @@ class SampleSealer {
   const SensorMode mode_;
   const Tick stride_;  // of a paced run's seals
   const Tick grace_;   // how long the leader waits for witnesses
-  const Tick most_unsaved_;
 
   std::map<Tick, Pending> pending_;
   InterventionQueue interventions_{ledger_.interventions(sensor_)};
@@ -81,6 +80,7 @@ class SampleSealer {
   bool offered_ = false;
   std::uint64_t leadership_ = 0;
   Tick proposed_ = 0;  // under that leadership
+  Tick catching_up_to_ = 0;
 
   std::deque<Tick> overdue_;  // as of the last few ticks in which this member ran
   Tick watched_ = -1;         // the last of those ticks

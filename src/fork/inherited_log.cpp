@@ -14,16 +14,19 @@ InheritedLog::InheritedLog(const Setup& fork, const std::vector<Snapshot>& snaps
 
 void InheritedLog::take(Entry entry) {
   if (auto* seal = std::get_if<entry::Seal>(&entry)) return take_seal(std::move(*seal));
+  const auto* save = std::get_if<entry::Save>(&entry);
+  if (save != nullptr) parent_saved_ = save->from;
   if (ledger_.progress().saved == saved_) return;
-  if (const auto* save = std::get_if<entry::Save>(&entry)) take_save(*save);
+  if (save != nullptr) take_save(*save);
   // Fillers keep a chunk of large entries small.
   if (std::holds_alternative<std::monostate>(entry)) append(entry);
 }
 
 // A marker for a late sample may come long after its tick's seal.
 bool InheritedLog::complete() const {
-  return ledger_.progress().saved == saved_ &&
-         std::ranges::all_of(sealed_, [&](Tick sealed) { return sealed >= at_ + msg::kMaxTicksBehind; });
+  return ledger_.progress().saved == saved_ && std::ranges::all_of(sealed_, [&](Tick sealed) {
+           return msg::oldest_markable(sealed, parent_saved_) >= at_;
+         });
 }
 
 void InheritedLog::take_seal(entry::Seal seal) {

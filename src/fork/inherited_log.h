@@ -33,6 +33,7 @@ class InheritedLog {
   Ledger ledger_;
   LogCopy log_;               // from its last whole chunk
   std::vector<Tick> sealed_;  // in the parent, by sensor
+  Tick parent_saved_ = 0;     // before its last Save
 };
 
 }  // namespace myelin

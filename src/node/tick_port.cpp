@@ -37,7 +37,7 @@ void TickPort::forward(Peer from, Message message) {
 }
 
 void TickPort::follow(const Ledger& ledger) {
-  if (std::exchange(ledger_entries_, ledger.progress().entries) == ledger.progress().entries) return;
+  if (std::exchange(ledger_revision_, ledger.revision()) == ledger.revision()) return;
   for (std::uint32_t sensor = 0; sensor < sealed_.size(); ++sensor) {
     const Raster& samples = ledger.samples(sensor);
     if (samples.to() <= sealed_[sensor]) continue;

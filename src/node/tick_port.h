@@ -34,7 +34,7 @@ class TickPort {
   RunView view_;  // as the tick path has it
   std::shared_ptr<Scheduler> scheduler_;
   std::vector<std::function<void(Scheduler&)>> tasks_;
-  std::int64_t ledger_entries_ = 0;
+  std::int64_t ledger_revision_ = 0;
   std::vector<Tick> sealed_;  // by sensor: as far as the tick path has it
 };
 

@@ -56,8 +56,8 @@ void check(const Setup& setup, const entry::Seal& seal) {
     MYELIN_WELL_FORMED(!sensor.holds() || sample.values.empty() || sample.values.size() == sensor.channels);
     least = sample.tick + 1;
   }
-  const Tick oldest = std::max(setup.options.first_tick, seal.to - msg::kMaxTicksBehind);
-  for (const Sample& sample : seal.late) MYELIN_WELL_FORMED(sample.tick >= oldest && sample.tick < seal.to);
+  for (const Sample& sample : seal.late)
+    MYELIN_WELL_FORMED(sample.tick >= setup.options.first_tick && sample.tick < seal.to);
 }
 
 void check(const Setup& setup, const entry::Save& save) {

@@ -92,6 +92,12 @@ struct Frames {
 inline constexpr Tick kMaxTicksAhead = 10'000;
 inline constexpr Tick kMaxTicksBehind = 65'536;  // of the seal: for so long a member remembers its answers
 
+// No earlier tick gets a late marker. A client that follows a late brain is further behind the seal than
+// that.
+constexpr Tick oldest_markable(Tick sealed, Tick saved) {
+  return std::min(sealed - kMaxTicksBehind, saved - kMaxTicksBehind / 2);
+}
+
 struct Offer {
   // All but the first are for runs that wait for their sensors. kRepeat stands for the last sample.
   enum class Kind : std::uint8_t { kSample, kNothing, kLate, kRepeat };

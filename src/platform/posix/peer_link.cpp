@@ -36,7 +36,10 @@ void PeerLink::release(Clock::time_point time) {
 }
 
 std::size_t PeerLink::backlog() const {
-  return pushed_.bytes() + delayed_bytes_ + unconnected_.bytes() + (connection_ ? connection_->backlog() : 0);
+  // What a link's delay holds back stands for what is on the wire, as far as TCP's window would reach.
+  constexpr std::size_t kWindow = std::size_t{4} << 20;
+  return pushed_.bytes() + delayed_bytes_ - std::min(delayed_bytes_, kWindow) + unconnected_.bytes() +
+         (connection_ ? connection_->backlog() : 0);
 }
 
 void PeerLink::carry(Datagrams::Overflow& overflow) {

@@ -109,7 +109,8 @@ void Audit::check_pruned() const {
   // A module that waits for no other writes ticks past the saved mark: up to its limit, or by a clock's step.
   constexpr Tick kMostAhead = 8 * kChunkTicks;
   const Tick stepped = round_down(cluster_.stepped(cluster_.nodes()), kSecond) / kTickLength;
-  const Tick ahead = cluster_.setup().options.paced ? std::min(stepped, kMostAhead) : kMostAhead;
+  const bool held_by_clock = cluster_.setup().options.paced && !cluster_.fell_behind;
+  const Tick ahead = held_by_clock ? std::min(stepped, kMostAhead) : kMostAhead;
   const std::size_t header = file_header(FileKind::kModuleLog, 0).size();
   const RunId run = cluster_.setup().id;
   for (NodeId node = 0; node < cluster_.nodes(); ++node) {

@@ -12,6 +12,7 @@ namespace myelin::sim {
 namespace {
 
 Tick draw_length(Random& random, Mode mode) {
+  if (mode == Mode::kLate) return 1'000'000;
   if (is_timed(mode)) return 30'000;  // stopped once it has recovered
   if (mode == Mode::kRuin) return random.between(1000, 2 * kChunkTicks + 1000);
   const double share = random.unit();
@@ -52,6 +53,23 @@ void draw_options(Random& random, Mode mode, Setup& setup) {
   std::ranges::fill(options.sensor_modes, sensors);
 }
 
+// Small, since it runs for minutes. With the most channels, the members have room for 16 s of samples.
+std::string late_model(Random& random) {
+  return fmt::format(R"(
+sensor = [{{name = "punctual", to = "a", channels = {}, gain = 2, deadline = 5, delay = 20}},
+          {{name = "straggler", to = "b", channels = 2, gain = 2, deadline = 5, delay = 20}}]
+projection = [{{from = "a", to = "b", connect = {{fixed_outdegree = 1}}, weight = 0.1, delay = 20}}]
+[[module]]
+name = "a"
+population = [{{name = "p", size = 256, cell = "IF_curr_exp"}}]
+[[module]]
+name = "b"
+interventions = {{deadline = 5, delay = 20}}
+population = [{{name = "p", size = 8, cell = "IF_curr_exp"}}]
+)",
+                     random.one_of({4, 256}));
+}
+
 void crowd_two_nodes(Random& random, Setup& setup) {
   for (NodeId node = setup.nodes.size(); node < 5; ++node) {
     const std::string name = fmt::format("n{}", node);
@@ -76,9 +94,11 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   Setup setup{.id = random.next() | RunId{1} << 63U, .numerics = kNumericsVersion};
   if (random.chance(0.2)) setup.options.first_tick = (Tick{1} << 32U) - random.between(0, 1) * kChunkTicks;
   scenario.model_file = random_model(random, setup.options.first_tick, is_timed(mode));
+  if (mode == Mode::kLate) scenario.model_file = late_model(random);
   // From a stream of their own, so that a seed's other draws do not depend on them.
   Random for_lists(seed ^ 0x115757U);
-  if (seed % 3 != 0) scenario.model_file += random_lists(for_lists, parse_model(scenario.model_file));
+  if (seed % 3 != 0 && mode != Mode::kLate)
+    scenario.model_file += random_lists(for_lists, parse_model(scenario.model_file));
   Random for_experiments(seed ^ 0xe8be7U);
   const bool experiments = seed / 2000 % 2 == 1 && mode == Mode::kStorm;
   if (experiments) scenario.model_file = with_experiments(for_experiments, scenario.model_file);

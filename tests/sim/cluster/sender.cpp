@@ -104,6 +104,12 @@ Nanos Sender::act(Client& client, Nanos now) {
     return now + 10 * kMillisecond;
   }
   if (view.progress().phase != Phase::kRunning) return kNever;
+  if (straggles) {
+    // It cannot keep up with a brain that is catching up.
+    next_ = std::max({next_, cluster_.setup().options.first_tick, view.progress().saved - kChunkTicks});
+    for (; next_ < view.progress().saved && unanswered_ < 64; ++next_) send(client, {sample(next_)});
+    return now + 10 * kMillisecond;
+  }
   const Tick tick = std::min(view.tick(now), view.progress().end - 1);
   next_ = std::max({next_, tick - 20, first_own_tick(cluster_.setup())});
   for (; next_ <= tick; ++next_) send_live(client, next_);

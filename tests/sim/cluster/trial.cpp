@@ -35,6 +35,7 @@ void Trial::run() {
   if (mode_ == Mode::kNoise) endure_noise();
   if (mode_ == Mode::kDrift) follow_drift();
   if (mode_ == Mode::kOrdinary) measure_pace();
+  if (mode_ == Mode::kLate) fall_behind();
   if (mode_ == Mode::kRuin) ruin_every_copy();
   if (mode_ == Mode::kDiverge) diverge();
   cluster_.tally().counts["ticks saved"] += cluster_.history().saved() - cluster_.setup().options.first_tick;
@@ -62,7 +63,8 @@ void Trial::add_users() {
       // Only there does somebody have to say that a tick has no more.
       if (options.lockstep || options.sensor_modes[sensor] == SensorMode::kLive) continue;
     }
-    add_user<Sender>(sensor, !is_timed(mode_) && random.chance(0.7));
+    add_user<Sender>(sensor, !is_timed(mode_) && random.chance(0.7)).straggles =
+        mode_ == Mode::kLate && sensor == 1;
   }
   for (std::uint32_t actuator = 0; actuator < model.actuators.size(); ++actuator) {
     add_user<Motor>(actuator);

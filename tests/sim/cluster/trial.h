@@ -22,6 +22,7 @@ class Trial {
   void endure_noise();
   void follow_drift();
   void measure_pace();
+  void fall_behind();
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);

@@ -82,6 +82,8 @@ class Sender final : public User {
   Sender(Cluster& cluster, std::uint32_t sensor, bool sloppy);
   bool satisfied() const override { return unanswered_ == 0; }
 
+  bool straggles = false;  // it goes by the saved mark, and not by the clock
+
  private:
   Nanos act(Client& client, Nanos now) override;
   void forget() override;

@@ -115,5 +115,56 @@ TEST_F(LedgerTest, GoesOnFromASnapshotAsIfItHadNeverStoppedAndDoesNotGrow) {
   EXPECT_EQ(restored.outcome(0, 2 * msg::kMaxTicksBehind + 2), fingerprint(values));
 }
 
+TEST_F(LedgerTest, KeepsNoMoreSamplesForAnHourOfLatenessThanForMinutesAndRereadsThemAll) {
+  constexpr Tick kHour = 3'600'000;
+  constexpr Tick kStride = 1000;
+  apply({entry::Prepare{2, kMaxTick}});
+  const LogIndex first = progress.entries;
+  const auto seal_at = [](LogIndex place) {
+    Seal seal{0, place * kStride, (place + 1) * kStride};
+    for (Tick tick = seal.from; tick < seal.to; tick += 2) seal.accepted.push_back({tick, {1, 1.0F * tick}});
+    return seal;
+  };
+  std::size_t after_minutes = 0;
+  for (LogIndex place = 0; place < kHour / kStride; ++place) {
+    ledger.apply(seal_at(place));
+    if (place == 300) after_minutes = ledger.snapshot().size();
+  }
+  EXPECT_LT(ledger.snapshot().size(), after_minutes + 64);
+  EXPECT_FALSE(ledger.next_to_reread());
+
+  for (Tick from = 0; from < kHour; from += kStride) {
+    if (from % (500 * kStride) == 0) ledger.restore(ledger.snapshot());
+    while (const auto index = ledger.next_to_reread()) ledger.reread(*index, seal_at(*index - first));
+    const Raster& samples = ledger.samples(0);
+    ASSERT_LE(samples.to() - samples.from(), kFeedHistory + kMaxUnsavedTicks + kStride);
+    ASSERT_EQ(samples.floats_at(from + 2), (std::vector<float>{1, 1.0F * (from + 2)}));
+    ASSERT_TRUE(samples.at(from + 3).empty());
+    ledger.apply(saved(from, from + kStride));
+  }
+  EXPECT_TRUE(ledger.backlogs().empty());
+}
+
+TEST_F(LedgerTest, KnowsTheOutcomesOfUnsavedTicksHoweverOldUntilThereAreTooMany) {
+  const auto seal_until = [&](Tick end, bool with_samples) {
+    while (progress.sealed[0] < end) {
+      Seal seal{0, progress.sealed[0], progress.sealed[0] + 1000};
+      for (Tick tick = seal.from; with_samples && tick < seal.to; ++tick)
+        seal.accepted.push_back({tick, values});
+      ledger.apply(seal);
+    }
+  };
+  apply({entry::Prepare{2, kMaxTick}, Seal{0, 0, 1000, {{1, values}}}});
+  seal_until(1'000'000, false);
+  apply({Seal{0, 1'000'000, 1'000'000, {}, {{2, values}}}});
+  ledger.restore(ledger.snapshot());
+  EXPECT_LE(ledger.oldest_known(0), 0);
+  EXPECT_EQ(ledger.outcome(0, 1), fingerprint(values));
+  EXPECT_EQ(ledger.outcome(0, 2), kLateSample);
+  EXPECT_EQ(ledger.outcome(0, 3), kNoSample);
+  seal_until(1'200'000, true);
+  EXPECT_EQ(ledger.oldest_known(0), 1'200'000 - 2 * msg::kMaxTicksBehind);
+}
+
 }  // namespace
 }  // namespace myelin
