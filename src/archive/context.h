@@ -13,7 +13,7 @@ struct Machine {
   std::string zone;
 };
 
-// What the parts of a node's keeper share: the cluster, and one paced queue for all their disk jobs.
+// What the parts of a node's archive service share: the cluster, and one paced queue for all their disk jobs.
 class Context {
  public:
   Context(Host& machine, Peer id, std::vector<Machine> cluster)

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "archive/pieces.h"
+#include "archive/repair_units.h"
 #include "base/hash.h"
 #include "store/layout.h"
 
@@ -20,7 +20,7 @@ void Fetcher::receive(RunId run, Order order) {
   if (orders_.size() < kMostOrders || orders_.contains(run)) orders_[run] = std::move(order);
 }
 
-bool Fetcher::called_off() const { return shelf_.deleted(run_) || context_.open.is_live(run_); }
+bool Fetcher::called_off() const { return index_.deleted(run_) || context_.open.is_live(run_); }
 
 void Fetcher::poll() {
   if (step_ == Step::kAsking && context_.reached(ask_at_))
@@ -35,11 +35,11 @@ void Fetcher::poll() {
   }
 }
 
-// The steward went by what this node saw a while ago.
+// The coordinator went by what this node saw a while ago.
 void Fetcher::look() {
   step_ = Step::kOnDisk;
-  shelf_.look(run_, [this](const Inventory& inventory) {
-    std::erase_if(transfers_, [&](const Transfer& transfer) { return inventory.holds(transfer.piece); });
+  index_.look(run_, [this](const Inventory& inventory) {
+    std::erase_if(transfers_, [&](const Transfer& transfer) { return inventory.holds(transfer.unit); });
     tidy_ &= !inventory.problems.empty();
     unseen_ = false;
     next();
@@ -63,7 +63,7 @@ void Fetcher::next() {
 void Fetcher::ask() {
   ++unanswered_;
   context_.reached(ask_at_ = context_.now + kAskAgain);
-  context_.send(source_, run_, PartRequest{transfers_.front().piece, file_.size()});
+  context_.send(source_, run_, PartRequest{transfers_.front().unit, file_.size()});
 }
 
 void Fetcher::give_up_on_source() {
@@ -74,7 +74,7 @@ void Fetcher::give_up_on_source() {
 
 void Fetcher::receive(Peer from, RunId run, const Part& part) {
   if (step_ != Step::kAsking || from != source_ || run != run_ ||
-      part.request.piece != transfers_.front().piece || part.request.offset != file_.size())
+      part.request.unit != transfers_.front().unit || part.request.offset != file_.size())
     return;
   unanswered_ = 0;
   if (part.state == Part::State::kWait) return;
@@ -90,20 +90,20 @@ void Fetcher::receive(Peer from, RunId run, const Part& part) {
 
 void Fetcher::store(Digest digest) {
   step_ = Step::kOnDisk;
-  const Piece piece = std::move(transfers_.front().piece);
+  const RepairUnit unit = std::move(transfers_.front().unit);
   transfers_.pop_front();
   context_.on_disk(
-      [run = run_, piece, digest, file = std::make_shared<Bytes>(std::move(file_))](Files& files) {
+      [run = run_, unit, digest, file = std::make_shared<Bytes>(std::move(file_))](Files& files) {
         // The source may have packed it anew between two parts.
-        if (hash(*file) == digest && !files.exists(layout::tombstone(run))) install(files, run, piece, *file);
+        if (hash(*file) == digest && !files.exists(layout::tombstone(run))) install(files, run, unit, *file);
         return true;
       },
-      [this, piece](bool stored, const std::string& error) {
+      [this, unit](bool stored, const std::string& error) {
         unseen_ = true;
         if (!stored) return fail(error);
         // With these, the disk may turn out to have the rest.
-        const bool described = !transfers_.empty() && piece.kind <= Piece::Kind::kOutcome &&
-                               transfers_.front().piece.kind > Piece::Kind::kOutcome;
+        const bool described = !transfers_.empty() && unit.kind <= RepairUnit::Kind::kOutcome &&
+                               transfers_.front().unit.kind > RepairUnit::Kind::kOutcome;
         described ? look() : next();
       });
 }

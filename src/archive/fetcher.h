@@ -1,16 +1,16 @@
 #pragma once
 
-#include "archive/shelf.h"
+#include "archive/disk_index.h"
 
 namespace myelin::archive {
 
-// Carries out the steward's orders: it copies pieces of stored runs to this node's disk, one at a time. What
-// fails is left for the next order.
+// Carries out the coordinator's orders: it copies units of stored runs to this node's disk, one at a time.
+// What fails is left for the next order.
 class Fetcher {
  public:
   // `leave` takes the node out of a run that it has open.
-  Fetcher(Context& context, Shelf& shelf, std::function<void(RunId)> leave)
-      : context_(context), shelf_(shelf), leave_(std::move(leave)) {}
+  Fetcher(Context& context, DiskIndex& index, std::function<void(RunId)> leave)
+      : context_(context), index_(index), leave_(std::move(leave)) {}
 
   void receive(RunId run, Order order);
   void receive(Peer from, RunId run, const Part& part);
@@ -31,7 +31,7 @@ class Fetcher {
   void fail(const std::string& error);
 
   Context& context_;
-  Shelf& shelf_;
+  DiskIndex& index_;
   std::function<void(RunId)> leave_;
   std::map<RunId, Order> orders_;
   Nanos unwritable_until_ = INT64_MIN;

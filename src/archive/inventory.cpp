@@ -13,23 +13,23 @@ const Holding& Inventory::holding(StreamId stream) const {
   return found != holdings.end() && found->stream == stream ? *found : nothing;
 }
 
-bool Inventory::holds(const Piece& piece) const {
-  const auto reaches = [&](StreamId stream) { return holding(stream).reach >= piece.position; };
-  switch (piece.kind) {
-    case Piece::Kind::kSetup:
-      return setup >= piece.position;
-    case Piece::Kind::kOutcome:
-      return outcome >= piece.position;
-    case Piece::Kind::kInputLog:
+bool Inventory::holds(const RepairUnit& unit) const {
+  const auto reaches = [&](StreamId stream) { return holding(stream).reach >= unit.position; };
+  switch (unit.kind) {
+    case RepairUnit::Kind::kSetup:
+      return setup >= unit.position;
+    case RepairUnit::Kind::kOutcome:
+      return outcome >= unit.position;
+    case RepairUnit::Kind::kInputLog:
       return reaches(kLogStream);
-    case Piece::Kind::kTails:
-      return std::ranges::all_of(piece.modules, reaches);
-    case Piece::Kind::kChunk:
-      return holding(piece.stream).has_chunk(piece.position);
-    case Piece::Kind::kList:
-      return std::ranges::binary_search(holding(piece.stream).lists, piece.position);
-    case Piece::Kind::kSnapshot:
-      return std::ranges::binary_search(holding(piece.stream).snapshots, piece.position);
+    case RepairUnit::Kind::kTails:
+      return std::ranges::all_of(unit.modules, reaches);
+    case RepairUnit::Kind::kChunk:
+      return holding(unit.stream).has_chunk(unit.position);
+    case RepairUnit::Kind::kList:
+      return std::ranges::binary_search(holding(unit.stream).lists, unit.position);
+    case RepairUnit::Kind::kSnapshot:
+      return std::ranges::binary_search(holding(unit.stream).snapshots, unit.position);
   }
   return false;
 }

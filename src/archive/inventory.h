@@ -8,14 +8,14 @@
 namespace myelin::archive {
 
 // What is checked, and copied, as one.
-struct Piece {
+struct RepairUnit {
   enum class Kind : std::uint8_t { kSetup, kOutcome, kInputLog, kTails, kChunk, kList, kSnapshot };
   Kind kind = Kind::kSetup;
   StreamId stream = 0;        // of an immutable one
   std::int64_t position = 0;  // a chunk's start, a list's or snapshot's number, or how far others must reach
   std::vector<ModuleId> modules;  // of tails, in order
   MYELIN_FIELDS(kind, stream, position, modules)
-  auto operator<=>(const Piece&) const = default;
+  auto operator<=>(const RepairUnit&) const = default;
 
   // Any disk's will do, and it never changes.
   bool is_immutable() const { return kind >= Kind::kChunk; }
@@ -50,7 +50,7 @@ struct Inventory {
   std::int64_t setup = -1;
   std::int64_t outcome = -1;
   std::vector<Holding> holdings;      // by stream
-  std::vector<Piece> damaged;         // immutable ones, in order
+  std::vector<RepairUnit> damaged;    // immutable ones, in order
   std::vector<std::string> problems;  // damage in the logs
   // The rest is the run as this disk knows it, and needs the setup.
   std::int64_t entries = -1;
@@ -66,7 +66,7 @@ struct Inventory {
                 first_tick, saved, nodes, holders, members, modules, list_pieces)
 
   const Holding& holding(StreamId stream) const;
-  bool holds(const Piece& piece) const;
+  bool holds(const RepairUnit& unit) const;
 };
 
 }  // namespace myelin::archive

@@ -58,11 +58,11 @@ struct InventoryAnswer {
 
 struct Transfer {
   std::string source;
-  Piece piece;
-  MYELIN_FIELDS(source, piece)
+  RepairUnit unit;
+  MYELIN_FIELDS(source, unit)
 };
 
-// From the steward. It replaces any that the node has not begun.
+// From the coordinator. It replaces any that the node has not begun.
 struct Order {
   std::vector<Transfer> transfers;
   bool tidy = false;  // everything has two good copies, so the damaged part of a log can go
@@ -70,9 +70,9 @@ struct Order {
 };
 
 struct PartRequest {
-  Piece piece;
+  RepairUnit unit;
   std::uint64_t offset = 0;
-  MYELIN_FIELDS(piece, offset)
+  MYELIN_FIELDS(unit, offset)
 };
 
 struct Part {

@@ -9,7 +9,7 @@
 namespace myelin::archive {
 namespace {
 
-using Kind = Piece::Kind;
+using Kind = RepairUnit::Kind;
 using Disks = std::vector<const Disk*>;
 
 constexpr std::size_t kMostTransfers = 1024;  // in one order
@@ -61,12 +61,12 @@ class Assessor {
         known.push_back(disk);
     }
     if (end == first) return;
-    const Piece last = stream == kLogStream ? Piece{Kind::kInputLog, stream, end}
-                                            : Piece{Kind::kTails, stream, end, {stream}};
+    const RepairUnit last = stream == kLogStream ? RepairUnit{Kind::kInputLog, stream, end}
+                                                 : RepairUnit{Kind::kTails, stream, end, {stream}};
     Disks with_last = secure(last, homes, known);
     if (with_last.empty()) {
       // What is left of it is no less worth keeping.
-      Piece shorter = last;
+      RepairUnit shorter = last;
       shorter.position = first;
       for (const Disk* disk : known)
         shorter.position = std::max(shorter.position, disk->inventory.holding(stream).reach);
@@ -90,31 +90,31 @@ class Assessor {
 
   // The run's own nodes come first, so that it resumes and reads as it was left. Only `known` may have it.
   // Gives those that will.
-  Disks secure(const Piece& piece, const Disks& homes, const Disks& known) {
+  Disks secure(const RepairUnit& unit, const Disks& homes, const Disks& known) {
     Disks having;
     Disks wanting = homes;
     for (const Disk* disk : known) {
-      if (disk->inventory.holds(piece)) having.push_back(disk);
-      if (std::ranges::binary_search(disk->inventory.damaged, piece)) wanting.push_back(disk);
+      if (disk->inventory.holds(unit)) having.push_back(disk);
+      if (std::ranges::binary_search(disk->inventory.damaged, unit)) wanting.push_back(disk);
     }
     if (const unsigned copies = machines_of(having); copies < result.copies) {
       result.copies = copies;
-      result.shortfall = name_of(piece);
+      result.shortfall = name_of(unit);
     }
     if (having.empty()) return {};
-    const Disk* source = having[piece.stream % having.size()];
+    const Disk* source = having[unit.stream % having.size()];
     const auto add = [&](const Disk* target) {
       if (target == nullptr || !target->writable || std::ranges::count(having, target) > 0) return;
       having.push_back(target);
       describe_to(target);
-      if (piece.kind != Kind::kSetup) order(target, source, piece);
+      if (unit.kind != Kind::kSetup) order(target, source, unit);
     };
     for (const Disk* disk : wanting) add(disk);
-    if (machines_of(having) < 2) add(substitute(piece.stream, having));
+    if (machines_of(having) < 2) add(substitute(unit.stream, having));
     return having;
   }
 
-  // The same for all of a stream's pieces, and whichever node asks.
+  // The same for all of a stream's units, and whichever node asks.
   const Disk* substitute(StreamId stream, const Disks& having) const {
     const auto merit = [&](const Disk& disk) {
       const std::string& zone = disk.machine.zone;
@@ -137,15 +137,15 @@ class Assessor {
       return;
     const Disk* source =
         *std::ranges::find(involved_, &newest_, [](const Disk* disk) { return &disk->inventory; });
-    const Piece outcome{Kind::kOutcome, 0, edition(newest_.entries, newest_.over)};
+    const RepairUnit outcome{Kind::kOutcome, 0, edition(newest_.entries, newest_.over)};
     const bool has_setup = target->inventory.holds(setup_);
     if (!has_setup) order(target, source, setup_);
     if (!has_setup || !target->inventory.holds(outcome)) order(target, source, outcome);
   }
 
-  void order(const Disk* target, const Disk* source, const Piece& piece) {
+  void order(const Disk* target, const Disk* source, const RepairUnit& unit) {
     std::vector<Transfer>& transfers = result.orders[target->machine.name].transfers;
-    if (transfers.size() < kMostTransfers) transfers.push_back({source->machine.name, piece});
+    if (transfers.size() < kMostTransfers) transfers.push_back({source->machine.name, unit});
   }
 
   // Packing any tails costs a source a pass over its whole module log.
@@ -153,12 +153,12 @@ class Assessor {
     std::vector<Transfer> batched;
     std::map<std::string, std::size_t> filling;  // by source
     for (Transfer& transfer : order.transfers) {
-      if (transfer.piece.kind == Kind::kTails) {
+      if (transfer.unit.kind == Kind::kTails) {
         const Inventory& source = by_name_.at(transfer.source)->inventory;
         const auto [batch, is_new] = filling.try_emplace(transfer.source, batched.size());
         const std::int64_t each = source.module_log_bytes / std::ssize(source.holdings);
-        if (!is_new && (std::ssize(batched[batch->second].piece.modules) + 1) * each <= kTailBytesAtOnce) {
-          batched[batch->second].piece.modules.push_back(transfer.piece.stream);
+        if (!is_new && (std::ssize(batched[batch->second].unit.modules) + 1) * each <= kTailBytesAtOnce) {
+          batched[batch->second].unit.modules.push_back(transfer.unit.stream);
           continue;
         }
         batch->second = batched.size();
@@ -168,21 +168,21 @@ class Assessor {
     order.transfers = std::move(batched);
   }
 
-  std::string name_of(const Piece& piece) const {
-    if (piece.kind == Kind::kSetup) return "the setup";
+  std::string name_of(const RepairUnit& unit) const {
+    if (unit.kind == Kind::kSetup) return "the setup";
     const std::string stream =
-        piece.stream == kLogStream ? "the input log" : "module " + newest_.modules[piece.stream];
-    if (piece.kind == Kind::kList) return "the synapse lists of " + stream;
-    if (piece.kind == Kind::kSnapshot) return "a snapshot of " + stream;
-    if (piece.kind != Kind::kChunk) return "the end of " + stream;
-    return fmt::format("{} {} to {} of {}", piece.stream == kLogStream ? "entries" : "ticks", piece.position,
-                       piece.position + kChunkPositions - 1, stream);
+        unit.stream == kLogStream ? "the input log" : "module " + newest_.modules[unit.stream];
+    if (unit.kind == Kind::kList) return "the synapse lists of " + stream;
+    if (unit.kind == Kind::kSnapshot) return "a snapshot of " + stream;
+    if (unit.kind != Kind::kChunk) return "the end of " + stream;
+    return fmt::format("{} {} to {} of {}", unit.stream == kLogStream ? "entries" : "ticks", unit.position,
+                       unit.position + kChunkPositions - 1, stream);
   }
 
   const RunId run_;
   const std::vector<Disk>& disks_;
   const Inventory& newest_;
-  const Piece setup_{Kind::kSetup, 0, newest_.setup};
+  const RepairUnit setup_{Kind::kSetup, 0, newest_.setup};
   std::map<std::string, const Disk*> by_name_;
   Disks involved_;
   std::set<const Disk*> described_;

@@ -16,9 +16,9 @@ struct Disk {
 };
 
 struct Assessment {
-  // Of the piece that has the fewest, on different machines, and at most 2.
+  // Of the unit that has the fewest, on different machines, and at most 2.
   unsigned copies = 0;
-  std::string shortfall;  // names that piece, unless there are two
+  std::string shortfall;  // names that unit, unless there are two
   // It is not over, and a node has it open, so it is left to its own leader.
   bool unfinished = false;
   std::map<std::string, Order> orders;  // by node; a long repair takes several rounds

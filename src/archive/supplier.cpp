@@ -1,6 +1,6 @@
 #include "archive/supplier.h"
 
-#include "archive/pieces.h"
+#include "archive/repair_units.h"
 #include "base/hash.h"
 
 namespace myelin::archive {
@@ -16,7 +16,7 @@ constexpr Nanos kUnclaimed = 2 * kSecond;
 void Supplier::receive(Peer from, RunId run, const PartRequest& request) {
   if (const auto found = parcels_.find(from); found != parcels_.end()) {
     Parcel& parcel = found->second;
-    const bool same = parcel.run == run && parcel.request.piece == request.piece;
+    const bool same = parcel.run == run && parcel.request.unit == request.unit;
     if (same) {
       parcel.request.offset = request.offset;
       parcel.asked = context_.now;
@@ -27,18 +27,18 @@ void Supplier::receive(Peer from, RunId run, const PartRequest& request) {
   }
   if (parcels_.size() >= kMostParcels) return context_.send(from, run, Part{request});
   parcels_[from] = {run, request, context_.now};
-  load(from, run, request.piece);
+  load(from, run, request.unit);
 }
 
-void Supplier::load(Peer asker, RunId run, const Piece& piece) {
+void Supplier::load(Peer asker, RunId run, const RepairUnit& unit) {
   context_.on_disk(
-      [run, piece](Files& files) {
-        Packed packed{pack(files, run, piece)};
+      [run, unit](Files& files) {
+        Packed packed{pack(files, run, unit)};
         if (packed.file) packed.digest = hash(*packed.file);
         return packed;
       },
-      [this, asker, run, piece](Packed packed, const std::string& /*error*/) {
-        if (!packed.file) piece.is_immutable() ? shelf_.suspect(run, piece) : shelf_.expire(run);
+      [this, asker, run, unit](Packed packed, const std::string& /*error*/) {
+        if (!packed.file) unit.is_immutable() ? index_.suspect(run, unit) : index_.expire(run);
         parcels_.at(asker).packed = std::move(packed);
         parcels_.at(asker).asked = context_.now;
         answer(asker);

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "archive/shelf.h"
+#include "archive/disk_index.h"
 
 namespace myelin::archive {
 
-// Hands pieces of stored runs to other nodes, a part at a time. It has only a few in memory.
+// Hands units of stored runs to other nodes, a part at a time. It has only a few in memory.
 class Supplier {
  public:
-  Supplier(Context& context, Shelf& shelf) : context_(context), shelf_(shelf) {}
+  Supplier(Context& context, DiskIndex& index) : context_(context), index_(index) {}
 
   void receive(Peer from, RunId run, const PartRequest& request);
   void poll();
@@ -24,11 +24,11 @@ class Supplier {
     std::optional<Packed> packed;
   };
 
-  void load(Peer asker, RunId run, const Piece& piece);
+  void load(Peer asker, RunId run, const RepairUnit& unit);
   void answer(Peer asker);
 
   Context& context_;
-  Shelf& shelf_;
+  DiskIndex& index_;
   std::map<Peer, Parcel> parcels_;
 };
 

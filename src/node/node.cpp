@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "archive/keeper.h"
+#include "archive/service.h"
 #include "node/current_run.h"
 #include "node/inspection_server.h"
 #include "node/past_runs.h"
@@ -30,7 +30,7 @@ class NodeActor final : public Node {
     Envelope envelope = decode_envelope(bytes, is_client(from) ? kMaxClientValues : kMaxValues);
     const auto& [run, message, generation] = envelope;
     if (const auto* stored = std::get_if<msg::Archive>(&message))
-      return keeper_.receive(from, run, stored->message);
+      return archive_.receive(from, run, stored->message);
     if (const auto* ping = std::get_if<msg::Ping>(&message)) return surveyor_.receive(from, *ping);
     if (!current_.admits(from, envelope)) return;
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
@@ -45,8 +45,8 @@ class NodeActor final : public Node {
 
   Nanos poll() override {
     const Nanos wake = std::min(current_.poll(), surveyor_.poll());
-    const archive::Keeper::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
-    return std::min(wake, keeper_.poll(current_.open(), stage));
+    const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
+    return std::min(wake, archive_.poll(current_.open(), stage));
   }
 
   const Progress* progress() const override {
@@ -77,15 +77,15 @@ class NodeActor final : public Node {
   void repair(RunId run, const msg::Inspection& found) {
     if (Participant* participant = current_.in(run); participant != nullptr && !current_.joining())
       participant->repair(found);
-    keeper_.hear(run, found);
+    archive_.hear(run, found);
   }
 
   Host& host_;
   const NodeIdentity identity_;
   CurrentRun current_{host_, identity_, [this] { past_.forget(); }};
-  archive::Keeper keeper_{host_, identity_.id, machines_of(identity_),
-                          [this](RunId run) { current_.abandon(run); }};
-  PastRuns past_{host_, keeper_};
+  archive::Service archive_{host_, identity_.id, machines_of(identity_),
+                            [this](RunId run) { current_.abandon(run); }};
+  PastRuns past_{host_, archive_};
   InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
   Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
 };

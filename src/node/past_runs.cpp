@@ -43,7 +43,7 @@ void PastRuns::answer(Peer client, RunId run, std::function<std::optional<Messag
   ++queued_;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [cache = cache_, run, version = keeper_.version(run), make = std::move(make)](Files& files) {
+      [cache = cache_, run, version = archive_.version(run), make = std::move(make)](Files& files) {
         auto message = make(cache->open(files, run, version));
         return message ? encode_envelope({run, std::move(*message)}) : Bytes{};
       },

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "archive/keeper.h"
+#include "archive/service.h"
 #include "control/stored_run.h"
 #include "platform/lifeline.h"
 
@@ -11,7 +11,7 @@ namespace myelin {
 // Answers clients about runs that this node has left, from its disk.
 class PastRuns {
  public:
-  PastRuns(Host& host, const archive::Keeper& keeper) : host_(host), keeper_(keeper) {}
+  PastRuns(Host& host, const archive::Service& archive) : host_(host), archive_(archive) {}
 
   // `status` says who this node is.
   void describe(Peer client, RunId run, msg::Status status);
@@ -35,7 +35,7 @@ class PastRuns {
   void answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make);
 
   Host& host_;
-  const archive::Keeper& keeper_;
+  const archive::Service& archive_;
   std::shared_ptr<Cache> cache_ = std::make_shared<Cache>();
   std::size_t queued_ = 0;
   Lifeline lifeline_;

@@ -1,6 +1,6 @@
-#include "archive/stock.h"
+#include "archive/disk_scan.h"
 
-#include "archive/pieces.h"
+#include "archive/repair_units.h"
 #include "base/errors.h"
 #include "consensus/kept_log.h"
 #include "consensus/replicated_log.h"
@@ -15,21 +15,20 @@
 namespace myelin::archive {
 namespace {
 
-class Stocktaker {
+class DiskScan {
  public:
-  Stocktaker(Files& files, RunId run, const std::vector<Piece>& suspects, bool with_logs = true)
+  DiskScan(Files& files, RunId run, const std::vector<RepairUnit>& suspects, bool with_logs = true)
       : files_(files), run_(run) {
-    for (const Piece& piece : suspects) {
-      if (files.exists(path_of(run, piece)) && !read_intact(files, run, piece))
-        found_.damaged.push_back(piece);
+    for (const RepairUnit& unit : suspects) {
+      if (files.exists(path_of(run, unit)) && !read_intact(files, run, unit)) found_.damaged.push_back(unit);
     }
     std::ranges::sort(found_.damaged);
     found_.damaged.erase(std::unique(found_.damaged.begin(), found_.damaged.end()), found_.damaged.end());
     for (const auto& [stream, starts] : list_chunks(files, run)) {
       for (const std::int64_t start : starts) add_chunk(stream, start);
     }
-    list_by_module(Piece::Kind::kList, layout::lists(run), &Holding::lists);
-    list_by_module(Piece::Kind::kSnapshot, layout::snapshots(run), &Holding::snapshots);
+    list_by_module(RepairUnit::Kind::kList, layout::lists(run), &Holding::lists);
+    list_by_module(RepairUnit::Kind::kSnapshot, layout::snapshots(run), &Holding::snapshots);
     found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
     found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
                     files.size(layout::setup(run)) + files.size(layout::outcome(run));
@@ -67,7 +66,7 @@ class Stocktaker {
   }
 
  private:
-  void list_by_module(Piece::Kind kind, const std::string& root,
+  void list_by_module(RepairUnit::Kind kind, const std::string& root,
                       std::vector<std::uint32_t> Holding::* numbers) {
     for (const auto& [module, folder] : numbered_in(files_, root)) {
       for (const auto& [number, name] : numbered_in(files_, (root + '/').append(folder))) {
@@ -77,13 +76,13 @@ class Stocktaker {
   }
 
   // Whether it passes for good.
-  bool count(const Piece& piece) {
-    found_.bytes += files_.size(path_of(run_, piece));
-    return !std::ranges::binary_search(found_.damaged, piece);
+  bool count(const RepairUnit& unit) {
+    found_.bytes += files_.size(path_of(run_, unit));
+    return !std::ranges::binary_search(found_.damaged, unit);
   }
 
   void add_chunk(StreamId stream, std::int64_t start) {
-    if (!count({Piece::Kind::kChunk, stream, start})) return;
+    if (!count({RepairUnit::Kind::kChunk, stream, start})) return;
     std::vector<Span>& spans = holdings_[stream].chunks;
     if (spans.empty() || spans.back().to < start) spans.push_back({start});
     spans.back().to = start + kChunkPositions;
@@ -149,46 +148,47 @@ class Stocktaker {
 
 }  // namespace
 
-Inventory take_stock(Files& files, RunId run, const std::vector<Piece>& suspects) {
-  return Stocktaker(files, run, suspects).inventory();
+Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
+  return DiskScan(files, run, suspects).inventory();
 }
 
 Inventory measure(Files& files, RunId run) {
-  return {.bytes = Stocktaker(files, run, {}, false).inventory().bytes};
+  return {.bytes = DiskScan(files, run, {}, false).inventory().bytes};
 }
 
-Inventory complete_and_take_stock(Files& files, RunId run, const std::vector<Piece>& suspects) {
+Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
   {
-    Stocktaker stock(files, run, suspects);
+    DiskScan scan(files, run, suspects);
     try {
-      if (!stock.write_leftovers()) return stock.inventory();
+      if (!scan.write_leftovers()) return scan.inventory();
     } catch (const DiskError&) {
-      return stock.inventory();  // a full disk still has what it has
+      return scan.inventory();  // a full disk still has what it has
     }
   }
-  return take_stock(files, run, suspects);
+  return scan_disk(files, run, suspects);
 }
 
-std::optional<Piece> Scrub::take_next() {
+std::optional<RepairUnit> Scrub::take_next() {
   for (; !holdings_.empty(); holdings_.pop_back()) {
     auto& [stream, spans, reach, lists, snapshots] = holdings_.back();
     if (auto& numbers = lists.empty() ? snapshots : lists; !numbers.empty()) {
-      Piece piece{lists.empty() ? Piece::Kind::kSnapshot : Piece::Kind::kList, stream, numbers.back()};
+      RepairUnit unit{lists.empty() ? RepairUnit::Kind::kSnapshot : RepairUnit::Kind::kList, stream,
+                      numbers.back()};
       numbers.pop_back();
-      return piece;
+      return unit;
     }
     if (spans.empty()) continue;
-    Piece piece{Piece::Kind::kChunk, stream, spans.back().to -= kChunkPositions};
+    RepairUnit unit{RepairUnit::Kind::kChunk, stream, spans.back().to -= kChunkPositions};
     if (spans.back().to <= spans.back().from) spans.pop_back();
-    return piece;
+    return unit;
   }
   return std::nullopt;
 }
 
 bool Scrub::check_next(Files& files) {
-  const std::optional<Piece> piece = take_next();
-  if (piece && !read_intact(files, run_, *piece)) damaged_.push_back(*piece);
-  return piece.has_value();
+  const std::optional<RepairUnit> unit = take_next();
+  if (unit && !read_intact(files, run_, *unit)) damaged_.push_back(*unit);
+  return unit.has_value();
 }
 
 }  // namespace myelin::archive

@@ -7,13 +7,13 @@
 namespace myelin::archive {
 
 // Compares what all disks hold, and orders the repairs. The node whose name comes first, of those that store
-// anything, does this for the cluster. Orders only ever add copies, so two stewards at once do no harm.
-class Steward {
+// anything, does this for the cluster. Orders only ever add copies, so two coordinators at once do no harm.
+class RepairCoordinator {
  public:
-  explicit Steward(Context& context);
+  explicit RepairCoordinator(Context& context);
 
-  // That node acts as a steward.
-  void heard(Peer steward);
+  // That node acts as a coordinator.
+  void heard(Peer coordinator);
   void receive(Peer from, Catalog catalog);
   void receive(Peer from, RunId run, InventoryAnswer answer);
   void poll(bool has_anything);
@@ -47,7 +47,7 @@ class Steward {
 
   Context& context_;
   Nanos takes_over_at_;
-  std::vector<Contact> contacts_;  // by peer; none unless this node is a steward
+  std::vector<Contact> contacts_;  // by peer; none unless this node is a coordinator
   Peer next_called_ = 0;
   Nanos call_at_ = INT64_MIN;
   std::set<RunId> deleted_;

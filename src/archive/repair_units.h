@@ -1,4 +1,4 @@
-// A piece of a stored run as a file's bytes: read on one disk, and written to another. All calls block.
+// A unit of a stored run as a file's bytes: read on one disk, and written to another. All calls block.
 #pragma once
 
 #include "archive/inventory.h"
@@ -17,14 +17,14 @@ std::invoke_result_t<Read> if_readable(const Read& read) {
   }
 }
 
-// These two are for immutable pieces. Nothing if it is missing or damaged.
-std::string path_of(RunId run, const Piece& piece);
-std::optional<Bytes> read_intact(Files& files, RunId run, const Piece& piece);
+// These two are for immutable units. Nothing if it is missing or damaged.
+std::string path_of(RunId run, const RepairUnit& unit);
+std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit);
 
-// Nothing unless the disk has a good copy that reaches as far as the piece says. Throws RunError.
-std::optional<Bytes> pack(Files& files, RunId run, const Piece& piece);
+// Nothing unless the disk has a good copy that reaches as far as the unit says. Throws RunError.
+std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit);
 // Durable on return, and never in a file that a node in the run appends to. Throws RunError.
-void install(Files& files, RunId run, const Piece& piece, ByteView file);
+void install(Files& files, RunId run, const RepairUnit& unit, ByteView file);
 
 // Cuts the damage out of the run's logs, which no node may have open. All that could be read stays.
 void tidy(Files& files, RunId run);

@@ -1,4 +1,4 @@
-#include "archive/steward.h"
+#include "archive/repair_coordinator.h"
 
 #include <spdlog/spdlog.h>
 
@@ -9,7 +9,7 @@ namespace myelin::archive {
 namespace {
 
 constexpr Nanos kRoundTime = kSecond;
-// Counted in calls and not in time, so that a steward that was paused blames nobody.
+// Counted in calls and not in time, so that a coordinator that was paused blames nobody.
 constexpr unsigned kMostUnanswered = 4;
 constexpr Nanos kOrderAgain = 3 * kSecond;
 constexpr Nanos kSweepGap = 2 * kMillisecond;
@@ -22,24 +22,25 @@ const Listing* find(const Catalog& catalog, RunId run) {
 
 }  // namespace
 
-Steward::Steward(Context& context) : context_(context), takes_over_at_(context.host.now() + patience()) {}
+RepairCoordinator::RepairCoordinator(Context& context)
+    : context_(context), takes_over_at_(context.host.now() + patience()) {}
 
-bool Steward::Contact::present() const { return unanswered <= kMostUnanswered; }
+bool RepairCoordinator::Contact::present() const { return unanswered <= kMostUnanswered; }
 
 // Nodes take over in turn, so that they do not all call each other at once.
-Nanos Steward::patience() const {
+Nanos RepairCoordinator::patience() const {
   const auto& own = context_.peers[context_.self].name;
   const auto earlier =
       std::ranges::count_if(context_.peers, [&](const Machine& peer) { return peer.name < own; });
   return earlier == 0 ? 0 : 2 * kRoundTime + earlier * kRoundTime / 10;
 }
 
-void Steward::heard(Peer steward) {
-  if (context_.peers[steward].name < context_.peers[context_.self].name)
+void RepairCoordinator::heard(Peer coordinator) {
+  if (context_.peers[coordinator].name < context_.peers[context_.self].name)
     takes_over_at_ = context_.now + patience();
 }
 
-void Steward::receive(Peer from, Catalog catalog) {
+void RepairCoordinator::receive(Peer from, Catalog catalog) {
   if (contacts_.empty()) return;
   if (catalog.contents) deleted_.insert(catalog.contents->deleted.begin(), catalog.contents->deleted.end());
   if (!update(contacts_[from].catalog, std::move(catalog))) return;
@@ -47,7 +48,7 @@ void Steward::receive(Peer from, Catalog catalog) {
   spread_deletions(from);
 }
 
-void Steward::spread_deletions(Peer to) {
+void RepairCoordinator::spread_deletions(Peer to) {
   constexpr std::size_t kMostAtOnce = 64;
   const std::vector<RunId>& known = contacts_[to].catalog->contents->deleted;
   if (known.size() == deleted_.size()) return;
@@ -61,7 +62,7 @@ void Steward::spread_deletions(Peer to) {
 }
 
 // One at a time, so that the answers of a large cluster do not come at once.
-void Steward::call_next() {
+void RepairCoordinator::call_next() {
   Contact& contact = contacts_[next_called_];
   if (contact.present()) ++contact.unanswered;
   context_.send(next_called_, 0, CatalogRequest{contact.catalog ? contact.catalog->version : 0});
@@ -70,7 +71,7 @@ void Steward::call_next() {
   sweep_due_ |= next_called_ == 0;
 }
 
-RunId Steward::next_run() const {
+RunId RepairCoordinator::next_run() const {
   RunId next = 0;
   for (const Contact& contact : contacts_) {
     if (!contact.present() || !contact.catalog) continue;
@@ -82,7 +83,7 @@ RunId Steward::next_run() const {
 }
 
 // Changes with anything that an assessment depends on. Nothing while the run cannot be judged.
-std::optional<Digest> Steward::state_of(RunId run) const {
+std::optional<Digest> RepairCoordinator::state_of(RunId run) const {
   std::vector<Digest> state;
   for (const Contact& contact : contacts_) {
     state.push_back(contact.present() ? 1 : 0);
@@ -97,7 +98,7 @@ std::optional<Digest> Steward::state_of(RunId run) const {
   return hash(bytes_of(state));
 }
 
-void Steward::consider(RunId run) {
+void RepairCoordinator::consider(RunId run) {
   if (deleted_.contains(run)) return void(verdicts_.erase(run));
   const std::optional<Digest> state = state_of(run);
   const auto verdict = verdicts_.find(run);
@@ -114,14 +115,14 @@ void Steward::consider(RunId run) {
   }
 }
 
-void Steward::receive(Peer from, RunId run, InventoryAnswer answer) {
+void RepairCoordinator::receive(Peer from, RunId run, InventoryAnswer answer) {
   if (!review_ || review_->run != run || review_->awaited.erase(from) == 0) return;
   review_->inventories[from] = std::move(answer.inventory);
   if (review_->awaited.empty()) conclude();
 }
 
-// Off the node's thread, since a long run has millions of pieces.
-void Steward::conclude() {
+// Off the node's thread, since a long run has millions of units.
+void RepairCoordinator::conclude() {
   const RunId run = review_->run;
   std::vector<std::pair<Disk, Bytes>> answers;
   for (auto& [peer, inventory] : review_->inventories) {
@@ -142,7 +143,7 @@ void Steward::conclude() {
       });
 }
 
-void Steward::give_orders(RunId run, Assessment assessment) {
+void RepairCoordinator::give_orders(RunId run, Assessment assessment) {
   if (assessment.unfinished) assessment.orders.clear();
   Verdict& verdict = verdicts_[run];
   if (!assessment.unfinished && assessment.copies < 2 && verdict.state != review_->state) {
@@ -156,7 +157,7 @@ void Steward::give_orders(RunId run, Assessment assessment) {
   }
 }
 
-void Steward::poll(bool has_anything) {
+void RepairCoordinator::poll(bool has_anything) {
   if (!has_anything || !context_.reached(takes_over_at_)) {
     contacts_.clear();
     review_.reset();

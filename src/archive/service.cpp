@@ -1,28 +1,28 @@
-#include "archive/keeper.h"
+#include "archive/service.h"
 
 #include "base/overloaded.h"
 
 namespace myelin::archive {
 
-Keeper::Keeper(Host& host, Peer self, std::vector<Machine> peers, const std::function<void(RunId)>& leave)
-    : context_(host, self, std::move(peers)), leave_(leave), fetcher_(context_, shelf_, leave) {
+Service::Service(Host& host, Peer self, std::vector<Machine> peers, const std::function<void(RunId)>& leave)
+    : context_(host, self, std::move(peers)), leave_(leave), fetcher_(context_, index_, leave) {
   context_.wake = INT64_MIN;
 }
 
-void Keeper::receive(Peer from, RunId run, ByteView bytes) {
+void Service::receive(Peer from, RunId run, ByteView bytes) {
   context_.wake = context_.now = context_.host.now();
   handle(from, run, decode_message(bytes, is_client(from)));
 }
 
-void Keeper::handle(Peer from, RunId run, Message message) {
+void Service::handle(Peer from, RunId run, Message message) {
   MYELIN_WELL_FORMED(!is_client(from) || std::holds_alternative<CatalogRequest>(message) ||
                      std::holds_alternative<InventoryRequest>(message) ||
                      std::holds_alternative<Delete>(message) || std::holds_alternative<ForkCall>(message));
   std::visit(Overloaded{
                  [&](const CatalogRequest& request) { send_catalog(from, request); },
-                 [&](Catalog& catalog) { steward_.receive(from, std::move(catalog)); },
+                 [&](Catalog& catalog) { coordinator_.receive(from, std::move(catalog)); },
                  [&](const InventoryRequest& request) { send_inventory(from, run, request); },
-                 [&](InventoryAnswer& answer) { steward_.receive(from, run, std::move(answer)); },
+                 [&](InventoryAnswer& answer) { coordinator_.receive(from, run, std::move(answer)); },
                  [&](Order& order) { fetcher_.receive(run, std::move(order)); },
                  [&](const PartRequest& request) { supplier_.receive(from, run, request); },
                  [&](const Part& part) { fetcher_.receive(from, run, part); },
@@ -33,18 +33,18 @@ void Keeper::handle(Peer from, RunId run, Message message) {
              message);
 }
 
-void Keeper::send_catalog(Peer to, const CatalogRequest& request) {
-  if (!shelf_.contents() || context_.stuck()) return;
-  if (!is_client(to)) steward_.heard(to);
-  Catalog catalog{.version = shelf_.version(), .open = context_.open, .writable = fetcher_.writable()};
-  if (request.known != catalog.version) catalog.contents = shelf_.contents();
+void Service::send_catalog(Peer to, const CatalogRequest& request) {
+  if (!index_.contents() || context_.stuck()) return;
+  if (!is_client(to)) coordinator_.heard(to);
+  Catalog catalog{.version = index_.version(), .open = context_.open, .writable = fetcher_.writable()};
+  if (request.known != catalog.version) catalog.contents = index_.contents();
   context_.send(to, 0, std::move(catalog));
 }
 
-void Keeper::send_inventory(Peer to, RunId run, const InventoryRequest& request) {
+void Service::send_inventory(Peer to, RunId run, const InventoryRequest& request) {
   const bool live = context_.open.is_live(run);
-  if (live && !is_client(to)) return;  // a steward would take the rest for lost
-  if (const Bytes* seen = shelf_.inventory(run);
+  if (live && !is_client(to)) return;  // a coordinator would take the rest for lost
+  if (const Bytes* seen = index_.inventory(run);
       !live && seen != nullptr && (seen->empty() || !request.afresh))
     return context_.send(to, run, InventoryAnswer{*seen});
   constexpr std::size_t kMostAskers = 16;
@@ -55,48 +55,48 @@ void Keeper::send_inventory(Peer to, RunId run, const InventoryRequest& request)
       context_.send(to, run, InventoryAnswer{encode_inventory(inventory)});
   };
   live ? context_.on_disk([run](Files& files) { return measure(files, run); }, answer)
-       : shelf_.look(run, answer);
+       : index_.look(run, answer);
 }
 
-void Keeper::erase(RunId run) {
-  if (run == 0 || shelf_.deleted(run) || context_.open.is_live(run)) return;
+void Service::erase(RunId run) {
+  if (run == 0 || index_.deleted(run) || context_.open.is_live(run)) return;
   leave_(run);
-  shelf_.erase(run);
+  index_.erase(run);
 }
 
-void Keeper::hear(RunId run, const msg::Inspection& found) {
+void Service::hear(RunId run, const msg::Inspection& found) {
   if (context_.open.is_live(run)) return;
   const auto tails =
       std::ranges::count_if(found.held, [](const HeldItems& held) { return held.stream != kLogStream; });
   const bool lacks_lists = found.request.of_logs() && std::ssize(found.states) < tails;
-  if (lacks_lists || !found.damaged_chunks.empty() || !found.problems.empty()) shelf_.doubt(run);
-  if (found.request.of_logs()) shelf_.look_soon(run);
+  if (lacks_lists || !found.damaged_chunks.empty() || !found.problems.empty()) index_.doubt(run);
+  if (found.request.of_logs()) index_.look_soon(run);
   context_.wake = INT64_MIN;
 }
 
-Nanos Keeper::poll(OpenRun open, Stage stage) {
+Nanos Service::poll(OpenRun open, Stage stage) {
   context_.now = context_.host.now();
   if (open.live) stage = {-1, false};
   if (open.run != context_.open.run || stage != stage_) {
-    shelf_.expire(context_.open.run);
-    shelf_.expire(open.run);
+    index_.expire(context_.open.run);
+    index_.expire(open.run);
     context_.open = open;
     stage_ = stage;
     context_.wake = INT64_MIN;
   }
   // It may have opened the run just before the run was deleted.
-  if (shelf_.deleted(open.run)) leave_(open.run);
+  if (index_.deleted(open.run)) leave_(open.run);
   // Most polls are for a live run's ticks.
   if (context_.now < context_.wake) return context_.wake;
 
   context_.wake = kNever;
   for (auto& [run, message] : std::exchange(context_.to_self, {}))
     handle(context_.self, run, std::move(message));
-  shelf_.poll();
+  index_.poll();
   supplier_.poll();
   forks_.poll();
   fetcher_.poll();
-  steward_.poll(shelf_.has_anything());
+  coordinator_.poll(index_.has_anything());
   context_.poll_disk();
   return context_.wake;
 }

@@ -1,4 +1,4 @@
-#include "archive/shelf.h"
+#include "archive/disk_index.h"
 
 #include <spdlog/spdlog.h>
 
@@ -27,29 +27,29 @@ std::vector<RunId> runs_in(Files& files, const std::string& folder) {
 
 }  // namespace
 
-const Bytes* Shelf::inventory(RunId run) const {
+const Bytes* DiskIndex::inventory(RunId run) const {
   static const Bytes nothing;
   const auto found = runs_.find(run);
   if (found == runs_.end()) return contents_ ? &nothing : nullptr;
   return found->second.digest == 0 ? nullptr : &found->second.inventory;
 }
 
-void Shelf::look(RunId run, std::function<void(const Inventory&)> then) {
+void DiskIndex::look(RunId run, std::function<void(const Inventory&)> then) {
   expired_.erase(run);
   ++looks_;
   const auto found = runs_.find(run);
-  const auto asked = found == runs_.end() ? std::vector<Piece>() : found->second.suspects;
+  const auto asked = found == runs_.end() ? std::vector<RepairUnit>() : found->second.suspects;
   // A node that is in the run writes its chunks itself.
-  const auto take = run == context_.open.run ? take_stock : complete_and_take_stock;
+  const auto take = run == context_.open.run ? scan_disk : complete_and_scan;
   context_.on_disk([=](Files& files) { return take(files, run, asked); },
                    [this, run, asked, then = std::move(then)](Inventory inventory, const std::string& error) {
                      --looks_;
                      if (!error.empty()) inventory.problems.push_back(error);
                      if (!deleted(run) && (inventory.bytes > 0 || runs_.contains(run))) {
                        Entry& entry = runs_[run];
-                       std::erase_if(entry.suspects, [&](const Piece& piece) {
-                         return std::ranges::count(asked, piece) > 0 &&
-                                std::ranges::count(inventory.damaged, piece) == 0;
+                       std::erase_if(entry.suspects, [&](const RepairUnit& unit) {
+                         return std::ranges::count(asked, unit) > 0 &&
+                                std::ranges::count(inventory.damaged, unit) == 0;
                        });
                        entry.inventory = encode_inventory(inventory);
                        const Digest digest = hash(entry.inventory) | 1U;
@@ -59,19 +59,19 @@ void Shelf::look(RunId run, std::function<void(const Inventory&)> then) {
                    });
 }
 
-void Shelf::doubt(RunId run) {
+void DiskIndex::doubt(RunId run) {
   doubted_.insert(run);
   if (patrol_at_ != kNever) patrol_at_ = INT64_MIN;
 }
 
-void Shelf::suspect(RunId run, const Piece& piece) {
+void DiskIndex::suspect(RunId run, const RepairUnit& unit) {
   const auto found = runs_.find(run);
   if (found == runs_.end()) return;
-  if (std::ranges::count(found->second.suspects, piece) == 0) found->second.suspects.push_back(piece);
+  if (std::ranges::count(found->second.suspects, unit) == 0) found->second.suspects.push_back(unit);
   expired_.insert(run);
 }
 
-void Shelf::expire(RunId run) {
+void DiskIndex::expire(RunId run) {
   if (run == 0 || deleted(run)) return;
   changed_ |= std::exchange(runs_[run].digest, 0) != 0;
   settling_[run] = context_.now + kListGap;
@@ -79,7 +79,7 @@ void Shelf::expire(RunId run) {
 }
 
 // On the lane that opens runs, so that none is opened halfway.
-void Shelf::erase(RunId run) {
+void DiskIndex::erase(RunId run) {
   if (!erasing_.insert(run).second) return;
   context_.on_disk(
       [run](Files& files) {
@@ -108,7 +108,7 @@ void Shelf::erase(RunId run) {
       DiskLane::kArchive);
 }
 
-void Shelf::list() {
+void DiskIndex::list() {
   list_at_ = kNever;
   context_.on_disk(
       [](Files& files) {
@@ -123,7 +123,7 @@ void Shelf::list() {
       });
 }
 
-void Shelf::take_listing(const Contents& listed) {
+void DiskIndex::take_listing(const Contents& listed) {
   changed_ |= !std::ranges::equal(deleted_, listed.deleted);
   deleted_ = {listed.deleted.begin(), listed.deleted.end()};
   changed_ |= 0 < std::erase_if(runs_, [&](const auto& entry) {
@@ -142,18 +142,18 @@ void Shelf::take_listing(const Contents& listed) {
   if (!contents_) publish();
 }
 
-void Shelf::publish() {
+void DiskIndex::publish() {
   contents_ = {.deleted = {deleted_.begin(), deleted_.end()}};
   for (const auto& [run, entry] : runs_) contents_->runs.push_back({run, entry.digest});
   version_ = version_of(*contents_);
   changed_ = false;
 }
 
-void Shelf::rest() {
+void DiskIndex::rest() {
   patrol_at_ = context_.now + (hurried_ ? 0 : time_for(context_.last_cost(), kPatrolRate));
 }
 
-void Shelf::patrol() {
+void DiskIndex::patrol() {
   if (scrub_) return scrub();
   hurried_ = !doubted_.empty();
   RunId run = 0;
@@ -175,18 +175,18 @@ void Shelf::patrol() {
   });
 }
 
-void Shelf::scrub() {
+void DiskIndex::scrub() {
   patrol_at_ = kNever;
   hurried_ |= !doubted_.empty();
   context_.on_disk([scrub = scrub_](Files& files) { return scrub->check_next(files); },
                    [this](bool more, const std::string& /*error*/) {
-                     for (const Piece& piece : scrub_->take_damaged()) suspect(scrub_->run(), piece);
+                     for (const RepairUnit& unit : scrub_->take_damaged()) suspect(scrub_->run(), unit);
                      if (!more) scrub_.reset();
                      rest();
                    });
 }
 
-void Shelf::poll() {
+void DiskIndex::poll() {
   if (context_.reached(list_at_)) list();
   if (!contents_) return;
   if (changed_) publish();

@@ -1,4 +1,4 @@
-#include "archive/pieces.h"
+#include "archive/repair_units.h"
 
 #include "consensus/kept_log.h"
 #include "control/stored_run.h"
@@ -12,12 +12,12 @@
 namespace myelin::archive {
 namespace {
 
-using Kind = Piece::Kind;
+using Kind = RepairUnit::Kind;
 
-bool is_intact(ByteView file, RunId run, const Piece& piece) {
-  if (piece.kind == Kind::kSnapshot) return is_snapshot_file(file, run, piece.stream, piece.position);
-  return piece.kind == Kind::kList ? is_list_file(file, run, piece.stream, piece.position)
-                                   : is_whole_chunk(file, run, piece.stream, piece.position);
+bool is_intact(ByteView file, RunId run, const RepairUnit& unit) {
+  if (unit.kind == Kind::kSnapshot) return is_snapshot_file(file, run, unit.stream, unit.position);
+  return unit.kind == Kind::kList ? is_list_file(file, run, unit.stream, unit.position)
+                                  : is_whole_chunk(file, run, unit.stream, unit.position);
 }
 
 Outcome outcome_of(const StoredRun& stored) {
@@ -31,12 +31,12 @@ Outcome outcome_of(const StoredRun& stored) {
 }
 
 std::optional<Bytes> pack_tails(Files& files, const Setup& setup, const StoredRun& stored,
-                                const Piece& piece) {
-  const RecoveredLog log = recover_log(files, setup, std::nullopt, piece.modules);
-  if (log.tails.size() != piece.modules.size()) return std::nullopt;
+                                const RepairUnit& unit) {
+  const RecoveredLog log = recover_log(files, setup, std::nullopt, unit.modules);
+  if (log.tails.size() != unit.modules.size()) return std::nullopt;
   for (const auto& [module, tail] : log.tails) {
     const auto confirms = [&, &held = tail](const SavedDigest& saved) {
-      return saved.tick >= piece.position && held.matches(saved);
+      return saved.tick >= unit.position && held.matches(saved);
     };
     if (std::ranges::none_of(stored.digests(module), confirms)) return std::nullopt;
   }
@@ -65,33 +65,33 @@ void install_setup(Files& files, RunId run, ByteView file) {
 
 }  // namespace
 
-std::string path_of(RunId run, const Piece& piece) {
-  if (piece.kind == Kind::kSnapshot) return layout::snapshot(run, piece.stream, piece.position);
-  return (piece.kind == Kind::kList) ? layout::list_piece(run, piece.stream, piece.position)
-                                     : layout::chunk(run, piece.stream, piece.position);
+std::string path_of(RunId run, const RepairUnit& unit) {
+  if (unit.kind == Kind::kSnapshot) return layout::snapshot(run, unit.stream, unit.position);
+  return (unit.kind == Kind::kList) ? layout::list_piece(run, unit.stream, unit.position)
+                                    : layout::chunk(run, unit.stream, unit.position);
 }
 
-std::optional<Bytes> read_intact(Files& files, RunId run, const Piece& piece) {
-  files.evict(path_of(run, piece));
-  Bytes file = if_readable([&] { return files.read(path_of(run, piece)); });
-  if (!is_intact(file, run, piece)) return std::nullopt;
+std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
+  files.evict(path_of(run, unit));
+  Bytes file = if_readable([&] { return files.read(path_of(run, unit)); });
+  if (!is_intact(file, run, unit)) return std::nullopt;
   return file;
 }
 
-std::optional<Bytes> pack(Files& files, RunId run, const Piece& piece) {
-  if (piece.is_immutable()) return read_intact(files, run, piece);
-  if (piece.kind == Kind::kInputLog) return kept_log_file(files, layout::input_log(run), run, piece.position);
+std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit) {
+  if (unit.is_immutable()) return read_intact(files, run, unit);
+  if (unit.kind == Kind::kInputLog) return kept_log_file(files, layout::input_log(run), run, unit.position);
   auto found = read_setup(files, run);
   if (!found) return std::nullopt;
-  if (piece.kind == Kind::kSetup) return files.read(layout::setup(run));
+  if (unit.kind == Kind::kSetup) return files.read(layout::setup(run));
   const auto setup = std::make_shared<const Setup>(std::move(*found));
   const StoredRun stored(setup, {&files});
-  if (piece.kind == Kind::kTails) return pack_tails(files, *setup, stored, piece);
+  if (unit.kind == Kind::kTails) return pack_tails(files, *setup, stored, unit);
   return outcome_file(run, outcome_of(stored));
 }
 
-void install(Files& files, RunId run, const Piece& piece, ByteView file) {
-  switch (piece.kind) {
+void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
+  switch (unit.kind) {
     case Kind::kSetup:
       return install_setup(files, run, file);
     case Kind::kOutcome:
@@ -103,8 +103,8 @@ void install(Files& files, RunId run, const Piece& piece, ByteView file) {
     case Kind::kChunk:
     case Kind::kList:
     case Kind::kSnapshot:
-      MYELIN_WELL_FORMED(is_intact(file, run, piece));
-      return files.replace(path_of(run, piece), file);
+      MYELIN_WELL_FORMED(is_intact(file, run, unit));
+      return files.replace(path_of(run, unit), file);
   }
 }
 

@@ -4,15 +4,15 @@
 #include <set>
 
 #include "archive/context.h"
-#include "archive/stock.h"
+#include "archive/disk_scan.h"
 
 namespace myelin::archive {
 
 // Knows what this node's disk holds. It looks at a run whenever that may have changed, and patrols them all,
 // reading every byte, to find what has rotted or gone.
-class Shelf {
+class DiskIndex {
  public:
-  explicit Shelf(Context& context) : context_(context) {}
+  explicit DiskIndex(Context& context) : context_(context) {}
 
   // Nothing until the disk has been listed.
   const std::optional<Contents>& contents() const { return contents_; }
@@ -30,7 +30,7 @@ class Shelf {
   // Makes it the next that the patrol reads, without resting.
   void doubt(RunId run);
   // It is read at the next look.
-  void suspect(RunId run, const Piece& piece);
+  void suspect(RunId run, const RepairUnit& unit);
   // Its files may have changed.
   void expire(RunId run);
   void erase(RunId run);
@@ -40,7 +40,7 @@ class Shelf {
   struct Entry {
     Bytes inventory;
     Digest digest = 0;
-    std::vector<Piece> suspects;
+    std::vector<RepairUnit> suspects;
   };
 
   bool is_held_live() const { return context_.open.live && runs_.contains(context_.open.run); }
