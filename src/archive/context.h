@@ -13,6 +13,12 @@ struct Machine {
   std::string zone;
 };
 
+// For the rest of the node, which may have the run's files open or in memory.
+struct NodeHooks {
+  std::function<void(RunId)> leave;     // before its files are removed or rewritten
+  std::function<void(RunId)> repaired;  // after its logs, setup or outcome have been added to
+};
+
 // What the parts of a node's archive service share: the cluster, and one paced queue for all their disk jobs.
 class Context {
  public:

@@ -59,11 +59,6 @@ void DiskIndex::look(RunId run, std::function<void(const Inventory&)> then) {
                    });
 }
 
-void DiskIndex::doubt(RunId run) {
-  doubted_.insert(run);
-  if (patrol_at_ != kNever) patrol_at_ = INT64_MIN;
-}
-
 void DiskIndex::suspect(RunId run, const RepairUnit& unit) {
   const auto found = runs_.find(run);
   if (found == runs_.end()) return;
@@ -149,24 +144,18 @@ void DiskIndex::publish() {
   changed_ = false;
 }
 
-void DiskIndex::rest() {
-  patrol_at_ = context_.now + (hurried_ ? 0 : time_for(context_.last_cost(), kPatrolRate));
-}
+void DiskIndex::rest() { patrol_at_ = context_.now + time_for(context_.last_cost(), kPatrolRate); }
 
 void DiskIndex::patrol() {
   if (scrub_) return scrub();
-  hurried_ = !doubted_.empty();
-  RunId run = 0;
-  if (hurried_) {
-    run = doubted_.extract(doubted_.begin()).value();
-  } else if (const auto next = runs_.upper_bound(patrolled_); next != runs_.end()) {
-    run = patrolled_ = next->first;
-  } else {
+  const auto next = runs_.upper_bound(patrolled_);
+  if (next == runs_.end()) {
     // A node that often restarts must not always begin with the same runs.
     patrolled_ = round_began_ == INT64_MIN ? context_.host.random() : 0;
     patrol_at_ = round_began_ = std::max(context_.now, round_began_ + kShortestRound);
     return;
   }
+  const RunId run = patrolled_ = next->first;
   if (context_.open.is_live(run)) return;
   patrol_at_ = kNever;
   look(run, [this, run](const Inventory& inventory) {
@@ -177,7 +166,6 @@ void DiskIndex::patrol() {
 
 void DiskIndex::scrub() {
   patrol_at_ = kNever;
-  hurried_ |= !doubted_.empty();
   context_.on_disk([scrub = scrub_](Files& files) { return scrub->check_next(files); },
                    [this](bool more, const std::string& /*error*/) {
                      for (const RepairUnit& unit : scrub_->take_damaged()) suspect(scrub_->run(), unit);

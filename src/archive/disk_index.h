@@ -22,13 +22,10 @@ class DiskIndex {
   bool has_anything() const { return !deleted_.empty() || runs_.size() > (is_held_live() ? 1 : 0); }
   // Null until it has looked, and empty if the disk has nothing of the run.
   const Bytes* inventory(RunId run) const;
-  Digest digest(RunId run) const { return runs_.contains(run) ? runs_.at(run).digest : 0; }
 
   // Looks at the run now.
   void look(RunId run, std::function<void(const Inventory&)> then = {});
   void look_soon(RunId run) { expired_.insert(run); }
-  // Makes it the next that the patrol reads, without resting.
-  void doubt(RunId run);
   // It is read at the next look.
   void suspect(RunId run, const RepairUnit& unit);
   // Its files may have changed.
@@ -64,8 +61,6 @@ class DiskIndex {
   std::map<RunId, Nanos> settling_;  // other lanes may be writing these until then
   unsigned looks_ = 0;               // under way
 
-  std::set<RunId> doubted_;
-  bool hurried_ = false;
   RunId patrolled_ = 0;
   std::shared_ptr<Scrub> scrub_;
   Nanos patrol_at_ = INT64_MIN;

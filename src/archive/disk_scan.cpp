@@ -2,22 +2,21 @@
 
 #include "archive/repair_units.h"
 #include "base/errors.h"
-#include "consensus/kept_log.h"
-#include "consensus/replicated_log.h"
 #include "control/generation_files.h"
 #include "control/stored_run.h"
 #include "protocol/list_file.h"
 #include "store/chunks.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
-#include "store/run_on_disk.h"
 
 namespace myelin::archive {
 namespace {
 
+enum class Depth : std::uint8_t { kNames, kLogs, kRecord };
+
 class DiskScan {
  public:
-  DiskScan(Files& files, RunId run, const std::vector<RepairUnit>& suspects, bool with_logs = true)
+  DiskScan(Files& files, RunId run, const std::vector<RepairUnit>& suspects, Depth depth = Depth::kLogs)
       : files_(files), run_(run) {
     for (const RepairUnit& unit : suspects) {
       if (files.exists(path_of(run, unit)) && !read_intact(files, run, unit)) found_.damaged.push_back(unit);
@@ -32,15 +31,10 @@ class DiskScan {
     found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
     found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
                     files.size(layout::setup(run)) + files.size(layout::outcome(run));
-    if (!with_logs) return;
-    try {
-      if (const RunOnDisk disk = read_run_on_disk(files, run); disk.setup) read_logs(disk);
-    } catch (const DiskError& error) {
-      found_.problems.emplace_back(error.what());
-    } catch (const DecodeError& error) {
-      found_.problems.emplace_back(error.what());
-    }
+    if (depth != Depth::kNames) read_logs(read_run_on_disk(files, run, depth == Depth::kRecord));
   }
+
+  Findings findings() && { return {inventory(), std::move(module_log_), std::move(input_log_)}; }
 
   // True if there were any.
   bool write_leftovers() {
@@ -94,25 +88,52 @@ class DiskScan {
     }
   }
 
-  void read_logs(const RunOnDisk& disk) {
-    const auto& [setup, outcome, problems, recovered] = disk;
-    found_.setup = setup->generation;
+  // One file that cannot be read says nothing about the others.
+  bool attempt(const std::function<void()>& read) {
+    try {
+      read();
+      return true;
+    } catch (const RunError& error) {
+      found_.problems.emplace_back(error.what());
+      return false;
+    }
+  }
+
+  void read_logs(RunOnDisk disk) {
+    found_.problems = std::move(disk.problems);
+    module_log_ = std::move(disk.module_log);
+    found_.module_log_damaged = !module_log_.problems.empty();
+    std::ranges::copy(module_log_.problems, std::back_inserter(found_.problems));
+    for (const auto& [module, digest] : module_log_.fragments) holdings_[module].fragments = digest;
+    for (const auto& [module, tail] : module_log_.tails)
+      holdings_[module].state = {tail.base(), tail.reach()};
+    found_.input_log_damaged = !attempt([&] { read_input_log(); });
+    if (!disk.setup) return;
+    found_.setup = disk.setup->generation;
+    attempt([&] { confirm(disk.setup, disk.outcome); });
+  }
+
+  void read_input_log() {
+    const consensus::LogFile file(layout::input_log(run_), run_);
+    consensus::LoadedLog log = file.load(files_);
+    input_log_ = std::move(log.state);
+    if (log.damaged) throw DecodeError(file.path() + " is damaged");
+    if (log.spoiled)
+      throw DecodeError(file.path() + " is damaged, or a power cut left a gap in its last write");
+  }
+
+  // Finds how much of the logs this disk alone can show to be saved.
+  void confirm(const std::shared_ptr<const Setup>& setup, const std::optional<Outcome>& outcome) {
     const StoredRun& stored = stored_.emplace(setup, std::vector{&files_});
     describe(*setup);
     if (outcome) found_.outcome = edition(outcome->progress.entries, outcome->progress.over());
-
-    const StoredLog log = read_stored_log(std::array{&files_}, layout::input_log(run_), run_);
-    found_.problems = log.problems;
-    if (log.problems.empty() && has_spoiled_end(files_, layout::input_log(run_), run_))
-      found_.problems.emplace_back("the input log's last record is damaged");
     if (has_other_generation(files_, *setup)) {
       if (found_.outcome < 0) found_.entries = 0;  // they may be entries that the run no longer has
-    } else if (!log.members.empty()) {
-      holdings_[kLogStream].reach = log.first + std::ssize(log.entries);
-      note_leftovers(kLogStream, log.first, holdings_[kLogStream].reach);
+    } else if (input_log_ && !input_log_->epoch.members.empty()) {
+      holdings_[kLogStream].reach = std::max(input_log_->snapshot_next(), input_log_->commit);
+      note_leftovers(kLogStream, input_log_->snapshot_next(), holdings_[kLogStream].reach);
     }
-    std::ranges::copy(recovered.problems, std::back_inserter(found_.problems));
-    for (const auto& [module, tail] : recovered.tails) {
+    for (const auto& [module, tail] : module_log_.tails) {
       Tick confirmed = 0;
       for (const SavedDigest& saved : stored.digests(module)) {
         if (tail.matches(saved)) confirmed = std::max(confirmed, saved.tick);
@@ -142,6 +163,8 @@ class DiskScan {
   const RunId run_;
   Inventory found_;
   std::map<StreamId, Holding> holdings_;
+  RecoveredLog module_log_;
+  std::optional<consensus::LogState> input_log_;
   std::optional<StoredRun> stored_;
   std::vector<std::pair<StreamId, std::int64_t>> leftovers_;
 };
@@ -152,8 +175,12 @@ Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& susp
   return DiskScan(files, run, suspects).inventory();
 }
 
+Findings scan_with_logs(Files& files, RunId run) {
+  return DiskScan(files, run, find_damaged(files, run, false), Depth::kRecord).findings();
+}
+
 Inventory measure(Files& files, RunId run) {
-  return {.bytes = DiskScan(files, run, {}, false).inventory().bytes};
+  return {.bytes = DiskScan(files, run, {}, Depth::kNames).inventory().bytes};
 }
 
 Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
@@ -170,7 +197,7 @@ Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUni
 
 std::optional<RepairUnit> Scrub::take_next() {
   for (; !holdings_.empty(); holdings_.pop_back()) {
-    auto& [stream, spans, reach, lists, snapshots] = holdings_.back();
+    auto& [stream, spans, reach, state, fragments, lists, snapshots] = holdings_.back();
     if (auto& numbers = lists.empty() ? snapshots : lists; !numbers.empty()) {
       RepairUnit unit{lists.empty() ? RepairUnit::Kind::kSnapshot : RepairUnit::Kind::kList, stream,
                       numbers.back()};
@@ -189,6 +216,17 @@ bool Scrub::check_next(Files& files) {
   const std::optional<RepairUnit> unit = take_next();
   if (unit && !read_intact(files, run_, *unit)) damaged_.push_back(*unit);
   return unit.has_value();
+}
+
+std::vector<RepairUnit> find_damaged(Files& files, RunId run, bool with_chunks) {
+  Inventory listed = DiskScan(files, run, {}, Depth::kNames).inventory();
+  for (Holding& holding : listed.holdings) {
+    if (!with_chunks) holding.chunks.clear();
+  }
+  Scrub scrub(run, std::move(listed));
+  while (scrub.check_next(files)) {
+  }
+  return scrub.take_damaged();
 }
 
 }  // namespace myelin::archive

@@ -5,13 +5,22 @@
 #include <utility>
 
 #include "archive/inventory.h"
-#include "platform/files.h"
+#include "consensus/log_file.h"
+#include "store/run_on_disk.h"
 
 namespace myelin::archive {
 
-// Reads the setup, the outcome and the logs. Chunks and lists are only listed, but for `suspects`.
+// Reads the setup, the outcome and the logs. Immutable units are only listed, but for `suspects`.
 // Throws RunError if the disk cannot be listed, or the run is in a later format.
 Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
+
+struct Findings {
+  Inventory inventory;
+  RecoveredLog module_log;  // with the record in it
+  std::optional<consensus::LogState> input_log;
+};
+// As scan_disk, but it reads every list and snapshot too, and keeps what is in the logs.
+Findings scan_with_logs(Files& files, RunId run);
 
 // Only its size, for a run whose files are changing.
 Inventory measure(Files& files, RunId run);
@@ -20,7 +29,7 @@ Inventory measure(Files& files, RunId run);
 // once.
 Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
 
-// Reads the chunks and lists that an inventory lists, one at a time.
+// Reads the immutable units that an inventory lists, one at a time.
 class Scrub {
  public:
   Scrub(RunId run, Inventory inventory) : run_(run), holdings_(std::move(inventory.holdings)) {}
@@ -37,5 +46,8 @@ class Scrub {
   std::vector<Holding> holdings_;  // what is left
   std::vector<RepairUnit> damaged_;
 };
+
+// The same, all at once.
+std::vector<RepairUnit> find_damaged(Files& files, RunId run, bool with_chunks);
 
 }  // namespace myelin::archive

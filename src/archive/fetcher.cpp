@@ -40,7 +40,9 @@ void Fetcher::look() {
   step_ = Step::kOnDisk;
   index_.look(run_, [this](const Inventory& inventory) {
     std::erase_if(transfers_, [&](const Transfer& transfer) { return inventory.holds(transfer.unit); });
-    tidy_ &= !inventory.problems.empty();
+    tidy_ &= inventory.has_damage();
+    damaged_ = inventory.damaged;
+    logs_damaged_ = inventory.module_log_damaged || inventory.input_log_damaged;
     unseen_ = false;
     next();
   });
@@ -101,6 +103,7 @@ void Fetcher::store(Digest digest) {
       [this, unit](bool stored, const std::string& error) {
         unseen_ = true;
         if (!stored) return fail(error);
+        if (!unit.is_immutable()) hooks_.repaired(run_);
         // With these, the disk may turn out to have the rest.
         const bool described = !transfers_.empty() && unit.kind <= RepairUnit::Kind::kOutcome &&
                                transfers_.front().unit.kind > RepairUnit::Kind::kOutcome;
@@ -112,10 +115,11 @@ void Fetcher::store(Digest digest) {
 void Fetcher::tidy_up() {
   step_ = Step::kOnDisk;
   tidy_ = false;
-  leave_(run_);
+  if (logs_damaged_) hooks_.leave(run_);
   context_.on_disk(
-      [run = run_](Files& files) {
-        tidy(files, run);
+      [run = run_, damaged = damaged_, logs = logs_damaged_](Files& files) {
+        drop_damaged(files, run, damaged);
+        if (logs) tidy(files, run);
         return true;
       },
       [this](bool done, const std::string& error) { done ? look() : fail(error); }, DiskLane::kArchive);

@@ -8,9 +8,8 @@ namespace myelin::archive {
 // What fails is left for the next order.
 class Fetcher {
  public:
-  // `leave` takes the node out of a run that it has open.
-  Fetcher(Context& context, DiskIndex& index, std::function<void(RunId)> leave)
-      : context_(context), index_(index), leave_(std::move(leave)) {}
+  Fetcher(Context& context, DiskIndex& index, const NodeHooks& hooks)
+      : context_(context), index_(index), hooks_(hooks) {}
 
   void receive(RunId run, Order order);
   void receive(Peer from, RunId run, const Part& part);
@@ -32,7 +31,7 @@ class Fetcher {
 
   Context& context_;
   DiskIndex& index_;
-  std::function<void(RunId)> leave_;
+  const NodeHooks& hooks_;
   std::map<RunId, Order> orders_;
   Nanos unwritable_until_ = INT64_MIN;
 
@@ -40,6 +39,8 @@ class Fetcher {
   RunId run_ = 0;
   std::deque<Transfer> transfers_;
   bool tidy_ = false;
+  std::vector<RepairUnit> damaged_;  // at the last look, as is the next
+  bool logs_damaged_ = false;
   bool unseen_ = false;  // the disk has changed since the last look
 
   Peer source_ = 0;

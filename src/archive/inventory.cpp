@@ -23,7 +23,11 @@ bool Inventory::holds(const RepairUnit& unit) const {
     case RepairUnit::Kind::kInputLog:
       return reaches(kLogStream);
     case RepairUnit::Kind::kTails:
-      return std::ranges::all_of(unit.modules, reaches);
+      return std::ranges::all_of(unit.modules, [&](ModuleId module) {
+        return reaches(module) && holding(module).state.from <= unit.base;
+      });
+    case RepairUnit::Kind::kFragments:
+      return false;  // only the two disks together can tell
     case RepairUnit::Kind::kChunk:
       return holding(unit.stream).has_chunk(unit.position);
     case RepairUnit::Kind::kList:
@@ -32,6 +36,10 @@ bool Inventory::holds(const RepairUnit& unit) const {
       return std::ranges::binary_search(holding(unit.stream).snapshots, unit.position);
   }
   return false;
+}
+
+bool Inventory::has_lists(ModuleId module) const {
+  return module < list_pieces.size() && holding(module).lists.size() >= list_pieces[module];
 }
 
 }  // namespace myelin::archive

@@ -1,4 +1,4 @@
-// What one disk holds of one stored run.
+// What one disk holds of one run. `verify`, `status`, `cluster runs` and every repair go by this.
 #pragma once
 
 #include <compare>
@@ -9,12 +9,22 @@ namespace myelin::archive {
 
 // What is checked, and copied, as one.
 struct RepairUnit {
-  enum class Kind : std::uint8_t { kSetup, kOutcome, kInputLog, kTails, kChunk, kList, kSnapshot };
+  enum class Kind : std::uint8_t {
+    kSetup,
+    kOutcome,
+    kInputLog,
+    kTails,
+    kFragments,
+    kChunk,
+    kList,
+    kSnapshot
+  };
   Kind kind = Kind::kSetup;
-  StreamId stream = 0;        // of an immutable one
+  StreamId stream = 0;        // of fragments, and of an immutable one
   std::int64_t position = 0;  // a chunk's start, a list's or snapshot's number, or how far others must reach
   std::vector<ModuleId> modules;  // of tails, in order
-  MYELIN_FIELDS(kind, stream, position, modules)
+  Tick base = kMaxTick;           // of tails: they begin with a checkpoint no later than this
+  MYELIN_FIELDS(kind, stream, position, modules, base)
   auto operator<=>(const RepairUnit&) const = default;
 
   // Any disk's will do, and it never changes.
@@ -35,11 +45,16 @@ struct Holding {
   std::vector<Span> chunks;  // in order
   // The disk's logs have the stream from its last whole chunk up to here, and a module's state there.
   std::int64_t reach = -1;
+  Span state{
+      -1, -1};  // the ticks to which they rebuild the module, whether this disk knows them to be saved or not
+  Digest fragments = 0;                  // as in RecoveredLog; 0 if they have no record of the module
   std::vector<std::uint32_t> lists;      // the pieces of a module's synapse lists, in order
   std::vector<std::uint32_t> snapshots;  // their numbers, in order
-  MYELIN_FIELDS(stream, chunks, reach, lists, snapshots)
+  MYELIN_FIELDS(stream, chunks, reach, state, fragments, lists, snapshots)
 
-  bool has_anything() const { return reach >= 0 || !chunks.empty() || !lists.empty() || !snapshots.empty(); }
+  bool has_anything() const {
+    return reach >= 0 || fragments != 0 || !chunks.empty() || !lists.empty() || !snapshots.empty();
+  }
   bool has_chunk(std::int64_t position) const;
 };
 
@@ -51,7 +66,9 @@ struct Inventory {
   std::int64_t outcome = -1;
   std::vector<Holding> holdings;      // by stream
   std::vector<RepairUnit> damaged;    // immutable ones, in order
-  std::vector<std::string> problems;  // damage in the logs
+  std::vector<std::string> problems;  // with the other files
+  bool module_log_damaged = false;
+  bool input_log_damaged = false;
   // The rest is the run as this disk knows it, and needs the setup.
   std::int64_t entries = -1;
   bool over = false;
@@ -62,11 +79,14 @@ struct Inventory {
   std::vector<NodeId> members;             // of the input log
   std::vector<std::string> modules;        // their names
   std::vector<std::uint32_t> list_pieces;  // by module
-  MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, problems, entries, over,
-                first_tick, saved, nodes, holders, members, modules, list_pieces)
+  MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, problems, module_log_damaged,
+                input_log_damaged, entries, over, first_tick, saved, nodes, holders, members, modules,
+                list_pieces)
 
   const Holding& holding(StreamId stream) const;
   bool holds(const RepairUnit& unit) const;
+  bool has_lists(ModuleId module) const;
+  bool has_damage() const { return module_log_damaged || input_log_damaged || !damaged.empty(); }
 };
 
 }  // namespace myelin::archive

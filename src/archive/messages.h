@@ -65,7 +65,7 @@ struct Transfer {
 // From the coordinator. It replaces any that the node has not begun.
 struct Order {
   std::vector<Transfer> transfers;
-  bool tidy = false;  // everything has two good copies, so the damaged part of a log can go
+  bool tidy = false;  // everything has two good copies, so what is still damaged can go
   MYELIN_FIELDS(transfers, tidy)
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "store/tail.h"
 
 namespace myelin::archive {
 namespace {
@@ -31,7 +32,8 @@ class Assessor {
       : run_(run), disks_(disks), newest_(newest) {
     for (const Disk& disk : disks) {
       by_name_[disk.machine.name] = &disk;
-      if (disk.inventory.bytes > 0 || &disk.inventory == &newest) involved_.push_back(&disk);
+      if (disk.inventory.bytes > 0 || !disk.inventory.problems.empty() || &disk.inventory == &newest)
+        involved_.push_back(&disk);
       result.unfinished |= disk.open && !newest.over;
     }
     for (const Disk* disk : involved_) describe_to(disk);
@@ -40,8 +42,7 @@ class Assessor {
     for (ModuleId module = 0; module < newest.holders.size(); ++module)
       secure_stream(module, newest.first_tick, newest.saved, newest.holders[module]);
     for (const Disk& disk : disks) {
-      if (result.copies == 2 && !disk.inventory.problems.empty())
-        result.orders[disk.machine.name].tidy = true;
+      if (result.copies == 2 && disk.inventory.has_damage()) result.orders[disk.machine.name].tidy = true;
     }
     for (auto& [name, order] : result.orders) batch_tails(order);
   }
@@ -61,13 +62,16 @@ class Assessor {
         known.push_back(disk);
     }
     if (end == first) return;
-    const RepairUnit last = stream == kLogStream ? RepairUnit{Kind::kInputLog, stream, end}
-                                                 : RepairUnit{Kind::kTails, stream, end, {stream}};
+    const RepairUnit last = stream == kLogStream
+                                ? RepairUnit{Kind::kInputLog, stream, end}
+                                : RepairUnit{Kind::kTails, stream, end, {stream}, latest_base(first, end)};
     Disks with_last = secure(last, homes, known);
     if (with_last.empty()) {
+      if (stream != kLogStream) pool_fragments(stream, known);
       // What is left of it is no less worth keeping.
       RepairUnit shorter = last;
       shorter.position = first;
+      shorter.base = kMaxTick;
       for (const Disk* disk : known)
         shorter.position = std::max(shorter.position, disk->inventory.holding(stream).reach);
       if (shorter.position > first) with_last = secure(shorter, homes, known);
@@ -86,6 +90,18 @@ class Assessor {
     }
     for (std::int64_t start = first; start + kChunkPositions <= end; start += kChunkPositions)
       secure({Kind::kChunk, stream, start}, homes, known);
+  }
+
+  // Each disk gets what the others can read of the module's log, until they all have the same.
+  void pool_fragments(ModuleId module, const Disks& known) {
+    for (const Disk* target : known) {
+      const Digest own = target->inventory.holding(module).fragments;
+      for (const Disk* source : known) {
+        const Digest other = source->inventory.holding(module).fragments;
+        if (target->writable && own != 0 && other != 0 && own != other)
+          order(target, source, {Kind::kFragments, module});
+      }
+    }
   }
 
   // The run's own nodes come first, so that it resumes and reads as it was left. Only `known` may have it.
@@ -151,11 +167,12 @@ class Assessor {
   // Packing any tails costs a source a pass over its whole module log.
   void batch_tails(Order& order) const {
     std::vector<Transfer> batched;
-    std::map<std::string, std::size_t> filling;  // by source
+    std::map<std::tuple<std::string, Tick, Tick>, std::size_t> filling;  // by source and extent
     for (Transfer& transfer : order.transfers) {
       if (transfer.unit.kind == Kind::kTails) {
         const Inventory& source = by_name_.at(transfer.source)->inventory;
-        const auto [batch, is_new] = filling.try_emplace(transfer.source, batched.size());
+        const auto [batch, is_new] = filling.try_emplace(
+            {transfer.source, transfer.unit.position, transfer.unit.base}, batched.size());
         const std::int64_t each = source.module_log_bytes / std::ssize(source.holdings);
         if (!is_new && (std::ssize(batched[batch->second].unit.modules) + 1) * each <= kTailBytesAtOnce) {
           batched[batch->second].unit.modules.push_back(transfer.unit.stream);

@@ -38,7 +38,8 @@ std::optional<Bytes> pack_tails(Files& files, const Setup& setup, const StoredRu
     const auto confirms = [&, &held = tail](const SavedDigest& saved) {
       return saved.tick >= unit.position && held.matches(saved);
     };
-    if (std::ranges::none_of(stored.digests(module), confirms)) return std::nullopt;
+    if (tail.base() > unit.base || std::ranges::none_of(stored.digests(module), confirms))
+      return std::nullopt;
   }
   return kept_tails_file(setup.id, log.tails);
 }
@@ -81,6 +82,7 @@ std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit
 std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit) {
   if (unit.is_immutable()) return read_intact(files, run, unit);
   if (unit.kind == Kind::kInputLog) return kept_log_file(files, layout::input_log(run), run, unit.position);
+  if (unit.kind == Kind::kFragments) return fragments_file(files, run, unit.stream);
   auto found = read_setup(files, run);
   if (!found) return std::nullopt;
   if (unit.kind == Kind::kSetup) return files.read(layout::setup(run));
@@ -100,11 +102,19 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
       return keep_log(files, layout::input_log(run), run, file);
     case Kind::kTails:
       return keep_tails(files, run, file);
+    case Kind::kFragments:
+      return keep_fragments(files, run, file);
     case Kind::kChunk:
     case Kind::kList:
     case Kind::kSnapshot:
       MYELIN_WELL_FORMED(is_intact(file, run, unit));
       return files.replace(path_of(run, unit), file);
+  }
+}
+
+void drop_damaged(Files& files, RunId run, const std::vector<RepairUnit>& units) {
+  for (const RepairUnit& unit : units) {
+    if (!read_intact(files, run, unit)) files.remove(path_of(run, unit));
   }
 }
 

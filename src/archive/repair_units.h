@@ -26,6 +26,8 @@ std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit);
 // Durable on return, and never in a file that a node in the run appends to. Throws RunError.
 void install(Files& files, RunId run, const RepairUnit& unit, ByteView file);
 
+// Removes those of the immutable units that are still damaged.
+void drop_damaged(Files& files, RunId run, const std::vector<RepairUnit>& units);
 // Cuts the damage out of the run's logs, which no node may have open. All that could be read stays.
 void tidy(Files& files, RunId run);
 

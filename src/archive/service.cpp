@@ -1,11 +1,12 @@
 #include "archive/service.h"
 
+#include "archive/repair_units.h"
 #include "base/overloaded.h"
 
 namespace myelin::archive {
 
-Service::Service(Host& host, Peer self, std::vector<Machine> peers, const std::function<void(RunId)>& leave)
-    : context_(host, self, std::move(peers)), leave_(leave), fetcher_(context_, index_, leave) {
+Service::Service(Host& host, Peer self, std::vector<Machine> peers, NodeHooks hooks)
+    : context_(host, self, std::move(peers)), hooks_(std::move(hooks)) {
   context_.wake = INT64_MIN;
 }
 
@@ -60,18 +61,27 @@ void Service::send_inventory(Peer to, RunId run, const InventoryRequest& request
 
 void Service::erase(RunId run) {
   if (run == 0 || index_.deleted(run) || context_.open.is_live(run)) return;
-  leave_(run);
+  hooks_.leave(run);
   index_.erase(run);
 }
 
-void Service::hear(RunId run, const msg::Inspection& found) {
-  if (context_.open.is_live(run)) return;
-  const auto tails =
-      std::ranges::count_if(found.held, [](const HeldItems& held) { return held.stream != kLogStream; });
-  const bool lacks_lists = found.request.of_logs() && std::ssize(found.states) < tails;
-  if (lacks_lists || !found.damaged_chunks.empty() || !found.problems.empty()) index_.doubt(run);
-  if (found.request.of_logs()) index_.look_soon(run);
+void Service::hear(RunId run, const msg::Inspect& request, const Inventory& found) {
   context_.wake = INT64_MIN;
+  if (!context_.open.is_live(run)) {
+    for (const RepairUnit& unit : found.damaged) index_.suspect(run, unit);
+    if (request.of_logs()) index_.look_soon(run);
+    return;
+  }
+  // A live run mends all but these, which are copied again once it is over.
+  std::vector<RepairUnit> snapshots = found.damaged;
+  std::erase_if(snapshots, [](const RepairUnit& unit) { return unit.kind != RepairUnit::Kind::kSnapshot; });
+  if (snapshots.empty()) return;
+  context_.on_disk(
+      [run, snapshots](Files& files) {
+        drop_damaged(files, run, snapshots);
+        return true;
+      },
+      [](bool /*dropped*/, const std::string& /*error*/) {});
 }
 
 Nanos Service::poll(OpenRun open, Stage stage) {
@@ -85,7 +95,7 @@ Nanos Service::poll(OpenRun open, Stage stage) {
     context_.wake = INT64_MIN;
   }
   // It may have opened the run just before the run was deleted.
-  if (index_.deleted(open.run)) leave_(open.run);
+  if (index_.deleted(open.run)) hooks_.leave(open.run);
   // Most polls are for a live run's ticks.
   if (context_.now < context_.wake) return context_.wake;
 

@@ -11,15 +11,12 @@ namespace myelin::archive {
 // A node's part in keeping every stored run on two machines, whatever run it takes part in.
 class Service {
  public:
-  // `leave` takes the node out of that run, if it is in it, before files are removed or rewritten.
-  Service(Host& host, Peer self, std::vector<Machine> peers, const std::function<void(RunId)>& leave);
+  Service(Host& host, Peer self, std::vector<Machine> peers, NodeHooks hooks);
 
   // Throws DecodeError.
   void receive(Peer from, RunId run, ByteView bytes);
   // What `verify` or `status` has just found on this disk.
-  void hear(RunId run, const msg::Inspection& found);
-  // Changes soon after the run's files do. 0 while that is not known.
-  Digest version(RunId run) const { return index_.digest(run); }
+  void hear(RunId run, const msg::Inspect& request, const Inventory& found);
   // Of the open run: the entries of its log, and whether this node has written all that it has.
   using Stage = std::pair<std::int64_t, bool>;
   Nanos poll(OpenRun open, Stage stage);
@@ -31,10 +28,10 @@ class Service {
   void erase(RunId run);
 
   Context context_;
-  std::function<void(RunId)> leave_;
+  const NodeHooks hooks_;
   DiskIndex index_{context_};
   Supplier supplier_{context_, index_};
-  Fetcher fetcher_;
+  Fetcher fetcher_{context_, index_, hooks_};
   RepairCoordinator coordinator_{context_};
   Stage stage_;
   ForkServer forks_{context_};

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "cli/own_files.h"
 #include "client/archive_survey.h"
 #include "client/cluster_file.h"
 #include "client/key_file.h"
@@ -65,23 +66,6 @@ void delete_from_cluster(const Arguments& arguments, const std::vector<NodeSpec>
     fmt::print(stderr, "to be removed once they are back from: {}\n", fmt::join(silent, ", "));
 }
 
-// By name, so that a user's own files stay. Until the manifest goes, the command can be given again.
-void remove_own_files(const RunFolder& folder) {
-  const fs::path& path = folder.path();
-  for (const char* name : run_file::kDescriptive) fs::remove(path / name);
-  fs::remove_all(path / run_file::kNodes);
-  fs::remove_all(path / run_file::kProcessLogs);
-  // A cluster's key and file are the user's, wherever they are.
-  if (folder.manifest().local) {
-    fs::remove(path / RunManifest().key_file);
-    fs::remove(path / run_file::kCluster);
-  }
-  fs::remove(path / run_file::kRoverLock);
-  fs::remove(path / run_file::kManifest);
-  fs::remove(path / run_file::kSetup);
-  fs::remove(path / run_file::kSpareSetup);
-}
-
 void delete_by_folder(const Arguments& arguments) {
   const RunFolder folder = RunFolder::open(arguments.run);
   const Setup& setup = *folder.setup();
@@ -94,7 +78,8 @@ void delete_by_folder(const Arguments& arguments) {
       if (folder.any_node_running()) refuse_in_progress(arguments);
       confirm(arguments, " and its record");
     }
-    remove_own_files(folder);
+    for (const fs::path& link : remove_own_files(folder))
+      fmt::print(stderr, "{} is a link, so it stays with what it leads to\n", link.string());
   }
   fs::remove(folder.path() / kLockFile);
   std::error_code not_empty;

@@ -115,12 +115,14 @@ void resume(Arguments& arguments) {
   const std::optional<Tick>& ticks = arguments.options.ticks;
   const Tick end = ticks ? end_after(setup.options.first_tick, *ticks)
                          : std::stoll(folder.manifest().options.at(kEndOption));
+  folder.mend_setups();
   // A cluster's nodes may not answer for the run until they are told to open it.
   if (folder.manifest().local) {
     const Progress progress = Connection(folder).progress();
     check_not_past(setup, progress, end);
-    // Only running nodes restore copies.
     if (progress.saved == end && run_status(folder)["short_of_copies"].empty()) {
+      const RunClaim claim(folder.path());
+      repair_local_run(folder, true);
       std::cerr << summary(progress, setup) << '\n';
       return;
     }
@@ -132,7 +134,9 @@ void resume(Arguments& arguments) {
   const RunClaim claim(folder.path());
   start_nodes_again(folder);
   if (!folder.manifest().local) fit_to_cluster(folder);
-  exit_unless(Supervisor(std::move(folder), Supervisor::Mode::kResume, end).run());
+  exit_unless(Supervisor(folder, Supervisor::Mode::kResume, end).run());
+  // The nodes have checked the chunks, but have not stayed long enough for the rest.
+  repair_local_run(folder, false);
 }
 
 void stop(Arguments& arguments) {

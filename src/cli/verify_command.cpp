@@ -118,11 +118,17 @@ void verify(const RunFolder& folder, bool rebuild) {
         fmt::format("the run has numerics version {}, and this release can rebuild only version {}",
                     setup.numerics, kNumericsVersion));
   }
-  const RecordCheck check = check_through_nodes(folder);
+  RecordCheck check = check_through_nodes(folder);
+  // Nodes store a run's end a moment after its command has heard of it.
+  for (int seconds = 2; seconds > 0 && check.intact() && !check.exposure.empty(); --seconds) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    check = check_through_nodes(folder);
+  }
   Problems problems = folder.damaged_setups();
   for (const auto& [stream, from, to, copies, reason] : check.shortages)
     problems.push_back(describe(stream, from, to, setup.model) + ": " + reason);
   std::ranges::copy(check.problems, std::back_inserter(problems));
+  if (!check.exposure.empty()) problems.push_back(check.exposure);
   if (rebuild && check.from_disks) std::ranges::move(rebuild_all(folder), std::back_inserter(problems));
   fail_with(problems);
   fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",

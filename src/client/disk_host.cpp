@@ -1,7 +1,7 @@
 #include "client/disk_host.h"
 
+#include "archive/inspection.h"
 #include "base/errors.h"
-#include "control/disk_inspection.h"
 
 namespace myelin {
 
@@ -39,7 +39,8 @@ msg::Items DiskHost::answer(NodeId node, const msg::Read& request) const {
 }
 
 msg::Inspection DiskHost::answer(NodeId node, const msg::Inspect& request) const {
-  if (const auto disk = disks_.disk_of(node)) return inspect_disk(disks_.files(*disk), run_, request);
+  if (const auto disk = disks_.disk_of(node))
+    return archive::inspect_disk(disks_.files(*disk), run_, request);
   return {.request = request};
 }
 

@@ -1,7 +1,6 @@
 #include "client/present_cluster.h"
 
 #include <map>
-#include <set>
 
 #include "base/errors.h"
 #include "client/roll_call.h"
@@ -60,35 +59,6 @@ std::optional<ClusterFile> find_cluster(const std::vector<NodeSpec>& nodes, cons
     if (2 * up > std::ssize(nodes)) return std::nullopt;
   }
   return std::move(best);
-}
-
-void readdress(std::vector<NodeSpec>& nodes, const ClusterFile& cluster) {
-  const auto listed = by_name(cluster.nodes);
-  for (NodeSpec& node : nodes) {
-    const auto found = listed.find(node.name);
-    node.retired = found == listed.end();
-    if (node.retired) continue;
-    node.host = found->second->host;
-    node.port = found->second->port;
-  }
-}
-
-void add_outsiders(Setup& setup, const ClusterFile& cluster) {
-  // The run and the file number their machines apart.
-  std::set<std::string> names;
-  std::map<std::string, std::uint32_t> machine_at;
-  std::uint32_t unused_machine = 0;
-  for (const NodeSpec& node : setup.nodes) {
-    names.insert(node.name);
-    if (!node.retired) machine_at[node.host] = node.machine;
-    unused_machine = std::max(unused_machine, node.machine + 1);
-  }
-  for (const NodeSpec& node : cluster.nodes) {
-    if (names.contains(node.name)) continue;
-    setup.nodes.emplace_back(node).machine =
-        machine_at.try_emplace(node.host, unused_machine++).first->second;
-    ++setup.outsiders;
-  }
 }
 
 }  // namespace myelin

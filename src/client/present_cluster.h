@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/cluster_file.h"
-#include "protocol/setup.h"
+#include "protocol/roster.h"
 
 namespace myelin {
 
@@ -12,10 +12,5 @@ namespace myelin {
 std::optional<ClusterFile> find_cluster(const std::vector<NodeSpec>& nodes,
                                         const std::filesystem::path& recorded,
                                         const std::filesystem::path& key_file);
-
-// Gives each of `nodes` the address that its name has in the cluster, or retires it.
-void readdress(std::vector<NodeSpec>& nodes, const ClusterFile& cluster);
-// Appends the cluster's nodes that the setup lacks, as outsiders.
-void add_outsiders(Setup& setup, const ClusterFile& cluster);
 
 }  // namespace myelin

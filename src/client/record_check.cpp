@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "archive/redundancy.h"
+#include "base/members.h"
 #include "store/layout.h"
+#include "store/snapshots.h"
 
 namespace myelin {
 namespace {
@@ -17,91 +20,78 @@ constexpr Nanos kTimeToRead = 60 * kSecond;
 struct Holdings {
   std::vector<std::pair<NodeId, HeldItems>> logged;
   std::vector<std::pair<NodeId, HeldItems>> chunk;  // the one being checked
-  std::vector<std::pair<NodeId, StreamRange>> listed;
-  std::vector<NodeId> states;  // the nodes that can rebuild the module's at the saved mark
   std::vector<Shortage> shortages;
 };
 
 class Checker {
  public:
-  Checker(const Setup& setup, Session& session);
+  Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask);
   RecordCheck check_all(Nanos reading_time);
 
  private:
-  std::map<NodeId, msg::Inspection> inspect(const msg::Inspect& request);
-  void read_logs();
-  void read_chunks(const msg::Inspect& request);
+  void inspect(const msg::Inspect& request);
+  void note_damage(NodeId node, const archive::RepairUnit& unit);
   void judge_chunk(StreamId stream, std::int64_t from, bool was_read);
   Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have) const;
   void judge_state(ModuleId module);
+  std::string exposure() const;
   int machines(const std::vector<NodeId>& nodes) const;
   std::vector<NodeId> lacking(StreamId stream, const std::vector<NodeId>& have) const;
   std::string names(const std::vector<NodeId>& nodes) const;
 
   const Setup& setup_;
-  Session& session_;
+  const AskNodes& ask_;
   Placement placement_;
   std::vector<NodeId> members_;
   std::vector<NodeId> answering_;
+  std::map<NodeId, archive::Inventory> inventories_;
   std::map<StreamId, Holdings> streams_;
   RecordCheck result_;
 };
 
-Checker::Checker(const Setup& setup, Session& session) : setup_(setup), session_(session) {
-  session_.change([&](Client& client) {
-    const ClusterView& cluster = client.cluster();
-    result_ = {cluster.progress(), cluster.stored()};
-    placement_ = cluster.placement();
-    members_ = cluster.members();
-    for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
-      if (cluster.stored() || cluster.nodes()[node].reachable) answering_.push_back(node);
-    }
-  });
+Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask)
+    : setup_(setup),
+      ask_(ask),
+      placement_(cluster.placement()),
+      members_(cluster.members()),
+      result_{cluster.progress(), cluster.stored()} {
+  for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
+    if (cluster.stored() || cluster.nodes()[node].reachable) answering_.push_back(node);
+  }
 }
 
-std::map<NodeId, msg::Inspection> Checker::inspect(const msg::Inspect& request) {
-  const auto only_lost_ones_left = [](Client& client) {
-    const ClusterView& cluster = client.cluster();
-    const auto may_answer = [&](NodeId node) { return cluster.stored() || cluster.nodes()[node].reachable; };
-    return std::ranges::none_of(client.inspections().awaited(), may_answer);
-  };
-  session_.change([&](Client& client) { client.inspections().ask(answering_, request); });
-  session_.wait(only_lost_ones_left, result_.from_disks ? kNever : kTimeToRead);
-  // A connection may be made again, and a local run's disks answer once all its nodes have exited.
-  session_.wait([](Client& client) { return client.inspections().awaited().empty(); }, kTimeToAnswer);
-  auto answers = session_.change([](Client& client) { return client.inspections().take(); });
+void Checker::inspect(const msg::Inspect& request) {
+  auto answers = ask_(answering_, request);
   std::erase_if(answering_, [&](NodeId node) { return !answers.contains(node); });
-  for (const auto& [node, found] : answers) {
+  for (auto& [node, found] : answers) {
+    archive::Inventory inventory = archive::decode_inventory(found.inventory);
+    std::ranges::copy(inventory.problems, std::back_inserter(found.problems));
     for (const std::string& problem : found.problems)
       result_.problems.push_back(fmt::format("on {}, {}", setup_.nodes[node].name, problem));
-    for (const HeldItems& held : found.held) result_.bytes += held.bytes;
-  }
-  return answers;
-}
-
-void Checker::read_logs() {
-  for (auto& [node, found] : inspect({.saved = result_.progress.saved})) {
-    for (HeldItems& held : found.held) streams_[held.stream].logged.emplace_back(node, std::move(held));
-    for (const StreamRange& range : found.listed) streams_[range.stream].listed.emplace_back(node, range);
-    // A live run may have moved on, and then a later state does as well.
-    const Progress& progress = result_.progress;
-    for (const auto& [module, base, end] : found.states) {
-      if (end >= progress.saved && (base <= progress.saved || !progress.over()))
-        streams_[module].states.push_back(node);
+    for (const archive::RepairUnit& unit : inventory.damaged) note_damage(node, unit);
+    for (HeldItems& held : found.held) {
+      result_.bytes += held.bytes;
+      Holdings& holdings = streams_[held.stream];
+      (request.of_logs() ? holdings.logged : holdings.chunk).emplace_back(node, std::move(held));
     }
+    if (request.of_logs()) inventories_[node] = std::move(inventory);
   }
 }
 
-void Checker::read_chunks(const msg::Inspect& request) {
-  for (auto& [node, found] : inspect(request)) {
-    for (HeldItems& held : found.held) streams_[held.stream].chunk.emplace_back(node, std::move(held));
-    for (const StreamId stream : found.damaged_chunks) {
-      if (stream != kLogStream && stream >= setup_.model.part_count()) continue;
-      const std::int64_t from = stream == kLogStream ? request.entry : request.tick;
-      result_.problems.push_back(fmt::format(
-          "{}: on {}, {} is damaged", describe(stream, from, from + kChunkPositions, setup_.model),
-          setup_.nodes[node].name, layout::chunk(setup_.id, stream, from)));
-    }
+// Damaged lists show in the module's state.
+void Checker::note_damage(NodeId node, const archive::RepairUnit& unit) {
+  using Kind = archive::RepairUnit::Kind;
+  const auto& [kind, stream, position, modules, base] = unit;
+  const std::string& name = setup_.nodes[node].name;
+  const bool of_module = stream < setup_.model.part_count();
+  if (kind == Kind::kChunk && (of_module || stream == kLogStream)) {
+    result_.problems.push_back(fmt::format(
+        "{}: on {}, {} is damaged", describe(stream, position, position + kChunkPositions, setup_.model),
+        name, layout::chunk(setup_.id, stream, position)));
+  } else if (kind == Kind::kSnapshot && of_module && position >= 0 &&
+             position < std::ssize(setup_.options.snapshots)) {
+    result_.problems.push_back(
+        fmt::format("on {}, {} is damaged", name, describe_snapshot(setup_, stream, position)));
   }
 }
 
@@ -165,8 +155,8 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
 void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
   Holdings& holdings = streams_[stream];
   std::vector<NodeId> listing;
-  for (const auto& [node, range] : holdings.listed) {
-    if (!was_read && from >= range.from && from < range.to) listing.push_back(node);
+  for (const auto& [node, inventory] : inventories_) {
+    if (!was_read && inventory.holding(stream).has_chunk(from)) listing.push_back(node);
   }
   if (machines(listing) >= 2) return;
   const std::int64_t limit = stream == kLogStream ? result_.progress.entries : result_.progress.saved;
@@ -183,22 +173,55 @@ void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
 }
 
 void Checker::judge_state(ModuleId module) {
-  const std::vector<NodeId>& have = streams_[module].states;
+  const Progress& progress = result_.progress;
+  std::vector<NodeId> have;
+  for (const auto& [node, inventory] : inventories_) {
+    const auto [base, end] = inventory.holding(module).state;
+    // A live run may have moved on, and then a later state does as well.
+    const Tick from = latest_base(setup_.options.first_tick, progress.over() ? progress.saved : end);
+    if (end >= progress.saved && base <= from && inventory.has_lists(module)) have.push_back(node);
+  }
   if (machines(have) >= 2 || result_.progress.saved == setup_.options.first_tick) return;
   result_.problems.push_back(fmt::format("module {}, state at tick {}: missing or damaged on {}",
                                          setup_.model.part_name(module), result_.progress.saved,
                                          names(lacking(module, have))));
 }
 
+std::string Checker::exposure() const {
+  if (result_.from_disks) return {};
+  if (!result_.progress.over()) {
+    std::vector<NodeId> sound;
+    for (const auto& [node, inventory] : inventories_) {
+      if (std::ranges::count(members_, node) > 0 && inventory.holding(kLogStream).reach >= 0)
+        sound.push_back(node);
+    }
+    if (std::cmp_greater_equal(machines(sound), kMembers)) return {};
+    const std::vector<NodeId> lack = lacking(kLogStream, sound);
+    return "the run is not over, and could not go on after another loss: " +
+           (lack.empty() ? "two members of its input log are on one machine"
+                         : "its input log is missing on " + names(lack));
+  }
+  // The repair that follows a loss copies only what one disk alone can show to be saved.
+  std::vector<archive::Disk> disks;
+  for (const auto& [node, inventory] : inventories_) {
+    disks.push_back(
+        {.machine = {setup_.nodes[node].name, setup_.nodes[node].machine}, .inventory = inventory});
+    for (archive::Holding& holding : disks.back().inventory.holdings)
+      holding.snapshots.clear();  // forks can do without
+  }
+  const archive::Assessment assessment = archive::assess(setup_.id, disks);
+  return assessment.copies == 2 ? "" : "the nodes count " + assessment.verdict();
+}
+
 RecordCheck Checker::check_all(Nanos reading_time) {
   const auto began = std::chrono::steady_clock::now();
   const ModuleId modules = setup_.model.part_count();
-  read_logs();
+  inspect({.saved = result_.progress.saved});
   for (msg::Inspect chunk{setup_.options.first_tick, 0};
        chunk.tick < result_.progress.saved || chunk.entry < result_.progress.entries;
        chunk = {chunk.tick + kChunkPositions, chunk.entry + kChunkPositions}) {
     const bool read = (std::chrono::steady_clock::now() - began).count() < reading_time;
-    if (read) read_chunks(chunk);
+    if (read) inspect(chunk);
     judge_chunk(kLogStream, chunk.entry, read);
     for (ModuleId module = 0; module < modules; ++module) judge_chunk(module, chunk.tick, read);
   }
@@ -207,13 +230,32 @@ RecordCheck Checker::check_all(Nanos reading_time) {
     std::ranges::move(streams_[module].shortages, std::back_inserter(result_.shortages));
     judge_state(module);
   }
+  if (result_.intact()) result_.exposure = exposure();
   return std::move(result_);
 }
 
 }  // namespace
 
+RecordCheck check_record(const Setup& setup, const ClusterView& cluster, const AskNodes& ask,
+                         Nanos reading_time) {
+  return Checker(setup, cluster, ask).check_all(reading_time);
+}
+
 RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time) {
-  return Checker(setup, session).check_all(reading_time);
+  const ClusterView cluster = session.change([](Client& client) { return client.cluster(); });
+  const auto only_lost_ones_left = [](Client& client) {
+    const ClusterView& now = client.cluster();
+    const auto may_answer = [&](NodeId node) { return now.stored() || now.nodes()[node].reachable; };
+    return std::ranges::none_of(client.inspections().awaited(), may_answer);
+  };
+  const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {
+    session.change([&](Client& client) { client.inspections().ask(nodes, request); });
+    session.wait(only_lost_ones_left, cluster.stored() ? kNever : kTimeToRead);
+    // A connection may be made again, and a local run's disks answer once all its nodes have exited.
+    session.wait([](Client& client) { return client.inspections().awaited().empty(); }, kTimeToAnswer);
+    return session.change([](Client& client) { return client.inspections().take(); });
+  };
+  return check_record(setup, cluster, ask, reading_time);
 }
 
 }  // namespace myelin

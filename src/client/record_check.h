@@ -20,11 +20,23 @@ struct RecordCheck {
   std::vector<Shortage> shortages;
   // Damaged files, even where two good copies remain, and states that fewer than two machines hold.
   std::vector<std::string> problems;
+  // Why a cluster's run might not get over the loss of a machine, though all of it is on two. A run that has
+  // only just begun or ended has such a reason for a moment.
+  std::string exposure;
+
+  bool intact() const { return shortages.empty() && problems.empty(); }
 };
 
 // Has every node read its disk's copy of every module's saved ticks and of the input log, and compares them.
 // Nodes then repair what they found damaged. After `reading_time`, a chunk counts if its file is there.
 // It asks the nodes that the session has heard from.
 RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time = kNever);
+
+// The same, for a caller that drives the client itself. `ask` blocks, and leaves out the nodes that are
+// silent.
+using AskNodes =
+    std::function<std::map<NodeId, msg::Inspection>(const std::vector<NodeId>&, const msg::Inspect&)>;
+RecordCheck check_record(const Setup& setup, const ClusterView& cluster, const AskNodes& ask,
+                         Nanos reading_time = kNever);
 
 }  // namespace myelin

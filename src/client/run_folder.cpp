@@ -106,8 +106,7 @@ RunFolder RunFolder::open(const fs::path& path) {
   const auto cluster = find_cluster(setup->nodes, folder.manifest_.cluster_file(), folder.key_file());
   if (!cluster) return folder;
   folder.manifest_.options[kClusterOption] = cluster->file;
-  readdress(setup->nodes, *cluster);
-  add_outsiders(*setup, *cluster);
+  fit_nodes(*setup, cluster->nodes);
   return folder;
 }
 
@@ -118,11 +117,15 @@ std::vector<std::string> RunFolder::damaged_setups() const {
       // Folders of store format 1 have no spare.
       if (name == run_file::kSetup || fs::exists(path_ / name)) read_setup_in(path_, name);
     } catch (const RunError& error) {
-      problems.push_back(fmt::format("{}; `{}` and `{}` are the same, so copy the good one", error.what(),
-                                     run_file::kSetup, run_file::kSpareSetup));
+      problems.push_back(fmt::format("{}; `{}` and `{}` are the same, so copy the good one, as `resume` does",
+                                     error.what(), run_file::kSetup, run_file::kSpareSetup));
     }
   }
   return problems;
+}
+
+void RunFolder::mend_setups() const {
+  if (!damaged_setups().empty()) write_setups(path_, *setup_);
 }
 
 void RunFolder::write_manifest(RunManifest manifest) {
@@ -138,7 +141,7 @@ void RunFolder::adopt(const msg::Roster& roster) {
   Setup setup = *setup_;
   setup.generation = roster.generation;
   setup.nodes = roster.nodes;
-  setup.outsiders = 0;
+  setup.stored_nodes.clear();
   write_setups(path_, setup);
   *this = open(path_);
 }
@@ -172,13 +175,22 @@ RunFolder RunFolder::as_it_is_now() const {
   return now;
 }
 
+std::optional<fs::path> RunFolder::reserving(const fs::path& file) {
+  std::error_code unreadable;
+  for (fs::path inner = fs::weakly_canonical(fs::absolute(file), unreadable); inner.has_relative_path();
+       inner = inner.parent_path()) {
+    const fs::path name = inner.filename();
+    const bool reserved = name == kLockFile || std::ranges::count(run_file::kWorking, name) > 0 ||
+                          std::ranges::count(run_file::kDescriptive, name) > 0;
+    if (reserved && holds_run(inner.parent_path())) return inner.parent_path();
+  }
+  return std::nullopt;
+}
+
 bool RunFolder::owns(const fs::path& file) const {
   std::error_code unreadable;
-  const fs::path whole = fs::weakly_canonical(fs::absolute(file), unreadable);
-  const fs::path within = whole.lexically_relative(path_);
-  const fs::path top = within.empty() ? within : *within.begin();
-  return whole == fs::weakly_canonical(key_file(), unreadable) || top == kLockFile ||
-         std::ranges::count(run_file::kWorking, top) + std::ranges::count(run_file::kDescriptive, top) > 0;
+  return reserving(file) == path_ ||
+         fs::weakly_canonical(fs::absolute(file), unreadable) == fs::weakly_canonical(key_file(), unreadable);
 }
 
 std::vector<Address> RunFolder::addresses() const {

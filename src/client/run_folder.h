@@ -53,6 +53,8 @@ class RunClaim {
 class RunFolder {
  public:
   static bool holds_run(const std::filesystem::path& path);
+  // The folder of a run that keeps this name, or one above it, for files of its own.
+  static std::optional<std::filesystem::path> reserving(const std::filesystem::path& file);
   // Durably writes the setup, a fresh key if the run is local, and last of all the manifest. Throws
   // InputError if `path` holds a run.
   static RunFolder create(const std::filesystem::path& path, Setup setup, RunManifest manifest);
@@ -66,6 +68,8 @@ class RunFolder {
   bool gathered() const { return manifest_.options.contains(kGatheredOption); }
   // A line for each of the folder's two copies of the setup that cannot be read.
   std::vector<std::string> damaged_setups() const;
+  // Writes both again, if either is damaged.
+  void mend_setups() const;
   void write_manifest(RunManifest manifest);
   void reread_manifest();
   // With the ports, processes and end of the run's latest start, unless the folder is gone.

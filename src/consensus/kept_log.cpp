@@ -36,10 +36,6 @@ void keep_log(Files& files, const std::string& folder, Digest salt, ByteView fil
   files.replace(log.kept_path(), file);
 }
 
-bool has_spoiled_end(Files& files, const std::string& folder, Digest salt) {
-  return LogFile(folder, salt).load(files).spoiled;
-}
-
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {
   const LogFile log(folder, salt);
   consensus::LoadedLog loaded{.damaged = true};

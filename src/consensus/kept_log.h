@@ -13,8 +13,6 @@ std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Dige
                                    std::int64_t entries);
 void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file);
 
-// A power cut may explain that, so read_stored_log does not count it as a problem.
-bool has_spoiled_end(Files& files, const std::string& folder, Digest salt);
 // Leaves of a damaged log what can be read. No member may have it open.
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
 

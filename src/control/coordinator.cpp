@@ -208,7 +208,8 @@ void Coordinator::review() {
     for (entry::Note& next : next_notes(*context_.run, ledger_, detector_, log_.members()))
       note(std::move(next));
   }
-  const std::string loss = find_loss(context_, detector_);
+  // What the holders of a finished run lack, the archive may have on other disks.
+  const std::string loss = ledger_.progress().over() ? "" : find_loss(context_, detector_);
   loss_since_ = loss.empty() ? kNever : std::min(loss_since_, context_.now);
   if (context_.now - kLossTime > loss_since_) return decide(entry::Fail{loss});
   if (detector_.swamped()) return;

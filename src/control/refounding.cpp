@@ -8,6 +8,7 @@
 #include "consensus/log_copy.h"
 #include "control/ledger.h"
 #include "control/reseating.h"
+#include "protocol/roster.h"
 
 namespace myelin {
 namespace {
@@ -22,7 +23,7 @@ class Planner {
  public:
   Planner(const Setup& setup, const AllHoldings& holdings)
       : present_(setup), holdings_(holdings), run_(setup) {
-    rosters_.push_back({setup.generation, {setup.nodes.begin(), setup.nodes.begin() + setup.own_nodes()}});
+    rosters_.push_back({setup.generation, setup.roster()});
     for (NodeId node = 0; node < holdings.size(); ++node) {
       silent_ += holdings[node] || setup.nodes[node].retired ? 0 : 1;
       if (!holdings[node]) continue;
@@ -50,6 +51,9 @@ class Planner {
     plan.over =
         replay(log, log.commit).progress().over() && ledger.progress().over() && plan.known_saved <= saved;
     log.members = choose_members(run_, seats_, best->members);
+    const std::string crowding = crowding_in(plan.roster);
+    if (intent == Intent::kResume && log.members.size() < kMembers && !crowding.empty())
+      plan.obstacle = crowding + ", which leaves fewer than three machines that answer";
     // A stop needs no leader afterwards, so two copies of the log will do.
     const auto answering =
         std::ranges::count_if(log.members, [&](NodeId node) { return !seats_[node].silent(); });
@@ -58,7 +62,7 @@ class Planner {
       return plan;
     const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
     if (intent == Intent::kResume) {
-      if (place.moves.empty() && fits_the_cluster(*best, plan.roster)) return plan;
+      if (place.moves.empty() && crowding.empty() && fits_the_cluster(*best, plan.roster)) return plan;
       plan.obstacle = obstacle(*best, ledger);
       if (!plan.obstacle.empty()) return plan;
     }
@@ -83,21 +87,15 @@ class Planner {
     });
   }
 
-  // Makes `run_` the run with that roster and the outsiders that answer.
+  // Makes `run_` the run with that roster and the outsiders that answer, on their present machines.
   void seat(const msg::Roster& roster) {
     run_.nodes = roster.nodes;
     seats_.assign(run_.nodes.size(), {});
     std::map<std::string, NodeId> numbers;
-    std::uint32_t machines = 0;
-    for (NodeId node = 0; const NodeSpec& spec : roster.nodes) {
-      numbers[spec.name] = node++;
-      machines = std::max(machines, spec.machine + 1);
-    }
-    std::map<std::string, std::uint32_t> machine_at;
-    for (const NodeSpec& spec : present_.nodes) {
-      if (!spec.retired && numbers.contains(spec.name))
-        machine_at[spec.host] = roster.nodes[numbers[spec.name]].machine;
-    }
+    for (NodeId node = 0; const NodeSpec& spec : roster.nodes) numbers[spec.name] = node++;
+    std::vector<NodeSpec> cluster = present_.nodes;
+    std::erase_if(cluster, [](const NodeSpec& spec) { return spec.retired; });
+    readdress(run_.nodes, cluster);
     for (NodeId node = 0; node < present_.nodes.size(); ++node) {
       NodeSpec spec = present_.nodes[node];
       const Seat seat{spec.retired, holdings_[node] ? &*holdings_[node] : nullptr};
@@ -105,11 +103,23 @@ class Planner {
         seats_[numbers[spec.name]] = seat;
       } else if (seat.holdings != nullptr) {
         spec.threads = std::clamp(spec.threads != 0 ? spec.threads : seat.holdings->threads, 1U, kMaxThreads);
-        spec.machine = machine_at.try_emplace(spec.host, machines++).first->second;
         run_.nodes.push_back(std::move(spec));
         seats_.push_back(seat);
       }
     }
+  }
+
+  // Names two nodes that the roster counts as two machines, and that are now one.
+  std::string crowding_in(const msg::Roster& roster) const {
+    std::map<std::uint32_t, const NodeSpec*> first_on;
+    for (NodeId node = 0; node < roster.nodes.size(); ++node) {
+      if (seats_[node].retired) continue;
+      const NodeSpec& first =
+          *first_on.try_emplace(run_.nodes[node].machine, &roster.nodes[node]).first->second;
+      if (first.machine != roster.nodes[node].machine)
+        return fmt::format("nodes {} and {} are now on one machine", first.name, roster.nodes[node].name);
+    }
+    return {};
   }
 
   Ledger replay(const LogCopy& log, LogIndex end) const {

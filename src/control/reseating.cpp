@@ -1,5 +1,6 @@
 #include "control/reseating.h"
 
+#include <functional>
 #include <numeric>
 
 #include "base/members.h"
@@ -57,8 +58,12 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
     std::vector<NodeId> nodes = answering(seats);
     const bool any_retired =
         std::ranges::any_of(old, [&](NodeId node) { return seats[node].retired; }, &Holder::node);
-    const auto placed_states = std::ranges::count_if(old, has_state, &Holder::node);
-    if (!any_retired && placed_states >= std::min<std::ptrdiff_t>(2, std::ranges::count_if(nodes, has_state)))
+    std::vector<NodeId> with_state;
+    std::ranges::copy_if(nodes, std::back_inserter(with_state), has_state);
+    const std::size_t machines_with_state = first_apart(setup, with_state, 2).size();
+    std::erase_if(with_state, std::not_fn(holds));
+    if (!any_retired && first_apart(setup, placement.staying(module), 2).size() == 2 &&
+        first_apart(setup, with_state, 2).size() == machines_with_state)
       continue;
 
     std::ranges::stable_sort(nodes, {}, [&](NodeId node) {

@@ -20,7 +20,7 @@ struct Seat {
 std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> seats,
                                    const std::vector<NodeId>& old);
 
-// Moves the modules that have a retired holder, or whose state lies on other nodes than their holders.
+// Moves the modules that have a retired holder or two on one machine, or whose state lies on other nodes.
 entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, const Placement& placement,
                            Tick saved);
 

@@ -144,6 +144,8 @@ std::optional<Outcome> check_outcomes(const RunFolder& folder, std::vector<std::
 
 void check_new_folder(const fs::path& out) {
   if (out.empty()) throw InputError("--out needs a folder");
+  if (const auto run = RunFolder::reserving(out))
+    throw InputError(fmt::format("{} is among the run's own files in {}", out.string(), run->string()));
   std::error_code unreadable;
   // A command that was killed before it wrote anything has left its lock.
   const auto is_lock = [](const fs::directory_entry& entry) { return entry.path().filename() == kLockFile; };

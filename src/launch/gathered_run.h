@@ -12,7 +12,7 @@ struct Gathered {
   std::vector<std::string> problems;  // only a check finds any
 };
 
-// Throws InputError unless `out` is missing or an empty folder.
+// Throws InputError unless `out` is missing or an empty folder, and not among another run's own files.
 void check_new_folder(const std::filesystem::path& out);
 
 // `out` gets its name only once it is whole and synced. Throws InputError and RunError.

@@ -14,12 +14,18 @@ LocalProcesses::LocalProcesses(RunFolder& folder)
   std::filesystem::create_directories(logs_);
   end_orphans(logs_);
   if (folder.manifest().local) add_nodes();
-  const auto add_client = [&](const std::string& command) {
+  for (const std::string& command : clients_of(folder)) {
     clients_.emplace_back("the " + command, std::vector{command, folder.path().string()},
                           logs_ / (command + ".log"), true);
-  };
-  if (folder.manifest().options.contains(kRoverOption)) add_client("rover");
-  if (!folder.manifest().source.empty() && !folder.setup()->model.sensors.empty()) add_client("feeder");
+  }
+}
+
+std::vector<std::string> LocalProcesses::clients_of(const RunFolder& folder) {
+  std::vector<std::string> commands;
+  if (folder.manifest().options.contains(kRoverOption)) commands.emplace_back("rover");
+  if (!folder.manifest().source.empty() && !folder.setup()->model.sensors.empty())
+    commands.emplace_back("feeder");
+  return commands;
 }
 
 // Ports are new at each start, so that a resumed copy of the folder, with its key, never meets these nodes.

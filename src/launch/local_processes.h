@@ -22,6 +22,8 @@ class LocalProcesses {
   std::vector<std::string> tend(Tick saved, bool with_clients);
   // The clients get `grace` to finish their work first.
   void end(Nanos grace);
+  // The commands that run beside the nodes. Each logs under its own name, as a node does.
+  static std::vector<std::string> clients_of(const RunFolder& folder);
 
  private:
   void add_nodes();

@@ -25,8 +25,8 @@ bool steers(const Message& message) {
 
 }  // namespace
 
-CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, std::function<void()> changed)
-    : host_(host), identity_(identity), changed_(std::move(changed)) {
+CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& stored)
+    : host_(host), identity_(identity), stored_(stored) {
   rejoin();
 }
 
@@ -51,6 +51,8 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
   if (const auto* ended = std::get_if<msg::Ended>(&message)) return current ? tenure_.hear(*ended) : void();
   if (RefoundingServer::takes(message)) {
+    // A resume goes by what the disk holds, and asks again.
+    if (current && outdated_ && !joining_ && !running()) return reload(run);
     if (!joining_) refounding_.receive(from, run, message, current && running() && participant_->led());
     return;
   }
@@ -66,7 +68,7 @@ void CurrentRun::hear_of_other_run(Peer from, const Envelope& envelope) {
   if (joining_ || is_client(from)) return;
   const auto* invite = std::get_if<msg::Invite>(&message);
   if (steers(message)) refounding_.tell_of_end(from, run);
-  if (refounding_.left() == run) return;
+  if (refounding_.left() == run || (declined_.run == run && generation <= declined_.generation)) return;
   const bool free = !participant_ || (invite != nullptr && invite->running && !running() && !kept());
   // A node that reports may have just restarted, and then hands the setup to nobody.
   if (free && !std::holds_alternative<msg::Reports>(message)) request_setup(from, run);
@@ -83,6 +85,8 @@ Nanos CurrentRun::poll() {
     refounding_.come_back();
     if (!participant_) rejoin();
   }
+  // Without a leader, all that it knows came from the disk.
+  if (participant_ && outdated_ && !joining_ && !participant_->informed()) reload(participant_->id());
   if (!participant_) return joining_ ? kNever : refounding_.left_until();
   if (participant_->in_progress()) claim_.reset();
   if (missed_end()) {
@@ -176,28 +180,41 @@ void CurrentRun::supersede(const OpenRequest& request) {
       });
 }
 
+void CurrentRun::note_repair(RunId run) {
+  stored_.forget();
+  outdated_ |= joining_ || in(run) != nullptr;
+}
+
+void CurrentRun::reload(RunId run) {
+  leave(run);
+  joining_ = true;
+  after_writes(host_, lifeline_, [this] { rejoin(); });
+}
+
 void CurrentRun::rejoin() {
   join(std::nullopt, [identity = identity_](Files& files) { return join_current(files, identity); });
 }
 
 void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> work) {
   joining_ = true;
-  lifeline_.on_disk(host_, DiskLane::kArchive, std::move(work),
-                    [this, asker](Joined joined, const std::string& error) {
-                      if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
-                      changed_();
-                      if (joined.run) {
-                        if (participant_) leave(participant_->id());
-                        tenure_ = std::move(joined.tenure);
-                        joined_at_ = host_.now();
-                        spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
-                        run_host_.emplace(host_, identity_.names, *joined.run);
-                        participant_.emplace(*run_host_, *run_host_->in_run(identity_.id),
-                                             std::move(joined.run), std::move(joined.log), joined.founding);
-                      }
-                      if (asker) reply(*asker, error);
-                      end_joining();
-                    });
+  outdated_ = false;
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive, std::move(work), [this, asker](Joined joined, const std::string& error) {
+        if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
+        stored_.forget();
+        if (joined.declined.run != 0) declined_ = joined.declined;
+        if (joined.run) {
+          if (participant_) leave(participant_->id());
+          tenure_ = std::move(joined.tenure);
+          joined_at_ = host_.now();
+          spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
+          run_host_.emplace(host_, identity_.names, *joined.run);
+          participant_.emplace(*run_host_, *run_host_->in_run(identity_.id), std::move(joined.run),
+                               std::move(joined.log), joined.founding, stored_);
+        }
+        if (asker) reply(*asker, error);
+        end_joining();
+      });
 }
 
 void CurrentRun::end_joining() {

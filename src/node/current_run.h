@@ -11,8 +11,7 @@ namespace myelin {
 // Decides which run a node takes part in, and hands that run its messages.
 class CurrentRun {
  public:
-  // `changed` follows each change of a run's files that is not the participant's.
-  CurrentRun(Host& host, const NodeIdentity& identity, std::function<void()> changed);
+  CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& stored);
 
   // These two throw DecodeError. The first comes before any use of a message, and says whether it counts.
   bool admits(Peer from, const Envelope& envelope);
@@ -21,6 +20,8 @@ class CurrentRun {
   Nanos poll();
   // Without storing anything, since the run's files are about to go or to be rewritten.
   void abandon(RunId run);
+  // The archive has added to the run's files, which the participant reads only when it is made.
+  void note_repair(RunId run);
 
   const Participant* participant() const { return participant_ ? &*participant_ : nullptr; }
   Participant* in(RunId run) { return participant_ && participant_->id() == run ? &*participant_ : nullptr; }
@@ -54,6 +55,7 @@ class CurrentRun {
   void reply(const Asker& asker, std::string refusal);
   void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists);
   void supersede(const OpenRequest& request);
+  void reload(RunId run);
   void rejoin();
   void join(std::optional<Asker> asker, std::function<Joined(Files&)> work);
   void end_joining();
@@ -63,14 +65,17 @@ class CurrentRun {
 
   Host& host_;
   const NodeIdentity& identity_;
-  std::function<void()> changed_;
+  StoredRuns& stored_;
   std::optional<RunHost> run_host_;
   std::optional<Participant> participant_;
   Tenure tenure_;
+  RunGeneration declined_;
   Nanos joined_at_ = 0;
-  RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&CurrentRun::leave, this), changed_};
+  RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&CurrentRun::leave, this),
+                               [this] { stored_.forget(); }};
   std::optional<Claim> claim_;
   bool joining_ = false;
+  bool outdated_ = false;  // the disk may have more of the run than the participant has
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
   bool sending_setup_ = false;

@@ -1,6 +1,6 @@
 #include "node/inspection_server.h"
 
-#include "control/disk_inspection.h"
+#include "archive/inspection.h"
 #include "protocol/messages.h"
 
 namespace myelin {
@@ -12,7 +12,8 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
   MYELIN_WELL_FORMED(request.of_logs() || (is_chunk_start(request.tick) && is_chunk_start(request.entry)));
   if (!served_.insert(client).second) return;
   lifeline_.on_disk(
-      host_, DiskLane::kArchive, [run, request](Files& files) { return inspect_disk(files, run, request); },
+      host_, DiskLane::kArchive,
+      [run, request](Files& files) { return archive::inspect_disk(files, run, request); },
       [this, client, run](msg::Inspection found, const std::string& /*error*/) {
         served_.erase(client);
         findings_(run, found);

@@ -1,12 +1,14 @@
 #include "node/joining.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
 #include "consensus/replicated_log.h"
 #include "control/generation_files.h"
 #include "engine/engine.h"
+#include "protocol/roster.h"
 #include "store/layout.h"
 #include "store/list_files.h"
 #include "store/node_files.h"
@@ -39,6 +41,17 @@ bool is_untouched(Files& files, const Setup& setup, bool member) {
          (!member || !files.list(layout::input_log(setup.id)).empty());
 }
 
+// The run would count two copies on one machine as saved. Without this node it goes on as after a failure.
+bool must_stand_aside(const Setup& setup, const NodeIdentity& identity) {
+  const auto neighbour = moved_in_with(setup.nodes, identity.specs, identity.names[identity.id]);
+  if (neighbour) {
+    spdlog::warn(
+        "this node has moved to the machine of {}, so it takes no part in run {} until that is resumed",
+        setup.nodes[*neighbour].name, layout::run_folder(setup.id));
+  }
+  return neighbour.has_value();
+}
+
 Joined recover(Files& files, Setup setup, bool founding) {
   RecoveredLog log = recover_log(files, setup);
   const auto run = std::make_shared<const Blueprint>(std::move(setup));
@@ -52,6 +65,7 @@ Joined join_current(Files& files, const NodeIdentity& identity) {
   auto setup = current ? read_setup(files, *current) : std::nullopt;
   if (!setup || has_other_generation(files, *setup)) return {};
   check_can_join(*setup, identity, false);
+  if (must_stand_aside(*setup, identity)) return {.declined = {setup->id, setup->generation}};
   return recover(files, std::move(*setup), false);
 }
 
@@ -66,6 +80,7 @@ Setup check_opened(Files& files, const NodeIdentity& identity, RunId run, const 
 Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open,
                    std::uint32_t generation) {
   Setup setup = check_opened(files, identity, run, open);
+  if (must_stand_aside(setup, identity)) return {.declined = {run, setup.generation}};
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
   enter_generation(files, run, {setup.generation, setup.nodes});
   const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };

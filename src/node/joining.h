@@ -8,11 +8,17 @@
 
 namespace myelin {
 
+struct RunGeneration {
+  RunId run = 0;
+  std::uint32_t generation = 0;
+};
+
 struct Joined {
   std::shared_ptr<const Blueprint> run;  // null if there is none to take part in
   RecoveredLog log;
   bool founding = false;
   Tenure tenure;
+  RunGeneration declined;  // in which this node must take no part
 };
 
 // All throw RunError. The first is for the run that the disk names as current.

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "archive/inspection.h"
 #include "archive/service.h"
 #include "node/current_run.h"
 #include "node/inspection_server.h"
-#include "node/past_runs.h"
+#include "node/stored_runs.h"
 #include "node/surveyor.h"
+#include "store/node_files.h"
 
 namespace myelin {
 namespace {
@@ -37,7 +39,7 @@ class NodeActor final : public Node {
     if (const auto* inspect = std::get_if<msg::Inspect>(&message))
       return inspections_.receive(from, run, *inspect);
     const auto* read = std::get_if<msg::Read>(&message);
-    if (read != nullptr && is_client(from) && is_past(run)) return past_.read(from, run, *read);
+    if (read != nullptr && is_client(from) && is_past(run)) return stored_.read(from, run, *read);
     current_.receive(from, envelope);
   }
 
@@ -69,25 +71,39 @@ class NodeActor final : public Node {
                        .threads = identity_.threads,
                        .survey = request.with_survey ? surveyor_.last() : std::nullopt,
                        .surveying = surveyor_.busy()};
-    if (is_past(run)) return past_.describe(to, run, std::move(status));
+    if (is_past(run)) return stored_.describe(to, run, std::move(status));
     if (current_.in(run) != nullptr) participant->describe(request, status);
     host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(status)}));
   }
 
   void repair(RunId run, const msg::Inspection& found) {
+    const archive::Inventory inventory = archive::decode_inventory(found.inventory);
     if (Participant* participant = current_.in(run); participant != nullptr && !current_.joining())
-      participant->repair(found);
-    archive_.hear(run, found);
+      participant->repair(found, inventory);
+    archive_.hear(run, found.request, inventory);
+    if (found.problems.empty()) return;
+    lifeline_.on_disk(
+        host_, DiskLane::kArchive,
+        [current = current_.participant() != nullptr ? current_.participant()->id() : 0](Files& files) {
+          if (archive::is_current_run_damaged(files)) write_current_run(files, current);
+          return true;
+        },
+        // The next inspection shows whether it worked.
+        [](bool /*written*/, const std::string& /*error*/) {});
   }
 
   Host& host_;
   const NodeIdentity identity_;
-  CurrentRun current_{host_, identity_, [this] { past_.forget(); }};
-  archive::Service archive_{host_, identity_.id, machines_of(identity_),
-                            [this](RunId run) { current_.abandon(run); }};
-  PastRuns past_{host_, archive_};
+  StoredRuns stored_{host_};
+  CurrentRun current_{host_, identity_, stored_};
+  archive::Service archive_{host_,
+                            identity_.id,
+                            machines_of(identity_),
+                            {.leave = [this](RunId run) { current_.abandon(run); },
+                             .repaired = [this](RunId run) { current_.note_repair(run); }}};
   InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
   Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
+  Lifeline lifeline_;
 };
 
 }  // namespace

@@ -10,11 +10,11 @@
 namespace myelin {
 
 Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprint> run,
-                         RecoveredLog recovered, bool founding)
+                         RecoveredLog recovered, bool founding, const StoredRuns& stored)
     : context_(host, self, std::move(run)),
       log_(context_, std::move(recovered)),
       member_(context_, founding),
-      server_(context_, member_, copies_),
+      server_(context_, member_, copies_, stored),
       reporter_(context_, port_, founding) {
   const RunOptions& options = context_.run->options;
   LinkConditions conditions{options.link_delay, options.link_jitter, options.link_loss};
@@ -215,8 +215,8 @@ void Participant::store_outcome() {
       [this](bool /*written*/, const std::string& /*error*/) { --outcome_writes_; });
 }
 
-void Participant::repair(const msg::Inspection& found) {
-  if (found.request.of_logs()) return repair_logs(found);
+void Participant::repair(const msg::Inspection& found, const archive::Inventory& inventory) {
+  if (found.request.of_logs()) return repair_logs(found, inventory);
   std::set<StreamId> intact;
   for (const HeldItems& held : found.held) intact.insert(held.stream);
   if (!intact.contains(kLogStream)) member_.doubt(found.request.entry);
@@ -226,7 +226,7 @@ void Participant::repair(const msg::Inspection& found) {
   }
 }
 
-void Participant::repair_logs(const msg::Inspection& found) {
+void Participant::repair_logs(const msg::Inspection& found, const archive::Inventory& inventory) {
   std::map<StreamId, std::int64_t> reach;
   for (const HeldItems& held : found.held) reach[held.stream] = held.to();
   // A live run moves on while its disk is read, but never by a chunk's length.
@@ -235,16 +235,15 @@ void Participant::repair_logs(const msg::Inspection& found) {
     return !reach.contains(stream) || reach[stream] + slack < synced;
   };
   const auto lost = [&](ModuleId module) { return falls_short(module, log_.durable(module)); };
-  if (found.module_log_damaged || std::ranges::any_of(log_.modules(), lost)) log_.rewrite();
+  if (inventory.module_log_damaged || std::ranges::any_of(log_.modules(), lost)) log_.rewrite();
   const bool is_member = std::ranges::count(context_.members, context_.self) > 0;
-  if (found.input_log_damaged || (is_member && falls_short(kLogStream, member_.entries()))) member_.rewrite();
-  std::set<ModuleId> rebuildable;
-  for (const StreamRange& state : found.states) rebuildable.insert(state.stream);
+  if (inventory.input_log_damaged || (is_member && falls_short(kLogStream, member_.entries())))
+    member_.rewrite();
   for (auto& [module, copy] : copies_) {
-    if (!rebuildable.contains(module)) copy.lists().doubt(0);
+    if (!inventory.has_lists(module)) copy.lists().doubt(0);
   }
-  if (!found.has_outcome) stored_outcome_ = {-1, 0};
-  if (found.has_setup && found.problems.empty()) return;
+  if (inventory.outcome < 0) stored_outcome_ = {-1, 0};
+  if (inventory.setup >= 0) return;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run](Files& files) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/inventory.h"
 #include "node/list_server.h"
 #include "node/record_server.h"
 #include "node/reporter.h"
@@ -10,14 +11,14 @@ namespace myelin {
 class Participant {
  public:
   Participant(Host& host, NodeId self, std::shared_ptr<const Blueprint> run, RecoveredLog recovered,
-              bool founding);
+              bool founding, const StoredRuns& stored);
 
   void receive(Peer from, Message& message);
   void disconnected(Peer peer);
   Nanos poll();
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
   // Writes again, from memory or from other nodes, what an inspection of this disk found wanting.
-  void repair(const msg::Inspection& found);
+  void repair(const msg::Inspection& found, const archive::Inventory& inventory);
   // So that the run can be read after the node has left it.
   void leave();
 
@@ -27,6 +28,8 @@ class Participant {
   bool in_progress() const { return context_.has_clock() && !progress().over(); }
   // It has heard from a leader lately.
   bool led() const { return context_.led(); }
+  // Or at any time.
+  bool informed() const { return reporter_.informed(); }
   bool settled() const;
 
  private:
@@ -45,7 +48,7 @@ class Participant {
   std::string trouble() const;
   void report();
   void store_outcome();
-  void repair_logs(const msg::Inspection& found);
+  void repair_logs(const msg::Inspection& found, const archive::Inventory& inventory);
   OutcomeVersion outcome_version() const;
 
   RunContext context_;

@@ -18,8 +18,9 @@ constexpr Nanos kRestForEachByte = 2;
 
 }  // namespace
 
-RecordServer::RecordServer(RunContext& context, InputLogMember& member, std::map<ModuleId, Copy>& copies)
-    : context_(context), member_(member), copies_(copies) {}
+RecordServer::RecordServer(RunContext& context, InputLogMember& member, std::map<ModuleId, Copy>& copies,
+                           const StoredRuns& stored)
+    : context_(context), member_(member), copies_(copies), stored_(stored) {}
 
 msg::Items RecordServer::empty_answer(const msg::Read& read) const {
   const Progress& progress = context_.progress;
@@ -85,10 +86,10 @@ void RecordServer::poll() {
 void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   msg::Items answer = empty_answer(read);
   cost_ += kCostOfAnAnswer;
+  if (read.from >= answer.limit) return context_.send(peer, std::move(answer), Channel::kBulk);
+  const bool chunk_is_saved = round_down(read.from, kChunkPositions) + kChunkPositions <= answer.limit;
   std::optional<std::vector<Bytes>> items;
-  if (read.from >= answer.limit) {
-    items.emplace();
-  } else if (read.stream == kLogStream) {
+  if (read.stream == kLogStream) {
     items = member_.recent_items(read.from);
   } else if (const auto copy = copies_.find(read.stream); copy != copies_.end()) {
     items = copy->second.recent_items(read.from, read.known);
@@ -99,28 +100,39 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
                                                      copy->second.served_until(read.from, read.known));
     }
   }
-  if (items) {
-    answer.items = std::move(*items);
-    for (const Bytes& item : answer.items) cost_ += item.size();
-    return context_.send(peer, std::move(answer), Channel::kBulk);
+  if (!items || (items->empty() && (chunk_is_saved || at_rest()))) {
+    reader.on_disk = true;
+    return answer_from_disk(peer, read, std::move(answer), !items);
   }
+  answer.items = std::move(*items);
+  for (const Bytes& item : answer.items) cost_ += item.size();
+  context_.send(peer, std::move(answer), Channel::kBulk);
+}
 
-  reader.on_disk = true;
+// `none` is the answer if the disk has nothing either, which is damage if a chunk is `expected`.
+void RecordServer::answer_from_disk(Peer peer, const msg::Read& read, msg::Items none, bool expected) {
+  const RunId run = context_.run->id;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [run = context_.run->id, answer](Files& files) {
+      [run, answer = empty_answer(read),
+       read_logs = at_rest() && is_client(peer) ? stored_.reading(run, read) : nullptr](Files& files) {
         msg::Items stored = answer;
         stored.items = read_chunk(files, run, answer.stream, answer.from);
+        if (stored.items.empty() && read_logs) {
+          msg::Items logged = read_logs(files);
+          stored.items = std::move(logged.items);
+          stored.limit = std::min(stored.limit, logged.limit);
+        }
         return stored.items.empty() ? Bytes{} : encode_envelope({run, std::move(stored)});
       },
-      [this, peer, answer](Bytes message, const std::string& /*error*/) {
+      [this, peer, none = std::move(none), expected](Bytes message, const std::string& /*error*/) {
         if (const auto asker = readers_.find(peer); asker != readers_.end()) asker->second.on_disk = false;
         if (!message.empty()) return context_.send_encoded(peer, std::move(message), Channel::kBulk);
-        doubt(answer);
-        msg::Items none = answer;
+        if (expected) doubt(none);
+        msg::Items answer = none;
         // A member that has restarted may yet learn that these entries are committed.
-        if (none.stream == kLogStream) none.limit = member_.entries();
-        context_.send(peer, std::move(none), Channel::kBulk);
+        if (answer.stream == kLogStream) answer.limit = member_.entries();
+        context_.send(peer, std::move(answer), Channel::kBulk);
       });
 }
 

@@ -5,6 +5,7 @@
 
 #include "control/input_log_member.h"
 #include "node/copy.h"
+#include "node/stored_runs.h"
 
 namespace myelin {
 
@@ -12,7 +13,8 @@ namespace myelin {
 // asked for, so a slow reader costs nothing.
 class RecordServer {
  public:
-  RecordServer(RunContext& context, InputLogMember& member, std::map<ModuleId, Copy>& copies);
+  RecordServer(RunContext& context, InputLogMember& member, std::map<ModuleId, Copy>& copies,
+               const StoredRuns& stored);
 
   void receive(Peer from, const msg::Read& read);
   void forget(Peer peer) { readers_.erase(peer); }
@@ -25,14 +27,18 @@ class RecordServer {
     bool on_disk = false;
   };
 
+  // The archive may then have given the disk what this node never had in memory.
+  bool at_rest() const { return !context_.has_clock() || context_.progress.over(); }
   msg::Items empty_answer(const msg::Read& read) const;
   bool answerable(const msg::Read& read) const;
   void answer(Peer peer, Reader& reader, const msg::Read& read);
+  void answer_from_disk(Peer peer, const msg::Read& read, msg::Items none, bool expected);
   void doubt(const msg::Items& answer);
 
   RunContext& context_;
   InputLogMember& member_;
   std::map<ModuleId, Copy>& copies_;
+  const StoredRuns& stored_;
   std::map<Peer, Reader> readers_;
   std::tuple<Tick, LogIndex, Phase> marks_;
   Peer turn_ = 0;

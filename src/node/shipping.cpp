@@ -14,7 +14,7 @@ constexpr std::size_t kPieceBytes = 256 << 10;
 }  // namespace
 
 bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved) {
-  return tail.base() <= std::max(first_tick, saved - kLongestReach);
+  return tail.base() <= latest_base(first_tick, saved);
 }
 
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,

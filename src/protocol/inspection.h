@@ -18,14 +18,6 @@ struct HeldItems {
   std::int64_t to() const { return from + std::ssize(hashes) * positions_per_item(stream); }
 };
 
-// Positions [from, to) of a stream.
-struct StreamRange {
-  StreamId stream = 0;
-  std::int64_t from = 0;
-  std::int64_t to = 0;
-  MYELIN_FIELDS(stream, from, to)
-};
-
 namespace msg {
 
 // To any node, about any run. The logs come first: what leaves them afterwards is in a chunk by then.
@@ -44,17 +36,9 @@ struct Inspect {
 struct Inspection {
   Inspect request;
   std::vector<HeldItems> held;
-  std::vector<StreamId> damaged_chunks;
-  std::vector<std::string> problems;  // any other damage
-  // The rest comes with the logs.
-  std::vector<StreamRange> states;  // to which a module can be rebuilt, with its synapse lists intact
-  std::vector<StreamRange> listed;  // chunks that have a file
-  bool module_log_damaged = false;
-  bool input_log_damaged = false;
-  bool has_setup = false;
-  bool has_outcome = false;
-  MYELIN_FIELDS(request, held, damaged_chunks, problems, states, listed, module_log_damaged,
-                input_log_damaged, has_setup, has_outcome)
+  Bytes inventory;                    // an archive::Inventory. That of chunks lists only the damaged ones
+  std::vector<std::string> problems;  // with the disk, and not with the run's files
+  MYELIN_FIELDS(request, held, inventory, problems)
 };
 
 }  // namespace msg

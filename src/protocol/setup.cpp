@@ -49,7 +49,9 @@ void check_fit(const Setup& setup) {
   check_members(setup, setup.plan.members);
   for (const Homes& homes : setup.plan.homes) {
     MYELIN_WELL_FORMED(homes.size() == 2 && std::ranges::max(homes) < setup.nodes.size());
-    MYELIN_WELL_FORMED(setup.nodes[homes[0]].machine != setup.nodes[homes[1]].machine);
+    // Nodes may have been moved together since, and the module then stays away from one of them.
+    MYELIN_WELL_FORMED(setup.generation != 0 ||
+                       setup.nodes[homes[0]].machine != setup.nodes[homes[1]].machine);
   }
   check_options(setup.options, setup.model.sensors.size());
 }
@@ -73,10 +75,9 @@ void check_packed_size(const Setup& setup) {
 }
 
 Bytes setup_file(const Setup& setup) {
-  if (setup.outsiders > 0) {
+  if (!setup.stored_nodes.empty()) {
     Setup own = setup;
-    own.nodes.resize(setup.own_nodes());
-    own.outsiders = 0;
+    own.nodes = std::exchange(own.stored_nodes, {});
     return setup_file(own);
   }
   check_packed_size(setup);

@@ -76,12 +76,13 @@ struct Setup {
   bool lists_apart = false;
   // Rises each time that the input log is founded anew, which may add nodes at the end.
   std::uint32_t generation = 0;
-  // In a client, the last so many nodes are the cluster's and not the run's. They may hold copies of its
-  // record. They are not stored.
-  NodeId outsiders = 0;
+  // In a client that has fitted `nodes` to the cluster file: the run's own, as they are stored. The rest of
+  // `nodes` are the cluster's outsiders, which may hold copies of its record.
+  std::vector<NodeSpec> stored_nodes;
   MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart, generation)
 
-  NodeId own_nodes() const { return nodes.size() - outsiders; }
+  const std::vector<NodeSpec>& roster() const { return stored_nodes.empty() ? nodes : stored_nodes; }
+  NodeId own_nodes() const { return roster().size(); }
 };
 
 // As the nodes get it.

@@ -1,5 +1,7 @@
 #include "store/kept_tails.h"
 
+#include <set>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "platform/record_file.h"
@@ -17,6 +19,19 @@ bool read_what_is_left(Files& files, const std::string& path, RunId run,
   }
 }
 
+void visit_log(Files& files, RunId run, const std::function<void(const RecordKey&, ByteView)>& visit) {
+  for (const std::string& name : files.list(layout::module_log(run))) {
+    if (!is_segment_name(name)) continue;
+    read_what_is_left(files, layout::module_log(run) + '/' + name, run, [&](const SegmentRecord& record) {
+      visit(key_of(decode<LogRecord>(record.bytes)), record.bytes);
+    });
+  }
+}
+
+void keep(Files& files, RunId run, const char* prefix, ByteView file) {
+  files.replace(fmt::format("{}/{}{:016x}", layout::module_log(run), prefix, hash(file)), file);
+}
+
 }  // namespace
 
 Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails) {
@@ -32,7 +47,27 @@ Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails) {
 
 void keep_tails(Files& files, RunId run, ByteView file) {
   MYELIN_WELL_FORMED(scan_records(file, FileKind::kModuleLog, run).whole);
-  files.replace(fmt::format("{}/{}{:016x}", layout::module_log(run), layout::kKeptPrefix, hash(file)), file);
+  keep(files, run, layout::kKeptPrefix, file);
+}
+
+Bytes fragments_file(Files& files, RunId run, ModuleId module) {
+  Bytes file = file_header(FileKind::kModuleLog, run);
+  std::set<RecordKey> taken;
+  visit_log(files, run, [&](const RecordKey& key, ByteView record) {
+    if (key.module == module && taken.insert(key).second) append_record(file, record, run);
+  });
+  return file;
+}
+
+void keep_fragments(Files& files, RunId run, ByteView file) {
+  std::set<RecordKey> held;
+  visit_log(files, run, [&](const RecordKey& key, ByteView /*record*/) { held.insert(key); });
+  const std::size_t before = held.size();
+  Bytes lacking = file_header(FileKind::kModuleLog, run);
+  for (const ByteView record : scan_records(file, FileKind::kModuleLog, run).records) {
+    if (held.insert(key_of(decode<LogRecord>(record))).second) append_record(lacking, record, run);
+  }
+  if (held.size() > before) keep(files, run, layout::kFragmentsPrefix, lacking);
 }
 
 void cut_damaged_segments(Files& files, const Setup& setup) {

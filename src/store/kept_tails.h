@@ -10,6 +10,12 @@ Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails);
 // Throws DecodeError and DiskError.
 void keep_tails(Files& files, RunId run, ByteView file);
 
+// Every record of the module that can be read. Logs that are damaged in different places may add up to a
+// whole tail.
+Bytes fragments_file(Files& files, RunId run, ModuleId module);
+// Stores those that this disk lacks. They never displace a tail that it has. Throws as keep_tails does.
+void keep_fragments(Files& files, RunId run, ByteView file);
+
 // Leaves of each damaged file in the module log the records that can be read.
 void cut_damaged_segments(Files& files, const Setup& setup);
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "platform/record_file.h"
 #include "protocol/checks.h"
 #include "store/inherited_blocks.h"
@@ -103,7 +104,18 @@ std::string segment_path(RunId run, SegmentNumber segment) {
 }
 
 bool is_segment_name(const std::string& name) {
-  return number_of(name) || name.starts_with(layout::kKeptPrefix);
+  return number_of(name) || name.starts_with(layout::kKeptPrefix) ||
+         name.starts_with(layout::kFragmentsPrefix);
+}
+
+RecordKey key_of(const LogRecord& record) {
+  if (const auto* block = std::get_if<BlockPtr>(&record)) {
+    MYELIN_WELL_FORMED(*block);
+    return {(*block)->module, (*block)->from, (*block)->reach()};
+  }
+  const auto& checkpoint = std::get<CheckpointPtr>(record);
+  MYELIN_WELL_FORMED(checkpoint);
+  return {checkpoint->module, checkpoint->tick};
 }
 
 bool read_segment(Files& files, const std::string& path, RunId run,
@@ -169,19 +181,24 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
   Bytes framing;
   append_record(framing, {}, setup.id);
   RecordPlace place;
-  const auto take = [&](bool kept, const SegmentRecord& stored) {
+  std::set<RecordKey> keys;
+  const auto take = [&](const std::string& name, const SegmentRecord& stored) {
+    const bool kept = !number_of(name);
+    const bool doubtful = stored.beyond_damage || name.starts_with(layout::kFragmentsPrefix);
     place.size = framing.size() + stored.bytes.size();
     place.offset = stored.end - place.size;
     auto record = decode<LogRecord>(stored.bytes);
     std::visit([&](const auto& logged) { check_logged(setup, logged); }, record);
-    const ModuleId module = std::visit([](const auto& logged) { return logged->module; }, record);
-    if (!only_modules.empty() && !std::ranges::binary_search(only_modules, module)) return;
+    const RecordKey key = key_of(record);
+    if (!only_modules.empty() && !std::ranges::binary_search(only_modules, key.module)) return;
+    if (keys.insert(key).second)
+      log.fragments[key.module] += hash(bytes_of(std::vector{key.tick, key.reach}));
     const auto* block = std::get_if<BlockPtr>(&record);
-    if (block != nullptr && is_record_only(setup.options, **block)) with_record_only.insert(module);
+    if (block != nullptr && is_record_only(setup.options, **block)) with_record_only.insert(key.module);
     if (only_record_from) record = strip(record, *only_record_from);
-    if (stored.beyond_damage && !before_damage) before_damage = found;
+    if (doubtful && !before_damage) before_damage = found;
     collect(record, place, kept, found);
-    if (before_damage && !stored.beyond_damage) collect(record, place, kept, *before_damage);
+    if (before_damage && !doubtful) collect(record, place, kept, *before_damage);
   };
   for (const std::string& name : files.list(layout::module_log(setup.id))) {
     if (!is_segment_name(name)) continue;
@@ -191,7 +208,7 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
     place.path = std::make_shared<std::string>(path);
     try {
       // Nothing in a segment shows where its last sync ended, and unsynced pages are written in any order.
-      if (!read_segment(files, path, setup.id, std::bind_front(take, !segment)))
+      if (!read_segment(files, path, setup.id, std::bind_front(take, name)))
         log.problems.push_back(path + " is damaged, or a power cut left a gap in its last write");
       if (segment) log.segments.push_back(*segment);
     } catch (const DecodeError&) {

@@ -15,8 +15,17 @@ namespace myelin {
 using LogRecord = std::variant<BlockPtr, CheckpointPtr>;
 using SegmentNumber = std::uint64_t;
 
+// Good records with the same key are interchangeable.
+struct RecordKey {
+  ModuleId module = 0;
+  Tick tick = 0;
+  Tick reach = -1;  // of a block
+  auto operator<=>(const RecordKey&) const = default;
+};
+RecordKey key_of(const LogRecord& record);
+
 std::string segment_path(RunId run, SegmentNumber segment);
-// Also true of a file of kept tails.
+// Also true of a file of kept tails or of fragments.
 bool is_segment_name(const std::string& name);
 
 struct SegmentRecord {
@@ -51,7 +60,8 @@ struct RecoveredLog {
   SegmentNumber next_segment = 0;
   std::vector<std::string> problems;  // anything wrong but a last write that was cut short
   std::map<ModuleId, std::map<Tick, RecordPlace>> places;  // of the blocks
-  std::map<ModuleId, Salvage> salvage;                     // empty without problems
+  std::map<ModuleId, Digest> fragments;  // of the keys of all intact records, in a chain or not
+  std::map<ModuleId, Salvage> salvage;   // empty without problems
 };
 
 // With `only_record_from`, the tails have nothing to compute from, and no record before that tick.

@@ -54,7 +54,9 @@ void ModuleLog::release_salvage() {
   const auto superfluous = [&](const auto& salvage) {
     const auto logged = logged_.find(salvage.first);
     if (logged == logged_.end()) return context_.placement.find(salvage.first, context_.self) == nullptr;
-    return logged->second.tail.reach() >= context_.progress.saved;
+    const Tail& own = logged->second.tail;
+    const Tick saved = context_.progress.saved;
+    return own.reach() >= saved && own.base() <= latest_base(context_.run->options.first_tick, saved);
   };
   if (std::erase_if(salvage_, superfluous) > 0) written_starts_ = -1;
 }

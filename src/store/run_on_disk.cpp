@@ -30,7 +30,7 @@ RunOnDisk read_run_on_disk(Files& files, RunId run, bool with_record) {
   attempt(found.problems, [&] {
     if (auto setup = read_setup(files, run)) {
       found.setup = std::make_shared<const Setup>(std::move(*setup));
-    } else if (files.exists(layout::setup(run)) || files.exists(layout::module_log(run))) {
+    } else if (!files.list(layout::run_folder(run)).empty()) {
       throw DecodeError(layout::setup(run) + " is missing or damaged");
     }
   });

@@ -49,6 +49,11 @@ bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t n
   return single_record(file, FileKind::kSnapshot, salt_of(run, module, number)).has_value();
 }
 
+std::string describe_snapshot(const Setup& setup, ModuleId module, std::uint32_t number) {
+  return fmt::format("the snapshot of module {} at tick {}", setup.model.part_name(module),
+                     setup.options.snapshots.at(number));
+}
+
 void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::string>& problems) {
   for (const auto& [module, folder] : numbered_in(files, layout::snapshots(setup.id))) {
     for (const auto& [number, name] : numbered_in(files, layout::snapshots(setup.id) + '/' + folder)) {
@@ -56,8 +61,9 @@ void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::s
       const Tick tick = setup.options.snapshots[number];
       files.evict(layout::snapshot(setup.id, module, number));
       if (read_file(files, setup, tick, module)) continue;
-      problems.push_back(fmt::format("the snapshot of module {} at tick {} is damaged",
-                                     setup.model.part_name(module), tick));
+      problems.push_back(
+          fmt::format("{} is damaged; remove {} from the node's folder, and forks recompute it",
+                      describe_snapshot(setup, module, number), layout::snapshot(setup.id, module, number)));
     }
   }
 }

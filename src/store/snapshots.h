@@ -18,7 +18,7 @@ struct Snapshot {
 };
 
 inline Tick snapshot_base(const RunOptions& options, Tick tick) {
-  return std::max(options.first_tick, round_down(tick - kLongestReach, kBlockTicks));
+  return latest_base(options.first_tick, tick);
 }
 
 // With the blocks up to `to`. Nothing if the tail begins too late or ends too soon.
@@ -28,6 +28,8 @@ std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options,
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot);
 bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number);
 
+// For a user, of one that the setup has.
+std::string describe_snapshot(const Setup& setup, ModuleId module, std::uint32_t number);
 // Reads every snapshot on the disk, and adds a line for each that is damaged.
 void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::string>& problems);
 

@@ -2,12 +2,18 @@
 
 #include <deque>
 
-#include "protocol/blocks.h"
+#include "protocol/run_context.h"
 
 namespace myelin {
 
 // The record's items in the first of those blocks, as many as fit in an answer.
 std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks);
+
+// To go on from `tick` a module must send the spikes that are under way there, so it recomputes from here or
+// from before.
+constexpr Tick latest_base(Tick first_tick, Tick tick) {
+  return std::max(first_tick, round_down(tick - kLongestReach, kBlockTicks));
+}
 
 // A module's recent past, in memory and mirrored in the module log: an unbroken chain of blocks from the
 // start of a chunk, and the checkpoints among them. The oldest checkpoint is the base. In lock-step a stub

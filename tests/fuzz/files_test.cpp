@@ -1,8 +1,8 @@
 // Stored files whose checksums are right and whose content is not.
 #include <gtest/gtest.h>
 
+#include "archive/inspection.h"
 #include "base/hash.h"
-#include "control/disk_inspection.h"
 #include "fuzz/mutate.h"
 #include "fuzz/small_run.h"
 #include "node/rebuild.h"
@@ -67,7 +67,7 @@ class FuzzFiles : public ::testing::Test {
       const StoredRun files = stored(run);
       for (std::size_t disk = 0; disk < 3; ++disk) {
         for (const msg::Inspect request : {msg::Inspect{}, msg::Inspect{0, 0}})
-          inspect_disk(*run.disks()[disk], setup_.id, request);
+          archive::inspect_disk(*run.disks()[disk], setup_.id, request);
         for (const Bytes& item : files.read(disk, {kLogStream, 0}).items) decode_entry(item);
         for (const ModuleId module : {0, 1}) {
           for (const Bytes& item : files.read(disk, {module, 0}).items) decode_record_block(item);

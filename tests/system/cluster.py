@@ -55,5 +55,11 @@ class Cluster:
             process.kill()
             process.wait()
 
+    def move(self, index, beside):
+        """Gives a node that is down the host of another, in the file."""
+        host, port = self.addresses[beside]
+        self.addresses[index] = (host, port + 1 + index)
+        self.write(self.file, "cluster.key")
+
     def connect(self, index):
         return socket.create_connection(self.addresses[index])

@@ -185,3 +185,46 @@ def test_delete_asks_first_and_leaves_the_users_own_files(myelin, model, tmp_pat
     myelin("delete", "run", "--yes")
     assert [path.name for path in (tmp_path / "run").iterdir()] == ["notes.txt"]
     myelin("delete", "run", "--yes", status=2)
+
+
+def files_in(folder):
+    return {str(path.relative_to(folder)) for path in folder.rglob("*") if not path.is_dir()}
+
+
+@pytest.mark.parametrize("kind", ["local", "cluster", "gathered"])
+def test_delete_removes_only_what_that_kind_of_run_makes(myelin, model, tmp_path, kind):
+    if kind == "cluster":
+        Cluster(myelin).start()
+    myelin.run(model, "run", 100, *(ON_CLUSTER if kind == "cluster" else ()))
+    if kind == "gathered":
+        myelin("gather", "run", "--out", kind)
+    folder = tmp_path / (kind if kind == "gathered" else "run")
+    mine = {"nodes/cells.h5", "nodes/node0/notes", "logs/job.out", "logs/rover.log"}
+    if kind != "local":
+        mine |= {"key", "cluster.toml", "logs/node0.log", "logs/n0.log", "nodes/n0/current"}
+    for name in mine:
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(name)
+    myelin.run(model, "inner", 50)
+    inner = (tmp_path / "inner").rename(folder / "nodes" / "inner")
+    mine |= {f"nodes/inner/{name}" for name in files_in(inner)}
+    myelin("delete", folder, "--yes")
+    assert files_in(folder) == mine
+    myelin("verify", inner)
+
+
+def test_delete_follows_no_link_into_another_copy(myelin, model, tmp_path):
+    myelin.run(model, "run", 100)
+    shutil.copytree(tmp_path / "run", tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
+    (tmp_path / "copy" / "nodes").symlink_to(tmp_path / "run" / "nodes")
+    assert "is a link" in myelin("delete", "copy", "--yes").stderr
+    myelin("verify", "run")
+
+
+def test_no_run_is_made_among_the_files_of_another(myelin, model, tmp_path):
+    myelin.run(model, "run", 100)
+    myelin.run(model, "other", 100)
+    for command in [("run", model, "--ticks", 10), ("replay", "other"), ("gather", "other")]:
+        assert "own files" in myelin(*command, "--out", "run/nodes/new/inner", status=2).stderr
+    assert not (tmp_path / "run" / "nodes" / "new").exists()
+    myelin("replay", "run", "--out", "run/again")

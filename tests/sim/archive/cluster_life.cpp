@@ -14,8 +14,6 @@
 namespace myelin::sim {
 namespace {
 
-constexpr Nanos kPatience = 60 * kSecond;
-
 struct Silent final : Actor {
   void receive(Peer /*from*/, ByteView /*message*/) override {}
   void disconnected(Peer /*peer*/) override {}
@@ -42,7 +40,7 @@ void ClusterLife::live() {
     if (share < 0.15) {
       add_run();
     } else if (share < 0.3) {
-      resume_run();
+      resume_run(random().pick(runs_));
     } else if (share < 0.4) {
       delete_run();
     } else if (share < 0.45) {
@@ -52,6 +50,7 @@ void ClusterLife::live() {
       lose_data();
       disturb_repair();
     }
+    if (random().chance(0.3)) rely_on_verify();
   }
   await_repair();
   site_.broken = kNoNode;
@@ -91,6 +90,8 @@ void ClusterLife::add_run() {
   setup.options.paced = random().chance(0.2);
   setup.options.copies = random().between(1, 2);
   setup.options.sensor_modes.resize(setup.model.sensors.size(), SensorMode::kLive);
+  if (const Tick tick = round_down(random().between(0, setup.options.end), kBlockTicks); tick > 0)
+    setup.options.snapshots = {tick};
   setup.nodes = site_.specs();
   setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
                               setup.options.copies);
@@ -108,9 +109,15 @@ void ClusterLife::interrupt_run() {
   const Tick end = site_.folder().options.end;
   site_.found(random().between(1, end));
   const Tick saved = site_.view().progress().saved;
+  if (random().chance(0.3)) move_machine();
   spdlog::info("** power cut with {} ticks saved", saved);
   site_.cut_power();
   if (random().chance(0.5)) site_.add_machine();
+  // Unless the run has ended meanwhile, it is halted, and nothing repairs it.
+  if (random().chance(0.5) && shortfall(false).empty()) {
+    world_.run_for(random().spread(1, 3000) * kMillisecond);
+    if (site_.verify().empty()) lose_host();
+  }
   if (random().chance(0.5)) {
     site_.resume(end, end);
     return note_end(runs_.emplace_back(), site_.view().progress());
@@ -121,8 +128,7 @@ void ClusterLife::interrupt_run() {
   note_end(runs_.emplace_back(), progress);
 }
 
-void ClusterLife::resume_run() {
-  SavedRun& run = random().pick(runs_);
+void ClusterLife::resume_run(SavedRun& run) {
   // Going on without a listed member takes the supervisor, which is not simulated.
   if (site_.broken != kNoNode) return;
   spdlog::info("** resume {}", layout::run_folder(run.setup->id));
@@ -167,12 +173,21 @@ void ClusterLife::rot(Disk& disk) {
   }
 }
 
-// A cluster has three machines at least.
+// A cluster has three hosts at least.
 void ClusterLife::retire(NodeId machine) {
-  if (site_.listed().size() == 3 || random().chance(0.7)) site_.add_machine();
-  if (site_.listed().size() == 3) return;
+  if (site_.hosts() == 3 || random().chance(0.7)) site_.add_machine();
+  if (site_.hosts() == 3) return;
   site_.retire(machine);
   if (site_.broken == machine) site_.broken = kNoNode;
+}
+
+void ClusterLife::move_machine() {
+  if (site_.hosts() == 3) site_.add_machine();
+  if (site_.hosts() == 3 || site_.broken != kNoNode) return;
+  const NodeId machine = any_machine();
+  const NodeId beside = any_machine();
+  spdlog::info("** move n{} beside n{}", machine, beside);
+  site_.move(machine, beside);
 }
 
 void ClusterLife::lose_data() {
@@ -191,7 +206,7 @@ void ClusterLife::lose_data() {
     }
   } else if (kind == 2) {
     rot(machine.files());
-  } else if (kind == 3 && site_.broken == kNoNode && site_.listed().size() > 3) {
+  } else if (kind == 3 && site_.broken == kNoNode && site_.hosts() > 3) {
     machine.lose_power();
     site_.broken = node;
   } else {
@@ -212,12 +227,14 @@ void ClusterLife::disturb_repair() {
 }
 
 std::string ClusterLife::shortfall(bool rebuild) {
-  std::vector<Disk> disks;
-  for (const NodeId machine : working()) disks.push_back(world_[machine].files().durable());
+  std::vector<HostedDisk> disks;
+  for (const NodeId machine : working())
+    disks.push_back({site_.host_of(machine), world_[machine].files().durable()});
   for (const RunId run : deleted_) {
     const auto holds = [&](Disk& disk) { return disk.exists(layout::run_folder(run)); };
     const auto knows = [&](Disk& disk) { return disk.exists(layout::tombstone(run)); };
-    if (std::ranges::any_of(disks, holds) || !std::ranges::all_of(disks, knows))
+    if (std::ranges::any_of(disks, holds, &HostedDisk::disk) ||
+        !std::ranges::all_of(disks, knows, &HostedDisk::disk))
       return fmt::format("run {} is not deleted on every disk", layout::run_folder(run));
   }
   for (SavedRun& run : runs_) {

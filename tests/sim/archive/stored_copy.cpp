@@ -1,5 +1,7 @@
 #include "sim/archive/stored_copy.h"
 
+#include <set>
+
 #include "base/hash.h"
 #include "consensus/replicated_log.h"
 #include "node/rebuild.h"
@@ -12,8 +14,8 @@
 namespace myelin::sim {
 namespace {
 
-using Copies = std::map<std::pair<StreamId, std::int64_t>, int>;
-constexpr std::int64_t kState = -1;  // a position in Copies
+using Copies = std::map<std::pair<StreamId, std::int64_t>, std::set<NodeId>>;  // their hosts
+constexpr std::int64_t kState = -1;                                            // a position in Copies
 
 struct Extent {
   StreamId stream;
@@ -28,14 +30,13 @@ std::vector<Extent> extents_of(const SavedRun& run) {
   return extents;
 }
 
-void count_items(SavedRun& run, const StoredRun& stored, const Extent& extent, Copies& copies) {
+void count_items(SavedRun& run, const StoredRun& stored, const Extent& extent, NodeId host, Copies& copies) {
   for (std::int64_t at = extent.from; at < extent.to;) {
     const std::vector<Bytes> items = stored.read(0, {extent.stream, at}).items;
     if (items.empty()) at = round_down(at, kChunkPositions) + kChunkPositions;
     for (const Bytes& item : items) {
-      require(run.items.try_emplace({extent.stream, at}, hash(item)).first->second == hash(item),
-              "position {} of stream {} has changed", at, extent.stream);
-      ++copies[{extent.stream, at}];
+      see_item(run, extent.stream, at, item);
+      copies[{extent.stream, at}].insert(host);
       at += positions_per_item(extent.stream);
     }
   }
@@ -61,28 +62,35 @@ bool has_damage(const SavedRun& run, Disk& disk) {
 
 }  // namespace
 
-std::string shortfall(SavedRun& run, std::vector<Disk>& disks, bool rebuild) {
+void see_item(SavedRun& run, StreamId stream, std::int64_t position, ByteView item) {
+  require(run.items.try_emplace({stream, position}, hash(item)).first->second == hash(item),
+          "position {} of stream {} has changed", position, stream);
+}
+
+std::string shortfall(SavedRun& run, std::vector<HostedDisk>& disks, bool rebuild) {
   const RunId id = run.setup->id;
   Copies copies;
-  for (Disk& disk : disks) {
+  for (auto& [host, disk] : disks) {
     if (!disk.exists(layout::run_folder(id))) continue;
     auto setup = read_setup(disk, id);
-    if (!setup || !read_outcome(disk, id)) return "a disk lacks the setup or the outcome";
+    if (!setup || !read_outcome(disk, id))
+      return fmt::format("a disk of host {} lacks the {}", host, setup ? "outcome" : "setup");
     if (has_damage(run, disk)) return "a disk has a damaged file";
     const StoredRun stored(std::make_shared<Setup>(std::move(*setup)), {&disk});
     if (stored.progress().saved != run.progress.saved) return "a disk has an old outcome";
     for (const Extent& extent : extents_of(run)) {
-      count_items(run, stored, extent, copies);
+      count_items(run, stored, extent, host, copies);
       if (extent.stream != kLogStream && has_state(run, stored, extent.stream, rebuild))
-        ++copies[{extent.stream, kState}];
+        copies[{extent.stream, kState}].insert(host);
     }
   }
   for (const auto& [stream, from, to] : extents_of(run)) {
-    if (stream != kLogStream && copies[{stream, kState}] < 2)
-      return fmt::format("the state of m{} is on {} disks", stream, copies[{stream, kState}]);
+    if (stream != kLogStream && copies[{stream, kState}].size() < 2)
+      return fmt::format("the state of m{} is on {} hosts", stream, copies[{stream, kState}].size());
     for (std::int64_t at = from; at < to; at += positions_per_item(stream)) {
-      if (copies[{stream, at}] < 2)
-        return fmt::format("position {} of stream {} is on {} disks", at, stream, copies[{stream, at}]);
+      if (copies[{stream, at}].size() < 2)
+        return fmt::format("position {} of stream {} is on {} hosts", at, stream,
+                           copies[{stream, at}].size());
     }
   }
   return "";

@@ -15,8 +15,16 @@ struct SavedRun {
   std::map<std::pair<StreamId, std::int64_t>, Digest> items;  // by position, once a disk has given them
 };
 
-// Empty if two of the disks can each give every item and rebuild every module, and none has a damaged file.
+// Throws Violation if the item is not the one that was seen there before.
+void see_item(SavedRun& run, StreamId stream, std::int64_t position, ByteView item);
+
+struct HostedDisk {
+  NodeId host = 0;
+  Disk disk;
+};
+
+// Empty if disks on two hosts can each give every item and rebuild every module, and none has a damaged file.
 // Throws Violation if a disk gives a wrong item.
-std::string shortfall(SavedRun& run, std::vector<Disk>& disks, bool rebuild);
+std::string shortfall(SavedRun& run, std::vector<HostedDisk>& disks, bool rebuild);
 
 }  // namespace myelin::sim

@@ -1,10 +1,14 @@
 #include "sim/life_cycle/site.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
 
 #include "client/refounder.h"
 #include "node/node.h"
 #include "node/run_host.h"
+#include "protocol/roster.h"
 
 namespace myelin::sim {
 namespace {
@@ -51,7 +55,10 @@ Site::Site(std::uint64_t seed, const Scenario& scenario)
   world_.network().on_refusal = [](const Machine& from, const Machine& to, const DecodeError& error) {
     throw RunError(fmt::format("machine {} refused a message from {}: {}", to.id(), from.id(), error.what()));
   };
-  for (NodeId machine = 0; machine < kMachines; ++machine) world_[machine].speed = scenario.speed;
+  for (NodeId machine = 0; machine < kMachines; ++machine) {
+    world_[machine].speed = scenario.speed;
+    hosts_.push_back(machine);
+  }
   for (NodeId machine = 0; machine < unused_; ++machine) listed_.push_back(machine);
   for (const NodeId machine : listed_) start(machine);
 }
@@ -62,17 +69,19 @@ std::vector<NodeSpec> Site::specs() const {
   std::vector<NodeSpec> nodes;
   nodes.reserve(listed_.size());
   for (const NodeId machine : listed_)
-    nodes.push_back({.name = name_of(machine), .host = name_of(machine), .threads = 2, .machine = machine});
+    nodes.push_back({.name = name_of(machine),
+                     .host = name_of(hosts_[machine]),
+                     .threads = 2,
+                     .machine = hosts_[machine]});
   return nodes;
 }
 
 void Site::start(NodeId machine) {
   if (machine == broken) return;
   Setup file;
-  for (const NodeId listed : listed_)
-    file.nodes.insert(file.nodes.begin() + world_.random().between(0, std::ssize(file.nodes)),
-                      {name_of(listed)});
-  NodeIdentity identity{.threads = 2};
+  for (const NodeSpec& spec : specs())
+    file.nodes.insert(file.nodes.begin() + world_.random().between(0, std::ssize(file.nodes)), spec);
+  NodeIdentity identity{.threads = 2, .specs = file.nodes};
   for (const NodeSpec& node : file.nodes) identity.names.push_back(node.name);
   identity.id = std::ranges::find(identity.names, name_of(machine)) - identity.names.begin();
   if (world_[machine].running()) world_[machine].kill();
@@ -100,6 +109,24 @@ void Site::retire(NodeId machine) {
   roll();
 }
 
+void Site::move(NodeId machine, NodeId beside) {
+  hosts_[machine] = hosts_[beside];
+  world_[machine].lose_power();
+  roll();
+}
+
+std::vector<NodeId> Site::on_host_of(NodeId machine) const {
+  std::vector<NodeId> machines = listed_;
+  std::erase_if(machines, [&](NodeId other) { return hosts_[other] != hosts_[machine]; });
+  return machines;
+}
+
+std::size_t Site::hosts() const {
+  std::set<NodeId> hosts;
+  for (const NodeId machine : listed_) hosts.insert(hosts_[machine]);
+  return hosts.size();
+}
+
 void Site::cut_power() {
   command_.kill();
   for (const NodeId machine : listed_) world_[machine].lose_power();
@@ -107,12 +134,7 @@ void Site::cut_power() {
 }
 
 std::shared_ptr<const Setup> Site::present(Setup setup) const {
-  for (NodeSpec& node : setup.nodes) node.retired = std::ranges::count(listed_, node.name, name_of) == 0;
-  for (const NodeId machine : listed_) {
-    if (std::ranges::count(setup.nodes, name_of(machine), &NodeSpec::name) > 0) continue;
-    setup.nodes.push_back({.name = name_of(machine), .host = name_of(machine), .threads = 0});
-    ++setup.outsiders;
-  }
+  fit_nodes(setup, specs());
   return std::make_shared<const Setup>(std::move(setup));
 }
 
@@ -128,9 +150,24 @@ void Site::connect(const Setup& setup) {
       command(setup, [&](Host& host) { return std::make_unique<Client>(host, setup_); }));
 }
 
+void Site::log_view() const {
+  spdlog::info("** {} entries, {} ticks saved, members {}; {}", view().progress().entries,
+               view().progress().saved, fmt::join(view().members(), " "),
+               view().certain() ? "certain" : view().doubt());
+  for (NodeId node = 0; node < setup_->nodes.size(); ++node) {
+    const auto& status = view().nodes()[node].status;
+    if (!status) continue;
+    spdlog::info("**   node {} is {}: role {}, {} entries, once knew {}", node, setup_->nodes[node].name,
+                 static_cast<int>(status->role), status->progress.entries, status->entries_known);
+  }
+}
+
 void Site::await(const char* what, const std::function<bool()>& done) {
   for (const Nanos give_up = world_.now() + kPatience; !done(); world_.run_for(5 * kMillisecond)) {
-    if (world_.now() > give_up) throw RunError(fmt::format("waited in vain for {}", what));
+    if (world_.now() > give_up) {
+      log_view();
+      throw RunError(fmt::format("waited in vain for {}", what));
+    }
     command_.wake();
   }
 }
@@ -167,7 +204,8 @@ void Site::resume(Tick end, Tick saved) {
     if (progress.phase == Phase::kFailed) throw RunError(progress.failure);
     if (view().halted() || (view().leader() != kNoNode && progress.over() && progress.saved < saved))
       client_->commands().resume({progress.clock, end, false, progress.over()});
-    return view().known() && progress.saved >= saved && (saved < end || progress.over());
+    return view().leader() != kNoNode && view().known() && progress.saved >= saved &&
+           (saved < end || progress.over());
   });
 }
 
@@ -178,7 +216,7 @@ Progress Site::stop() {
   return refound(Intent::kStop, kPatience).value().end.progress;
 }
 
-void Site::read_everything() {
+void Site::read_everything(const SeeItem& see) {
   connect(stored_);
   std::vector<RecordStream::Request> requests{{kLogStream}};
   for (ModuleId module = 0; module < stored_.model.part_count(); ++module)
@@ -186,11 +224,34 @@ void Site::read_everything() {
   for (const RecordStream::Request& request : requests) {
     const auto stream = client_->read(request);
     await("the record", [&] {
-      while (stream->take()) {
+      while (const auto taken = stream->take()) {
+        for (std::int64_t index = 0; see && index < std::ssize(taken->items); ++index)
+          see(request.stream, taken->from + index * positions_per_item(request.stream), taken->items[index]);
       }
       return stream->finished();
     });
   }
+}
+
+std::string Site::verify() {
+  connect(stored_);
+  client_->cluster().survey(true);
+  if (!world_.run_until([&] { return view().certain(); }, 10 * kSecond)) {
+    log_view();
+    return view().doubt();
+  }
+  world_.run_until([&] { return view().surveyed(); }, 2 * kSecond);
+  client_->cluster().survey(false);
+  const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {
+    client_->inspections().ask(nodes, request);
+    command_.wake();
+    world_.run_until([&] { return client_->inspections().awaited().empty(); }, 10 * kSecond);
+    return client_->inspections().take();
+  };
+  const RecordCheck check = check_record(*setup_, view(), ask);
+  if (check.shortages.empty()) return check.problems.empty() ? check.exposure : check.problems.front();
+  const Shortage& first = check.shortages.front();
+  return describe(first.stream, first.from, first.to, setup_->model) + ": " + first.reason;
 }
 
 bool Site::takes_another_run() {

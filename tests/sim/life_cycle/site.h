@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "client/record_check.h"
 #include "control/refounding.h"
 #include "sim/cluster/scenario.h"
 #include "sim/world/world.h"
@@ -19,15 +20,23 @@ class Site {
   const std::vector<NodeId>& listed() const { return listed_; }
   // With the present file, in an order of its own.
   void start(NodeId machine);
-  // These two edit the file, and then restart the nodes one by one. The first does nothing once no machine is
-  // left.
+  // These three edit the file, and then restart the nodes one by one. The first does nothing once no machine
+  // is left.
   void add_machine();
   void retire(NodeId machine);
+  // From then on the two share a host, and are lost together.
+  void move(NodeId machine, NodeId beside);
+  // Of the listed machines: those on its host, and how many hosts there are.
+  std::vector<NodeId> on_host_of(NodeId machine) const;
+  std::size_t hosts() const;
+  NodeId host_of(NodeId machine) const { return hosts_[machine]; }
   void cut_power();
   // It stays in the file, but does not start.
   NodeId broken = kNoNode;
   // The listed machines, as the nodes of a new run.
   std::vector<NodeSpec> specs() const;
+  // The last command's run, with the cluster's outsiders, and the machine of one of its nodes.
+  const std::shared_ptr<const Setup>& setup() const { return setup_; }
   NodeId machine_of(NodeId node) const;
 
   // The run that commands are about, as its folder has it.
@@ -42,8 +51,11 @@ class Site {
   // Kills the command that long after it began.
   void attempt(Intent intent, Nanos time);
   void end_command() { command_.kill(); }
-  // Reads every stream to its end.
-  void read_everything();
+  // Reads every stream to its end, and shows `see` each item.
+  using SeeItem = std::function<void(StreamId, std::int64_t position, ByteView item)>;
+  void read_everything(const SeeItem& see = {});
+  // What `verify` would complain of first. Empty if it passes.
+  std::string verify();
   // Whether every node would take a new run. They are left with it.
   bool takes_another_run();
   const ClusterView& view() const { return client_->cluster(); }
@@ -55,12 +67,14 @@ class Site {
   Actor& command(const Setup& setup, const std::function<std::unique_ptr<Actor>(Host&)>& make);
   void connect(const Setup& setup);
   std::optional<Refounding> refound(Intent intent, Nanos time);
+  void log_view() const;
   void await(const char* what, const std::function<bool()>& done);
 
   World world_;
   Machine& command_;
   Setup stored_;
   std::vector<NodeId> listed_;
+  std::vector<NodeId> hosts_;  // by machine
   NodeId unused_;
   std::shared_ptr<const Setup> setup_;  // of the command
   Client* client_ = nullptr;

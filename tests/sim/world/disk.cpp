@@ -53,6 +53,12 @@ Bytes Disk::read(const std::string& path) {
   return found->second.bytes;
 }
 
+std::int64_t Disk::size(const std::string& path) {
+  check_alive();
+  const auto found = files_.find(path);
+  return found == files_.end() ? 0 : std::ssize(found->second.bytes);
+}
+
 void Disk::append(const std::string& path, ByteView bytes) {
   if (interrupted_now(path) || full) bytes = bytes.first(timeline_->random().below(bytes.size() + 1));
   File& file = files_[path];

@@ -18,6 +18,7 @@ class Disk final : public Files {
   bool exists(const std::string& path) override;
   std::vector<std::string> list(const std::string& folder) override;
   Bytes read(const std::string& path) override;
+  std::int64_t size(const std::string& path) override;
   void append(const std::string& path, ByteView bytes) override;
   void sync(const std::string& path) override;
   void replace(const std::string& path, ByteView bytes) override;

@@ -2,21 +2,23 @@
 
 #include <list>
 
-#include "archive/service.h"
 #include "control/stored_run.h"
 #include "platform/lifeline.h"
 
 namespace myelin {
 
-// Answers clients about runs that this node has left, from its disk.
-class PastRuns {
+// Answers clients from this node's disk: about runs that it has left, and about what it does not have in
+// memory.
+class StoredRuns {
  public:
-  PastRuns(Host& host, const archive::Service& archive) : host_(host), archive_(archive) {}
+  explicit StoredRuns(Host& host) : host_(host) {}
 
   // `status` says who this node is.
   void describe(Peer client, RunId run, msg::Status status);
   void read(Peer client, RunId run, const msg::Read& read);
-  // The node is about to change that run's files.
+  // The same read, as a job for DiskLane::kArchive.
+  std::function<msg::Items(Files&)> reading(RunId run, const msg::Read& read) const;
+  // A run's files have been replaced.
   void forget();
 
  private:
@@ -28,14 +30,13 @@ class PastRuns {
       std::int64_t bytes = 0;
       std::unique_ptr<StoredRun> stored;
     };
-    const StoredRun* open(Files& files, RunId run, Digest version);
+    const StoredRun* open(Files& files, RunId run);
     std::list<Entry> entries;  // the last used comes first
   };
 
   void answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make);
 
   Host& host_;
-  const archive::Service& archive_;
   std::shared_ptr<Cache> cache_ = std::make_shared<Cache>();
   std::size_t queued_ = 0;
   Lifeline lifeline_;

@@ -1,5 +1,8 @@
-#include "node/past_runs.h"
+#include "node/stored_runs.h"
 
+#include "archive/repair_units.h"
+#include "base/codec.h"
+#include "base/hash.h"
 #include "store/layout.h"
 #include "store/node_files.h"
 
@@ -16,9 +19,23 @@ std::int64_t memory_of(Files& files, const Setup& setup) {
          files.size_of_folder(layout::input_log(setup.id));
 }
 
+// Changes when the outcome does, and when a log's file comes, goes or grows.
+Digest version_of(Files& files, RunId run) {
+  std::vector<std::pair<std::string, std::int64_t>> sizes;
+  for (const std::string& folder : {layout::module_log(run), layout::input_log(run)}) {
+    for (const std::string& name : files.list(folder))
+      sizes.emplace_back(name, files.size(folder + '/' + name));
+  }
+  const std::string outcome = layout::outcome(run);
+  return hash(
+      encode(sizes),
+      hash(archive::if_readable([&] { return files.exists(outcome) ? files.read(outcome) : Bytes(); })));
+}
+
 }  // namespace
 
-const StoredRun* PastRuns::Cache::open(Files& files, RunId run, Digest version) {
+const StoredRun* StoredRuns::Cache::open(Files& files, RunId run) {
+  const Digest version = version_of(files, run);
   entries.remove_if([&](const Entry& entry) { return entry.run == run && entry.version != version; });
   if (const auto found = std::ranges::find(entries, run, &Entry::run); found != entries.end()) {
     entries.splice(entries.begin(), entries, found);
@@ -33,9 +50,10 @@ const StoredRun* PastRuns::Cache::open(Files& files, RunId run, Digest version) 
   return entries.emplace_front(Entry{run, version, bytes, std::move(stored)}).stored.get();
 }
 
-void PastRuns::forget() { cache_ = std::make_shared<Cache>(); }
+void StoredRuns::forget() { cache_ = std::make_shared<Cache>(); }
 
-void PastRuns::answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make) {
+void StoredRuns::answer(Peer client, RunId run,
+                        std::function<std::optional<Message>(const StoredRun*)> make) {
   // Clients ask again, so requests past these limits are dropped.
   constexpr std::size_t kMaxQueued = 128;
   constexpr std::size_t kMaxBacklog = 64 << 20;
@@ -43,8 +61,8 @@ void PastRuns::answer(Peer client, RunId run, std::function<std::optional<Messag
   ++queued_;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [cache = cache_, run, version = archive_.version(run), make = std::move(make)](Files& files) {
-        auto message = make(cache->open(files, run, version));
+      [cache = cache_, run, make = std::move(make)](Files& files) {
+        auto message = make(cache->open(files, run));
         return message ? encode_envelope({run, std::move(*message)}) : Bytes{};
       },
       [this, client](Bytes message, const std::string& /*error*/) {
@@ -53,7 +71,7 @@ void PastRuns::answer(Peer client, RunId run, std::function<std::optional<Messag
       });
 }
 
-void PastRuns::describe(Peer client, RunId run, msg::Status status) {
+void StoredRuns::describe(Peer client, RunId run, msg::Status status) {
   answer(client, run, [status = std::move(status)](const StoredRun* stored) mutable {
     status.entries_known = stored == nullptr ? kLacksRun : stored->entries_known(0);
     if (stored != nullptr) {
@@ -66,10 +84,17 @@ void PastRuns::describe(Peer client, RunId run, msg::Status status) {
   });
 }
 
-void PastRuns::read(Peer client, RunId run, const msg::Read& read) {
+void StoredRuns::read(Peer client, RunId run, const msg::Read& read) {
   answer(client, run, [read](const StoredRun* stored) {
     return stored == nullptr ? std::nullopt : std::optional<Message>(stored->read(0, read));
   });
+}
+
+std::function<msg::Items(Files&)> StoredRuns::reading(RunId run, const msg::Read& read) const {
+  return [cache = cache_, run, read](Files& files) {
+    const StoredRun* stored = cache->open(files, run);
+    return stored == nullptr ? msg::Items{} : stored->read(0, read);
+  };
 }
 
 }  // namespace myelin

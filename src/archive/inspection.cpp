@@ -1,0 +1,85 @@
+#include "archive/inspection.h"
+
+#include "archive/disk_scan.h"
+#include "archive/messages.h"
+#include "archive/repair_units.h"
+#include "base/hash.h"
+#include "store/chunks.h"
+#include "store/layout.h"
+
+namespace myelin::archive {
+namespace {
+
+void add_item(HeldItems& held, ByteView item) {
+  held.hashes.push_back(hash(item));
+  held.bytes += item.size();
+}
+
+HeldItems items_in(ModuleId module, const Tail& tail, Tick saved) {
+  HeldItems held{module, tail.start()};
+  for (Tick tick = tail.start(); tick < tail.reach(); tick += kBlockTicks) {
+    const Block& block = *tail.block_at(tick);
+    if (block.is_stub() && (saved <= tick || saved > block.reach())) break;
+    add_item(held, block.record);
+    // Good copies may differ in how far they have got past the saved mark.
+    if (saved > tick && saved < block.to() && !block.tick_digests.empty())
+      held.hashes.back() = block.digest_at(saved);
+  }
+  return held;
+}
+
+HeldItems items_in(const consensus::LogState& log) {
+  HeldItems held{kLogStream, log.first(), {}, log.commit};
+  for (LogIndex index = held.from; index < log.end(); ++index) add_item(held, log.at(index));
+  return held;
+}
+
+void inspect_logs(Files& files, RunId run, msg::Inspection& found) {
+  if (is_current_run_damaged(files))
+    found.problems.push_back(fmt::format("the file `{}` is damaged", layout::kCurrent));
+  const auto [inventory, module_log, input_log] = scan_with_logs(files, run);
+  found.inventory = encode_inventory(inventory);
+  for (const auto& [module, tail] : module_log.tails)
+    found.held.push_back(items_in(module, tail, found.request.saved));
+  if (input_log) found.held.push_back(items_in(*input_log));
+}
+
+void inspect_chunks(Files& files, RunId run, msg::Inspection& found) {
+  Inventory inventory;
+  for (const StreamId stream : list_streams(files, run)) {
+    HeldItems held{stream, stream == kLogStream ? found.request.entry : found.request.tick};
+    const std::string path = layout::chunk(run, stream, held.from);
+    if (!if_readable([&] { return files.exists(path); })) continue;
+    files.evict(path);
+    const std::vector<Bytes> items = read_chunk(files, run, stream, held.from, SIZE_MAX);
+    for (const Bytes& item : items) {
+      if (item.empty() && stream != kLogStream) break;  // it only fills a run's last chunk
+      add_item(held, item);
+    }
+    if (items.empty()) {
+      inventory.damaged.push_back({RepairUnit::Kind::kChunk, stream, held.from});
+    } else {
+      found.held.push_back(std::move(held));
+    }
+  }
+  found.inventory = encode_inventory(inventory);
+}
+
+}  // namespace
+
+bool is_current_run_damaged(Files& files) {
+  files.evict(layout::kCurrent);
+  return files.exists(layout::kCurrent) && !if_readable([&] { return read_current_run(files); });
+}
+
+msg::Inspection inspect_disk(Files& files, RunId run, const msg::Inspect& request) {
+  msg::Inspection found{.request = request};
+  try {
+    request.of_logs() ? inspect_logs(files, run, found) : inspect_chunks(files, run, found);
+  } catch (const RunError& error) {
+    found.problems.emplace_back(error.what());
+  }
+  return found;
+}
+
+}  // namespace myelin::archive

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "archive/context.h"
+
+namespace myelin::archive {
+
+struct OfflineDisk {
+  Machine machine;
+  Files* files = nullptr;
+};
+
+// Does what the nodes' archive would do for a run that is over, on data folders that no node has open. It
+// blocks. What cannot be repaired is left for `verify` to name. Throws RunError if a disk cannot be listed.
+void repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks);
+
+}  // namespace myelin::archive

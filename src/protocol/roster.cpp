@@ -1,0 +1,51 @@
+#include "protocol/roster.h"
+
+#include <map>
+
+namespace myelin {
+
+void readdress(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> cluster) {
+  std::map<std::string_view, const NodeSpec*> listed;
+  std::map<std::string, std::uint32_t> machine_at;
+  std::uint32_t unused_machine = 0;
+  for (const NodeSpec& node : cluster) {
+    listed[node.name] = &node;
+    machine_at[node.host] = node.machine;
+    unused_machine = std::max(unused_machine, node.machine + 1);
+  }
+  for (NodeSpec& node : nodes) {
+    const auto found = listed.find(node.name);
+    node.retired = found == listed.end();
+    if (node.retired) {
+      // It may be listed again.
+      node.machine = machine_at.try_emplace(node.host, unused_machine++).first->second;
+      continue;
+    }
+    node.host = found->second->host;
+    node.port = found->second->port;
+    node.machine = found->second->machine;
+  }
+}
+
+void fit_nodes(Setup& setup, std::span<const NodeSpec> cluster) {
+  setup.stored_nodes = setup.nodes;
+  readdress(setup.nodes, cluster);
+  for (const NodeSpec& node : cluster) {
+    if (std::ranges::count(setup.stored_nodes, node.name, &NodeSpec::name) == 0) setup.nodes.push_back(node);
+  }
+}
+
+std::optional<NodeId> moved_in_with(std::span<const NodeSpec> roster, std::span<const NodeSpec> cluster,
+                                    const std::string& name) {
+  const auto then = std::ranges::find(roster, name, &NodeSpec::name);
+  const auto now = std::ranges::find(cluster, name, &NodeSpec::name);
+  if (then == roster.end() || now == cluster.end() || then->host == now->host) return std::nullopt;
+  for (const NodeSpec& neighbour : cluster) {
+    if (neighbour.machine != now->machine) continue;
+    const auto known = std::ranges::find(roster, neighbour.name, &NodeSpec::name);
+    if (known != roster.end() && known->machine != then->machine) return known - roster.begin();
+  }
+  return std::nullopt;
+}
+
+}  // namespace myelin

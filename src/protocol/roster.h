@@ -1,0 +1,20 @@
+// A run's nodes, as stored, against the cluster's as they are now. Both are known by their names.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "protocol/setup.h"
+
+namespace myelin {
+
+// Gives each of `nodes` the address and the machine that it has in the cluster, or retires it.
+void readdress(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> cluster);
+// Also appends the cluster's other nodes, as outsiders.
+void fit_nodes(Setup& setup, std::span<const NodeSpec> cluster);
+
+// A node onto whose machine this one has been moved, while the roster still counts them as two machines.
+std::optional<NodeId> moved_in_with(std::span<const NodeSpec> roster, std::span<const NodeSpec> cluster,
+                                    const std::string& name);
+
+}  // namespace myelin
