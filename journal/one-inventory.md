@@ -38,6 +38,8 @@ With the invariant added, and the six scripts passing, 8 of the first 301 seeds 
 
 - A node that had the run open and no leader told of its empty memory after the repair had given it the outcome. Readers waited for a second witness for ever.
 - The leader of a finished run failed it because its holders' memory lacked a state that the disks had.
+- A power cut at a run's end, with `current` lost too, left the last entry without a commit mark on any disk, and no leader to give it one. A disk now takes the mark from
+  the outcome, if replaying its own entries gives exactly that outcome.
 - A damaged block just before a checkpoint left a tail that reached the saved mark but began too late to send the spikes under way there. Every count took it for a good
   copy, and a resume then waited for ever. The rule had been known only to the live copy. It is now `latest_base`, which the inventory, snapshots and copies share.
 

@@ -1,8 +1,11 @@
 #include "archive/disk_scan.h"
 
 #include "archive/repair_units.h"
+#include "base/codec.h"
 #include "base/errors.h"
+#include "consensus/kept_log.h"
 #include "control/generation_files.h"
+#include "control/ledger.h"
 #include "control/stored_run.h"
 #include "protocol/list_file.h"
 #include "store/chunks.h"
@@ -11,6 +14,17 @@
 
 namespace myelin::archive {
 namespace {
+
+// A power cut at a run's end may leave its last entries without a commit mark on every member's disk.
+bool leads_to(const consensus::LogState& log, const Setup& setup, const Outcome& outcome) {
+  if (log.end() < outcome.progress.entries) return false;
+  Ledger ledger(setup);
+  if (log.snapshot_next() > 0) ledger.restore(*log.snapshot());
+  for (LogIndex index = log.snapshot_next(); index < outcome.progress.entries; ++index)
+    ledger.apply(decode_entry(log.at(index)));
+  return encode(ledger.progress()) == encode(outcome.progress) &&
+         encode(ledger.placement()) == encode(outcome.placement);
+}
 
 enum class Depth : std::uint8_t { kNames, kLogs, kRecord };
 
@@ -38,7 +52,8 @@ class DiskScan {
 
   // True if there were any.
   bool write_leftovers() {
-    bool wrote = false;
+    bool wrote = unmarked_end_.has_value();
+    if (unmarked_end_) keep_commit_mark(files_, layout::input_log(run_), run_, *unmarked_end_);
     for (const auto& [stream, start] : leftovers_) {
       std::vector<Bytes> items;
       while (items.size() < items_per_chunk(stream)) {
@@ -132,6 +147,9 @@ class DiskScan {
     } else if (input_log_ && !input_log_->epoch.members.empty()) {
       holdings_[kLogStream].reach = std::max(input_log_->snapshot_next(), input_log_->commit);
       note_leftovers(kLogStream, input_log_->snapshot_next(), holdings_[kLogStream].reach);
+      if (outcome && outcome->progress.entries > holdings_[kLogStream].reach &&
+          leads_to(*input_log_, *setup, *outcome))
+        unmarked_end_ = outcome->progress.entries;
     }
     for (const auto& [module, tail] : module_log_.tails) {
       Tick confirmed = 0;
@@ -166,6 +184,7 @@ class DiskScan {
   RecoveredLog module_log_;
   std::optional<consensus::LogState> input_log_;
   std::optional<StoredRun> stored_;
+  std::optional<LogIndex> unmarked_end_;  // of the input log
   std::vector<std::pair<StreamId, std::int64_t>> leftovers_;
 };
 

@@ -34,7 +34,7 @@ void repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_
   for (;;) {
     bool changed = false;
     for (std::size_t index = 0; index < disks.size(); ++index) {
-      Inventory now = scan_disk(*disks[index].files, run, found[index].inventory.damaged);
+      Inventory now = complete_and_scan(*disks[index].files, run, found[index].inventory.damaged);
       changed |= encode_inventory(now) != encode_inventory(found[index].inventory);
       found[index].inventory = std::move(now);
     }

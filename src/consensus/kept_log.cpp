@@ -18,6 +18,12 @@ LogRecord as_copy(const consensus::LogState& state) {
   return whole;
 }
 
+Bytes kept_file(const LogFile& log, const consensus::LogState& state) {
+  LogRecord whole = as_copy(state);
+  whole.marks.votes.clear();  // on two disks, one member's vote would pass for a commit
+  return log.file_of(whole);
+}
+
 }  // namespace
 
 std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Digest salt,
@@ -25,15 +31,21 @@ std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Dige
   const LogFile log(folder, salt);
   const auto state = log.load(files).state;
   if (!state || state->commit < entries) return std::nullopt;
-  LogRecord whole = as_copy(*state);
-  whole.marks.votes.clear();  // on two disks, one member's vote would pass for a commit
-  return log.file_of(whole);
+  return kept_file(log, *state);
 }
 
 void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file) {
   const LogFile log(folder, salt);
   MYELIN_WELL_FORMED(log.parse(file).state.has_value());
   files.replace(log.kept_path(), file);
+}
+
+void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std::int64_t entries) {
+  const LogFile log(folder, salt);
+  auto state = log.load(files).state;
+  if (!state || state->commit >= entries || state->end() < entries) return;
+  state->commit = entries;
+  files.replace(log.kept_path(), kept_file(log, *state));
 }
 
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {

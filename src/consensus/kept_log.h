@@ -13,6 +13,8 @@ std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Dige
                                    std::int64_t entries);
 void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file);
 
+// For entries that the disk has, and that the caller knows to be committed.
+void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std::int64_t entries);
 // Leaves of a damaged log what can be read. No member may have it open.
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
 
