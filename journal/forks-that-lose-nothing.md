@@ -44,5 +44,8 @@ I had not guessed the last. "Open it as after a restart" also took away the memb
 The fork's code read the parent through a session with a thread of its own. It now takes a `ParentRecord`, and a disk says whether its calls may run on other threads.
 So `myelin_sim --forks` makes forks with the product's code, and gives each to the same storms, audit and oracle as any run.
 
+One seed of 600 found a stall that any run could have. A member with an empty disk asked for the setup at most every 200 ms, from whoever it heard first. A new member
+with no log beat in step with that, so the one that had the run was never asked. Others now go first.
+
 With the first repair taken out, 2 of 40 seeds fail. Most new holders got the checkpoint in the same shipment as the blocks, which is why the fault hid.
 Taking out the first or second relative's repair failed none of 40 and 60 seeds, so those have unit tests.

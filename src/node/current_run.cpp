@@ -232,7 +232,9 @@ void CurrentRun::abandon(RunId run) {
 }
 
 void CurrentRun::request_setup(NodeId from, RunId run) {
-  if (host_.now() < request_setup_at_) return;
+  // Others go first: the last one asked may have nothing to give, and yet always be the first to be heard.
+  if (host_.now() < request_setup_at_ + (from == asked_for_setup_ ? kSetupRequestGap : 0)) return;
+  asked_for_setup_ = from;
   request_setup_at_ = host_.now() + kSetupRequestGap;
   host_.send(from, Channel::kUrgent, encode_envelope({run, msg::SetupRequest{}}));
 }

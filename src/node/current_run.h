@@ -78,6 +78,7 @@ class CurrentRun {
   bool outdated_ = false;  // the disk may have more of the run than the participant has
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
+  NodeId asked_for_setup_ = kNoNode;
   bool sending_setup_ = false;
   Lifeline lifeline_;
 };
