@@ -11,7 +11,7 @@ namespace {
 using OpenConnection = Closable<Connection>;
 using Sample = py::array_t<float, py::array::c_style | py::array::forcecast>;
 
-// Blames the caller of the package's send() or close().
+// Blames the caller of the package's method.
 void warn(const std::string& warning) {
   if (PyErr_WarnEx(PyExc_RuntimeWarning, warning.c_str(), 2) != 0) throw py::error_already_set();
 }
@@ -22,10 +22,7 @@ OpenConnection open_connection(const RunFolder& folder) {
   return link;
 }
 
-std::vector<float> flat(const Sample& values) {
-  if (values.ndim() > 1) throw InputError("a sample is a flat sequence with one value for each channel");
-  return {values.data(), values.data() + values.size()};
-}
+std::vector<float> flat(const Sample& values) { return {values.data(), values.data() + values.size()}; }
 
 // Keeps the GIL: taking it back from a busy thread could cost several ticks.
 Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, const Sample& values) {
@@ -53,10 +50,18 @@ Receipt silence(const OpenConnection& link, const std::string& group, const Indi
   return link.get()->intervene(tick, lesion(group_of(*link.get(), group, neurons), tick, until));
 }
 
-void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples) {
-  NamedValues named;
-  for (const auto& [sensor, values] : samples) named[sensor] = flat(values);
-  without_gil([&, connection = link.get()] { connection->begin_step(ticks, std::move(named)); });
+void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples,
+                const std::map<std::string, std::vector<std::optional<Sample>>>& series,
+                const std::vector<std::string>& elsewhere) {
+  NamedValues same;
+  for (const auto& [sensor, values] : samples) same[sensor] = flat(values);
+  NamedSeries by_tick;
+  for (const auto& [sensor, rows] : series) {
+    auto& each = by_tick[sensor];
+    for (const std::optional<Sample>& row : rows)
+      each.push_back(row ? std::optional(flat(*row)) : std::nullopt);
+  }
+  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere);
 }
 
 py::object finish_step(const OpenConnection& link, double timeout) {
@@ -155,6 +160,8 @@ void bind_connection(py::module_& module) {
       .def("silence", silence)
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)
+      .def("mid_step", [](const OpenConnection& link) { return link.get()->mid_step(); })
+      .def("stepped", [](const OpenConnection& link) { return link.get()->stepped(); })
       .def("wait_until_steps_saved", wait_until_steps_saved)
       .def("unanswered", [](const OpenConnection& link) { return link.get()->unanswered(); })
       .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {

@@ -1,8 +1,8 @@
 """A program's way into a run, whether it is live or over."""
 
 import atexit
+import contextlib
 import json
-import operator
 import os
 import threading
 import time
@@ -15,7 +15,7 @@ from typing import Any, Generic, Self, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _core
+from . import _arrays, _core
 from ._core import InputError, RunError
 from ._waiting import in_slices, in_thread
 from .model import Group
@@ -95,8 +95,8 @@ class Connection:
         self._owner = os.getpid()
         self._heard = False
         self._closed = False
-        self.stepped: int | None = None  # where this connection's steps have got to
-        self._mid_step = False
+        self._sensors = {sensor.name: sensor for sensor in self.info.sensors}
+        self._stepping = threading.Lock()
         self._readers: weakref.WeakSet[Any] = weakref.WeakSet()
         _open_connections.add(self)
 
@@ -118,6 +118,11 @@ class Connection:
         finally:
             for held in [self._link, *self._earlier_links, *self._readers]:
                 held.close()
+
+    @property
+    def stepped(self) -> int | None:
+        """Where this connection's steps have got to, if it has taken any."""
+        return self._link.stepped()
 
     def tick(self) -> int:
         """The tick that the run's clock is in now. In lock-step, the first of the next step."""
@@ -173,20 +178,19 @@ class Connection:
 
         Raises InputError for a malformed sample or a run that takes none. Warns of lasting refusals.
         """
-        return Receipt(self._link.send(sensor, tick, _sample(values)))
+        sample = _arrays.sample(self._sensors.get(sensor), values)
+        return Receipt(self._link.send(sensor, _arrays.tick(tick), sample))
 
     def set(self, group: Group, tick: int, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
         """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
 
         Each is a number, or has one for each neuron. `neurons` picks some by their indices in the group.
         """
-        lists = params.pop("spike_ticks", [])
-        try:
-            spike_ticks = [[operator.index(each) for each in ticks] for ticks in lists]
-            values = {name: np.asarray(value, np.float64).ravel() for name, value in params.items()}
-        except (TypeError, ValueError, OverflowError) as error:
-            raise InputError(f"set() takes numbers, or sequences of them: {error}") from None
-        return Receipt(self._link.set(str(group), _indices(neurons), tick, values, spike_ticks))
+        spike_ticks = _arrays.spike_ticks(params.pop("spike_ticks", []))
+        values = {name: _arrays.parameter(name, value) for name, value in params.items()}
+        return Receipt(
+            self._link.set(str(group), _arrays.indices(neurons), _arrays.tick(tick), values, spike_ticks)
+        )
 
     def silence(
         self, group: Group, tick: int, until: int | None = None, *, neurons: ArrayLike | None = None
@@ -195,29 +199,38 @@ class Connection:
 
         With `until` equal to `tick`, it ends their lesions instead.
         """
-        return Receipt(self._link.silence(str(group), _indices(neurons), tick, until))
+        end = None if until is None else _arrays.tick(until)
+        return Receipt(self._link.silence(str(group), _arrays.indices(neurons), _arrays.tick(tick), end))
 
-    def step(self, n: int, samples: Mapping[str, ArrayLike] | None = None) -> dict[str, NDArray[np.float32]]:
-        """In lock-step: supplies the same samples for the next `n` ticks, by sensor.
+    def step(
+        self,
+        n: int,
+        samples: Mapping[str, ArrayLike | list[ArrayLike | None]] | None = None,
+        *,
+        elsewhere: str | Iterable[str] = (),
+    ) -> dict[str, NDArray[np.float32]]:
+        """In lock-step: supplies the next `n` ticks, and gives each actuator's values in the last of them.
 
-        Gives each actuator's values in the last of those ticks. A sensor that is left out gets no sample.
+        A sensor in `samples` has one sample for all the ticks, or a list with a sample or None for each.
+        Any other gets only what send() has given it, unless another connection supplies it: see `elsewhere`.
+        A step that raises InputError has supplied nothing.
         """
-        if self._mid_step:  # Ctrl-C came in the last one
-            self._finish_step()
-        given = {sensor: _sample(values) for sensor, values in (samples or {}).items()}
-        self._known().begin_step(n, given)
-        self._mid_step = True
-        self.stepped = self._link.tick()
-        return self._finish_step()
-
-    def _finish_step(self) -> dict[str, NDArray[np.float32]]:
-        try:
-            values = in_slices(self._link.finish_step)
-        except (InputError, RunError):
-            self._mid_step = False
-            raise
-        self._mid_step = False
-        return values or {}
+        same: dict[str, _arrays.Sample] = {}
+        series: dict[str, list[_arrays.Sample | None]] = {}
+        values: Any
+        for name, values in (samples or {}).items():
+            if (each := _arrays.series(self._sensors.get(name), values)) is None:
+                same[name] = _arrays.sample(self._sensors.get(name), values)
+            else:
+                series[name] = each
+        others = [elsewhere] if isinstance(elsewhere, str) else list(elsewhere)
+        with self._stepping:
+            link = self._known()
+            if link.mid_step():  # Ctrl-C came in the last one
+                with contextlib.suppress(InputError):
+                    in_slices(link.finish_step)
+            link.begin_step(_arrays.tick(n), same, series, others)
+            return in_slices(link.finish_step) or {}
 
     def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""
@@ -298,7 +311,7 @@ class Connection:
         if self._link.outdated():
             self._earlier_links.append(self._link)
             self._link = _core.Connection(self._folder)
-            self._heard, self._mid_step, self.stepped = False, False, None
+            self._heard = False
 
     def _logged(self) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
         reader = self._keep(lambda: _core.InputReader(self._folder))
@@ -311,7 +324,7 @@ class Connection:
 
     def _await_steps(self) -> None:
         """step() returns a moment before its ticks are saved, and nothing that is read here may miss them."""
-        if self.stepped is not None and not self._mid_step:
+        if self.stepped is not None and not self._link.mid_step():
             in_slices(self._link.wait_until_steps_saved)
 
     def _while_open(self, held: T) -> T:
@@ -360,22 +373,6 @@ def finish_supplied(run: Path) -> bool:
         while supplied < end and watch.saved() < supplied and not watch.ended():
             time.sleep(0.001)
         return supplied >= end or watch.ended()
-
-
-def _sample(values: ArrayLike) -> NDArray[np.float32]:
-    try:
-        return np.asarray(values, dtype=np.float32)
-    except (TypeError, ValueError, OverflowError) as error:
-        raise InputError(f"a sample is a flat sequence of numbers: {error}") from None
-
-
-def _indices(neurons: ArrayLike | None) -> NDArray[np.int64] | None:
-    if neurons is None:
-        return None
-    indices = np.asarray(neurons)
-    if indices.dtype.kind not in "iu" or indices.ndim != 1:
-        raise InputError("neurons is a flat sequence of indices within the group")
-    return indices.astype(np.int64)
 
 
 def _check_ticks(start: int, stop: int | None) -> None:

@@ -26,8 +26,23 @@ void log_warning(const std::string& warning) {
   std::fputs(fmt::format("myelin: {}\n", warning).c_str(), stderr);
 }
 
+// A value for each channel, where indices belong, would fire the first few channels and no others.
+bool is_frame(const Sensor& sensor, std::span<const float> values) {
+  constexpr std::size_t kTooManyForChance = 8;
+  if (sensor.kind != Sensor::Kind::kSpikes || values.size() != sensor.channels ||
+      values.size() < kTooManyForChance)
+    return false;
+  return std::ranges::max(values) <= 1 || 2 * std::ranges::count(values, 0) > std::ssize(values);
+}
+
 // Refuses what is certain to have no effect, since a loop seldom reads its receipts.
 void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span<const float> values) {
+  if (const Sensor& spec = setup.model.sensors[sensor]; is_frame(spec, values)) {
+    throw InputError(
+        fmt::format("sensor {} takes the indices of channels that fire, but this looks like a frame with a "
+                    "value for each",
+                    spec.name));
+  }
   if (const std::string fault = fault_in_sample(setup.model, setup.model.sensors[sensor], values);
       !fault.empty()) {
     throw InputError(fault);
@@ -64,6 +79,7 @@ std::optional<Receipt::Outcome> Receipt::result(Nanos timeout) const {
   constexpr Nanos kAsGoodAsForever = kNever / 2;  // a later deadline would overflow
   const std::chrono::nanoseconds patience(std::min(timeout, kAsGoodAsForever));
   if (answer_.wait_for(patience) != std::future_status::ready) return std::nullopt;
+  *read_ = true;
   try {
     const std::optional<msg::Answer>& answer = answer_.get();
     if (!answer) throw RunError("the run ended before the input log answered for this sample");
@@ -98,6 +114,8 @@ Connection::~Connection() {
 
 void Connection::give_last_warnings() { std::ranges::for_each(refusals_->take_warnings(true), warn_); }
 
+void Connection::give_warnings() { std::ranges::for_each(refusals_->take_warnings(false), warn_); }
+
 Progress Connection::progress() {
   return once_known(*session_, [](const ClusterView& cluster, Nanos) { return cluster.progress(); });
 }
@@ -112,7 +130,8 @@ Progress Connection::certain_progress() {
 
 Tick Connection::tick() {
   return once_known(*session_, [&](const ClusterView& cluster, Nanos now) {
-    return steps_ ? steps_->end() : cluster.tick(now);
+    if (!setup().options.lockstep) return cluster.tick(now);
+    return steps_ ? steps_->next() : Steps::first_open_tick(setup(), cluster);
   });
 }
 
@@ -151,12 +170,13 @@ bool Connection::wait_until_running(Nanos timeout) {
 Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float> values) {
   const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
   check_sample(setup(), index, tick, values);
-  for (const std::string& warning : refusals_->take_warnings(false)) warn_(warning);
-  return send_unchecked(sensor, tick, std::move(values));
+  give_warnings();
+  return offer(index, {tick, std::move(values)}, setup().options.lockstep ? Route::kInTurn : Route::kDirect);
 }
 
 Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values) {
-  return offer(index_by_name(setup().model.sensors, "sensor", sensor), {{tick, std::move(values)}});
+  return offer(index_by_name(setup().model.sensors, "sensor", sensor), {tick, std::move(values)},
+               Route::kDirect);
 }
 
 Receipt Connection::intervene(Tick tick, Intervention intervention) {
@@ -166,23 +186,34 @@ Receipt Connection::intervene(Tick tick, Intervention intervention) {
   const std::uint32_t sensor = interventions_of(setup().model, intervention.group.module);
   std::vector<float> packed = pack_intervention(intervention, next_stamp());
   check_sample(setup(), sensor, tick, packed);
-  // The log may not have sealed a step yet that has ended.
-  const bool late = tick < stepped().value_or(0);
-  return offer(sensor,
-               {{tick, std::move(packed)}, late ? msg::Offer::Kind::kLate : msg::Offer::Kind::kSample});
+  give_warnings();
+  // A connection that only intervenes goes on following the others' steps.
+  const bool supplies = session_->look([&](Client&, Nanos) { return steps_ != nullptr; });
+  return offer(sensor, {tick, std::move(packed)}, supplies ? Route::kInTurn : Route::kDirect);
 }
 
-Receipt Connection::offer(std::uint32_t index, msg::Offer offer) {
-  const std::string& sensor = setup().model.sensors[index].name;
+Receipt Connection::offer(std::uint32_t index, Sample sample, Route route) {
+  const Sensor& sensor = setup().model.sensors[index];
+  std::string single;
+  if (sensor.takes_interventions()) {
+    single = fmt::format("the intervention in module {} for tick {}",
+                         setup().model.modules[sensor.to.module].name, sample.tick);
+  } else if (route == Route::kInTurn) {
+    single = fmt::format("the sample for tick {} of sensor {}", sample.tick, sensor.name);
+  }
   const auto promise = std::make_shared<std::promise<std::optional<msg::Answer>>>();
   Receipt receipt;
   receipt.answer_ = promise->get_future();
-  const auto keep = [promise, refusals = refusals_, sensor](const std::optional<msg::Answer>& answer) {
-    refusals->note(sensor, answer);
+  const auto keep = [promise, refusals = refusals_, name = sensor.name, single,
+                     read = receipt.read_](const std::optional<msg::Answer>& answer) {
+    single.empty() ? refusals->note(name, answer) : refusals->note_single(single, answer, read);
     promise->set_value(answer);
   };
-  Session& session = is_bulky(setup(), setup().model.sensors[index]) ? *bulk_session_ : *session_;
-  session.change([&](Client& client) { client.sensor(index).offer(std::move(offer), keep); });
+  Session& session = is_bulky(setup(), sensor) ? *bulk_session_ : *session_;
+  session.change([&](Client& client) {
+    route == Route::kInTurn ? steps(client).offer(index, std::move(sample), keep)
+                            : client.sensor(index).offer({std::move(sample)}, keep);
+  });
   return receipt;
 }
 
@@ -192,33 +223,61 @@ std::size_t Connection::unanswered() {
     for (std::uint32_t sensor = 0; sensor < setup().model.sensors.size(); ++sensor)
       count += client.sensor(sensor).unanswered();
   };
-  session_->look(add);
+  session_->look([&](Client& client, Nanos now) {
+    add(client, now);
+    count += steps_ ? steps_->held_back() : 0;
+  });
   if (bulk_session_) bulk_session_->look(add);
   return count;
 }
 
-void Connection::begin_step(Tick ticks, NamedValues samples) {
+Steps& Connection::steps(Client& client) {
+  if (steps_ != nullptr) return *steps_;
+  const auto steps = std::make_shared<Steps>(setup(), client);
+  session_->after_events([steps](Client&, Nanos now) { return steps->advance(now) ? now : kNever; });
+  return *(steps_ = steps.get());
+}
+
+void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
+                            const std::vector<std::string>& elsewhere) {
   if (!setup().options.lockstep)
     throw InputError("only a run that was started with pace=\"lockstep\" or --pace lockstep takes steps");
-  Steps::Samples by_sensor(setup().model.sensors.size());
+  if (ticks < 1 || ticks > kMaxTick)
+    throw InputError(fmt::format("a step has at least one tick and at most 2^42, not {}", ticks));
+  std::vector<Steps::Supply> supplies(setup().model.sensors.size());
+  std::set<std::string> named;
+  const auto index_of = [&](const std::string& name) {
+    if (!named.insert(name).second) throw InputError(fmt::format("the step names sensor {} twice", name));
+    return index_by_name(setup().model.sensors, "sensor", name);
+  };
   for (auto& [name, values] : samples) {
-    const std::uint32_t sensor = index_by_name(setup().model.sensors, "sensor", name);
+    const std::uint32_t sensor = index_of(name);
     check_sample(setup(), sensor, setup().options.first_tick, values);
-    by_sensor[sensor] = std::move(values);
+    supplies[sensor].same = std::move(values);
   }
-  if (!stepped()) certain_progress();
-  session_->change([&](Client& client) {
-    if (!steps_) {
-      steps_ = std::make_shared<Steps>(setup(), client);
-      session_->after_events(
-          [steps = steps_](Client&, Nanos now) { return steps->advance() ? now : kNever; });
+  for (auto& [name, each] : series) {
+    const std::uint32_t sensor = index_of(name);
+    if (std::ssize(each) != ticks) {
+      throw InputError(
+          fmt::format("sensor {} needs one flat sample, or one for each of the step's {} ticks, not {}", name,
+                      ticks, each.size()));
     }
-    steps_->begin(ticks, std::move(by_sensor));
-  });
+    for (const auto& values : each) {
+      if (values) check_sample(setup(), sensor, setup().options.first_tick, *values);
+    }
+    supplies[sensor].each = std::move(each);
+  }
+  for (const std::string& name : elsewhere) supplies[index_of(name)].elsewhere = true;
+  give_warnings();
+  session_->change([&](Client& client) { steps(client).begin(ticks, std::move(supplies)); });
+}
+
+bool Connection::mid_step() {
+  return session_->look([&](Client&, Nanos) { return steps_ != nullptr && steps_->under_way(); });
 }
 
 std::optional<NamedValues> Connection::finish_step(Nanos timeout) {
-  if (!stepped()) throw InputError("no step has begun");
+  if (!mid_step()) throw InputError("no step has begun");
   if (!session_->wait([&](Client&) { return steps_->ready(); }, timeout)) return std::nullopt;
   NamedValues named;
   for (std::size_t index = 0; auto& values : session_->look([&](Client&, Nanos) { return steps_->take(); }))
@@ -227,7 +286,7 @@ std::optional<NamedValues> Connection::finish_step(Nanos timeout) {
 }
 
 std::optional<Tick> Connection::stepped() {
-  return session_->look([&](Client&, Nanos) { return steps_ ? std::optional(steps_->end()) : std::nullopt; });
+  return session_->look([&](Client&, Nanos) { return steps_ ? steps_->stepped() : std::nullopt; });
 }
 
 bool Connection::wait_until_steps_saved(Nanos timeout) {

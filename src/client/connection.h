@@ -27,6 +27,7 @@ class Receipt {
  private:
   friend class Connection;
   std::shared_future<std::optional<msg::Answer>> answer_;
+  std::shared_ptr<std::atomic<bool>> read_ = std::make_shared<std::atomic<bool>>();
 };
 
 class ActuatorReader {
@@ -42,6 +43,7 @@ class ActuatorReader {
 };
 
 using NamedValues = std::map<std::string, std::vector<float>>;  // by sensor or actuator
+using NamedSeries = std::map<std::string, std::vector<std::optional<std::vector<float>>>>;  // then by tick
 
 class Connection {
  public:
@@ -80,21 +82,26 @@ class Connection {
   Receipt intervene(Tick tick, Intervention intervention);
   // Samples and interventions without an answer.
   std::size_t unanswered();
-  // When samples keep being refused, send() and the destructor say so on standard error. `warn` takes that
-  // over from send(), and must be given before the first.
+  // When samples keep being refused, or an intervention or a lock-step sample is lost and its receipt is not
+  // read, the next call that supplies input says so on standard error, or else the destructor. `warn` takes
+  // that over from those calls, and must be given before the first.
   void on_warning(std::function<void(const std::string&)> warn) { warn_ = std::move(warn); }
   // Gives it now what the destructor would say.
   void give_last_warnings();
 
-  // In lock-step: supplies the same samples for the next `ticks`, and none for a sensor that is left out.
-  // Gives each actuator's values in the last of them. Throws InputError and RunError.
-  NamedValues step(Tick ticks, NamedValues samples = {}) {
-    begin_step(ticks, std::move(samples));
+  // In lock-step: supplies the next `ticks`, with the same `samples` in each or a `series` of one or none for
+  // each. Any other sensor gets what send() has given it and no more, unless it is supplied `elsewhere`.
+  // Gives each actuator's values in the last tick. Throws RunError, or InputError and then changes nothing.
+  NamedValues step(Tick ticks, NamedValues samples = {}, NamedSeries series = {},
+                   const std::vector<std::string>& elsewhere = {}) {
+    begin_step(ticks, std::move(samples), std::move(series), elsewhere);
     return *finish_step();
   }
   // The same in two halves. The second gives nothing if the time runs out, and may then be called again.
-  void begin_step(Tick ticks, NamedValues samples);
+  void begin_step(Tick ticks, NamedValues samples, NamedSeries series = {},
+                  const std::vector<std::string>& elsewhere = {});
   std::optional<NamedValues> finish_step(Nanos timeout = kNever);
+  bool mid_step();
   // Where this connection's steps have got to, if it has taken any.
   std::optional<Tick> stepped();
   // Until their ticks are saved and published, or the run has ended. False if the time runs out.
@@ -119,13 +126,16 @@ class Connection {
   std::string connection_error(NodeId node);
 
  private:
-  Receipt offer(std::uint32_t sensor, msg::Offer offer);
+  enum class Route : std::uint8_t { kDirect, kInTurn };  // with this connection's steps
+  Receipt offer(std::uint32_t sensor, Sample sample, Route route);
+  Steps& steps(Client& client);
+  void give_warnings();
 
   RunFolder folder_;
   std::shared_ptr<Session> session_;
   std::shared_ptr<Session> bulk_session_;  // if the run has a camera
   std::shared_ptr<RefusalWatch> refusals_;
-  std::shared_ptr<Steps> steps_;  // belongs to the session's client
+  Steps* steps_ = nullptr;  // belongs to the session, and ends with its client
   std::function<void(const std::string&)> warn_;
 };
 

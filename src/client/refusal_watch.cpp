@@ -5,9 +5,24 @@
 #include <utility>
 
 namespace myelin {
+namespace {
+
+using Outcome = msg::Answer::Outcome;
+
+std::string cause_of(const std::optional<msg::Answer>& answer) {
+  if (!answer) return "the run had ended";
+  return answer->outcome == Outcome::kLate ? "it was late" : answer->error;
+}
+
+}  // namespace
+
+void RefusalWatch::note_single(const std::string& what, const std::optional<msg::Answer>& answer, Read read) {
+  if (answer && answer->outcome == Outcome::kAccepted) return;
+  const std::lock_guard lock(mutex_);
+  singles_.emplace_back(fmt::format("{} has no effect, because {}", what, cause_of(answer)), std::move(read));
+}
 
 void RefusalWatch::note(const std::string& sensor, const std::optional<msg::Answer>& answer) {
-  using Outcome = msg::Answer::Outcome;
   const std::lock_guard lock(mutex_);
   Tally& tally = sensors_[sensor];
   if (answer && answer->outcome == Outcome::kAccepted) {
@@ -16,11 +31,7 @@ void RefusalWatch::note(const std::string& sensor, const std::optional<msg::Answ
     return;
   }
   ++tally.refused;
-  if (!answer) {
-    tally.last_cause = "the run had ended";
-  } else {
-    tally.last_cause = answer->outcome == Outcome::kLate ? "it was late for its deadline" : answer->error;
-  }
+  tally.last_cause = cause_of(answer);
   if (++tally.in_a_row != kRefusalsInARow) return;
   tally.warned = true;
   warnings_.push_back(
@@ -30,6 +41,13 @@ void RefusalWatch::note(const std::string& sensor, const std::optional<msg::Answ
 
 std::vector<std::string> RefusalWatch::take_warnings(bool closing) {
   const std::lock_guard lock(mutex_);
+  std::erase_if(singles_, [](const auto& single) { return single.second->load(); });
+  if (!singles_.empty()) {
+    const std::string others =
+        singles_.size() > 1 ? fmt::format("; nor do {} more", singles_.size() - 1) : "";
+    warnings_.push_back(singles_.front().first + others);
+    singles_.clear();
+  }
   if (closing) {
     for (auto& [sensor, tally] : sensors_) {
       if (tally.refused <= tally.accepted || std::exchange(tally.warned, true)) continue;

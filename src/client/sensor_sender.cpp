@@ -18,7 +18,7 @@ SensorSender::SensorSender(const ClusterView& cluster, std::uint32_t sensor, boo
 
 void SensorSender::offer(msg::Offer offer, Done done, bool replayed) {
   const Tick tick = offer.sample.tick;
-  const std::uint32_t print = fingerprint(offer.sample.values);
+  const std::uint32_t print = fingerprint_of(offer);
   pending_.emplace(tick, Pending{std::move(offer), print, replayed, kNever, std::move(done)});
   fresh_.push_back(tick);
 }

@@ -7,77 +7,226 @@
 namespace myelin {
 namespace {
 
-// Of one sensor, unanswered. A long step goes out as the log takes it.
-constexpr std::size_t kMostTicksUnderWay = 4096;
+using Kind = msg::Offer::Kind;
+using Outcome = msg::Answer::Outcome;
+
+// A long step goes out as the log takes it.
+constexpr Tick kMostTicksUnderWay = 4096;
 constexpr std::size_t kMostValuesUnderWay = 1 << 21;
 static_assert(kMostTicksUnderWay < msg::kMaxTicksAhead / 2);
 
-}  // namespace
-
-Steps::Steps(const Setup& setup, Client& client)
-    : setup_(setup),
-      client_(client),
-      sealed_(client.cluster().progress().sealed),
-      end_(client.cluster().tick(0)),
-      offered_(end_),
-      newest_(setup.model.actuators.size(), {.tick = end_ - 1}),
-      saved_(client.cluster().progress().saved) {
-  // Without inputs the run waits for nothing, and the steps only read it.
-  if (sealed_.empty()) {
-    end_ = offered_ = setup.options.first_tick;
-    for (ActuatorValue& value : newest_) value.tick = end_ - 1;
-  }
-  for (std::uint32_t actuator = 0; actuator < newest_.size(); ++actuator)
-    actuators_.push_back(client.actuator(actuator, end_));
+// The input log seals interventions along with the sensors, if there are any.
+bool is_awaited(const Setup& setup, std::uint32_t sensor) {
+  return !setup.model.sensors[sensor].takes_interventions() || setup.model.sensors[0].takes_interventions();
 }
 
-void Steps::begin(Tick ticks, Samples samples) {
-  if (under_way_) throw InputError("the last step has not ended");
-  if (ticks < 1) throw InputError(fmt::format("a step has at least one tick, not {}", ticks));
-  if (const Tick left = client_.cluster().progress().end - end_; ticks > left) {
-    throw InputError(fmt::format("a step of {} ticks from tick {} passes the run's end, at tick {}", ticks,
-                                 end_, end_ + left));
+bool has_samples(const Steps::Supply& supply) { return supply.same || !supply.each.empty(); }
+
+}  // namespace
+
+void Steps::Input::add(Tick tick) {
+  if (tick >= supplied) later.insert(tick);
+  while (later.erase(supplied) > 0) ++supplied;
+}
+
+Tick Steps::first_open_tick(const Setup& setup, const ClusterView& cluster) {
+  const Progress& progress = cluster.progress();
+  // Without inputs the run waits for nothing, and the steps only read it.
+  if (progress.sealed.empty()) return std::max(progress.hold, setup.options.forked_at.value_or(0));
+  Tick tick = cluster.ended() ? progress.saved : progress.end;
+  for (std::uint32_t sensor = 0; sensor < progress.sealed.size(); ++sensor) {
+    if (is_awaited(setup, sensor)) tick = std::min(tick, progress.sealed[sensor]);
   }
-  under_way_ = true;
-  end_ += ticks;
-  samples_ = std::move(samples);
+  return std::max(tick, progress.saved);
+}
+
+Tick Steps::next() const {
+  return (placed_ ? end_ : first_open_tick(setup_, client_.cluster())) + queued_ticks_;
+}
+
+void Steps::offer(std::uint32_t sensor, Sample sample, SensorSender::Done done) {
+  calls_.emplace_back(Offer{sensor, {std::move(sample)}, std::move(done)});
+}
+
+std::size_t Steps::held_back() const {
+  std::size_t count = calls_.size() - (queued_ticks_ > 0 ? 1 : 0);
+  for (const Input& input : inputs_) count += input.early.size();
+  return count;
+}
+
+void Steps::begin(Tick ticks, std::vector<Supply> supplies) {
+  if (std::exchange(under_way_, true)) throw InputError("the last step has not ended");
+  queued_ticks_ = ticks;
+  calls_.emplace_back(Step{ticks, std::move(supplies)});
+}
+
+// Only the leader answers offers, so its word has every sample that any connection has a receipt for.
+bool Steps::view_is_current(Nanos now) {
+  ClusterView& cluster = client_.cluster();
+  if (!asked_) {
+    asked_ = now;
+    cluster.refresh_all();
+    has_news_ = true;
+  }
+  const bool led =
+      cluster.certain() && cluster.leader() != kNoNode && !cluster.halted() && cluster.progress().clock != 0;
+  return cluster.stored() || ((led || cluster.ended()) && cluster.current_as_of(*asked_));
+}
+
+void Steps::start_at(Tick tick) {
+  placed_ = true;
+  begin_ = offered_ = end_ = tick;
+  actuators_.clear();
+  inputs_.resize(setup_.model.sensors.size());
+  for (std::uint32_t sensor = 0; Input & input : inputs_) {
+    input.sealed = std::max(tick, client_.cluster().progress().sealed[sensor++]);
+    input.supplied = std::max(input.supplied, input.sealed);
+    input.later.erase(input.later.begin(), input.later.lower_bound(input.supplied));
+    input.add(input.supplied - 1);
+  }
+}
+
+bool Steps::take_next_call(Nanos now) {
+  if (calls_.empty()) return false;
+  Step* step = std::get_if<Step>(&calls_.front());
+  Offer* offer = std::get_if<Offer>(&calls_.front());
+  if (!placed_ || (step != nullptr && std::ranges::any_of(step->supplies, has_samples))) {
+    if (!view_is_current(now)) return false;
+    asked_.reset();
+  }
+  if (!placed_) start_at(first_open_tick(setup_, client_.cluster()));
+  // Nothing overtakes a step.
+  if (offer != nullptr && under_way_ && queued_ticks_ == 0 && !supplied() &&
+      !inputs_[offer->sensor].supply.elsewhere)
+    return false;
+  step != nullptr ? admit(std::move(*step)) : accept(std::move(*offer));
+  calls_.pop_front();
+  return true;
+}
+
+void Steps::accept(Offer call) {
+  const Tick tick = call.offer.sample.tick;
+  if (setup_.model.sensors[call.sensor].takes_interventions()) {
+    // The log may not have sealed the tick yet.
+    bool closed = true;
+    for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor)
+      closed = closed && (!is_awaited(setup_, sensor) || tick < inputs_[sensor].supplied);
+    if (closed || tick < end_) call.offer.kind = Kind::kLate;
+  } else if (tick < client_.cluster().progress().end) {
+    inputs_[call.sensor].add(tick);
+    inputs_[call.sensor].early.emplace(tick, std::move(call));
+    return;
+  }
+  send(std::move(call));
+}
+
+std::string Steps::refusal_of(const Step& step) const {
+  const Progress& progress = client_.cluster().progress();
+  if (step.ticks > progress.end - end_) {
+    return fmt::format("a step of {} ticks from tick {} passes the run's end, at tick {}", step.ticks, end_,
+                       progress.end);
+  }
+  for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor) {
+    const Supply& supply = step.supplies[sensor];
+    for (Tick tick = end_; has_samples(supply) && tick < end_ + step.ticks; ++tick) {
+      const bool taken = inputs_[sensor].has(tick) || tick < progress.sealed[sensor];
+      if (!taken || (!supply.same && !supply.each[tick - end_])) continue;
+      return fmt::format("tick {} of sensor {} has already been supplied, by send() or by another connection",
+                         tick, setup_.model.sensors[sensor].name);
+    }
+  }
+  return {};
+}
+
+void Steps::admit(Step step) {
+  queued_ticks_ = 0;
+  refusal_ = refusal_of(step);
+  if (!refusal_.empty()) {
+    // Its own samples never move a connection on, since it may yet step through their ticks.
+    const Tick open = first_open_tick(setup_, client_.cluster());
+    bool overtaken = false;
+    for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor)
+      overtaken = overtaken || (is_awaited(setup_, sensor) && !inputs_[sensor].has(end_));
+    if (!overtaken || open <= end_ || step.ticks > client_.cluster().progress().end - end_) return;
+    refusal_ += fmt::format(": the next step begins at tick {}", open);
+    return start_at(open);
+  }
+  if (actuators_.empty()) {
+    newest_.assign(setup_.model.actuators.size(), {.tick = end_ - 1});
+    for (std::uint32_t actuator = 0; actuator < newest_.size(); ++actuator)
+      actuators_.push_back(client_.actuator(actuator, end_));
+  }
+  begin_ = std::exchange(end_, end_ + step.ticks);
+  stepped_ = end_;
+  for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor)
+    inputs_[sensor].supply = std::move(step.supplies[sensor]);
   last_tick_.reset();
   // Nothing else would keep the robot from running away from the brain.
   if (actuators_.empty()) watch_saving();
-  advance();
+  has_news_ = true;
+}
+
+void Steps::send(Offer call) {
+  const std::uint32_t sensor = call.sensor;
+  const bool seals = !setup_.model.sensors[sensor].takes_interventions() || call.offer.kind == Kind::kNothing;
+  const auto answered = [this, sensor, seals, place = unanswered_.insert(call.offer.sample.tick),
+                         done = std::move(call.done)](const std::optional<msg::Answer>& answer) {
+    unanswered_.erase(place);
+    if (seals && answer && answer->outcome != Outcome::kError)
+      inputs_[sensor].sealed = std::max(inputs_[sensor].sealed, answer->tick + 1);
+    done(answer);
+  };
+  client_.sensor(sensor).offer(std::move(call.offer), answered);
+  has_news_ = true;
 }
 
 msg::Offer Steps::next_offer(std::uint32_t sensor) {
-  std::optional<std::vector<float>>& sample = samples_[sensor];
-  if (!sample) return {{offered_}, msg::Offer::Kind::kNothing};
-  if (!setup_.model.sensors[sensor].holds()) return {{offered_, *sample}};
-  if (sample->empty()) return {{offered_}, msg::Offer::Kind::kRepeat};
-  return {{offered_, std::exchange(*sample, {})}};
+  Supply& supply = inputs_[sensor].supply;
+  if (supply.same && setup_.model.sensors[sensor].holds() && offered_ > begin_)
+    return {{offered_}, Kind::kRepeat, true};
+  if (supply.same) return {{offered_, *supply.same}, Kind::kSample, true};
+  if (supply.each.empty() || !supply.each[offered_ - begin_]) return {{offered_}, Kind::kNothing};
+  return {{offered_, std::move(*supply.each[offered_ - begin_])}, Kind::kSample, true};
 }
 
-bool Steps::offer_more() {
-  const auto has_room = [&] {
-    for (std::uint32_t sensor = 0; sensor < samples_.size(); ++sensor) {
-      const std::size_t ticks = client_.sensor(sensor).unanswered();
-      const std::size_t values = samples_[sensor] ? samples_[sensor]->size() : 0;
-      if (ticks >= kMostTicksUnderWay || ticks * values >= kMostValuesUnderWay) return false;
-    }
-    return true;
-  };
-  const auto answered = [this](const std::optional<msg::Answer>& answer) {
-    if (answer && answer->outcome == msg::Answer::Outcome::kError && refusal_.empty())
-      refusal_ = answer->error;
-  };
-  const std::vector<Sensor>& sensors = setup_.model.sensors;
-  const Tick before = offered_;
+bool Steps::has_room() const {
+  for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor) {
+    const Input& input = inputs_[sensor];
+    if (is_awaited(setup_, sensor) && !input.supply.elsewhere &&
+        offered_ >= input.sealed + kMostTicksUnderWay)
+      return false;
+  }
+  return values_under_way_ < kMostValuesUnderWay;
+}
+
+void Steps::offer_more() {
+  const ClusterView& cluster = client_.cluster();
+  for (std::uint32_t sensor = 0; Input & input : inputs_) {
+    input.sealed = std::max(input.sealed, cluster.progress().sealed[sensor++]);
+    while (!input.early.empty() &&
+           (cluster.ended() || input.early.begin()->first < input.sealed + kMostTicksUnderWay))
+      send(std::move(input.early.extract(input.early.begin()).mapped()));
+  }
+  if (inputs_.empty()) offered_ = end_;
   for (; offered_ < end_ && has_room(); ++offered_) {
-    for (std::uint32_t sensor = 0; sensor < samples_.size(); ++sensor) {
-      // The input log seals interventions along with the sensors, if there are any.
-      const bool follows = sensors[sensor].takes_interventions() && !sensors[0].takes_interventions();
-      if (offered_ >= sealed_[sensor] && !follows) client_.sensor(sensor).offer(next_offer(sensor), answered);
+    for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor) {
+      Input& input = inputs_[sensor];
+      if (!is_awaited(setup_, sensor) || input.supply.elsewhere || input.has(offered_)) continue;
+      msg::Offer offer = next_offer(sensor);
+      const std::size_t values = offer.sample.values.size();
+      const auto answered = [this, sensor, values](const std::optional<msg::Answer>& answer) {
+        values_under_way_ -= values;
+        if (!answer || answer->outcome == Outcome::kAccepted || !loss_.empty()) return;
+        loss_ = fmt::format(
+            "the step lost its sample for tick {} of sensor {}: {}", answer->tick,
+            setup_.model.sensors[sensor].name,
+            answer->error.empty() ? "another connection stepped at the same time" : answer->error);
+      };
+      values_under_way_ += values;
+      input.add(offered_);
+      send({sensor, std::move(offer), answered});
     }
   }
-  return offered_ > before;
 }
 
 void Steps::collect() {
@@ -85,37 +234,62 @@ void Steps::collect() {
     while (newest_[index].tick + 1 < end_ && actuators_[index]->ready())
       newest_[index] = *actuators_[index]->take();
   }
+  saved_ = std::max(saved_, client_.cluster().progress().saved);
   if (last_tick_ && last_tick_->ready()) saved_ = std::max(saved_, last_tick_->take()->to);
 }
 
-bool Steps::advance() {
+bool Steps::advance(Nanos now) {
+  const bool ended = client_.cluster().ended();
+  // A stop refuses what was under way, so after a resume the log alone says what is supplied.
+  if (std::exchange(seen_ended_, ended) && !ended) {
+    for (Input& input : inputs_) input = {.early = std::move(input.early)};
+    if (under_way_ && queued_ticks_ == 0) loss_ = "the run was stopped during the step";
+    placed_ = false;
+    stepped_.reset();
+    offered_ = end_;
+  }
+  do {
+    offer_more();
+  } while (take_next_call(now));
   collect();
-  return offer_more();
+  return std::exchange(has_news_, false);
 }
 
 void Steps::watch_saving() {
-  if (!last_tick_ && !saved()) last_tick_ = client_.read({.from = end_ - 1, .to = end_, .ahead = true});
+  if (!last_tick_ && !saved())
+    last_tick_ = client_.read({.from = *stepped_ - 1, .to = *stepped_, .ahead = true});
+}
+
+bool Steps::supplied() const {
+  const auto waits = [&](const Input& input) {
+    return !input.early.empty() && input.early.begin()->first < end_;
+  };
+  return offered_ == end_ && (unanswered_.empty() || *unanswered_.begin() >= end_) &&
+         std::ranges::none_of(inputs_, waits);
 }
 
 bool Steps::complete() const {
   const auto at_end = [&](const ActuatorValue& value) { return value.tick + 1 == end_; };
-  return offered_ == end_ && (actuators_.empty() ? saved_ >= end_ : std::ranges::all_of(newest_, at_end));
+  return supplied() && (actuators_.empty() ? saved_ >= end_ : std::ranges::all_of(newest_, at_end));
 }
 
 bool Steps::ready() const {
   const ClusterView& cluster = client_.cluster();
-  return complete() || !refusal_.empty() || (cluster.ended() && cluster.progress().saved < end_);
+  return queued_ticks_ == 0 && (!refusal_.empty() || !placed_ || complete() ||
+                                (cluster.ended() && cluster.progress().saved < end_));
 }
 
 Steps::Values Steps::take() {
   under_way_ = false;
-  if (!refusal_.empty()) throw InputError(refusal_);
-  if (!complete()) {
+  const std::string loss = std::exchange(loss_, {});
+  if (!refusal_.empty()) throw InputError(std::exchange(refusal_, {}));
+  if (placed_ && !complete()) {
     const Progress& progress = client_.cluster().progress();
     throw RunError(progress.failure.empty()
                        ? fmt::format("the run ended at tick {}, before the step did", progress.saved)
                        : progress.failure);
   }
+  if (!loss.empty()) throw RunError(loss);
   Values values;
   for (const ActuatorValue& value : newest_) values.push_back(value.values);
   return values;

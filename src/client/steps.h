@@ -1,7 +1,9 @@
-// A robot's side of a run in lock-step: it supplies a step's ticks, and collects the actuators' values at
-// their end. It does not wait for the ticks to be saved, so the brain and the robot work at the same time as
-// far as the sensors' delays allow.
+// One connection's side of a run in lock-step. Its samples, interventions and steps take effect in the order
+// of the calls, whenever they reach the input log. A step does not wait for its ticks to be saved, so the
+// brain and the robot work at the same time as far as the sensors' delays allow.
 #pragma once
+
+#include <set>
 
 #include "client/client.h"
 
@@ -9,45 +11,101 @@ namespace myelin {
 
 class Steps {
  public:
-  using Samples = std::vector<std::optional<std::vector<float>>>;  // by sensor
-  using Values = std::vector<std::vector<float>>;                  // by actuator
+  using Values = std::vector<std::vector<float>>;  // by actuator
+  // What a step has for one sensor.
+  struct Supply {
+    std::optional<std::vector<float>> same;               // in every tick
+    std::vector<std::optional<std::vector<float>>> each;  // or these, by tick
+    bool elsewhere = false;                               // or it leaves the sensor to another connection
+  };
 
-  // Goes on where the input log ends, which the client must know.
-  Steps(const Setup& setup, Client& client);
+  Steps(const Setup& setup, Client& client) : setup_(setup), client_(client) {}
 
-  // Where the last step that was begun ends.
-  Tick end() const { return end_; }
-  // The last must have been taken. Throws InputError if the run ends too soon.
-  void begin(Tick ticks, Samples samples);
+  // Where a new connection's first step begins, as far as the view knows.
+  static Tick first_open_tick(const Setup& setup, const ClusterView& cluster);
+  // Where this one's next step begins.
+  Tick next() const;
+  // Where the last that was not refused ends.
+  std::optional<Tick> stepped() const { return stepped_; }
+
+  // A sample or an intervention.
+  void offer(std::uint32_t sensor, Sample sample, SensorSender::Done done);
+  // Of those, the ones that the client has not been given yet.
+  std::size_t held_back() const;
+
+  // By sensor. Throws InputError unless the last has been taken.
+  void begin(Tick ticks, std::vector<Supply> supplies);
+  bool under_way() const { return under_way_; }
   // True if the client has something new to send.
-  bool advance();
+  bool advance(Nanos now);
   bool ready() const;
-  // Once ready. Throws InputError for a refused sample, and RunError if the run has ended.
+  // Once ready. Throws InputError if the step was refused, which changes nothing, and RunError if it failed.
   Values take();
 
-  // Asks until the ticks before end() are saved, or the run has ended.
+  // Asks until the steps' ticks are saved, or the run has ended.
   void watch_saving();
-  bool saved() const { return saved_ >= end_ || client_.cluster().ended(); }
+  bool saved() const { return saved_ >= stepped_.value_or(0) || client_.cluster().ended(); }
   Tick seen_saved() const { return saved_; }
 
  private:
+  struct Offer {
+    std::uint32_t sensor;
+    msg::Offer offer;
+    SensorSender::Done done;
+  };
+  struct Step {
+    Tick ticks = 0;
+    std::vector<Supply> supplies;
+  };
+  struct Input {
+    Tick sealed = 0;
+    Tick supplied = 0;                 // up to here, by this connection or before it came
+    std::set<Tick> later;              // and these
+    std::multimap<Tick, Offer> early;  // too far ahead for the input log to hold
+    Supply supply;
+
+    bool has(Tick tick) const { return tick < supplied || later.contains(tick); }
+    void add(Tick tick);
+  };
+
+  bool view_is_current(Nanos now);
+  void start_at(Tick tick);
+  bool take_next_call(Nanos now);
+  void accept(Offer call);
+  std::string refusal_of(const Step& step) const;
+  void admit(Step step);
+  void send(Offer call);
   msg::Offer next_offer(std::uint32_t sensor);
-  bool offer_more();
+  bool has_room() const;
+  void offer_more();
   void collect();
+  bool supplied() const;
   bool complete() const;
 
   const Setup& setup_;
   Client& client_;
-  const std::vector<Tick> sealed_;  // before this robot came
-  Tick end_;
-  Tick offered_;
-  Samples samples_;
+  std::deque<std::variant<Offer, Step>> calls_;
+  std::optional<Nanos> asked_;  // for a current view
+  bool placed_ = false;         // in the run: what follows is known
+  bool seen_ended_ = false;
+  bool has_news_ = false;
+
+  std::vector<Input> inputs_;  // by sensor
+  std::multiset<Tick> unanswered_;
+  std::size_t values_under_way_ = 0;  // of the step
+  Tick begin_ = 0;
+  Tick offered_ = 0;
+  Tick end_ = 0;
+  std::optional<Tick> stepped_;
+
   bool under_way_ = false;
+  Tick queued_ticks_ = 0;  // of a step that is still among the calls
+  std::string refusal_;
+  std::string loss_;
   std::vector<std::shared_ptr<ActuatorStream>> actuators_;
   std::vector<ActuatorValue> newest_;
-  std::string refusal_;
   std::shared_ptr<RecordStream> last_tick_;
-  Tick saved_;
+  Tick saved_ = 0;
 };
 
 }  // namespace myelin

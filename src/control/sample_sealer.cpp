@@ -31,6 +31,11 @@ constexpr Tick kMaxWitnessedTicks = 64;
 // What it counts for against the limits on values.
 std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
 
+// Among offers for an open tick the highest wins, whichever came first.
+int rank(const msg::Offer& offer) {
+  return offer.kind == Kind::kNothing ? 0 : 1 + static_cast<int>(offer.of_step);
+}
+
 }  // namespace
 
 SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, ReplicatedLog& log,
@@ -112,7 +117,7 @@ void SampleSealer::follow_clock() {
 void SampleSealer::receive(Peer from, msg::Offers& offers) {
   follow_clock();
   for (msg::Offer& offer : offers.offers) {
-    const Waiter waiter{from, fingerprint(offer.sample.values)};
+    const Waiter waiter{from, fingerprint_of(offer)};
     const Tick tick = offer.sample.tick;
     if (std::string error = malformed(offers, offer); !error.empty()) {
       refuse(waiter, tick, std::move(error));
@@ -139,7 +144,7 @@ void SampleSealer::hold(Peer from, msg::Offer offer, bool witnessed) {
   // The log has stalled, or cannot take so much. The sample comes again, and is then marked as late.
   const Tick behind = std::min(tick, current_tick()) - sealed();
   if (behind >= std::min<Tick>(msg::kMaxTicksBehind, kMaxValuesOverdue / weight(offer))) return;
-  const Waiter waiter{from, fingerprint(offer.sample.values)};
+  const Waiter waiter{from, fingerprint_of(offer)};
   const auto [held, is_first] = pending_.try_emplace(tick);
   Pending& pending = held->second;
   if (is_first) {
@@ -151,7 +156,8 @@ void SampleSealer::hold(Peer from, msg::Offer offer, bool witnessed) {
           meets_deadline(tick, std::max(context_.run_time(), at_most - context_.clock.round_trip() / 2));
       pending.certain = *pending.on_time && meets_deadline(tick, at_most);
     }
-  } else if (witnessed && !pending.on_time.value_or(false)) {
+  } else if ((witnessed && !pending.on_time.value_or(false)) ||
+             (rank(offer) > rank(pending.offer) && pending.proposed_under == 0)) {
     pending.offer = std::move(offer);
   }
   if (witnessed) pending.on_time = true;
@@ -183,7 +189,8 @@ bool SampleSealer::decided(const msg::Offer& offer) const {
 
 void SampleSealer::answer(const Waiter& waiter, const msg::Offer& offer) {
   const Tick tick = offer.sample.tick;
-  const std::uint32_t outcome = ledger_.outcome(sensor_, tick);
+  const std::uint32_t outcome =
+      waiter.fingerprint == kFingerprintOfNothing ? kNoSample : ledger_.outcome(sensor_, tick);
   if (outcome > kLateSample && outcome != waiter.fingerprint) {
     return refuse(waiter, tick, fmt::format("tick {} already has another sample", tick));
   }
@@ -323,7 +330,9 @@ void SampleSealer::poll(bool may_seal, std::optional<Tick> sensed) {
   }
   for (auto& [peer, answers] : answers_) {
     answers.sensor = sensor_;
-    if (is_client(peer)) context_.send(peer, std::move(answers));
+    // A step asks the leader what is supplied, so no receipt may be ahead of the leader's ledger.
+    if (is_client(peer) && (leadership_ != 0 || !context_.run->options.lockstep))
+      context_.send(peer, std::move(answers));
   }
   answers_.clear();
 }

@@ -103,7 +103,8 @@ struct Offer {
   enum class Kind : std::uint8_t { kSample, kNothing, kLate, kRepeat };
   Sample sample;
   Kind kind = Kind::kSample;
-  MYELIN_FIELDS(sample, kind)
+  bool of_step = false;  // it displaces a sample that another connection has sent, and that is not sealed yet
+  MYELIN_FIELDS(sample, kind, of_step)
 };
 
 struct Offers {
@@ -414,5 +415,10 @@ Envelope decode_envelope(ByteView bytes, std::size_t most_values = kMaxValues); 
 
 // Tells samples for one tick apart. Never below 2.
 std::uint32_t fingerprint(const std::vector<float>& values);
+// Saying that a tick has no sample is not the same as a sample without events.
+inline constexpr std::uint32_t kFingerprintOfNothing = 0;
+inline std::uint32_t fingerprint_of(const msg::Offer& offer) {
+  return offer.kind == msg::Offer::Kind::kNothing ? kFingerprintOfNothing : fingerprint(offer.sample.values);
+}
 
 }  // namespace myelin

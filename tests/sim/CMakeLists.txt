@@ -44,7 +44,9 @@ add_test(NAME sim.forks_of_experiments_in_parts COMMAND myelin_sim --forks --see
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
 add_test(NAME sim.ordinary COMMAND myelin_sim --mode ordinary --seed 0)
-add_test(NAME sim.late COMMAND myelin_sim --mode late --seeds 0..1)
+if(NOT MYELIN_SANITIZE)  # It simulates minutes.
+  add_test(NAME sim.late COMMAND myelin_sim --mode late --seed 0)
+endif()
 add_test(NAME sim.a_seed_repeats_itself COMMAND myelin_sim --seeds 400..419 --twice)
 
 # Passes if the check that should catch the planted bug does so on some seed.

@@ -229,6 +229,21 @@ TEST_F(SampleSealerTest, AFollowerDoesNotKeepWhatTheLeaderMayHaveFoundTooFarAhea
   EXPECT_EQ(ledger.progress().totals.inputs_accepted, 0);
 }
 
+struct LockstepSealerTest : SampleSealerTest {
+  LockstepSealerTest() : SampleSealerTest(SensorMode::kLockstep) {}
+};
+
+TEST_F(LockstepSealerTest, ASampleTakesAnOpenTickFromTheWordThatItHasNoneAndIsLateForAClosedOne) {
+  offer(1, {}, Kind::kNothing);
+  offer(1);
+  offer(0, {}, Kind::kNothing);
+  offer(0);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("0 accepted", "0 late", "1 accepted", "1 accepted"));
+  EXPECT_EQ(ledger.outcome(0, 0), kLateSample);
+  EXPECT_THAT(ledger.samples(0).floats_at(1), ElementsAre(1, 2));
+}
+
 struct ReplaySealerTest : SampleSealerTest {
   ReplaySealerTest() : SampleSealerTest(SensorMode::kReplay) {}
 };
