@@ -17,7 +17,7 @@ class Remover {
     const RunManifest& manifest = folder_.manifest();
     const bool has_nodes = manifest.local && !folder_.gathered();
     if (manifest.local)
-      clear(folder_.path() / run_file::kNodes, [&](const fs::path&) { remove_node_data(); });
+      clear(folder_.path() / run_file::kNodes, std::bind_front(&Remover::remove_node_data, this));
     clear(folder_.path() / run_file::kProcessLogs, [&](const fs::path& logs) {
       for (const std::string& client : LocalProcesses::clients_of(folder_))
         remove_file(logs / (client + ".log"));
@@ -47,11 +47,16 @@ class Remover {
     if (fs::is_empty(folder)) fs::remove(folder);
   }
 
-  void remove_node_data() {
-    for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
-      clear(folder_.node_data(node), [&](const fs::path& data) {
-        clear(data / layout::run_folder(setup_.id), std::bind_front(&Remover::remove_all_in, this));
-        if (folder_.gathered()) return;
+  // A gathered run may also have folders for nodes that are not in its setup.
+  void remove_node_data(const fs::path& nodes) {
+    const std::string id = layout::run_folder(setup_.id);
+    for (const fs::path& data : std::vector<fs::path>(fs::directory_iterator(nodes), {})) {
+      const bool ran = !folder_.gathered() &&
+                       std::ranges::count(setup_.nodes, data.filename().string(), &NodeSpec::name) > 0;
+      if (std::error_code unreadable; !ran && !fs::exists(data / id, unreadable)) continue;
+      clear(data, [&](const fs::path& /*data*/) {
+        clear(data / id, std::bind_front(&Remover::remove_all_in, this));
+        if (!ran) return;
         remove_file(data / layout::kCurrent);
         remove_file(data / kLockFile);
       });

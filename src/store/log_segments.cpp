@@ -220,14 +220,23 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
     }
   }
   for (auto& [module, pieces] : found) {
-    std::optional<Tail> tail = best_chain(pieces);
-    if (before_damage) {
-      // What follows a gap may be a last write that never counted, and must not displace what did.
-      std::optional<Tail> sure = best_chain((*before_damage)[module]);
-      if (sure && (!tail || !supersedes(files, setup.id, *tail, *sure))) tail = std::move(sure);
+    const auto chain_in = [&, id = module](const Found& records) {
+      std::optional<Tail> chain = best_chain(records);
+      if (chain) chain->prune(record_only_limit(setup.options), chain->start());
+      if (chain && with_record_only.contains(id)) chain->disown_first_state();
+      return chain;
+    };
+    std::optional<Tail> tail = chain_in(pieces);
+    // What follows a gap may be a last write that never counted, and must not displace what did.
+    if (std::optional<Tail> sure = before_damage ? chain_in((*before_damage)[module]) : std::nullopt) {
+      if (!tail || !supersedes(files, setup.id, *tail, *sure)) {
+        tail = std::move(sure);
+      } else if (!log.problems.empty() &&
+                 tail->base() >
+                     std::max(sure->base(), latest_base(setup.options.first_tick, tail->reach()))) {
+        log.to_mend.emplace(module, std::move(*sure));
+      }
     }
-    if (tail) tail->prune(record_only_limit(setup.options), tail->start());
-    if (tail && with_record_only.contains(module)) tail->disown_first_state();
     if (tail) log.tails.emplace(module, std::move(*tail));
     log.places[module] = std::move(pieces.places);
     if (!log.problems.empty()) log.salvage[module] = std::move(pieces.blocks);

@@ -56,6 +56,8 @@ BlockPtr read_block(Files& files, RunId run, const RecordPlace& place);
 struct RecoveredLog {
   // For each module, the chain written last, or else the one that reaches furthest.
   std::map<ModuleId, Tail> tails;
+  // Where damage has left one of those too late a start to go on from: the chain before the damage.
+  std::map<ModuleId, Tail> to_mend;
   std::vector<SegmentNumber> segments;  // those that could be read
   SegmentNumber next_segment = 0;
   std::vector<std::string> problems;  // anything wrong but a last write that was cut short

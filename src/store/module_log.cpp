@@ -19,6 +19,7 @@ constexpr Nanos kRetryTime = 2 * kSecond;
 ModuleLog::ModuleLog(RunContext& context, RecoveredLog recovered)
     : context_(context), next_segment_(recovered.next_segment), salvage_(std::move(recovered.salvage)) {
   for (auto& [module, recovered_tail] : recovered.tails) put(module, std::move(recovered_tail));
+  for (auto& [module, earlier] : recovered.to_mend) put(module, std::move(earlier));
   for (const SegmentNumber segment : recovered.segments) segments_[segment] = {};
   for (const std::string& problem : recovered.problems) spdlog::warn("{}", problem);
 }

@@ -142,6 +142,21 @@ def test_logs_that_are_damaged_in_different_places_mend_each_other(myelin, model
     assert_goes_on_like_an_undisturbed_run(myelin, model, 4500)
 
 
+def test_a_resume_mends_a_local_runs_logs_just_before_a_checkpoint(myelin, model, tmp_path):
+    myelin.run(model, "run", 4128)
+    for index in range(3):
+        logs = (tmp_path / "run").glob(f"nodes/node{index}/*/module-log/*")
+        log = max(logs, key=lambda path: path.stat().st_size)
+        for place in range(1, 6):
+            spoil(log, 0.3 * index + 0.04 * place)
+    myelin("verify", "run", status=1)
+    myelin("resume", "run")
+    myelin("verify", "run", "--rebuild")
+    myelin("resume", "run", "--ticks", 4500)
+    myelin.run(model, "undisturbed", 4500)
+    assert myelin.digest("run") == myelin.digest("undisturbed")
+
+
 def test_chunks_are_read_though_every_module_log_is_damaged(myelin, model, tmp_path):
     cluster = Cluster(myelin).start()
     myelin.run(model, "run", 4200, *ON_CLUSTER)

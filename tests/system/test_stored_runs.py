@@ -213,6 +213,19 @@ def test_delete_removes_only_what_that_kind_of_run_makes(myelin, model, tmp_path
     myelin("verify", inner)
 
 
+def test_delete_leaves_nothing_of_a_run_that_was_gathered_from_a_grown_cluster(myelin, model, tmp_path):
+    cluster = Cluster(myelin, 4)
+    cluster.listed = [0, 1, 2]
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+    myelin.run(model, "run", 100, *ON_CLUSTER)
+    cluster.listed.append(3)
+    cluster.write(cluster.file, "cluster.key")
+    myelin("gather", "run", "--out", "gathered")
+    myelin("delete", "gathered", "--yes")
+    assert not (tmp_path / "gathered").exists()
+
+
 def test_delete_follows_no_link_into_another_copy(myelin, model, tmp_path):
     myelin.run(model, "run", 100)
     shutil.copytree(tmp_path / "run", tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
