@@ -51,7 +51,7 @@ void ActuatorStream::deliver(std::vector<float> values, Nanos now) {
   values_.push_back(std::move(value));
 }
 
-void ActuatorStream::deliver(const Piece& piece, Nanos now) {
+void ActuatorStream::deliver(const ItemRange& piece, Nanos now) {
   const Tick first = round_down(piece.from, kBlockTicks);
   while (next_ < piece.to) {
     const RecordBlock block = decode_record_block(piece.items[(next_ - first) / kBlockTicks]);

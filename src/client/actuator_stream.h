@@ -36,7 +36,7 @@ class ActuatorStream {
   };
 
   void deliver(std::vector<float> values, Nanos now);
-  void deliver(const Piece& piece, Nanos now);
+  void deliver(const ItemRange& piece, Nanos now);
   void fill_from_record(Outbox& out);
   void subscribe(Outbox& out);
 

@@ -31,7 +31,7 @@ bool BlockReader::next(BlockRow& row) {
   for (Cursor& cursor : cursors_) {
     if (next_ >= cursor.piece.to) {
       cursor.piece = {};  // its memory goes before the next comes
-      std::optional<Piece> piece = reader_.next(cursor.stream);
+      std::optional<ItemRange> piece = reader_.next(cursor.stream);
       if (!piece) return false;
       cursor.piece = std::move(*piece);
     }

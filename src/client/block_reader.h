@@ -27,7 +27,7 @@ class BlockReader {
  private:
   struct Cursor {
     StreamReader::Handle stream;
-    Piece piece;
+    ItemRange piece;
   };
 
   StreamReader reader_;

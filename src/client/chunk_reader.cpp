@@ -14,7 +14,7 @@ std::vector<Bytes> ChunkReader::next() {
   for (const std::int64_t stop = std::min(reached_ + kChunkPositions, request_.to); reached_ < stop;) {
     if (interrupted_()) throw RunError("interrupted; nothing was kept");
     if (!reader_.wait(stream_, 100 * kMillisecond)) continue;
-    std::optional<Piece> piece = reader_.next(stream_);
+    std::optional<ItemRange> piece = reader_.next(stream_);
     if (!piece) throw RunError("the nodes that answer have less of the run than it saved");
     // A piece that begins within a block repeats it.
     if (piece->from % positions_per_item(request_.stream) != 0) items.pop_back();

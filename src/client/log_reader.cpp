@@ -17,7 +17,7 @@ LogReader::LogReader(StreamReader reader, std::int64_t from)
 
 std::optional<Entry> LogReader::next() {
   if (index_ == piece_.items.size()) {
-    std::optional<Piece> piece = reader_.next(stream_);
+    std::optional<ItemRange> piece = reader_.next(stream_);
     if (!piece) return std::nullopt;
     piece_ = std::move(*piece);
     index_ = 0;

@@ -31,7 +31,7 @@ class LogReader {
 
   StreamReader reader_;
   StreamReader::Handle stream_;
-  Piece piece_;
+  ItemRange piece_;
   std::size_t index_ = 0;
   std::int64_t position_ = 0;
   Tick saved_before_ = 0;  // the last Save, which a marker's leader may not have applied yet

@@ -18,7 +18,7 @@ constexpr Nanos kPauseBetweenRounds = 20 * kMillisecond;
 constexpr Nanos kLongestRound = 3 * kSecond;
 constexpr int kMaxDoublings = 3;
 
-std::size_t memory_of(const Piece& piece) {
+std::size_t memory_of(const ItemRange& piece) {
   std::size_t bytes = sizeof(piece);
   for (const Bytes& item : piece.items) bytes += sizeof(Bytes) + item.size();
   return bytes;
@@ -39,10 +39,10 @@ RecordStream::RecordStream(const Setup& setup, const ClusterView& cluster, Reque
       spread_(spread),
       next_(std::max(request.from, request.stream == kLogStream ? 0 : setup.options.first_tick)) {}
 
-std::optional<Piece> RecordStream::take() {
+std::optional<ItemRange> RecordStream::take() {
   if (failed()) throw RunError(error_);
   if (pieces_.empty()) return std::nullopt;
-  Piece piece = std::move(pieces_.front());
+  ItemRange piece = std::move(pieces_.front());
   pieces_.pop_front();
   bytes_ -= memory_of(piece);
   return piece;

@@ -11,7 +11,7 @@ namespace myelin {
 inline constexpr std::int64_t kNoEnd = INT64_MAX;
 
 // Positions [from, to) of a stream. A module's first and last block may reach outside them.
-struct Piece {
+struct ItemRange {
   std::int64_t from = 0;
   std::int64_t to = 0;
   std::vector<Bytes> items;
@@ -33,7 +33,7 @@ class RecordStream {
 
   // Nothing if the next piece has not come yet. Only a few are fetched ahead, so poll after taking one.
   // Throws RunError, naming the ticks, where no node has the next one.
-  std::optional<Piece> take();
+  std::optional<ItemRange> take();
   // Whether take() would give a piece or throw.
   bool ready() const { return !pieces_.empty() || !error_.empty(); }
   bool failed() const { return pieces_.empty() && !error_.empty(); }
@@ -64,7 +64,7 @@ class RecordStream {
   std::uint64_t spread_;
   std::int64_t next_;
   std::int64_t limit_heard_ = 0;
-  std::deque<Piece> pieces_;
+  std::deque<ItemRange> pieces_;
   std::size_t bytes_ = 0;
   std::string error_;
 

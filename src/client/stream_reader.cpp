@@ -30,6 +30,6 @@ StreamReader::Handle StreamReader::open(RecordStream::Request request) {
 
 bool StreamReader::wait(const Handle& stream, Nanos timeout) { return session_->wait_for(*stream, timeout); }
 
-std::optional<Piece> StreamReader::next(const Handle& stream) { return session_->take(*stream, kNever); }
+std::optional<ItemRange> StreamReader::next(const Handle& stream) { return session_->take(*stream, kNever); }
 
 }  // namespace myelin

@@ -31,7 +31,7 @@ class StreamReader {
   using Handle = std::shared_ptr<RecordStream>;
   Handle open(RecordStream::Request request);
   // Nothing at the stream's end. Throws RunError.
-  std::optional<Piece> next(const Handle& stream);
+  std::optional<ItemRange> next(const Handle& stream);
   // Whether next() would return within that time.
   bool wait(const Handle& stream, Nanos timeout);
 

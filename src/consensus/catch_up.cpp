@@ -15,9 +15,9 @@ CatchUpSender::CatchUpSender(const LogState& log, LogIndex from, Nanos now)
       from_(snapshot_ ? log.snapshot_next() : std::min(from, log.end())),
       next_(from_) {}
 
-Piece CatchUpSender::next(const LogState& log, Nanos now) {
+SuffixPart CatchUpSender::next(const LogState& log, Nanos now) {
   if (next_ < log.first()) *this = CatchUpSender(log, next_, now);
-  Piece piece{.serial = serial_++, .from = from_, .began_at = began_at_};
+  SuffixPart piece{.serial = serial_++, .from = from_, .began_at = began_at_};
   std::size_t bytes = 0;
   if (snapshot_) {
     bytes = std::min(kPieceBytes, snapshot_->size() - offset_);
@@ -33,7 +33,7 @@ Piece CatchUpSender::next(const LogState& log, Nanos now) {
   return piece;
 }
 
-std::optional<Suffix> CatchUpReceiver::add(const Ballot& ballot, Piece piece) {
+std::optional<Suffix> CatchUpReceiver::add(const Ballot& ballot, SuffixPart piece) {
   if (piece.serial == 0) {
     *this = {};
     ballot_ = ballot;

@@ -12,7 +12,7 @@ class CatchUpSender {
 
   // The last piece reaches the log's present end. The log may grow in between, but not otherwise change. If
   // it forgets what is yet to be sent, the pieces begin again.
-  Piece next(const LogState& log, Nanos now);
+  SuffixPart next(const LogState& log, Nanos now);
 
  private:
   Nanos began_at_;
@@ -26,7 +26,7 @@ class CatchUpSender {
 class CatchUpReceiver {
  public:
   // The suffix, if this piece completes it and none was lost.
-  std::optional<Suffix> add(const Ballot& ballot, Piece piece);
+  std::optional<Suffix> add(const Ballot& ballot, SuffixPart piece);
 
  private:
   Ballot ballot_;

@@ -83,7 +83,7 @@ struct Promise {
 };
 
 // Part of a suffix that is too large for one message: some of its snapshot, some of its entries, or both.
-struct Piece {
+struct SuffixPart {
   std::uint64_t serial = 0;  // from 0 in each catch-up
   LogIndex from = 0;         // of the whole suffix
   std::optional<Bytes> snapshot;
@@ -99,7 +99,7 @@ struct Append {
   std::optional<Suffix> suffix;  // none while a catch-up is on its way
   Incarnation admitted = 0;      // this incarnation of the receiver may vote in the ballot
   Nanos patience = 0;
-  std::optional<Piece> piece;
+  std::optional<SuffixPart> piece;
   MYELIN_FIELDS(ballot, suffix, admitted, patience, piece)
 };
 

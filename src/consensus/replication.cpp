@@ -162,7 +162,7 @@ Nanos Member::feed(Follower& follower) {
 Nanos Member::send_piece(Follower& follower) {
   if (!follower.catch_up) return kNever;
   if (host_.backlog(follower.node, Channel::kBulk) > kMostBacklog) return now_ + kBacklogWait;
-  Piece piece = follower.catch_up->next(log_, now_);
+  SuffixPart piece = follower.catch_up->next(log_, now_);
   if (piece.last) {
     follower.catch_up.reset();
     follower.next = log_.end();

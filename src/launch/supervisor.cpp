@@ -284,7 +284,7 @@ void Supervisor::report() {
 }
 
 void Supervisor::print_notes() {
-  std::vector<Piece> pieces;
+  std::vector<ItemRange> pieces;
   connection_.with_client([&](Client&) {
     try {
       while (log_ && log_->ready()) pieces.push_back(*log_->take());
@@ -292,7 +292,7 @@ void Supervisor::print_notes() {
       log_.reset();  // the run does not depend on its notes being shown
     }
   });
-  for (const Piece& piece : pieces) {
+  for (const ItemRange& piece : pieces) {
     for (const Bytes& item : piece.items) {
       const Entry decoded = decode_entry(item);
       if (const auto* note = std::get_if<entry::Note>(&decoded)) {

@@ -241,7 +241,7 @@ class Splitter {
 };
 
 // Whole rows, unless one is too long.
-struct Piece {
+struct RowText {
   std::string text;
   bool cut_short = false;
 };
@@ -258,7 +258,7 @@ std::size_t last_row_end(std::string_view text) {
 }
 
 // `rest` carries the start of a row from one piece to the next.
-Piece next_piece(std::istream& in, std::string& rest) {
+RowText next_piece(std::istream& in, std::string& rest) {
   std::string text = std::exchange(rest, {});
   std::array<char, 1U << 14U> block;
   while (in && text.size() < kPieceBytes)
@@ -270,7 +270,7 @@ Piece next_piece(std::istream& in, std::string& rest) {
   return {std::move(text)};
 }
 
-void parse(Piece piece, char delimiter, Rows& rows) {
+void parse(RowText piece, char delimiter, Rows& rows) {
   if (delimiter == ' ') std::ranges::replace(piece.text, '\t', ' ');
   Splitter splitter(rows, delimiter);
   splitter.feed(piece.text);
@@ -280,7 +280,7 @@ void parse(Piece piece, char delimiter, Rows& rows) {
 // A piece that another thread parses.
 class Ahead {
  public:
-  Ahead(Piece piece, char delimiter, const Rows& rows)
+  Ahead(RowText piece, char delimiter, const Rows& rows)
       : piece_(std::move(piece)),
         delimiter_(delimiter),
         fork_(rows.fork()),
@@ -297,7 +297,7 @@ class Ahead {
   }
 
  private:
-  Piece piece_;
+  RowText piece_;
   char delimiter_;
   Rows fork_;
   std::future<void> parsed_;
@@ -308,7 +308,7 @@ class Ahead {
 SynapseList read_synapse_file(std::istream& in, const std::string& name, const ListBounds& bounds) {
   Rows rows(name, bounds);
   std::string rest;
-  Piece first = next_piece(in, rest);
+  RowText first = next_piece(in, rest);
   if (first.text.substr(0, 4).find('\0') != std::string::npos) rows.fail(kNotUtf8);
   if (first.text.starts_with("\xEF\xBB\xBF")) first.text.erase(0, 3);
   const Dialect dialect = normalize_header(first.text);

@@ -42,7 +42,7 @@ SpikeSampler::SpikeSampler(std::shared_ptr<const Setup> setup)
   }
 }
 
-void SpikeSampler::keep(ModuleId part, const Piece& piece) {
+void SpikeSampler::keep(ModuleId part, const ItemRange& piece) {
   const ModuleId module = setup_->model.part(part).module;
   const std::vector<NeuronId>& rows = modules_[module].shown;
   for (Tick first = piece.from; const Bytes& item : piece.items) {

@@ -40,7 +40,7 @@ class SpikeSampler {
 
   void read_newest(Session& session, Tick saved);
   bool read(Session& session, Tick from, Tick to, ModuleId at_once, Nanos patience);
-  void keep(ModuleId part, const Piece& piece);
+  void keep(ModuleId part, const ItemRange& piece);
   Tick first_lacking(ModuleId part, Tick from, Tick to) const;
   void forget_far_from(Tick tick);
   nlohmann::ordered_json describe(ModuleId module, Tick from, Tick to) const;

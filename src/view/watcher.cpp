@@ -81,7 +81,7 @@ bool Watcher::read_log(const Progress& progress) {
   session_->change([&](Client& client) {
     if (!log_ || log_->finished()) log_ = client.read({kLogStream, history_.next_entry(), to});
   });
-  while (const std::optional<Piece> piece = session_->take(*log_, kWaitForAnswers, kEndure)) {
+  while (const std::optional<ItemRange> piece = session_->take(*log_, kWaitForAnswers, kEndure)) {
     for (const Bytes& item : piece->items) history_.add(decode_entry(item));
   }
   return ended && history_.next_entry() < progress.entries;

@@ -85,7 +85,7 @@ void Reader::drain(Cursor& cursor) {
   }
 }
 
-void Reader::see(StreamId stream, const Piece& piece) {
+void Reader::see(StreamId stream, const ItemRange& piece) {
   const std::int64_t step = positions_per_item(stream);
   std::size_t item = 0;
   for (std::int64_t from = piece.from; from < piece.to; from = round_down(from, step) + step) {

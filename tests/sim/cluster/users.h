@@ -50,7 +50,7 @@ class Reader final : public User {
   Nanos act(Client& client, Nanos now) override;
   void forget() override;
   void drain(Cursor& cursor);
-  void see(StreamId stream, const Piece& piece);
+  void see(StreamId stream, const ItemRange& piece);
   std::int64_t start_of(StreamId stream) const;
 
   NodeId only_;

@@ -17,7 +17,7 @@ struct CatchUp : testing::Test {
   std::optional<Suffix> transfer(LogIndex from, const std::function<bool(int)>& between) {
     CatchUpSender sender(log, from, ++now);
     for (int count = 0;; ++count) {
-      const Piece piece = sender.next(log, ++now);
+      const SuffixPart piece = sender.next(log, ++now);
       EXPECT_LT(encode(piece).size(), 400'000);
       if (piece.last) return receiver.add({}, piece);
       if (between(count)) EXPECT_FALSE(receiver.add({}, piece));
