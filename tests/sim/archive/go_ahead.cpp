@@ -89,6 +89,7 @@ void ClusterLife::fork_run(SavedRun parent) {
   for (NodeId node = 0; node < site_.setup()->nodes.size(); ++node)
     from.push_back(site_.setup()->nodes[node].retired ? nullptr : &world_[site_.machine_of(node)].files());
   std::vector<Files*> to;
+  to.reserve(site_.listed().size());
   for (const NodeId machine : site_.listed()) to.push_back(&world_[machine].files());
   require(ForkSource(site_.setup(), from).bequeath(fork, to), "the state at tick {} is lost with one host",
           at);
