@@ -45,3 +45,6 @@ Readers sorted inputs in a window of 85 s. Widening it to the lateness would hav
 
 - A tick's lateness is stored as 32 bits of microseconds, so it reads as 35.8 minutes from there on.
 - If the log's disks or network cannot take a sensor's rate at all, members drop what is over 128 MiB behind, and the sender keeps it until it can be marked.
+- With the camera of 8,192 rates, 0.4 to 1.4% of punctual samples are still marked late, on a shared machine with a deadline of 50 ms. They come about once a chunk, when all three members copy
+  their window into a snapshot at once. Reserving the buffers showed no gain above the noise. The snapshot should be made on another thread. With 512 rates it was 13 of 124,785.
+- That camera's largest node levels off at 825 to 875 MB, from 75 s to 120 s.
