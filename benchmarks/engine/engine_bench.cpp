@@ -4,7 +4,6 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
-#include <future>
 
 #include "base/hash.h"
 #include "engine/lockstep.h"
@@ -24,7 +23,6 @@ struct Options {
   Tick warm_up = 500;
   Tick ticks = 2000;
   bool compare = false;
-  std::optional<Tick> late_reach;
 };
 
 double seconds() {
@@ -68,33 +66,20 @@ void compare(const Options& options, const Model& model, Parallel& pool) {
   std::vector<double> alone;
   std::vector<double> side_by_side;
   std::vector<double> together;
-  std::vector<double> ahead;
-  std::vector<double> rest;
   for (Tick tick = 0; tick < options.ticks; tick += kTurnTicks) {
     alone.push_back(turn_of(lone));
     std::atomic<double> rate = 0;
     pool.for_each(separate.size(), [&](std::size_t index) { rate += 1 / turn_of(*separate[index]); });
     side_by_side.push_back(alone.back() * rate);
-    const double step = turn_of(shared);
-    together.push_back(alone.back() / step);
-    const auto has_come = [&](LinkId link) { return shared.wiring().links[link].reach > options.late_reach; };
-    for (Tick turn = 0; options.late_reach && turn < kTurnTicks; ++turn) {
-      ahead.push_back(time_of([&] { shared.prepare(has_come); }) / step);
-      rest.push_back(time_of([&] { shared.step(); }) / step);
-    }
+    together.push_back(alone.back() / turn_of(shared));
   }
-  fmt::print("{:.3f} ms alone; on {} threads {:.2f} times as fast, as separate runs {:.2f}",
+  fmt::print("{:.3f} ms alone; on {} threads {:.2f} times as fast, as separate runs {:.2f}\n",
              quantile(alone, 0.5), options.threads, quantile(together, 0.5), quantile(side_by_side, 0.5));
-  if (options.late_reach) {
-    fmt::print("; prepare {:.2f} of a step, the rest {:.2f}", quantile(ahead, 0.5), quantile(rest, 0.5));
-  }
-  fmt::print("\n");
 }
 
 void measure(const Options& options, Parallel& pool) {
   const Model model = load_model(options.model);
   Serial serial;
-  pool.expect_more(true);
   if (options.compare) return compare(options, model, pool);
   // Threads share out the modules if there are several, and otherwise split the one.
   const bool split = model.modules.size() == 1;
@@ -140,16 +125,9 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--warm-up", options.warm_up, "Ticks that are not timed");
   app.add_option("--ticks", options.ticks)->check(CLI::PositiveNumber);
-  auto* compare = app.add_flag("--compare", options.compare,
-                               "Compare one thread, separate runs, and all threads in each module");
-  app.add_option("--late-reach", options.late_reach,
-                 "Also prepare steps, without the links of at most this reach")
-      ->needs(compare);
+  app.add_flag("--compare", options.compare,
+               "Compare one thread, separate runs, and all threads in each module");
   CLI11_PARSE(app, argc, argv);
-  std::packaged_task<void(Parallel&)> job([&](Parallel& pool) { measure(options, pool); });
-  std::future<void> ended = job.get_future();
-  posix::ComputePool pool(options.threads, {.finished = [](const ComputeJob&, const JobTimes&) {}});
-  std::vector<ComputeJob> jobs = {{.work = std::ref(job)}};
-  pool.submit(jobs);
-  ended.get();
+  posix::ComputePool pool(options.threads);
+  measure(options, pool);
 }

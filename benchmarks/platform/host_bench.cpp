@@ -1,4 +1,4 @@
-// Prints what the real host's messages, timers, jobs and parallel loops cost on this machine.
+// Prints what the real host's messages, timers and hops cost on this machine.
 #include <fmt/core.h>
 
 #include <cmath>
@@ -46,27 +46,6 @@ class Series {
   std::promise<void> filled_;
 };
 
-// Once a tick calls `start`, which returns at once and later calls its argument.
-void each_tick(Process& node, const std::string& name,
-               const std::function<void(std::function<void()>)>& start) {
-  Series series(node);
-  Nanos due = 0;
-  series.run(name, [&] {
-    const Nanos now = node.host->now();
-    if (now < due) return due;
-    due = kNever;
-    start([&, now] {
-      series.add(node.host->now() - now);
-      due = now + kTickLength;
-    });
-    return due;
-  });
-}
-
-void busy(Host& host, Nanos time) {
-  for (const Nanos end = host.now() + time; host.now() < end;) continue;
-}
-
 void timers(Process& node, const std::string& name, const std::function<void()>& load) {
   Series series(node);
   Nanos due = node.host->now() + kTickLength;
@@ -94,23 +73,39 @@ void round_trips(Process& node, const std::string& name, Channel channel) {
   });
 }
 
-// Answers each datagram from a job, as a module answers a frame.
+// Answers each datagram from a compute thread, as a module answers a frame.
 class Hopper final : public TickActor {
  public:
   Hopper(Process& process, std::function<bool()> goes_on)
       : ticks_(process.host->tick_host()), goes_on_(std::move(goes_on)) {}
 
+  std::unique_ptr<TickWorker> make_worker(unsigned /*thread*/) override {
+    return std::make_unique<Answerer>(ticks_, asker_);
+  }
   bool receive(Peer from, ByteView /*datagram*/) override {
     if (!goes_on_()) return true;
-    ticks_->compute(
-        {0, 1, [](Parallel&) {}, [ticks = ticks_, from](const JobTimes&) { ticks->send(from, Bytes(300)); }});
+    *asker_ = from;
+    ticks_->wake(1);
     return true;
   }
   Nanos poll() override { return kNever; }
 
  private:
+  struct Answerer final : TickWorker {
+    Answerer(std::shared_ptr<TickHost> host, std::shared_ptr<std::atomic<Peer>> waiting)
+        : ticks(std::move(host)), asker(std::move(waiting)) {}
+    bool take() override { return (to = asker->exchange(kNoNode)) != kNoNode; }
+    void work() override { ticks->send(to, Bytes(300)); }
+    void finish() override { ticks->flush(); }
+
+    std::shared_ptr<TickHost> ticks;
+    std::shared_ptr<std::atomic<Peer>> asker;
+    Peer to = kNoNode;
+  };
+
   std::shared_ptr<TickHost> ticks_;
   std::function<bool()> goes_on_;
+  std::shared_ptr<std::atomic<Peer>> asker_ = std::make_shared<std::atomic<Peer>>(kNoNode);
 };
 
 void hops(Process& node, Process& echo) {
@@ -131,33 +126,9 @@ void hops(Process& node, Process& echo) {
     }));
   });
   node.send_datagram(1, Bytes(300));
-  series.print("two hops: a datagram, an empty job, and back");
+  series.print("two hops: a datagram, an empty task, and back");
   node.call([&] { node.host->tick_host()->drive(nullptr); });
   node.call([&] { node.heard.clear(); });
-}
-
-void jobs(Process& node, int count, Nanos length, std::size_t pieces) {
-  Host& host = *node.host;
-  const auto work = [&](Parallel& parallel) {
-    parallel.for_each(pieces, [&](std::size_t) { busy(host, length / pieces); });
-  };
-  int unfinished = 0;
-  each_tick(node,
-            fmt::format("a tick of {} jobs of {} us in {} pieces", count, length / kMicrosecond, pieces),
-            [&](const std::function<void()>& finished) {
-              for (unfinished = 0; unfinished < count; ++unfinished) {
-                host.compute(0, work, [&, finished] { --unfinished == 0 ? finished() : void(); });
-              }
-            });
-}
-
-void empty_loops(Process& node, std::size_t pieces) {
-  each_tick(node, fmt::format("1,000 empty loops of {} pieces", pieces), [&](std::function<void()> finished) {
-    const auto work = [&](Parallel& parallel) {
-      for (int loop = 0; loop < 1000; ++loop) parallel.for_each(pieces, [](std::size_t) {});
-    };
-    node.host->compute(0, work, std::move(finished));
-  });
 }
 
 struct Bench : Cluster {
@@ -184,11 +155,6 @@ struct Bench : Cluster {
     });
 
     crowds(node);
-
-    jobs(node, 16, 10 * kMicrosecond, 1);
-    jobs(node, 8, 400 * kMicrosecond, 1);
-    jobs(node, 1, 800 * kMicrosecond, wide.compute_threads);
-    empty_loops(node, wide.compute_threads);
   }
 
   void crowds(Process& node) {

@@ -33,7 +33,6 @@ class MachineOptions(TypedDict, total=False):
     split: int | str
     link_delay: float | str
     link_loss: float
-    ordinary: int
 
 
 class CheckOptions(MachineOptions, total=False):

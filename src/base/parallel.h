@@ -14,8 +14,6 @@ class Parallel {
   virtual void for_each(std::size_t count, const std::function<void(std::size_t)>& body) = 0;
   // How many threads the caller can count on for this job, itself included. Some may be late or slow.
   virtual unsigned width() const = 0;
-  // A hint, which stands until the next: whether the caller's loops will be followed at once by another.
-  virtual void expect_more(bool /*more*/) {}
 };
 
 class Serial final : public Parallel {

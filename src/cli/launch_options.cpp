@@ -13,7 +13,6 @@
 #include "launch/this_machine.h"
 #include "model/wording.h"
 #include "placement/delays.h"
-#include "platform/ordinary_machine.h"
 
 namespace myelin {
 namespace {
@@ -72,14 +71,9 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
   add_number(command, "--link-loss", options.link_loss_percent, 0.0, 100 * kMaxLinkLoss,
              "The share of UDP packets between nodes to drop")
       ->type_name("PERCENT");
-  add_number(command, "--ordinary", options.ordinary, 0U, 1'000'000U,
-             "Give each node the uneven delay and the stalls of a shared virtual machine")
-      ->type_name("SEED");
 }
 
-Nanos MachineOptions::added_delay() const {
-  return link_delay + link_jitter + (ordinary ? OrdinaryMachine::kUsualDelay : 0);
-}
+Nanos MachineOptions::added_delay() const { return link_delay + link_jitter; }
 
 void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_option("--out", options.out, "The run's folder, which must be new or empty")->type_name("RUN");

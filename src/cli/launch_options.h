@@ -26,7 +26,6 @@ struct MachineOptions {
   Nanos link_delay = 0;
   Nanos link_jitter = 0;
   double link_loss_percent = 0;
-  std::optional<unsigned> ordinary;  // which set of made-up machines
 
   // What those add to the way from one usual node to another.
   Nanos added_delay() const;

@@ -77,14 +77,17 @@ Json run_report(const RunFolder& folder) {
   LoggedTiming timing(setup);
   NodeLoads loads(setup);
   OverrunCauses causes(setup);
+  double computed_once = 0;
   while (const auto entry = log.next()) {
+    if (const auto* save = std::get_if<entry::Save>(&*entry)) computed_once += save->computed_once;
     timing.add(*entry);
     loads.add(*entry);
     causes.add(*entry);
   }
 
   const Totals& totals = log.progress().totals;
-  Json report = {{"ticks", log.progress().saved - setup.options.first_tick},
+  const Tick ticks = log.progress().saved - setup.options.first_tick;
+  Json report = {{"ticks", ticks},
                  {"startup_s", read_figures(folder.path() / run_file::kStartup)["startup_s"]},
                  {"wall_s", to_seconds(totals.wall)},
                  {"cpu_s", to_seconds(totals.usage.cpu)},
@@ -94,6 +97,7 @@ Json run_report(const RunFolder& folder) {
                  {"messages", totals.usage.messages},
                  {"null_frames", totals.usage.null_frames},
                  {"overrun_ticks", totals.overrun_ticks},
+                 {"computed_once", computed_once / setup.model.part_count() / std::max<Tick>(ticks, 1)},
                  {"inputs_accepted", totals.inputs_accepted},
                  {"inputs_late", totals.inputs_late},
                  {"lateness_ms", timing.lateness().summary()},

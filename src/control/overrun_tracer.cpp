@@ -106,7 +106,7 @@ OverrunTracer::Step OverrunTracer::trace(const FirstCopies& copies, ModuleId mod
 // A frame leaves with the last tick of its batch: the last that was finished before the receiver could begin.
 const OverrunTracer::Step* OverrunTracer::last_sent(const Feed& link, Tick tick, std::int64_t began_us) {
   const Tick needed = tick - link.reach;
-  for (Tick sent = needed + link.calm_batch - 1; sent > needed; --sent) {
+  for (Tick sent = needed + link.batch - 1; sent > needed; --sent) {
     const Step* step = find(link.source, sent);
     if (step != nullptr && step->lateness_us <= began_us + (tick - sent) * kTickUs) return step;
   }

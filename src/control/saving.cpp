@@ -27,6 +27,8 @@ std::vector<const BlockSummary*> add_module(ModuleId module, const std::vector<W
   Nanos finished = kNever;
   for (const Witness& witness : witnesses) finished = std::min(finished, witness.block->finished);
   save.finished = std::max(save.finished, finished);
+  const auto is_copy = [&](const Witness& witness) { return witness.block->finished == finished; };
+  if (finished != 0 && std::ranges::all_of(witnesses, is_copy)) save.computed_once += first.to - first.from;
 
   save.lateness_us.resize(first.lateness_us.size(), kUntimed);
   std::vector<const BlockSummary*> soonest(first.lateness_us.size());
@@ -93,6 +95,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     all.digests = block->digests;
     all.absent = block->absent;
     all.activity += block->activity;
+    all.computed_once += block->computed_once;
     all.losses = block->losses;
     all.finished = block->finished;
     all.lateness_us.insert(all.lateness_us.end(), block->lateness_us.begin(), block->lateness_us.end());

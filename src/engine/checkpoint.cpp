@@ -79,7 +79,7 @@ void ModuleEngine::load(ByteView state) {
   const FloatMode mode;
   source_sensors_.load(std::move(header.sensor_rates));
   interventions_.load(header.interventions);
-  tick_ = header.tick;
+  tick_ = opened_ = header.tick;
   first_tick_ = header.first_tick;
   stimuli_.held() = std::move(header.sensor_currents);
   readout_.rates() = std::move(header.actuator_rates);
@@ -90,30 +90,18 @@ void ModuleEngine::load(ByteView state) {
     std::memcpy(state_.array(array) + layout_.own_slots().first,
                 state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
-  ahead_ = false;
   delivery_.restore(tick_);
   if (fresh_input_) fresh_input_->restore(tick_);
 }
 
-Digest ModuleEngine::digest(Parallel& parallel) const {
-  // By band, so that each thread reads what it last wrote and the result does not depend on their number.
+Digest ModuleEngine::digest() const {
   std::vector<Digest> parts(layout_.bands());
-  const auto hash_band = [&](std::uint32_t band) {
+  for (std::uint32_t band = layout_.own_bands().first; band < layout_.own_bands().last; ++band) {
     const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
     for (std::size_t array = 0; array < state_.arrays(); ++array) {
       parts[band] = hash(bytes_at(state_, array, slots), parts[band]);
     }
-  };
-  const unsigned threads = layout_.own_bands().size() == 1 ? 1 : width_of(parallel);
-  seats_.vacate(threads);
-  parallel.for_each(threads, [&](std::size_t /*index*/) {
-    const Home home(layout_.own_bands(), seats_.take(), threads);
-    for (const NeuronRange bands : {home.whole_bands(), home.shared_bands()}) {
-      for (std::uint32_t band = bands.first; band < bands.last; ++band) {
-        if ((home.slices_of(band) & 1U) != 0) hash_band(band);
-      }
-    }
-  });
+  }
   Digest digest = hash(bytes_of(parts), tick_);
   digest = hash(bytes_of(std::vector{first_tick_}), digest);
   digest = hash(bytes_of(stimuli_.held()), digest);

@@ -8,8 +8,7 @@
 namespace myelin::engine {
 namespace {
 
-constexpr Cost kRouteCost = 256;                 // of beginning on a route
-constexpr std::size_t kRoutesWorthAThread = 64;  // to begin them, in a loop of its own
+constexpr Cost kRouteCost = 256;  // of beginning on a route
 
 bool holds(NeuronRange outer, NeuronRange inner) {
   return outer.first <= inner.first && inner.last <= outer.last;
@@ -21,8 +20,8 @@ Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
 
 }  // namespace
 
-Delivery::Delivery(InputChannels channels, const SlotLayout& layout)
-    : channels_(std::move(channels)), windows_over_(layout.bands()) {
+Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices)
+    : channels_(std::move(channels)), band_width_(layout.band_width()), windows_over_(layout.bands()) {
   for (std::uint32_t index = 0; InputChannel & channel : channels_.channels()) {
     for (Route& route : channel.routes) {
       inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()),
@@ -31,7 +30,11 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout)
     }
     ++index;
   }
-  passes_.resize(inflows_.size());
+  for (Window& window : windows_) {
+    const NeuronRange own = layout.own_among(window.targets);
+    window.first_own = own.first;
+    window.spans_slices = std::ranges::none_of(slices, [&](NeuronRange slice) { return holds(slice, own); });
+  }
   for (std::vector<Window*>& windows : windows_over_) {
     std::ranges::stable_sort(windows, std::greater(),
                              [](const Window* window) { return window->slots.size(); });
@@ -45,15 +48,16 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayo
     const NeuronRange targets = bundle.slots_of_strip(strip);
     if (!channels_.has_lag(layout.own_among(targets), lag)) continue;
     // A strip whose targets lie in fewer bands goes in the narrowest window that has them.
-    const std::uint32_t first = targets.first / layout.band_width();
-    const std::uint32_t bands = 1U << std::bit_width(first ^ (targets.last - 1) / layout.band_width());
+    const std::uint32_t first = targets.first / band_width_;
+    const std::uint32_t bands = 1U << std::bit_width(first ^ (targets.last - 1) / band_width_);
     const NeuronRange over = {first / bands * bands, first / bands * bands + bands};
-    const NeuronRange covered = {over.first * layout.band_width(), over.last * layout.band_width()};
+    const NeuronRange covered = {over.first * band_width_, over.last * band_width_};
     const std::vector<Window*>& others = windows_over_[first];
     const auto found = std::ranges::find_if(others, [&](const Window* other) {
       return other->channel == channel && other->slots.size() == covered.size();
     });
-    Window& window = found != others.end() ? **found : windows_.emplace_back(covered, channel);
+    Window& window =
+        found != others.end() ? **found : windows_.emplace_back(covered, channel, windows_.size());
     if (window.strips.empty()) {
       for (std::uint32_t band = over.first; band < over.last; ++band) windows_over_[band].push_back(&window);
     }
@@ -61,131 +65,176 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayo
                          channels_.has_lag(layout.own_among({targets.first, targets.first + 1}), lag);
     window.strips.push_back({inflow.index, strip, inflow.route.row_cost(strip), targets, counted});
     window.targets = hull(window.targets, targets);
-    window.band = window.targets.first / layout.band_width();
-    window.last_band = (std::min(window.targets.last, layout.own_slots().last) - 1) / layout.band_width();
-    inflow.summing_cost += window.strips.back().row_cost;
+    window.has_queues |= bundle.is_queued();
     inflow.strips.push_back(strip);
   }
 }
 
-// When many modules take turns, all this is in main memory, and each pointer followed would be a wait.
-void Delivery::begin_routes(std::span<const std::uint32_t> indices, Tick tick, unsigned threads) {
-  for (const std::uint32_t index : indices) {
-    prefetch(&inflows_[index].route);
-    prefetch(&inflows_[index].bundle);
-  }
-  for (const std::uint32_t index : indices) inflows_[index].route.prefetch();
-  for (const std::uint32_t index : indices) passes_[index] = inflows_[index].route.begin_pass(tick, threads);
-}
+std::size_t Delivery::open(Tick tick, unsigned threads) {
+  tick_ = tick;
+  threads_ = threads;
+  located_ = false;
+  pass_index_[tick % 2] = threads == 1 ? 0 : 1 - pass_index_[(tick + 1) % 2];
+  Pass& pass = pass_of(tick);
+  pass.due.resize(inflows_.size());
+  pass.windows.assign(windows_.size(), {});
+  pass.shared_events = 0;
 
-Cost Delivery::begin_pass(Tick tick, bool ahead, unsigned threads, Parallel& parallel) {
-  const bool continues = std::exchange(ahead_, ahead);
-  if (!continues) ++step_;
+  // When many modules take turns, all this is in main memory, and each pointer followed would be a wait.
   prefetch(inflows_.data(), inflows_.size());
   for (const Window& window : windows_) prefetch(&window);
-  begun_.clear();
-  for (std::uint32_t index = 0; index < passes_.size(); ++index) {
-    if (std::exchange(passes_[index], {}).waits || !continues) begun_.push_back(index);
+  for (const Inflow& inflow : inflows_) {
+    prefetch(&inflow.route);
+    prefetch(&inflow.bundle);
   }
   for (const Window& window : windows_) prefetch(window.strips.data(), window.strips.size());
-  const std::size_t parts = std::clamp<std::size_t>(begun_.size() / kRoutesWorthAThread, 1, threads);
-  const auto begin = [&](std::size_t part) {
-    const auto edge = [&](std::size_t at) { return begun_.data() + begun_.size() * at / parts; };
-    begin_routes({edge(part), edge(part + 1)}, tick, threads);
-  };
-  parts == 1 ? begin(0) : parallel.for_each(parts, begin);
-
-  locating_cost_ = summing_cost_ = 0;
-  std::size_t words = 0;
+  for (const Inflow& inflow : inflows_) inflow.route.prefetch();
+  cost_ = 0;
   for (const Inflow& inflow : inflows_) {
-    const RoutePass& pass = passes_[inflow.index];
-    words += pass.words;
-    if (pass.items == 0) continue;
-    locating_cost_ += load_of(pass.rows, pass.rows, inflow.locating_cost).cost;
-    summing_cost_ += pass.weight * inflow.summing_cost + kRouteCost * inflow.strips.size();
+    pass.due[inflow.index] = inflow.route.begin_tick(tick, threads);
+    cost_ += locating_load(pass, inflow).cost;
   }
-  if (located_.size() < words) located_.resize(words);
-  for (std::uint64_t* next = located_.data(); Inflow & inflow : inflows_) {
-    const std::size_t needed = passes_[inflow.index].words;
-    if (needed != 0) inflow.route.borrow(std::exchange(next, next + needed));
-  }
-  locating_.reset();
-  for (Window& window : windows_) {
-    window.work.reset();
-    window.made_ahead = continues ? window.partials.load(std::memory_order_relaxed) : nullptr;
-    window.partials.store(window.made_ahead, std::memory_order_relaxed);
-  }
-  return locating_cost_ + summing_cost_;
+  lend_memory(pass);
+
+  pieces_ = std::clamp<Cost>(cost_ / kWorthAPiece, 1, threads);
+  if (pieces_ > 1) return pieces_;
+  work(0);
+  return proceed();
 }
 
-void Delivery::share_among(unsigned threads) {
-  longest_to_locate_ = threads == 1 ? 0 : locating_cost_ / (2 * threads) + 1;
-  longest_to_sum_ = threads == 1 ? 0 : summing_cost_ / (4 * threads) + 1;
-}
-
-void Delivery::locate(Workspace& workspace) {
-  workspace.space.begin(step_);
-  const auto load = [&](const Inflow& inflow) {
-    return load_of(passes_[inflow.index].rows, passes_[inflow.index].rows, inflow.locating_cost);
+void Delivery::lend_memory(Pass& pass) {
+  const bool overlaps = threads_ > 1;
+  const auto words_of = [&](const Inflow& inflow) {
+    return std::size_t{pass.due[inflow.index].rows} * inflow.route.words_for_a_row(overlaps);
   };
-  if (!locating_.begin(inflows_, load) && !locating_.join(0)) return;
-  // Small pieces wait here, so that their tables are fetched together. A thread must not hoard large ones.
-  std::array<std::pair<Route*, NeuronRange>, 16> waiting;
+  std::size_t words = 0;
+  std::size_t rows = 0;
+  for (const Inflow& inflow : inflows_) {
+    words += words_of(inflow);
+    rows += overlaps ? pass.due[inflow.index].rows : 0;
+  }
+  pass.words.resize(std::max(pass.words.size(), words));
+  pass.numbers.resize(std::max(pass.numbers.size(), rows));
+  words = rows = 0;
+  for (const Inflow& inflow : inflows_) {
+    DueRows& due = pass.due[inflow.index];
+    if (due.items == 0) continue;
+    inflow.route.borrow(due, pass.words.data() + words, overlaps ? pass.numbers.data() + rows : nullptr);
+    words += words_of(inflow);
+    rows += due.rows;
+  }
+}
+
+Load Delivery::locating_load(const Pass& pass, const Inflow& inflow) const {
+  const std::uint32_t rows = pass.due[inflow.index].rows;
+  return load_of(rows, rows, inflow.locating_cost);
+}
+
+void Delivery::work(std::size_t piece) {
+  const Portion portion(cost_, piece, pieces_);
+  located_ ? sum_shared(pass_of(tick_).pieces[piece], portion) : locate(portion);
+}
+
+std::size_t Delivery::proceed() {
+  Pass& pass = pass_of(tick_);
+  if (!std::exchange(located_, true)) {
+    pieces_ = threads_ == 1 ? 0 : share_windows(pass);
+    while (pass.pieces.size() < pieces_) pass.pieces.emplace_back();
+    if (pieces_ != 1) return pieces_;
+    work(0);
+  }
+  for (std::size_t index = 0; index < pieces_; ++index) {
+    for (const auto& [window, partial] : pass.pieces[index].made)
+      partial->next = std::exchange(pass.windows[window].first, partial);
+    pass.shared_events += pass.pieces[index].events;
+  }
+  return 0;
+}
+
+void Delivery::locate(Portion portion) {
+  const Pass& pass = pass_of(tick_);
+  // Routes wait here, so that their tables are fetched together.
+  std::array<std::pair<const Inflow*, NeuronRange>, 16> waiting;
   std::size_t begun = 0;
-  Cost held = 0;
   Burst burst;
   const auto finish = [&] {
-    held = 0;
     burst.fetch();
-    for (const auto& [route, rows] : std::span(waiting).first(std::exchange(begun, 0))) route->locate(rows);
+    for (const auto& [inflow, rows] : std::span(waiting).first(std::exchange(begun, 0)))
+      inflow->route.locate(pass.due[inflow->index], rows);
   };
-  const auto begin = [&](Inflow& inflow, NeuronRange rows) {
-    inflow.route.advance(rows, burst);
-    waiting[begun++] = {&inflow.route, rows};
-    held += rows.size() * inflow.locating_cost;
-    if (begun == waiting.size() || (longest_to_locate_ != 0 && held >= SharedWork::kShortestPiece)) finish();
-  };
-  locating_.take(inflows_, load, longest_to_locate_, begin, finish);
+  for (const Inflow& inflow : inflows_) {
+    const NeuronRange rows = portion.take(locating_load(pass, inflow));
+    if (is_empty(rows)) continue;
+    inflow.route.advance(pass.due[inflow.index], rows, burst);
+    waiting[begun++] = {&inflow, rows};
+    if (begun == waiting.size()) finish();
+  }
+  finish();
 }
 
-void Delivery::Window::publish(PartialSums& partial) {
-  partial.next = partials.load(std::memory_order_relaxed);
-  while (!partials.compare_exchange_weak(partial.next, &partial, std::memory_order_relaxed)) {
+// Returns the number of pieces.
+std::size_t Delivery::share_windows(Pass& pass) {
+  Cost total = 0;
+  for (const Window& window : windows_) {
+    Cost& cost = pass.windows[window.index].cost;
+    for (const Strip& strip : window.strips)
+      cost += load_of(pass.due[strip.inflow].items, pass.due[strip.inflow].weight, strip.row_cost).cost;
+    total += cost;
+  }
+  const Cost longest = std::max(total / threads_, 4 * kWorthAPiece);
+  std::uint32_t widest = 0;
+  cost_ = 0;
+  for (const Window& window : windows_) {
+    WindowSums& sums = pass.windows[window.index];
+    // Who has a queue is the same in every tick, since a slice may still be at the one before.
+    sums.shared =
+        window.spans_slices || (window.has_queues ? windows_over_.size() == 1 : sums.cost > longest);
+    if (!sums.shared || sums.cost == 0) continue;
+    cost_ += sums.cost;
+    widest = std::max(widest, window.targets.size());
+  }
+  return cost_ == 0 ? 0 : std::clamp<Cost>(cost_ / (kWorthAPiece + cost_of_own_sums(widest)), 1, threads_);
+}
+
+void Delivery::sum_shared(Piece& piece, Portion portion) {
+  const Pass& pass = pass_of(tick_);
+  piece.space.begin();
+  piece.made.clear();
+  piece.events = 0;
+  Upcoming nothing(nullptr, 0, 0, 0);
+  for (const Window& window : windows_) {
+    const WindowSums& sums = pass.windows[window.index];
+    if (!sums.shared) continue;
+    if (PartialSums* made = sum(pass, window, &portion, piece.space, nothing, piece.events))
+      piece.made.emplace_back(window.index, made);
   }
 }
 
-// A thread that is alone can add to the sums of a wider window, which saves joining them.
-PartialSums* Delivery::wider_sums(const Window& window, NeuronRange slots) const {
-  for (const Window* wider : windows_over_[window.band]) {
+// Adding to a thread's own sums of a wider window saves joining them.
+PartialSums* Delivery::wider_sums(const Pass& pass, const Window& window, NeuronRange slots,
+                                  const SumSpace& space) const {
+  for (const Window* wider : windows_over_[window.first_own / band_width_]) {
     if (wider == &window) break;
-    if (wider->channel != window.channel) continue;
-    for (PartialSums* part = wider->partials.load(std::memory_order_relaxed); part != nullptr;
-         part = part->next) {
-      if (holds(part->touched, slots)) return part;
-    }
+    if (wider->channel != window.channel || !holds(wider->targets, slots)) continue;
+    PartialSums* part = pass.windows[wider->index].first;
+    if (part != nullptr && part->in_cache_of == &space && holds(part->touched, slots)) return part;
   }
   return nullptr;
 }
 
-auto Delivery::strip_load() const {
-  return [this](const Strip& strip) {
-    return load_of(passes_[strip.inflow].items, passes_[strip.inflow].weight, strip.row_cost);
-  };
-}
-
-void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& upcoming) {
-  // The first thread goes on with sums that were made ahead, which saves joining them.
-  PartialSums* const earlier = first ? window.made_ahead : nullptr;
-  PartialSums* partial = earlier;
-  const auto close = [&] {
-    if (partial != earlier)
-      is_empty(partial->touched) ? workspace.space.drop(*partial) : window.publish(*partial);
-  };
-  const auto add = [&](const Strip& strip, NeuronRange items) {
-    const Inflow& inflow = inflows_[strip.inflow];
-    PartialSums* to = longest_to_sum_ == 0 ? wider_sums(window, strip.slots) : nullptr;
+// All of the window, or a portion. Returns the sums that it opened, if any.
+PartialSums* Delivery::sum(const Pass& pass, const Window& window, Portion* portion, SumSpace& space,
+                           Upcoming& upcoming, std::uint64_t& events) {
+  PartialSums* partial = nullptr;
+  for (const Strip& strip : window.strips) {
+    const DueRows& due = pass.due[strip.inflow];
+    const NeuronRange items = portion != nullptr
+                                  ? portion->take(load_of(due.items, due.weight, strip.row_cost))
+                                  : NeuronRange{0, due.items};
+    if (is_empty(items)) continue;
+    PartialSums* to = portion == nullptr ? wider_sums(pass, window, strip.slots, space) : nullptr;
     if (to == nullptr && partial == nullptr) {
-      partial = &workspace.space.open(window.channel, window.slots, ahead_);
+      partial = &space.open(window.channel, window.slots);
       // Adds to lines that are in main memory would wait for each in turn.
       if (partial->cold)
         prefetch(partial->sums + (window.targets.first - partial->origin), window.targets.size());
@@ -195,47 +244,31 @@ void Delivery::sum(Window& window, bool first, Workspace& workspace, Upcoming& u
     const NeuronRange before = std::exchange(to->touched, hull(to->touched, strip.slots));
     const StripSums sums{to->sums + (strip.slots.first - to->origin), strip.slots.first, to->carries,
                          upcoming};
-    const std::uint64_t events = inflow.route.sum(strip.strip, items, inflow.shift, sums);
-    if (events == 0) to->touched = before;
-    if (strip.counted) workspace.events += events;
-  };
-  window.work.take(window.strips, strip_load(), longest_to_sum_, add, close);
-}
-
-bool Delivery::sum(std::uint32_t band, std::uint32_t wide_before, bool helps, Workspace& workspace,
-                   Upcoming& upcoming) {
-  bool worked = false;
-  for (Window* window : windows_over_[band]) {
-    if (window->last_band != window->band && window->last_band >= wide_before) continue;
-    if (!window->work.begin(window->strips, strip_load())) continue;
-    sum(*window, true, workspace, upcoming);
-    worked = true;
+    const Inflow& inflow = inflows_[strip.inflow];
+    const std::uint64_t summed = inflow.route.sum(due, strip.strip, items, inflow.shift, sums);
+    if (summed == 0) to->touched = before;
+    if (strip.counted) events += summed;
   }
-  for (Window* window : windows_over_[band]) {
-    if (!helps || !window->work.join(cost_of_own_sums(window->targets.size()) + kRouteCost)) continue;
-    sum(*window, false, workspace, upcoming);
-    worked = true;
-  }
-  return worked;
+  if (partial == nullptr || !is_empty(partial->touched)) return partial;
+  space.drop(*partial);
+  return nullptr;
 }
 
-bool Delivery::is_summed(std::uint32_t band) const {
-  return std::ranges::all_of(windows_over_[band],
-                             [](const Window* window) { return window->work.is_complete(); });
-}
-
-bool Delivery::collect(std::uint32_t band, Workspace& workspace) const {
+std::uint64_t Delivery::deliver(Tick tick, NeuronRange slots, Workspace& workspace, Upcoming& upcoming,
+                                CellState& state) {
+  Pass& pass = pass_of(tick);
+  std::uint64_t events = 0;
   workspace.parts.clear();
-  for (const Window* window : windows_over_[band]) {
-    const PartialSums* part = window->partials.load(std::memory_order_relaxed);
-    for (; part != nullptr; part = part->next) workspace.parts.push_back(part);
+  for (const Window* window : windows_over_[slots.first / band_width_]) {
+    WindowSums& sums = pass.windows[window->index];
+    if (!sums.shared && window->first_own - slots.first < slots.size())
+      sums.first = sum(pass, *window, nullptr, workspace.space, upcoming, events);
+    if (is_empty(overlap(window->targets, slots))) continue;
+    for (const PartialSums* part = sums.first; part != nullptr; part = part->next)
+      workspace.parts.push_back(part);
   }
   std::ranges::sort(workspace.parts, {}, &PartialSums::channel);
-  return std::ranges::all_of(workspace.parts,
-                             [&](const PartialSums* part) { return part->in_cache_of == &workspace.space; });
-}
 
-void Delivery::fold(NeuronRange slots, Workspace& workspace, CellState& state) const {
   for (auto first = workspace.parts.begin(); first != workspace.parts.end();) {
     const auto last =
         std::ranges::upper_bound(first, workspace.parts.end(), (*first)->channel, {}, &PartialSums::channel);
@@ -247,21 +280,23 @@ void Delivery::fold(NeuronRange slots, Workspace& workspace, CellState& state) c
     }
     first = last;
   }
+  return events;
 }
 
 void Delivery::restore(Tick tick) {
-  ahead_ = false;
+  std::vector<std::uint64_t> words;
   for (Inflow& inflow : inflows_) {
-    inflow.route.reset();
-    for (Tick past = std::max<Tick>(tick - inflow.route.bundle().delays() + 1, 0); past < tick; ++past) {
-      const RoutePass pass = inflow.route.begin_pass(past, 1);
-      if (pass.items == 0) continue;
-      if (located_.size() < pass.words) located_.resize(pass.words);
-      inflow.route.borrow(located_.data());
+    Route& route = inflow.route;
+    route.reset();
+    for (Tick past = std::max<Tick>(tick - inflow.bundle.delays() + 1, 0); past < tick; ++past) {
+      DueRows due = route.begin_tick(past, 1);
+      if (due.items == 0) continue;
+      words.resize(std::size_t{due.rows} * route.words_for_a_row(false));
+      route.borrow(due, words.data(), nullptr);
       Burst unused;
-      inflow.route.advance({0, pass.rows}, unused);
-      inflow.route.locate({0, pass.rows});
-      for (const std::uint32_t strip : inflow.strips) inflow.route.skip(strip, inflow.shift);
+      route.advance(due, {0, due.rows}, unused);
+      route.locate(due, {0, due.rows});
+      for (const std::uint32_t strip : inflow.strips) route.skip(due, strip, inflow.shift);
     }
   }
 }

@@ -3,8 +3,9 @@
 // No input waits in a ring of per-neuron buffers. What is remembered is spikes, and a row is delivered in the
 // tick when it is due. So the sums are scratch space, the size of a strip, and stay in cache.
 //
-// In a pass, threads locate the due rows, and then sum them window by window. A *window* holds the strips, of
-// one channel that have the same bands. A band's input can be folded once the windows over it are complete.
+// A tick's due rows are located once, and then summed window by window. A *window* holds the strips, of one
+// channel, that have the same bands. A slice sums the windows that lie within it. The others, and those that
+// would make one slice far longer than the rest, are *shared*: they are summed first, in equal pieces.
 #pragma once
 
 #include "engine/cells.h"
@@ -19,29 +20,21 @@ class Delivery {
   struct Workspace {
     SumSpace space;
     std::vector<const PartialSums*> parts;  // of one band, by channel
-    std::uint64_t events = 0;
   };
 
-  Delivery(InputChannels channels, const SlotLayout& layout);
+  // `slices` are ascending runs of whole bands, which together are the own slots.
+  Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices);
 
-  // Finds the rows that are due, and returns the cost of delivering them. A pass `ahead` of its step leaves
-  // out those that are not known yet, and keeps its sums for the step's own.
-  Cost begin_pass(Tick tick, bool ahead, unsigned threads, Parallel& parallel);
-  // How many of those threads will work on it.
-  void share_among(unsigned threads);
-
-  // These are for all threads at once, in this order.
-  void locate(Workspace& workspace);
-  bool is_located() const { return locating_.is_complete(); }
-  // Works on the windows over a band that no thread has begun, and if it `helps`, on any with enough left.
-  // It begins one of several bands only if that ends before band `wide_before`. Says whether there was one.
-  // `upcoming` is fetched meanwhile.
-  bool sum(std::uint32_t band, std::uint32_t wide_before, bool helps, Workspace& workspace,
-           Upcoming& upcoming);
-  bool is_summed(std::uint32_t band) const;
-  // Chooses the band whose slots the thread folds next. Says whether all its sums are in this cache.
-  bool collect(std::uint32_t band, Workspace& workspace) const;
-  void fold(NeuronRange slots, Workspace& workspace, CellState& state) const;
+  // As in Engine. For one thread there are no pieces, no window is shared, and that thread must deliver to
+  // all bands before the next tick is opened.
+  std::size_t open(Tick tick, unsigned threads);
+  void work(std::size_t piece);
+  std::size_t proceed();
+  // Then this for the own slots of each band, with a slice's bands in order and in one use of the workspace.
+  // `upcoming` is fetched meanwhile. Returns the events that it summed.
+  std::uint64_t deliver(Tick tick, NeuronRange slots, Workspace& workspace, Upcoming& upcoming,
+                        CellState& state);
+  std::uint64_t shared_events(Tick tick) const { return pass_of(tick).shared_events; }
 
   // Puts the routes as they were at the start of `tick`, once the histories are.
   void restore(Tick tick);
@@ -53,7 +46,6 @@ class Delivery {
     std::uint32_t index;
     int shift;
     Cost locating_cost;
-    Cost summing_cost = 0;  // of a row, in all strips
     std::vector<std::uint32_t> strips;
   };
   struct Strip {
@@ -66,37 +58,61 @@ class Delivery {
   struct Window {
     NeuronRange slots;
     std::uint32_t channel;
-    std::uint32_t band = 0;  // of the first target
-    std::uint32_t last_band = 0;
+    std::uint32_t index;
     NeuronRange targets;
+    std::uint32_t first_own = 0;  // of those
+    bool spans_slices = false;
+    bool has_queues = false;  // whose ticks must be summed in order
     std::vector<Strip> strips;
-    PartialSums* made_ahead = nullptr;
-    SharedWork work;
-    std::atomic<PartialSums*> partials = nullptr;
-
-    void publish(PartialSums& partial);
+  };
+  // A window in one tick.
+  struct WindowSums {
+    PartialSums* first = nullptr;
+    bool shared = false;
+    Cost cost = 0;
+  };
+  struct alignas(64) Piece {
+    SumSpace space;
+    std::vector<std::pair<std::uint32_t, PartialSums*>> made;  // with their windows
+    std::uint64_t events = 0;
+  };
+  // One tick's work.
+  struct Pass {
+    std::vector<DueRows> due;  // by inflow
+    std::vector<std::uint64_t> words;
+    std::vector<std::uint32_t> numbers;
+    std::vector<WindowSums> windows;
+    std::deque<Piece> pieces;
+    std::uint64_t shared_events = 0;
   };
 
   void lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayout& layout);
-  void begin_routes(std::span<const std::uint32_t> indices, Tick tick, unsigned threads);
-  PartialSums* wider_sums(const Window& window, NeuronRange slots) const;
-  auto strip_load() const;
-  void sum(Window& window, bool first, Workspace& workspace, Upcoming& upcoming);
+  Pass& pass_of(Tick tick) { return passes_[pass_index_[tick % 2]]; }
+  const Pass& pass_of(Tick tick) const { return passes_[pass_index_[tick % 2]]; }
+  void lend_memory(Pass& pass);
+  Load locating_load(const Pass& pass, const Inflow& inflow) const;
+  void locate(Portion portion);
+  std::size_t share_windows(Pass& pass);
+  void sum_shared(Piece& piece, Portion portion);
+  PartialSums* wider_sums(const Pass& pass, const Window& window, NeuronRange slots,
+                          const SumSpace& space) const;
+  PartialSums* sum(const Pass& pass, const Window& window, Portion* portion, SumSpace& space,
+                   Upcoming& upcoming, std::uint64_t& events);
 
   InputChannels channels_;
+  std::uint32_t band_width_;
   std::vector<Inflow> inflows_;
-  std::vector<RoutePass> passes_;       // by inflow
-  std::vector<std::uint64_t> located_;  // what the tables say of the rows of this pass
-  std::vector<std::uint32_t> begun_;    // the inflows of this pass
   std::deque<Window> windows_;
   std::vector<std::vector<Window*>> windows_over_;  // each band, the widest first
-  std::uint64_t step_ = 0;                          // counts them
-  bool ahead_ = false;
-  Cost locating_cost_ = 0;
-  Cost summing_cost_ = 0;
-  Cost longest_to_locate_ = 0;  // piece
-  Cost longest_to_sum_ = 0;
-  SharedWork locating_;
+  std::array<Pass, 2> passes_;
+  std::array<std::uint8_t, 2> pass_index_{};  // by the tick's parity
+
+  // Of the tick that was opened last.
+  Tick tick_ = 0;
+  unsigned threads_ = 1;
+  bool located_ = false;
+  std::size_t pieces_ = 0;  // of its present stage
+  Cost cost_ = 0;           // of those
 };
 
 }  // namespace myelin::engine

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <functional>
-#include <limits>
 #include <memory>
 #include <string>
 
@@ -14,9 +13,6 @@ namespace myelin {
 
 // Changes whenever any model could give other bits. Runs of another version are refused.
 inline constexpr std::uint32_t kNumericsVersion = 1;
-
-// In place of LinkSpikes::sent, for Engine::prepare: the link's frame has not come.
-inline constexpr Tick kNotYet = std::numeric_limits<Tick>::min();
 
 struct LinkSpikes {
   Tick sent = 0;                  // the engine checks that this is its tick minus the link's reach
@@ -39,9 +35,10 @@ struct TickOutput {
 
 struct EngineOptions {
   Tick first_tick = 0;
-  unsigned threads = 1;  // the most that one step may be split over
+  unsigned threads = 1;  // the most that will share a tick
   // The lists into the module that the model keeps apart. Only building needs them.
   const SynapseLists* lists = nullptr;
+  double share = 1;  // of those threads' work that is this module's
 };
 
 class Engine {
@@ -51,21 +48,37 @@ class Engine {
                                        const EngineOptions& options, Parallel& parallel);
   virtual ~Engine() = default;
 
-  // The tick that the next step computes.
+  // The first tick that is not complete.
   virtual Tick tick() const = 0;
-  // Optional, at most once before a step: does the part of it that needs neither the links that are kNotYet
-  // nor the samples. The step must bring the same spikes on the other links. The state does not change.
-  virtual void prepare(const Intake& intake, Parallel& parallel) = 0;
-  // Overwrites `output`. May be called from a different thread each time.
+  // A whole tick. Overwrites `output`. This and all that follow may be called from any thread.
   virtual void step(const Intake& intake, TickOutput& output, Parallel& parallel) = 0;
 
+  // The same in stages, none of which waits for a thread. A *slice* is some of the module's neurons.
+  virtual std::size_t slices() const = 0;
+  // Whether spikes of the slice cross a link.
+  virtual bool sends(std::size_t slice) const = 0;
+  // Whether a tick with this intake may be opened before the last is closed. No more than two may be open.
+  virtual bool may_overlap(const Intake& intake) const = 0;
+  // Returns how many pieces of work come before the slices. They can be done side by side, and proceed() then
+  // says how many more there are. Once there are none, the next tick may be opened.
+  virtual std::size_t open(const Intake& intake) = 0;
+  virtual void work(std::size_t piece) = 0;
+  virtual std::size_t proceed() = 0;
+  // Each slice goes through its ticks in order, whatever the others do.
+  virtual void advance(Tick tick, std::size_t slice) = 0;
+  // Once the slices that send have done an open tick: their spikes, ascending.
+  virtual void gather_sent(Tick tick, std::vector<NeuronId>& fired) const = 0;
+  // Once all have done tick().
+  virtual void close(TickOutput& output) = 0;
+
+  // The rest is for when no tick is open.
   // The whole changing state, with the tick and the spikes under way: the same bytes on every copy.
   // The memory of `room` is used for them, if there is enough.
   virtual Bytes save(Bytes room) const = 0;
   // Goes to a saved state, earlier or later. Throws DecodeError.
   virtual void load(ByteView state) = 0;
   // A hash of that state, the same on every copy. Called every 32 ticks.
-  virtual Digest digest(Parallel& parallel) const = 0;
+  virtual Digest digest() const = 0;
 };
 
 // The instruction set that engines use on this machine.

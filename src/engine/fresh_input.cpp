@@ -30,7 +30,6 @@ FreshInput::FreshInput(const ModuleSpec& module, const std::vector<NeuronRange>&
       stimuli_(stimuli),
       selection_(stimuli.select(layout_.own_slots())),
       channels_(at_once_, layout_),
-      workspace_{SumSpace(layout_.band_width())},
       sums_(at_once_, layout_) {
   for (const NeuronRange range : probed) probed_slots_.push_back(layout_.slots_of({.ranges = {range}}));
 }
@@ -43,24 +42,20 @@ void FreshInput::add(const Bundle& bundle, std::span<const InputChannels::Origin
 
 void FreshInput::plan_channels() {
   channels_.plan_channels();
-  delivery_.emplace(std::move(channels_), layout_);
+  delivery_.emplace(std::move(channels_), layout_, layout_.cut(1));
 }
 
 void FreshInput::sum(Tick tick) {
-  Serial serial;
-  delivery_->begin_pass(tick, false, 1, serial);
-  delivery_->share_among(1);
-  delivery_->locate(workspace_);
+  delivery_->open(tick, 1);
+  workspace_.space.begin();
   Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t band = layout_.own_bands().first; band < layout_.own_bands().last; ++band) {
     const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
     for (const bool inhibitory : {false, true})
       std::fill_n(sums_.input(inhibitory) + slots.first, slots.size(), 0);
-    delivery_->sum(band, UINT32_MAX, true, workspace_, nothing);
-    delivery_->collect(band, workspace_);
-    delivery_->fold(slots, workspace_, sums_);
+    delivery_->deliver(tick, slots, workspace_, nothing, sums_);
   }
-  stimuli_.add_noise(selection_, tick, layout_.own_slots(), {}, sums_);
+  stimuli_.add_noise(selection_, tick, layout_.own_slots(), sums_);
 }
 
 }  // namespace myelin::engine

@@ -33,6 +33,14 @@ bool InputChannels::has_lag(NeuronRange slots, Tick lag) const {
   return first.lag == lag || slots.last > first.slots.last;
 }
 
+bool InputChannels::hears_last_tick(const History& history) const {
+  return std::ranges::any_of(channels_, [&](const InputChannel& channel) {
+    return std::ranges::any_of(channel.routes, [&](const Route& route) {
+      return &route.history() == &history && route.bundle().min_delay + channel.lag == 1;
+    });
+  });
+}
+
 void InputChannels::add(const Bundle& bundle, std::span<const Origin> origins) {
   for (const Tick lag : {0, 1}) {
     if (!has_lag(bundle.targets, lag)) continue;

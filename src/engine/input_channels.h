@@ -46,6 +46,8 @@ class InputChannels {
   std::vector<InputChannel>& channels() { return channels_; }
   const std::vector<InputChannel>& channels() const { return channels_; }
   const std::vector<LagRun>& lag_runs() const { return runs_; }
+  // Whether a spike in that history can act in the tick after it was fired.
+  bool hears_last_tick(const History& history) const;
   bool has_lag(NeuronRange slots, Tick lag) const;
 
  private:

@@ -24,6 +24,9 @@ class Interventions {
 
   // Carries out those among the samples, before `tick` is computed.
   void take(const std::vector<std::vector<float>>& samples, Tick tick);
+  bool acts_on(const std::vector<std::vector<float>>& samples) const {
+    return sample_ && !samples[*sample_].empty();
+  }
   // Takes the spikes of silenced neurons out.
   void silence(Tick tick, std::vector<NeuronId>& fired) const;
 

@@ -27,20 +27,6 @@ class Lockstep {
     for (LinkId link = 0; link < sent_.size(); ++link) sent_[link].resize(wiring_.links[link].reach + 1);
   }
 
-  // Before step(): prepares every module with the links for which has_come(link) holds.
-  template <class HasCome>
-  void prepare(const HasCome& has_come) {
-    across_.for_each(engines_.size(), [&](std::size_t module) {
-      receive(module);
-      LinkSpikes* next = intakes_[module].links.data();
-      for (const LinkId link : wiring_.modules[module].incoming) {
-        if (!has_come(link)) *next = {kNotYet};
-        ++next;
-      }
-      engines_[module]->prepare(intakes_[module], within_);
-    });
-  }
-
   void step() {
     across_.for_each(engines_.size(), [this](std::size_t module) {
       receive(module);
@@ -54,7 +40,7 @@ class Lockstep {
   std::vector<Digest> digests() {
     std::vector<Digest> digests(engines_.size());
     across_.for_each(engines_.size(),
-                     [&](std::size_t module) { digests[module] = engines_[module]->digest(within_); });
+                     [&](std::size_t module) { digests[module] = engines_[module]->digest(); });
     return digests;
   }
 
@@ -62,6 +48,8 @@ class Lockstep {
   const Wiring& wiring() const { return wiring_; }
   const std::vector<TickOutput>& outputs() const { return outputs_; }
   std::unique_ptr<Engine>& engine(ModuleId module) { return engines_[module]; }
+  // Its links are those of the last step.
+  const Intake& intake(ModuleId module) const { return intakes_[module]; }
   // For the next step only.
   std::vector<std::vector<float>>& samples(ModuleId module) { return intakes_[module].samples; }
 

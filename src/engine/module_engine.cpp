@@ -1,5 +1,7 @@
 #include "engine/module_engine.h"
 
+#include <bit>
+
 #include "base/errors.h"
 #include "engine/isa.h"
 #include "engine/numerics.h"
@@ -16,6 +18,14 @@ std::unique_ptr<Engine> Engine::build(const Model& model, const Wiring& wiring, 
 namespace engine {
 namespace {
 
+// With two for each thread, a slow one leaves work for the others. More cost a few percent each time they
+// double.
+unsigned slices_for(const EngineOptions& options) {
+  return options.threads <= 1
+             ? 1
+             : std::bit_ceil(std::max(2U, static_cast<unsigned>(2 * options.threads * options.share)));
+}
+
 std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const SlotLayout& layout,
                                     CellState& state) {
   std::vector<CellGroup> groups(model.modules[module].populations.size());
@@ -31,8 +41,11 @@ std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const S
 ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId module,
                            const EngineOptions& options, Parallel& parallel)
     : tick_(options.first_tick),
+      opened_(options.first_tick),
       first_tick_(options.first_tick),
+      threads_(std::max(options.threads, 1U)),
       layout_(model.module_of(module), model.part(module).neurons),
+      slots_of_slices_(layout_.cut(slices_for(options))),
       state_(model.module_of(module), layout_),
       groups_(build_groups(model, model.part(module).module, layout_, state_)),
       sources_(model, model.part(module)),
@@ -42,17 +55,14 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
       fresh_input_(FreshInput::of(model, model.part(module), stimuli_)),
       readout_(model, wiring.modules[module], layout_, groups_, fresh_input_.get()),
-      delivery_(connect(model, wiring, module, options, parallel), layout_),
-      bands_(layout_.bands()),
-      source_claims_(sources_.pieces().size()),
-      seats_(std::max(options.threads, 1U)) {
+      delivery_(connect(model, wiring, module, options, parallel), layout_, slots_of_slices_) {
   MYELIN_CHECK(tick_ >= 0);
-  divide(options.threads);
+  lay_slices(wiring, module, slices_for(options));
 }
 
 InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module,
                                     const EngineOptions& options, Parallel& parallel) {
-  InputChannels channels(model.module_of(module), layout_, std::max(options.threads, 1U));
+  InputChannels channels(model.module_of(module), layout_, threads_);
   for (const LinkId link : wiring.modules[module].incoming) links_.push_back(&wiring.links[link]);
   histories_.resize(links_.size() + 1);
   const std::vector<std::uint32_t>& projections = wiring.modules[module].projections;
@@ -70,32 +80,37 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
     }
   }
   channels.plan_channels();
+  hears_own_last_tick_ = channels.hears_last_tick(histories_.back());
   if (fresh_input_) fresh_input_->plan_channels();
   return channels;
 }
 
-void ModuleEngine::divide(unsigned threads) {
-  for (std::uint32_t band = 0; band < bands_.size(); ++band) {
-    bands_[band].slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
-  }
-  for (const CellGroup& group : groups_) {
-    for (std::uint32_t slot = group.slots.first; slot < group.slots.last;) {
-      const std::uint32_t band = slot / layout_.band_width();
-      const NeuronRange slots = overlap(group.slots, layout_.slots_of_bands(band, band + 1));
-      bands_[band].segments.push_back({&group, slots, stimuli_.select(slots)});
-      bands_[band].takes_substeps |= group.terms[Term::kReversalE].values != nullptr;
-      slot = slots.last;
+void ModuleEngine::lay_slices(const Wiring& wiring, ModuleId module, unsigned wanted) {
+  const auto crosses_a_link = [&](NeuronRange neurons) {
+    return std::ranges::any_of(wiring.modules[module].outgoing, [&](LinkId link) {
+      return std::ranges::any_of(wiring.links[link].senders,
+                                 [&](NeuronRange senders) { return !is_empty(overlap(senders, neurons)); });
+    });
+  };
+  auto group = groups_.begin();
+  for (const NeuronRange own : slots_of_slices_) {
+    Slice& slice = slices_.emplace_back(own);
+    for (std::uint32_t slot = own.first; slot < own.last; slot = slice.segments.back().slots.last) {
+      while (group->slots.last <= slot) ++group;
+      const NeuronRange slots = overlap(group->slots, layout_.rest_of_band(slot));
+      slice.segments.push_back({&*group, slots, stimuli_.select(slots)});
+      const NeuronId first = group->first_neuron + (slot - group->slots.first);
+      slice.sends |= crosses_a_link({first, first + slots.size()});
     }
   }
-  const std::uint32_t width = layout_.band_width();
-  const std::uint32_t most_fired = std::max(width, source_claims_.empty() ? 0 : Sources::kLargestPiece);
-  while (workers_.size() < std::max(threads, 1U)) {
-    workers_.push_back({{SumSpace(width)}, Buffer<float>(width), Buffer<NeuronId>(most_fired)});
+  // A source costs a fraction of a cell.
+  const std::span<const Sources::Piece> pieces = sources_.pieces();
+  const std::size_t count = std::min<std::size_t>(wanted, (pieces.size() + 7) / 8);
+  for (std::size_t index = 0; index < count; ++index) {
+    Slice& slice = slices_.emplace_back();
+    slice.sources = pieces.first(pieces.size() * (index + 1) / count).subspan(pieces.size() * index / count);
+    slice.sends = std::ranges::any_of(slice.sources, crosses_a_link, &Sources::Piece::neurons);
   }
-}
-
-unsigned ModuleEngine::width_of(const Parallel& parallel) const {
-  return std::clamp<std::size_t>(parallel.width(), 1, workers_.size());
 }
 
 }  // namespace engine

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "engine/delivery.h"
@@ -8,7 +9,6 @@
 #include "engine/readout.h"
 #include "engine/source_sensors.h"
 #include "engine/stimuli.h"
-#include "engine/thread_homes.h"
 
 namespace myelin::engine {
 
@@ -18,15 +18,23 @@ class ModuleEngine final : public Engine {
                Parallel& parallel);
 
   Tick tick() const override { return tick_; }
+  std::size_t slices() const override { return slices_.size(); }
+  bool sends(std::size_t slice) const override { return slices_[slice].sends; }
 
   // In module_step.cpp.
-  void prepare(const Intake& intake, Parallel& parallel) override;
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
+  bool may_overlap(const Intake& intake) const override;
+  std::size_t open(const Intake& intake) override { return open(intake, threads_); }
+  void work(std::size_t piece) override { delivery_.work(piece); }
+  std::size_t proceed() override { return delivery_.proceed(); }
+  void advance(Tick tick, std::size_t slice) override;
+  void gather_sent(Tick tick, std::vector<NeuronId>& fired) const override { gather(tick, true, fired); }
+  void close(TickOutput& output) override;
 
   // In checkpoint.cpp.
   Bytes save(Bytes room) const override;
   void load(ByteView state) override;
-  Digest digest(Parallel& parallel) const override;
+  Digest digest() const override;
 
  private:
   // The slots of one population in one band.
@@ -34,60 +42,42 @@ class ModuleEngine final : public Engine {
     const CellGroup* group;
     NeuronRange slots;
     Stimuli::Selection stimuli;
-    Stimuli::Drawn noise;
   };
-  struct Band {
+  // What a slice has made of one tick.
+  struct alignas(64) Harvest {
+    std::vector<NeuronId> fired;  // ascending
+    std::uint64_t events = 0;
+  };
+  // Either cells or spike sources.
+  struct Slice {
     NeuronRange slots;
     std::vector<Segment> segments;
-    bool takes_substeps = false;               // which makes its neurons slow
-    alignas(64) std::atomic<Slices> free = 0;  // that no thread has taken
+    std::span<const Sources::Piece> sources;
+    bool sends = false;
+    std::array<Harvest, 2> harvests;  // by the tick's parity
   };
-  struct alignas(64) SourceClaim {
-    std::atomic<bool> taken = false;
+  // What a tick's slices share.
+  struct OpenTick {
+    std::vector<float> sensor_currents;
+    std::vector<float> probes;
   };
-  // What one thread works with.
-  struct alignas(64) Worker {
-    // Neurons that it advanced in one go, and where their spikes are.
-    struct Run {
-      NeuronRange neurons;
-      std::size_t first_spike;
-      std::size_t spikes = 0;
-    };
-    Delivery::Workspace delivery;
-    Buffer<float> currents;
-    Buffer<NeuronId> fired;
-    std::vector<NeuronId> spikes;
-    std::vector<Run> runs;
-
-    void note(NeuronRange neurons, std::span<const NeuronId> those_fired);
-  };
+  struct Workspace;
 
   InputChannels connect(const Model& model, const Wiring& wiring, ModuleId module,
                         const EngineOptions& options, Parallel& parallel);
-  void divide(unsigned threads);
-  unsigned width_of(const Parallel& parallel) const;
-
-  // What a thread takes on in a band: its own work, any sums that none has begun, also begun ones, or also
-  // others' neurons.
-  enum class Reach : std::uint8_t { kHome, kUnbegun, kBegun, kNeurons };
-  // In module_threads.cpp.
-  void run_pass(bool ahead, Parallel& parallel);
-  void work(std::uint32_t seat);
-  void help(const Home& home, Worker& worker);
-  void fire_sources(NeuronRange pieces, Worker& worker);
-  bool visit(std::uint32_t index, const Home& home, Reach reach, Worker& worker);
-  void advance_free(Band& band, Slices wanted, Worker& worker);
+  void lay_slices(const Wiring& wiring, ModuleId module, unsigned wanted);
 
   // In module_step.cpp.
-  void check(std::size_t link, const LinkSpikes& spikes) const;
-  void fire(const Sources::Piece& piece, Worker& worker);
-  void draw_noise(Band& band);
-  void advance(const Band& band, NeuronRange slice, Worker& worker);
-  void gather_spikes(std::vector<NeuronId>& fired);
+  std::size_t open(const Intake& intake, unsigned threads);
+  void advance(Tick tick, Slice& slice, Workspace& workspace);
+  void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
-  Tick tick_;
+  std::atomic<Tick> tick_;
+  Tick opened_;  // the next to open
   Tick first_tick_;
+  const unsigned threads_;
   SlotLayout layout_;
+  const std::vector<NeuronRange> slots_of_slices_;
   CellState state_;
   std::vector<CellGroup> groups_;  // by population
   Sources sources_;
@@ -100,19 +90,10 @@ class ModuleEngine final : public Engine {
   std::vector<const Link*> links_;
   std::vector<History> histories_;  // of each link, and last of the module itself
   std::deque<Bundle> bundles_;
+  bool hears_own_last_tick_ = false;
   Delivery delivery_;
-  std::vector<Band> bands_;
-  std::vector<SourceClaim> source_claims_;  // for each of the sources' pieces
-  std::deque<Worker> workers_;              // by seat
-  mutable Seats seats_;
-
-  // Of the present pass.
-  bool ahead_ = false;  // of its step
-  unsigned working_ = 1;
-  std::atomic<bool> failed_ = false;
-  std::atomic<bool> gave_up_ = false;  // waiting, so that a thread may have left work
-  std::uint64_t events_ = 0;
-  std::vector<std::span<const NeuronId>> gathered_;
+  std::vector<Slice> slices_;
+  std::array<OpenTick, 2> open_ticks_;  // by parity
 };
 
 }  // namespace myelin::engine

@@ -1,4 +1,4 @@
-// What a module does in a step. module_threads.cpp shares it out.
+// What a module does in a tick.
 #include "base/errors.h"
 #include "engine/cell_kernels.h"
 #include "engine/module_engine.h"
@@ -20,90 +20,114 @@ bool ascend_within(const std::vector<NeuronId>& neurons, const std::vector<Neuro
 
 }  // namespace
 
-void ModuleEngine::check(std::size_t link, const LinkSpikes& spikes) const {
-  MYELIN_CHECK(spikes.sent == tick_ - links_[link]->reach);
-  MYELIN_WELL_FORMED(spikes.sent >= first_tick_ || spikes.neurons.empty());
-  const std::vector<NeuronId>* expected = histories_[link].expected();
-  MYELIN_CHECK(expected != nullptr ? spikes.neurons == *expected
-                                   : ascend_within(spikes.neurons, links_[link]->senders));
-}
-
-void ModuleEngine::prepare(const Intake& intake, Parallel& parallel) {
-  MYELIN_CHECK(!ahead_ && intake.links.size() == links_.size());
-  for (std::size_t link = 0; link < links_.size(); ++link) {
-    const LinkSpikes& spikes = intake.links[link];
-    if (spikes.sent != kNotYet) check(link, spikes);
-    histories_[link].expect(tick_ - links_[link]->reach, spikes.sent != kNotYet ? &spikes.neurons : nullptr);
+// A thread uses the same for all modules, which keeps it in cache.
+struct ModuleEngine::Workspace {
+  static Workspace& afresh() {
+    thread_local Workspace workspace;
+    workspace.delivery.space.begin();
+    return workspace;
   }
-  run_pass(true, parallel);
-}
+
+  Delivery::Workspace delivery;
+  Buffer<float> currents{kWidestBand};
+  Buffer<NeuronId> fired{std::max(kWidestBand, Sources::kLargestPiece)};
+};
 
 void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& parallel) {
-  const FloatMode mode;
-  MYELIN_CHECK(intake.links.size() == links_.size());
-  for (std::size_t link = 0; link < links_.size(); ++link) {
-    check(link, intake.links[link]);
-    histories_[link].put(intake.links[link].sent, intake.links[link].neurons);
+  MYELIN_CHECK(opened_ == tick_);
+  const unsigned threads = std::min(parallel.width(), threads_);
+  for (std::size_t pieces = open(intake, threads); pieces > 0; pieces = proceed())
+    parallel.for_each(pieces, [this](std::size_t piece) { work(piece); });
+  if (threads > 1) {
+    std::atomic<std::size_t> next = 0;
+    parallel.for_each(std::min<std::size_t>(threads, slices_.size()), [&](std::size_t /*thread*/) {
+      for (std::size_t slice = next++; slice < slices_.size(); slice = next++) advance(tick_, slice);
+    });
+  } else {
+    Workspace& workspace = Workspace::afresh();
+    for (Slice& slice : slices_) advance(tick_, slice, workspace);
   }
-  MYELIN_CHECK(intake.samples.size() == samples_);
-  interventions_.take(intake.samples, tick_);
+  close(output);
+}
+
+// Slices read sensors' currents from a copy, and all else that samples change from the one place.
+bool ModuleEngine::may_overlap(const Intake& intake) const {
+  return !hears_own_last_tick_ && !fresh_input_ && !source_sensors_.acts_on(intake.samples) &&
+         !interventions_.acts_on(intake.samples);
+}
+
+std::size_t ModuleEngine::open(const Intake& intake, unsigned threads) {
+  const FloatMode mode;
+  MYELIN_CHECK(intake.links.size() == links_.size() && intake.samples.size() == samples_);
+  MYELIN_CHECK(opened_ - tick_ <= (may_overlap(intake) ? 1 : 0));
+  for (std::size_t link = 0; const auto& [sent, neurons] : intake.links) {
+    MYELIN_CHECK(sent == opened_ - links_[link]->reach);
+    MYELIN_WELL_FORMED(sent >= first_tick_ || neurons.empty());
+    MYELIN_CHECK(ascend_within(neurons, links_[link]->senders));
+    histories_[link++].put(sent, neurons);
+  }
+  interventions_.take(intake.samples, opened_);
   source_sensors_.take(intake.samples);
   stimuli_.hold(intake.samples);
-  run_pass(false, parallel);
-  gather_spikes(output.fired);
-  interventions_.silence(tick_, output.fired);
-  output.synaptic_events = events_;
-  if (fresh_input_) fresh_input_->sum(tick_);
-  histories_.back().put(tick_, output.fired);
-  readout_.read(state_, output);
-  ++tick_;
+  OpenTick& shared = open_ticks_[opened_ % 2];
+  shared.sensor_currents = stimuli_.held();
+  shared.probes.resize(readout_.probe_values());
+  if (fresh_input_) fresh_input_->sum(opened_);
+  return delivery_.open(opened_++, threads);
 }
 
-void ModuleEngine::fire(const Sources::Piece& piece, Worker& worker) {
-  worker.note(piece.neurons, sources_.fire(piece, tick_, worker.fired));
+void ModuleEngine::advance(Tick tick, std::size_t slice) {
+  advance(tick, slices_[slice], Workspace::afresh());
 }
 
-void ModuleEngine::draw_noise(Band& band) {
-  for (Segment& segment : band.segments) {
-    const Tick taken_in = tick_ - lag_of(segment.group->cell);
-    if (taken_in >= first_tick_) stimuli_.draw_noise(segment.stimuli, taken_in, segment.slots, segment.noise);
-  }
-}
-
-void ModuleEngine::advance(const Band& band, NeuronRange slice, Worker& worker) {
-  delivery_.fold(slice, worker.delivery, state_);
-  for (const Segment& segment : band.segments) {
-    const CellGroup& group = *segment.group;
-    const NeuronRange slots = overlap(segment.slots, slice);
-    if (is_empty(slots)) continue;
-    const Tick taken_in = tick_ - lag_of(group.cell);
-    if (taken_in >= first_tick_) stimuli_.add_noise(segment.stimuli, taken_in, slots, segment.noise, state_);
-    const Column currents =
-        stimuli_.currents(segment.stimuli, tick_, slots, group.terms[Term::kOffset], worker.currents.data());
-    const NeuronId first = group.first_neuron + (slots.first - group.slots.first);
-    worker.note({first, first + slots.size()},
-                {worker.fired.data(), advance_cells(group, slots, currents, state_, worker.fired.data())});
-  }
-}
-
-void ModuleEngine::Worker::note(NeuronRange neurons, std::span<const NeuronId> those_fired) {
-  if (runs.empty() || runs.back().neurons.last != neurons.first) runs.push_back({neurons, spikes.size()});
-  spikes.insert(spikes.end(), those_fired.begin(), those_fired.end());
-  runs.back().neurons.last = neurons.last;
-  runs.back().spikes += those_fired.size();
-}
-
-void ModuleEngine::gather_spikes(std::vector<NeuronId>& fired) {
-  gathered_.clear();
-  for (unsigned index = 0; index < working_; ++index) {
-    const Worker& worker = workers_[index];
-    for (const Worker::Run& run : worker.runs) {
-      if (run.spikes != 0) gathered_.emplace_back(worker.spikes.data() + run.first_spike, run.spikes);
-    }
-  }
-  std::ranges::sort(gathered_, {}, [](std::span<const NeuronId> run) { return run.front(); });
+void ModuleEngine::advance(Tick tick, Slice& slice, Workspace& workspace) {
+  const FloatMode mode;
+  OpenTick& shared = open_ticks_[tick % 2];
+  auto& [fired, events] = slice.harvests[tick % 2];
   fired.clear();
-  for (const std::span<const NeuronId> run : gathered_) fired.insert(fired.end(), run.begin(), run.end());
+  events = 0;
+  for (const Sources::Piece& piece : slice.sources) {
+    const std::span<const NeuronId> spikes = sources_.fire(piece, tick, workspace.fired);
+    fired.insert(fired.end(), spikes.begin(), spikes.end());
+  }
+  for (NeuronRange band; const auto& [group, slots, stimuli] : slice.segments) {
+    if (slots.first >= band.last) {
+      band = overlap(slice.slots, layout_.rest_of_band(slots.first));
+      Upcoming upcoming(state_.v() + band.first, band.size() * sizeof(float), state_.arrays(),
+                        (state_.array(1) - state_.array(0)) * sizeof(float));
+      events += delivery_.deliver(tick, band, workspace.delivery, upcoming, state_);
+    }
+    const Tick taken_in = tick - lag_of(group->cell);
+    if (taken_in >= first_tick_) stimuli_.add_noise(stimuli, taken_in, slots, state_);
+    const Column currents = stimuli_.currents(stimuli, tick, shared.sensor_currents, slots,
+                                              group->terms[Term::kOffset], workspace.currents.data());
+    NeuronId* const spikes = workspace.fired.data();
+    fired.insert(fired.end(), spikes, advance_cells(*group, slots, currents, state_, spikes));
+  }
+  interventions_.silence(tick, fired);
+  readout_.sample(slice.slots, state_, shared.probes);
+}
+
+void ModuleEngine::gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const {
+  fired.clear();
+  for (const Slice& slice : slices_) {
+    if (only_sent && !slice.sends) continue;
+    const std::vector<NeuronId>& more = slice.harvests[tick % 2].fired;
+    const auto middle = fired.insert(fired.end(), more.begin(), more.end());
+    // Sources may lie between cells.
+    if (!slice.sources.empty()) std::inplace_merge(fired.begin(), middle, fired.end());
+  }
+}
+
+void ModuleEngine::close(TickOutput& output) {
+  const FloatMode mode;
+  gather(tick_, false, output.fired);
+  output.synaptic_events = delivery_.shared_events(tick_);
+  for (const Slice& slice : slices_) output.synaptic_events += slice.harvests[tick_ % 2].events;
+  output.probes = open_ticks_[tick_ % 2].probes;
+  readout_.filter(output.fired, output.actuators);
+  histories_.back().put(tick_, output.fired);
+  ++tick_;
 }
 
 }  // namespace myelin::engine

@@ -32,34 +32,9 @@ HWY_INLINE void for_each_chunk(NeuronRange range, const Body& body) {
     body(overlap(range, {first, first + kChunk}), first);
 }
 
-// What to do with a vector of counts: add them,
-struct CountAdder {
-  float weight;
-  float* inputs;
-
-  template <class Lanes>
-  HWY_INLINE void operator()(Words counts, std::uint32_t slot, const Lanes& lanes) const {
-    prefetch_next_page(inputs + slot);
-    lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(counts) * splat(weight), inputs + slot);
-  }
-};
-
-inline constexpr hn::Rebind<std::uint8_t, decltype(kWord)> kCountBytes;
-
-// or keep them.
-struct CountKeeper {
-  std::uint8_t* kept;
-  std::uint32_t origin;
-
-  template <class Lanes>
-  HWY_INLINE void operator()(Words counts, std::uint32_t slot, const Lanes& /*lanes*/) const {
-    hn::StoreU(hn::U8FromU32(counts), kCountBytes, kept + (slot - origin));
-  }
-};
-
-template <bool kSmall, bool kOneDraw, class Take>
+template <bool kSmall, bool kOneDraw>
 HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots,
-                               Take take) {
+                               float weight, float* inputs) {
   const std::uint32_t* entries = table.entries.data();
   const std::uint32_t draws = kOneDraw ? 1 : table.draws;
   alignas(64) std::uint32_t small[PoissonTable::kSmall];  // a copy that can stay in registers
@@ -78,31 +53,18 @@ HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Tick t
                                    : hn::GatherIndex(kWord, entries, hn::BitCast(kInt, words & low_bits));
         count += hn::Min(words, entry) & low_bits;
       }
-      take(count, slot, lanes);
+      prefetch_next_page(inputs + slot);
+      lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
     });
   });
 }
 
 void poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
              float* inputs) {
-  const auto kernel = !table.is_small()  ? count_events<false, true, CountAdder>
-                      : table.draws == 1 ? count_events<true, true, CountAdder>
-                                         : count_events<true, false, CountAdder>;
-  kernel(table, key, tick, slots, {weight, inputs});
-}
-
-void keep(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, std::uint8_t* counts) {
-  const auto kernel =
-      table.draws == 1 ? count_events<true, true, CountKeeper> : count_events<true, false, CountKeeper>;
-  kernel(table, key, tick, slots, {counts, slots.first / kLanes * kLanes});
-}
-
-void add_kept(const std::uint8_t* counts, NeuronRange slots, float weight, float* inputs) {
-  const std::uint32_t origin = round_down(slots.first, kLanes);
-  for_each_vector(slots, [=](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
-    CountAdder{weight, inputs}(hn::PromoteTo(kWord, hn::LoadU(kCountBytes, counts + (slot - origin))), slot,
-                               lanes);
-  });
+  const auto kernel = !table.is_small()  ? count_events<false, true>
+                      : table.draws == 1 ? count_events<true, true>
+                                         : count_events<true, false>;
+  kernel(table, key, tick, slots, weight, inputs);
 }
 
 NeuronId* fire(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick, NeuronId first,
@@ -148,8 +110,6 @@ HWY_AFTER_NAMESPACE();
 namespace myelin::engine {
 
 HWY_EXPORT(poisson);
-HWY_EXPORT(keep);
-HWY_EXPORT(add_kept);
 HWY_EXPORT(fire);
 HWY_EXPORT(fill);
 HWY_EXPORT(gaps);
@@ -157,15 +117,6 @@ HWY_EXPORT(gaps);
 void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
                  float* inputs) {
   HWY_DYNAMIC_DISPATCH(poisson)(table, key, tick, slots, weight, inputs);
-}
-
-void draw_counts(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots,
-                 std::uint8_t* counts) {
-  HWY_DYNAMIC_DISPATCH(keep)(table, key, tick, slots, counts);
-}
-
-void add_counts(const std::uint8_t* counts, NeuronRange slots, float weight, float* inputs) {
-  HWY_DYNAMIC_DISPATCH(add_kept)(counts, slots, weight, inputs);
 }
 
 NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,

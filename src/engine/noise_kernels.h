@@ -11,12 +11,6 @@ namespace myelin::engine {
 void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
                  float* inputs);
 
-// The same in two steps, if the table is small, so that its counts fit a byte. `counts` begins at the
-// multiple of kLanes at or below the first slot.
-void draw_counts(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots,
-                 std::uint8_t* counts);
-void add_counts(const std::uint8_t* counts, NeuronRange slots, float weight, float* inputs);
-
 // Appends first + i for each i in `indices` whose word, halved, is at most limits[i]. `fired` has room for
 // 16 more than can. Returns its new end.
 NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,

@@ -1,5 +1,6 @@
 #include "engine/partial_sums.h"
 
+#include <bit>
 #include <utility>
 
 #include "engine/synapse_kernels.h"
@@ -11,8 +12,8 @@ std::vector<SumSpace::Memory>& SumSpace::spare(std::size_t size) {
   return (found != spare_.end() ? *found : spare_.emplace_back(size, std::vector<Memory>())).second;
 }
 
-void SumSpace::begin(std::uint64_t step) {
-  if (std::exchange(step_, step) == step) return;
+void SumSpace::begin() {
+  ++step_;
   for (; used_ > 0; --used_) {
     auto& [partial, memory, cleared] = uses_[used_ - 1];
     if (memory.sums.data() == nullptr) continue;
@@ -21,9 +22,11 @@ void SumSpace::begin(std::uint64_t step) {
   }
 }
 
-PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots, bool ahead) {
-  std::vector<Memory>& fitting = spare(slots.size());
-  if (fitting.empty()) fitting.push_back({Buffer<std::uint32_t>(slots.size())});
+PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots) {
+  // Few sizes, since a thread sums for many modules.
+  const std::size_t size = std::bit_ceil(slots.size());
+  std::vector<Memory>& fitting = spare(size);
+  if (fitting.empty()) fitting.push_back({Buffer<std::uint32_t>(size)});
   Use& use = used_ < uses_.size() ? uses_[used_] : uses_.emplace_back();
   use.memory = std::move(fitting.back());
   fitting.pop_back();
@@ -36,7 +39,7 @@ PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots, bool ahead
                  .sums = use.memory.sums.data(),
                  .touched = {slots.first, slots.first},
                  .carries = std::move(use.partial.carries),
-                 .in_cache_of = ahead ? nullptr : this,
+                 .in_cache_of = this,
                  .cold = std::exchange(use.memory.step, step_) != step_,
                  .index = used_++};
   return use.partial;
@@ -60,6 +63,7 @@ void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots
   }
   if (count == 0) return;
   if (count > 1 && base->in_cache_of != this) base = nullptr;
+  if (scratch_.size() == 0) scratch_ = Buffer<std::uint32_t>(kWidestBand);
   const SumsView total =
       base != nullptr ? view_of(*base) : SumsView{scratch_.data(), slots.first / kLanes * kLanes, true};
   carries_.clear();

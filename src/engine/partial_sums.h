@@ -18,22 +18,20 @@ struct PartialSums {
   std::uint32_t* sums = nullptr;
   NeuronRange touched;
   std::vector<std::uint32_t> carries;
-  const SumSpace* in_cache_of = nullptr;  // unless they were made ahead of the step
-  bool cold = false;                      // their memory is not yet used in this step
-  std::size_t index = 0;                  // in their space
-  PartialSums* next = nullptr;            // in whichever list they are put
+  const SumSpace* in_cache_of = nullptr;
+  bool cold = false;            // their memory is not used since begin()
+  std::size_t index = 0;        // in their space
+  PartialSums* next = nullptr;  // in whichever list they are put
 };
 
 // A thread clears its own sums as it reads them, and uses their memory again while that is in its cache. It
 // only reads those of other threads, which clear them before their next use.
 class SumSpace {
  public:
-  explicit SumSpace(std::uint32_t band_width) : scratch_(band_width) {}
-
-  // Ends all partial sums that were made for another step.
-  void begin(std::uint64_t step);
-  // Zero sums for `slots`, which last until the next step.
-  PartialSums& open(std::uint32_t channel, NeuronRange slots, bool ahead);
+  // Ends all its partial sums.
+  void begin();
+  // Zero sums for `slots`, which last until the next begin().
+  PartialSums& open(std::uint32_t channel, NeuronRange slots);
   // For sums that have stayed untouched.
   void drop(const PartialSums& part) { note_cleared(part, 0); }
   // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to `inputs`.
@@ -43,7 +41,7 @@ class SumSpace {
   struct Memory {
     Buffer<std::uint32_t> sums;
     NeuronRange stale;       // indices
-    std::uint64_t step = 0;  // of its last use
+    std::uint64_t step = 0;  // of its last use, counting calls of begin()
   };
   struct Use {
     PartialSums partial;

@@ -21,8 +21,11 @@ Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayou
     const Group probed = clipped(probe.of, layout.own_neurons());
     for (const NeuronRange& neurons : probed.ranges) {
       const std::uint32_t first = layout.slot_of(neurons.first);
-      sampled_.push_back(
-          {&groups[layout.population_at(first)], {first, first + neurons.size()}, variable_of(probe)});
+      sampled_.push_back({&groups[layout.population_at(first)],
+                          {first, first + neurons.size()},
+                          variable_of(probe),
+                          probe_values_});
+      probe_values_ += neurons.size();
     }
   }
 }
@@ -33,36 +36,35 @@ Readout::Variable Readout::variable_of(const Probe& probe) {
   return probe.variable == "gsyn_inh" ? Variable::kInhibition : Variable::kExcitation;
 }
 
-void Readout::sample(const Sampled& sampled, const CellState& state, std::vector<float>& values) const {
+float Readout::value_of(const Sampled& sampled, std::uint32_t slot, const CellState& state) const {
+  if (sampled.variable == Variable::kPotential) return sampled.group->potential(state, slot);
+  if (sampled.variable == Variable::kAdaptation) return state.adaptation()[slot];
   const bool inhibitory = sampled.variable == Variable::kInhibition;
-  const bool alpha = spec_of(sampled.group->cell).synapse == SynapseKind::kAlpha;
-  for (std::uint32_t slot = sampled.slots.first; slot < sampled.slots.last; ++slot) {
-    if (sampled.variable == Variable::kPotential) {
-      values.push_back(sampled.group->potential(state, slot));
-    } else if (sampled.variable == Variable::kAdaptation) {
-      values.push_back(state.adaptation()[slot]);
-    } else {
-      values.push_back(alpha ? state.alpha(inhibitory)[slot]
-                             : state.input(inhibitory)[slot] + fresh_input_->sums(inhibitory)[slot]);
-    }
+  if (spec_of(sampled.group->cell).synapse == SynapseKind::kAlpha) return state.alpha(inhibitory)[slot];
+  return state.input(inhibitory)[slot] + fresh_input_->sums(inhibitory)[slot];
+}
+
+void Readout::sample(NeuronRange slots, const CellState& state, std::span<float> values) const {
+  for (const Sampled& sampled : sampled_) {
+    const NeuronRange own = overlap(sampled.slots, slots);
+    for (std::uint32_t slot = own.first; slot < own.last; ++slot)
+      values[sampled.first_value + (slot - sampled.slots.first)] = value_of(sampled, slot, state);
   }
 }
 
-void Readout::read(const CellState& state, TickOutput& output) {
-  output.actuators.clear();
+void Readout::filter(const std::vector<NeuronId>& fired, std::vector<float>& values) {
+  values.clear();
   for (const Filter& filter : filters_) {
-    auto spike = std::ranges::lower_bound(output.fired, filter.neurons.first);
+    auto spike = std::ranges::lower_bound(fired, filter.neurons.first);
     for (NeuronId end = filter.neurons.first + filter.width; end <= filter.neurons.last;
          end += filter.width) {
       std::uint32_t spikes = 0;
-      for (; spike != output.fired.end() && *spike < end; ++spike) ++spikes;
-      double& rate = rates_[output.actuators.size()];
+      for (; spike != fired.end() && *spike < end; ++spike) ++spikes;
+      double& rate = rates_[values.size()];
       rate += filter.share * (spikes * 1000.0 / filter.width - rate);
-      output.actuators.push_back(static_cast<float>(rate));
+      values.push_back(static_cast<float>(rate));
     }
   }
-  output.probes.clear();
-  for (const Sampled& sampled : sampled_) sample(sampled, state, output.probes);
 }
 
 }  // namespace myelin::engine

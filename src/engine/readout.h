@@ -12,8 +12,11 @@ class Readout {
   Readout(const Model& model, const ModuleWiring& wiring, const SlotLayout& layout,
           const std::vector<CellGroup>& groups, const FreshInput* fresh_input);
 
-  // Takes the spikes from `output`, and fills in its actuators and probes.
-  void read(const CellState& state, TickOutput& output);
+  std::size_t probe_values() const { return probe_values_; }
+  // Writes those of a tick's probed values that belong to `slots`.
+  void sample(NeuronRange slots, const CellState& state, std::span<float> values) const;
+  // Overwrites `values` with the actuators', after a tick with these spikes.
+  void filter(const std::vector<NeuronId>& fired, std::vector<float>& values);
 
   // The filtered rate of every channel of every actuator. It is part of the module's state.
   std::vector<double>& rates() { return rates_; }
@@ -30,14 +33,16 @@ class Readout {
     const CellGroup* group;
     NeuronRange slots;
     Variable variable;
+    std::size_t first_value;
   };
 
   static Variable variable_of(const Probe& probe);
-  void sample(const Sampled& sampled, const CellState& state, std::vector<float>& values) const;
+  float value_of(const Sampled& sampled, std::uint32_t slot, const CellState& state) const;
 
   const FreshInput* fresh_input_;
   std::vector<Filter> filters_;
   std::vector<Sampled> sampled_;
+  std::size_t probe_values_ = 0;
   std::vector<double> rates_;
 };
 

@@ -25,10 +25,6 @@ std::uint32_t rows_worth_keeping(const Bundle& bundle) {
   return rows >= 2 && bundle.rows_per_source >= 2 ? rows : 0;
 }
 
-std::uint32_t words_to_borrow(const Bundle& bundle) {
-  return rows_worth_keeping(bundle) != 0 ? 0 : LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1);
-}
-
 // Four for each thread, among all strips.
 std::uint32_t lanes_for(const Bundle& bundle, unsigned threads) {
   return threads == 1 ? 1 : (4 * threads - 1) / bundle.strips + 1;
@@ -41,7 +37,7 @@ Route::Route(const Bundle& bundle, const History& history, Tick lag, unsigned th
       history_(&history),
       lag_(lag),
       arrivals_(bundle.delays()),
-      words_per_row_(words_to_borrow(bundle)),
+      words_per_row_(LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1)),
       rows_in_word_(rows_worth_keeping(bundle)) {
   if (!bundle.is_queued()) return;
   lane_busy_until_.resize(lanes_for(bundle, threads), -1);
@@ -74,7 +70,6 @@ void Route::age() {
   under_way_ -= finished;
   head_ = bundle_->is_queued() ? end_ : head_ + finished;
   first_new_ = end_;
-  admitted_ = false;
 }
 
 void Route::make_room(std::size_t rows) {
@@ -84,7 +79,6 @@ void Route::make_room(std::size_t rows) {
     for (std::vector<std::uint64_t>* words : {&sizes_, &places_}) {
       if (!words->empty()) std::copy(words->data() + head_, words->data() + end_, words->data());
     }
-    first_of_pass_ -= head_;
     first_new_ = end_ = kept;
     head_ = 0;
   }
@@ -95,7 +89,6 @@ void Route::make_room(std::size_t rows) {
 }
 
 void Route::admit(const std::vector<NeuronId>& spikes) {
-  admitted_ = true;
   if (spikes.empty()) return;
   newest_ = first_from(spikes, bundle_->sources.first);
   const std::uint32_t count = first_from(spikes, bundle_->sources.last) - newest_;
@@ -106,60 +99,77 @@ void Route::admit(const std::vector<NeuronId>& spikes) {
   end_ += count;
 }
 
-RoutePass Route::begin_pass(Tick tick, unsigned threads) {
-  const bool first = std::exchange(tick_, tick) != tick;
-  if (first) age();
-  first_of_pass_ = first ? head_ : end_;
-  if (const std::vector<NeuronId>* spikes = history_->find(tick - lag_ - bundle_->min_delay)) admit(*spikes);
-  if (under_way_ == 0 || (bundle_->is_queued() && !admitted_)) return {.waits = !admitted_};
-  if (bundle_->is_queued()) return choose_lanes(threads);
-  const std::uint32_t rows = end_ - first_of_pass_;
-  return {rows, rows, rows, std::size_t{rows} * words_per_row_, !admitted_};
+DueRows Route::begin_tick(Tick tick, unsigned threads) {
+  age();
+  admit(history_->at(tick - lag_ - bundle_->min_delay));
+  if (under_way_ == 0) return {};
+  const std::uint32_t rows = end_ - head_;
+  return bundle_->is_queued() ? choose_lanes(tick, threads) : DueRows{rows, rows, rows};
 }
 
-RoutePass Route::choose_lanes(unsigned threads) {
-  const std::uint32_t rows = end_ - first_of_pass_;
+DueRows Route::choose_lanes(Tick tick, unsigned threads) {
+  const std::uint32_t rows = end_ - head_;
   const Cost least = kLeastLaneCost + cost_of_own_sums(bundle_->slots_of_strip(0).size());
-  filled_lanes_ = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / least + 1);
-  if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled_lanes_, tick_ + bundle_->waits - 1);
+  const std::uint32_t filled = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / least + 1);
+  if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled, tick + bundle_->waits - 1);
   const std::uint32_t lanes =
-      std::ranges::count_if(lane_busy_until_, [&](Tick last) { return last >= tick_; });
+      std::ranges::count_if(lane_busy_until_, [&](Tick last) { return last >= tick; });
   // Filling the queues is about two thirds of the work.
-  return {rows, lanes, (2 * rows + under_way_ / bundle_->waits) / 3 + 1, std::size_t{rows} * words_per_row_};
+  return {rows, lanes, (2 * rows + under_way_ / bundle_->waits) / 3 + 1, now_, filled};
 }
 
-void Route::advance(NeuronRange rows, Burst& burst) {
-  const NeuronRange places = {first_of_pass_ + rows.first, first_of_pass_ + rows.last};
+std::uint32_t Route::words_for_a_row(bool with_numbers) const {
+  return with_numbers || rows_in_word_ == 0 ? words_per_row_ : 0;
+}
+
+void Route::borrow(DueRows& due, std::uint64_t* words, std::uint32_t* numbers) {
+  const bool kept = words_for_a_row(numbers != nullptr) == 0;
+  due.numbers = numbers != nullptr ? numbers : due_.data() + head_;
+  due.sizes = kept ? sizes_.data() + head_ : words;
+  if (bundle_->is_stored())
+    due.places = kept ? places_.data() + head_ : words + std::size_t{due.rows} * words_per_row_ / 2;
+}
+
+void Route::advance(const DueRows& due, NeuronRange rows, Burst& burst) {
+  const NeuronRange places = {head_ + rows.first, head_ + rows.last};
   const std::uint32_t first_new = std::clamp(first_new_, places.first, places.last);
-  std::uint32_t* due = due_.data();
-  std::transform(due + places.first, due + first_new, due + places.first,
+  std::uint32_t* numbers = due_.data();
+  std::transform(numbers + places.first, numbers + first_new, numbers + places.first,
                  [](std::uint32_t row) { return row + 1; });
   if (first_new < places.last) {
-    std::transform(newest_ + (first_new - first_new_), newest_ + (places.last - first_new_), due + first_new,
+    std::transform(newest_ + (first_new - first_new_), newest_ + (places.last - first_new_),
+                   numbers + first_new,
                    [each = bundle_->rows_per_source, origin = bundle_->sources.first](NeuronId neuron) {
                      return (neuron - origin) * each;
                    });
   }
-  const LocatedRows all = located();
+  const LocatedRows all = located(due);
   for_each_age(rows,
                [&](NeuronRange part, bool kept) { kept ? all.advance(part) : all.prefetch(part, burst); });
 }
 
-void Route::locate(NeuronRange rows) {
-  const LocatedRows all = located();
+void Route::locate(const DueRows& due, NeuronRange rows) {
+  const LocatedRows all = located(due);
   for_each_age(rows, [&](NeuronRange part, bool kept) {
     if (!kept) all.gather(part);
   });
+  if (due.numbers == due_.data() + head_) return;
+  const auto copy = [&](const auto& own, auto* borrowed) {
+    if (!own.empty()) std::copy_n(own.data() + head_ + rows.first, rows.size(), borrowed + rows.first);
+  };
+  copy(due_, due.numbers);
+  copy(sizes_, due.sizes);
+  copy(places_, due.places);
 }
 
 // Calls visit(part of the rows, whether the words that they had a tick ago tell of them).
 template <class Visit>
 void Route::for_each_age(NeuronRange rows, const Visit& visit) const {
   if (rows_in_word_ == 0) return visit(rows, false);
-  const NeuronRange places = {first_of_pass_ + rows.first, first_of_pass_ + rows.last};
+  const NeuronRange places = {head_ + rows.first, head_ + rows.last};
   const auto emit = [&](NeuronRange run, bool kept) {
     const NeuronRange part = overlap(places, run);
-    if (!is_empty(part)) visit({part.first - first_of_pass_, part.last - first_of_pass_}, kept);
+    if (!is_empty(part)) visit({part.first - head_, part.last - head_}, kept);
   };
   const std::uint32_t ages = arrivals_.size();
   std::uint32_t place = end_;
@@ -175,38 +185,34 @@ void Route::for_each_age(NeuronRange rows, const Visit& visit) const {
   }
 }
 
-LocatedRows Route::located() {
-  const std::span<const std::uint32_t> rows(due_.data() + first_of_pass_, end_ - first_of_pass_);
-  const bool stored = bundle_->is_stored();
-  if (rows_in_word_ != 0)
-    return {*bundle_, rows, sizes_.data() + first_of_pass_,
-            stored ? places_.data() + first_of_pass_ : nullptr};
-  return {*bundle_, rows, memory_, stored ? memory_ + rows.size() * words_per_row_ / 2 : nullptr};
+LocatedRows Route::located(const DueRows& due) {
+  const std::span<const std::uint32_t> rows(due_.data() + head_, due.rows);
+  if (rows_in_word_ == 0) return {*bundle_, rows, due.sizes, due.places};
+  return {*bundle_, rows, sizes_.data() + head_, bundle_->is_stored() ? places_.data() + head_ : nullptr};
 }
 
-Subrows Route::subrows(std::uint32_t strip, NeuronRange rows, int shift) {
-  return {*bundle_,
-          strip,
-          {due_.data() + first_of_pass_ + rows.first, rows.size()},
-          located().subrows(strip).from(rows.first),
-          shift};
+Subrows Route::subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows, int shift) const {
+  const LocatedRows all(*bundle_, {due.numbers, due.rows}, due.sizes, due.places);
+  return {
+      *bundle_, strip, {due.numbers + rows.first, rows.size()}, all.subrows(strip).from(rows.first), shift};
 }
 
 // Returns the queue whose turn it is.
-std::vector<Event>& Route::advance_queues(std::uint32_t strip, std::uint32_t lane, int shift) {
+std::vector<Event>& Route::advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane,
+                                          int shift) {
   std::vector<Event>* ring = &queues_[(lane * bundle_->strips + strip) * bundle_->waits];
-  const auto edge = [&](std::uint64_t lanes) -> std::uint32_t {
-    return (end_ - first_of_pass_) * lanes / filled_lanes_;
-  };
-  if (lane < filled_lanes_) queue_subrows(subrows(strip, {edge(lane), edge(lane + 1)}, shift), ring, now_);
-  return ring[now_];
+  const auto edge = [&](std::uint64_t lanes) -> std::uint32_t { return due.rows * lanes / due.filled_lanes; };
+  if (lane < due.filled_lanes)
+    queue_subrows(subrows(due, strip, {edge(lane), edge(lane + 1)}, shift), ring, due.now);
+  return ring[due.now];
 }
 
-std::uint64_t Route::sum(std::uint32_t strip, NeuronRange items, int shift, const StripSums& to) {
-  if (!bundle_->is_queued()) return sum_subrows(subrows(strip, items, shift), to);
+std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange items, int shift,
+                         const StripSums& to) {
+  if (!bundle_->is_queued()) return sum_subrows(subrows(due, strip, items, shift), to);
   std::uint64_t events = 0;
   for (std::uint32_t lane = items.first; lane < items.last; ++lane) {
-    std::vector<Event>& queue = advance_queues(strip, lane, shift);
+    std::vector<Event>& queue = advance_queues(due, strip, lane, shift);
     sum_events(queue, to);
     events += queue.size();
     queue.clear();
@@ -214,12 +220,11 @@ std::uint64_t Route::sum(std::uint32_t strip, NeuronRange items, int shift, cons
   return events;
 }
 
-void Route::skip(std::uint32_t strip, int shift) {
-  if (bundle_->is_queued()) advance_queues(strip, 0, shift).clear();
+void Route::skip(const DueRows& due, std::uint32_t strip, int shift) {
+  if (bundle_->is_queued()) advance_queues(due, strip, 0, shift).clear();
 }
 
 void Route::reset() {
-  tick_ = -1;
   under_way_ = head_ = end_ = 0;
   std::ranges::fill(arrivals_, 0);
   std::ranges::fill(lane_busy_until_, -1);

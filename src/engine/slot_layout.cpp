@@ -7,11 +7,6 @@
 #include "model/wiring.h"
 
 namespace myelin::engine {
-namespace {
-
-constexpr std::uint32_t kWidestBand = 16'384;
-
-}  // namespace
 
 SlotLayout::SlotLayout(const ModuleSpec& module, NeuronRange own)
     : module_(module), first_slots_{0}, own_neurons_(own) {
@@ -30,6 +25,17 @@ NeuronRange SlotLayout::own_bands() const {
   if (is_empty(own_slots_)) return {0, 1};
   return {own_slots_.first / band_width_,
           own_slots_.last == slots() ? bands_ : (own_slots_.last - 1) / band_width_ + 1};
+}
+
+std::vector<NeuronRange> SlotLayout::cut(unsigned slices) const {
+  const NeuronRange own = own_bands();
+  const std::uint32_t step = std::bit_floor(std::max(own.size() / slices, 1U));
+  std::vector<NeuronRange> runs;
+  for (std::uint32_t band = round_down(own.first, step); band < own.last; band += step) {
+    const NeuronRange slots = own_among(slots_of_bands(band, band + step));
+    if (!is_empty(slots)) runs.push_back(slots);
+  }
+  return runs;
 }
 
 std::uint32_t SlotLayout::slot_of(NeuronId neuron) const {

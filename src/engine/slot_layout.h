@@ -24,6 +24,8 @@ inline NeuronRange extent(const Group& group) {
   return {group.ranges.front().first, group.ranges.back().last};
 }
 
+inline constexpr std::uint32_t kWidestBand = 16'384;
+
 // Slots are cut into equal *bands*, a power of two of them, each small enough for its input sums to stay in
 // the first-level cache. Bands are also what threads share out. Synapses are drawn band by band, so the
 // cut is part of the format, and depends on nothing but the module's populations.
@@ -41,10 +43,16 @@ class SlotLayout {
     return {std::min(first * band_width_, slots()), std::min(last * band_width_, slots())};
   }
 
+  NeuronRange rest_of_band(std::uint32_t slot) const {
+    return {slot, (slot / band_width_ + 1) * band_width_};
+  }
+
   NeuronRange own_neurons() const { return own_neurons_; }
   NeuronRange own_slots() const { return own_slots_; }
   // At least one, even if there are no own slots.
   NeuronRange own_bands() const;
+  // The own slots in about so many runs of bands, or fewer if bands are few. They are aligned as strips are.
+  std::vector<NeuronRange> cut(unsigned slices) const;
   // Never inside out.
   NeuronRange own_among(NeuronRange slots) const {
     return {std::clamp(slots.first, own_slots_.first, own_slots_.last),

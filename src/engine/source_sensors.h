@@ -1,6 +1,8 @@
 // The sensors that drive a module's spike sources: those of rates, and those of spikes.
 #pragma once
 
+#include <algorithm>
+
 #include "engine/sources.h"
 #include "model/wiring.h"
 
@@ -12,6 +14,12 @@ class SourceSensors {
 
   // One sample for each of the module's sensors, or an empty one. Before the sources fire.
   void take(const std::vector<std::vector<float>>& samples);
+
+  // Whether that would change anything.
+  bool acts_on(const std::vector<std::vector<float>>& samples) const {
+    return !of_spikes_.empty() ||
+           std::ranges::any_of(of_rates_, [&](const Input& input) { return !samples[input.sample].empty(); });
+  }
 
   // The Hz of every channel of every sensor of rates. It is part of the module's state.
   const std::vector<float>& held() const { return held_; }

@@ -65,41 +65,18 @@ void Stimuli::hold(const std::vector<std::vector<float>>& samples) {
   }
 }
 
-void Stimuli::draw_noise(const Selection& selection, Tick tick, NeuronRange slots, Drawn& drawn) const {
-  drawn.tick = tick;
-  drawn.origin = round_down(slots.first, kLanes);
-  drawn.noises.clear();
-  for (const std::uint32_t index : selection.noises.on(tick)) {
-    const Noise& noise = noises_[index];
-    if (!noise.table.is_small()) continue;
-    if (drawn.counts.size() == drawn.noises.size()) drawn.counts.emplace_back(slots.last - drawn.origin);
-    const NeuronRange driven = overlap(slots, noise.slots);
-    draw_counts(noise.table, noise.key.at(tick), tick, driven,
-                &drawn.counts[drawn.noises.size()][round_down(driven.first, kLanes) - drawn.origin]);
-    drawn.noises.push_back(index);
-  }
-}
-
-void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots, const Drawn& drawn,
-                        CellState& state) const {
+void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots, CellState& state) const {
   for (const std::uint32_t index : selection.noises.on(tick)) {
     const Noise& noise = noises_[index];
     const NeuronRange driven = overlap(slots, noise.slots);
     if (is_empty(driven)) continue;
-    const auto weight = static_cast<float>(std::abs(noise.spec.amplitude));
-    float* inputs = state.input(noise.spec.amplitude < 0);
-    const auto found = drawn.tick == tick ? std::ranges::find(drawn.noises, index) : drawn.noises.end();
-    if (found == drawn.noises.end()) {
-      add_poisson(noise.table, noise.key.at(tick), tick, driven, weight, inputs);
-      continue;
-    }
-    const Buffer<std::uint8_t>& counts = drawn.counts[found - drawn.noises.begin()];
-    add_counts(&counts[round_down(driven.first, kLanes) - drawn.origin], driven, weight, inputs);
+    add_poisson(noise.table, noise.key.at(tick), tick, driven,
+                static_cast<float>(std::abs(noise.spec.amplitude)), state.input(noise.spec.amplitude < 0));
   }
 }
 
-Column Stimuli::currents(const Selection& selection, Tick tick, NeuronRange slots, const Column& offsets,
-                         float* scratch) const {
+Column Stimuli::currents(const Selection& selection, Tick tick, std::span<const float> held,
+                         NeuronRange slots, const Column& offsets, float* scratch) const {
   const std::span<const std::uint32_t> on = selection.currents.on(tick);
   if (selection.sensors.empty() && on.empty()) return offsets;
   const std::uint32_t origin = round_down(slots.first, kLanes);
@@ -116,7 +93,7 @@ Column Stimuli::currents(const Selection& selection, Tick tick, NeuronRange slot
     const NeuronRange driven = overlap(slots, sensor.slots);
     std::uint32_t channel = (driven.first - sensor.slots.first) / width;
     for (std::uint32_t first = sensor.slots.first + channel * width; first < driven.last; first += width) {
-      add_current(overlap(driven, {first, first + width}), held_[sensor.first_held + channel++], scratch,
+      add_current(overlap(driven, {first, first + width}), held[sensor.first_held + channel++], scratch,
                   origin);
     }
   }

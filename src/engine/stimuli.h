@@ -18,14 +18,6 @@ class Stimuli {
     std::vector<std::uint32_t> sensors;
   };
 
-  // Poisson counts that were drawn ahead of their step, for a selection's slots.
-  struct Drawn {
-    Tick tick = -1;
-    std::uint32_t origin = 0;  // the slot of each first count
-    std::vector<std::uint32_t> noises;
-    std::vector<Buffer<std::uint8_t>> counts;  // for each of those
-  };
-
   Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout);
 
   Selection select(NeuronRange slots) const;
@@ -36,13 +28,11 @@ class Stimuli {
   std::vector<float>& held() { return held_; }
   const std::vector<float>& held() const { return held_; }
 
-  // Adds the Poisson input that is taken in during `tick`. Drawing it first is optional.
-  void draw_noise(const Selection& selection, Tick tick, NeuronRange slots, Drawn& drawn) const;
-  void add_noise(const Selection& selection, Tick tick, NeuronRange slots, const Drawn& drawn,
-                 CellState& state) const;
-  // The whole current into each slot. `scratch` has room for a band.
-  Column currents(const Selection& selection, Tick tick, NeuronRange slots, const Column& offsets,
-                  float* scratch) const;
+  // Adds the Poisson input that is taken in during `tick`.
+  void add_noise(const Selection& selection, Tick tick, NeuronRange slots, CellState& state) const;
+  // The whole current into each slot, given held() as it was in that tick. `scratch` has room for a band.
+  Column currents(const Selection& selection, Tick tick, std::span<const float> held, NeuronRange slots,
+                  const Column& offsets, float* scratch) const;
 
  private:
   struct Noise {

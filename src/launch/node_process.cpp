@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "client/key_file.h"
 #include "launch/interrupts.h"
+#include "launch/own_cores.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"
 #include "node/node.h"
@@ -90,6 +91,8 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
     host_options.compute_threads =
         default_threads(std::ranges::count(cluster.nodes, self->machine, &NodeSpec::machine));
   }
+  const OwnCores cores(host_options.compute_threads);
+  host_options.cores = cores.numbers();
   NodeIdentity identity{.id = host_options.self,
                         .pid = getpid(),
                         .data = host_options.data,

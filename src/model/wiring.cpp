@@ -36,6 +36,8 @@ std::vector<Link> links_of(const Model& model, const auto& divide) {
   }
   std::vector<Link> links;
   for (auto& [ends, link] : by_ends) {
+    const auto back = by_ends.find({link.target, link.source});
+    link.reach_back = back == by_ends.end() ? 0 : back->second.reach;
     link.senders = united(std::move(link.senders));
     links.push_back(std::move(link));
   }

@@ -16,6 +16,7 @@ struct Link {
   // where the cells behind the shortest delays respond in the next tick.
   Tick reach = 0;
   std::vector<NeuronRange> senders;  // ascending and disjoint: only these neurons' spikes cross the link
+  Tick reach_back = 0;               // of the link the other way, if there is one
 };
 
 // Each list is in declared order, links by source and then target.

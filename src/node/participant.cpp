@@ -17,9 +17,7 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
       server_(context_, member_, copies_, stored),
       reporter_(context_, port_, founding) {
   const RunOptions& options = context_.run->options;
-  LinkConditions conditions{options.link_delay, options.link_jitter, options.link_loss};
-  if (options.ordinary) conditions.machine.emplace(*options.ordinary, self, context_.now);
-  host.impair_links(conditions);
+  host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
   for (const ModuleId module : log_.modules()) open_copy(module);
   lifeline_.on_disk(
       host, DiskLane::kArchive, [run = id()](Files& files) { return read_outcome(files, run); },
@@ -95,8 +93,9 @@ void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
 
 void Participant::disconnected(Peer peer) {
   context_.update_now();
-  port_.post([peer](Scheduler& scheduler) { scheduler.disconnected(peer); });
-  if (is_client(peer)) server_.forget(peer);
+  if (!is_client(peer)) return;
+  port_.post([peer](Scheduler& scheduler) { scheduler.forget(peer); });
+  server_.forget(peer);
 }
 
 void Participant::follow_placement() {

@@ -16,8 +16,8 @@ Tick rebuild_module(const Setup& setup, ModuleId module, const StoredRun::Recove
   stepper.load(*recovery.checkpoint, serial);
   for (const BlockPtr& logged : recovery.blocks) {
     stepper.take_logged(*logged);
-    stepper.run(logged->reach(), serial);
-    logged->is_stub() ? stepper.cut_stub() : stepper.close_block(serial);
+    stepper.run(logged->reach());
+    logged->is_stub() ? stepper.cut_stub() : stepper.close_block();
     if (stepper.block->digest != logged->digest) {
       throw RunError(fmt::format("module {} differs from its log in ticks {} to {}", name, logged->from,
                                  logged->reach() - 1));

@@ -14,6 +14,7 @@ class RunTickActor final : public TickActor {
     const auto sender = peers_->in_run(from);
     return sender && actor_->receive(*sender, datagram);
   }
+  std::unique_ptr<TickWorker> make_worker(unsigned thread) override { return actor_->make_worker(thread); }
   Nanos poll() override { return actor_->poll(); }
 
  private:
@@ -40,7 +41,11 @@ class RunTickHost final : public TickHost {
   void post(std::function<void()> task) override { host_->post(std::move(task)); }
   Nanos now() override { return host_->now(); }
   void post_back(std::function<void()> task) override { host_->post_back(std::move(task)); }
-  void compute(ComputeJob job) override { host_->compute(std::move(job)); }
+  void wake(unsigned threads) override { host_->wake(threads); }
+  void flush() override { host_->flush(); }
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
+    host_->compute(rank, std::move(work), std::move(done));
+  }
 
  private:
   std::shared_ptr<TickHost> host_;

@@ -13,7 +13,7 @@ TickPort::TickPort(const RunContext& context)
   host_->drive(scheduler_);
 }
 
-// The scheduler must end in a turn.
+// The scheduler must end on the receiving thread.
 TickPort::~TickPort() {
   scheduler_.reset();
   host_->drive(nullptr);

@@ -88,7 +88,7 @@ double Arrangement::sent_per_tick(NodeId node) const {
   std::int64_t total = 0;
   for (const std::uint32_t node_pair : std::span(node_pair_of_).subspan(node * work_.size(), work_.size()))
     total += node_pairs_[node_pair].rate;
-  return static_cast<double>(total) / kPeriod;
+  return static_cast<double>(total) * problem_.copies / kPeriod;
 }
 
 Tick Arrangement::batch(NodeId from, NodeId to) const {
@@ -128,7 +128,7 @@ void Arrangement::count_work(ModuleId module, int sign) {
 
 void Arrangement::count_link(LinkId id, int sign) {
   const Link& link = problem_.wiring.links[id];
-  const Tick batch = batch_ticks(link.reach);
+  const Tick batch = batch_ticks(link, problem_.options.one_way_ms);
   const double price = sign * prices_.by_link[id] * (problem_.copies == 1 ? 1 : 0.5);
   for (unsigned copy = 0; copy < problem_.copies; ++copy) {
     const NodeId from = homes_[link.source][heard_copy(link, copy)];

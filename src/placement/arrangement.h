@@ -33,14 +33,16 @@ class Arrangement {
   double load(NodeId node) const { return work_[node] / problem_.nodes[node].power(); }
   // By how much of its memory they are too large for it.
   double overfill(NodeId node) const;
-  // Messages a tick, in and out.
+  // Messages a tick, in and out, of those copies. A twin's double them, but the earlier of the two counts.
   double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
   // What a hop between two nodes takes beyond the usual transit, without the wait behind other messages.
   double extra_ms(NodeId from, NodeId to) const { return extra_ms_[from] + extra_ms_[to]; }
+  // To both copies of its targets.
   double sent_per_tick(NodeId node) const;
   // The ticks between two messages, or 0 if there are none.
   Tick batch(NodeId from, NodeId to) const;
-  // Which copy of a link's source a copy of its target listens to.
+  // The copy of a link's source that times a copy of its target: one on its node, or else its own side's. The
+  // other is heard too, but a failure may leave only this one.
   unsigned heard_copy(const Link& link, unsigned copy) const;
 
  private:

@@ -74,7 +74,7 @@ Limit tightest_path(const Problem& problem, const Timing& timing) {
 double upkeep(const Arrangement& arrangement) {
   double cores = kInputLogCores;
   for (NodeId node = 0; node < arrangement.problem().nodes.size(); ++node)
-    cores += kNodeCores + arrangement.traffic(node) * kMessageCores;
+    cores += kNodeCores + 2 * arrangement.sent_per_tick(node) * kMessageCores;
   return cores;
 }
 
@@ -102,15 +102,15 @@ double stalled_share(const Arrangement& arrangement) {
   return std::min(kMost, stolen + spread_ms / computing / 2 / kLeadMs);
 }
 
-Feasibility judge(const Arrangement& arrangement, double round_trip_ms, double shared_cores) {
-  const Timing timing(arrangement, round_trip_ms / 2);
+Feasibility judge(const Arrangement& arrangement, double shared_cores) {
+  const Timing timing(arrangement, arrangement.problem().options.one_way_ms);
   const std::size_t nodes = arrangement.problem().nodes.size();
   std::vector<Limit> limits = {
       slowest_module(timing),
       whole_machine(arrangement, shared_cores),
       busiest_node(Limit::Kind::kNode, nodes,
                    [&](NodeId node) {
-                     return arrangement.load(node) + arrangement.traffic(node) * kMessageCores /
+                     return arrangement.load(node) + 2 * arrangement.sent_per_tick(node) * kMessageCores /
                                                          arrangement.problem().nodes[node].power();
                    }),
       busiest_node(Limit::Kind::kMessages, nodes, [&](NodeId node) { return timing.messages_ms(node); }),
@@ -121,8 +121,11 @@ Feasibility judge(const Arrangement& arrangement, double round_trip_ms, double s
   return {.limits = std::move(limits), .pace = pace_of(timing).share, .stalled = stalled_share(arrangement)};
 }
 
-double longest_round_trip_ms(const Arrangement& arrangement, double shared_cores) {
-  const auto holds = [&](double ms) { return judge(arrangement, ms, shared_cores).real_time(); };
+double longest_round_trip_ms(Problem problem, const Plan& plan, double shared_cores) {
+  const auto holds = [&](double ms) {
+    problem.options.one_way_ms = ms / 2;
+    return judge(arrangement_of(problem, plan), shared_cores).real_time();
+  };
   constexpr double kResolutionMs = 0.02;
   if (!holds(0)) return -1;
   double kept = 0;
@@ -165,8 +168,9 @@ Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
                    const std::vector<NodeSpec>& nodes, const Plan& plan, unsigned copies,
                    double round_trip_ms, double shared_cores) {
   const std::vector<double> work = costs.work();
-  const Arrangement arrangement = arrangement_of({model, wiring, nodes, work, costs, copies}, plan);
-  Feasibility result = judge(arrangement, round_trip_ms, shared_cores);
+  const Arrangement arrangement =
+      arrangement_of({model, wiring, nodes, work, costs, copies, {.one_way_ms = round_trip_ms / 2}}, plan);
+  Feasibility result = judge(arrangement, shared_cores);
   result.nodes = node_loads(arrangement, plan);
   const double upkeep_of_each = upkeep(arrangement) / copies / static_cast<double>(costs.modules.size());
   for (ModuleId module = 0; module < costs.modules.size(); ++module) {
@@ -174,7 +178,7 @@ Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
     for (const NodeId node : std::span(plan.homes[module]).first(copies)) slowness += 1 / nodes[node].speed;
     result.cores.push_back(costs.modules[module].cores * slowness / copies + upkeep_of_each);
   }
-  result.longest_round_trip_ms = longest_round_trip_ms(arrangement, shared_cores);
+  result.longest_round_trip_ms = longest_round_trip_ms(arrangement.problem(), plan, shared_cores);
   return result;
 }
 

@@ -90,7 +90,7 @@ Pace pace_near(const Timing& timing, double guess) {
     if (stride.from != stride.to) {
       const LinkId link = stride.edge / problem.copies;
       pace.by_link[link] += stride.weight / ticks;
-      steps = steps_in_hop(problem.wiring.links[link]);
+      steps = timing.steps_in_hop(problem.wiring.links[link]);
     }
     pace.by_step[timing.module_of(stride.from)] += stride.weight / ticks * steps;
   }

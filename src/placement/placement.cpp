@@ -18,11 +18,9 @@
 namespace myelin {
 namespace {
 
-// When nodes send more than this in a tick, on average, fewer and fuller ones are tried ...
+// When nodes send more than this in a tick, on average, fewer and fuller ones are tried: packets make
+// most of the delay between machines. Local nodes may send as many to each copy.
 constexpr double kMessageBudget = 5;
-// ... as long as the work takes no more than this share of their threads, and the model stays easy for them.
-constexpr double kLightLoad = 0.45;
-constexpr double kCalmStrain = 0.75;
 // They are also tried when a tick takes more than this many ms, and kept if they help. What a node does not
 // use is there for a failed one's modules, for bursts, and for its network, which is slow on a full machine.
 constexpr double kHighStrain = 0.9;
@@ -33,6 +31,7 @@ constexpr double kBadHopMs = 0.25;
 // A rare peak that the nodes could not ride anyway counts as this load. It then keeps them all in use, but
 // does not decide how the rest of the time goes.
 constexpr double kRarePeakLoad = 0.6;
+constexpr double kMemberWaitMs = 2;  // for a sample, on a machine whose threads are all busy
 constexpr double kNotablyLess = 0.95;
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
@@ -95,7 +94,6 @@ class Planner {
     std::vector<Pair> homes;
     double strain = 0;    // the ms that a tick takes on the worse side, which a failure leaves to do the work
     double messages = 0;  // that a node sends in a tick
-    double load = 0;      // of all its nodes together
     bool fits = true;     // in their memory
   };
 
@@ -110,11 +108,11 @@ class Planner {
     }
     Draft best = draft_on(pairs);
     for (std::future<Draft>& future : fuller_drafts) {
-      const bool chatty = best.messages > kMessageBudget;
+      const bool chatty =
+          best.messages > (usual_conditions(problem_.nodes) ? 1 : problem_.copies) * kMessageBudget;
       if (!chatty && best.strain <= kHighStrain) break;
       Draft fuller = future.get();
-      const bool quieter =
-          chatty && fuller.load <= kLightLoad && fuller.strain <= std::max(best.strain, kCalmStrain);
+      const bool quieter = chatty && fuller.strain <= std::max(best.strain, kHighStrain);
       const bool quicker = best.strain > kHighStrain && fuller.strain <= kNotablyLess * best.strain;
       if ((quieter || quicker) && fuller.fits) best = std::move(fuller);
     }
@@ -133,8 +131,11 @@ class Planner {
     std::vector<std::vector<Pair>> choices;
     if (problem_.options.fill == Fill::kEven || pinned()) return choices;
     while (pairs.size() > 1 && choices.size() < kMostFullerDrafts) {
-      pairs.resize(evenly_filled(pairs.size() * 3 / 4));
-      if (!have_room(pairs, peak_work(), kHighestLoad)) break;
+      std::size_t count = evenly_filled(pairs.size() * 3 / 4);
+      while (count < pairs.size() && !have_room(std::span(pairs).first(count), peak_work(), kHighestLoad))
+        ++count;
+      if (count == pairs.size()) break;
+      pairs.resize(count);
       choices.push_back(pairs);
     }
     return choices;
@@ -192,7 +193,8 @@ class Planner {
   std::vector<Pair> without_odd_node(const std::vector<Pair>& pairs) const {
     std::vector<Pair> even = pairs;
     even.resize(std::min(pairs.size(), problem_.nodes.size() / 2));
-    return even.size() >= kFewestPairsForSpare && can_mirror(even) && load_on(nodes_in(even)) <= kLightLoad
+    return even.size() >= kFewestPairsForSpare && can_mirror(even) &&
+                   have_room(even, peak_work(), kHighestLoad)
                ? even
                : pairs;
   }
@@ -230,7 +232,7 @@ class Planner {
       for (Pair& pair : homes) pair[1] = mirror[pair[0]];
     }
     const Arrangement whole(problem_, homes, nodes_in(pairs));
-    return {homes, strain_of(whole), mean_messages(whole), load_on(nodes_in(pairs)),
+    return {homes, strain_of(whole), mean_messages(whole),
             std::ranges::all_of(nodes_in(pairs), [&](NodeId node) { return whole.overfill(node) == 0; })};
   }
 
@@ -268,20 +270,14 @@ class Planner {
     return sent / static_cast<double>(holders.size());
   }
 
-  double load_on(const std::vector<NodeId>& nodes) const {
-    double threads = 0;
-    for (const NodeId node : nodes) threads += problem_.nodes[node].power();
-    return peak_work() * problem_.copies / threads;
-  }
-
   double peak_work() const { return std::accumulate(problem_.work.begin(), problem_.work.end(), 0.0); }
 
   // Whether a copy's `work` and their own upkeep stay within that share of their threads. The best nodes are
   // partly those whose probe was lucky, so none counts as faster than usual.
-  bool have_room(const std::vector<Pair>& pairs, double work, double load) const {
+  bool have_room(std::span<const Pair> pairs, double work, double load) const {
     constexpr double kUpkeep = kNodeCores + 2 * kMessageBudget * kMessageCores;
     double room = 0;
-    for (const NodeId node : nodes_in(pairs)) {
+    for (const NodeId node : nodes_in({pairs.begin(), pairs.end()})) {
       const NodeSpec& spec = problem_.nodes[node];
       room += load * spec.threads * std::min(1.0F, spec.speed) - kUpkeep;
     }
@@ -299,7 +295,8 @@ class Planner {
 std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arrangement& arrangement) {
   const std::vector<double> on_the_way_ms = sample_delays(nodes);
   const auto delay_ms = [&](NodeId node) {
-    return on_the_way_ms[node] + (kWakeMs + kStepInHop * arrangement.load(node)) / nodes[node].speed;
+    // A member's thread is not pinned, and may have to wait for a slice to end.
+    return on_the_way_ms[node] + (kWakeMs + kMemberWaitMs * arrangement.load(node)) / nodes[node].speed;
   };
   std::set<NodeId> twins;
   std::vector<NodeId> candidates(nodes.size());
@@ -335,7 +332,7 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const Costs& costs
     throw InputError(fmt::format("a run needs at least 3 machines, not {}; nodes on one host count as one",
                                  machines.size()));
   }
-  Plan plan;
+  Plan plan{.one_way_ms = options.one_way_ms};
   for (const ModuleCost& module : costs.modules) {
     plan.work.push_back(module.cores);
     plan.bytes.push_back(module.bytes);

@@ -40,10 +40,11 @@ double Timing::messages_ms(NodeId node) const {
 Edge Timing::hop(const Link& link, unsigned copy) const {
   const std::uint32_t from = vertex_of(link.source, arrangement_.heard_copy(link, copy));
   const std::uint32_t to = vertex_of(link.target, copy);
-  Edge edge{from, to, steps_in_hop(link) * step_ms(from), static_cast<double>(link.reach) - mean_wait(link)};
   const NodeId sender = node_of(from);
   const NodeId receiver = node_of(to);
-  if (sender == receiver) return edge;
+  const auto reach = static_cast<double>(link.reach);
+  if (sender == receiver) return {from, to, kStepInHop * step_ms(from), reach};
+  Edge edge{from, to, steps_in_hop(link) * step_ms(from), reach - mean_wait(link)};
   edge.cost += std::max(kWakeMs, transit_ms() + arrangement_.extra_ms(sender, receiver)) +
                (arrangement_.traffic(sender) + arrangement_.traffic(receiver)) / 2 * kQueueMs +
                crowding_ms(arrangement_.load(sender)) + crowding_ms(arrangement_.load(receiver));

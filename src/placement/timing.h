@@ -9,12 +9,6 @@
 
 namespace myelin {
 
-// The ticks that a link's spikes wait for their batch to fill.
-inline double mean_wait(const Link& link) { return static_cast<double>(batch_ticks(link.reach) - 1) / 2; }
-
-// The steps of its source that a hop has to wait for.
-inline double steps_in_hop(const Link& link) { return kStepInHop + mean_wait(link); }
-
 // Each computing copy is a vertex, and an edge says how long its end may have to wait for its start.
 class Timing {
  public:
@@ -37,6 +31,12 @@ class Timing {
   // From a message being due to the step that it frees, between usual nodes that have no other messages.
   double transit_ms() const { return one_way_ms_ + kWakeMs; }
 
+  // The ticks that a link's spikes wait for their batch to fill, if they cross the network.
+  double mean_wait(const Link& link) const {
+    return static_cast<double>(batch_ticks(link, one_way_ms_) - 1) / 2;
+  }
+  // The steps of its source that such a hop has to wait for.
+  double steps_in_hop(const Link& link) const { return kStepInHop + mean_wait(link); }
   // Its allowance is the link's reach, less the mean wait for a batch to fill.
   Edge hop(const Link& link, unsigned copy) const;
   // By link, then copy.

@@ -3,10 +3,8 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "platform/files.h"
-#include "platform/ordinary_machine.h"
 #include "platform/tick_host.h"
 
 namespace myelin {
@@ -22,12 +20,10 @@ enum class DiskLane : std::uint8_t { kInputLog, kModuleLog, kArchive, kUpkeep };
 // A worse network between nodes than the real one, for trying a model out.
 struct LinkConditions {
   Nanos delay = 0;
-  Nanos jitter = 0;                        // up to this much more delay, without a change of order
-  double loss = 0;                         // the chance that a datagram's packet is dropped
-  std::optional<OrdinaryMachine> machine;  // whose delay comes on top, and whose stalls hold up the tick path
+  Nanos jitter = 0;  // up to this much more delay, without a change of order
+  double loss = 0;   // the chance that a datagram's packet is dropped
 
-  bool delays() const { return delay + jitter > 0 || machine; }
-  Nanos delay_without_jitter(Nanos now) const { return delay + (machine ? machine->delay(now) : 0); }
+  bool delays() const { return delay + jitter > 0; }
 };
 
 class Host {
@@ -58,8 +54,7 @@ class Host {
   // Null unless this is a node. It may outlive this object, but not the machine's own host.
   virtual std::shared_ptr<TickHost> tick_host() { return nullptr; }
 
-  static constexpr std::int64_t kAside = ComputeJob::kAside;
-  // Both run `work` on another thread, then `done` on the actor's. Ranks are those of ComputeJob. Work that
+  // Both run `work` on another thread, then `done` on the actor's. Ranks are as in TickHost. Work that
   // throws ends the process.
   virtual void compute(std::int64_t rank, std::function<void(Parallel&)> work,
                        std::function<void()> done) = 0;

@@ -2,25 +2,24 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 
-#include "base/types.h"
+#include "model/wiring.h"
 
 namespace myelin {
 
 inline constexpr Tick kLongestBatch = 16;
 
-// A frame is due once this many ticks are unsent: from 1 to kLongestBatch, and never more than the reach.
-// A long link waits as long as still leaves its hop more time than a tight one has.
-constexpr Tick batch_ticks(Tick reach) {
-  constexpr Tick kKeptForTheHop = 4;
-  const auto half = static_cast<Tick>(std::bit_floor(static_cast<std::uint64_t>(reach / 2)));
-  return std::clamp<Tick>(std::max(half, reach - kKeptForTheHop), 1, kLongestBatch);
-}
+// A frame is due once this many ticks are unsent. Packets make most of a network's delay, so a link spends
+// two thirds of its reach on sending fewer. With more than the reach, two modules could wait for each other
+// for good.
+constexpr Tick batch_ticks(Tick reach) { return std::clamp<Tick>(2 * reach / 3, 1, kLongestBatch); }
 
-// The same while the link's source keeps time.
-constexpr Tick calm_batch_ticks(Tick reach) {
-  return std::max(batch_ticks(reach), std::min<Tick>(reach - 1, 2));
+// Or fewer, if it forms a loop with the link back that could not afford the wait on a network so slow.
+inline Tick batch_ticks(const Link& link, double one_way_ms) {
+  constexpr double kStepMs = 0.5;  // with its waking
+  const double spare_ms = static_cast<double>(link.reach + link.reach_back) / 2 - one_way_ms - kStepMs;
+  const Tick most = batch_ticks(link.reach);
+  return link.reach_back == 0 ? most : 1 + static_cast<Tick>(std::clamp<double>(spare_ms, 0, most - 1));
 }
 
 }  // namespace myelin

@@ -10,18 +10,18 @@ constexpr NeuronId kWordBits = 32;
 
 }  // namespace
 
-void push_packed(Raster& packed, std::span<const NeuronId> fired) {
+std::span<const std::uint32_t> packed(std::span<const NeuronId> fired, std::vector<std::uint32_t>& scratch) {
   const std::size_t words = fired.empty() ? 0 : 2 + fired.back() / kWordBits;
-  if (fired.size() <= words) return packed.push(fired);
-  std::vector<std::uint32_t> bitmap(words);
-  bitmap[0] = kBitmapFollows;
+  if (fired.size() <= words) return fired;
+  scratch.assign(words, 0);
+  scratch[0] = kBitmapFollows;
   std::uint32_t word = 0;
   for (NeuronId before = 0; const NeuronId neuron : fired) {
     word = ((neuron ^ before) < kWordBits ? word : 0) | 1U << neuron % kWordBits;
-    bitmap[1 + neuron / kWordBits] = word;
+    scratch[1 + neuron / kWordBits] = word;
     before = neuron;
   }
-  packed.push(bitmap);
+  return scratch;
 }
 
 std::span<const NeuronId> unpacked(std::span<const std::uint32_t> tick, std::vector<NeuronId>& scratch) {

@@ -100,8 +100,10 @@ struct Save {
   std::vector<Blame> blames;              // for its late ticks
   std::vector<LateLoop> loops;
   std::vector<TimeLoss> losses;  // of its last tick, for the next leader to go on from
+  // The ticks of all modules that one holder had computed and the others had only copied.
+  std::uint64_t computed_once = 0;
   MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent, blames, loops,
-                losses)
+                losses, computed_once)
 };
 
 // Readers could have the ticks before `to` at that time.

@@ -23,7 +23,7 @@ Feed feed_of(const Sensor& sensor) {
   return {.kind = Feed::Kind::kSensor, .reach = sensor.delay, .width = sensor.holds() ? sensor.channels : 0};
 }
 
-Feeds::Feeds(const Model& model, const Wiring& wiring) : into_(wiring.modules.size()) {
+Feeds::Feeds(const Model& model, const Wiring& wiring, double one_way_ms) : into_(wiring.modules.size()) {
   for (const Link& link : wiring.links) {
     into_[link.target].push_back(feeds_.size());
     feeds_.push_back({.kind = Feed::Kind::kLink,
@@ -31,8 +31,7 @@ Feeds::Feeds(const Model& model, const Wiring& wiring) : into_(wiring.modules.si
                       .source = link.source,
                       .target = link.target,
                       .reach = link.reach,
-                      .batch = batch_ticks(link.reach),
-                      .calm_batch = calm_batch_ticks(link.reach),
+                      .batch = batch_ticks(link, one_way_ms),
                       .width = model.module_of(link.source).size(),
                       .senders = link.senders});
   }

@@ -27,7 +27,6 @@ struct Feed {
   ModuleId target = 0;               // not of an actuator
   Tick reach = 0;                    // the target needs the feed's tick k to compute tick k + reach
   Tick batch = 1;                    // a frame is due once this many ticks are unsent
-  Tick calm_batch = 1;               // or this many, while the source keeps time
   std::uint32_t width = 0;           // the source's neurons, the channels, or 0: any number of values
   std::vector<NeuronRange> senders;  // of a link
 
@@ -41,7 +40,8 @@ Feed feed_of(const Sensor& sensor);
 
 class Feeds {
  public:
-  Feeds(const Model& model, const Wiring& wiring);
+  // `one_way_ms` is as in Plan.
+  Feeds(const Model& model, const Wiring& wiring, double one_way_ms = 0);
 
   std::size_t size() const { return feeds_.size(); }
   const Feed& operator[](FeedId feed) const { return feeds_[feed]; }

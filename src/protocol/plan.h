@@ -44,8 +44,7 @@ struct NodeSpec {
   double power() const { return threads * double{speed}; }
 };
 
-// A module's two holders, on different machines. With one computing copy, the first computes. With two,
-// a first holder normally hears from the senders' first holders, and a second from their second.
+// A module's two holders, on different machines. With one computing copy, the first computes.
 using Homes = std::vector<NodeId>;
 
 struct Plan {
@@ -53,7 +52,8 @@ struct Plan {
   std::vector<double> work;     // by module: the cores that one copy takes in real time, on average
   std::vector<NodeId> members;  // of the input log: three, on different machines
   std::vector<double> bytes;    // by module: of a computing copy. Empty in a run of store format 1
-  MYELIN_FIELDS(homes, work, members, bytes)
+  double one_way_ms = 0;        // between two usual nodes, which decides the links' batches
+  MYELIN_FIELDS(homes, work, members, bytes, one_way_ms)
 };
 
 }  // namespace myelin

@@ -37,6 +37,7 @@ void check_fit(const Setup& setup) {
   MYELIN_WELL_FORMED(setup.id != 0 && setup.plan.homes.size() == modules &&
                      setup.plan.work.size() == modules);
   MYELIN_WELL_FORMED(setup.plan.bytes.empty() || setup.plan.bytes.size() == modules);
+  MYELIN_WELL_FORMED(std::isfinite(setup.plan.one_way_ms));
   for (const NodeSpec& node : setup.nodes) {
     // A name is also a folder of a local run.
     MYELIN_WELL_FORMED(limits::is_valid_name(node.name) && node.threads >= 1 && node.threads <= kMaxThreads);

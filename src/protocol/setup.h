@@ -47,12 +47,10 @@ struct RunOptions {
   bool stay = false;                     // modules move only for failures
   std::vector<Tick> snapshots;           // the starts of the blocks at which holders keep the state, in order
   std::optional<Tick> forked_at;         // the run's ticks and samples before it are another run's
-  // Every node acts as an OrdinaryMachine of that set. It only slows a run: it is for trying a model or a
-  // change on one machine before a cluster. See journal/ordinary-machines.md.
-  std::optional<std::uint32_t> ordinary;
-  std::optional<ForkOrigin> origin;  // also in a replay of a fork
+  std::optional<std::uint32_t> unused;   // keeps its place in stored runs
+  std::optional<ForkOrigin> origin;      // also in a replay of a fork
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
-                link_loss, lockstep, stay, snapshots, forked_at, ordinary, origin)
+                link_loss, lockstep, stay, snapshots, forked_at, unused, origin)
 };
 
 // Except in lock-step only whole blocks are saved, so the last is computed past the run's end,

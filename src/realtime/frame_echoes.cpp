@@ -9,27 +9,25 @@ namespace {
 constexpr Nanos kLongestRoundTrip = 2 * kMaxOptionTime + kSecond;
 
 // A sample counts as at most twice the mean, so that a stall is not mistaken for a slow network.
-void blend(Nanos& mean, Nanos sample, int samples) {
-  mean = mean == 0 ? sample : mean + (std::min(sample, 2 * mean) - mean) / samples;
+Nanos blend(Nanos mean, Nanos sample, int samples) {
+  return mean == 0 ? sample : mean + (std::min(sample, 2 * mean) - mean) / samples;
 }
 
 }  // namespace
 
 void FrameEchoes::stamp(NodeId to, msg::Frames& frames, Nanos now) const {
-  const Contact& peer = peers_[to];
   frames.stamp = now;
-  if (peer.heard != INT64_MIN) frames.echo = peer.stamp + (now - peer.heard);
+  if (const Nanos offset = peers_[to].offset; offset != kNever) frames.echo = now + offset;
 }
 
-void FrameEchoes::heard(NodeId from, const msg::Frames& frames, Nanos now, TimeSum& sum) {
+std::optional<Nanos> FrameEchoes::heard(NodeId from, const msg::Frames& frames, Nanos now) {
   Contact& peer = peers_[from];
-  peer.heard = now;
-  peer.stamp = frames.stamp;
-  if (!frames.echo || *frames.echo >= now || *frames.echo < now - kLongestRoundTrip) return;
+  peer.offset = frames.stamp - now;
+  if (!frames.echo || *frames.echo >= now || *frames.echo < now - kLongestRoundTrip) return std::nullopt;
   const Nanos round_trip = now - *frames.echo;
-  blend(peer.recent, round_trip, 16);
-  blend(recent_, round_trip, 64);
-  sum.add(round_trip);
+  peer.recent = blend(peer.recent, round_trip, 16);
+  recent_ = blend(recent_, round_trip, 64);
+  return round_trip;
 }
 
 }  // namespace myelin

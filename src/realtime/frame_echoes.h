@@ -1,33 +1,34 @@
 #pragma once
 
+#include <atomic>
+
 #include "protocol/messages.h"
 
 namespace myelin {
 
-// The round trips that frames really see, from one node's turn to another's and back. Each message of frames
-// carries its sender's time, and returns the last that came the other way, plus the time since. No clocks
-// need agree.
+// The round trips that frames really see. Each message of frames carries its sender's time, and returns the
+// last that came the other way, plus the time since. No clocks need agree.
 class FrameEchoes {
  public:
   explicit FrameEchoes(std::size_t nodes) : peers_(nodes) {}
 
+  // From any thread.
   void stamp(NodeId to, msg::Frames& frames, Nanos now) const;
-  void heard(NodeId from, const msg::Frames& frames, Nanos now, TimeSum& sum);
-
-  Nanos last_heard(NodeId node) const { return peers_[node].heard; }
-  // Of late. For a node that has returned none, that of all the others.
-  Nanos to(NodeId node) const { return peers_[node].recent != 0 ? peers_[node].recent : recent_; }
   Nanos recent() const { return recent_; }
+
+  // For the receiving thread. Returns the round trip, if the frames tell of one.
+  std::optional<Nanos> heard(NodeId from, const msg::Frames& frames, Nanos now);
+  // Of late. For a node that has returned none, that of all the others.
+  Nanos to(NodeId node) const { return peers_[node].recent != 0 ? peers_[node].recent : recent(); }
 
  private:
   struct Contact {
-    Nanos heard = INT64_MIN;
-    Nanos stamp = 0;
+    std::atomic<Nanos> offset = kNever;  // its last stamp, less the time at which that came
     Nanos recent = 0;
   };
 
   std::vector<Contact> peers_;
-  Nanos recent_ = 0;
+  std::atomic<Nanos> recent_ = 0;
 };
 
 }  // namespace myelin

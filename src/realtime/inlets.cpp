@@ -19,30 +19,20 @@ constexpr std::size_t kMostEarlyFrames = 16;
 
 }  // namespace
 
-Inlets::Inlets(const TickContext& context)
-    : context_(context), inlets_(context.run->feeds.size()), hedging_(context) {}
+Inlets::Inlets(TickContext& context, const RunView& view, const Nanos& now)
+    : context_(context), view_(view), now_(now), inlets_(context.run->feeds.size()) {}
 
 void Inlets::need_from(ModuleId module, Tick tick) {
   for (const FeedId feed : context_.run->feeds.into(module)) {
-    Inlet& inlet = inlets_[feed];
+    Track& heard = context_.heard[feed];
     const Tick first_needed = tick - context_.run->feeds[feed].reach;
-    if (!inlet.open) {
+    if (!std::exchange(inlets_[feed].open, true)) {
       open_.push_back(feed);
-      sweep_at_ = context_.now;
-      greet_other_copies(feed);
+      sweep_at_ = now_;
     }
-    if (!inlet.open || first_needed < inlet.known.from()) inlet.known.reset(first_needed);
-    inlet.open = true;
-    inlet.known.drop_before(first_needed);
-    while (inlet.known.to() < context_.run->options.first_tick) inlet.known.close_tick();
+    first_needed < heard.from() ? heard.reset(first_needed) : heard.drop_before(first_needed);
+    while (heard.to() < context_.run->options.first_tick) heard.push({});
   }
-}
-
-// An empty message makes the connection, so that turning to another copy costs no handshake.
-void Inlets::greet_other_copies(FeedId id) {
-  const Feed& feed = context_.run->feeds[id];
-  if (feed.kind != Feed::Kind::kLink) return;
-  for (const Holder& holder : context_.holders(feed.source)) wants_.try_emplace(holder.node);
 }
 
 void Inlets::close(ModuleId module) {
@@ -50,46 +40,46 @@ void Inlets::close(ModuleId module) {
     for (const Supplier& supplier : inlets_[feed].suppliers)
       wants_[supplier.node].wants.push_back({feed, msg::kCancel});
     inlets_[feed] = Inlet();
+    context_.heard[feed].close();
   }
   std::erase_if(open_, [this](FeedId feed) { return !inlets_[feed].open; });
 }
 
 void Inlets::receive(NodeId from, const msg::Frames& frames) {
   for (const Frame& frame : frames.frames) {
-    if (!note_frame(from, frame.feed, frame.from, frame.to)) continue;
-    Inlet& inlet = inlets_[frame.feed];
-    if (frame.from > inlet.known.to()) {
-      keep_early(frame);
-      continue;
-    }
-    take(frame);
-    while (!inlet.early.empty() && inlet.early.front().from <= inlet.known.to()) {
-      const Frame early = std::move(inlet.early.front());
-      inlet.early.erase(inlet.early.begin());
-      take(early);
-    }
+    if (!note_frame(from, frame)) continue;
+    const Track& heard = context_.heard[frame.feed];
+    frame.from > heard.to() ? keep_early(frame) : take(frame.feed, frame.from, frame.to, frame.data);
+    std::vector<Frame>& early = inlets_[frame.feed].early;
+    for (; !early.empty() && early.front().from <= heard.to(); early.erase(early.begin()))
+      take(frame.feed, early.front().from, early.front().to, early.front().data);
   }
 }
 
-void Inlets::receive_own(FeedId feed, const Raster& ticks) {
-  if (note_frame(context_.self, feed, ticks.from(), ticks.to()) && ticks.from() <= known_until(feed))
-    extend(feed, ticks);
+void Inlets::take_logged(const Block& block) {
+  const std::vector<FeedId>& feeds = context_.run->feeds.into(block.module);
+  MYELIN_WELL_FORMED(block.intake.size() == feeds.size());
+  for (std::size_t index = 0; const FeedId feed : feeds) {
+    const Tick reach = context_.run->feeds[feed].reach;
+    MYELIN_CHECK(block.from - reach <= context_.heard[feed].to());
+    take(feed, block.from - reach, block.to() - reach, block.intake[index++]);
+  }
 }
 
 // False unless the feed is wanted from that node.
-bool Inlets::note_frame(NodeId from, FeedId id, Tick first, Tick last) {
-  Inlet& inlet = inlets_[id];
-  const auto supplier = std::ranges::find(inlet.suppliers, from, &Supplier::node);
-  if (supplier == inlet.suppliers.end()) {
-    wants_[from].wants.push_back({id, msg::kCancel});
+bool Inlets::note_frame(NodeId from, const Frame& frame) {
+  std::vector<Supplier>& suppliers = inlets_[frame.feed].suppliers;
+  const auto supplier = std::ranges::find(suppliers, from, &Supplier::node);
+  if (supplier == suppliers.end()) {
+    wants_[from].wants.push_back({frame.feed, msg::kCancel});
     return false;
   }
-  // A supplier that trails another is told to skip ahead, which keeps it quiet until it gets there.
-  const Tick mark = inlet.known.to();
-  const bool astray = first > mark || last + kBlockTicks < mark;
-  if (astray && context_.now >= supplier->asked + context_.patience(from)) ask(id, *supplier);
-  if (first <= mark) supplier->contact = context_.now;
-  supplier->delivered = last;
+  // Another supplier will fill a gap. One that trails is told to skip ahead, which keeps it quiet until it
+  // gets there.
+  const Tick mark = context_.heard[frame.feed].to();
+  const bool astray = (frame.from > mark && suppliers.size() == 1) || frame.to + kBlockTicks < mark;
+  if (astray && now_ >= supplier->asked + patience(from)) ask(frame.feed, *supplier);
+  if (frame.from <= mark) supplier->contact = now_;
   return true;
 }
 
@@ -101,74 +91,59 @@ void Inlets::keep_early(const Frame& frame) {
   early.insert(std::ranges::upper_bound(early, frame.from, {}, &Frame::from), frame);
 }
 
-void Inlets::take(const Frame& frame) {
-  if (frame.to <= known_until(frame.feed)) return;
-  context_.run->feeds[frame.feed].decode(frame.data, frame.from, frame.to, scratch_);
-  extend(frame.feed, scratch_);
-}
-
-void Inlets::extend(FeedId id, const Raster& ticks) {
-  Inlet& inlet = inlets_[id];
+void Inlets::take(FeedId id, Tick from, Tick to, ByteView data) {
+  Track& heard = context_.heard[id];
+  if (to <= heard.to()) return;
   const Feed& feed = context_.run->feeds[id];
-  if (ticks.to() <= inlet.known.to()) return;
-  fed_.push_back(feed.target);
-  if (feed.kind != Feed::Kind::kLink) return inlet.known.extend(ticks, ticks.to());
-  while (inlet.known.to() < ticks.to()) push_packed(inlet.known, ticks.at(inlet.known.to()));
-
-  const Supplier& preferred = inlet.suppliers.front();
-  hedging_.overtaken(preferred.node, ticks.to() - feed.calm_batch - preferred.delivered);
+  feed.decode(data, from, to, scratch_);
+  if (feed.kind != Feed::Kind::kLink) return heard.extend(scratch_);
+  while (heard.to() < to) heard.push(packed(scratch_.at(heard.to()), bitmap_));
 }
 
-void Inlets::hand_over(FeedId feed, Raster& intake, Tick stop) {
-  const Raster& known = inlets_[feed].known;
-  if (context_.run->feeds[feed].kind != Feed::Kind::kLink) return intake.extend(known, stop);
-  while (intake.to() < stop) intake.push(unpacked(known.at(intake.to()), neurons_));
-}
-
-Nanos Inlets::starved(FeedId feed, Tick tick, Nanos since) {
+Nanos Inlets::starved(FeedId feed, Nanos since) {
   Inlet& inlet = inlets_[feed];
-  Nanos wake = context_.now + rested(kStarvedAskGap);
+  inlet.own_is_stuck = now_ >= since + kAskGap;
+  Nanos wake = now_ + rested(kStarvedAskGap);
   for (Supplier& supplier : inlet.suppliers) {
     const Nanos last = std::max(since, supplier.contact);
-    const Nanos gap =
-        std::max(std::min(2 * (last - since), kStarvedAskGap), context_.patience(supplier.node));
-    if (context_.now >= last + rested(gap)) {
-      ask(feed, supplier);
-    } else {
-      wake = std::min(wake, last + rested(gap));
-    }
+    const Nanos gap = rested(std::max(std::min(2 * (last - since), kStarvedAskGap), patience(supplier.node)));
+    if (now_ >= last + gap) ask(feed, supplier);
+    wake = std::min(wake, std::max(since, supplier.contact) + gap);
   }
-  if (inlet.suppliers.empty() || context_.run->feeds[feed].kind != Feed::Kind::kLink) return wake;
-  return std::min(wake, hedging_.starved(inlet.suppliers.front().node, tick, since));
+  return wake;
+}
+
+// How long to wait for a node's answer or its next frame: frames may be two ticks apart.
+Nanos Inlets::patience(NodeId node) const {
+  return std::max(context_.round_trips.to(node), 2 * kTickLength) + kTickLength;
 }
 
 Nanos Inlets::rested(Nanos gap) const { return std::max(gap, std::ssize(open_) * kRestForEachFeed); }
 
 void Inlets::ask(FeedId feed, Supplier& supplier) {
-  supplier.asked = supplier.contact = context_.now;
-  wants_[supplier.node].wants.push_back({feed, inlets_[feed].known.to()});
+  supplier.asked = supplier.contact = now_;
+  wants_[supplier.node].wants.push_back({feed, context_.heard[feed].to()});
 }
 
-void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const {
+void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) {
   const Feed& feed = context_.run->feeds[id];
-  if (feed.kind == Feed::Kind::kSensor) {
-    nodes = context_.view.members;
-    return;
-  }
   nodes.clear();
-  for (const Holder& holder : context_.holders(feed.source)) {
-    if (holder.computes) nodes.push_back(holder.node);
+  if (feed.kind == Feed::Kind::kSensor) {
+    nodes = view_.members;
+  } else {
+    const Track& own = context_.source_of(feed);
+    const Tick mark = context_.heard[id].to();
+    if (!std::exchange(inlets_[id].own_is_stuck, false) && own.from() <= mark && mark <= own.to()) return;
+    for (const Holder& holder : view_.placement->holders[feed.source]) {
+      if (holder.computes) nodes.push_back(holder.node);
+    }
   }
-  if (nodes.size() < 2) return;
-  // First holders hear first holders and second hear second, so one machine's loss stalls one side only.
-  const bool second = context_.view.placement->role(feed.target, context_.self) != HolderRole::kPrimary;
-  if (nodes[0] != context_.self && (second || nodes[1] == context_.self)) std::swap(nodes[0], nodes[1]);
-  if (!hedging_.suspects(nodes[0])) nodes.resize(1);
+  std::erase(nodes, context_.self);
 }
 
 void Inlets::sweep() {
-  const bool over = context_.view.over();
-  sweep_at_ = context_.now + rested(over ? kAskGap : kSweepGap);
+  const bool over = view_.over();
+  sweep_at_ = now_ + rested(over ? kAskGap : kSweepGap);
   std::vector<NodeId> nodes;
   std::vector<Supplier> suppliers;
   for (const FeedId feed : open_) {
@@ -177,7 +152,7 @@ void Inlets::sweep() {
     suppliers.clear();
     for (const NodeId node : nodes) {
       const auto before = std::ranges::find(inlet.suppliers, node, &Supplier::node);
-      suppliers.push_back(before != inlet.suppliers.end() ? *before : Supplier{node, inlet.known.to()});
+      suppliers.push_back(before != inlet.suppliers.end() ? *before : Supplier{node});
     }
     for (const Supplier& before : inlet.suppliers) {
       if (std::ranges::find(nodes, before.node) == nodes.end())
@@ -186,15 +161,15 @@ void Inlets::sweep() {
     inlet.suppliers = suppliers;
 
     for (Supplier& supplier : inlet.suppliers) {
-      if (!over && context_.now >= supplier.contact + rested(kAskGap)) ask(feed, supplier);
+      if (!over && now_ >= supplier.contact + rested(kAskGap)) ask(feed, supplier);
     }
   }
 }
 
 Nanos Inlets::poll() {
-  const std::int64_t version = context_.view.placement->version;
-  const bool moved = std::exchange(placement_version_, version) != version;
-  if (hedging_.take_risen() || moved || context_.now >= sweep_at_) sweep();
+  const std::int64_t version = view_.placement->version;
+  if (std::exchange(placement_version_, version) != version || now_ >= sweep_at_) sweep();
+  for (auto& [node, subscribe] : std::exchange(wants_, {})) context_.send(node, std::move(subscribe));
   return sweep_at_;
 }
 

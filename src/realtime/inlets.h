@@ -2,76 +2,67 @@
 
 #include <map>
 
-#include "realtime/hedging.h"
+#include "protocol/blocks.h"
+#include "realtime/tick_context.h"
 
 namespace myelin {
 
-// Receives the feeds of this node's computing modules. Each feed has one mark: everything before it is
-// known, and whichever copy of the sender moves it first wins.
+// Receives the feeds of this node's computing modules, on the receiving thread. Each feed has one mark:
+// everything before it is known, and whoever moves it first wins.
 //
-// A link is taken from one copy of its sender, and from the others as far as Hedging says. A sensor is always
-// taken from all members of the input log.
+// A link is taken from every computing copy of its sender, so that one which is slow, stalled or gone delays
+// nothing. A copy on this node is enough by itself while it keeps up. A sensor is taken from all members of
+// the input log.
 class Inlets {
  public:
-  explicit Inlets(const TickContext& context);
+  // `view` and `now` are the scheduler's.
+  Inlets(TickContext& context, const RunView& view, const Nanos& now);
 
   // Opens the module's feeds, if need be, and forgets what ticks before `tick` took in.
   void need_from(ModuleId module, Tick tick);
   void close(ModuleId module);
-  Tick known_until(FeedId feed) const { return inlets_[feed].known.to(); }
-  // Extends `intake` up to `stop`.
-  void hand_over(FeedId feed, Raster& intake, Tick stop);
+  // The feed's module has waited for it since `since`. Returns when to call again, if it still does.
+  Nanos starved(FeedId feed, Nanos since);
 
-  // The feed's module could have computed `tick` since `since`, but for this feed. Returns when to call
-  // again, if it still cannot.
-  Nanos starved(FeedId feed, Tick tick, Nanos since);
-
+  // Both throw DecodeError.
   void receive(NodeId from, const msg::Frames& frames);
-  // From a source on this node.
-  void receive_own(FeedId feed, const Raster& ticks);
-  void disconnected(NodeId node) { hedging_.disconnected(node); }
-  // The modules whose marks have moved. The caller empties it.
-  std::vector<ModuleId>& fed() { return fed_; }
+  void take_logged(const Block& block);
 
-  // Returns when to call it again.
+  // Sends what is to be asked of other nodes. Returns when to call it again.
   Nanos poll();
-  // What is to be asked of each node, this one included.
-  std::map<NodeId, msg::Subscribe> take_wants() { return std::exchange(wants_, {}); }
 
  private:
   struct Supplier {
     NodeId node;
-    Tick delivered = 0;
     Nanos contact = INT64_MIN;  // when it was last asked, or sent a frame that fitted
     Nanos asked = INT64_MIN;
   };
   struct Inlet {
     bool open = false;
-    Raster known;                     // a link's is packed
-    std::vector<Supplier> suppliers;  // a link's preferred one is first
-    std::vector<Frame> early;         // that have overtaken others, by their first tick
+    bool own_is_stuck = false;  // the sender's copy on this node
+    std::vector<Supplier> suppliers;
+    std::vector<Frame> early;  // that have overtaken others, by their first tick
   };
 
-  bool note_frame(NodeId from, FeedId id, Tick first, Tick last);
-  void extend(FeedId id, const Raster& ticks);
-  void take(const Frame& frame);
+  bool note_frame(NodeId from, const Frame& frame);
+  void take(FeedId id, Tick from, Tick to, ByteView data);
   void keep_early(const Frame& frame);
-  void greet_other_copies(FeedId id);
+  Nanos patience(NodeId node) const;
   Nanos rested(Nanos gap) const;
   void ask(FeedId feed, Supplier& supplier);
   void sweep();
-  void choose_suppliers(FeedId id, std::vector<NodeId>& nodes) const;
+  void choose_suppliers(FeedId id, std::vector<NodeId>& nodes);
 
-  const TickContext& context_;
+  TickContext& context_;
+  const RunView& view_;
+  const Nanos& now_;
   std::vector<Inlet> inlets_;  // by feed
   std::vector<FeedId> open_;
-  std::vector<ModuleId> fed_;
-  Hedging hedging_;
   std::map<NodeId, msg::Subscribe> wants_;
   std::int64_t placement_version_ = 0;
   Nanos sweep_at_ = kNever;
   Raster scratch_;
-  std::vector<NeuronId> neurons_;
+  std::vector<std::uint32_t> bitmap_;
 };
 
 }  // namespace myelin

@@ -16,16 +16,8 @@ Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
   return {limit, view_.start_of(std::max(limit + step - 1, view_.hold)) - options_.lead};
 }
 
-double Pacer::urgency(Tick tick, Nanos now) const {
-  // The first of a pair of ticks is let through one tick late.
-  const Nanos calm_for = options_.lead / 2 - kTickLength;
-  if (!keeps_time() || calm_for <= 0) return 1;
-  return std::clamp(1 - static_cast<double>(at_risk_from(tick) - now) / static_cast<double>(calm_for), 0.0,
-                    1.0);
-}
-
 std::int32_t Pacer::lateness_us(Tick tick, Nanos now) const {
-  if (!keeps_time() || tick < view_.hold || tick >= view_.end) return kUntimed;
+  if (!options_.paced || !view_.running() || tick < view_.hold || tick >= view_.end) return kUntimed;
   const Nanos late = now - view_.start_of(tick + 1);
   return static_cast<std::int32_t>(std::clamp<Nanos>(late / kMicrosecond, kUntimed + 1, INT32_MAX));
 }

@@ -17,12 +17,6 @@ class Pacer {
   // Ticks are let through `step` at a time.
   Gate gate(Nanos now, Tick step = 1) const;
 
-  bool keeps_time() const { return options_.paced && view_.running(); }
-  // From 0 for a tick that has only just been let through to 1 once half its lead is gone, at which time its
-  // deadline is at risk. Without a clock to keep, every tick is at 1.
-  double urgency(Tick tick, Nanos now) const;
-  Nanos at_risk_from(Tick tick) const { return view_.start_of(tick) - options_.lead / 2; }
-  bool hurried(Tick tick, Nanos now) const { return urgency(tick, now) > 0.5; }
   // Of a tick that is finished now, or kUntimed.
   std::int32_t lateness_us(Tick tick, Nanos now) const;
 

@@ -17,6 +17,9 @@ struct RunnerOutput {
   std::atomic<Nanos> tick_cost = 0;  // of all its threads, of late
 
   // Used on the node's thread only.
+  void report_failure(const std::string& failure) const {
+    if (heeded) fail(failure);
+  }
   bool heeded = true;  // until the copy starts over or ends
   std::function<void(const BlockPtr&, const CheckpointPtr&)> take_block;
   std::function<void(const std::string&)> fail;

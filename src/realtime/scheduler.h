@@ -1,14 +1,12 @@
 #pragma once
 
-#include <mutex>
-
+#include "realtime/pacer.h"
 #include "realtime/runner.h"
 
 namespace myelin {
 
-// The tick path's state machine for one run. It takes in frames, starts each module's next job as soon as
-// that may begin, and sends what the jobs give. A turn looks only at the modules for which something has
-// changed.
+// The receiving thread's state machine for one run. It takes in frames and the node's orders, opens the
+// pacer's gate, and wakes as many compute threads as there is then work for.
 class Scheduler final : public TickActor {
  public:
   Scheduler(std::shared_ptr<TickHost> host, NodeId self, std::shared_ptr<const Blueprint> run, RunView view);
@@ -16,39 +14,34 @@ class Scheduler final : public TickActor {
   // The node's thread posts these.
   void follow(RunView view);
   void open(ModuleId module, std::shared_ptr<const SynapseLists> lists);
-  void order(ModuleId module, RunnerOrders orders);
-  void close(ModuleId module) { runners_.erase(module); }
+  void order(ModuleId module, RunnerOrders orders) { runners_.at(module).obey(std::move(orders)); }
+  void close(ModuleId module) { runners_.at(module).close(); }
   // The ticks that the input log has sealed since the last call. Those before `oldest` may be forgotten.
   void add_samples(std::uint32_t sensor, const Raster& sealed, Tick oldest);
   // Frames or Subscribe, once check_feeds() has passed it.
   void receive(Peer from, const Message& message);
-  void disconnected(Peer peer);
+  void forget(Peer client) { outlets_.forget(client); }
 
   // From any thread.
-  TickFigures figures() const;
+  TickFigures figures() const { return context_->figures.read(context_->round_trips.recent()); }
 
+  std::unique_ptr<TickWorker> make_worker(unsigned thread) override;
   bool receive(Peer from, ByteView datagram) override;
   Nanos poll() override;
 
  private:
   void read_clock();
-  void move_gate();
-  void pass_on_own_frames();
-  void poll_runners(Tick limit);
+  Pacer::Gate gate() const;
+  Nanos poll_runners(Tick limit);
 
-  TickContext context_;
-  Inlets inlets_{context_};
-  Outlets outlets_{context_};
-  std::vector<Raster> samples_;  // by sensor
+  const std::shared_ptr<TickContext> context_;
+  Agenda agenda_;
+  bool agenda_changed_ = true;
+  Nanos now_ = 0;
+  Nanos poll_due_ = kNever;
+  Inlets inlets_{*context_, agenda_.view, now_};
+  Outlets outlets_{*context_, agenda_.view};
   std::map<ModuleId, Runner> runners_;
-
-  Pacer::Gate gate_{0, INT64_MIN};
-  std::vector<ModuleId> stirred_;
-  Nanos poll_all_at_ = INT64_MIN;
-  Nanos turn_due_ = kNever;
-
-  mutable std::mutex figures_mutex_;
-  TickFigures figures_;
 };
 
 }  // namespace myelin

@@ -29,10 +29,11 @@ bool may_be_forked(const RunOptions& options, Tick tick) {
 }  // namespace
 
 Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
-                 std::shared_ptr<const SynapseLists> lists)
+                 std::shared_ptr<const SynapseLists> lists, double share)
     : run_(std::move(run)),
       module_(module),
       threads_(threads),
+      share_(share),
       wiring_(run_->wiring.modules[module]),
       size_(run_->model.module_of(module).size()),
       lists_(std::move(lists)),
@@ -51,11 +52,22 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
   step_intake_.samples.resize(wiring_.sensors.size());
 }
 
+std::string Stepper::failure_of(const std::function<void()>& work) {
+  try {
+    work();
+    return {};
+  } catch (const DecodeError& malformed) {
+    return fmt::format("its log cannot be used: {}", malformed.what());
+  } catch (const RunError& limit) {
+    return limit.what();
+  }
+}
+
 void Stepper::build(Parallel& parallel) {
   if (!first_state_.empty()) return engine_->load(first_state_);
   engine_.reset();
   engine_ = Engine::build(run_->model, run_->wiring, module_,
-                          {run_->options.first_tick, threads_, lists_.get()}, parallel);
+                          {run_->options.first_tick, threads_, lists_.get(), share_}, parallel);
   // Loading touches all of the state's memory, which the first tick would otherwise wait for.
   Bytes state = engine_->save({});
   engine_->load(state);
@@ -97,48 +109,69 @@ void Stepper::take_logged(const Block& logged) {
   }
 }
 
-void Stepper::run(Tick stop, Parallel& parallel) {
-  MYELIN_CHECK(stop <= open_.to());
-  projected.reset(tick());
-  for (Raster& actuator : actuators) actuator.reset(tick());
-  while (tick() < stop) {
-    parallel.expect_more(tick() + 1 < stop);
-    step(parallel);
+Tick Stepper::take_intake(std::size_t index, const Track& heard, const Track& own, Tick stop) {
+  const Feed& feed = run_->feeds[run_->feeds.into(module_)[index]];
+  Raster& intake = intake_[index];
+  for (const Track* track : {&heard, &own}) {
+    if (intake.to() >= stop - feed.reach) break;
+    if (track->end_from(intake.to()) == intake.to()) continue;
+    track->read(intake.to(), stop - feed.reach, [&](Track::Values values) {
+      feed.kind == Feed::Kind::kLink ? intake.push_within(unpacked(values, unpacked_), feed.senders)
+                                     : intake.push(values);
+      return true;
+    });
   }
+  return intake.to() + feed.reach;
 }
 
 // Raster::at is the causal check: it refuses a tick that no frame has vouched for.
-void Stepper::take_link(std::size_t index) {
-  const Tick sent = tick() - run_->feeds[run_->feeds.into(module_)[index]].reach;
-  const auto neurons = intake_[index].at(sent);
-  step_intake_.links[index].sent = sent;
-  step_intake_.links[index].neurons.assign(neurons.begin(), neurons.end());
-}
-
-void Stepper::prepare(Parallel& parallel) {
-  for (std::size_t index = 0; index < wiring_.incoming.size(); ++index) {
-    if (intake_[index].to() + run_->feeds[run_->feeds.into(module_)[index]].reach > tick()) {
-      take_link(index);
+void Stepper::prepare_intake(Tick tick) {
+  const std::size_t links = wiring_.incoming.size();
+  for (std::size_t index = 0; index < intake_.size(); ++index) {
+    const Tick sent = tick - run_->feeds[run_->feeds.into(module_)[index]].reach;
+    if (index < links) {
+      const auto neurons = intake_[index].at(sent);
+      step_intake_.links[index].sent = sent;
+      step_intake_.links[index].neurons.assign(neurons.begin(), neurons.end());
     } else {
-      step_intake_.links[index].sent = kNotYet;
-      step_intake_.links[index].neurons.clear();
+      step_intake_.samples[index - links] = intake_[index].floats_at(sent);
     }
   }
-  engine_->prepare(step_intake_, parallel);
 }
 
-void Stepper::step(Parallel& parallel) {
-  const std::size_t links = wiring_.incoming.size();
-  for (std::size_t index = 0; index < links; ++index) take_link(index);
-  for (std::size_t index = links; index < intake_.size(); ++index) {
-    const Tick sent = tick() - run_->feeds[run_->feeds.into(module_)[index]].reach;
-    step_intake_.samples[index - links] = intake_[index].floats_at(sent);
+void Stepper::run(Tick stop) {
+  MYELIN_CHECK(stop <= open_.to());
+  projected.reset(tick());
+  for (Raster& actuator : actuators) actuator.reset(tick());
+  for (Serial serial; tick() < stop;) {
+    prepare_intake(tick());
+    engine_->step(step_intake_, output_, serial);
+    project(output_.fired);
+    record();
   }
-  engine_->step(step_intake_, output_, parallel);
+}
 
+std::optional<std::size_t> Stepper::open(Tick tick, bool overlaps) {
+  prepare_intake(tick);
+  if (overlaps && !engine_->may_overlap(step_intake_)) return std::nullopt;
+  return engine_->open(step_intake_);
+}
+
+void Stepper::gather_sent(Tick tick) {
+  engine_->gather_sent(tick, sent_);
+  projected.reset(tick);
+  project(sent_);
+}
+
+void Stepper::close() {
+  for (Raster& actuator : actuators) actuator.reset(tick());
+  engine_->close(output_);
+  record();
+}
+
+void Stepper::record() {
   recorded_.push_within(output_.fired, recorded_ranges_);
   unrecorded_.push_within(output_.fired, unrecorded_ranges_);
-  const std::span<const NeuronId> projecting = project(output_.fired);
   record_.probes.insert(record_.probes.end(), output_.probes.begin(), output_.probes.end());
   record_.actuators.insert(record_.actuators.end(), output_.actuators.begin(), output_.actuators.end());
   std::span<const float> values = output_.actuators;
@@ -151,7 +184,7 @@ void Stepper::step(Parallel& parallel) {
 
   std::uint64_t link_spikes = 0;
   for (const LinkId tract : wiring_.tracts) {
-    link_spikes += count_within(projecting, run_->wiring.tracts[tract].senders);
+    link_spikes += count_within(output_.fired, run_->wiring.tracts[tract].senders);
   }
   open_.spikes.push_back(output_.fired.size());
   open_.link_spikes.push_back(link_spikes);
@@ -163,11 +196,10 @@ void Stepper::step(Parallel& parallel) {
   open_.tick_digests.push_back(digest);
 }
 
-std::span<const NeuronId> Stepper::project(std::span<const NeuronId> fired) {
-  fired = {std::ranges::lower_bound(fired, projecting_.first),
-           std::ranges::lower_bound(fired, projecting_.last)};
-  push_packed(projected, fired);
-  return fired;
+void Stepper::project(std::span<const NeuronId> fired) {
+  projected.push(packed(
+      {std::ranges::lower_bound(fired, projecting_.first), std::ranges::lower_bound(fired, projecting_.last)},
+      bitmap_));
 }
 
 void Stepper::cut_stub() {
@@ -194,9 +226,9 @@ void Stepper::cut_stub() {
   block->synaptic_events.resize(kBlockTicks);
 }
 
-void Stepper::close_block(Parallel& parallel) {
+void Stepper::close_block() {
   MYELIN_CHECK(tick() == open_.to());
-  const std::vector<Digest> state{engine_->digest(parallel)};
+  const std::vector<Digest> state{engine_->digest()};
   record_.spikes = encode_spikes(recorded_, size_);
   open_.unrecorded = encode_spikes(unrecorded_, size_);
   for (std::size_t index = 0; const FeedId feed : run_->feeds.into(module_)) {

@@ -2,31 +2,39 @@
 
 #include "engine/engine.h"
 #include "protocol/run_context.h"
+#include "realtime/track.h"
 
 namespace myelin {
 
-// Drives one module's engine and gathers its ticks into blocks. It belongs to a compute job while that runs,
-// and to its runner in between.
+// Drives one module's engine and gathers its ticks into blocks. Its pipeline says which thread may call what.
 class Stepper {
  public:
   // `lists` are those into the module that the run keeps apart. They are let go once it is built.
+  // `threads` and `share` are as in EngineOptions.
   Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
-          std::shared_ptr<const SynapseLists> lists = nullptr);
+          std::shared_ptr<const SynapseLists> lists = nullptr, double share = 1);
 
   void build(Parallel& parallel);
   void load(const Checkpoint& checkpoint, Parallel& parallel);
   Tick tick() const { return engine_->tick(); }
 
-  // What the open block takes in, for each of Feeds::into. It must reach as far as run() is to go.
-  std::vector<Raster>& intake() { return intake_; }
+  Engine& engine() { return *engine_; }
+  // Runs `work`, and says why the module cannot go on, if it cannot.
+  static std::string failure_of(const std::function<void()>& work);
+
+  // What the open block takes in: all at once, or what the ticks before `stop` need of one of Feeds::into.
+  // That returns how far they can go.
   void take_logged(const Block& block);
+  Tick take_intake(std::size_t index, const Track& heard, const Track& own, Tick stop);
 
   // Computes up to `stop`, within the open block.
-  void run(Tick stop, Parallel& parallel);
-  // Does as much of the next tick as the intake allows so far.
-  void prepare(Parallel& parallel);
+  void run(Tick stop);
+  // Or a tick in the engine's stages. open() gives nothing if the tick must not overlap, and would.
+  std::optional<std::size_t> open(Tick tick, bool overlaps);
+  void gather_sent(Tick tick);
+  void close();
   // Once the open block is computed.
-  void close_block(Parallel& parallel);
+  void close_block();
   // In lock-step: gives what the open block has so far, which stays open.
   void cut_stub();
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
@@ -46,13 +54,14 @@ class Stepper {
 
  private:
   void open_block();
-  void take_link(std::size_t index);
-  void step(Parallel& parallel);
-  std::span<const NeuronId> project(std::span<const NeuronId> fired);
+  void prepare_intake(Tick tick);
+  void record();
+  void project(std::span<const NeuronId> fired);
 
   const std::shared_ptr<const Blueprint> run_;
   const ModuleId module_;
   const unsigned threads_;
+  const double share_;
   const ModuleWiring& wiring_;
   const NeuronId size_;
   std::vector<NeuronRange> recorded_ranges_;
@@ -65,6 +74,9 @@ class Stepper {
   std::size_t checkpoint_bytes_ = 0;  // of the last
   Intake step_intake_;
   TickOutput output_;
+  std::vector<NeuronId> unpacked_;
+  std::vector<NeuronId> sent_;
+  std::vector<std::uint32_t> bitmap_;
 
   Digest digest_ = 0;
   std::vector<Raster> intake_;

@@ -1,49 +1,69 @@
 #pragma once
 
-#include <utility>
-
-#include "realtime/effort.h"
 #include "realtime/frame_echoes.h"
-#include "realtime/pacer.h"
+#include "realtime/run_view.h"
+#include "realtime/tick_figures.h"
+#include "realtime/track.h"
 
 namespace myelin {
 
-// What the tick path has done since it began.
-struct TickFigures {
-  Usage usage;  // its messages
-  HopStages stages;
-  Nanos round_trip = 0;  // of late
+class Pipeline;
+struct Audience;
+
+// What the compute threads go by. The receiving thread replaces it whole.
+struct Agenda {
+  RunView view;
+  std::vector<std::shared_ptr<Pipeline>> pipelines;
+  std::shared_ptr<const Audience> audience;
 };
 
-// What the parts of the tick path share. Only the Scheduler sets the view, the effort and the time.
+// What all threads of the tick path share.
 class TickContext {
  public:
   TickContext(std::shared_ptr<TickHost> machine, NodeId id, std::shared_ptr<const Blueprint> blueprint)
-      : host(std::move(machine)), self(id), run(std::move(blueprint)), round_trips(run->nodes.size()) {}
+      : host(std::move(machine)), self(id), run(std::move(blueprint)) {}
 
   // Not to this node itself.
   void send(Peer to, Message message) {
-    if (!is_client(to)) ++figures.usage.messages;
+    if (!is_client(to)) ++figures.messages;
     host->send(to, encode_envelope({run->id, std::move(message)}));
   }
-  const std::vector<Holder>& holders(ModuleId module) const { return view.placement->holders[module]; }
-  Nanos stalled() const { return static_cast<Nanos>(figures.stages.stalled.nanos); }
-  Nanos allowance(Tick tick) const {
-    return pacer.keeps_time() ? effort.allowance(pacer.urgency(tick, now)) : effort.allowance_without_pace();
+
+  // What this node itself has of a feed. A link's has all the spikes that leave its module.
+  Track& source_of(const Feed& feed) {
+    if (feed.kind == Feed::Kind::kLink) return projected[feed.source];
+    return (feed.kind == Feed::Kind::kSensor ? sealed : actuated)[feed.index];
   }
-  // How long to wait for a node's answer or its next frame: frames may be two ticks apart.
-  Nanos patience(NodeId node) const { return std::max(round_trips.to(node), 2 * kTickLength) + kTickLength; }
+
+  void publish(const Agenda& next) {
+    agenda_.publish(std::make_unique<Agenda>(next));
+    ++version_;
+  }
+  // Brings a thread's own copy up to date. Says whether it was not.
+  bool refresh(Agenda& copy, std::uint64_t& version) const {
+    const std::uint64_t newest = version_;
+    if (std::exchange(version, newest) == newest) return false;
+    copy = *agenda_.read();
+    return true;
+  }
 
   const std::shared_ptr<TickHost> host;
   const NodeId self;
   const std::shared_ptr<const Blueprint> run;
-  RunView view;
-  const Pacer pacer{run->options, view};
-  Effort effort{run->nodes[self].threads};
-  Nanos now = 0;  // on this machine's clock
 
-  FrameEchoes round_trips;
-  TickFigures figures;
+  // The receiving thread writes the first two, and pipelines the others.
+  std::vector<Track> heard{run->feeds.of_actuator(0)};  // by feed: from other nodes, or from the log
+  std::vector<Track> sealed{run->model.sensors.size()};
+  std::vector<Track> projected{run->wiring.modules.size()};
+  std::vector<Track> actuated{run->model.actuators.size()};
+
+  FrameEchoes round_trips{run->nodes.size()};
+  RunningFigures figures;
+  std::atomic<bool> frames_left = false;  // that were due, but too many for one message
+
+ private:
+  Published<Agenda> agenda_;
+  std::atomic<std::uint64_t> version_ = 0;
 };
 
 }  // namespace myelin

@@ -4,11 +4,13 @@
 #include <cmath>
 #include <utility>
 
+#include "realtime/pacer.h"
+
 namespace myelin {
 namespace {
 
-// Few, so that the first tick of a burst is enough to call in more threads.
-constexpr int kRecentJobs = 4;
+// Few, so that the first tick of a burst is enough to have ticks sliced.
+constexpr int kRecentTasks = 4;
 
 std::int32_t microseconds(Nanos duration) {
   return static_cast<std::int32_t>(std::clamp<Nanos>(duration / kMicrosecond, 0, INT32_MAX));
@@ -20,37 +22,28 @@ Timekeeper::Timekeeper(TickContext& context, ModuleId module)
     : context_(context),
       cost_(static_cast<Nanos>(std::fmin(std::fmax(context.run->plan.work[module], 0), kMaxThreads) *
                                kTickLength)),
-      stalled_(context.stalled()),
+      stalled_(static_cast<Nanos>(context.figures.stalled.nanos)),
       lateness_us_(kBlockTicks, kUntimed),
       holdups_{context.self, std::vector(kBlockTicks, kNoFeed), std::vector<std::int32_t>(kBlockTicks),
                std::vector<std::int32_t>(kBlockTicks)} {}
 
-void Timekeeper::note_cost(Tick ticks, const JobTimes& times) {
-  const Nanos early = std::exchange(early_time_, 0);
-  const Nanos whole = std::max<Nanos>(early + times.thread_time, 1);
-  cost_ += (whole / ticks - cost_) / kRecentJobs;
-  duration_ += ((context_.now - submitted_) / ticks - duration_) / kRecentJobs;
-  if (early > 0 && ticks == 1)
-    late_share_ +=
-        (static_cast<double>(times.thread_time) / static_cast<double>(whole) - late_share_) / kRecentJobs;
+void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView& view) {
+  const Nanos now = context_.host->now();
+  const Tick ticks = to - from;
+  cost_.store(cost() + (times.thread_time / ticks - cost()) / kRecentTasks, std::memory_order_relaxed);
+  context_.figures.waking.add(times.began - times.ready);
+  context_.figures.computing.add(now - std::max(times.began, last_end_), ticks);
+  context_.figures.thread_time.add(times.thread_time, ticks);
 
-  HopStages& stages = context_.figures.stages;
-  stages.waking.add(times.began - submitted_);
-  stages.computing.add(context_.now - times.began, ticks);
-  stages.thread_time.add(whole, ticks);
-}
-
-void Timekeeper::finished(Tick from, Tick to, const JobTimes& times) {
-  note_cost(to - from, times);
-  const RunView& view = context_.view;
-  if (from < view.end) finished_ = {view.has_clock ? view.clock : 0, context_.now + view.clock_offset};
+  if (from < view.end) finished_ = {view.has_clock ? view.clock : 0, now + view.clock_offset};
+  const Pacer pacer(context_.run->options, view);
+  const auto stalled = static_cast<Nanos>(context_.figures.stalled.nanos);
   for (Tick tick = from; tick < to; ++tick) {
     const auto slot = static_cast<std::size_t>(tick % kBlockTicks);
-    lateness_us_[slot] = context_.pacer.lateness_us(tick, context_.now);
-    holdups_.waited_for[slot] = std::exchange(waited_for_, kNoFeed);
-    holdups_.compute_us[slot] = microseconds(context_.now - std::exchange(submitted_, context_.now));
-    holdups_.stalled_us[slot] =
-        microseconds(context_.stalled() - std::exchange(stalled_, context_.stalled()));
+    lateness_us_[slot] = pacer.lateness_us(tick, now);
+    holdups_.waited_for[slot] = tick == from ? times.waited_for : kNoFeed;
+    holdups_.compute_us[slot] = microseconds(now - std::max(times.ready, std::exchange(last_end_, now)));
+    holdups_.stalled_us[slot] = microseconds(stalled - std::exchange(stalled_, stalled));
   }
 }
 

@@ -106,7 +106,7 @@ class Bench {
     const std::vector<Nanos> times = time_ticks(stretch, serial_);
     step_alone_ = times[times.size() / 2];
     const Nanos began = thread_time();
-    engine_->digest(serial_);
+    engine_->digest();
     const Nanos digested = thread_time();
     code_spikes();
     const Nanos coding = (thread_time() - digested) / std::ssize(times);

@@ -5,11 +5,11 @@
 #include <numeric>
 
 #include "placement/upkeep.h"
+#include "platform/posix/compute_pool.h"
 #include "protocol/setup.h"
 #include "trial/bench.h"
 #include "trial/phases.h"
 #include "trial/pooling.h"
-#include "trial/team.h"
 
 namespace myelin {
 namespace {
@@ -176,7 +176,7 @@ class Trial {
   const TrialOptions& options_;
   Wiring wiring_;
   Segments segments_;
-  Team team_;
+  posix::ComputePool team_;
   Yardstick yardstick_;
   Firing firing_;
   std::vector<std::vector<const Stimulus*>> stimuli_;  // by module

@@ -25,8 +25,8 @@ struct Ends {
   SendQueue notices;
   PacketSealer sealer{{1}, 0};
   Repetition repetition;
-  PacketPath path{
-      1, {2}, {1}, repetition, {.deliver = [this](ByteView got) { heard.emplace(got.begin(), got.end()); }}};
+  PacketPath path{1, {2},        {1},
+                  0, repetition, [this](ByteView got) { heard.emplace(got.begin(), got.end()); }};
 };
 
 Bytes random_body(Random& random, std::multiset<Bytes>& messages) {

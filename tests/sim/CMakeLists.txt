@@ -11,7 +11,7 @@ target_link_libraries(test_sim_growth PRIVATE sim_world node client GTest::gtest
 gtest_discover_tests(test_sim_growth DISCOVERY_MODE PRE_TEST)
 
 add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/site.cpp cluster/scenario.cpp
-               cluster/ordinary_scenario.cpp cluster/random_model.cpp)
+               cluster/random_model.cpp)
 target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
@@ -43,7 +43,6 @@ add_test(NAME sim.forks COMMAND myelin_sim --forks --seeds 0..39)
 add_test(NAME sim.forks_of_experiments_in_parts COMMAND myelin_sim --forks --seeds 3000..3029)
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
-add_test(NAME sim.ordinary COMMAND myelin_sim --mode ordinary --seed 0)
 if(NOT MYELIN_SANITIZE)  # It simulates minutes.
   add_test(NAME sim.late COMMAND myelin_sim --mode late --seed 0)
 endif()

@@ -59,12 +59,6 @@ def test_one_of_two_commands_gets_the_folder(myelin):
     assert myelin.status("run")["saved_ticks"] == 200
 
 
-def test_ordinary_machines_cost_time_but_change_no_spike(myelin):
-    model = myelin.write(noisy_ring())
-    myelin("run", model, "--out", "run", "--ticks", 600, "--nodes", 4, "--threads", 1, "--ordinary", 1)
-    assert myelin.export("run", "spikes") == myelin.export(myelin.run(model, "plain", 600), "spikes")
-
-
 def test_replay_of_a_closed_loop_exports_the_same_bytes(myelin):
     model = myelin.write(noisy_ring())
     myelin("run", model, "--out", "run", "--ticks", 2500, "--nodes", 5, "--rover", "--link-delay", "0.3+0.2")

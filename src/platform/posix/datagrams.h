@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "base/published.h"
 #include "platform/host.h"
 #include "platform/posix/packet_path.h"
 #include "platform/posix/packet_socket.h"
@@ -10,7 +11,7 @@
 namespace myelin::posix {
 
 // A node's datagrams to and from all its peers: what goes in packets, and what the connections must carry.
-// It makes no system call, since it is used in the tick path's turns.
+// It makes no system call.
 class Datagrams {
  public:
   // What an urgent connection provides.
@@ -34,6 +35,15 @@ class Datagrams {
   Datagrams(std::size_t nodes, bool has_socket, std::uint64_t seed,
             std::function<void(Peer, ByteView)> deliver);
 
+  using Messages = std::vector<std::pair<Peer, Bytes>>;
+
+  // These three are for any thread. False if send() must see to the message.
+  bool try_to_send(Peer to, ByteView message, Nanos now, PacketBatch& packets);
+  // For how long send() would keep all of them back.
+  Nanos least_delay(const Messages& messages) const;
+  std::uint64_t repeated_packets() const { return repetition_.packets; }
+
+  // The rest is for the receiving thread.
   void open(NodeId node, const Route& route);
   void close(NodeId node);
   void receive_notice(NodeId node, ByteView notice);
@@ -41,41 +51,45 @@ class Datagrams {
   void narrow(NodeId node);
   // The connection has taken so many bytes of its overflow.
   void acknowledge(Peer peer, std::size_t bytes);
-  void impair(const LinkConditions& conditions) { conditions_ = conditions; }
-  const LinkConditions& conditions() const { return conditions_; }
+  void impair(const LinkConditions& conditions);
 
-  void send(Peer to, Bytes message) { outgoing_.emplace_back(to, std::move(message)); }
+  void send(Messages messages, Nanos sent);
   void receive(std::span<std::uint8_t> packet, Nanos now);
   // Ends a turn. Returns when it must be called again.
   Nanos flush(Nanos now, PacketBatch& packets, std::vector<Overflow>& overflows);
 
   std::size_t backlog(Peer to) const;
-  std::uint64_t repeated_packets() const { return repetition_.packets; }
 
  private:
   struct Path {
-    Route route;
-    std::optional<PacketPath> packets;
+    Path(const Route& way, Repetition& repetition, std::function<void(ByteView)> deliver)
+        : route(way),
+          packets(way.known_as, way.outgoing, way.incoming, way.largest_packet, repetition,
+                  std::move(deliver)) {}
+
+    const Route route;
+    PacketPath packets;
     bool warned = false;
   };
 
-  std::span<std::uint8_t> add_packet(NodeId node, std::size_t bytes);
+  Path* path_to(Peer peer) const { return is_client(peer) ? nullptr : paths_[peer].latest(); }
   Overflow& overflow_to(Peer peer);
-  void transmit(Peer to, Bytes message, Nanos now);
+  void transmit(Peer to, Bytes message, Nanos now, PacketBatch& packets);
   void check_silence(Nanos now);
 
   const bool has_socket_;
   std::function<void(Peer, ByteView)> deliver_;
-  std::vector<std::unique_ptr<Path>> paths_;  // by node
+  std::vector<Published<Path>> paths_;  // by node
   Repetition repetition_;
   Nanos check_silence_at_ = kNever;
 
-  std::vector<std::pair<Peer, Bytes>> outgoing_;
-  PacketBatch* batch_ = nullptr;  // during flush()
+  Messages outgoing_;
   std::vector<Overflow> overflows_;
   std::map<Peer, std::size_t> unacknowledged_;
 
   LinkConditions conditions_;
+  std::atomic<bool> impaired_ = false;
+  std::atomic<Nanos> least_delay_ = 0;
   std::mt19937_64 random_;
   std::multimap<Nanos, std::pair<Peer, Bytes>> delayed_;
   std::vector<Nanos> last_due_;  // by node

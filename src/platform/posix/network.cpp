@@ -71,7 +71,7 @@ void Network::flush() {
   std::optional<Clock::time_point> due;
   if (conditions_.delays() && !unflushed_links_.empty()) {
     const Nanos jitter = std::uniform_int_distribution<Nanos>(0, conditions_.jitter)(random_);
-    due = Clock::now() + std::chrono::nanoseconds(conditions_.delay_without_jitter(monotonic_now()) + jitter);
+    due = Clock::now() + std::chrono::nanoseconds(conditions_.delay + jitter);
   }
   const bool earliest = due && (delayed_.empty() || *due < delayed_.begin()->first);
   for (std::size_t index = 0; index < unflushed_links_.size(); ++index) {
@@ -107,7 +107,7 @@ void Network::impair_links(const LinkConditions& conditions) {
                conditions.loss <= 1);
   if (station_.self != kNoNode) conditions_ = conditions;
   if (station_.ticks != nullptr)
-    station_.ticks->with_datagrams([&](Datagrams& datagrams) { datagrams.impair(conditions); });
+    station_.ticks->with_datagrams([conditions](Datagrams& datagrams) { datagrams.impair(conditions); });
 }
 
 void Network::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {

@@ -26,11 +26,11 @@ Cipher make_cipher(const PacketKey& key, bool encrypts) {
 }
 
 // The whole header is authenticated, and its end, the kind and the number, is the nonce.
-// False if a tag was set and does not match.
-bool apply(EVP_CIPHER_CTX* cipher, std::span<std::uint8_t> packet, ByteView body) {
+// A null `key` keeps the last. False if a tag was set and does not match.
+bool apply(EVP_CIPHER_CTX* cipher, const std::uint8_t* key, std::span<std::uint8_t> packet, ByteView body) {
   std::uint8_t* const output = packet.data() + sizeof(PacketHeader);
   int size = 0;
-  MYELIN_CHECK(EVP_CipherInit_ex2(cipher, nullptr, nullptr, output - kNonceBytes, -1, nullptr) == 1);
+  MYELIN_CHECK(EVP_CipherInit_ex2(cipher, nullptr, key, output - kNonceBytes, -1, nullptr) == 1);
   MYELIN_CHECK(EVP_CipherUpdate(cipher, nullptr, &size, packet.data(), sizeof(PacketHeader)) == 1);
   if (!body.empty()) MYELIN_CHECK(EVP_CipherUpdate(cipher, output, &size, body.data(), body.size()) == 1);
   return EVP_CipherFinal_ex(cipher, output + body.size(), &size) == 1;
@@ -66,19 +66,20 @@ ByteView take_message(ByteView& body) {
   return message;
 }
 
-PacketSealer::PacketSealer(const PacketKey& key, NodeId sender)
-    : cipher_(make_cipher(key, true)), sender_(sender) {}
-
-void PacketSealer::seal(PacketKind kind, ByteView body, std::span<std::uint8_t> packet) {
-  MYELIN_CHECK(packet.size() == body.size() + kPacketOverhead);
+void PacketSealer::seal(PacketKind kind, ByteView body, std::span<std::uint8_t> packet,
+                        const std::function<std::span<std::uint8_t>()>& repeat) {
   // No nonce may be used twice.
-  const bool repeatable = std::exchange(repeatable_, kind == PacketKind::kMessages);
-  MYELIN_CHECK(kind != PacketKind::kRepeat || repeatable);
-  if (kind == PacketKind::kMessages) ++messages_;
-  const PacketHeader header{sender_, kind, kind == PacketKind::kProbe ? ++probes_ : messages_};
-  std::memcpy(packet.data(), &header, sizeof header);
-  MYELIN_CHECK(apply(cipher_.get(), packet, body));
-  exchange_tag(cipher_.get(), EVP_CTRL_AEAD_GET_TAG, packet);
+  MYELIN_CHECK(kind != PacketKind::kRepeat && (kind == PacketKind::kMessages || !repeat));
+  const std::uint64_t number = ++(kind == PacketKind::kProbe ? probes_ : messages_);
+  thread_local const Cipher cipher = make_cipher(key_, true);
+  const auto write = [&](const PacketHeader& header, std::span<std::uint8_t> room) {
+    MYELIN_CHECK(room.size() == body.size() + kPacketOverhead);
+    std::memcpy(room.data(), &header, sizeof header);
+    MYELIN_CHECK(apply(cipher.get(), key_.data(), room, body));
+    exchange_tag(cipher.get(), EVP_CTRL_AEAD_GET_TAG, room);
+  };
+  write({sender_, kind, number}, packet);
+  if (repeat) write({sender_, PacketKind::kRepeat, number}, repeat());
 }
 
 PacketOpener::PacketOpener(const PacketKey& key) : cipher_(make_cipher(key, false)) {}
@@ -90,7 +91,7 @@ std::optional<ByteView> PacketOpener::open(std::span<std::uint8_t> packet) {
   if (!fresh && !trails_its_repeat(*header)) return {};
   const ByteView body = packet.subspan(sizeof(PacketHeader), packet.size() - kPacketOverhead);
   exchange_tag(cipher_.get(), EVP_CTRL_AEAD_SET_TAG, packet);
-  if (!apply(cipher_.get(), packet, body)) return {};
+  if (!apply(cipher_.get(), nullptr, packet, body)) return {};
   remember(*header);
   return fresh ? std::optional(body) : std::nullopt;
 }

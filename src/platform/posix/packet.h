@@ -4,7 +4,9 @@
 #include <openssl/types.h>
 
 #include <array>
+#include <atomic>
 #include <bitset>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -40,18 +42,19 @@ ByteView take_message(ByteView& body);
 
 using Cipher = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
 
+// For any number of threads at once.
 class PacketSealer {
  public:
-  PacketSealer(const PacketKey& key, NodeId sender);
-  // `packet` has kPacketOverhead more bytes than `body`.
-  void seal(PacketKind kind, ByteView body, std::span<std::uint8_t> packet);
+  PacketSealer(const PacketKey& key, NodeId sender) : key_(key), sender_(sender) {}
+  // Each packet has kPacketOverhead more bytes than `body`. `repeat` gives the room for a second, if any.
+  void seal(PacketKind kind, ByteView body, std::span<std::uint8_t> packet,
+            const std::function<std::span<std::uint8_t>()>& repeat = nullptr);
 
  private:
-  Cipher cipher_;
-  NodeId sender_;
-  std::uint64_t messages_ = 0;
-  std::uint64_t probes_ = 0;
-  bool repeatable_ = false;
+  const PacketKey key_;
+  const NodeId sender_;
+  std::atomic<std::uint64_t> messages_ = 0;
+  std::atomic<std::uint64_t> probes_ = 0;
 };
 
 class PacketOpener {

@@ -14,65 +14,76 @@ struct Notice {
   MYELIN_FIELDS(arrived_bytes)
 };
 
+std::size_t packet_bytes(ByteView message) { return kPacketOverhead + sizeof(PacketLength) + message.size(); }
+
 }  // namespace
 
 PacketPath::PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming,
-                       Repetition& repetition, Wire wire)
-    : wire_(std::move(wire)), repetition_(repetition), sealer_(outgoing, self), opener_(incoming) {}
+                       std::size_t largest_packet, Repetition& repetition,
+                       std::function<void(ByteView)> deliver)
+    : deliver_(std::move(deliver)),
+      repetition_(repetition),
+      sealer_(outgoing, self),
+      largest_bytes_(std::min(largest_packet, kMaxPacketBytes)),
+      opener_(incoming) {}
 
-void PacketPath::send(std::span<Bytes> messages, SendQueue& stream, Nanos now) {
+bool PacketPath::try_to_send(ByteView message, Nanos now, const AddPacket& add_packet) {
+  const bool needs_probe = proven_bytes_ < std::min(packet_bytes(message), largest_bytes_.load());
+  if (needs_probe || !send_packets(message, now, add_packet)) return false;
+  last_sent_.store(now, std::memory_order_relaxed);
+  return true;
+}
+
+void PacketPath::send(Bytes message, SendQueue& stream, Nanos now, const AddPacket& add_packet) {
   // Rare messages stay on the connection: the other side would take each pause for a failure.
-  const bool frequent = std::exchange(last_sent_, now) > now - kListenTime / 2;
-  std::size_t smallest_refused = 0;
-  for (Bytes& message : messages) {
-    const std::size_t bytes = kPacketOverhead + sizeof(PacketLength) + message.size();
-    if (bytes > proven_bytes_) {
-      if (smallest_refused == 0 || bytes < smallest_refused) smallest_refused = bytes;
-      const bool pieced = proven_bytes_ >= kSmallProbeBytes && message.size() <= kMostPiecedBytes;
-      pieced ? send_pieces(message, now) : stream.push(std::move(message));
-      continue;
-    }
-    if (body_.size() + bytes > proven_bytes_) send_body(now);
-    append_message(body_, message);
+  const bool frequent = last_sent_.exchange(now) > now - kListenTime / 2;
+  const std::size_t bytes = packet_bytes(message);
+  if (!send_packets(message, now, add_packet)) stream.push(std::move(message));
+  if (bytes > proven_bytes_ && frequent && now >= next_probe_) probe(bytes, now, add_packet);
+}
+
+bool PacketPath::send_packets(ByteView message, Nanos now, const AddPacket& add_packet) {
+  const std::size_t proven = proven_bytes_;
+  thread_local Bytes body;
+  if (packet_bytes(message) <= proven) {
+    body.clear();
+    append_message(body, message);
+    send_body(body, now, add_packet);
+    return true;
   }
-  if (!body_.empty()) send_body(now);
-  if (smallest_refused > 0 && frequent && now >= next_probe_) probe(smallest_refused, now);
-}
-
-void PacketPath::seal(PacketKind kind) {
-  sealer_.seal(kind, body_, wire_.add_packet(kPacketOverhead + body_.size()));
-}
-
-void PacketPath::send_body(Nanos now) {
-  seal(PacketKind::kMessages);
-  if (repetition_.wanted(now)) {
-    seal(PacketKind::kRepeat);
-    ++repetition_.packets;
-  }
-  body_.clear();
-}
-
-void PacketPath::send_pieces(ByteView message, Nanos now) {
-  if (!body_.empty()) send_body(now);
-  const std::size_t room = proven_bytes_ - kPacketOverhead - kPieceOverhead;
+  if (proven < kSmallProbeBytes || message.size() > kMostPiecedBytes) return false;
+  const std::size_t room = proven - kPacketOverhead - kPieceOverhead;
   PieceHeader header{++pieced_messages_, 0, static_cast<std::uint16_t>(message.size())};
   for (std::size_t offset = 0; offset < message.size(); offset += room) {
     header.offset = static_cast<std::uint16_t>(offset);
-    append_piece(body_, header, message.subspan(offset, std::min(room, message.size() - offset)));
-    send_body(now);
+    body.clear();
+    append_piece(body, header, message.subspan(offset, std::min(room, message.size() - offset)));
+    send_body(body, now, add_packet);
   }
+  return true;
+}
+
+void PacketPath::send_body(ByteView body, Nanos now, const AddPacket& add_packet) {
+  const auto room = [&] { return add_packet(kPacketOverhead + body.size()); };
+  if (!repetition_.wanted(now)) return sealer_.seal(PacketKind::kMessages, body, room());
+  sealer_.seal(PacketKind::kMessages, body, room(), room);
+  ++repetition_.packets;
 }
 
 // The small size comes first, since a path may silently drop what this machine takes to fit.
-void PacketPath::probe(std::size_t needed_bytes, Nanos now) {
+void PacketPath::probe(std::size_t needed_bytes, Nanos now, const AddPacket& add_packet) {
   next_probe_ = now + probe_gap_;
-  const std::size_t largest = std::min(wire_.largest_packet(), kMaxPacketBytes);
+  const std::size_t largest = largest_bytes_;
   const bool takes_pieces = needed_bytes <= kMostPiecedBytes && proven_bytes_ < largest;
   if (largest <= kPacketOverhead || (needed_bytes > largest && !takes_pieces)) return;
-  body_.resize((proven_bytes_ == 0 ? std::min(kSmallProbeBytes, largest) : largest) - kPacketOverhead);
-  seal(PacketKind::kProbe);
-  body_.clear();
+  const std::size_t bytes = proven_bytes_ == 0 ? std::min(kSmallProbeBytes, largest) : largest;
+  sealer_.seal(PacketKind::kProbe, Bytes(bytes - kPacketOverhead), add_packet(bytes));
   probe_gap_ = std::min(2 * probe_gap_, kLongestProbeGap);
+}
+
+void PacketPath::narrow() {
+  largest_bytes_ = std::min(largest_bytes_.load(), kSmallProbeBytes);
+  proven_bytes_ = 0;
 }
 
 void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream, Nanos now) {
@@ -86,17 +97,17 @@ void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream, Nano
     return;
   }
   if (is_piece(*body)) {
-    if (const auto whole = pieces_.add(*body)) wire_.deliver(*whole);
+    if (const auto whole = pieces_.add(*body)) deliver_(*whole);
     return;
   }
-  while (!body->empty()) wire_.deliver(take_message(*body));
+  while (!body->empty()) deliver_(take_message(*body));
 }
 
 void PacketPath::receive_notice(ByteView notice) {
   const std::size_t arrived = decode<Notice>(notice).arrived_bytes;
   MYELIN_WELL_FORMED(arrived <= kMaxPacketBytes);
-  if (arrived == 0) return distrust();
-  proven_bytes_ = std::max(proven_bytes_, arrived);
+  proven_bytes_ = arrived == 0 ? 0 : std::max(proven_bytes_.load(), arrived);
+  if (arrived == 0) return;
   probe_gap_ = kFirstProbeGap;
   next_probe_ = 0;
 }

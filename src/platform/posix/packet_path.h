@@ -19,24 +19,24 @@ class PacketPath {
   static constexpr std::size_t kMostPiecedBytes = 32 << 10;
   static constexpr Nanos kListenTime = 100 * kMillisecond;
 
-  struct Wire {
-    std::function<std::span<std::uint8_t>(std::size_t bytes)> add_packet;  // returns room for it
-    std::function<std::size_t()> largest_packet;                           // as far as this machine knows
-    std::function<void(ByteView)> deliver;
-  };
+  using AddPacket = std::function<std::span<std::uint8_t>(std::size_t bytes)>;  // returns room for it
 
-  PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming, Repetition& repetition,
-             Wire wire);
+  // `largest_packet` is what the route takes, as far as this machine knows.
+  PacketPath(NodeId self, const PacketKey& outgoing, const PacketKey& incoming, std::size_t largest_packet,
+             Repetition& repetition, std::function<void(ByteView)> deliver);
 
-  // Puts `messages` into as few packets as it can, in pieces if need be, and moves the rest to `stream`.
-  void send(std::span<Bytes> messages, SendQueue& stream, Nanos now);
+  // For any thread: puts `message` into a packet, or into pieces. False if send() must see to it.
+  bool try_to_send(ByteView message, Nanos now, const AddPacket& add_packet);
+
+  // The rest is for the receiving thread. What cannot go in packets is moved to `stream`.
+  void send(Bytes message, SendQueue& stream, Nanos now, const AddPacket& add_packet);
   // Throws DecodeError only for what the other side really sent.
   void receive(std::span<std::uint8_t> packet, SendQueue& stream, Nanos now);
   void receive_notice(ByteView notice);
   // Call it every kListenTime while listening().
   void check_silence(SendQueue& stream);
-  // Until a new probe arrives, all goes over the connection.
-  void distrust() { proven_bytes_ = 0; }
+  // The route has turned out narrower than it was.
+  void narrow();
 
   bool listening() const { return listening_; }
   // Whether seconds of probing have had no answer at all.
@@ -46,18 +46,17 @@ class PacketPath {
   static constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
   static constexpr Nanos kLongestProbeGap = 4 * kSecond;
 
-  void seal(PacketKind kind);
-  void send_body(Nanos now);
-  void send_pieces(ByteView message, Nanos now);
-  void probe(std::size_t needed_bytes, Nanos now);
+  bool send_packets(ByteView message, Nanos now, const AddPacket& add_packet);
+  void send_body(ByteView body, Nanos now, const AddPacket& add_packet);
+  void probe(std::size_t needed_bytes, Nanos now, const AddPacket& add_packet);
 
-  Wire wire_;
+  const std::function<void(ByteView)> deliver_;
   Repetition& repetition_;
   PacketSealer sealer_;
-  Bytes body_;
-  std::uint32_t pieced_messages_ = 0;
-  std::size_t proven_bytes_ = 0;
-  Nanos last_sent_ = -kNever;
+  std::atomic<std::uint32_t> pieced_messages_ = 0;
+  std::atomic<std::size_t> largest_bytes_;
+  std::atomic<std::size_t> proven_bytes_ = 0;  // until a probe arrives, all goes over the connection
+  std::atomic<Nanos> last_sent_ = -kNever;
   Nanos next_probe_ = 0;
   Nanos probe_gap_ = kFirstProbeGap;
 

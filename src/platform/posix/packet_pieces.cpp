@@ -10,7 +10,7 @@ namespace {
 
 // No whole message in a packet is this long.
 constexpr std::array<std::uint8_t, sizeof(PacketLength)> kPieceMark{0xff, 0xff};
-constexpr std::size_t kMostPartials = 4;
+constexpr std::size_t kMostPartials = 8;
 
 }  // namespace
 

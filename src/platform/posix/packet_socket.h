@@ -39,6 +39,7 @@ class PacketInbox {
 
   PacketInbox();
   std::size_t size() const { return count_; }
+  void clear() { count_ = 0; }
   std::span<std::uint8_t> operator[](std::size_t slot) {
     return {(*room_)[slot].data(), headers_[slot].msg_len};
   }

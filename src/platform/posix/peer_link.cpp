@@ -115,8 +115,8 @@ void PeerLink::adopt(std::shared_ptr<Connection> connection, const Greeting& gre
       [this](const std::string& reason) { fail(reason); },
       [this](ByteView notice) {
         MYELIN_WELL_FORMED(has_path_);
-        station_.ticks->with_datagrams(
-            [&](Datagrams& datagrams) { datagrams.receive_notice(node_, notice); });
+        station_.ticks->with_datagrams([node = node_, kept = Bytes(notice.begin(), notice.end())](
+                                           Datagrams& datagrams) { datagrams.receive_notice(node, kept); });
       });
   if (station_.ticks != nullptr && channel_ == Channel::kUrgent) open_path(side);
   station_.note_error(node_, "");
@@ -134,14 +134,15 @@ void PeerLink::open_path(Side side) {
       .incoming = tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller),
       .largest_packet = largest_packet(connection_->socket())};
   has_path_ = true;
-  station_.ticks->with_datagrams([&](Datagrams& datagrams) { datagrams.open(node_, route); });
+  station_.ticks->with_datagrams(
+      [node = node_, route](Datagrams& datagrams) { datagrams.open(node, route); });
 }
 
 void PeerLink::hang_up() {
   dialer_.cancel();
   call_greeted_ = false;
   if (std::exchange(has_path_, false))
-    station_.ticks->with_datagrams([this](Datagrams& datagrams) { datagrams.close(node_); });
+    station_.ticks->with_datagrams([node = node_](Datagrams& datagrams) { datagrams.close(node); });
   if (call_) std::exchange(call_, nullptr)->abandon();
   if (connection_) std::exchange(connection_, nullptr)->abandon();
 }

@@ -1,13 +1,16 @@
 #include "platform/posix/posix_host.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <asio/executor_work_guard.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <csignal>
 #include <fstream>
 
 #include "base/errors.h"
+#include "platform/posix/compute_pool.h"
 #include "platform/posix/network.h"
 #include "platform/posix/posix_files.h"
 #include "platform/posix/task_thread.h"
@@ -50,15 +53,19 @@ class AsioHost final : public PosixHost {
       : memory_limit_(options.memory_limit),
         network_(io_, options, random_(), std::bind_front(&AsioHost::receive, this),
                  std::bind_front(&AsioHost::disconnected, this)) {
+    answer_doorbell();
     if (options.self == kNoNode) return;
     prepare_node_process();
     data_lock_ = claim_data_folder(options.data);
     files_ = open_files(options.data);
-    ticks_.emplace(std::max(options.compute_threads, 1U), network_.local(), options.nodes.size(), random_(),
-                   TickLoop::NodeThread{.leave = [this](Task task) { leave(completions_, std::move(task)); },
-                                        .wake = [this] { request_turn(); },
+    const unsigned threads = std::max(options.compute_threads, 1U);
+    jobs_.emplace(threads);
+    aside_jobs_.emplace(threads, ComputePool::Priority::kLow);
+    ticks_.emplace(threads, options.cores, network_.local(), options.nodes.size(), random_(),
+                   TickLoop::NodeThread{.post = [this](Task task) { deliver(completions_, std::move(task)); },
                                         .carry = std::bind_front(&AsioHost::carry, this),
-                                        .receive = std::bind_front(&AsioHost::receive_datagram, this)});
+                                        .receive = std::bind_front(&AsioHost::receive_datagram, this),
+                                        .compute = std::bind_front(&AsioHost::submit, this)});
     network_.attach(*ticks_);
     for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name);
     disk_threads_[static_cast<std::size_t>(DiskLane::kUpkeep)].submit(give_way);
@@ -91,10 +98,9 @@ class AsioHost final : public PosixHost {
   }
 
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, Task done) override {
-    ticks().post([&] {
-      ticks().compute({.rank = rank,
-                       .work = std::move(work),
-                       .done = [this, done = std::move(done)](const JobTimes&) { ticks().post_back(done); }});
+    submit(rank, [this, work = std::move(work), done = std::move(done)](Parallel& parallel) mutable {
+      std::exchange(work, nullptr)(parallel);
+      deliver(completions_, std::move(done));
     });
   }
 
@@ -131,6 +137,11 @@ class AsioHost final : public PosixHost {
   TickLoop& ticks() {
     MYELIN_CHECK(ticks_.has_value());
     return *ticks_;
+  }
+
+  void submit(std::int64_t rank, ComputePool::Job job) {
+    MYELIN_CHECK(jobs_.has_value());
+    (rank == kAside ? aside_jobs_ : jobs_)->submit(rank, std::move(job));
   }
 
   void receive(Peer from, ByteView message) {
@@ -171,19 +182,24 @@ class AsioHost final : public PosixHost {
   }
 
   void acknowledge(Peer peer) {
-    ticks().with_datagrams([&](Datagrams& datagrams) { datagrams.acknowledge(peer, carried_[peer]); });
+    ticks().with_datagrams(
+        [peer, bytes = carried_[peer]](Datagrams& datagrams) { datagrams.acknowledge(peer, bytes); });
     carried_.erase(peer);
   }
 
-  // Both from any thread. However many tasks come before the next turn, they cost one wake-up.
-  void leave(std::vector<Task>& mailbox, Task task) {
-    const std::lock_guard lock(mutex_);
-    if (task) mailbox.push_back(std::move(task));
+  // From any thread. However many tasks come before the next turn, they cost one wake-up.
+  void deliver(Mailbox<Task>& mailbox, Task task) {
+    if (task) mailbox.leave(std::move(task));
+    if (!turn_requested_.exchange(true)) doorbell_.ring();
   }
 
-  void deliver(std::vector<Task>& mailbox, Task task) {
-    leave(mailbox, std::move(task));
-    request_turn();
+  void answer_doorbell() {
+    door_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code closed) {
+      if (closed) return;
+      doorbell_.silence();
+      answer_doorbell();
+      asio::post(io_, [this] { turn(); });
+    });
   }
 
   void request_turn() {
@@ -213,13 +229,8 @@ class AsioHost final : public PosixHost {
     stopping_ ? io_.stop() : set_alarm(next_poll);
   }
 
-  void run_all(std::vector<Task>& mailbox) {
-    {
-      const std::lock_guard lock(mutex_);
-      running_.swap(mailbox);
-    }
-    for (const Task& task : running_) task();
-    running_.clear();
+  static void run_all(Mailbox<Task>& mailbox) {
+    for (const Task& task : mailbox.take()) task();
   }
 
   // Asio waits on a timerfd, which the kernel grants no slack.
@@ -237,10 +248,13 @@ class AsioHost final : public PosixHost {
 
   // Jobs may refer to the actor, so none outlives run().
   void wind_down() {
-    if (ticks_) ticks_->stop();
+    if (ticks_) {
+      ticks_->stop();
+      jobs_->stop();
+      aside_jobs_->stop();
+    }
     disk_threads_.clear();
-    completions_.clear();
-    running_.clear();
+    completions_.take();
     stopping_ = false;
     io_.restart();
   }
@@ -258,15 +272,17 @@ class AsioHost final : public PosixHost {
 
   std::atomic<bool> turn_requested_ = false;
   std::atomic<bool> stopping_ = false;
-  std::mutex mutex_;
-  std::vector<Task> completions_;
-  std::vector<Task> posted_;
-  std::vector<Task> running_;
+  Doorbell doorbell_;
+  asio::posix::stream_descriptor door_{io_, ::fcntl(doorbell_.descriptor(), F_DUPFD_CLOEXEC, 0)};
+  Mailbox<Task> completions_;
+  Mailbox<Task> posted_;
 
   // Last, so that the threads end before anything that they use.
   std::shared_ptr<void> data_lock_;
   std::unique_ptr<Files> files_;
   std::optional<TickLoop> ticks_;
+  std::optional<ComputePool> jobs_;
+  std::optional<ComputePool> aside_jobs_;
   std::deque<TaskThread> disk_threads_;
 };
 

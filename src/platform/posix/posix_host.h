@@ -21,6 +21,7 @@ struct HostOptions {
   NodeId self = kNoNode;       // a client neither listens nor computes, and has no disk
   Bytes key;                   // any secret of at least 16 bytes
   unsigned compute_threads = 0;
+  std::vector<unsigned> cores;  // one for each of those to be pinned to, or none
   std::filesystem::path data;
   std::int64_t memory_limit = 0;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/types.h"
 
@@ -10,22 +11,22 @@ namespace myelin::posix {
 // packet costs microseconds. A node judges the network by the packets that it misses itself, from any peer.
 class Repetition {
  public:
-  // One loss may be a stray. Two mean that the network is lossy.
+  // One loss may be a stray. Two mean that the network is lossy. For the receiving thread only.
   void note_loss(Nanos now) {
     const bool again = last_loss_ > now - kLongTime;
-    until_ = std::max(until_, now + (again ? kLongTime : kShortTime));
+    until_ = std::max(until_.load(), now + (again ? kLongTime : kShortTime));
     last_loss_ = now;
   }
   bool wanted(Nanos now) const { return now < until_; }
 
-  std::uint64_t packets = 0;  // repeats so far
+  std::atomic<std::uint64_t> packets = 0;  // repeats so far
 
  private:
   static constexpr Nanos kShortTime = 3 * kSecond;
   static constexpr Nanos kLongTime = 30 * kSecond;
 
   Nanos last_loss_ = -kNever;
-  Nanos until_ = 0;
+  std::atomic<Nanos> until_ = 0;
 };
 
 }  // namespace myelin::posix

@@ -1,8 +1,10 @@
 #include "platform/posix/tick_loop.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
-#include <thread>
+#include <algorithm>
 #include <utility>
 
 namespace myelin::posix {
@@ -18,82 +20,17 @@ std::unique_ptr<PacketSocket> open_socket(const Endpoint& local) {
   }
 }
 
-// Meanwhile no frame comes or goes and no job begins, since it is called in a turn.
-void sit_out_stall(const OrdinaryMachine& machine) {
-  const Nanos now = monotonic_now();
-  std::this_thread::sleep_for(std::chrono::nanoseconds(machine.stalled_until(now) - now));
-}
-
-PacketInbox& this_threads_inbox() {
-  thread_local PacketInbox inbox;
-  return inbox;
-}
+// What the calling thread has to send.
+struct Outgoing {
+  PacketBatch packets;
+  Datagrams::Messages others;  // that the receiving thread must see to
+};
+thread_local Outgoing outgoing;
 
 }  // namespace
 
-// What a turn leaves to be done once the next may begin.
-struct TickLoop::Outcome {
-  std::vector<ComputeJob> jobs;
-  std::vector<ComputeJob> aside_jobs;
-  PacketBatch packets;
-  bool posted_back = false;
-
-  static Outcome& of_this_thread() {
-    thread_local Outcome outcome;
-    return outcome;
-  }
-};
-
-void TickLoop::turn(const auto& event) {
-  Outcome& outcome = Outcome::of_this_thread();
-  {
-    std::unique_lock lock(mutex_, std::defer_lock);
-    lock_soon(lock);
-    if (const auto& machine = datagrams_.conditions().machine) sit_out_stall(*machine);
-    event();
-    end_turn(outcome);
-  }
-  if (!outcome.jobs.empty()) pool_.submit(outcome.jobs);
-  const std::vector<NodeId> narrowed =
-      outcome.packets.empty() ? std::vector<NodeId>() : socket_->send(outcome.packets);
-  if (outcome.posted_back) node_thread_.wake();
-  if (!outcome.aside_jobs.empty()) aside_pool_.submit(outcome.aside_jobs);
-  for (const NodeId node : narrowed) with_datagrams([node](Datagrams& datagrams) { datagrams.narrow(node); });
-}
-
-// `event` shares the first turn.
-void TickLoop::receive_packets(const auto& event) {
-  PacketInbox& inbox = this_threads_inbox();
-  for (bool first = true; first || inbox.size() == PacketInbox::kSlots; first = false) {
-    socket_->receive(inbox);
-    turn([&] {
-      if (first) event();
-      const Nanos time = now();
-      for (std::size_t slot = 0; slot < inbox.size(); ++slot) datagrams_.receive(inbox[slot], time);
-    });
-  }
-}
-
-void TickLoop::end_turn(Outcome& outcome) {
-  Nanos wake = actor_ ? actor_->poll() : kNever;
-  std::vector<Datagrams::Overflow> overflows;
-  const Nanos time = now();
-  wake = std::min(wake, datagrams_.flush(time, outcome.packets, overflows));
-  repeated_packets_.store(datagrams_.repeated_packets(), std::memory_order_relaxed);
-  if (!overflows.empty()) {
-    post_back([this, overflows = std::move(overflows)]() mutable {
-      for (Datagrams::Overflow& overflow : overflows) node_thread_.carry(overflow);
-    });
-  }
-  // An alarm that is too early costs less than setting it in every turn.
-  if (wake < alarm_ || alarm_ <= time) pool_.room().set_alarm(alarm_ = wake);
-  outcome.jobs.swap(jobs_);
-  outcome.aside_jobs.swap(aside_jobs_);
-  outcome.posted_back = std::exchange(posted_back_, false);
-}
-
-TickLoop::TickLoop(std::size_t threads, const Endpoint& local, std::size_t nodes, std::uint64_t seed,
-                   NodeThread node_thread)
+TickLoop::TickLoop(unsigned threads, const std::vector<unsigned>& cores, const Endpoint& local,
+                   std::size_t nodes, std::uint64_t seed, NodeThread node_thread)
     : node_thread_(std::move(node_thread)),
       socket_(open_socket(local)),
       datagrams_(nodes, socket_ != nullptr, seed,
@@ -103,45 +40,98 @@ TickLoop::TickLoop(std::size_t threads, const Endpoint& local, std::size_t nodes
                      node_thread_.receive(from, kept);
                    });
                  }),
-      pool_(threads, {.finished =
-                          [this](const ComputeJob& job, const JobTimes& times) {
-                            const auto end_job = [&] { job.done(times); };
-                            job.brief&& socket_ ? receive_packets(end_job) : turn(end_job);
-                          },
-                      .readable = [this] { receive_packets([] {}); },
-                      .alarm = [this] { turn([] {}); }}),
-      // A thread of low priority must not hold the mutex.
-      aside_pool_(threads,
-                  {.finished =
-                       [this](const ComputeJob& job, const JobTimes& times) {
-                         node_thread_.leave([this, done = job.done, times] { turn([&] { done(times); }); });
-                         node_thread_.wake();
-                       }},
-                  ComputePool::Priority::kLow) {
-  if (socket_) pool_.room().watch(socket_->descriptor());
-}
+      compute_threads_(threads, cores),
+      receiving_thread_(start_thread("receive", [this] { receive(); })) {}
 
 void TickLoop::stop() {
-  pool_.stop();
-  aside_pool_.stop();
+  if (stopping_.exchange(true)) return;
+  doorbell_.ring();
+  receiving_thread_.join();
+  compute_threads_.stop();
 }
 
-void TickLoop::with_datagrams(const std::function<void(Datagrams&)>& use) {
-  const std::lock_guard lock(mutex_);
-  use(datagrams_);
+void TickLoop::receive() {
+  ::prctl(PR_SET_TIMERSLACK, 1);
+  PacketInbox inbox;
+  std::array<pollfd, 2> events{
+      {{doorbell_.descriptor(), POLLIN}, {socket_ ? socket_->descriptor() : -1, POLLIN}}};
+  for (Nanos wake = 0; !stopping_; wake = turn(inbox)) {
+    asleep_until_ = wake;
+    const Nanos left = tasks_.empty() ? std::clamp<Nanos>(wake - now(), 0, kSecond) : 0;
+    const timespec limit{left / kSecond, left % kSecond};
+    ::ppoll(events.data(), events.size(), &limit, nullptr);
+    asleep_until_ = 0;
+    if (events[0].revents != 0) doorbell_.silence();
+    events[1].revents != 0 ? socket_->receive(inbox) : inbox.clear();
+  }
+}
+
+Nanos TickLoop::turn(PacketInbox& inbox) {
+  for (const std::function<void()>& task : tasks_.take()) task();
+  const Nanos began = now();
+  for (std::size_t slot = 0; slot < inbox.size(); ++slot) datagrams_.receive(inbox[slot], began);
+  const Nanos wake = actor_ ? actor_->poll() : kNever;
+
+  const Nanos time = now();
+  datagrams_.send(std::exchange(outgoing.others, {}), time);
+  std::vector<Datagrams::Overflow> overflows;
+  const Nanos due = datagrams_.flush(time, outgoing.packets, overflows);
+  send_packets(outgoing.packets);
+  if (!overflows.empty()) {
+    post_back([this, overflows = std::move(overflows)]() mutable {
+      for (Datagrams::Overflow& overflow : overflows) node_thread_.carry(overflow);
+    });
+  }
+  return std::min(wake, due);
+}
+
+// The thread is left asleep if it will wake by then anyway.
+void TickLoop::post_by(Nanos time, std::function<void()> task) {
+  tasks_.leave(std::move(task));
+  if (asleep_until_ > time && asleep_until_.exchange(0) != 0) doorbell_.ring();
+}
+
+void TickLoop::with_datagrams(std::function<void(Datagrams&)> use) {
+  post([this, use = std::move(use)] { use(datagrams_); });
 }
 
 void TickLoop::drive(std::shared_ptr<TickActor> actor) {
-  turn([&] { actor_ = std::move(actor); });
+  post([this, actor = std::move(actor)]() mutable {
+    actor_ = std::move(actor);
+    compute_threads_.work_for(actor_.get());
+  });
 }
 
-void TickLoop::post_back(std::function<void()> task) {
-  node_thread_.leave(std::move(task));
-  posted_back_ = true;
+// By way of the node's thread, since a pool's mutex may be held by a thread of low priority.
+void TickLoop::compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) {
+  post_back([this, rank, work = std::move(work), done = std::move(done)]() mutable {
+    node_thread_.compute(rank,
+                         [this, work = std::move(work), done = std::move(done)](Parallel& parallel) mutable {
+                           std::exchange(work, nullptr)(parallel);
+                           post(std::move(done));
+                         });
+  });
 }
 
-void TickLoop::compute(ComputeJob job) {
-  (job.rank == ComputeJob::kAside ? aside_jobs_ : jobs_).push_back(std::move(job));
+void TickLoop::send(Peer to, Bytes datagram) {
+  if (!datagrams_.try_to_send(to, datagram, now(), outgoing.packets))
+    outgoing.others.emplace_back(to, std::move(datagram));
+}
+
+void TickLoop::flush() {
+  send_packets(outgoing.packets);
+  if (outgoing.others.empty()) return;
+  const Nanos time = now();
+  const Nanos due = time + datagrams_.least_delay(outgoing.others);
+  post_by(due, [this, time, messages = std::exchange(outgoing.others, {})]() mutable {
+    datagrams_.send(std::move(messages), time);
+  });
+}
+
+void TickLoop::send_packets(PacketBatch& packets) {
+  if (packets.empty()) return;
+  for (const NodeId node : socket_->send(packets))
+    with_datagrams([node](Datagrams& datagrams) { datagrams.narrow(node); });
 }
 
 }  // namespace myelin::posix

@@ -1,63 +1,60 @@
 #pragma once
 
-#include "platform/posix/compute_pool.h"
+#include "platform/posix/compute_threads.h"
 #include "platform/posix/datagrams.h"
+#include "platform/posix/doorbell.h"
 
 namespace myelin::posix {
 
-// The tick path of a real machine. A mutex makes its turns one at a time. Packets are received before a turn
-// and sent after it, so that no thread waits for another's system calls.
+// The tick path of a real machine.
 class TickLoop final : public TickHost {
  public:
   struct NodeThread {
-    // These two are called from any thread.
-    std::function<void(std::function<void()>)> leave;  // a task, for its next turn
-    std::function<void()> wake;
+    std::function<void(std::function<void()>)> post;  // from any thread
     std::function<void(Datagrams::Overflow&)> carry;
     std::function<void(Peer, ByteView)> receive;
+    std::function<void(std::int64_t, std::function<void(Parallel&)>)> compute;
   };
 
-  TickLoop(std::size_t threads, const Endpoint& local, std::size_t nodes, std::uint64_t seed,
-           NodeThread node_thread);
+  // `cores` are as in ComputeThreads.
+  TickLoop(unsigned threads, const std::vector<unsigned>& cores, const Endpoint& local, std::size_t nodes,
+           std::uint64_t seed, NodeThread node_thread);
   ~TickLoop() override { stop(); }
 
-  // Waits for the running jobs. No others will run, and only the node's thread takes turns.
+  // Waits for the threads. Nothing more is received, and no task runs.
   void stop();
-  // For the node's thread.
-  void with_datagrams(const std::function<void(Datagrams&)>& use);
-  std::uint64_t repeated_packets() const { return repeated_packets_.load(std::memory_order_relaxed); }
+  // On the receiving thread, in order with what is posted.
+  void with_datagrams(std::function<void(Datagrams&)> use);
+  std::uint64_t repeated_packets() const { return datagrams_.repeated_packets(); }
 
   void drive(std::shared_ptr<TickActor> actor) override;
-  // Before it returns.
-  void post(std::function<void()> task) override { turn(task); }
+  void post(std::function<void()> task) override { post_by(0, std::move(task)); }
+  void post_back(std::function<void()> task) override { node_thread_.post(std::move(task)); }
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   Nanos now() override { return monotonic_now(); }
-  void post_back(std::function<void()> task) override;
-  void send(Peer to, Bytes datagram) override { datagrams_.send(to, std::move(datagram)); }
+  void wake(unsigned threads) override { compute_threads_.wake(threads); }
+  void send(Peer to, Bytes datagram) override;
+  void flush() override;
   std::size_t backlog(Peer to) override { return datagrams_.backlog(to); }
-  void compute(ComputeJob job) override;
 
  private:
-  struct Outcome;
-
-  void turn(const auto& event);
-  void end_turn(Outcome& outcome);
-  void receive_packets(const auto& event);
+  void post_by(Nanos time, std::function<void()> task);
+  void send_packets(PacketBatch& packets);
+  void receive();
+  Nanos turn(PacketInbox& inbox);
 
   const NodeThread node_thread_;
   const std::unique_ptr<PacketSocket> socket_;  // null if the port is taken
-  std::atomic<std::uint64_t> repeated_packets_ = 0;
-
-  std::mutex mutex_;
-  std::shared_ptr<TickActor> actor_;
   Datagrams datagrams_;
-  std::vector<ComputeJob> jobs_;
-  std::vector<ComputeJob> aside_jobs_;
-  bool posted_back_ = false;
-  Nanos alarm_ = kNever;
+  std::shared_ptr<TickActor> actor_;
+  Mailbox<std::function<void()>> tasks_;
+  Doorbell doorbell_;
+  std::atomic<Nanos> asleep_until_ = 0;  // the receiving thread, or 0
+  std::atomic<bool> stopping_ = false;
 
-  // Last, so that their threads end before anything that they use.
-  ComputePool pool_;
-  ComputePool aside_pool_;
+  // Last, so that they end before anything that they use.
+  ComputeThreads compute_threads_;
+  std::thread receiving_thread_;
 };
 
 }  // namespace myelin::posix

@@ -54,14 +54,11 @@ void Misdelivery::tamper(Key step, LinkSpikes& spikes) {
   }
 }
 
-void Misdelivery::step(Engine& engine, ModuleId module, const Intake& intake, TickOutput& output,
-                       Parallel& parallel) {
-  if (!tampers()) return engine.step(intake, output, parallel);
-  const Key step{module, engine.tick()};
-  const auto [delivered, first] = delivered_.try_emplace(step, intake);
-  if (first && !intake.links.empty()) tamper(step, delivered->second.links[0]);
-  engine.step(delivered->second, output, parallel);
-  fired_[step] = output.fired;
+const Intake& Misdelivery::deliver(ModuleId module, Tick tick, const Intake& intake) {
+  if (!tampers()) return intake;
+  const auto [delivered, first] = delivered_.try_emplace({module, tick}, intake);
+  if (first && !intake.links.empty()) tamper({module, tick}, delivered->second.links[0]);
+  return delivered->second;
 }
 
 }  // namespace myelin::sim

@@ -25,7 +25,10 @@ class Misdelivery {
  public:
   Misdelivery(Plant plant, const Wiring& wiring) : plant_(plant), wiring_(wiring) {}
   bool tampers() const { return plant_ == Plant::kDuplicatedFrame || plant_ == Plant::kEarlySpike; }
-  void step(Engine& engine, ModuleId module, const Intake& intake, TickOutput& output, Parallel& parallel);
+  const Intake& deliver(ModuleId module, Tick tick, const Intake& intake);
+  void see(ModuleId module, Tick tick, const std::vector<NeuronId>& fired) {
+    if (tampers()) fired_[{module, tick}] = fired;
+  }
 
  private:
   using Key = std::pair<ModuleId, Tick>;

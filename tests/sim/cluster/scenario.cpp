@@ -88,7 +88,6 @@ Mode usual_mode(std::uint64_t seed) {
 }
 
 Scenario draw_scenario(std::uint64_t seed, Mode mode) {
-  if (mode == Mode::kOrdinary) return ordinary_scenario(seed);
   Random random(~seed);
   Scenario scenario;
   Setup setup{.id = random.next() | RunId{1} << 63U, .numerics = kNumericsVersion};

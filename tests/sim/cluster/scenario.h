@@ -13,14 +13,12 @@ enum class Mode : std::uint8_t {
   kDiverge,   // one copy of a module computes a wrong spike
   kNoise,     // moments of delay in a healthy cluster, which must cost no samples
   kDrift,     // activity or a machine changes, and only a lasting change may move modules
-  kOrdinary,  // a brain like `lab` on 40 shared virtual machines: how well does it keep time?
   kLate,      // the brain falls minutes behind the clock, which must cost no samples
 };
 
 // Then the model, the network and the clients are like those for which real time is promised.
 constexpr bool is_timed(Mode mode) {
-  return mode == Mode::kFailover || mode == Mode::kNoise || mode == Mode::kDrift || mode == Mode::kOrdinary ||
-         mode == Mode::kLate;
+  return mode == Mode::kFailover || mode == Mode::kNoise || mode == Mode::kDrift || mode == Mode::kLate;
 }
 
 // In Mode::kDrift, the steps that a tick takes at first. A node is then 40% full.
@@ -41,8 +39,6 @@ struct Scenario {
 
 Mode usual_mode(std::uint64_t seed);
 Scenario draw_scenario(std::uint64_t seed, Mode mode);
-// For Mode::kOrdinary.
-Scenario ordinary_scenario(std::uint64_t seed);
 std::string describe(const Scenario& scenario);
 
 }  // namespace myelin::sim

@@ -34,7 +34,6 @@ void Trial::run() {
   if (mode_ == Mode::kFailover) measure_failover();
   if (mode_ == Mode::kNoise) endure_noise();
   if (mode_ == Mode::kDrift) follow_drift();
-  if (mode_ == Mode::kOrdinary) measure_pace();
   if (mode_ == Mode::kLate) fall_behind();
   if (mode_ == Mode::kRuin) ruin_every_copy();
   if (mode_ == Mode::kDiverge) diverge();

@@ -21,7 +21,6 @@ class Trial {
   void measure_failover();
   void endure_noise();
   void follow_drift();
-  void measure_pace();
   void fall_behind();
   void ruin_every_copy();
   void diverge();

@@ -20,27 +20,55 @@ class WatchedEngine final : public Engine {
   WatchedEngine(std::unique_ptr<Engine> engine, ModuleId module)
       : engine_(std::move(engine)), module_(module) {}
 
-  void prepare(const Intake& intake, Parallel& parallel) override {
-    if (!Cluster::current()->misdelivery().tampers()) engine_->prepare(intake, parallel);
-  }
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override {
-    Cluster& cluster = *Cluster::current();
-    const Cluster::Step now{Machine::current()->id(), module_, tick(), Machine::current()->spend_step()};
-    cluster.history().see_intake(module_, now.tick, intake, "a computing copy");
-    cluster.misdelivery().step(*engine_, module_, intake, output, parallel);
-    if (cluster.on_step) cluster.on_step(now, output);
+    const Nanos finished = Machine::current()->spend_step();
+    engine_->step(see(intake), output, parallel);
+    see(output, finished);
   }
+  std::size_t open(const Intake& intake) override { return engine_->open(see(intake)); }
+  void advance(Tick tick, std::size_t slice) override {
+    Machine::current()->spend_step(slices());
+    engine_->advance(tick, slice);
+  }
+  void gather_sent(Tick tick, std::vector<NeuronId>& fired) const override {
+    engine_->gather_sent(tick, fired);
+    Cluster::current()->misdelivery().see(module_, tick, fired);
+  }
+  void close(TickOutput& output) override {
+    engine_->close(output);
+    see(output, Cluster::current()->world().now());
+  }
+
+  std::size_t slices() const override { return engine_->slices(); }
+  bool sends(std::size_t slice) const override { return engine_->sends(slice); }
+  bool may_overlap(const Intake& intake) const override { return engine_->may_overlap(intake); }
+  void work(std::size_t piece) override { engine_->work(piece); }
+  std::size_t proceed() override { return engine_->proceed(); }
   Tick tick() const override { return engine_->tick(); }
   Bytes save(Bytes room) const override {
     if (const auto& tell = Cluster::current()->on_checkpoint) tell(Machine::current()->id());
     return engine_->save(std::move(room));
   }
-  void load(ByteView state) override { engine_->load(state); }
-  Digest digest(Parallel& parallel) const override { return engine_->digest(parallel); }
+  void load(ByteView state) override {
+    engine_->load(state);
+    opened_ = tick();
+  }
+  Digest digest() const override { return engine_->digest(); }
 
  private:
+  const Intake& see(const Intake& intake) {
+    Cluster::current()->history().see_intake(module_, opened_, intake, "a computing copy");
+    return Cluster::current()->misdelivery().deliver(module_, opened_++, intake);
+  }
+  void see(TickOutput& output, Nanos finished) {
+    Cluster& cluster = *Cluster::current();
+    cluster.misdelivery().see(module_, tick() - 1, output.fired);
+    if (cluster.on_step) cluster.on_step({Machine::current()->id(), module_, tick() - 1, finished}, output);
+  }
+
   std::unique_ptr<Engine> engine_;
   ModuleId module_;
+  Tick opened_ = engine_->tick();
 };
 
 }  // namespace

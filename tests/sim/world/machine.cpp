@@ -115,7 +115,7 @@ void Machine::take_datagram(Input input) {
 
 void Machine::wake() {
   turn_at(timeline_.now());
-  ticks_.wake();
+  ticks_.wake_receiver();
 }
 
 void Machine::turn_at(Nanos time) {
@@ -169,31 +169,16 @@ void Machine::send(Peer to, Channel channel, Bytes message) {
 
 std::size_t Machine::backlog(Peer to, Channel channel) { return network_.backlog(*this, to, channel); }
 
-void Machine::impair_links(const LinkConditions& conditions) {
-  const bool watched = std::exchange(link_, conditions).machine.has_value();
-  if (!watched) watch_for_stalls();
+void Machine::impair_links(const LinkConditions& conditions) { link_ = conditions; }
+
+void Machine::compute(std::int64_t /*rank*/, std::function<void(Parallel&)> work,
+                      std::function<void()> done) {
+  ticks_.run_job(std::move(work), [this, done = std::move(done)] { take({.done = done ? done : [] {}}); });
 }
 
-void Machine::watch_for_stalls() {
-  constexpr Nanos kGlance = 250 * kMicrosecond;
-  if (!link_.machine) return;
-  const Nanos stall = link_.machine->stalled_until(now()) - now();
-  if (stall > 0) pause();
-  timeline_.after(stall > 0 ? stall : kGlance, [this, life = life_, stall] {
-    if (life != life_) return;
-    if (stall > 0) resume();
-    watch_for_stalls();
-  });
+Nanos Machine::spend_step(std::size_t parts) {
+  return timeline_.now() + ticks_.spend(vary(speed.step) / static_cast<Nanos>(parts));
 }
-
-void Machine::compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) {
-  ticks_.run_job(
-      {.rank = rank, .work = std::move(work), .done = [this, done = std::move(done)](const JobTimes&) {
-         take({.done = done ? done : [] {}});
-       }});
-}
-
-Nanos Machine::spend_step() { return timeline_.now() + ticks_.spend(vary(speed.step)); }
 
 void Machine::disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) {
   if (!running_) return;

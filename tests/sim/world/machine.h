@@ -21,8 +21,6 @@ struct Speed {
   Nanos compute = 100 * kMicrosecond;
   Nanos step = 0;  // see Machine::spend_step
   unsigned compute_threads = 2;
-  // If set, a job takes as many idle threads as it is worth, and its steps then cost so many times as much.
-  std::optional<double> cost_of_sharing;
   Nanos sync = 400 * kMicrosecond;
   double long_sync_chance = 0;
   Nanos long_sync = 15 * kMillisecond;
@@ -63,9 +61,9 @@ class Machine final : public Host {
   void strike_mid_write(int changes, std::function<void()> fault, std::string folder = {});
   void call_off_strike();
 
-  // For a compute job to call: it takes `speed.step` longer. Returns the true time at which it has got so
-  // far.
-  Nanos spend_step();
+  // For a task to call: it takes `speed.step` longer, or one of so many parts of that. Returns the true time
+  // at which it has got so far.
+  Nanos spend_step(std::size_t parts = 1);
 
   // The machine whose code runs now, if any.
   static Machine* current() { return current_; }
@@ -106,7 +104,6 @@ class Machine final : public Host {
   Nanos spend_turn(std::size_t inputs);
   Nanos true_time_of(Nanos wake);
   void read(Input& input, const std::function<void()>& receive);
-  void watch_for_stalls();
   void turn_at(Nanos time);
   void turn();
   void handle(Input& input);

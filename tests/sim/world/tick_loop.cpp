@@ -1,6 +1,5 @@
 #include "sim/world/tick_loop.h"
 
-#include <cmath>
 #include <utility>
 
 #include "sim/world/network.h"
@@ -10,10 +9,10 @@ namespace myelin::sim {
 void TickLoop::take(std::function<void()> event) {
   if (!machine_.running()) return;
   events_.push_back(std::move(event));
-  wake();
+  wake_receiver();
 }
 
-void TickLoop::wake() {
+void TickLoop::wake_receiver() {
   if (actor_ || !events_.empty()) turn_at(machine_.timeline_.now());
 }
 
@@ -21,13 +20,17 @@ void TickLoop::end_process() {
   next_turn_ = kNever;
   events_.clear();
   actor_.reset();
-  waiting_.clear();
-  computing_.clear();
-  busy_threads_ = 0;
+  threads_.clear();
+  jobs_.clear();
 }
 
 void TickLoop::drive(std::shared_ptr<TickActor> actor) {
-  take([this, actor = std::move(actor)]() mutable { actor_ = std::move(actor); });
+  take([this, actor = std::move(actor)]() mutable {
+    actor_ = std::move(actor);
+    if (threads_.empty()) threads_.resize(machine_.speed.compute_threads);
+    for (unsigned index = 0; Thread & thread : threads_)
+      thread.worker = actor_ ? actor_->make_worker(index++) : nullptr;
+  });
 }
 
 void TickLoop::turn_at(Nanos time) {
@@ -60,46 +63,46 @@ void TickLoop::send(Peer to, Bytes datagram) {
 
 std::size_t TickLoop::backlog(Peer to) { return machine_.backlog(to, Channel::kUrgent); }
 
-void TickLoop::compute(ComputeJob job) {
-  job.done = [this, done = std::move(job.done)](const JobTimes& times) {
-    take([done, times] { done(times); });
-  };
-  run_job(std::move(job));
+void TickLoop::wake(unsigned threads) {
+  for (std::size_t thread = 0; thread < threads_.size() && threads > 0; ++thread) {
+    if (std::exchange(threads_[thread].awake, true)) continue;
+    --threads;
+    machine_.later(0, [this, thread] { look_for_task(thread); });
+  }
 }
 
-void TickLoop::run_job(ComputeJob job) {
-  if (!machine_.running()) return;
-  waiting_.emplace(job.rank, std::move(job));
-  start_job();
-}
-
-Nanos TickLoop::spend(Nanos time) {
-  if (width_ == 1) return spent_ += time;
-  return spent_ +=
-         std::llround(static_cast<double>(time) * machine_.speed.cost_of_sharing.value_or(1) / width_);
-}
-
-void TickLoop::start_job() {
-  const Speed& speed = machine_.speed;
-  if (waiting_.empty() || busy_threads_ >= speed.compute_threads) return;
-  const std::uint64_t number = jobs_++;
-  const ComputeJob& job =
-      computing_.emplace(number, std::move(waiting_.extract(waiting_.begin()).mapped())).first->second;
-  const double most = speed.cost_of_sharing ? speed.compute_threads - busy_threads_ : 1;
-  const auto width = static_cast<unsigned>(std::clamp(std::ceil(job.threads), 1.0, most));
-  busy_threads_ += width;
-  JobTimes times{now(), machine_.vary(speed.compute)};
-  machine_.later(times.thread_time, [this, number, width, times]() mutable {
-    Serial serial;
-    width_ = width;
-    std::exchange(computing_.at(number).work, nullptr)(serial);
-    times.thread_time += spent_ * width;
-    machine_.cpu_ += times.thread_time;
-    machine_.later(std::exchange(spent_, 0), [this, number, width, times] {
-      busy_threads_ -= width;
-      computing_.extract(number).mapped().done(times);
-      for (unsigned freed = 0; freed < width; ++freed) start_job();
+void TickLoop::look_for_task(std::size_t thread) {
+  Thread& self = threads_[thread];
+  self.awake = self.worker && self.worker->take();
+  self.busy = self.awake ? self.worker : nullptr;
+  if (!self.awake) return;
+  const Nanos overhead = machine_.vary(machine_.speed.compute);
+  machine_.later(overhead, [this, &self, thread, overhead] {
+    spent_ = 0;
+    self.busy->work();
+    machine_.cpu_ += overhead + spent_;
+    machine_.later(std::exchange(spent_, 0), [this, &self, thread] {
+      self.busy->finish();
+      look_for_task(thread);
     });
+  });
+}
+
+void TickLoop::compute(std::int64_t /*rank*/, std::function<void(Parallel&)> work,
+                       std::function<void()> done) {
+  run_job(std::move(work), [this, done = std::move(done)] { take(done); });
+}
+
+void TickLoop::run_job(std::function<void(Parallel&)> work, std::function<void()> done) {
+  if (!machine_.running()) return;
+  jobs_.try_emplace(jobs_begun_, std::move(work), std::move(done));
+  const Nanos time = machine_.vary(machine_.speed.compute);
+  machine_.later(time, [this, number = jobs_begun_++, time] {
+    auto job = jobs_.extract(number);
+    Serial serial;
+    std::exchange(job.mapped().first, nullptr)(serial);
+    machine_.cpu_ += time;
+    job.mapped().second();
   });
 }
 

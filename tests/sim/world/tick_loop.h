@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "platform/tick_host.h"
@@ -8,43 +9,50 @@ namespace myelin::sim {
 
 class Machine;
 
-// A machine's tick path and compute threads. Its turns take time of their own, beside the actor's.
+// A machine's receiving thread and compute threads. They take time of their own, beside the actor's.
 class TickLoop final : public TickHost {
  public:
   explicit TickLoop(Machine& machine) : machine_(machine) {}
 
-  // Runs `event` in the next turn.
+  // Runs `event` in the receiving thread's next turn.
   void take(std::function<void()> event);
   TickActor* actor() const { return actor_.get(); }
-  void wake();
+  void wake_receiver();
   void end_process();
-  // The job that runs takes so much longer. Returns how long it has taken then.
-  Nanos spend(Nanos time);
+  // The task that runs takes so much longer. Returns how long it has taken then.
+  Nanos spend(Nanos time) { return spent_ += time; }
   // As compute(), but `done` is called outside any turn.
-  void run_job(ComputeJob job);
+  void run_job(std::function<void(Parallel&)> work, std::function<void()> done);
 
   void drive(std::shared_ptr<TickActor> actor) override;
   void post(std::function<void()> task) override { take(std::move(task)); }
-  Nanos now() override;
   void post_back(std::function<void()> task) override;
+  void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
+  Nanos now() override;
+  void wake(unsigned threads) override;
   void send(Peer to, Bytes datagram) override;
+  void flush() override {}
   std::size_t backlog(Peer to) override;
-  void compute(ComputeJob job) override;
 
  private:
+  struct Thread {
+    std::shared_ptr<TickWorker> worker;
+    std::shared_ptr<TickWorker> busy;  // whose task is under way
+    bool awake = false;
+  };
+
   void turn_at(Nanos time);
   void turn();
-  void start_job();
+  void look_for_task(std::size_t thread);
 
   Machine& machine_;
   Nanos next_turn_ = kNever;
   Nanos busy_until_ = 0;
   std::vector<std::function<void()>> events_;
-  std::multimap<std::int64_t, ComputeJob> waiting_;
-  std::map<std::uint64_t, ComputeJob> computing_;
-  std::uint64_t jobs_ = 0;
-  unsigned busy_threads_ = 0;
-  unsigned width_ = 1;  // of the job that runs
+  std::deque<Thread> threads_;
+  // Those under way are kept here, so that they end with the process.
+  std::map<std::uint64_t, std::pair<std::function<void(Parallel&)>, std::function<void()>>> jobs_;
+  std::uint64_t jobs_begun_ = 0;
   Nanos spent_ = 0;
   std::shared_ptr<TickActor> actor_;
 };

@@ -82,7 +82,6 @@ TEST(ConductanceProbes, MatchTheReferenceAcrossCheckpointsAndChangeNoSpike) {
     double total = 0;
     for (Tick tick = 0; tick < 40; ++tick) {
       probed.engine(tick % 3)->load(probed.engine(tick % 3)->save({}));
-      if (tick % 2 == 0) probed.prepare([](LinkId link) { return link % 2 == 0; });
       unprobed.step();
       probed.step();
       for (ModuleId module = 0; const TickOutput& expected : reference.step()) {

@@ -38,7 +38,7 @@ class CopyTest : public ::testing::Test, protected testing::LoneNode {
 TEST_F(CopyTest, OneThatKeepsTimeAsksItsTwinForNothing) { EXPECT_FALSE(fetch_at(20)); }
 
 TEST_F(CopyTest, InARunningRunItBuildsAsideAndLoadsAfterLiveTicks) {
-  EXPECT_EQ(ranks.at(0), myelin::Host::kAside);
+  EXPECT_EQ(ranks.at(0), kAside);
   EXPECT_GE(ranks.at(1), kMaxTick);
 }
 

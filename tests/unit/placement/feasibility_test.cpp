@@ -74,16 +74,17 @@ std::vector<NodeLoad> node_loads(const Model& model, const Costs& costs, std::ve
   return assess(model, Wiring(model), costs, equal_nodes(3), {std::move(homes)}, 2, 0).nodes;
 }
 
-TEST(Feasibility, ALoopLosesItsBatchingFromItsReach) {
+TEST(Feasibility, ALoopLosesItsBatchingFromItsReachWhileItCanAffordThat) {
   Model model = equal_modules(2, 100);
   connect(model, 0, 1, 4);
   connect(model, 1, 0, 2);
+  EXPECT_EQ(assess_apart(model, 1.4).limits[0].allowed_ms, 5.5);
   EXPECT_TRUE(assess_apart(model, 2.1).real_time());
   const Feasibility slow = assess_apart(model, 2.6);
   EXPECT_FALSE(slow.real_time());
   EXPECT_EQ(slow.limits[0].kind, Limit::Kind::kLoop);
   EXPECT_THAT(slow.limits[0].where, ElementsAre(0, 1));
-  EXPECT_EQ(slow.limits[0].allowed_ms, 5.5);
+  EXPECT_EQ(slow.limits[0].allowed_ms, 6);
 }
 
 TEST(Feasibility, TheLongestRoundTripIsWhereTheVerdictTurns) {
@@ -151,8 +152,8 @@ TEST(NodeLoads, LinksToOnePeerShareTheFastestOnesMessages) {
   connect(model, 1, 2, 1);
   const std::vector<NodeLoad> loads =
       node_loads(model, costs_by_phase({{0.1}, {0.2}, {0.4}}), {{0, 2}, {1, 2}, {1, 2}});
-  EXPECT_EQ(loads[0].sent_per_tick, 0.5);
-  EXPECT_EQ(loads[1].sent_per_tick, 0.25);
+  EXPECT_EQ(loads[0].sent_per_tick, 2 * 0.5);
+  EXPECT_DOUBLE_EQ(loads[1].sent_per_tick, 2 * 0.2);
   EXPECT_EQ(loads[2].peers, 0);
   EXPECT_NEAR(loads[1].cores, 0.6, 1e-6);
   EXPECT_THAT(loads[2].computes, ElementsAre(0, 1, 2));

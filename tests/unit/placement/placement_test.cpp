@@ -45,17 +45,24 @@ Model with_delays(Model model, unsigned delay) {
 TEST(BatchTicks, NeverHoldBackWhatTheTargetNeedsNext) {
   for (Tick reach = 1; reach <= kMaxDelay + 1; ++reach) {
     EXPECT_GE(batch_ticks(reach), 1) << reach;
-    EXPECT_GE(calm_batch_ticks(reach), batch_ticks(reach)) << reach;
-    EXPECT_LE(calm_batch_ticks(reach), std::min(reach, kLongestBatch)) << reach;
+    EXPECT_LE(batch_ticks(reach), std::min(reach, kLongestBatch)) << reach;
   }
 }
 
-TEST(BatchTicks, AreTheReachLessFourOrThePowerOfTwoWithinHalfOfIt) {
+TEST(BatchTicks, AreTwoThirdsOfTheReach) {
   for (const auto& [reach, batch] :
-       std::map<Tick, Tick>{{1, 1}, {3, 1}, {4, 2}, {6, 2}, {7, 3}, {8, 4}, {15, 11}, {20, 16}, {256, 16}}) {
+       std::map<Tick, Tick>{{1, 1}, {2, 1}, {3, 2}, {4, 2}, {6, 4}, {8, 5}, {15, 10}, {21, 14}, {256, 16}}) {
     EXPECT_EQ(batch_ticks(reach), batch) << reach;
-    EXPECT_EQ(calm_batch_ticks(reach), reach == 3 ? 2 : batch) << reach;
   }
+}
+
+TEST(BatchTicks, AreFewerInALoopThatCannotAffordThem) {
+  const Link in_loop{.reach = 3, .reach_back = 3};
+  EXPECT_EQ(batch_ticks(in_loop, 1), 2);
+  EXPECT_EQ(batch_ticks(in_loop, 2), 1);
+  EXPECT_EQ(batch_ticks(in_loop, 50), 1);
+  EXPECT_EQ(batch_ticks(Link{.reach = 3, .reach_back = 12}, 2), 2);
+  EXPECT_EQ(batch_ticks(Link{.reach = 3}, 50), 2);
 }
 
 TEST(Placement, NeedsThreeMachines) {
@@ -393,7 +400,8 @@ TEST(Placement, SparesBadNodesUnlessTheWorkNeedsThem) {
 }
 
 TEST(Placement, DoesNotCrowdTheBestNodesForTightLoops) {
-  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1).size(), 28);
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1).size(), 24);
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.4F, 1).size(), 28);
 }
 
 TEST(Placement, SharesTheMostModulesAmongThreeSurveyedNodes) {

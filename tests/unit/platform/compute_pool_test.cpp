@@ -8,14 +8,14 @@ namespace myelin {
 namespace {
 
 struct Pool {
-  explicit Pool(std::size_t threads)
-      : pool(threads, {.finished = [](const ComputeJob& job, const JobTimes& times) { job.done(times); }}) {}
+  explicit Pool(unsigned threads) : pool(threads) {}
 
-  void submit(std::function<void(Parallel&)> work, std::int64_t rank = 0,
-              double threads = ComputeJob::kAllThreads) {
+  void submit(std::function<void(Parallel&)> work, std::int64_t rank = 0) {
     ++unfinished;
-    std::vector<ComputeJob> jobs{{rank, threads, std::move(work), [this](const JobTimes&) { --unfinished; }}};
-    pool.submit(jobs);
+    pool.submit(rank, [this, work = std::move(work)](Parallel& parallel) {
+      work(parallel);
+      --unfinished;
+    });
   }
   bool drains() {
     return eventually([this] { return unfinished == 0; });
@@ -53,25 +53,16 @@ TEST(ComputePool, LongJobsGetEveryThreadEvenAfterManyShortOnes) {
   EXPECT_TRUE(pool.drains());
 }
 
-TEST(ComputePool, AJobIsAsWideAsItAsksAndNoMoreThreadsComputeThanThePoolHas) {
+TEST(ComputePool, NoMoreThreadsWorkOnALoopThanItIsWideWhoeverBeginsIt) {
   Pool pool(3);
   std::atomic<int> computing = 0;
   for (int round = 0; round < 200; ++round) {
-    for (const auto& job : {std::pair{0.01, 1U}, {1.0, 1U}, {1.2, 2U}, {9.0, 3U}}) {
-      const auto body = [&](std::size_t) {
-        EXPECT_LE(++computing, 3);
-        std::this_thread::yield();
-        --computing;
-      };
-      pool.submit(
-          [body, width = job.second](Parallel& parallel) {
-            EXPECT_EQ(parallel.width(), width);
-            parallel.for_each(8, body);
-          },
-          0, job.first);
-    }
+    pool.pool.for_each(8, [&](std::size_t) {
+      EXPECT_LE(++computing, 3);
+      std::this_thread::yield();
+      --computing;
+    });
   }
-  EXPECT_TRUE(pool.drains());
 }
 
 TEST(ComputePool, SleepingThreadsJoinALoop) {
@@ -118,13 +109,12 @@ TEST(ComputePool, AHelperLeavesALongLoopForAWaitingJob) {
 }
 
 TEST(ComputePool, RivalLoopsRunEachIndexOnce) {
-  for (const std::size_t threads : {1, 3, 8, 40}) {
+  for (const unsigned threads : {1, 3, 8, 40}) {
     Pool pool(threads);
     for (int job = 0; job < 5; ++job) {
       pool.submit([](Parallel& parallel) {
         for (std::size_t round = 0; round < 2000; ++round) {
           std::vector<int> calls(round % 50);
-          parallel.expect_more(round % 3 == 0);
           parallel.for_each(calls.size(), [&](std::size_t index) { ++calls[index]; });
           ASSERT_THAT(calls, testing::Each(1));
         }

@@ -154,6 +154,7 @@ TEST_F(Datagrams, OneThatFitsNoPacketGoesOverTheConnection) {
 
 TEST_F(Datagrams, ArriveWhileTheThreadsOfBothNodesStandStill) {
   struct Counter final : TickActor {
+    std::unique_ptr<TickWorker> make_worker(unsigned /*thread*/) override { return nullptr; }
     bool receive(Peer /*from*/, ByteView /*datagram*/) override { return ++heard > 0; }
     Nanos poll() override { return kNever; }
     std::atomic<int> heard = 0;
@@ -161,18 +162,22 @@ TEST_F(Datagrams, ArriveWhileTheThreadsOfBothNodesStandStill) {
   start_receiver();
   settle();
   const auto counter = std::make_shared<Counter>();
-  receiver->call([&] { receiver->host->tick_host()->drive(counter); });
+  receiver->host->tick_host()->drive(counter);
+  receiver->on_receiving_thread([] {});
   const Pause one(sender);
   const Pause other(*receiver);
   const auto ticks = sender.host->tick_host();
-  ticks->post([&] {
-    ticks->compute(
-        {.work = [](Parallel&) {}, .done = [ticks](const JobTimes&) { ticks->send(1, text("frame")); }});
+  sender.on_receiving_thread([&] {
+    // As a compute thread would, while the receiving one stands still too.
+    std::jthread([&] {
+      ticks->send(1, text("frame"));
+      ticks->flush();
+    }).join();
+    EXPECT_TRUE(eventually([&] {
+      for (const Bytes& packet : tap.take()) pass(packet);
+      return counter->heard == 1;
+    }));
   });
-  EXPECT_TRUE(eventually([&] {
-    for (const Bytes& packet : tap.take()) pass(packet);
-    return counter->heard == 1;
-  }));
 }
 
 TEST_F(Datagrams, AMalformedMessageClosesTheConnection) {

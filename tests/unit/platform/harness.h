@@ -156,7 +156,14 @@ class Process final : public Actor {
   }
 
   void send_datagram(Peer to, Bytes message) {
-    call([&] { host->tick_host()->post([&] { host->tick_host()->send(to, std::move(message)); }); });
+    on_receiving_thread([&] { host->tick_host()->send(to, std::move(message)); });
+    on_receiving_thread([] {});  // by then it has left
+  }
+  void on_receiving_thread(const std::function<void()>& task) const {
+    const auto packaged = std::make_shared<std::packaged_task<void()>>(task);
+    auto done = packaged->get_future();
+    host->tick_host()->post([packaged] { (*packaged)(); });
+    done.get();
   }
 
   // All that `from` has sent, once that is at least `count` messages.

@@ -82,7 +82,7 @@ TEST_F(RealHost, AJobAsideTakesNoComputeThreadAndHasLessPriority) {
   std::atomic<int> met = 0;
   std::array<int, 2> niceness{};
   Process node(one_thread);
-  for (const std::int64_t rank : {Host::kAside, std::int64_t{0}}) {
+  for (const std::int64_t rank : {kAside, std::int64_t{0}}) {
     const auto meet = [&, rank](Parallel&) {
       niceness.at(rank == 0 ? 0 : 1) = ::nice(0);
       ++arrived;

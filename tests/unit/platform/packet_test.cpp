@@ -70,7 +70,7 @@ class Path : public testing::Test {
     for (const Nanos end = now + time; now < end; now += kMillisecond) {
       SendQueue forth;
       SendQueue back;
-      if (std::vector<Bytes> copies = messages; !copies.empty()) sender.send(copies, forth, now);
+      send(messages, forth);
       drain(forth, [&](ByteView) { ++streamed; });
       for (Bytes& packet : std::exchange(in_flight, {})) {
         ++packets_sent;
@@ -81,6 +81,13 @@ class Path : public testing::Test {
         ++notices;
         sender.receive_notice(notice);
       });
+    }
+  }
+
+  void send(const std::vector<Bytes>& messages, SendQueue& stream) {
+    const auto add_packet = [this](std::size_t bytes) { return std::span(in_flight.emplace_back(bytes)); };
+    for (const Bytes& message : messages) {
+      if (!sender.try_to_send(message, now, add_packet)) sender.send(message, stream, now, add_packet);
     }
   }
 
@@ -100,12 +107,11 @@ class Path : public testing::Test {
   int packets_sent = 0;
   int streamed = 0;
   int notices = 0;
-  PacketPath::Wire wire{
-      .add_packet = [this](std::size_t bytes) { return std::span(in_flight.emplace_back(bytes)); },
-      .largest_packet = [] { return kLargest; },
-      .deliver = [this](ByteView message) { delivered.emplace_back(message.begin(), message.end()); }};
-  PacketPath sender{0, kOneKey, kOtherKey, repetition, wire};
-  PacketPath receiver{1, kOtherKey, kOneKey, repetition, wire};
+  PacketPath sender{0, kOneKey, kOtherKey, kLargest, repetition, nullptr};
+  PacketPath receiver{
+      1,          kOtherKey,
+      kOneKey,    kLargest,
+      repetition, [this](ByteView message) { delivered.emplace_back(message.begin(), message.end()); }};
 };
 
 TEST_F(Path, ASteadyFlowCostsOnePacketForEachMessageAndNothingElse) {
@@ -117,13 +123,13 @@ TEST_F(Path, ASteadyFlowCostsOnePacketForEachMessageAndNothingElse) {
   EXPECT_EQ(streamed + notices, 0);
 }
 
-TEST_F(Path, MessagesSharePacketsAndOneTooLargeForPiecesIsStreamed) {
+TEST_F(Path, AMessageTooLargeForPiecesIsStreamed) {
   const std::vector messages{pattern(700, 1), Bytes(), pattern(PacketPath::kMostPiecedBytes + 1, 2),
                              pattern(400, 3), pattern(400, 4)};
   run_for(kSecond, {pattern(kLargest, 0)});
   run_for(kMillisecond, messages);
   EXPECT_THAT(delivered, ElementsAre(messages[0], messages[1], messages[3], messages[4]));
-  EXPECT_EQ(packets_sent, 2);
+  EXPECT_EQ(packets_sent, 4);
   EXPECT_EQ(streamed, 1);
 }
 
@@ -136,8 +142,7 @@ TEST_F(Path, ALargerMessageGoesInPiecesAndCountsOnlyOnceAllHaveCome) {
   EXPECT_EQ(streamed, 0);
 
   SendQueue unused;
-  std::vector<Bytes> copies = messages;
-  sender.send(copies, unused, now);
+  send(messages, unused);
   std::ranges::reverse(in_flight);
   in_flight.pop_back();
   run_for(kMillisecond, {});
@@ -182,7 +187,7 @@ TEST_F(Path, SteadyLossIsHiddenByRepeatsThatEndAfterIt) {
 TEST_F(Path, AStrayLossCausesRepeatsForThreeSeconds) {
   lost = [](int packet) { return packet == 100; };
   run_for(10 * kSecond, {Bytes(100)});
-  EXPECT_NEAR(repetition.packets, 3000, 2);
+  EXPECT_NEAR(repetition.packets.load(), 3000, 2);
 }
 
 TEST_F(Path, RareMessagesCauseNoProbes) {

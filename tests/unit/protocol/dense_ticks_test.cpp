@@ -16,10 +16,10 @@ TEST(DenseTicks, ComeBackTheSameAndTakeAboutABitForEachNeuronAtMost) {
     for (NeuronId neuron = 0; neuron < kNeurons; ++neuron) {
       if (std::bernoulli_distribution(share)(random)) fired.push_back(neuron);
     }
-    Raster packed;
-    push_packed(packed, fired);
-    EXPECT_LE(packed.count(), std::min<std::size_t>(fired.size(), 1 + kNeurons / 32));
-    EXPECT_THAT(unpacked(packed.at(0), scratch), testing::ElementsAreArray(fired));
+    std::vector<std::uint32_t> bitmap;
+    const auto tick = packed(fired, bitmap);
+    EXPECT_LE(tick.size(), std::min<std::size_t>(fired.size(), 1 + kNeurons / 32));
+    EXPECT_THAT(unpacked(tick, scratch), testing::ElementsAreArray(fired));
   }
 }
 

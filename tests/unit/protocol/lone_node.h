@@ -63,12 +63,12 @@ class LoneNode : private Host, private TickHost {
     datagrams.emplace_back(to, decode_envelope(datagram).message);
   }
   std::size_t backlog(Peer to) override { return backlogs[to]; }
-  void compute(ComputeJob job) override {
-    ranks.push_back(job.rank);
-    world_[0].tick_host()->compute(std::move(job));
-  }
+  void wake(unsigned threads) override { world_[0].tick_host()->wake(threads); }
+  void flush() override {}
+  // For both kinds of host.
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
-    world_[0].compute(rank, std::move(work), std::move(done));
+    ranks.push_back(rank);
+    world_[0].tick_host()->compute(rank, std::move(work), std::move(done));
   }
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
     world_[0].disk(lane, std::move(work), std::move(done));
@@ -80,7 +80,7 @@ class LoneNode : private Host, private TickHost {
   EditableContext context;
   std::vector<std::pair<Peer, Message>> sent;
   std::vector<std::pair<Peer, Message>> datagrams;
-  std::vector<std::int64_t> ranks;  // of the tick path's jobs
+  std::vector<std::int64_t> ranks;  // of the jobs
   std::map<Peer, std::size_t> backlogs;
 };
 

@@ -9,21 +9,18 @@ TEST(FrameEchoes, TimeTheWayThereAndBackWithoutTheWaitBetweenOrAgreeingClocks) {
   constexpr Nanos kOtherClock = 777 * kSecond;
   FrameEchoes near(3);
   FrameEchoes far(3);
-  TimeSum sum;
   msg::Frames forth;
   near.stamp(1, forth, kSecond);
-  far.heard(0, forth, kOtherClock, sum);
-  EXPECT_EQ(sum.count, 0);
+  EXPECT_EQ(far.heard(0, forth, kOtherClock), std::nullopt);
 
   msg::Frames back;
   far.stamp(0, back, kOtherClock + 5 * kMillisecond);
-  near.heard(1, back, kSecond + 8 * kMillisecond, sum);
+  EXPECT_EQ(near.heard(1, back, kSecond + 8 * kMillisecond), 3 * kMillisecond);
   EXPECT_EQ(near.to(1), 3 * kMillisecond);
   EXPECT_EQ(near.to(2), 3 * kMillisecond);
-  EXPECT_EQ(sum.fields(), std::tuple(3 * kMillisecond, 1));
 
   // A paused node takes its packets late.
-  near.heard(1, back, 2 * kSecond, sum);
+  near.heard(1, back, 2 * kSecond);
   EXPECT_LT(near.to(1), 4 * kMillisecond);
 }
 

@@ -1,0 +1,55 @@
+#include "platform/posix/compute_threads.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace myelin::posix {
+
+ComputeThreads::ComputeThreads(unsigned threads, const std::vector<unsigned>& cores) : members_(threads) {
+  for (unsigned id = 0; id < threads; ++id) {
+    members_[id].thread = start_thread("compute-" + std::to_string(id), [this, id, cores] {
+      if (!cores.empty()) pin_to(cores[id]);
+      serve(members_[id]);
+    });
+  }
+}
+
+void ComputeThreads::work_for(TickActor* actor) {
+  for (unsigned id = 0; Member & member : members_)
+    member.workers.leave(actor != nullptr ? actor->make_worker(id++) : nullptr);
+  wake(members_.size());
+}
+
+void ComputeThreads::stop() {
+  if (stopping_.exchange(true)) return;
+  wake(members_.size());
+  for (Member& member : members_) member.thread.join();
+}
+
+void ComputeThreads::serve(Member& self) {
+  std::unique_ptr<TickWorker> worker;
+  for (std::uint32_t seen = rings_; !stopping_; seen = rings_) {
+    for (std::unique_ptr<TickWorker>& next : self.workers.take()) worker = std::move(next);
+    if (worker && worker->take()) {
+      worker->work();
+      worker->finish();
+    } else {
+      sleep(seen);
+    }
+  }
+}
+
+// Not std::atomic::wait, which cannot wake several threads in one call.
+void ComputeThreads::wake(unsigned threads) {
+  ++rings_;
+  if (sleepers_ > 0) ::syscall(SYS_futex, &rings_, FUTEX_WAKE_PRIVATE, threads);
+}
+
+void ComputeThreads::sleep(std::uint32_t rings_seen) {
+  ++sleepers_;
+  ::syscall(SYS_futex, &rings_, FUTEX_WAIT_PRIVATE, rings_seen, nullptr);
+  --sleepers_;
+}
+
+}  // namespace myelin::posix

@@ -1,0 +1,285 @@
+#include "realtime/pipeline.h"
+
+#include <algorithm>
+
+namespace myelin {
+namespace {
+
+using Kind = Task::Kind;
+
+// A task's rank is in half ticks. Other machines wait for those that send, so they go a tick ahead.
+constexpr std::int64_t kSendersLead = 2;
+// A thread would rather go on with neurons that it has in cache, unless others are far behind.
+constexpr std::int64_t kLoyalty = 3;
+
+}  // namespace
+
+Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Stepper> stepper,
+                   std::shared_ptr<RunnerOutput> output)
+    : context_(context),
+      module_(module),
+      feeds_(context.run->feeds.into(module)),
+      stepper_(std::move(stepper)),
+      output_(std::move(output)),
+      has_helpers_(context.run->nodes[context.self].threads > 1),
+      slices_(stepper_->engine().slices()),
+      block_end_(stepper_->tick() + kBlockTicks) {
+  for (Stage* stage : {&front_, &sending_, &closing_}) stage->release(stepper_->tick());
+  for (std::size_t index = 0; Slice & slice : slices_) {
+    slice.stage.release(stepper_->tick());
+    sends_ |= slice.sends = stepper_->engine().sends(index++);
+  }
+  output_->tick = stepper_->tick();
+}
+
+std::shared_ptr<Stepper> Pipeline::halt() {
+  halted_ = true;
+  return front_.take(closing_.tick()) ? std::move(stepper_) : nullptr;
+}
+
+Tick Pipeline::known_until(FeedId feed, Tick tick) const {
+  const Feed& spec = context_.run->feeds[feed];
+  const Tick sent = tick - spec.reach;
+  return std::max(context_.heard[feed].end_from(sent), context_.source_of(spec).end_from(sent)) + spec.reach;
+}
+
+bool Pipeline::has_input(Tick tick) {
+  if (tick < input_until_) return true;
+  if (const FeedId feed = awaited_; feed != kNoFeed && known_until(feed, tick) == tick) return false;
+  Tick until = kMaxTick;
+  for (const FeedId feed : feeds_) {
+    until = std::min(until, known_until(feed, tick));
+    if (until > tick) continue;
+    awaited_ = feed;
+    return false;
+  }
+  input_until_ = until;
+  return true;
+}
+
+std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
+  if (halted_) return std::nullopt;
+  const Tick open_ticks = tick - closing_.tick();
+  const Nanos cost = std::clamp<Nanos>(tick_cost(), 1, kShortTask);
+  const bool whole = !has_helpers_ || cost < kShortTask;
+  if (open_ticks > (whole || tick == block_end_ || tick == begins_alone_ ? 0 : 1)) return std::nullopt;
+  if (tick == block_end_) return Task{this, Kind::kCloseBlock, tick, 0, cost};
+  if (tick < limit && has_input(tick)) {
+    if (ready_tick_ < tick) {
+      ready_at_ = now;
+      ready_tick_ = tick;
+    }
+    return Task{this, whole ? Kind::kWhole : Kind::kOpen, tick, 0, cost};
+  }
+  const Tick step_end = stepped;
+  if (open_ticks > 0 || step_end > tick || step_end <= std::max(stub_reach_.load(), block_end_ - kBlockTicks))
+    return std::nullopt;
+  return Task{this, Kind::kCutStub, tick, 0, cost};
+}
+
+void Pipeline::offer(Choice& choice) {
+  const auto offer = [&](const Task& task, bool sends, bool in_cache, std::size_t count = 1) {
+    const Tick gives_way = task.tick < needed_from ? 2 * kMaxTick : 0;
+    choice.offer(task, 2 * task.tick - (sends ? kSendersLead : 0) + (in_cache ? 0 : kLoyalty) + gives_way,
+                 count);
+  };
+  const Tick opened = front_.tick();
+  if (closing_.tick() < opened) {
+    for (std::size_t index = 0; const Slice& slice : slices_) {
+      if (const auto tick = slice.stage.free_at(); tick && *tick < opened)
+        offer({this, Kind::kSlice, *tick, index}, slice.sends, slice.thread == choice.thread);
+      ++index;
+    }
+  }
+  if (const std::uint32_t pieces = untaken_pieces_) offer({this, Kind::kPiece, opened}, sends_, true, pieces);
+  if (front_.free_at() != opened) return;
+  if (const auto task = task_at_front(opened, choice.now))
+    offer(*task, sends_, task->kind != Kind::kWhole || thread_ == choice.thread);
+}
+
+bool Pipeline::take(Task& task, unsigned thread) {
+  task.began = context_.host->now();
+  task.stop = task.tick;
+  if (task.kind == Kind::kSlice) {
+    if (!slices_[task.index].stage.take(task.tick)) return false;
+    slices_[task.index].thread.store(thread, std::memory_order_relaxed);
+    return true;
+  }
+  if (task.kind == Kind::kPiece) {
+    std::uint32_t untaken = untaken_pieces_;
+    if (untaken == 0 || !untaken_pieces_.compare_exchange_strong(untaken, untaken - 1)) return false;
+    task.index = untaken - 1;
+    task.tick = front_.tick();
+    task.stop = task.tick + 1;
+    return true;
+  }
+  if (!front_.take(task.tick)) return false;
+  // Some of the front's tasks leave its tick as it was, so this one may have been done since it was seen.
+  if (const auto still = task_at_front(task.tick, task.began); !still || still->kind != task.kind) {
+    front_.release(task.tick);
+    return false;
+  }
+  thread_.store(thread, std::memory_order_relaxed);
+  return true;
+}
+
+// Returns how far the ticks can go: a source on this node may have dropped what it had a moment ago.
+Tick Pipeline::take_intake(Tick tick, Tick stop) {
+  Tick until = stop;
+  for (std::size_t index = 0; const FeedId feed : feeds_) {
+    const Track& own = context_.source_of(context_.run->feeds[feed]);
+    until = std::min(until, stepper_->take_intake(index++, context_.heard[feed], own, stop));
+  }
+  if (until < stop) input_until_ = 0;
+  return std::max(until, tick);
+}
+
+void Pipeline::begin_timing(const Task& task) {
+  Timekeeper::Times& times = times_[task.tick % 2];
+  times.waited_for = awaited_.exchange(kNoFeed);
+  times.ready = std::min(ready_at_.load(), task.began);
+  times.began = task.began;
+  times.thread_time = 0;
+}
+
+// They all count as finished when it ends. But with many in hand nobody waits for the first, and a module's
+// next tick costs less while it is in cache.
+Tick Pipeline::ticks_for_a_task(Tick tick, const RunView& view) const {
+  constexpr Nanos kLongTask = 2 * kTickLength;
+  const Nanos cost = std::max<Nanos>(tick_cost(), 1);
+  const Tick in_hand = std::min(limit.load(), input_until_.load()) - tick;
+  const Tick end = tick < view.end ? std::min(view.end, block_end_.load()) : block_end_.load();
+  const Tick wanted = std::max(kShortTask / cost, std::min(in_hand / 3, kLongTask / cost));
+  return std::max<Tick>(std::min({wanted, in_hand, end - tick}), 1);
+}
+
+void Pipeline::work(Task& task, const RunView& view) {
+  const std::string failure = Stepper::failure_of([&] { compute(task, view); });
+  if (failure.empty()) return;
+  halted_ = true;
+  task.kind = Kind::kOpen;
+  task.stop = task.tick;
+  context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, output_, failure));
+}
+
+void Pipeline::compute(Task& task, const RunView& view) {
+  switch (task.kind) {
+    case Kind::kWhole: {
+      task.stop = take_intake(task.tick, task.tick + ticks_for_a_task(task.tick, view));
+      if (task.stop == task.tick) return;
+      begin_timing(task);
+      return stepper_->run(task.stop);
+    }
+    case Kind::kOpen:
+      if (take_intake(task.tick, task.tick + 1) == task.tick) return;
+      if (const auto pieces = stepper_->open(task.tick, closing_.tick() < task.tick)) {
+        begin_timing(task);
+        task.pieces = *pieces;
+        ++task.stop;
+      } else {
+        begins_alone_ = task.tick;
+      }
+      return;
+    case Kind::kPiece:
+      return stepper_->engine().work(task.index);
+    case Kind::kSlice:
+      return stepper_->engine().advance(task.tick, task.index);
+    case Kind::kCloseBlock:
+      for (Bytes& room : checkpoint_rooms_->take()) stepper_->checkpoint_room = std::move(room);
+      return stepper_->close_block();
+    case Kind::kCutStub:
+      return stepper_->cut_stub();
+  }
+}
+
+bool Pipeline::finish(Task& task, const RunView& view) {
+  if (task.kind == Kind::kSlice || task.stop > task.tick)
+    times_[task.tick % 2].thread_time += context_.host->now() - task.began;
+  if (task.kind == Kind::kSlice) {
+    slices_[task.index].stage.release(task.tick + 1);
+  } else if (task.kind != Kind::kPiece || --unfinished_pieces_ == 0) {
+    finish_front(task, view);
+  }
+  return settle(view) || task.kind == Kind::kWhole;
+}
+
+void Pipeline::finish_front(Task& task, const RunView& view) {
+  if (task.kind == Kind::kPiece) task.pieces = stepper_->engine().proceed();
+  if (task.pieces > 0) {
+    unfinished_pieces_ = task.pieces;
+    untaken_pieces_ = task.pieces;
+    return;
+  }
+  if (task.kind == Kind::kWhole && task.stop > task.tick) {
+    send(view);
+    closed(task.tick, task.stop, view);
+    for (Slice& slice : slices_) slice.stage.release(task.stop);
+    sending_.release(task.stop);
+    closing_.release(task.stop);
+  }
+  if (task.kind == Kind::kCutStub) stub_reach_ = task.tick;
+  if (task.kind == Kind::kCloseBlock) block_end_ += kBlockTicks;
+  if (task.kind == Kind::kCutStub || task.kind == Kind::kCloseBlock) hand_back_block();
+  front_.release(task.stop);
+}
+
+// Sending and closing take microseconds, so whichever thread makes one possible does it.
+bool Pipeline::settle(const RunView& view) {
+  const auto can_take = [&](Stage& stage, Tick before, bool only_senders) {
+    const auto behind = [&](const Slice& slice) {
+      return (slice.sends || !only_senders) && slice.stage.tick() <= stage.tick();
+    };
+    const std::optional<Tick> tick = stage.free_at();
+    return tick && *tick < before && std::ranges::none_of(slices_, behind) && stage.take(*tick);
+  };
+  for (bool moved = false;; moved = true) {
+    if (can_take(sending_, front_.tick(), true)) {
+      stepper_->gather_sent(sending_.tick());
+      send(view);
+      sending_.release(sending_.tick() + 1);
+    } else if (can_take(closing_, sending_.tick(), false)) {
+      const Tick tick = closing_.tick();
+      stepper_->close();
+      closed(tick, tick + 1, view);
+      closing_.release(tick + 1);
+    } else {
+      return moved;
+    }
+  }
+}
+
+void Pipeline::send(const RunView& view) {
+  Track& track = context_.projected[module_];
+  track.extend(stepper_->projected);
+  track.drop_before(std::min(view.saved - kFeedHistory, track.to()));
+}
+
+void Pipeline::closed(Tick from, Tick to, const RunView& view) {
+  for (std::size_t index = 0;
+       const std::uint32_t actuator : context_.run->wiring.modules[module_].actuators) {
+    Track& track = context_.actuated[actuator];
+    track.extend(stepper_->actuators[index++]);
+    track.drop_before(std::min(view.saved - kFeedHistory, to));
+  }
+  timekeeper_.finished(from, to, times_[from % 2], view);
+  output_->tick = to;
+  output_->tick_cost = timekeeper_.cost();
+}
+
+void Pipeline::hand_back_block() {
+  const bool is_stub = stepper_->block->is_stub();
+  if (!is_stub && wants_checkpoint.exchange(false) && !stepper_->checkpoint) stepper_->add_checkpoint();
+  timekeeper_.stamp(*stepper_->block);
+  context_.host->post_back([output = output_, block = BlockPtr(std::move(stepper_->block)),
+                            checkpoint = std::move(stepper_->checkpoint)] {
+    if (output->heeded) output->take_block(block, checkpoint);
+  });
+  // Touching fresh memory can take 20 times as long as copying the state into it, and both copies of a module
+  // would stall at the same tick.
+  if (const std::size_t bytes = stepper_->upcoming_checkpoint_bytes(); bytes > 0 && !is_stub) {
+    context_.host->compute(
+        kAside, [rooms = checkpoint_rooms_, bytes](Parallel&) { rooms->leave(Bytes(bytes)); }, [] {});
+  }
+}
+
+}  // namespace myelin

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/published.h"
+#include "protocol/raster.h"
+
+namespace myelin {
+
+// A feed's recent ticks, which one thread adds to while any may read. Spikes are packed as in dense_ticks.h.
+// A tick is the same whoever computes it, so a reader finds it right or not at all.
+class alignas(64) Track {
+ public:
+  using Values = std::span<const std::uint32_t>;
+
+  Tick from() const { return from_; }
+  Tick to() const { return to_; }
+  // The first tick from `tick` on that it lacks.
+  Tick end_from(Tick tick) const { return from() <= tick ? std::max(to(), tick) : tick; }
+  // Calls visit(values) for each tick from `tick` on that it has, up to `stop` and while that returns true.
+  void read(Tick tick, Tick stop, const auto& visit) const {
+    const auto store = store_.read();
+    if (!store || tick < store->first) return;
+    for (stop = std::min<Tick>(stop, store->to); tick < stop && visit(store->at(tick));) ++tick;
+  }
+
+  // The rest is for the writer. A new or closed track has no place in time until it is reset.
+  void reset(Tick from);
+  void close();
+  void push(Values values);
+  // Adds the ticks of `raster` from to() on.
+  void extend(const Raster& raster);
+  // Past to(), it becomes empty and begins there.
+  void drop_before(Tick tick);
+
+ private:
+  // It never moves. When it is full, another takes the ticks that are still wanted.
+  struct Store {
+    Store(Tick from, std::size_t ticks, std::size_t room);
+    Values at(Tick tick) const { return {&values[ends[tick - first]], &values[ends[tick - first + 1]]}; }
+    bool has_room(std::size_t count) const;
+    void push(Values more);
+
+    const Tick first;
+    std::atomic<Tick> to;
+    std::vector<std::size_t> ends;
+    const std::size_t capacity;
+    const std::unique_ptr<std::uint32_t[]> values;  // not a vector, which would touch all its pages
+  };
+
+  std::atomic<Tick> from_ = INT64_MAX;
+  std::atomic<Tick> to_ = -1;
+  Published<Store> store_;
+};
+
+}  // namespace myelin

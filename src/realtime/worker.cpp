@@ -1,0 +1,39 @@
+#include "realtime/worker.h"
+
+namespace myelin {
+
+Choice survey(const Agenda& agenda, unsigned thread, Nanos now) {
+  Choice choice{thread, now};
+  for (const std::shared_ptr<Pipeline>& pipeline : agenda.pipelines) pipeline->offer(choice);
+  return choice;
+}
+
+bool Worker::take() {
+  TickHost& host = *context_->host;
+  for (;;) {
+    context_->refresh(agenda_, version_);
+    const Choice choice = survey(agenda_, thread_, host.now());
+    // Small modules in a row count as one task, and share their messages.
+    if (sender_.due_since() != kNever && choice.now + choice.best.cost - sender_.due_since() >= kShortTask) {
+      if (choice.work >= kShortTask) host.wake(choice.threads_wanted());
+      sender_.send_due();
+      host.flush();
+      continue;
+    }
+    task_ = choice.best;
+    if (task_.pipeline == nullptr) return false;
+    if (!task_.pipeline->take(task_, thread_)) continue;
+    if (choice.threads_wanted() > 1) host.wake(choice.threads_wanted() - 1);
+    return true;
+  }
+}
+
+void Worker::finish() {
+  if (!task_.pipeline->finish(task_, agenda_.view)) return;
+  // Who subscribed during the task has not had its ticks.
+  const ModuleId module = task_.pipeline->module();
+  context_->refresh(agenda_, version_);
+  sender_.review(agenda_.audience, module, task_.began);
+}
+
+}  // namespace myelin

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "realtime/frame_sender.h"
+#include "realtime/pipeline.h"
+
+namespace myelin {
+
+// One compute thread: it takes the most pressing task of any module, wakes others for what is left, and sends
+// the frames that its tasks have made due.
+class Worker final : public TickWorker {
+ public:
+  Worker(std::shared_ptr<TickContext> context, unsigned thread)
+      : context_(std::move(context)), thread_(thread) {}
+
+  bool take() override;
+  void work() override { task_.pipeline->work(task_, agenda_.view); }
+  void finish() override;
+
+ private:
+  const std::shared_ptr<TickContext> context_;
+  const unsigned thread_;
+  Agenda agenda_;
+  std::uint64_t version_ = 0;
+  Task task_;
+  FrameSender sender_{*context_};
+};
+
+// What is ready, for `thread`.
+Choice survey(const Agenda& agenda, unsigned thread, Nanos now);
+
+}  // namespace myelin

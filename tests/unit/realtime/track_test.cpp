@@ -1,0 +1,74 @@
+#include "realtime/track.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+namespace myelin {
+namespace {
+
+constexpr Tick kLastTick = 100'000'000;
+
+// Of any length up to a few hundred, and different in each tick.
+std::vector<std::uint32_t> values_of(Tick tick) {
+  return std::vector(tick * 7919 % 300, static_cast<std::uint32_t>(tick));
+}
+
+// Returns how many it read.
+Tick read_and_check(const Track& track, Tick from, Tick stop) {
+  Tick tick = from;
+  track.read(from, stop, [&](Track::Values values) {
+    EXPECT_THAT(values, testing::ElementsAreArray(values_of(tick++)));
+    return true;
+  });
+  return tick - from;
+}
+
+TEST(Track, HasNothingUntilItIsResetAndAfterItIsClosed) {
+  Track track;
+  EXPECT_EQ(track.end_from(0), 0);
+  track.reset(5);
+  for (Tick tick = 5; tick < 9; ++tick) track.push(values_of(tick));
+  EXPECT_EQ(track.end_from(4), 4);
+  EXPECT_EQ(track.end_from(5), 9);
+  EXPECT_EQ(read_and_check(track, 6, 100), 3);
+  track.drop_before(20);
+  EXPECT_EQ(track.to(), 20);
+  EXPECT_EQ(read_and_check(track, 6, 100), 0);
+  track.close();
+  EXPECT_EQ(track.end_from(20), 20);
+}
+
+TEST(Track, AReaderThatStallsHoldsNobodyUpAndStillReadsWhatItBegan) {
+  Track track;
+  track.reset(0);
+  for (Tick tick = 0; tick < 10; ++tick) track.push(values_of(tick));
+  Tick tick = 1;
+  track.read(1, 10, [&](Track::Values values) {
+    for (int more = 0; more < 1000; ++more) {
+      track.push(values_of(track.to()));
+      track.drop_before(track.to() - 5);
+    }
+    EXPECT_THAT(values, testing::ElementsAreArray(values_of(tick++)));
+    return true;
+  });
+  EXPECT_EQ(tick, 10);
+}
+
+TEST(Track, ReadersOnOtherThreadsFindATickRightOrNotAtAll) {
+  Track track;
+  track.reset(0);
+  std::atomic<Tick> ticks_read = 0;
+  const auto read = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ticks_read += read_and_check(track, track.to() - 3, kLastTick);
+  };
+  const std::array readers{std::jthread(read), std::jthread(read)};
+  while (track.to() < 20'000 || (ticks_read < 1000 && track.to() < kLastTick)) {
+    track.push(values_of(track.to()));
+    track.drop_before(track.to() % 1000 == 0 ? track.to() + 1 : track.to() - 4);
+  }
+  EXPECT_GE(ticks_read, 1000);
+}
+
+}  // namespace
+}  // namespace myelin
