@@ -214,8 +214,9 @@ void Pipeline::finish_front(Task& task, const RunView& view) {
     send(view);
     closed(task.tick, task.stop, view);
     for (Slice& slice : slices_) slice.stage.release(task.stop);
-    sending_.release(task.stop);
+    // In this order, or a thread that is still settling an earlier task would close the tick again.
     closing_.release(task.stop);
+    sending_.release(task.stop);
   }
   if (task.kind == Kind::kCutStub) stub_reach_ = task.tick;
   if (task.kind == Kind::kCloseBlock) block_end_ += kBlockTicks;
