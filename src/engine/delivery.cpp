@@ -33,7 +33,8 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
   for (Window& window : windows_) {
     const NeuronRange own = layout.own_among(window.targets);
     window.first_own = own.first;
-    window.spans_slices = std::ranges::none_of(slices, [&](NeuronRange slice) { return holds(slice, own); });
+    window.slices =
+        std::ranges::count_if(slices, [&](NeuronRange slice) { return !is_empty(overlap(slice, own)); });
   }
   for (std::vector<Window*>& windows : windows_over_) {
     std::ranges::stable_sort(windows, std::greater(),
@@ -144,8 +145,10 @@ std::size_t Delivery::proceed() {
     work(0);
   }
   for (std::size_t index = 0; index < pieces_; ++index) {
-    for (const auto& [window, partial] : pass.pieces[index].made)
-      partial->next = std::exchange(pass.windows[window].first, partial);
+    for (std::size_t window = 0; window < windows_.size(); ++window) {
+      if (PartialSums* made = pass.pieces[index].workspace.own[window])
+        made->next = std::exchange(pass.windows[window].first, made);
+    }
     pass.shared_events += pass.pieces[index].events;
   }
   return 0;
@@ -187,8 +190,10 @@ std::size_t Delivery::share_windows(Pass& pass) {
   for (const Window& window : windows_) {
     WindowSums& sums = pass.windows[window.index];
     // Who has a queue is the same in every tick, since a slice may still be at the one before.
-    sums.shared =
-        window.spans_slices || (window.has_queues ? windows_over_.size() == 1 : sums.cost > longest);
+    sums.shared = window.has_queues
+                      ? window.slices > 1 || windows_over_.size() == 1
+                      : sums.cost > longest || (window.slices - 1) * cost_of_repeating(sums.cost) >
+                                                   cost_of_sharing(window.targets.size());
     if (!sums.shared || sums.cost == 0) continue;
     cost_ += sums.cost;
     widest = std::max(widest, window.targets.size());
@@ -198,73 +203,79 @@ std::size_t Delivery::share_windows(Pass& pass) {
 
 void Delivery::sum_shared(Piece& piece, Portion portion) {
   const Pass& pass = pass_of(tick_);
-  piece.space.begin();
-  piece.made.clear();
+  piece.workspace.space.begin();
+  piece.workspace.own.assign(windows_.size(), nullptr);
   piece.events = 0;
   Upcoming nothing(nullptr, 0, 0, 0);
   for (const Window& window : windows_) {
-    const WindowSums& sums = pass.windows[window.index];
-    if (!sums.shared) continue;
-    if (PartialSums* made = sum(pass, window, &portion, piece.space, nothing, piece.events))
-      piece.made.emplace_back(window.index, made);
+    if (!pass.windows[window.index].shared) continue;
+    piece.workspace.own[window.index] =
+        sum(pass, window, window.slots, &portion, piece.workspace, nothing, piece.events);
   }
 }
 
 // Adding to a thread's own sums of a wider window saves joining them.
-PartialSums* Delivery::wider_sums(const Pass& pass, const Window& window, NeuronRange slots,
-                                  const SumSpace& space) const {
-  for (const Window* wider : windows_over_[window.first_own / band_width_]) {
+PartialSums* Delivery::wider_sums(const Window& window, NeuronRange slots, const Workspace& workspace) const {
+  for (const Window* wider : windows_over_[slots.first / band_width_]) {
     if (wider == &window) break;
     if (wider->channel != window.channel || !holds(wider->targets, slots)) continue;
-    PartialSums* part = pass.windows[wider->index].first;
-    if (part != nullptr && part->in_cache_of == &space && holds(part->touched, slots)) return part;
+    PartialSums* part = workspace.own[wider->index];
+    if (part != nullptr && holds(part->touched, slots)) return part;
   }
   return nullptr;
 }
 
-// All of the window, or a portion. Returns the sums that it opened, if any.
-PartialSums* Delivery::sum(const Pass& pass, const Window& window, Portion* portion, SumSpace& space,
-                           Upcoming& upcoming, std::uint64_t& events) {
+// For the bands that have `slots`: all of the window's rows, or a portion. Returns the sums that it opened.
+PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange slots, Portion* portion,
+                           Workspace& workspace, Upcoming& upcoming, std::uint64_t& events) {
   PartialSums* partial = nullptr;
   for (const Strip& strip : window.strips) {
     const DueRows& due = pass.due[strip.inflow];
     const NeuronRange items = portion != nullptr
                                   ? portion->take(load_of(due.items, due.weight, strip.row_cost))
                                   : NeuronRange{0, due.items};
-    if (is_empty(items)) continue;
-    PartialSums* to = portion == nullptr ? wider_sums(pass, window, strip.slots, space) : nullptr;
+    const NeuronRange wanted = overlap(strip.slots, slots);
+    if (is_empty(items) || is_empty(wanted)) continue;
+    PartialSums* to = wider_sums(window, wanted, workspace);
     if (to == nullptr && partial == nullptr) {
-      partial = &space.open(window.channel, window.slots);
+      partial = &workspace.space.open(window.channel, slots);
       // Adds to lines that are in main memory would wait for each in turn.
-      if (partial->cold)
-        prefetch(partial->sums + (window.targets.first - partial->origin), window.targets.size());
+      const NeuronRange targets = overlap(window.targets, slots);
+      if (partial->cold) prefetch(partial->sums + (targets.first - partial->origin), targets.size());
     }
     if (to == nullptr) to = partial;
     // First, so that whatever is written is cleared even if this fails.
-    const NeuronRange before = std::exchange(to->touched, hull(to->touched, strip.slots));
-    const StripSums sums{to->sums + (strip.slots.first - to->origin), strip.slots.first, to->carries,
-                         upcoming};
+    const NeuronRange before = std::exchange(to->touched, hull(to->touched, wanted));
+    const StripSums sums{to->sums + (std::ptrdiff_t{strip.slots.first} - to->origin), strip.slots.first,
+                         to->carries, upcoming, wanted};
     const Inflow& inflow = inflows_[strip.inflow];
     const std::uint64_t summed = inflow.route.sum(due, strip.strip, items, inflow.shift, sums);
     if (summed == 0) to->touched = before;
-    if (strip.counted) events += summed;
+    if (strip.counted && std::max(strip.slots.first, window.first_own) >= slots.first) events += summed;
   }
   if (partial == nullptr || !is_empty(partial->touched)) return partial;
-  space.drop(*partial);
+  workspace.space.drop(*partial);
   return nullptr;
 }
 
-std::uint64_t Delivery::deliver(Tick tick, NeuronRange slots, Workspace& workspace, Upcoming& upcoming,
-                                CellState& state) {
-  Pass& pass = pass_of(tick);
+std::uint64_t Delivery::deliver(Tick tick, NeuronRange slice, NeuronRange slots, Workspace& workspace,
+                                Upcoming& upcoming, CellState& state) {
+  const Pass& pass = pass_of(tick);
   std::uint64_t events = 0;
   workspace.parts.clear();
+  if (slots.first == slice.first) workspace.own.assign(windows_.size(), nullptr);
+  const NeuronRange its_bands = {slice.first / band_width_ * band_width_,
+                                 (slice.last + band_width_ - 1) / band_width_ * band_width_};
   for (const Window* window : windows_over_[slots.first / band_width_]) {
-    WindowSums& sums = pass.windows[window->index];
-    if (!sums.shared && window->first_own - slots.first < slots.size())
-      sums.first = sum(pass, *window, nullptr, workspace.space, upcoming, events);
+    const WindowSums& sums = pass.windows[window->index];
+    PartialSums*& own = workspace.own[window->index];
+    const bool is_cut = window->slices > 1 && !window->has_queues;
+    const NeuronRange bands = is_cut ? overlap(window->slots, its_bands) : window->slots;
+    if (!sums.shared && std::max(window->first_own, slice.first) - slots.first < slots.size() &&
+        window->targets.last > slots.first)
+      own = sum(pass, *window, bands, nullptr, workspace, upcoming, events);
     if (is_empty(overlap(window->targets, slots))) continue;
-    for (const PartialSums* part = sums.first; part != nullptr; part = part->next)
+    for (const PartialSums* part = sums.shared ? sums.first : own; part != nullptr; part = part->next)
       workspace.parts.push_back(part);
   }
   std::ranges::sort(workspace.parts, {}, &PartialSums::channel);

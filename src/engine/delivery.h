@@ -4,8 +4,9 @@
 // tick when it is due. So the sums are scratch space, the size of a strip, and stay in cache.
 //
 // A tick's due rows are located once, and then summed window by window. A *window* holds the strips, of one
-// channel, that have the same bands. A slice sums the windows that lie within it. The others, and those that
-// would make one slice far longer than the rest, are *shared*: they are summed first, in equal pieces.
+// channel, that have the same bands. A slice sums the windows over it, and of a wider one keeps only its own
+// synapses. Windows that would cost too much to repeat so, or would make one slice far longer than the rest,
+// are *shared*: they are summed first, in equal pieces.
 #pragma once
 
 #include "engine/cells.h"
@@ -19,6 +20,7 @@ class Delivery {
   // What one thread needs.
   struct Workspace {
     SumSpace space;
+    std::vector<PartialSums*> own;          // the sums that it has made, by window
     std::vector<const PartialSums*> parts;  // of one band, by channel
   };
 
@@ -31,9 +33,10 @@ class Delivery {
   void work(std::size_t piece);
   std::size_t proceed();
   // Then this for the own slots of each band, with a slice's bands in order and in one use of the workspace.
-  // `upcoming` is fetched meanwhile. Returns the events that it summed.
-  std::uint64_t deliver(Tick tick, NeuronRange slots, Workspace& workspace, Upcoming& upcoming,
-                        CellState& state);
+  // For one thread, the slice is all own slots. `upcoming` is fetched meanwhile. Returns the events that it
+  // summed.
+  std::uint64_t deliver(Tick tick, NeuronRange slice, NeuronRange slots, Workspace& workspace,
+                        Upcoming& upcoming, CellState& state);
   std::uint64_t shared_events(Tick tick) const { return pass_of(tick).shared_events; }
 
   // Puts the routes as they were at the start of `tick`, once the histories are.
@@ -61,19 +64,18 @@ class Delivery {
     std::uint32_t index;
     NeuronRange targets;
     std::uint32_t first_own = 0;  // of those
-    bool spans_slices = false;
-    bool has_queues = false;  // whose ticks must be summed in order
+    std::uint32_t slices = 0;     // that have some
+    bool has_queues = false;      // whose ticks must be summed in order
     std::vector<Strip> strips;
   };
   // A window in one tick.
   struct WindowSums {
-    PartialSums* first = nullptr;
+    PartialSums* first = nullptr;  // if it is shared
     bool shared = false;
     Cost cost = 0;
   };
   struct alignas(64) Piece {
-    SumSpace space;
-    std::vector<std::pair<std::uint32_t, PartialSums*>> made;  // with their windows
+    Workspace workspace;
     std::uint64_t events = 0;
   };
   // One tick's work.
@@ -94,10 +96,9 @@ class Delivery {
   void locate(Portion portion);
   std::size_t share_windows(Pass& pass);
   void sum_shared(Piece& piece, Portion portion);
-  PartialSums* wider_sums(const Pass& pass, const Window& window, NeuronRange slots,
-                          const SumSpace& space) const;
-  PartialSums* sum(const Pass& pass, const Window& window, Portion* portion, SumSpace& space,
-                   Upcoming& upcoming, std::uint64_t& events);
+  PartialSums* wider_sums(const Window& window, NeuronRange slots, const Workspace& workspace) const;
+  PartialSums* sum(const Pass& pass, const Window& window, NeuronRange slots, Portion* portion,
+                   Workspace& workspace, Upcoming& upcoming, std::uint64_t& events);
 
   InputChannels channels_;
   std::uint32_t band_width_;

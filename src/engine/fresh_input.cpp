@@ -53,7 +53,7 @@ void FreshInput::sum(Tick tick) {
     const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
     for (const bool inhibitory : {false, true})
       std::fill_n(sums_.input(inhibitory) + slots.first, slots.size(), 0);
-    delivery_->deliver(tick, slots, workspace_, nothing, sums_);
+    delivery_->deliver(tick, layout_.own_slots(), slots, workspace_, nothing, sums_);
   }
   stimuli_.add_noise(selection_, tick, layout_.own_slots(), sums_);
 }

@@ -16,6 +16,12 @@ inline constexpr Cost kWorthAPiece = 65'536;
 // Of clearing one more thread's sums for some slots, and fetching them from its cache.
 constexpr Cost cost_of_own_sums(std::uint32_t slots) { return slots / 2; }
 
+// Of sums that are made in one cache, read in another and then cleared.
+constexpr Cost cost_of_sharing(std::uint32_t slots) { return slots; }
+
+// Of producing synapses only to drop them.
+constexpr Cost cost_of_repeating(Cost whole) { return whole / 2; }
+
 // Some like items, which can be done in any parts.
 struct Load {
   std::uint32_t items = 0;

@@ -69,7 +69,7 @@ class ModuleEngine final : public Engine {
 
   // In module_step.cpp.
   std::size_t open(const Intake& intake, unsigned threads);
-  void advance(Tick tick, Slice& slice, Workspace& workspace);
+  void advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace);
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
   std::atomic<Tick> tick_;

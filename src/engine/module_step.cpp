@@ -45,7 +45,7 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
     });
   } else {
     Workspace& workspace = Workspace::afresh();
-    for (Slice& slice : slices_) advance(tick_, slice, workspace);
+    for (Slice& slice : slices_) advance(tick_, slice, layout_.own_slots(), workspace);
   }
   close(output);
 }
@@ -77,10 +77,11 @@ std::size_t ModuleEngine::open(const Intake& intake, unsigned threads) {
 }
 
 void ModuleEngine::advance(Tick tick, std::size_t slice) {
-  advance(tick, slices_[slice], Workspace::afresh());
+  advance(tick, slices_[slice], slices_[slice].slots, Workspace::afresh());
 }
 
-void ModuleEngine::advance(Tick tick, Slice& slice, Workspace& workspace) {
+// `together` are the slots that this use of the workspace goes through.
+void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace) {
   const FloatMode mode;
   OpenTick& shared = open_ticks_[tick % 2];
   auto& [fired, events] = slice.harvests[tick % 2];
@@ -95,7 +96,7 @@ void ModuleEngine::advance(Tick tick, Slice& slice, Workspace& workspace) {
       band = overlap(slice.slots, layout_.rest_of_band(slots.first));
       Upcoming upcoming(state_.v() + band.first, band.size() * sizeof(float), state_.arrays(),
                         (state_.array(1) - state_.array(0)) * sizeof(float));
-      events += delivery_.deliver(tick, band, workspace.delivery, upcoming, state_);
+      events += delivery_.deliver(tick, together, band, workspace.delivery, upcoming, state_);
     }
     const Tick taken_in = tick - lag_of(group->cell);
     if (taken_in >= first_tick_) stimuli_.add_noise(stimuli, taken_in, slots, state_);

@@ -124,8 +124,8 @@ HWY_INLINE void for_each_vector(NeuronRange range, const Body& body) {
   }
 }
 
-// Appends `first` plus the number of each marked lane, and returns the new end. May write 16 places.
-HWY_INLINE std::uint32_t* append_lanes(Mask lanes, std::uint32_t first, std::uint32_t* to) {
+// The numbers of the marked lanes, and then any others.
+HWY_INLINE Words marked_lanes(Mask lanes) {
 #if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4
   // Here Highway's Compress copies its whole table to the stack at every call.
   static constexpr auto kMarked = [] {
@@ -139,12 +139,15 @@ HWY_INLINE std::uint32_t* append_lanes(Mask lanes, std::uint32_t first, std::uin
   }();
   std::uint8_t bits = 0;
   hn::StoreMaskBits(kFloat, lanes, &bits);
-  const Words marked =
-      hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<std::uint8_t, decltype(kWord)>(), kMarked[bits].data()));
+  return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<std::uint8_t, decltype(kWord)>(), kMarked[bits].data()));
 #else
-  const Words marked = hn::Compress(hn::Iota(kWord, 0), hn::RebindMask(kWord, lanes));
+  return hn::Compress(hn::Iota(kWord, 0), hn::RebindMask(kWord, lanes));
 #endif
-  hn::StoreU(marked + hn::Set(kWord, first), kWord, to);
+}
+
+// Appends `first` plus the number of each marked lane, and returns the new end. May write 16 places.
+HWY_INLINE std::uint32_t* append_lanes(Mask lanes, std::uint32_t first, std::uint32_t* to) {
+  hn::StoreU(marked_lanes(lanes) + hn::Set(kWord, first), kWord, to);
   return to + hn::CountTrue(kFloat, lanes);
 }
 

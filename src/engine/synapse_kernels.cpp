@@ -88,6 +88,33 @@ HWY_NOINLINE void queue_batch(const Subrows& subrows, const Batch& batch, std::s
   }
 }
 
+// Keeps a batch's synapses onto some targets, which must not be all of the strip's, and returns their number.
+template <bool kStored>
+HWY_NOINLINE std::size_t sift(Batch& batch, std::size_t size, NeuronRange targets, std::uint32_t width) {
+  // A redrawn target rises with its word.
+  const auto first_key = [&](std::uint64_t target) -> std::uint32_t {
+    return kStored ? target : ((target << 32U) + width - 1) / width;
+  };
+  const Words least = hn::Set(kWord, first_key(targets.first));
+  const Words count = hn::Set(kWord, first_key(targets.last) - first_key(targets.first));
+  const hn::Rebind<std::uint16_t, decltype(kWord)> narrow;
+  std::size_t kept = 0;
+  for_each_vector(
+      {0, static_cast<std::uint32_t>(size)}, [&](std::uint32_t at, const auto& lanes) MYELIN_INLINE {
+        const Words words = hn::Load(kWord, batch.words + at);
+        const Words keys = kStored ? hn::PromoteTo(kWord, hn::Load(narrow, batch.targets + at)) : words;
+        const Mask wanted = lanes.within(hn::RebindMask(kFloat, keys - least < count));
+        const auto order = hn::IndicesFromVec(kWord, marked_lanes(wanted));
+        hn::StoreU(hn::TableLookupLanes(words, order), kWord, batch.words + kept);
+        if constexpr (kStored) {
+          hn::StoreU(hn::DemoteTo(narrow, hn::BitCast(kInt, hn::TableLookupLanes(keys, order))), narrow,
+                     batch.targets + kept);
+        }
+        kept += hn::CountTrue(kFloat, wanted);
+      });
+  return kept;
+}
+
 // In the order of Kind.
 template <bool kStored>
 constexpr std::array kSumBatch = {sum_batch<kStored, Kind::kConstant>,  sum_batch<kStored, Kind::kUniform>,
@@ -103,8 +130,12 @@ std::uint64_t sum(const Subrows& subrows, const StripSums& to) {
   const bool stored = subrows.bundle.is_stored();
   const auto kernel =
       (stored ? kSumBatch<true> : kSumBatch<false>)[static_cast<std::size_t>(subrows.bundle.weights.kind)];
-  return for_each_batch(subrows,
-                        [&](const Batch& batch, std::size_t size) { kernel(subrows, batch, size, to); });
+  const std::uint32_t width = subrows.bundle.slots_of_strip(subrows.strip).size();
+  const NeuronRange wanted = {to.wanted.first - to.first_slot, to.wanted.last - to.first_slot};
+  return for_each_batch(subrows, [&](Batch& batch, std::size_t size) {
+    if (wanted.size() < width) size = (stored ? sift<true> : sift<false>)(batch, size, wanted, width);
+    kernel(subrows, batch, size, to);
+  });
 }
 
 void queue(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now) {

@@ -49,6 +49,7 @@ struct StripSums {
   std::uint32_t first_slot;
   std::vector<std::uint32_t>& carries;
   Upcoming& upcoming;
+  NeuronRange wanted;  // slots of the strip. Only they have sums, and synapses onto others are dropped.
 };
 
 struct Event {

@@ -160,6 +160,9 @@ TEST(Stages, OfTicksThatOverlapGiveTheSameBitsWhateverTheirStrips) {
         population("u", 300, "IF_curr_exp") + module("c") + population("w", 10, "IF_curr_exp") +
         projection("a.s[0:20000]", "b.t", rule, drawn, delays) + projection("b.t", "b", rule, -0.01, delays) +
         projection("a.s", "b.u", "{fixed_outdegree = 80}", 0.0002, 1) +  // few targets, with most of the work
+        // So few events that each slice produces them all.
+        projection("a.s[0:50]", "b.t[100:69000]", "{fixed_outdegree = 20}", "{lognormal = [0.3, 0.2]}", 2) +
+        projection("a.s[0:50]", "b.t[9000:70000]", "{probability = 0.0003}", "{lognormal = [-0.3, 0.2]}", 1) +
         projection("b.t[20000:30000]", "c", "{fixed_outdegree = 1}", 0.1, 1) + probe("b.t[17000:19000]") +
         "[[sensor]]\nname = 'x'\nto = 'b.t[0:60000]'\nchannels = 3\ngain = 0.5\ndeadline = 1\ndelay = 3\n");
     const auto [overlaps, pieces] = expect_same_bits_in_any_order(model, 7);
