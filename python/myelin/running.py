@@ -5,16 +5,16 @@ import os
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Literal, Self, TypedDict, Unpack
+from typing import Literal, Self, TypedDict, Unpack, cast
 
 import numpy as np
 
 from . import _core
 from ._core import InputError, RunError
 from .connection import Connection, finish_supplied
-from .model import Model, model_file
+from .model import Group, Model, model_file
 
 PROGRAM = Path(__file__).parent / "bin" / "myelin"
 
@@ -46,6 +46,11 @@ class RunOptions(MachineOptions, total=False):
     rover: bool
     first_tick: int
     snapshot_at: int | Sequence[int]
+
+
+class ForkOptions(RunOptions, total=False):
+    silence: Sequence[tuple[Group, int] | tuple[Group, int, int]]  # from a tick, and until one
+    set: Sequence[tuple[Group, int, Mapping[str, float]]]
 
 
 class Job:
@@ -181,14 +186,14 @@ def resume(run: FilePath, ticks: int | None = None) -> Path:
     return _to_its_end(Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]))
 
 
-def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[RunOptions]) -> Job:
+def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[ForkOptions]) -> Job:
     """Starts a fork, and returns as soon as it can be connected to."""
     folder = Path(out).absolute()
     flags = _flags({"out": folder, "at": at, "ticks": ticks, **options})
     return _begin(folder, ["fork", os.path.abspath(run), *flags])
 
 
-def fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[RunOptions]) -> Path:
+def fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[ForkOptions]) -> Path:
     """A new run that is `run` before tick `at`, and goes on from there up to `ticks` in all."""
     return _to_its_end(start_fork(run, out, at, ticks, **options))
 
@@ -222,6 +227,16 @@ def _once(ready: Callable[[], bool], job: Job, pause: float) -> Job:
     return job
 
 
+def _fields(intervention: object) -> Iterator[str]:
+    if not isinstance(intervention, tuple | list):
+        raise InputError(f"silence and set take a list of tuples (group, tick, ...), not of {intervention!r}")
+    for field in intervention:
+        if isinstance(field, Mapping):
+            yield from (f"{name}={value}" for name, value in field.items())
+        elif field is not None:
+            yield str(field)
+
+
 def _flags(options: Mapping[str, object]) -> list[str]:
     flags = []
     for name, value in options.items():
@@ -231,6 +246,8 @@ def _flags(options: Mapping[str, object]) -> list[str]:
             flags += [f"--{name}"] if value else []
         elif name == "snapshot_at":
             flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]
+        elif name in ("silence", "set"):
+            flags += [f"--{name}={','.join(_fields(each))}" for each in cast(Sequence[object], value)]
         elif name == "pace" and isinstance(value, bool):
             flags += ["--pace", "on" if value else "off"]
         else:

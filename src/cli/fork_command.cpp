@@ -9,6 +9,7 @@
 
 #include "cli/launch.h"
 #include "cli/number_option.h"
+#include "cli/planned_interventions.h"
 #include "cli/split_option.h"
 #include "client/archive_survey.h"
 #include "client/key_file.h"
@@ -25,6 +26,7 @@ struct Arguments {
   fs::path parent;
   Tick at = 0;
   LaunchOptions options;
+  PlannedInterventions interventions;
 };
 
 // A run to fork from, and the state that has been found of it.
@@ -58,12 +60,12 @@ class Parent {
   }
 
   // For a new run from where the last seek ended.
-  Lineage lineage(MachineOptions& machines) {
+  Lineage lineage(MachineOptions& machines, std::span<const entry::Seal> planned = {}) {
     const Model& model = run_.setup()->model;
     for (ModuleId part = 0; !snapshots_.empty() && part < model.part_count(); ++part)
       machines.parts.push_back(model.part(part));
-    return {.forked_at = at_, .inherit = [this](const Setup& fork, const NodeDisks& disks) {
-              inherit(fork, disks, record_of(record_, interrupted), std::exchange(snapshots_, {}));
+    return {.forked_at = at_, .inherit = [this, planned](const Setup& fork, const NodeDisks& disks) {
+              inherit(fork, disks, record_of(record_, interrupted), std::exchange(snapshots_, {}), planned);
             }};
   }
 
@@ -162,6 +164,8 @@ void fork_run(Arguments& arguments) {
   snapshot_blocks(options, arguments.at);  // refuses bad ones before any recomputing
   const std::string model_text = model_text_of(parent->run());
   Model model = model_for(*parent->run().setup(), options.machines);
+  const std::vector<entry::Seal> planned =
+      arguments.interventions.seals(model, arguments.at, end_after(options.first_tick, *options.ticks));
   const ForkOrigin origin = parent->origin_at(arguments.at);
   if (const std::uint64_t left = origin.interventions_left_behind) {
     fmt::print(stderr, "the fork leaves behind {} intervention{} for tick {} or later\n", left,
@@ -179,7 +183,7 @@ void fork_run(Arguments& arguments) {
     std::erase_if(model.reseedings, [&](const Reseeding& later) { return later.tick >= arguments.at; });
     model.reseedings.push_back({arguments.at, *seed});
   }
-  Lineage lineage = parent->lineage(options.machines);
+  Lineage lineage = parent->lineage(options.machines, planned);
   lineage.origin = origin;
   lineage.inherit = [&, inherit = lineage.inherit](const Setup& setup, const NodeDisks& disks) {
     inherit(setup, disks);
@@ -199,6 +203,7 @@ void add_fork_command(CLI::App& app) {
       ->type_name("TICK")
       ->required();
   add_launch_options(command, arguments->options);
+  arguments->interventions.add_options(command);
   command.get_option("--out")->required();
   command.get_option("--ticks")->required()->description(
       "How many ticks in all, with those that it inherits");

@@ -58,14 +58,14 @@ class PastWriter {
     store(homes, archive::PutTail{std::move(tail)});
   }
 
-  void take_log(const std::vector<Snapshot>& snapshots) {
+  void take_log(const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
     InheritedLog log(fork_, snapshots,
                      [&](archive::ForkRequest request) { store(fork_.plan.members, std::move(request)); });
     parent_.for_each_entry([&](Entry entry) {
       log.take(std::move(entry));
       return !log.complete();
     });
-    log.finish();
+    log.finish(planned);
   }
 
   void await_writes(std::size_t left) {
@@ -91,10 +91,10 @@ class PastWriter {
 }  // namespace
 
 void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
-             const std::vector<Snapshot>& snapshots) {
+             const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
   PastWriter writer(fork, disks, parent);
   for (const Snapshot& snapshot : snapshots) writer.take_module(snapshot);
-  writer.take_log(snapshots);
+  writer.take_log(snapshots, planned);
   writer.await_writes(0);
 }
 

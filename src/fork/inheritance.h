@@ -8,10 +8,10 @@
 
 namespace myelin {
 
-// Copies the parent's record, samples and snapshots to the homes and members in the fork's plan. Throws
-// RunError.
+// Copies the parent's record, samples and snapshots to the homes and members in the fork's plan. The log then
+// gets the `planned` interventions. Throws RunError.
 void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
-             const std::vector<Snapshot>& snapshots);
+             const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned = {});
 
 // How many accepted interventions are for tick `at` or a later one. A fork from there does not inherit them.
 std::uint64_t count_later_interventions(const Model& model, const ParentRecord& parent, Tick at);

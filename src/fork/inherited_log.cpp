@@ -63,11 +63,12 @@ void InheritedLog::append(const Entry& entry) {
   log_.snapshot = ledger_.snapshot();
 }
 
-void InheritedLog::finish() {
+void InheritedLog::finish(std::span<const entry::Seal> planned) {
   // A run that was stopped may have saved more ticks than it sealed. Those had no samples.
   for (std::uint32_t sensor = 0; sensor < sealed_.size(); ++sensor) {
     if (sealed_[sensor] < at_) append(entry::Seal{sensor, sealed_[sensor], at_});
   }
+  for (const entry::Seal& seal : planned) append(seal);
   store_(archive::PutLog{std::move(log_)});
 }
 

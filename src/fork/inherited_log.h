@@ -19,7 +19,8 @@ class InheritedLog {
   // The parent's entries, in order, until complete().
   void take(Entry entry);
   bool complete() const;
-  void finish();
+  // `planned` has the interventions that the fork's own ticks begin with.
+  void finish(std::span<const entry::Seal> planned);
 
  private:
   void take_seal(entry::Seal seal);

@@ -98,6 +98,43 @@ def test_a_fork_within_a_block_inherits_those_before_it(cli):
     assert cli.digest(myelin.replay("fork", "again")) == cli.digest("fork")
 
 
+def test_planned_ones_act_as_those_of_a_stepping_client(cli):
+    myelin.run(lesionable(), "warm", 100, pace=False)
+    with myelin.start_fork("warm", "stepped", 70, 300, pace="lockstep") as job, job.connect() as run:
+        run.silence("brain.noise[0:10]", 70, until=120)
+        run.silence("brain.noise[40:50]", 200)
+        run.set("brain.cells", 150, i_offset=0.5, tau_m=10)
+        run.step(230)
+        expected = list(run.interventions())
+    lesions = [("brain.noise[0:10]", 70, 120), ("brain.noise[40:50]", 200)]
+    changes = [("brain.cells", 150, {"i_offset": 0.5, "tau_m": 10})]
+    for pace in [False, True]:
+        out = myelin.fork("warm", f"planned-{pace}", 70, 300, pace=pace, silence=lesions, set=changes)
+        assert cli.digest(out) == cli.digest("stepped")
+        assert cli.export(out, "probes") == cli.export("stepped", "probes")
+        with myelin.connect(out) as run:
+            assert list(run.interventions()) == expected
+            assert raster(run)[:, [0, 10, 40]].sum(axis=0).tolist() == [250, 300, 200 + DELAY]
+    assert cli.digest(myelin.replay(out, "again")) == cli.digest("stepped")
+    with myelin.connect(myelin.fork(out, "next", 160, 300, pace=False)) as run:
+        assert list(run.interventions()) == expected[:2] and run.info.fork.interventions_left_behind == 1
+
+
+def test_bad_planned_ones_make_no_fork():
+    myelin.run(lesionable(), "warm", 100, pace=False)
+    for cause, options in {
+        "from 70 to 299": {"silence": [("brain", 69)]},
+        "the end of --silence": {"silence": [("brain", 80, 79)]},
+        "must declare interventions": {"silence": [("fixed", 80)]},
+        "list of tuples": {"silence": ("brain", 80)},
+        "takes GROUP,TICK,NAME": {"set": [("brain.cells", 80, {})]},
+        "must be from 0 to 1000": {"set": [("brain.noise", 80, {"rate": -1})]},
+    }.items():
+        with pytest.raises(myelin.InputError, match=cause):
+            myelin.fork("warm", "fork", 70, 300, pace=False, **options)
+        assert not os.path.exists("fork")
+
+
 def test_a_fork_says_what_it_leaves_behind(cli):
     with myelin.start(lesionable(), "run", 100, pace="lockstep") as job, job.connect() as run:
         for tick in [10, 49, 50, 90]:

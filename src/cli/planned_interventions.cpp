@@ -1,0 +1,69 @@
+#include "cli/planned_interventions.h"
+
+#include <limits>
+
+#include "cli/number_option.h"
+#include "client/interventions.h"
+#include "model/whole_ticks.h"
+
+namespace myelin {
+namespace {
+
+constexpr const char* kLesionForm = "GROUP,TICK[,UNTIL]";
+constexpr const char* kChangeForm = "GROUP,TICK,NAME=VALUE[,...]";
+
+std::vector<std::string> fields_of(const char* option, const char* form, const std::string& text,
+                                   std::size_t least, std::size_t most) {
+  std::vector<std::string> fields = CLI::detail::split(text, ',');
+  if (fields.size() >= least && fields.size() <= most && !text.ends_with(',')) return fields;
+  throw InputError(fmt::format("{} takes {}, not {}", option, form, in_quotes(text)));
+}
+
+Intervention change_of(Group group, std::span<const std::string> assignments) {
+  constexpr double kMost = std::numeric_limits<double>::max();
+  Intervention change{.group = std::move(group)};
+  for (const std::string& assignment : assignments) {
+    const std::size_t sign = assignment.find('=');
+    if (sign == std::string::npos)
+      throw InputError(fmt::format("--set needs NAME=VALUE, not {}", in_quotes(assignment)));
+    const std::string name = assignment.substr(0, sign);
+    change.values[name] = {number_within(name, assignment.substr(sign + 1), -kMost, kMost)};
+  }
+  return change;
+}
+
+}  // namespace
+
+void PlannedInterventions::add_options(CLI::App& command) {
+  command.add_option("--silence", lesions_, "A lesion; may be repeated")
+      ->type_name(kLesionForm)
+      ->allow_extra_args(false);
+  command.add_option("--set", changes_, "A change of parameters; may be repeated")
+      ->type_name(kChangeForm)
+      ->allow_extra_args(false);
+}
+
+std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at, Tick end) const {
+  std::vector<entry::Seal> seals;
+  const auto add = [&](Tick tick, Intervention intervention) {
+    if (const std::string fault = fault_in(intervention, model); !fault.empty()) throw InputError(fault);
+    snap_times(intervention.values);
+    const std::uint32_t sensor = interventions_of(model, intervention.group.module);
+    seals.push_back({sensor, at, at, {{tick, pack_intervention(intervention, seals.size())}}});
+  };
+  for (const std::string& text : lesions_) {
+    const auto fields = fields_of("--silence", kLesionForm, text, 2, 3);
+    const Tick tick = number_within("the tick of --silence", fields[1], at, end - 1);
+    std::optional<Tick> until;
+    if (fields.size() == 3) until = number_within("the end of --silence", fields[2], tick, kMaxTick);
+    add(tick, lesion(group_named(model, fields[0]), tick, until));
+  }
+  for (const std::string& text : changes_) {
+    const auto fields = fields_of("--set", kChangeForm, text, 3, SIZE_MAX);
+    add(number_within("the tick of --set", fields[1], at, end - 1),
+        change_of(group_named(model, fields[0]), std::span(fields).subspan(2)));
+  }
+  return seals;
+}
+
+}  // namespace myelin

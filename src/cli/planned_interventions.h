@@ -1,0 +1,24 @@
+// `fork --silence` and `--set`: interventions that are in a fork's input log before it begins, so that they
+// need no client and cannot be late.
+#pragma once
+
+#include <CLI/App.hpp>
+
+#include "protocol/entries.h"
+#include "protocol/setup.h"
+
+namespace myelin {
+
+class PlannedInterventions {
+ public:
+  // This must outlive the parse.
+  void add_options(CLI::App& command);
+  // As entries that follow the seal of tick `at` - 1. Throws InputError, also for a tick outside [at, end).
+  std::vector<entry::Seal> seals(const Model& model, Tick at, Tick end) const;
+
+ private:
+  std::vector<std::string> lesions_;
+  std::vector<std::string> changes_;
+};
+
+}  // namespace myelin
