@@ -19,7 +19,8 @@ Suffix LogState::suffix(LogIndex from) const {
     suffix.from = snapshot_next_;
     suffix.snapshot = snapshot_;
   }
-  suffix.entries.assign(entries_.begin() + (suffix.from - first_), entries_.end());
+  suffix.entries.reserve(end() - suffix.from);
+  for (LogIndex index = suffix.from; index < end(); ++index) suffix.entries.push_back(at(index));
   return suffix;
 }
 
@@ -32,7 +33,7 @@ bool LogState::is_bulky(LogIndex from) const {
 
 void LogState::add(Bytes entry, std::vector<NodeId> successors) {
   changed_from_ = std::min(changed_from_, end());
-  entries_.push_back(std::move(entry));
+  entries_.push_back(std::make_shared<const Bytes>(std::move(entry)));
   successors_ = std::move(successors);
 }
 
@@ -58,8 +59,8 @@ void LogState::overwrite(LogIndex keep, Suffix suffix) {
   }
   MYELIN_CHECK(first_ <= keep && keep <= end());
   entries_.resize(keep - first_);
-  std::move(suffix.entries.begin() + (keep - suffix.from), suffix.entries.end(),
-            std::back_inserter(entries_));
+  for (Bytes& entry : std::span(suffix.entries).subspan(keep - suffix.from))
+    entries_.push_back(std::make_shared<const Bytes>(std::move(entry)));
   successors_ = std::move(suffix.successors);
   changed_from_ = std::min(changed_from_, keep);
 }

@@ -20,12 +20,13 @@ struct Marks {
   MYELIN_FIELDS(epoch, ceiling, accepted, standing, commit, votes)
 };
 
+// A copy shares the entries and the snapshot.
 class LogState : public Marks {
  public:
   LogIndex first() const { return first_; }
   LogIndex end() const { return first_ + std::ssize(entries_); }
   Position position() const { return {accepted, end()}; }
-  const Bytes& at(LogIndex index) const { return entries_.at(index - first_); }
+  const Bytes& at(LogIndex index) const { return *entries_.at(index - first_); }
   LogIndex snapshot_next() const { return snapshot_next_; }
   const std::shared_ptr<const Bytes>& snapshot() const { return snapshot_; }
   const std::vector<NodeId>& successors() const { return successors_; }
@@ -56,7 +57,7 @@ class LogState : public Marks {
   static constexpr LogIndex kUnchanged = INT64_MAX;
 
   LogIndex first_ = 0;
-  std::deque<Bytes> entries_;
+  std::deque<std::shared_ptr<const Bytes>> entries_;
   std::vector<NodeId> successors_;
   LogIndex snapshot_next_ = 0;
   std::shared_ptr<const Bytes> snapshot_;

@@ -49,15 +49,17 @@ void LogWriter::load() {
 void LogWriter::write(LogState& state, bool whole) {
   const LogIndex changed = state.take_changed();
   whole = whole || changed < state.first();
-  auto record = std::make_shared<const LogRecord>(LogRecord{state, state.suffix(whole ? -1 : changed)});
+  // The whole log may take many ticks to copy, so that is left to the disk's thread.
+  auto log = whole ? std::make_shared<const LogState>(state) : nullptr;
+  auto record = std::make_shared<const LogRecord>(LogRecord{state, whole ? Suffix() : state.suffix(changed)});
   touched_ = false;
   commit_due_at_ = kNever;
   if (whole) rewrite_at_ = kNever;
   busy_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kInputLog,
-      [record, whole, file = file_](Files& files) {
-        whole ? file.replace(files, *record) : file.extend(files, *record);
+      [record, log, file = file_](Files& files) {
+        log ? file.replace(files, {record->marks, log->suffix(-1)}) : file.extend(files, *record);
         return record->marks;
       },
       [this](Marks marks, const std::string& error) {

@@ -42,10 +42,21 @@ void InputLogMember::apply(LogIndex index, ByteView bytes) {
 // Hundreds of sensors fill a chunk in a few ticks, and a snapshot has the recent past of them all.
 void InputLogMember::end_chunk() {
   constexpr std::size_t kSmallSnapshot = 1 << 20;
-  std::optional<Bytes>& snapshot = snapshots_.emplace_back();
+  std::shared_ptr<Bytes>& snapshot = snapshots_.emplace_back();
   if (snapshot_bytes_ > std::max(kSmallSnapshot, 2 * bytes_since_snapshot_)) return;
-  snapshot_bytes_ = snapshot.emplace(ledger_.snapshot()).size();
+  snapshot = std::make_shared<Bytes>();
   bytes_since_snapshot_ = 0;
+  // All members come to this entry at once, so on their own threads none would hear the sensors.
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run, ledger = std::make_shared<const Ledger>(ledger_)](Files& /*files*/) {
+        return ledger->snapshot();
+      },
+      [this, snapshot](Bytes bytes, const std::string& error) {
+        MYELIN_CHECK(error.empty());
+        snapshot_bytes_ = bytes.size();
+        *snapshot = std::move(bytes);
+      });
 }
 
 void InputLogMember::restore(LogIndex next, ByteView snapshot) {
@@ -105,7 +116,8 @@ void InputLogMember::archive() {
   constexpr std::size_t kMaxWaitingChunks = 2;
   if (snapshots_.size() > kMaxWaitingChunks && log_->disk_failed() && !chunk_store_.error().empty())
     chunk_store_.restart_at(recent_from_ + kChunkPositions);
-  if (chunk_store_.archived() > recent_from_ && !snapshots_.empty()) {
+  const bool encoded = !snapshots_.empty() && !(snapshots_.front() && snapshots_.front()->empty());
+  if (chunk_store_.archived() > recent_from_ && encoded) {
     recent_from_ += kChunkPositions;
     recent_.erase(recent_.begin(), recent_.begin() + kChunkPositions);
     if (snapshots_.front()) log_->compact(recent_from_, std::move(*snapshots_.front()));

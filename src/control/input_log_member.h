@@ -55,10 +55,11 @@ class InputLogMember final : private LogUser {
 
   RunContext& context_;
   Ledger ledger_;
-  // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them.
+  // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them:
+  // null if it is left out, and empty while it is being encoded.
   LogIndex recent_from_ = 0;
   SampleRereader::Entries recent_;
-  std::deque<std::optional<Bytes>> snapshots_;
+  std::deque<std::shared_ptr<Bytes>> snapshots_;
   ChunkStore chunk_store_;
   SampleRereader rereader_{context_, ledger_, chunk_store_};
   std::unique_ptr<ReplicatedLog> log_;
@@ -67,6 +68,7 @@ class InputLogMember final : private LogUser {
   std::size_t bytes_since_snapshot_ = 0;
   Patience backoff_;
   Nanos patience_ = 0;
+  Lifeline lifeline_;
 };
 
 }  // namespace myelin

@@ -9,7 +9,7 @@
 namespace myelin {
 namespace {
 
-// Of all sensors' samples. They are in each snapshot, and a member reads no offers while it makes one.
+// Of all sensors' samples. They are in each snapshot.
 constexpr std::size_t kMostKeptValues = 1 << 24;
 constexpr std::ptrdiff_t kMostOldOutcomes = 1 << 16;
 
@@ -68,7 +68,7 @@ Ledger::Ledger(const Setup& setup)
     : setup_(setup),
       progress_(initial_progress(setup)),
       placement_(initial_placement(setup)),
-      samples_(setup.model.sensors.size(), Raster(setup.options.first_tick)),
+      samples_(setup.model.sensors.size(), SampleWindow(Raster(setup.options.first_tick))),
       outcomes_(setup.model.sensors.size()),
       old_outcomes_(setup.model.sensors.size()),
       interventions_(setup.model.sensors.size()),
@@ -162,13 +162,13 @@ void Ledger::forget_outcomes(std::uint32_t sensor) {
 }
 
 bool Ledger::has_room(std::uint32_t sensor) const {
-  const Raster& ticks = samples_[sensor];
+  const SampleWindow& ticks = samples_[sensor];
   const Tick unsaved = ticks.to() - progress_.saved;
   const std::size_t most_values = kMostKeptValues / std::max<std::size_t>(samples_.size(), 4);
   return unsaved < kFeedHistory || (unsaved < kMaxUnsavedTicks && ticks.count() < most_values);
 }
 
-void Ledger::drop_saved(Raster& ticks) const {
+void Ledger::drop_saved(SampleWindow& ticks) const {
   ticks.drop_before(std::min(progress_.saved - kFeedHistory, ticks.to()));
 }
 
@@ -186,12 +186,12 @@ void Ledger::reread(LogIndex index, const Entry& entry) {
     if (backlog.next != index) continue;
     if (seal != nullptr && seal->sensor == sensor) {
       if (!has_room(sensor)) continue;
-      Raster& ticks = samples_[sensor];
+      Raster& ticks = samples_[sensor].last_page();
       MYELIN_WELL_FORMED(seal->from == ticks.to());
       setup_.model.sensors[sensor].takes_interventions()
           ? InterventionBook::feed(*seal, backlog.waiting, ticks)
           : feed_samples(*seal, ticks);
-      drop_saved(ticks);
+      drop_saved(samples_[sensor]);
       ++rereads_;
     }
     ++backlog.next;
@@ -209,10 +209,10 @@ void Ledger::take(const entry::Seal& seal) {
   const bool kept = !backlogs_.contains(sensor);
   if (setup_.model.sensors[sensor].takes_interventions()) {
     Raster unkept(seal.from);
-    interventions_[sensor].take(seal, kept ? samples_[sensor] : unkept);
+    interventions_[sensor].take(seal, kept ? samples_[sensor].last_page() : unkept);
   } else {
     note_outcomes(seal);
-    if (kept) feed_samples(seal, samples_[sensor]);
+    if (kept) feed_samples(seal, samples_[sensor].last_page());
   }
   progress_.sealed[sensor] = seal.to;
   forget_outcomes(sensor);
@@ -250,7 +250,7 @@ void Ledger::take(const entry::Save& save) {
     before = usage;
     if (standings_[usage.node].incarnation == 0) standings_[usage.node].incarnation = usage.incarnation;
   }
-  for (Raster& source : samples_) drop_saved(source);
+  for (SampleWindow& source : samples_) drop_saved(source);
 }
 
 void Ledger::take(const entry::Place& place) {
@@ -280,9 +280,9 @@ Bytes Ledger::snapshot() const {
   Snapshot snapshot{progress_,      placement_,     {},        outcomes_,
                     usage_,         timed_until_,   compared_, standings_,
                     noted_members_, interventions_, backlogs_, old_outcomes_};
-  for (std::size_t sensor = 0; const Raster& source : samples_) {
-    snapshot.samples.push_back(
-        {0, source.from(), source.to(), feed_of(setup_.model.sensors[sensor++]).encode(source)});
+  for (std::size_t sensor = 0; const SampleWindow& source : samples_) {
+    const Feed feed = feed_of(setup_.model.sensors[sensor++]);
+    snapshot.samples.push_back({0, source.from(), source.to(), feed.encode(source.since(source.from()))});
   }
   return encode(snapshot);
 }
@@ -292,7 +292,9 @@ void Ledger::restore(ByteView bytes) {
   check_snapshot(setup_, snapshot);
   for (std::size_t sensor = 0; sensor < samples_.size(); ++sensor) {
     const Frame& frame = snapshot.samples[sensor];
-    feed_of(setup_.model.sensors[sensor]).decode(frame.data, frame.from, frame.to, samples_[sensor]);
+    Raster ticks;
+    feed_of(setup_.model.sensors[sensor]).decode(frame.data, frame.from, frame.to, ticks);
+    samples_[sensor] = SampleWindow(std::move(ticks));
     if (sensor < snapshot.interventions.size())
       interventions_[sensor] = std::move(snapshot.interventions[sensor]);
   }

@@ -4,6 +4,7 @@
 
 #include "consensus/replicated_log.h"
 #include "control/intervention_book.h"
+#include "control/sample_window.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -16,7 +17,7 @@ inline constexpr std::uint32_t kLateSample = 1;
 inline constexpr Tick kMaxUnsavedTicks = 32'768;
 
 // The state that the input log's entries add up to: the same on every member, and on any later reading, but
-// for how far samples() have got.
+// for how far samples() have got. A copy shares them, so it is quickly made.
 class Ledger {
  public:
   explicit Ledger(const Setup& setup);
@@ -29,7 +30,7 @@ class Ledger {
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }
   // The sealed ticks around the saved mark. They end before the seal if the sensor has a backlog.
-  const Raster& samples(std::uint32_t sensor) const { return samples_[sensor]; }
+  const SampleWindow& samples(std::uint32_t sensor) const { return samples_[sensor]; }
   // The first tick whose outcome, or whose interventions', is still known.
   Tick oldest_known(std::uint32_t sensor) const { return old_outcomes_[sensor].from; }
   // For a sealed tick from there on.
@@ -71,7 +72,7 @@ class Ledger {
 
   void note_compared(const entry::Save& save);
   bool has_room(std::uint32_t sensor) const;
-  void drop_saved(Raster& ticks) const;
+  void drop_saved(SampleWindow& ticks) const;
   void note_outcomes(const entry::Seal& seal);
   void forget_outcomes(std::uint32_t sensor);
   void take(const entry::Prepare& prepare);
@@ -87,7 +88,7 @@ class Ledger {
   const Setup& setup_;
   Progress progress_;
   Placement placement_;
-  std::vector<Raster> samples_;
+  std::vector<SampleWindow> samples_;
   std::map<std::uint32_t, Backlog> backlogs_;  // by sensor
   std::int64_t rereads_ = 0;
   std::vector<std::vector<std::uint32_t>> outcomes_;

@@ -39,10 +39,9 @@ void TickPort::forward(Peer from, Message message) {
 void TickPort::follow(const Ledger& ledger) {
   if (std::exchange(ledger_revision_, ledger.revision()) == ledger.revision()) return;
   for (std::uint32_t sensor = 0; sensor < sealed_.size(); ++sensor) {
-    const Raster& samples = ledger.samples(sensor);
+    const SampleWindow& samples = ledger.samples(sensor);
     if (samples.to() <= sealed_[sensor]) continue;
-    Raster fresh(std::max(std::exchange(sealed_[sensor], samples.to()), samples.from()));
-    fresh.extend(samples, samples.to());
+    Raster fresh = samples.since(std::exchange(sealed_[sensor], samples.to()));
     post([sensor, fresh = std::move(fresh), oldest = samples.from()](Scheduler& scheduler) {
       scheduler.add_samples(sensor, fresh, oldest);
     });

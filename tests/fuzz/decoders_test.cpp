@@ -128,7 +128,7 @@ TEST(FuzzDecoders, LedgerSnapshotAndEntries) {
       if (index == chosen && in_snapshot) ledger.restore(mutate_value(ledger.snapshot(), random));
       ledger.apply(decode_entry(index == chosen && !in_snapshot ? mutate_value(entry, random) : entry));
     }
-    const Raster& samples = ledger.samples(0);
+    const Raster samples = ledger.samples(0).since(0);
     ASSERT_EQ(samples.to(), ledger.progress().sealed.at(0));
     for (Tick tick = samples.from(); tick < samples.to(); ++tick) {
       EXPECT_TRUE(samples.at(tick).empty() || samples.at(tick).size() == 2);

@@ -31,8 +31,8 @@ TEST_F(LedgerTest, ALateSampleIsMarkedAndNeverFed) {
   EXPECT_EQ(ledger.outcome(0, 0), kNoSample);
   EXPECT_EQ(ledger.outcome(0, 1), fingerprint(values));
   EXPECT_EQ(ledger.outcome(0, 2), kLateSample);
-  EXPECT_EQ(ledger.samples(0).floats_at(1), values);
-  EXPECT_TRUE(ledger.samples(0).at(2).empty());
+  EXPECT_EQ(ledger.samples(0).since(0).floats_at(1), values);
+  EXPECT_TRUE(ledger.samples(0).since(0).at(2).empty());
   EXPECT_EQ(std::tuple(progress.totals.inputs_accepted, progress.totals.inputs_late), std::tuple(1, 1));
 }
 
@@ -136,7 +136,7 @@ TEST_F(LedgerTest, KeepsNoMoreSamplesForAnHourOfLatenessThanForMinutesAndRereads
   for (Tick from = 0; from < kHour; from += kStride) {
     if (from % (500 * kStride) == 0) ledger.restore(ledger.snapshot());
     while (const auto index = ledger.next_to_reread()) ledger.reread(*index, seal_at(*index - first));
-    const Raster& samples = ledger.samples(0);
+    const Raster samples = ledger.samples(0).since(0);
     ASSERT_LE(samples.to() - samples.from(), kFeedHistory + kMaxUnsavedTicks + kStride);
     ASSERT_EQ(samples.floats_at(from + 2), (std::vector<float>{1, 1.0F * (from + 2)}));
     ASSERT_TRUE(samples.at(from + 3).empty());

@@ -76,7 +76,7 @@ TEST_F(SampleSealerTest, AnswersOnlyOnceTheLogHasAgreed) {
   EXPECT_THAT(answers(), IsEmpty());
   commit();
   EXPECT_THAT(answers(), ElementsAre("0 accepted"));
-  EXPECT_THAT(ledger.samples(0).floats_at(0), ElementsAre(1, 2));
+  EXPECT_THAT(ledger.samples(0).since(0).floats_at(0), ElementsAre(1, 2));
 }
 
 TEST_F(SampleSealerTest, NeverSealsATickWithoutASampleBeforeItsDeadline) {
@@ -241,7 +241,7 @@ TEST_F(LockstepSealerTest, ASampleTakesAnOpenTickFromTheWordThatItHasNoneAndIsLa
   commit();
   EXPECT_THAT(answers(), ElementsAre("0 accepted", "0 late", "1 accepted", "1 accepted"));
   EXPECT_EQ(ledger.outcome(0, 0), kLateSample);
-  EXPECT_THAT(ledger.samples(0).floats_at(1), ElementsAre(1, 2));
+  EXPECT_THAT(ledger.samples(0).since(0).floats_at(1), ElementsAre(1, 2));
 }
 
 struct ReplaySealerTest : SampleSealerTest {
