@@ -36,6 +36,7 @@ class LiveRun:
         self._drives = history.epochs[-1].drives
         self._changes = Changes(history.epochs[0], first_tick)
         self._receipts: list[Receipt] = []
+        self._values_waiting = 0
         self._spiking = with_recorded_spikes()
         model, self._probes = translate(history, first_tick, self._spiking, _IN_THE_NEXT_TICK)
         self._probed = {
@@ -44,8 +45,10 @@ class LiveRun:
         with ExitStack() as stack:
             self._run = start_lockstep(model, first_tick, stack)
             now = int(state.t)
+            # One step for many epochs, since each step waits for the disks.
             for epoch, end in zip(history.epochs, [*(each.start for each in history.epochs[1:]), now]):
-                self._advance(epoch, end)
+                self._send_changes(epoch, epoch.start, end)
+            self._step_to(now)
             self._spikes = self._run.spikes(start=first_tick + now) if self._spiking else None
             self._samples = self._run.probes(start=first_tick + max(now - 1, 0)) if self._probes else None
             # For each probe, the samples that have been read and are still needed.
@@ -82,16 +85,15 @@ class LiveRun:
         return self._new_spikes(start, stop) | self._new_samples(start, stop)
 
     def _advance(self, epoch: Epoch, stop: int) -> None:
-        if stop == self._time:
-            return
-        waiting = 0
-        for change in self._changes.between(self._time, stop, epoch):
-            if waiting > _VALUES_AT_ONCE and change.time > self._time:
-                self._step_to(change.time)
-                waiting = 0
-            self._send(change)
-            waiting += len(change.cells)
+        self._send_changes(epoch, self._time, stop)
         self._step_to(stop)
+
+    def _send_changes(self, epoch: Epoch, start: int, stop: int) -> None:
+        for change in self._changes.between(start, stop, epoch) if start < stop else ():
+            if self._values_waiting > _VALUES_AT_ONCE:
+                self._step_to(change.time)
+            self._send(change)
+            self._values_waiting += len(change.cells)
 
     def _send(self, change: Change) -> None:
         for first in range(0, len(change.cells), _VALUES_AT_ONCE):
@@ -106,8 +108,10 @@ class LiveRun:
             self._receipts.append(receipt)
 
     def _step_to(self, stop: int) -> None:
+        if stop == self._time:
+            return
         self._run.step(stop - self._time)
-        self._time = stop
+        self._time, self._values_waiting = stop, 0
         if any(receipt.result() != "accepted" for receipt in self._receipts):
             raise RunError("a change came too late: another program is stepping this run")
         self._receipts.clear()
