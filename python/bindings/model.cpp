@@ -25,9 +25,11 @@ py::tuple describe_each(const std::vector<Item>& items, const Describe& describe
 
 py::dict describe_module(const ModuleSpec& module) {
   const auto describe = [](const Population& population) {
+    std::optional<std::pair<std::uint32_t, std::uint32_t>> shape;
+    if (population.shape) shape = {population.shape->rows, population.shape->columns};
     return py::dict("name"_a = population.name, "first"_a = population.neurons.first,
                     "size"_a = population.neurons.size(), "cell"_a = spec_of(population.cell).name,
-                    "record"_a = population.record);
+                    "record"_a = population.record, "shape"_a = shape);
   };
   return py::dict("name"_a = module.name, "populations"_a = describe_each(module.populations, describe));
 }
@@ -110,13 +112,33 @@ py::bytes synapse_lines(const std::array<Numbers, 4>& columns) {
   return {text.get(), static_cast<std::size_t>(end - text.get())};
 }
 
+using Packed = py::array_t<float, py::array::c_style>;
+
+Intervention unpack(const Model& model, const Packed& packed) {
+  Intervention intervention = unpack_interventions({packed.data(), packed.data() + packed.size()}).at(0);
+  MYELIN_WELL_FORMED(fault_in(intervention, model).empty());
+  return intervention;
+}
+
 // Its module, and what it does.
-py::tuple describe_intervention(const RunFolder& folder, std::uint32_t sensor,
-                                const py::array_t<float, py::array::c_style>& packed) {
+py::tuple describe_intervention(const RunFolder& folder, std::uint32_t sensor, const Packed& packed) {
   const Model& model = folder.setup()->model;
-  const std::vector<Intervention> unpacked =
-      unpack_interventions({packed.data(), packed.data() + packed.size()});
-  return py::make_tuple(model.sensors.at(sensor).to.module, describe(unpacked.at(0), model));
+  return py::make_tuple(model.sensors.at(sensor).to.module, describe(unpack(model, packed), model));
+}
+
+// Its module, neurons, delay and duration. None for another kind of intervention.
+py::object describe_silence(const RunFolder& folder, std::uint32_t sensor, const Packed& packed) {
+  const Model& model = folder.setup()->model;
+  const Intervention silence = unpack(model, packed);
+  if (silence.kind != Intervention::Kind::kSilence) return py::none();
+  py::list ranges;
+  for (const NeuronRange& range : silence.group.ranges)
+    ranges.append(py::make_tuple(range.first, range.last));
+  return py::make_tuple(silence.group.module, ranges, model.sensors.at(sensor).delay, silence.duration);
+}
+
+bool takes_interventions(const RunFolder& folder) {
+  return std::ranges::any_of(folder.setup()->model.sensors, &Sensor::takes_interventions);
 }
 
 }  // namespace
@@ -131,6 +153,8 @@ void bind_model(py::module_& module) {
       .def("has_command", [](const RunFolder& folder) { return RunClaim::stands(folder.path()); })
       .def("owns", &RunFolder::owns)
       .def("describe_intervention", describe_intervention)
+      .def("describe_silence", describe_silence)
+      .def("takes_interventions", takes_interventions)
       .def("describe", describe_run);
 }
 

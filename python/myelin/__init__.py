@@ -7,7 +7,7 @@ from ._core import VERSION as _VERSION
 from ._core import InputError, RunError
 from .connection import Connection, Receipt, Stream, connect
 from .model import Model, Module, Population
-from .records import ForkInfo, Input, Intervention, RunInfo, SpikeBatch, ValueBatch
+from .records import ForkInfo, Input, Intervention, Lesion, RunInfo, SpikeBatch, ValueBatch
 from .rules import (
     Synapses,
     all_to_all,
@@ -35,6 +35,7 @@ __all__ = [
     "InputError",
     "Intervention",
     "Job",
+    "Lesion",
     "Model",
     "Module",
     "Population",

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .connection import Connection, Modules, module_names
-from .records import ModuleInfo, PopulationInfo, SpikeBatch
+from .records import Lesion, ModuleInfo, PopulationInfo, SpikeBatch
 
 Ints = NDArray[np.int64]
 
@@ -44,6 +44,14 @@ class Window:
             for population in module.populations
             if population.record and self.takes(index)
         ]
+
+    def clipped(self, lesions: list[Lesion]) -> Iterator[tuple[Lesion, int, int]]:
+        """Those of its modules that act in it, each with the ticks from and to which it does."""
+        for each in lesions:
+            start = max(each.start, self.start)
+            stop = self.stop if each.stop is None else min(each.stop, self.stop)
+            if start < stop and (self.modules is None or each.module in self.modules):
+                yield each, start, stop
 
     def units(self) -> int:
         return sum(population.size for _, population in self.populations())
@@ -97,10 +105,9 @@ def ticks_by_unit(window: Window, counts: Ints, scratch: Path) -> Iterator[Ints]
             yield spikes["tick"][_stable_order(spikes["unit"] - first)]
 
 
-def split_by_unit(units: Ints, ticks: Ints, count: int) -> list[Ints]:
-    """The ticks of each of `count` units, in memory."""
-    ends = np.cumsum(np.bincount(units, minlength=count))
-    return np.split(ticks[_stable_order(units)], ends)[:count]
+def sorted_by_unit(units: Ints, ticks: Ints, count: int) -> tuple[Ints, Ints]:
+    """The ticks, in memory, and where those of each of `count` units end."""
+    return ticks[_stable_order(units)], np.cumsum(np.bincount(units, minlength=count))
 
 
 def _stable_order(keys: Ints) -> Ints:

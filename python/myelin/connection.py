@@ -9,6 +9,7 @@ import time
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import chain
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
@@ -17,9 +18,10 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _arrays, _core
 from ._core import InputError, RunError
+from ._lesions import Silence, lesions_of
 from ._waiting import in_slices, in_thread
 from .model import Group
-from .records import Input, Intervention, SpikeBatch, Status, ValueBatch, run_info
+from .records import Input, Intervention, Lesion, SpikeBatch, Status, ValueBatch, run_info
 
 T = TypeVar("T")
 Reader = TypeVar("Reader", _core.SpikeReader, _core.ValueReader, _core.InputReader)
@@ -32,16 +34,19 @@ _FLUSH_S = 12.0
 class Receipt:
     """The input log's answer to one sample."""
 
-    __slots__ = ("_receipt",)
+    __slots__ = ("_owner", "_receipt")
 
     def __init__(self, receipt: _core.Receipt) -> None:
         self._receipt = receipt
+        self._owner = os.getpid()
 
     def done(self) -> bool:
         return self._receipt.done()
 
     def result(self, timeout: float | None = None) -> Status:
         """Raises TimeoutError, InputError for a refused sample, or RunError if no answer can come."""
+        if self._owner != os.getpid() and not self.done():
+            raise RunError("a forked process hears no answer to what its parent sent")
         status = in_slices(self._receipt.result, timeout)
         if status is None:
             raise TimeoutError(f"the input log has not answered within {timeout} s")
@@ -273,6 +278,18 @@ class Connection:
             if index >= len(self.info.sensors):
                 module, text = self._folder.describe_intervention(index, packed)
                 yield Intervention(self.info.modules[module].name, tick, status, text)
+
+    def lesions(self) -> list[Lesion]:
+        """What the accepted calls of silence() add up to, by the tick in which each lesion begins to act."""
+        silences: dict[int, list[Silence]] = {}
+        for index, tick, status, packed in self._logged() if self._folder.takes_interventions() else ():
+            if index < len(self.info.sensors) or status != "accepted":
+                continue
+            if described := self._folder.describe_silence(index, packed):
+                module, ranges, delay, duration = described
+                silences.setdefault(module, []).append(Silence(ranges, tick + delay, duration))
+        found = (lesions_of(self.info.modules[module], each) for module, each in sorted(silences.items()))
+        return sorted(chain.from_iterable(found), key=lambda lesion: lesion.start)
 
     def status(self) -> dict[str, Any]:
         """What `myelin status --json` prints."""

@@ -18,7 +18,7 @@ from numpy.typing import DTypeLike, NDArray
 from ._by_neuron import Ints, Window, ticks_by_unit
 from ._core import VERSION, InputError
 from .connection import Connection, Modules
-from .records import UNITS, Input, SensorInfo, ValueBatch
+from .records import UNITS, Input, Lesion, SensorInfo, ValueBatch
 
 _TICKS_PER_S = 1000.0
 _CHUNK_VALUES = 16_384
@@ -96,12 +96,31 @@ def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWB
         file.add_scratch(facts, name="fork", description="The run that this one was forked from, as JSON")
     if len(counts):
         file.units = _units(window, counts)
+    if acting := list(window.clipped(run.lesions())):
+        file.add_time_intervals(_lesions(acting))
     for series in _sampled_series(window):
         file.add_acquisition(series)
     for sensor in info.sensors:
         if window.takes(sensor.module):
             file.add_stimulus(_sensor_series(window, sensor))
     return file
+
+
+def _lesions(acting: list[tuple[Lesion, int, int]]) -> pynwb.epoch.TimeIntervals:
+    lesions, starts, stops = zip(*acting)
+    columns = [
+        ("start_time", "the start of the first silent tick", np.array(starts) / _TICKS_PER_S),
+        ("stop_time", "the end of the last that this file holds", np.array(stops) / _TICKS_PER_S),
+        ("module", "the name of the module", [each.module for each in lesions]),
+        ("population", "the name of the population", [each.population for each in lesions]),
+        ("first_neuron", "the index within the population", [each.neurons.start for each in lesions]),
+        ("neurons", "how many, from that one on", [len(each.neurons) for each in lesions]),
+    ]
+    return pynwb.epoch.TimeIntervals(
+        name="lesions",
+        description="Cells that were made to fire no spikes",
+        columns=[VectorData(name=name, description=about, data=data) for name, about, data in columns],
+    )
 
 
 def _sensor_series(window: Window, sensor: SensorInfo) -> pynwb.TimeSeries:
@@ -143,6 +162,11 @@ def _units(window: Window, counts: Ints) -> pynwb.misc.Units:
         observed,
         VectorIndex(name="obs_intervals_index", data=np.arange(1, len(counts) + 1), target=observed),
     ]
+    if any(population.shape for _, population in populations):
+        widths = np.repeat([each.shape[1] if each.shape else 0 for _, each in populations], sizes)
+        places = np.where(widths > 0, np.divmod(neurons, np.maximum(widths, 1)), -1)
+        for name, data in zip(["row", "column"], places):
+            columns.append(VectorData(name=name, description="in the population's shape, or -1", data=data))
     return pynwb.misc.Units(
         name="units", id=np.arange(len(counts)), columns=columns, resolution=1 / _TICKS_PER_S
     )

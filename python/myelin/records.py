@@ -22,6 +22,7 @@ class PopulationInfo:
     size: int
     cell: str
     record: bool
+    shape: tuple[int, int] | None  # rows and columns; the neurons lie in row order
 
 
 @dataclass(frozen=True)
@@ -152,3 +153,13 @@ class Intervention(NamedTuple):
     tick: int
     status: Status
     text: str  # such as "set v1.exc[0:10] i_offset=0.5"
+
+
+class Lesion(NamedTuple):
+    """Neighbouring cells of one population that were silenced in ticks [start, stop)."""
+
+    module: str
+    population: str
+    neurons: range  # within the population
+    start: int
+    stop: int | None  # None if it lasts

@@ -188,3 +188,56 @@ def test_nwb_of_a_part_or_of_nothing_is_valid_and_harms_no_run(cli, run):
             myelin.nwb.write(run, path)
     assert sorted(os.listdir()) == ["run", "run.nwb"]
     cli("verify", "run")
+
+
+def test_files_have_the_lesions_that_acted_and_each_neurons_place():
+    model = myelin.Model()
+    eye = model.module("eye", interventions={"deadline": 0, "delay": 2})
+    eye.population("plain", 2, "SpikeSourcePoisson", params={"rate": 1000})
+    eye.population("on", 6, "SpikeSourcePoisson", params={"rate": 1000}, shape=(2, 3))
+    model.module("other").population("cells", 1, "IF_curr_exp")
+    with myelin.start(model, "run", 100, pace="lockstep") as job, job.connect() as run:
+        run.silence("eye.on[0:4]", 8, until=28)
+        run.silence("eye.on[2:4]", 18, until=38)
+        run.silence("eye.on[0:1]", 18, until=20)
+        run.set("eye.on", 30, rate=1000)
+        run.silence("eye", 58, neurons=[1, 2])
+        run.silence("eye.plain", 68, until=68)
+        run.step(95)
+        assert run.silence("eye", 90).result(60) == "late"
+        run.step(5)
+    with myelin.connect("run") as run:
+        assert run.lesions() == [
+            ("eye", "on", range(2), 10, 30),
+            ("eye", "on", range(2, 4), 10, 40),
+            ("eye", "plain", range(1, 2), 60, 70),
+            ("eye", "on", range(1), 60, None),
+        ]
+        (segment,) = myelin.neo.block(run, "eye", start=20).segments
+        assert not myelin.neo.block(run, "other").segments[0].epochs
+        myelin.nwb.write(run, "run.nwb", "eye", start=20)
+    (epoch,) = segment.epochs
+    assert epoch.labels.tolist() == ["eye.on[0:2]", "eye.on[2:4]", "eye.plain[1:2]", "eye.on[0:1]"]
+    assert (epoch.magnitude.tolist(), epoch.durations.magnitude.tolist()) == (
+        [20, 20, 60, 60],
+        [10, 20, 10, 40],
+    )
+    assert [80 - len(train) for train in segment.spiketrains] == [0, 10, 50, 10, 20, 20, 0, 0]
+    places = [(-1, -1)] * 2 + [(row, column) for row in range(2) for column in range(3)]
+    notes = [train.annotations for train in segment.spiketrains]
+    assert [(each.get("row", -1), each.get("column", -1)) for each in notes] == places
+    first, second = segment.spiketrains[:2]
+    first.t_stop += first.t_stop
+    first.array_annotate(mark=np.ones(len(first)))
+    assert (second.t_stop, second.array_annotations, second.segment) == (100, {}, segment)
+
+    assert pynwb.validate(path="run.nwb") == []
+    with pynwb.NWBHDF5IO("run.nwb") as io:
+        file = io.read()
+        assert list(zip(file.units["row"][:], file.units["column"][:])) == places
+        assert file.intervals["lesions"].to_dataframe().values.tolist() == [
+            [0.02, 0.03, "eye", "on", 0, 2],
+            [0.02, 0.04, "eye", "on", 2, 2],
+            [0.06, 0.07, "eye", "plain", 1, 1],
+            [0.06, 0.1, "eye", "on", 0, 1],
+        ]

@@ -135,9 +135,12 @@ def test_a_forked_child_neither_uses_nor_ends_what_its_parent_has():
 with myelin.start(loop_model(), "run", 60, pace="lockstep") as job, job.connect() as run:
     run.step(30)
     streams = [run.spikes(), run.probes(), run.actuator("muscle")]
+    sensor = run.info.sensors[0]
+    pending = run.send(sensor.name, 50, [0] * sensor.channels)
     if os.fork() == 0:
         signal.alarm(60)
-        for use in [run.saved, lambda: run.step(1), job.wait, job.done, *(each.poll for each in streams)]:
+        uses = [run.saved, lambda: run.step(1), job.wait, job.done, pending.result]
+        for use in [*uses, *(each.poll for each in streams)]:
             try:
                 use()
             except myelin.RunError:

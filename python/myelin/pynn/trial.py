@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from .._by_neuron import split_by_unit
+from .._by_neuron import sorted_by_unit
 from .simulator import Floats, Indices
 
 
@@ -57,7 +57,7 @@ class Trial:
             [np.empty((2, 0), np.int64), *(each.values for each in self.pieces["spikes"])]
         )
         kept = times > self._cleared["spikes"][indices]
-        trains = split_by_unit(indices[kept], times[kept], self._size)
+        trains = np.split(*sorted_by_unit(indices[kept], times[kept], self._size))
         return [trains[cell].astype(float) for cell in cells]
 
     def signal(self, variable: str, cells: Indices) -> Floats:
