@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/errors.h"
 #include "client/witnesses.h"
@@ -187,6 +188,7 @@ void ClusterView::poll(Outbox& out) {
     ask(eager || leaderless ? everyone : members_, out);
     next_request_ = out.now + kRequestPeriod;
   }
+  if (std::exchange(asks_members_, false)) ask(members_, out);
   if (!out.every(kRequestPeriod, next_request_)) return;
   leaderless ? ask(members_, out) : ask({&leader_, 1}, out);
   if (leader_ != kNoNode && out.now > nodes_[leader_].answered + kWaitForLeader) leader_ = kNoNode;

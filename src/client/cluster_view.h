@@ -58,6 +58,8 @@ class ClusterView {
   void refresh() { next_request_ = 0; }
   // The same, of every node if none leads.
   void refresh_all();
+  // The same, of all members, in case another has taken over.
+  void look_for_leader() { asks_members_ = true; }
   // The progress has all that the run had saved, and any end that it had come to, at that local time.
   bool current_as_of(Nanos local) const;
   void ask(std::span<const NodeId> nodes, Outbox& out) const;
@@ -90,6 +92,7 @@ class ClusterView {
   bool certain_ = false;
   bool stored_ = false;
   bool surveying_ = false;
+  bool asks_members_ = false;
   Nanos first_contact_ = kNever;
   Nanos last_contact_ = kNever;
   Nanos next_request_ = 0;

@@ -234,7 +234,7 @@ std::size_t Connection::unanswered() {
 Steps& Connection::steps(Client& client) {
   if (steps_ != nullptr) return *steps_;
   const auto steps = std::make_shared<Steps>(setup(), client);
-  session_->after_events([steps](Client&, Nanos now) { return steps->advance(now) ? now : kNever; });
+  session_->after_events([steps](Client&, Nanos now) { return steps->advance(now); });
   return *(steps_ = steps.get());
 }
 

@@ -54,7 +54,7 @@ void SensorSender::send(const std::vector<Pending*>& batch, std::span<const Node
   }
 }
 
-void SensorSender::resend_oldest(Outbox& out) {
+void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
   std::vector<Pending*> batch;
   std::size_t bytes = 0;
   for (auto& [tick, pending] : pending_) {
@@ -62,7 +62,7 @@ void SensorSender::resend_oldest(Outbox& out) {
     if (bytes >= (tick < cluster_.progress().sealed[sensor_] ? kMessageBytes : kResendBytes)) break;
     if (pending.sent == kNever) continue;
     bytes += bytes_on_wire(pending.offer);
-    if (pending.sent > out.now - kResendPeriod) continue;
+    if (pending.sent > sent_by) continue;
     pending.sent = out.now;
     batch.push_back(&pending);
   }
@@ -95,13 +95,16 @@ void SensorSender::poll(Outbox& out, Tick held_from) {
   send(batch, cluster_.members(), out);
 
   give_up_ = cluster_.ended() && !pending_.empty() ? std::min(give_up_, out.now + kGraceAfterEnd) : kNever;
+  // In lock-step only the leader answers, and the last may not have.
+  const NodeId leader = cluster_.leader();
+  const bool taken_over = leader != kNoNode && std::exchange(leader_, leader) != leader;
   if (pending_.empty()) return;
   if (cluster_.stored() || out.due(give_up_)) {
     give_up_ = kNever;
     for (auto& [tick, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);
     if (!fresh_.empty()) out.wake = out.now;
-  } else if (out.every(kResendPeriod, next_resend_)) {
-    resend_oldest(out);
+  } else if (out.every(kResendPeriod, next_resend_) || taken_over) {
+    resend_oldest(out, out.now - (taken_over ? 1 : kResendPeriod));
   }
 }
 

@@ -36,7 +36,7 @@ class SensorSender {
   };
 
   void send(const std::vector<Pending*>& batch, std::span<const NodeId> members, Outbox& out);
-  void resend_oldest(Outbox& out);
+  void resend_oldest(Outbox& out, Nanos sent_by);
 
   const ClusterView& cluster_;
   std::uint32_t sensor_;
@@ -44,6 +44,7 @@ class SensorSender {
   std::multimap<Tick, Pending> pending_;
   std::vector<Tick> fresh_;          // of the offers that have not gone out yet
   std::uint64_t offered_under_ = 0;  // the clock that the newest message named
+  NodeId leader_ = kNoNode;          // the last that was known
   Nanos next_resend_ = 0;
   Nanos give_up_ = kNever;
 };

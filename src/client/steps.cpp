@@ -14,6 +14,8 @@ using Outcome = msg::Answer::Outcome;
 constexpr Tick kMostTicksUnderWay = 4096;
 constexpr std::size_t kMostValuesUnderWay = 1 << 21;
 static_assert(kMostTicksUnderWay < msg::kMaxTicksAhead / 2);
+// For the input log's answers.
+constexpr Nanos kUsualWait = 6 * kMillisecond;
 
 // The input log seals interventions along with the sensors, if there are any.
 bool is_awaited(const Setup& setup, std::uint32_t sensor) {
@@ -238,7 +240,24 @@ void Steps::collect() {
   if (last_tick_ && last_tick_->ready()) saved_ = std::max(saved_, last_tick_->take()->to);
 }
 
-bool Steps::advance(Nanos now) {
+// A take-over takes a few milliseconds, and nobody tells a client of it. Long waits ask less and less often.
+Nanos Steps::watch_leader(Nanos now) {
+  if (!under_way_ || client_.cluster().ended() || (queued_ticks_ == 0 && supplied())) {
+    waiting_since_.reset();
+    return kNever;
+  }
+  if (!waiting_since_) {
+    waiting_since_ = now;
+    next_look_ = now + kUsualWait;
+  } else if (now >= next_look_) {
+    client_.cluster().look_for_leader();
+    has_news_ = true;
+    next_look_ = now + (now - *waiting_since_) / 4;
+  }
+  return next_look_;
+}
+
+Nanos Steps::advance(Nanos now) {
   const bool ended = client_.cluster().ended();
   // A stop refuses what was under way, so after a resume the log alone says what is supplied.
   if (std::exchange(seen_ended_, ended) && !ended) {
@@ -252,7 +271,8 @@ bool Steps::advance(Nanos now) {
     offer_more();
   } while (take_next_call(now));
   collect();
-  return std::exchange(has_news_, false);
+  const Nanos next_look = watch_leader(now);
+  return std::exchange(has_news_, false) ? now : next_look;
 }
 
 void Steps::watch_saving() {

@@ -36,8 +36,8 @@ class Steps {
   // By sensor. Throws InputError unless the last has been taken.
   void begin(Tick ticks, std::vector<Supply> supplies);
   bool under_way() const { return under_way_; }
-  // True if the client has something new to send.
-  bool advance(Nanos now);
+  // Returns when the client next needs a poll, and this a call.
+  Nanos advance(Nanos now);
   bool ready() const;
   // Once ready. Throws InputError if the step was refused, which changes nothing, and RunError if it failed.
   Values take();
@@ -79,14 +79,17 @@ class Steps {
   bool has_room() const;
   void offer_more();
   void collect();
+  Nanos watch_leader(Nanos now);
   bool supplied() const;
   bool complete() const;
 
   const Setup& setup_;
   Client& client_;
   std::deque<std::variant<Offer, Step>> calls_;
-  std::optional<Nanos> asked_;  // for a current view
-  bool placed_ = false;         // in the run: what follows is known
+  std::optional<Nanos> asked_;          // for a current view
+  bool placed_ = false;                 // in the run: what follows is known
+  std::optional<Nanos> waiting_since_;  // for the input log
+  Nanos next_look_ = 0;                 // for another leader
   bool seen_ended_ = false;
   bool has_news_ = false;
 

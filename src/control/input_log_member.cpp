@@ -8,9 +8,11 @@
 namespace myelin {
 namespace {
 
-// While sensors are live a take-over has to fit in their delay. Otherwise heartbeats may be rare.
+// While sensors are live a take-over has to fit in their delay, and a robot in lock-step waits for it.
+// Otherwise heartbeats may be rare.
 constexpr Nanos kLivePatience = 6 * kMillisecond;
 constexpr Nanos kIdlePatience = 120 * kMillisecond;
+constexpr Nanos kRobotIdleAfter = kSecond;
 
 }  // namespace
 
@@ -35,6 +37,8 @@ void InputLogMember::apply(LogIndex index, ByteView bytes) {
   if ((index + 1) % kChunkPositions == 0) end_chunk();
   context_.update_now();
   context_.wake_at(context_.now);
+  if (context_.run->options.lockstep && std::holds_alternative<entry::Seal>(entry))
+    stepping_until_ = context_.now + kRobotIdleAfter;
   context_.adopt(ledger_.progress(), &ledger_.placement());
   if (seat_) seat_->coordinator.applied(entry);
 }
@@ -135,7 +139,8 @@ void InputLogMember::archive() {
 
 void InputLogMember::poll() {
   const Blueprint& run = *context_.run;
-  const bool live = run.options.paced && !run.model.sensors.empty() && context_.running();
+  const bool sensing = run.options.paced ? !run.model.sensors.empty() : context_.now < stepping_until_;
+  const bool live = sensing && context_.running();
   backoff_.see(context_.now, log_->leader(), ledger_.progress().saved);
   const Nanos patience = backoff_.stretch(live ? kLivePatience : kIdlePatience) + run.options.link_jitter;
   if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);

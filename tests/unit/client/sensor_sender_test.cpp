@@ -74,6 +74,18 @@ TEST_F(Sending, ResendsGoToTheCurrentMembers) {
   EXPECT_THAT(receivers<msg::Offers>(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(Sending, ANewLeaderIsAskedAtOnceForWhatTheLastDidNotAnswer) {
+  announce(0);
+  offer(5, 1);
+  poll();
+  host.sent.clear();
+  pass(kMillisecond);
+  EXPECT_THAT(take_sent<msg::Offers>(), IsEmpty());
+  from((kLeader + 1) % 3, status(msg::Status::Role::kLeader));
+  pass(kMillisecond);
+  EXPECT_EQ(take_sent<msg::Offers>().size(), 3);
+}
+
 TEST_F(Sending, AnAnswerMayFollowTheEndButNoSampleWaitsForEver) {
   offer(5, 1);
   offer(6, 2);
