@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "platform/discard.h"
 
 namespace myelin {
 
@@ -217,7 +218,9 @@ bool Member::voting() const {
 void Member::compact(LogIndex next, Bytes snapshot) {
   MYELIN_CHECK(next <= applied_);
   if (next <= log_.snapshot_next()) return;
+  LogState before = log_;
   log_.compact(next, std::move(snapshot));
+  discard(host_, std::move(before));
   const auto turn = std::ranges::find(members(), options_.self) - members().begin();
   disk_.rewrite_by(host_.now() + turn * kRewriteStagger);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "platform/discard.h"
 #include "store/layout.h"
 
 namespace myelin {
@@ -123,7 +124,9 @@ void InputLogMember::archive() {
   const bool encoded = !snapshots_.empty() && !(snapshots_.front() && snapshots_.front()->empty());
   if (chunk_store_.archived() > recent_from_ && encoded) {
     recent_from_ += kChunkPositions;
-    recent_.erase(recent_.begin(), recent_.begin() + kChunkPositions);
+    const auto archived = recent_.begin() + kChunkPositions;
+    discard(context_.host, std::vector(std::move_iterator(recent_.begin()), std::move_iterator(archived)));
+    recent_.erase(recent_.begin(), archived);
     if (snapshots_.front()) log_->compact(recent_from_, std::move(*snapshots_.front()));
     snapshots_.pop_front();
   }
