@@ -77,6 +77,7 @@ std::string SampleSealer::malformed(const msg::Offers& offers, const msg::Offer&
   if (offers.replayed != (mode_ == SensorMode::kReplay))
     return "a replay takes its inputs from the input log only";
   if (!takes(offer.kind)) return "not a sample";
+  if (offer.of_step && !context_.run->options.lockstep) return "only a run in lock-step takes steps";
   if (offer.kind == Kind::kSample || offer.kind == Kind::kLate) {
     if (std::string fault = fault_in_sample(context_.run->model, spec_, sample.values); !fault.empty())
       return fault;
