@@ -9,7 +9,7 @@ from cluster import Cluster
 from harness import wait_until
 from make_stored_run import TICKS
 from models import cells, listed, module, noisy_ring, probe, projection
-from test_formats import unpack
+from test_formats import PRESENT_NUMERICS, unpack
 
 SNAPSHOT = 4200
 END = 14_010
@@ -131,8 +131,9 @@ def test_parts_stay_unless_others_are_asked_for(myelin):
         assert record(myelin, out, 0, 1000) == record(myelin, "parent", 0, 1000)
 
 
-def test_a_run_of_an_earlier_release_forks(myelin, tmp_path):
-    expected = unpack("format-1", tmp_path)
+@pytest.mark.parametrize("name", PRESENT_NUMERICS)
+def test_a_run_of_an_earlier_release_forks(myelin, tmp_path, name):
+    expected = unpack(name, tmp_path)
     assert not fork(myelin, "run", "fork", TICKS, TICKS + 100)
     assert myelin("digest", "fork", "--to", TICKS).stdout.strip() == expected["digest"]
     assert_replays(myelin, "fork")

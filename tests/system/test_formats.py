@@ -9,8 +9,8 @@ from harness import REPOSITORY
 from make_stored_run import TICKS, reading
 
 FIXTURES = REPOSITORY / "tests" / "fixtures"
-EVERY_FORMAT = ["format-1"]
-PRESENT_NUMERICS = ["format-1"]
+EVERY_FORMAT = ["format-1", "format-2"]  # the second has a module in parts
+PRESENT_NUMERICS = ["format-1", "format-2"]
 
 
 def unpack(name, folder):
