@@ -3,6 +3,7 @@
 #include "consensus/log_file.h"
 #include "node/rebuild.h"
 #include "platform/record_file.h"
+#include "protocol/list_file.h"
 #include "sim/cluster/violation.h"
 #include "store/chunks.h"
 #include "store/layout.h"
@@ -38,13 +39,12 @@ void Audit::check_saved(bool rebuild) {
   const Tick saved = progress().saved;
   require(saved >= cluster_.history().saved() || cluster_.degraded != kNoNode,
           "{} ticks were saved, but the synced logs show {}", cluster_.history().saved(), saved);
-  // Until a fork saves a tick of its own, its holders may have yet to get their synapse lists from its
-  // folder.
-  if (saved == round_down(first_own_tick(cluster_.setup()), kBlockTicks) ||
-      saved < cluster_.history().saved())
-    return;
+  if (saved == cluster_.setup().options.first_tick || saved < cluster_.history().saved()) return;
+  const bool only_inherited = saved == round_down(first_own_tick(cluster_.setup()), kBlockTicks);
   const ModuleId rebuilt = cluster_.random().below(cluster_.setup().model.part_count());
   for (ModuleId module = 0; module < cluster_.setup().model.part_count(); ++module) {
+    // Its holders may have yet to get their synapse lists from the fork's folder.
+    if (only_inherited && list_pieces(cluster_.setup(), module) > 0) continue;
     Machines holders;
     for (std::size_t disk = 0; disk < disks_.size(); ++disk) {
       if (holds_state(disk, module, rebuild && module == rebuilt)) holders.set(machine_of(disk));

@@ -155,7 +155,7 @@ TEST(NodeLoads, LinksToOnePeerShareTheFastestOnesMessages) {
   EXPECT_EQ(loads[0].sent_per_tick, 2 * 0.5);
   EXPECT_DOUBLE_EQ(loads[1].sent_per_tick, 2 * 0.2);
   EXPECT_EQ(loads[2].peers, 0);
-  EXPECT_NEAR(loads[1].cores, 0.6, 1e-6);
+  EXPECT_NEAR(loads[1].cores, 0.6, 1e-7);
   EXPECT_THAT(loads[2].computes, ElementsAre(0, 1, 2));
   EXPECT_THAT(loads[2].stores, IsEmpty());
 }

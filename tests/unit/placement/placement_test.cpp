@@ -173,7 +173,7 @@ TEST(Placement, MirrorsTwoSidesThatNeedNothingFromEachOther) {
       return mirror.size();
     };
     EXPECT_EQ(mirrored_pairs(with_delays(busy_brain(), 10)), count / 2);
-    EXPECT_GE(mirrored_pairs(busy_brain()), 2);  // tight links leave spares
+    EXPECT_EQ(mirrored_pairs(busy_brain()), count / 2);
   }
 }
 
