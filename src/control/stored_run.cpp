@@ -165,13 +165,15 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   }
   const StoredLog& log = state_->input_log;
   const bool compacted = from < log.first;
-  if (compacted && has_other_generation(*state_->disks[disk].files, *state_->setup)) return answer;
   const std::vector<Bytes>& entries = compacted ? log.earlier[disk].entries : log.entries;
   const LogIndex first = compacted ? log.earlier[disk].first : log.first;
   const LogIndex stop =
       std::min(round_down(from, kChunkPositions) + kChunkPositions, first + std::ssize(entries));
+  if (from < first || from >= stop) return answer;
+  // Last, since it reads the disk's whole log.
+  if (compacted && has_other_generation(*state_->disks[disk].files, *state_->setup)) return answer;
   std::size_t bytes = 0;
-  for (LogIndex index = from; index >= first && index < stop && bytes < kAnswerBytesFromDisk; ++index)
+  for (LogIndex index = from; index < stop && bytes < kAnswerBytesFromDisk; ++index)
     bytes += answer.items.emplace_back(entries[index - first]).size();
   return answer;
 }
