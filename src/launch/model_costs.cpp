@@ -4,15 +4,13 @@
 #include <unistd.h>
 
 #include "launch/this_machine.h"
-#include "node/speed_probe.h"
 #include "trial/cache.h"
 #include "trial/trial.h"
 
 namespace myelin {
 namespace {
 
-// As many as a usual node has. They show how well a module's tick can be shared.
-constexpr double kMostCores = 8;
+constexpr double kMostCores = 8;  // that a trial takes
 constexpr float kMostUnlike = 3;  // in speed, of two machines
 
 class TrialProgress {
@@ -50,13 +48,9 @@ Costs model_costs(const Model& model, float usual_speed) {
                          std::min(TrialOptions().most_bytes, memory_limit() / 4)};
   const CostCache cache(user_cache_folder(), model, means);
   std::optional<Costs> known = cache.find();
-  const bool complete = known && (known->speed > 0 || usual_speed == 0);
   Costs costs = known ? std::move(*known) : try_out(model, means);
-  if (!complete) {
-    if (usual_speed > 0) costs.speed = probe_speed(1).speed;
-    cache.keep(costs);
-  }
-  // The probe goes by the wall clock, so a machine that was busy with something else can be far off.
+  if (!known) cache.keep(costs);
+  // Nodes go by the wall clock, so those that were busy with something else can be far off.
   if (usual_speed > 0) costs.scale(std::clamp(costs.speed / usual_speed, 1 / kMostUnlike, kMostUnlike));
   return costs;
 }

@@ -14,7 +14,6 @@
 #include "protocol/raster.h"
 #include "protocol/setup.h"
 #include "trial/miniature.h"
-#include "trial/stopwatch.h"
 
 namespace myelin::trial {
 namespace {
@@ -26,8 +25,8 @@ constexpr Tick kTimedTicksOfMany = 3;
 constexpr std::size_t kCacheLine = 64;
 // Fewer ticks are timed once they have taken this long.
 constexpr Nanos kLongEnough = 100 * kMillisecond;
-// A shorter tick is not worth waking another thread for.
-constexpr Nanos kWorthSharing = 30 * kMicrosecond;
+// Modules are sliced as for a node of this many threads.
+constexpr unsigned kUsualThreads = 8;
 // A holder has the newest checkpoint, the one before, and room for the next.
 constexpr double kCheckpointsHeld = 3;
 
@@ -89,63 +88,86 @@ class Bench {
       : setting_(setting), rig_(rig), wiring_(rig.model), heard_(wiring_.links.size()) {
     intake_.links.resize(wiring_.links.size());
     intake_.samples.resize(rig.model.sensors.size());
-    engine_ = Engine::build(rig.model, wiring_, 0, {.threads = setting.parallel.width()}, setting.parallel);
+    engine_ = Engine::build(rig.model, wiring_, 0, {.threads = kUsualThreads}, setting.parallel);
   }
 
   Tick tick() const { return engine_->tick(); }
   std::size_t state_bytes() const { return engine_->save({}).size(); }
 
   void run_to(Tick end, const Stretch& stretch) {
-    while (tick() < end) step(stretch, serial_);
+    while (tick() < end) step(stretch);
   }
 
   // The median tick's processor time, and a tick's part of what is done once in a block.
   Nanos time_alone(const Stretch& stretch) {
     fired_.reset(0);
     for (Raster& spikes : heard_) spikes.reset(0);
-    const std::vector<Nanos> times = time_ticks(stretch, serial_);
-    step_alone_ = times[times.size() / 2];
+    const std::vector<Nanos> times = time_ticks(stretch);
     const Nanos began = thread_time();
     engine_->digest();
     const Nanos digested = thread_time();
     code_spikes();
     const Nanos coding = (thread_time() - digested) / std::ssize(times);
-    return step_alone_ + (digested - began) / kBlockTicks + coding;
+    return times[times.size() / 2] + (digested - began) / kBlockTicks + coding;
   }
 
-  // The time that all threads save on the tick of time_alone(). Other programs only ever add to a tick's
-  // time, so a quick one counts.
-  Nanos time_saved(const Stretch& stretch) {
-    if (step_alone_ < kWorthSharing) return 0;
-    const std::vector<Nanos> times = time_ticks(stretch, setting_.parallel);
-    const Nanos quick = times[times.size() / 3];
-    return std::max<Nanos>(0, step_alone_ - quick);
+  // The stages of a tick overlap with those of the next, so the longest one sets the pace.
+  double serial_share(const Stretch& stretch) {
+    take_in(stretch);
+    const Nanos began = thread_time();
+    Nanos last = began;
+    const auto lap = [&] {
+      const Nanos before = std::exchange(last, thread_time());
+      return last - before;
+    };
+    Nanos opening = 0;
+    for (std::size_t pieces = engine_->open(intake_); pieces > 0; pieces = engine_->proceed()) {
+      opening += lap();
+      for (std::size_t piece = 0; piece < pieces; ++piece) engine_->work(piece);
+      lap();
+    }
+    opening += lap();
+    Nanos slice = 0;
+    for (std::size_t index = 0; index < engine_->slices(); ++index) {
+      engine_->advance(tick(), index);
+      slice = std::max(slice, lap());
+    }
+    engine_->close(output_);
+    const Nanos closing = lap();
+    const Nanos all = std::max<Nanos>(1, last - began);
+    // A node with more threads cuts finer slices, unless they could not be cut evenly even for these.
+    if (slice * kUsualThreads < all) slice = 0;
+    return static_cast<double>(std::max({opening, slice, closing})) / static_cast<double>(all);
   }
 
  private:
   // Sorted.
-  std::vector<Nanos> time_ticks(const Stretch& stretch, Parallel& parallel) {
+  std::vector<Nanos> time_ticks(const Stretch& stretch) {
     const Tick ticks = setting_.model.modules.size() > kManyModules ? kTimedTicksOfMany : kTimedTicks;
     std::vector<Nanos> times;
     for (Nanos all = 0; std::ssize(times) < ticks && all < kLongEnough; all += times.back()) {
-      if (&parallel == &serial_) setting_.yardstick.time_once();
+      setting_.yardstick.time_once();
       clear_cache();
-      times.push_back(step(stretch, parallel));
+      times.push_back(step(stretch));
     }
     std::ranges::sort(times);
     return times;
   }
 
-  Nanos step(const Stretch& stretch, Parallel& parallel) {
+  Nanos step(const Stretch& stretch) {
+    take_in(stretch);
+    const Nanos began = thread_time();
+    engine_->step(intake_, output_, serial_);
+    const Nanos took = thread_time() - began;
+    fired_.push(output_.fired);
+    return took;
+  }
+
+  void take_in(const Stretch& stretch) {
     for (LinkId link = 0; link < wiring_.links.size(); ++link) {
       draw_spikes(wiring_.links[link], stretch, intake_.links[link]);
       heard_[link].push(intake_.links[link].neurons);
     }
-    Stopwatch watch(parallel);
-    engine_->step(intake_, output_, watch);
-    const Nanos took = watch.elapsed();
-    fired_.push(output_.fired);
-    return took;
   }
 
   void draw_spikes(const Link& link, const Stretch& stretch, LinkSpikes& spikes) {
@@ -184,7 +206,6 @@ class Bench {
   TickOutput output_;
   Raster fired_;
   std::vector<Raster> heard_;  // by link
-  Nanos step_alone_ = 0;
 };
 
 }  // namespace
@@ -232,10 +253,9 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
     timings.cores.push_back(static_cast<double>(bench.time_alone(*stretch)) / kTickLength / scales[0]);
     end += each;
   }
-  if (const double threads = setting.parallel.width(); threads > 1) {
-    const double saved = static_cast<double>(bench.time_saved(*stretches.back())) / kTickLength / scales[0];
-    timings.serial = std::clamp(1 - saved / timings.cores.back() * threads / (threads - 1), 0.0, 1.0);
-  }
+  // The first such ticks allocate, and an interrupt only ever adds to a stage.
+  for (Tick tick = 0; tick < kTimedTicksOfMany; ++tick)
+    timings.serial = std::min(timings.serial, bench.serial_share(*stretches.back()));
   const double bytes = resident_bytes() - bytes_before;
   timings.bytes =
       std::max(least, (bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes())) / scales[0]);

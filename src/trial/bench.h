@@ -9,7 +9,7 @@ namespace myelin::trial {
 
 struct Timings {
   std::vector<double> cores;  // in real time, for each of the stretches
-  double serial = 1;          // the share of the last that more threads do not shorten
+  double serial = 1;          // as in ModuleCost, for the last
   double bytes = 0;
 };
 
@@ -17,8 +17,8 @@ struct BenchSetting {
   const Model& model;
   const Wiring& wiring;
   const Segments& segments;
-  Parallel& parallel;
-  Yardstick& yardstick;  // is timed beside the ticks on one thread
+  Parallel& parallel;    // builds the module
+  Yardstick& yardstick;  // is timed beside the ticks
   double most_bytes;     // a larger module is timed in miniature
   double most_ticks;     // and so is one that needs more ticks than this
 };

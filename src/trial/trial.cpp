@@ -64,17 +64,17 @@ class Trial {
 
   Costs costs() {
     Costs costs{.activity = activity()};
-    std::vector<double> slowness;  // of the core, while each was timed
+    std::vector<double> speeds;  // of the core, while each was timed
     const auto modules = static_cast<double>(model_.modules.size());
     for (ModuleId module = 0; module < model_.modules.size(); ++module) {
       costs.modules.push_back(cost_of(module));
-      slowness.push_back(yardstick_.take());
+      speeds.push_back(yardstick_.take_speed());
       options_.tell((1 + (module + 1) / modules) / 2);
     }
     find_phases(firing_.stretches, cores_, costs);
-    const double usual = std::reduce(slowness.begin(), slowness.end()) / modules;
+    costs.speed = static_cast<float>(std::reduce(speeds.begin(), speeds.end()) / modules);
     for (ModuleId module = 0; module < model_.modules.size(); ++module)
-      costs.modules[module].scale(usual / slowness[module]);
+      costs.modules[module].scale(speeds[module] / costs.speed);
     pool_like_modules(model_, wiring_, mean_busyness_, costs.modules);
     for (ModuleId module = 0; module < model_.modules.size(); ++module)
       add_upkeep(module, costs.modules[module]);

@@ -1,43 +1,56 @@
 #include "trial/yardstick.h"
 
 #include <algorithm>
+#include <ctime>
 
 #include "model/load.h"
-#include "trial/stopwatch.h"
 
 namespace myelin::trial {
 namespace {
 
-// It is an engine's work, since a plain hash slows only half as much. All its sources fire in every tick.
+// About one thread's part of a cortical region. Its sources keep the work the same in every tick.
 constexpr const char* kModel = R"(
   [[module]]
-  name = "m"
-  population = [{ name = "in", size = 64, cell = "SpikeSourcePoisson", params = { rate = 1000.0 } },
-                { name = "cells", size = 8192, cell = "IF_curr_exp" }]
+  name = "probe"
+  population = [{ name = "in", size = 32000, cell = "SpikeSourcePoisson", params = { rate = 4.0 } },
+                { name = "cells", size = 32000, cell = "IF_curr_exp" }]
   [[projection]]
-  from = "m.in"
-  to = "m"
-  connect = { fixed_outdegree = 500 }
-  weight = { normal = [0.001, 0.0001] }
-  delay = 1)";
+  from = "probe.in"
+  to = "probe"
+  connect = { fixed_outdegree = 1000 }
+  weight = { normal = [0.02, 0.002] }
+  delay = { uniform = [1, 3] }
+  [[stimulus]]
+  to = "probe"
+  poisson = { rate = 4000.0, weight = 0.02 })";
+
+constexpr Tick kLongestDelay = 3;
 
 }  // namespace
 
+Nanos thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
 Yardstick::Yardstick()
-    : model_(parse_model(kModel)), wiring_(model_), engine_(Engine::build(model_, wiring_, 0, {}, serial_)) {}
+    : model_(parse_model(kModel)), wiring_(model_), engine_(Engine::build(model_, wiring_, 0, {}, serial_)) {
+  while (engine_->tick() <= kLongestDelay) step();
+}
 
 void Yardstick::time_once() {
-  engine_->step({}, output_, serial_);  // brings it into the cache
+  step();  // brings it into the cache
   const Nanos began = thread_time();
-  engine_->step({}, output_, serial_);
+  step();
   times_.push_back(thread_time() - began);
 }
 
-double Yardstick::take() {
+double Yardstick::take_speed() {
   std::ranges::sort(times_);
-  const auto median = static_cast<double>(times_[times_.size() / 2]);
+  const auto median = static_cast<double>(std::max<Nanos>(1, times_[times_.size() / 2]));
   times_.clear();
-  return median;
+  return kSecond / median;
 }
 
 }  // namespace myelin::trial

@@ -1,18 +1,23 @@
-// A core can take half as long again from one moment to the next, as when its other thread is in use. A fixed
-// piece of work, timed beside each module, shows by how much.
+// A fixed piece of an engine's work. A trial times it beside each module, and nodes time it under load, so
+// costs carry over from one machine to another, and from one moment to the next.
 #pragma once
 
 #include "engine/engine.h"
 
 namespace myelin::trial {
 
+// Used so far by the calling thread, which other programs on the machine disturb least.
+Nanos thread_time();
+
 class Yardstick {
  public:
   Yardstick();
 
+  void step() { engine_->step({}, output_, serial_); }
+
   void time_once();
-  // The median since the last call. It must have been timed.
-  double take();
+  // Steps in a second, by the median since the last call. It must have been timed.
+  double take_speed();
 
  private:
   Model model_;
