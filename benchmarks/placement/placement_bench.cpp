@@ -120,7 +120,7 @@ class Player {
     const double crowding =
         1 + 4 * std::clamp(std::max(arrangement_.load(from), arrangement_.load(to)) - 0.75, 0.0, 0.25);
     return crowding * median * luck[(from * 40503 + to * 9973 + sent) % luck.size()] + kWakeMs +
-           (arrangement_.traffic(from) + arrangement_.traffic(to)) / 2 * kMessageMs;
+           (arrangement_.traffic(from) + arrangement_.traffic(to)) / 2 * kQueueMs;
   }
 
   const Problem& problem_;
@@ -168,16 +168,14 @@ void judge(const std::string& name, const Options& options, PlanOptions planning
     if (surveyed) planning.one_way_ms = usual_conditions(nodes)->round_trip_ms / 2;
     for (NodeSpec& node : nodes) node.conditions = surveyed ? node.conditions : Conditions{};
     Model model = whole;
+    const auto began = std::chrono::steady_clock::now();
     const Splitting splitting = choose_parts(model, whole_costs, {nodes, 2, planning}, {});
     model.parts = splitting.parts;
     const Wiring wiring(model);
     const Costs& costs = splitting.costs;
-    const auto began = std::chrono::steady_clock::now();
-    const Plan plan = plan_placement(model, wiring, costs, nodes, 2, planning);
+    const Plan& plan = splitting.plan;
     const double seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
-    std::vector<Pair> homes;
-    homes.reserve(plan.homes.size());
-    for (const Homes& holders : plan.homes) homes.push_back({holders[0], holders[1]});
+    const std::vector<Pair> homes = pairs_of(plan);
     const Paces paces = play({model, wiring, truth, plan.work, costs}, homes);
     const Feasibility expected = assess(model, wiring, costs, nodes, plan, 2, 2 * planning.one_way_ms);
     const std::array figures = {static_cast<double>(nodes_in(homes).size()),

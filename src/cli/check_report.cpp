@@ -15,8 +15,6 @@ namespace {
 // Longer tables show only their heaviest rows.
 constexpr std::size_t kMostRows = 40;
 constexpr std::size_t kLoopsShown = 5;
-// Above this share of a limit, the measurement's error decides.
-constexpr double kComfortableShare = 0.75;
 constexpr double kNotablePeak = 1.25;
 
 using Row = std::vector<std::string>;

@@ -50,8 +50,6 @@ std::string Checked::subject(const Limit& limit) const {
       return "node " + node_names(limit.where);
     case Limit::Kind::kMachine:
       return "this machine";
-    case Limit::Kind::kMessages:
-      return "the messaging of node " + node_names(limit.where);
     case Limit::Kind::kModule:
       return "module " + model.part_name(limit.where.front());
     case Limit::Kind::kLoop:

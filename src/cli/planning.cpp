@@ -50,13 +50,15 @@ Planning plan_model(Model& model, const ClusterFile& cluster, const MachineOptio
   std::vector<Reseeding> reseedings = std::exchange(model.reseedings, {});
   const Costs costs = model_costs(model, cluster.usual_speed);
   model.reseedings = std::move(reseedings);
-  Splitting splitting = split_modules(model, costs, cluster.nodes, machines, options, paced);
-  Plan plan = plan_placement(model, Wiring(model), splitting.costs, cluster.nodes, machines.copies, options);
   const bool local = machines.cluster.empty();
+  const double shared_cores = local ? usable_cores() : 0.0;
+  Splitting splitting =
+      split_modules(model, costs, {cluster.nodes, machines.copies, options, paced, shared_cores}, machines);
+  Plan plan = splitting.plan;
   std::string shortage =
       local ? local_shortage(model, std::reduce(plan.bytes.begin(), plan.bytes.end()), machines)
             : cluster_shortage(model, plan, cluster.nodes, machines.copies);
-  return {std::move(splitting), std::move(plan), local ? usable_cores() : 0.0, std::move(shortage)};
+  return {std::move(splitting), std::move(plan), shared_cores, std::move(shortage)};
 }
 
 }  // namespace myelin

@@ -36,11 +36,11 @@ bool keeps_parts(const Model& model, const MachineOptions& options) {
   return true;
 }
 
-Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
-                        const MachineOptions& options, const PlanOptions& plan, bool paced) {
+Splitting split_modules(Model& model, const Costs& costs, const SplitConditions& conditions,
+                        const MachineOptions& options) {
   SplitRequest request = read_request(model, options.split);
   request.exactly = options.parts;
-  Splitting splitting = choose_parts(model, costs, {nodes, options.copies, plan, paced}, request);
+  Splitting splitting = choose_parts(model, costs, conditions, request);
   model.parts = splitting.parts;
   return splitting;
 }

@@ -10,7 +10,7 @@ namespace myelin {
 bool keeps_parts(const Model& model, const MachineOptions& options);
 
 // Gives a model of whole modules its parts. Throws InputError.
-Splitting split_modules(Model& model, const Costs& costs, const std::vector<NodeSpec>& nodes,
-                        const MachineOptions& options, const PlanOptions& plan, bool paced);
+Splitting split_modules(Model& model, const Costs& costs, const SplitConditions& conditions,
+                        const MachineOptions& options);
 
 }  // namespace myelin

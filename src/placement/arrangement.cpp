@@ -28,6 +28,8 @@ constexpr double kFullLoadPrice = 300;
 constexpr double kOverfillPrice = 1e8;
 // Even a quiet peer costs a connection, and may stall a node. This keeps brains on nodes of their own.
 constexpr double kPeerPrice = 0.4;
+// More modules than this on a node are small ones, which send together.
+constexpr double kMostSenders = 4;
 
 double traffic_price(double messages) { return messages / 2 * (1 + messages / kCrowdedMessages); }
 
@@ -143,15 +145,22 @@ void Arrangement::count_link(LinkId id, int sign) {
 
     NodePair& node_pair = open_pair(from, to);
     node_pair.links[batch] += sign;
-    if (node_pair.links[batch] != (sign > 0 ? 1 : 0)) continue;
-    node_pair.batches ^= std::uint64_t{1} << batch;
-    const std::int32_t before = std::exchange(
-        node_pair.rate, node_pair.batches == 0 ? 0 : kPeriod / static_cast<std::int32_t>(node_pair.batch()));
+    if (node_pair.links[batch] == (sign > 0 ? 1 : 0)) node_pair.batches ^= std::uint64_t{1} << batch;
+    if (node_pair.batches != 0 && batch > node_pair.batch()) continue;
+    const std::int32_t before = std::exchange(node_pair.rate, node_pair.fresh_rate());
     if (node_pair.rate == before) continue;
     if (before == 0 || node_pair.rate == 0) cost_ += sign * kPeerPrice;
     add_traffic(from, node_pair.rate - before);
     add_traffic(to, node_pair.rate - before);
   }
+}
+
+// Modules are not in step, and the first whose batch is full takes the others' frames along. So k senders
+// shorten the time between messages by 1 - 1/k of a tick. There are about as many senders as targets.
+std::int32_t Arrangement::NodePair::fresh_rate() const {
+  if (batches == 0) return 0;
+  const double senders = std::min(std::sqrt(links[batch()]), kMostSenders);
+  return static_cast<std::int32_t>(kPeriod / (static_cast<double>(batch() - 1) + 1 / senders));
 }
 
 Arrangement::NodePair& Arrangement::open_pair(NodeId from, NodeId to) {

@@ -54,6 +54,7 @@ class Arrangement {
     std::array<std::int32_t, kLongestBatch + 1> links{};  // by batch
     std::uint64_t batches = 0;                            // a bit for each that has links
     Tick batch() const { return batches == 0 ? 0 : std::countr_zero(batches); }
+    std::int32_t fresh_rate() const;
     std::int32_t rate = 0;
   };
 

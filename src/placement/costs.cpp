@@ -41,6 +41,19 @@ std::vector<double> Costs::work() const {
   return work;
 }
 
+double Costs::mean_of(const std::vector<double>& by_phase) const {
+  double mean = 0;
+  for (std::size_t phase = 0; phase < phases.size(); ++phase) mean += phases[phase].share * by_phase[phase];
+  return mean;
+}
+
+Costs Costs::during(std::size_t phase) const {
+  Costs steady{.phases = {{}}};
+  for (const ModuleCost& module : modules)
+    steady.modules.push_back({module.by_phase[phase], {module.by_phase[phase]}, module.serial});
+  return steady;
+}
+
 void Costs::limit_rare_phases(double cores) {
   constexpr double kRare = 0.1;
   std::vector<std::pair<double, std::size_t>> totals;

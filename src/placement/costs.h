@@ -1,6 +1,8 @@
 // What a model costs, as a trial measured it. Cores are threads of the usual node.
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 
 namespace myelin {
@@ -15,7 +17,7 @@ struct LoadPhase {
 struct ModuleCost {
   double cores = 0;             // that one copy takes in real time, on average
   std::vector<float> by_phase;  // and at most in each phase
-  double serial = 0;            // the share of that work which more threads do not shorten
+  double serial = 0;            // the largest share of that work which only one thread can do
   double bytes = 0;             // of a computing copy
   MYELIN_FIELDS(cores, by_phase, serial, bytes)
 
@@ -23,7 +25,7 @@ struct ModuleCost {
   // Of its time.
   void scale(double factor);
   // Its longest tick, with that many threads to itself.
-  double tick_ms(double threads) const { return peak() * (serial + (1 - serial) / threads); }
+  double tick_ms(double threads) const { return peak() * std::max(serial, 1 / threads); }
 };
 
 // In a second, on average.
@@ -38,7 +40,7 @@ struct Costs {
   std::vector<LoadPhase> phases;
   std::vector<ModuleCost> modules;
   MeanActivity activity;
-  float speed = 0;  // of the speed probe on a lone thread of the trial's machine, if that was needed
+  float speed = 0;  // the yardstick's steps in a second, on the thread that these costs are for
   MYELIN_FIELDS(phases, modules, activity, speed)
 
   // The cores of all modules together.
@@ -47,6 +49,10 @@ struct Costs {
   std::size_t heaviest_phase() const;
   // By module: its mean, raised so that all add up to the heaviest phase.
   std::vector<double> work() const;
+  // Of a figure by phase, over the run.
+  double mean_of(const std::vector<double>& by_phase) const;
+  // The modules' time, as if that phase were the only one.
+  Costs during(std::size_t phase) const;
 
   // Moves toward the mean each phase whose total is over `cores`, unless the run is at least that heavy for
   // much of the time.

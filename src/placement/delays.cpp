@@ -3,9 +3,8 @@
 namespace myelin {
 namespace {
 
-// A module waits for the slowest of its frames, so a node's tail counts beside its median. Fitted to
-// benchmarks/placement; see journal/choosing-machines.md.
-constexpr double kTailWeight = 0.5;
+// With this much of its tail, a surveyed round trip is the mean of a run's. See journal/uneven-brains.md.
+constexpr double kTailWeight = 0.25;
 
 }  // namespace
 

@@ -14,10 +14,7 @@ constexpr double kSyncMs = 0.6;
 constexpr double kLeadMs = double{kDefaultLead} / kMillisecond;
 
 Arrangement arrangement_of(const Problem& problem, const Plan& plan) {
-  std::vector<Pair> homes;
-  homes.reserve(plan.homes.size());
-  for (const Homes& holders : plan.homes) homes.push_back({holders[0], holders[1]});
-  return {problem, homes, nodes_in(homes)};
+  return {problem, pairs_of(plan), nodes_in(pairs_of(plan))};
 }
 
 Limit limit_of(Limit::Kind kind, const Cycle& cycle, const Timing& timing) {
@@ -35,11 +32,13 @@ Limit slowest_module(const Timing& timing) {
   return slowest;
 }
 
-template <class NeededMs>
-Limit busiest_node(Limit::Kind kind, std::size_t nodes, const NeededMs& needed_ms) {
+Limit busiest_node(const Arrangement& arrangement) {
   Limit busiest;
-  for (NodeId node = 0; node < nodes; ++node) {
-    if (needed_ms(node) > busiest.needed_ms) busiest = {kind, {node}, needed_ms(node)};
+  for (NodeId node = 0; const NodeSpec& spec : arrangement.problem().nodes) {
+    const double messages = 2 * arrangement.sent_per_tick(node) * kMessageCores;
+    const double needed_ms = arrangement.load(node) + messages / spec.power();
+    if (needed_ms > busiest.needed_ms) busiest = {Limit::Kind::kNode, {node}, needed_ms};
+    ++node;
   }
   return busiest;
 }
@@ -85,40 +84,33 @@ Limit whole_machine(const Arrangement& arrangement, double cores) {
   return {Limit::Kind::kMachine, {0}, (work + upkeep(arrangement)) / cores};
 }
 
-// Every node waits for one whose host has stopped it, and delays that vary use up the lead.
+// A module stands still while the hosts of all its computing copies have stopped them. Without a twin to
+// hear, delays that vary also use up the lead.
 double stalled_share(const Arrangement& arrangement) {
   constexpr double kMost = 0.5;
-  const std::vector<NodeSpec>& nodes = arrangement.problem().nodes;
-  double stolen = 0;
+  const Problem& problem = arrangement.problem();
+  float stolen = 0;
   double spread_ms = 0;
-  double computing = 0;
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    if (arrangement.residents(node).empty()) continue;
-    const Conditions& own = nodes[node].conditions;
-    stolen = std::max<double>(stolen, own.stolen);
-    spread_ms += own.tail_ms - own.round_trip_ms;
-    ++computing;
+  for (const Pair& homes : arrangement.homes()) {
+    const Conditions& first = problem.nodes[homes[0]].conditions;
+    const Conditions& last = problem.nodes[homes[problem.copies - 1]].conditions;
+    stolen = std::max(stolen, std::min(first.stolen, last.stolen));
+    if (problem.copies == 1) spread_ms += first.tail_ms - first.round_trip_ms;
   }
-  return std::min(kMost, stolen + spread_ms / computing / 2 / kLeadMs);
+  return std::min(kMost, stolen + spread_ms / static_cast<double>(problem.work.size()) / 2 / kLeadMs);
 }
 
 Feasibility judge(const Arrangement& arrangement, double shared_cores) {
   const Timing timing(arrangement, arrangement.problem().options.one_way_ms);
-  const std::size_t nodes = arrangement.problem().nodes.size();
   std::vector<Limit> limits = {
-      slowest_module(timing),
-      whole_machine(arrangement, shared_cores),
-      busiest_node(Limit::Kind::kNode, nodes,
-                   [&](NodeId node) {
-                     return arrangement.load(node) + 2 * arrangement.sent_per_tick(node) * kMessageCores /
-                                                         arrangement.problem().nodes[node].power();
-                   }),
-      busiest_node(Limit::Kind::kMessages, nodes, [&](NodeId node) { return timing.messages_ms(node); }),
+      slowest_module(timing), whole_machine(arrangement, shared_cores), busiest_node(arrangement),
       limit_of(Limit::Kind::kLoop, critical_cycle(timing.vertices(), timing.hops()), timing),
       tightest_path(arrangement.problem(), timing)};
   std::erase_if(limits, [](const Limit& limit) { return limit.where.empty(); });
   std::ranges::stable_sort(limits, std::greater(), &Limit::share);
-  return {.limits = std::move(limits), .pace = pace_of(timing).share, .stalled = stalled_share(arrangement)};
+  return {.limits = std::move(limits),
+          .pace = pace_of(arrangement.problem(), arrangement.homes()),
+          .stalled = stalled_share(arrangement)};
 }
 
 double longest_round_trip_ms(Problem problem, const Plan& plan, double shared_cores) {

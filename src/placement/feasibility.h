@@ -16,11 +16,10 @@ struct NodeLoad {
 
 struct Limit {
   enum class Kind : std::uint8_t {
-    kNode,      // a node's compute threads
-    kMachine,   // the cores of the one machine that all nodes are on
-    kMessages,  // the one thread that handles a node's messages
-    kModule,    // a module whose tick cannot be split over more threads
-    kLoop,      // spikes must come round before the loop's reach is used up
+    kNode,     // a node's compute threads
+    kMachine,  // the cores of the one machine that all nodes are on
+    kModule,   // a module whose tick cannot be split over more threads
+    kLoop,     // spikes must come round before the loop's reach is used up
     kPath,  // the wall clock holds back the first module, or its sensor, and the last must still be on time
   };
   Kind kind = Kind::kNode;

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "placement/pairing.h"
+
 namespace myelin {
 namespace {
 
@@ -95,6 +97,31 @@ Pace pace_near(const Timing& timing, double guess) {
     pace.by_step[timing.module_of(stride.from)] += stride.weight / ticks * steps;
   }
   return pace;
+}
+
+double pace_of(Problem problem, const std::vector<Pair>& homes) {
+  std::vector<bool> first(problem.nodes.size());
+  for (const Pair& pair : homes) first[pair[0]] = true;
+  if (std::ranges::none_of(homes, [&](const Pair& pair) { return first[pair[1]]; })) problem.copies = 1;
+  const Arrangement arrangement(problem, homes, nodes_in(homes));
+  return pace_of(Timing(arrangement, problem.options.one_way_ms)).share;
+}
+
+std::vector<double> pace_by_phase(const Problem& problem, const std::vector<Pair>& homes) {
+  std::vector<double> paces;
+  for (std::size_t phase = 0; phase < problem.costs.phases.size(); ++phase) {
+    const Costs costs = problem.costs.during(phase);
+    paces.push_back(pace_of(
+        {problem.model, problem.wiring, problem.nodes, problem.work, costs, problem.copies, problem.options},
+        homes));
+  }
+  return paces;
+}
+
+double paced_ms(const Costs& costs, std::vector<double> by_phase) {
+  if (const double longest = std::ranges::max(by_phase); longest <= 1) return longest;
+  for (double& ms : by_phase) ms = std::max(ms, 1.0);
+  return costs.mean_of(by_phase);
 }
 
 }  // namespace myelin

@@ -135,6 +135,13 @@ std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vect
   return std::ranges::all_of(moved, apart) ? moved : pairs;
 }
 
+std::vector<Pair> pairs_of(const Plan& plan) {
+  std::vector<Pair> pairs;
+  pairs.reserve(plan.homes.size());
+  for (const Homes& holders : plan.homes) pairs.push_back({holders[0], holders[1]});
+  return pairs;
+}
+
 std::vector<NodeId> nodes_in(const std::vector<Pair>& pairs) {
   std::set<NodeId> nodes;
   for (const Pair& pair : pairs) nodes.insert(pair.begin(), pair.end());

@@ -32,6 +32,8 @@ void put_best_first(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes
 std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vector<Pair>& pins,
                                  const Separation& separation);
 
+std::vector<Pair> pairs_of(const Plan& plan);
+
 // Ascending.
 std::vector<NodeId> nodes_in(const std::vector<Pair>& pairs);
 

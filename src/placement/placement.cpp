@@ -21,9 +21,10 @@ namespace {
 // When nodes send more than this in a tick, on average, fewer and fuller ones are tried: packets make
 // most of the delay between machines. Local nodes may send as many to each copy.
 constexpr double kMessageBudget = 5;
-// They are also tried when a tick takes more than this many ms, and kept if they help. What a node does not
-// use is there for a failed one's modules, for bursts, and for its network, which is slow on a full machine.
+// They are also tried when a tick takes more than this many ms, and kept unless they are slower.
 constexpr double kHighStrain = 0.9;
+// What a node does not use is there for a failed one's modules, for bursts, and for its network, which is
+// slow on a full machine.
 constexpr double kHighestLoad = 2.0 / 3;
 // A node is bad if it adds this much more to a loop than the median one. Such machines also stall, which the
 // pace does not show, so up to a quarter are spared whatever it says. See journal/choosing-machines.md.
@@ -32,7 +33,7 @@ constexpr double kBadHopMs = 0.25;
 // does not decide how the rest of the time goes.
 constexpr double kRarePeakLoad = 0.6;
 constexpr double kMemberWaitMs = 2;  // for a sample, on a machine whose threads are all busy
-constexpr double kNotablyLess = 0.95;
+constexpr double kAsQuick = 1.05;    // a run that is behind sends more messages than are counted
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -72,11 +73,16 @@ class Planner {
   std::vector<Pair> homes() const {
     std::vector<Pair> pairs = pair_up(problem_.nodes, hop_ms_, separation_);
     while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
-    pairs = pair_as_pinned(without_odd_node(pairs), pins_, separation_);
-    if (const std::vector<Pair> good = without_bad_nodes(pairs); good != pairs) {
-      if (Draft draft = best_draft(good); draft.fits) return std::move(draft.homes);
+    const std::vector<Pair> even = pair_as_pinned(without_odd_node(pairs), pins_, separation_);
+    // A spare is given up only for its memory.
+    std::vector choices = {without_bad_nodes(even), even, pair_as_pinned(pairs, pins_, separation_)};
+    choices.erase(std::ranges::unique(choices).begin(), choices.end());
+    Draft draft;
+    for (const std::vector<Pair>& choice : choices) {
+      draft = best_draft(choice);
+      if (draft.fits) break;
     }
-    return best_draft(pairs).homes;
+    return std::move(draft.homes);
   }
 
   // With one computing copy, second holders only store: they are spread so that a failure is too.
@@ -92,7 +98,7 @@ class Planner {
  private:
   struct Draft {
     std::vector<Pair> homes;
-    double strain = 0;    // the ms that a tick takes on the worse side, which a failure leaves to do the work
+    double strain = 0;    // as paced_ms() gives it
     double messages = 0;  // that a node sends in a tick
     bool fits = true;     // in their memory
   };
@@ -107,23 +113,18 @@ class Planner {
           std::async(quick ? std::launch::deferred : std::launch::async, &Planner::draft_on, this, fewer));
     }
     Draft best = draft_on(pairs);
+    double least_strain = best.strain;
     for (std::future<Draft>& future : fuller_drafts) {
       const bool chatty =
           best.messages > (usual_conditions(problem_.nodes) ? 1 : problem_.copies) * kMessageBudget;
       if (!chatty && best.strain <= kHighStrain) break;
       Draft fuller = future.get();
-      const bool quieter = chatty && fuller.strain <= std::max(best.strain, kHighStrain);
-      const bool quicker = best.strain > kHighStrain && fuller.strain <= kNotablyLess * best.strain;
-      if ((quieter || quicker) && fuller.fits) best = std::move(fuller);
+      const double allowed = least_strain > 1 ? kAsQuick * least_strain : std::max(least_strain, kHighStrain);
+      if (!fuller.fits || fuller.strain > allowed) continue;
+      least_strain = std::min(least_strain, fuller.strain);
+      best = std::move(fuller);
     }
     return best;
-  }
-
-  static double strain_of(const Arrangement& arrangement) {
-    const Timing timing(arrangement, arrangement.problem().options.one_way_ms);
-    double most = pace_of(timing).share;
-    for (const NodeId node : nodes_in(arrangement.homes())) most = std::max(most, timing.messages_ms(node));
-    return most;
   }
 
   // Ever fewer of the best pairs, for as long as they have room.
@@ -193,10 +194,7 @@ class Planner {
   std::vector<Pair> without_odd_node(const std::vector<Pair>& pairs) const {
     std::vector<Pair> even = pairs;
     even.resize(std::min(pairs.size(), problem_.nodes.size() / 2));
-    return even.size() >= kFewestPairsForSpare && can_mirror(even) &&
-                   have_room(even, peak_work(), kHighestLoad)
-               ? even
-               : pairs;
+    return even.size() >= kFewestPairsForSpare && can_mirror(even) ? even : pairs;
   }
 
   Draft draft_on(std::vector<Pair> pairs) const {
@@ -232,7 +230,7 @@ class Planner {
       for (Pair& pair : homes) pair[1] = mirror[pair[0]];
     }
     const Arrangement whole(problem_, homes, nodes_in(pairs));
-    return {homes, strain_of(whole), mean_messages(whole),
+    return {homes, paced_ms(problem_.costs, pace_by_phase(problem_, homes)), mean_messages(whole),
             std::ranges::all_of(nodes_in(pairs), [&](NodeId node) { return whole.overfill(node) == 0; })};
   }
 
@@ -275,11 +273,11 @@ class Planner {
   // Whether a copy's `work` and their own upkeep stay within that share of their threads. The best nodes are
   // partly those whose probe was lucky, so none counts as faster than usual.
   bool have_room(std::span<const Pair> pairs, double work, double load) const {
-    constexpr double kUpkeep = kNodeCores + 2 * kMessageBudget * kMessageCores;
+    const double upkeep = kNodeCores + 2 * problem_.copies * kMessageBudget * kMessageCores;
     double room = 0;
     for (const NodeId node : nodes_in({pairs.begin(), pairs.end()})) {
       const NodeSpec& spec = problem_.nodes[node];
-      room += load * spec.threads * std::min(1.0F, spec.speed) - kUpkeep;
+      room += load * spec.threads * std::min(1.0F, spec.speed) - upkeep;
     }
     return work * problem_.copies <= room;
   }

@@ -9,6 +9,9 @@
 
 namespace myelin {
 
+// Of a tick. A paced run needs no shorter one, which leaves it a quarter to spare.
+inline constexpr double kComfortableShare = 0.75;
+
 enum class Fill : std::uint8_t {
   kFitted,  // nodes may be fuller than others, or idle, where that shortens loops or saves messages
   kEven,    // every node gets its share of the work

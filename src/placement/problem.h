@@ -13,9 +13,8 @@ using Pair = std::array<NodeId, 2>;
 inline constexpr double kWakeMs = 0.1;  // from a frame's arrival to the step that it frees
 // Of a step, only the slices that send hold a hop up, and they go first.
 inline constexpr double kStepInHop = 0.3;
-inline constexpr double kMessageMs = 0.02;  // to send one, or to receive one
-// What a hop waits for each message a tick at its ends, which wake the same thread. Fitted to a cluster.
-inline constexpr double kQueueMs = 0.035;
+// What a hop waits for each message a tick at its ends. Fitted to a cluster.
+inline constexpr double kQueueMs = 0.045;
 
 // Whatever it refers to must outlive it.
 struct Problem {

@@ -56,7 +56,10 @@ class Search {
             kStepsToExchange, kStepsPerResident * modules() * problem_.copies / freedom.in_use.size())) {}
 
   // Prices each link and module by its part in the pace, which is quick but overlooks how they interact.
+  // So it can end worse than it began, and is then taken back.
   void draft() {
+    const std::vector<Pair> before = arrangement_.homes();
+    const double cost_before = cost_at(share_);
     const std::size_t links_per_module = 1 + 2 * problem_.wiring.links.size() / modules();
     const std::size_t steps = std::min(kStepsPerModule * modules(), kMostLinkVisits / links_per_module);
     for (std::size_t left = steps; left > 0; --left) {
@@ -65,6 +68,8 @@ class Search {
       step([&] { return arrangement_.cost() <= most; });
     }
     arrangement_.set_prices({});
+    if (cost_at(pace_of(timing_).share) <= cost_before) return;
+    for (ModuleId module = 0; module < modules(); ++module) arrangement_.move(module, before[module]);
   }
 
   // Judges each step by the pace itself. It leaves alone a model so large that few steps could be tried.
@@ -73,9 +78,6 @@ class Search {
     const std::size_t steps = std::min(kPolishPerModule * modules(), kMostPolishVisits / hops);
     if (steps < kLeastPolishPerModule * modules()) return;
     share_ = pace_of(timing_).share;
-    const auto cost_at = [&](double share) {
-      return arrangement_.cost() + timing_.vertices() * pace_price(share);
-    };
     for (std::size_t left = steps; left > 0; --left) {
       const double most = cost_at(share_) + tolerance(kPolishTolerance, left, steps);
       step([&] {
@@ -94,6 +96,8 @@ class Search {
     const double remaining = static_cast<double>(left) / static_cast<double>(steps);
     return first * remaining * remaining;
   }
+
+  double cost_at(double share) const { return arrangement_.cost() + timing_.vertices() * pace_price(share); }
 
   void price_delays() {
     const Pace pace = pace_near(timing_, share_);

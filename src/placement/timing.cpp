@@ -1,7 +1,5 @@
 #include "placement/timing.h"
 
-#include "placement/upkeep.h"
-
 namespace myelin {
 namespace {
 
@@ -28,13 +26,6 @@ double Timing::alone_ms(std::uint32_t vertex) const {
 
 double Timing::step_ms(std::uint32_t vertex) const {
   return std::max(alone_ms_[module_of(vertex)], arrangement_.load(node_of(vertex)));
-}
-
-double Timing::messages_ms(NodeId node) const {
-  double ms = arrangement_.traffic(node) * kMessageMs;
-  for (const ModuleId module : arrangement_.residents(node))
-    ms += scheduling_cores(problem().wiring.modules[module]);
-  return ms;
 }
 
 Edge Timing::hop(const Link& link, unsigned copy) const {

@@ -26,8 +26,6 @@ class Timing {
   double alone_ms(std::uint32_t vertex) const;
   // And of one that shares it: a node's modules compute the same tick at about the same time.
   double step_ms(std::uint32_t vertex) const;
-  // A tick's messages and frames, which one thread at a time handles.
-  double messages_ms(NodeId node) const;
   // From a message being due to the step that it frees, between usual nodes that have no other messages.
   double transit_ms() const { return one_way_ms_ + kWakeMs; }
 

@@ -7,13 +7,14 @@
 namespace myelin {
 
 inline constexpr double kInputLogCores = 0.2;  // of its three members together
-inline constexpr double kNodeCores = 0.03;     // to report, to keep time and to save
-inline constexpr double kMessageCores = 0.04;  // for one a tick, at either end, with the thread that it wakes
+inline constexpr double kNodeCores = 0.2;      // to wake, to report, to keep time and to save
+inline constexpr double kMessageCores =
+    0.015;  // for one a tick, at either end, with the thread that it wakes
 inline constexpr double kLoggedByteCores = 4.5e-6;  // for one a tick: to hash, copy and save it
 // Over the engine's time alone: threads are woken, and modules share the last cache.
 inline constexpr double kSharingFactor = 1.2;
 
-// To schedule a copy's steps and pass its frames on. A node does that on one thread at a time.
+// To schedule a copy's steps and pass its frames on.
 inline double scheduling_cores(const ModuleWiring& module) {
   constexpr double kModuleCores = 0.005;
   constexpr double kLinkEndCores = 0.0006;

@@ -3,47 +3,123 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <future>
+#include <numeric>
 
 #include "base/errors.h"
 #include "model/limits.h"
+#include "placement/pace.h"
+#include "placement/pairing.h"
 #include "splitting/cutter.h"
 
 namespace myelin {
 namespace {
 
-// A paced run needs no shorter tick, which leaves it a quarter to spare.
-constexpr double kComfortableMs = 0.75;
-constexpr double kFeasibleMs = 0.9;
-constexpr double kCalmMs = 0.83;  // what parts that are made for a burst may take between bursts
-// Parts cost messages, and wait for each other whenever one is held up. So the first cut must shorten the
-// tick to this share, or bring it within real time ...
-constexpr double kWorthwhile = 0.8;
-constexpr double kWorthMoreParts = 0.9;  // ... and further ones to this
-// Nodes that go as fast as they can still wait for a third of the time, which finer cuts do not win back.
-constexpr double kBusyShare = 2.0 / 3;
+// Parts wait for each other whenever one is held up, so more of them must bring the time down to this share.
+constexpr double kWorthwhile = 0.9;
+constexpr int kAims = 6;  // each may take a placement
 
-bool is_worthwhile(const Cutting& next, const Cutting& last) {
-  const bool comes_in_time = next.tick_ms() <= kFeasibleMs && last.tick_ms() > 1;
-  return comes_in_time ||
-         next.tick_ms() < (last.parts.size() == 1 ? kWorthwhile : kWorthMoreParts) * last.tick_ms();
+// A cutting for each module.
+using Choice = std::vector<const Cutting*>;
+
+ModuleCost share_of(ModuleCost cost, double share, double memory_share) {
+  cost.cores *= share;
+  cost.bytes *= memory_share;
+  for (float& cores : cost.by_phase) cores *= static_cast<float>(share);
+  return cost;
 }
 
 class Splitter {
  public:
-  Splitter(const Model& model, const Costs& costs, const SplitConditions& conditions, const Cutter& cutter)
-      : model_(model), costs_(costs), conditions_(conditions), cutter_(cutter) {}
+  Splitter(const Model& model, const Costs& costs, const SplitConditions& conditions,
+           const SplitRequest& request)
+      : model_(model),
+        costs_(costs),
+        conditions_(conditions),
+        request_(request),
+        cutter_(model, costs, conditions),
+        least_aim_ms_(std::max(conditions.paced ? kComfortableShare : 0, even_ms(costs.total()))) {
+    for (ModuleId module = 0; module < model.modules.size(); ++module) ladders_.push_back(ladder(module));
+  }
 
-  // By phase, the tick that is worth reaching: no shorter than with all work spread evenly.
-  std::vector<double> goals_ms() const {
-    const double power = cutter_.power_of_a_copy();
-    std::vector<double> goals;
-    goals.reserve(costs_.phases.size());
-    for (std::size_t phase = 0; phase < costs_.phases.size(); ++phase) {
-      const double even_ms = costs_.total_in(phase) / power;
-      const bool on_time = conditions_.paced && even_ms <= 1;
-      goals.push_back(on_time ? std::max(even_ms, kComfortableMs) : even_ms / kBusyShare);
+  // Only a placement shows what parts cost in messages and in room, so each promising choice gets one.
+  Splitting best() const {
+    const std::vector<Choice> choices = promising_choices();
+    std::vector<std::future<Outcome>> others;
+    for (const Choice& choice : choices | std::views::drop(1))
+      others.push_back(std::async(std::launch::async, [&] { return outcome_of(choice); }));
+    Outcome best = outcome_of(choices.front());
+    for (std::future<Outcome>& other : others) {
+      if (Outcome finer = other.get(); finer.ms < kWorthwhile * best.ms) best = std::move(finer);
     }
-    return goals;
+    add_verdicts(best);
+    return std::move(best.splitting);
+  }
+
+ private:
+  struct Outcome {
+    Choice choice;
+    Splitting splitting;
+    double ms = 0;
+  };
+
+  // A tick, with that work of one copy spread evenly.
+  double even_ms(double cores) const {
+    const double shared = conditions_.shared_cores;
+    return std::max(cores / cutter_.power_of_a_copy(), shared > 0 ? cores * conditions_.copies / shared : 0);
+  }
+
+  // From the fewest parts on, each notably faster than the last, until one is fast enough.
+  std::vector<Cutting> ladder(ModuleId module) const {
+    if (!request_.exactly.empty()) return {cutter_.as_in(module, request_.exactly)};
+    if (const auto asked = request_.of(module)) return {cutter_.into(module, *asked)};
+    std::vector<Cutting> steps{cutter_.fewest(module)};
+    if (steps.back().tick_ms() <= least_aim_ms_) return steps;
+    const LoadProfile profile = cutter_.profile_of(module);
+    for (std::size_t parts = steps.back().parts.size() + 1;
+         parts <= cutter_.most_parts(module) && steps.back().tick_ms() > least_aim_ms_; ++parts) {
+      Cutting next = cutter_.into(module, profile, parts);
+      if (next.loop.ratio() > steps.back().tick_ms()) break;
+      // Parts that are made for a burst also wait for each other in the calm between bursts.
+      if (next.tick_ms() < kWorthwhile * steps.back().tick_ms() &&
+          mean_ms(module, next) < mean_ms(module, steps.back()))
+        steps.push_back(std::move(next));
+    }
+    return steps;
+  }
+
+  // The fewest parts with which no module's longest tick is over `aim_ms`, or else its quickest.
+  Choice choice_for(double aim_ms) const {
+    Choice choice;
+    for (const std::vector<Cutting>& steps : ladders_) {
+      choice.push_back(&*std::find_if(steps.begin(), steps.end() - 1,
+                                      [&](const Cutting& step) { return step.tick_ms() <= aim_ms; }));
+    }
+    return choice;
+  }
+
+  // Ever finer ones, each of which could be worth its parts if it were placed perfectly.
+  std::vector<Choice> promising_choices() const {
+    std::vector<Choice> choices{choice_for(INFINITY)};
+    if (const std::size_t parts = parts_in(choices[0]); parts > limits::kModules) {
+      throw InputError(fmt::format(
+          "the modules would have {} parts in all, and a run takes {}: ask for fewer with --split", parts,
+          limits::kModules));
+    }
+    double longest_ms = least_aim_ms_;
+    for (const Cutting* cutting : choices[0]) longest_ms = std::max(longest_ms, cutting->tick_ms());
+    for (int aim = kAims - 1; aim >= 0; --aim) {
+      Choice finer = choice_for(least_aim_ms_ * std::pow(longest_ms / least_aim_ms_, 1.0 * aim / kAims));
+      if (parts_in(finer) <= limits::kModules && least_ms(finer) < kWorthwhile * least_ms(choices.back()))
+        choices.push_back(std::move(finer));
+    }
+    return choices;
+  }
+
+  static std::size_t parts_in(const Choice& choice) {
+    std::size_t parts = 0;
+    for (const Cutting* cutting : choice) parts += cutting->parts.size();
+    return parts;
   }
 
   double tick_ms(ModuleId module, const Cutting& cutting, std::size_t phase) const {
@@ -51,47 +127,73 @@ class Splitter {
     return cutting.tick_ms(cost.peak() > 0 ? cost.by_phase[phase] / cost.peak() : 0);
   }
 
-  bool meets(ModuleId module, const Cutting& cutting, const std::vector<double>& goals) const {
-    return std::ranges::all_of(std::views::iota(std::size_t{0}, goals.size()), [&](std::size_t phase) {
-      return tick_ms(module, cutting, phase) <= goals[phase];
-    });
+  double mean_ms(ModuleId module, const Cutting& cutting) const {
+    std::vector<double> ticks(costs_.phases.size());
+    for (std::size_t phase = 0; phase < ticks.size(); ++phase)
+      ticks[phase] = std::max(least_aim_ms_, tick_ms(module, cutting, phase));
+    return costs_.mean_of(ticks);
   }
 
-  // From the fewest parts on, each notably faster than the last, until one is fast enough.
-  std::vector<Cutting> ladder(ModuleId module, const std::vector<double>& goals) const {
-    std::vector<Cutting> steps{cutter_.fewest(module)};
-    if (meets(module, steps.back(), goals)) return steps;
-    // Parts that are made for a burst must not wait for each other so long that calm phases become late.
-    std::vector<double> harmless = goals;
-    for (std::size_t phase = 0; phase < goals.size(); ++phase)
-      harmless[phase] = std::max({goals[phase], kCalmMs, tick_ms(module, steps.back(), phase)});
-    const LoadProfile profile = cutter_.profile_of(module);
-    for (std::size_t parts = steps.back().parts.size() + 1;
-         parts <= cutter_.most_parts(module) && !meets(module, steps.back(), goals); ++parts) {
-      Cutting next = cutter_.into(module, profile, parts);
-      if (next.loop.ratio() > steps.back().tick_ms() || !meets(module, next, harmless)) break;
-      if (is_worthwhile(next, steps.back())) steps.push_back(std::move(next));
+  // The figure that the run is judged by, from each phase's tick.
+  double judged_ms(const std::vector<double>& paces) const {
+    return conditions_.paced ? std::max(kComfortableShare, paced_ms(costs_, paces)) : costs_.mean_of(paces);
+  }
+
+  // No placement does better.
+  double least_ms(const Choice& choice) const {
+    std::vector<double> paces(costs_.phases.size());
+    for (std::size_t phase = 0; phase < paces.size(); ++phase) {
+      double cores = 0;
+      for (ModuleId module = 0; const Cutting* cutting : choice) {
+        cores += costs_.modules[module].by_phase[phase] *
+                 std::reduce(cutting->shares.begin(), cutting->shares.end());
+        paces[phase] = std::max(paces[phase], tick_ms(module++, *cutting, phase));
+      }
+      paces[phase] = std::max(paces[phase], even_ms(cores));
     }
-    return steps;
+    return judged_ms(paces);
   }
 
-  // By phase, with each module at the first step of its ladder or at the last.
-  std::vector<double> paces_ms(const std::vector<std::vector<Cutting>>& ladders, bool last) const {
-    std::vector<double> paces = goals_ms();
-    for (ModuleId module = 0; module < ladders.size(); ++module) {
-      const Cutting& cutting = last ? ladders[module].back() : ladders[module].front();
-      for (std::size_t phase = 0; phase < paces.size(); ++phase)
-        paces[phase] = std::max(paces[phase], tick_ms(module, cutting, phase));
+  Outcome outcome_of(const Choice& choice) const {
+    Splitting splitting{.costs = costs_};
+    Costs& costs = splitting.costs;
+    costs.modules.clear();
+    for (ModuleId module = 0; const Cutting* cutting : choice) {
+      for (std::size_t part = 0; part < cutting->parts.size(); ++part) {
+        splitting.parts.push_back({module, cutting->parts[part]});
+        costs.modules.push_back(
+            share_of(costs_.modules[module], cutting->shares[part], cutting->memory_shares[part]));
+      }
+      ++module;
     }
-    return paces;
+    if (splitting.parts.size() == choice.size()) splitting.parts.clear();
+    Model model = model_;
+    model.parts = splitting.parts;
+    const Wiring wiring(model);
+    const auto& [nodes, copies, options, paced, shared_cores] = conditions_;
+    splitting.plan = plan_placement(model, wiring, costs, nodes, copies, options);
+    std::vector<double> paces = pace_by_phase(
+        {model, wiring, nodes, splitting.plan.work, costs, copies, options}, pairs_of(splitting.plan));
+    for (std::size_t phase = 0; phase < paces.size(); ++phase)
+      paces[phase] = std::max(paces[phase], even_ms(costs.total_in(phase)));
+    return {choice, std::move(splitting), judged_ms(paces)};
   }
 
-  // The tick that no module is cut finer than it takes to reach, since the run goes at its slowest one's
-  // pace. Without a clock, a burst counts only for its part in the whole run's time.
-  std::vector<double> aims_ms(const std::vector<std::vector<Cutting>>& ladders) const {
-    const std::vector<double> uncut = paces_ms(ladders, false);
-    const std::vector<double> cut = paces_ms(ladders, true);
-    return conditions_.paced || mean(cut) < kWorthwhile * mean(uncut) ? cut : uncut;
+  void add_verdicts(Outcome& outcome) const {
+    for (ModuleId module = 0; module < outcome.choice.size(); ++module) {
+      const Cutting& chosen = *outcome.choice[module];
+      Verdict verdict{module, chosen.parts.size(), cutter_.whole(module).step_ms, chosen.tick_ms()};
+      const Cutting& best = ladders_[module].back();
+      // In a phase that overloads all nodes together, they are the limit.
+      const auto too_slow = [&](std::size_t phase) {
+        return tick_ms(module, best, phase) > std::max(1.0, even_ms(costs_.total_in(phase)));
+      };
+      if (!request_.of(module) &&
+          std::ranges::any_of(std::views::iota(std::size_t{0}, costs_.phases.size()), too_slow))
+        explain(verdict, best);
+      if (verdict.parts > 1 || verdict.limit != Verdict::Limit::kNone)
+        outcome.splitting.verdicts.push_back(verdict);
+    }
   }
 
   // For a module that misses real time even at best: what is wrong with the fewest parts that compute in
@@ -99,9 +201,9 @@ class Splitter {
   void explain(Verdict& verdict, const Cutting& best) const {
     const ModuleId module = verdict.module;
     const ModuleCost& cost = costs_.modules[module];
-    const double spare = 1 / (cost.peak() * std::ranges::max(best.shares)) - cost.serial;
-    if (spare > 0 && best.loop.ratio() <= 1)
-      verdict.threads_enough = static_cast<unsigned>(std::ceil((1 - cost.serial) / spare));
+    const double cores = cost.peak() * std::ranges::max(best.shares);
+    if (cores * cost.serial < 1 && best.loop.ratio() <= 1)
+      verdict.threads_enough = static_cast<unsigned>(std::ceil(cores));
     const LoadProfile profile = cutter_.profile_of(module);
     verdict.limit = Verdict::Limit::kCuts;
     for (std::size_t parts = 2; parts <= kMostParts; parts += (parts + 7) / 8) {
@@ -117,71 +219,21 @@ class Splitter {
     }
   }
 
- private:
-  double mean(const std::vector<double>& by_phase) const {
-    double sum = 0;
-    for (std::size_t phase = 0; phase < by_phase.size(); ++phase)
-      sum += costs_.phases[phase].share * by_phase[phase];
-    return sum;
-  }
-
   const Model& model_;
   const Costs& costs_;
   const SplitConditions& conditions_;
-  const Cutter& cutter_;
+  const SplitRequest& request_;
+  Cutter cutter_;
+  double least_aim_ms_;
+  std::vector<std::vector<Cutting>> ladders_;  // by module
 };
-
-ModuleCost share_of(ModuleCost cost, double share, double memory_share) {
-  cost.cores *= share;
-  cost.bytes *= memory_share;
-  for (float& cores : cost.by_phase) cores *= static_cast<float>(share);
-  return cost;
-}
 
 }  // namespace
 
 Splitting choose_parts(const Model& model, const Costs& costs, const SplitConditions& conditions,
                        const SplitRequest& request) {
   MYELIN_CHECK(model.parts.empty());
-  const Cutter cutter(model, costs, conditions);
-  const Splitter splitter(model, costs, conditions, cutter);
-  const std::vector<double> goals = splitter.goals_ms();
-  std::vector<std::vector<Cutting>> ladders;
-  for (ModuleId module = 0; module < model.modules.size(); ++module) {
-    const auto asked = request.of(module);
-    if (!request.exactly.empty()) {
-      ladders.push_back({cutter.as_in(module, request.exactly)});
-    } else {
-      ladders.push_back(asked ? std::vector{cutter.into(module, *asked)} : splitter.ladder(module, goals));
-    }
-  }
-  const std::vector<double> paces = splitter.aims_ms(ladders);
-
-  Splitting splitting{.costs = costs};
-  splitting.costs.modules.clear();
-  for (ModuleId module = 0; module < model.modules.size(); ++module) {
-    const Cutting& chosen = *std::ranges::find_if(
-        ladders[module], [&](const Cutting& cutting) { return splitter.meets(module, cutting, paces); });
-    for (std::size_t part = 0; part < chosen.parts.size(); ++part) {
-      splitting.parts.push_back({module, chosen.parts[part]});
-      splitting.costs.modules.push_back(
-          share_of(costs.modules[module], chosen.shares[part], chosen.memory_shares[part]));
-    }
-    Verdict verdict{module, chosen.parts.size(), cutter.whole(module).step_ms, chosen.tick_ms()};
-    const Cutting& best = ladders[module].back();
-    // In a phase that overloads all nodes together, they are the limit.
-    const auto real_time = goals | std::views::transform([](double goal) { return std::max(goal, 1.0); });
-    if (!request.of(module) && !splitter.meets(module, best, {real_time.begin(), real_time.end()}))
-      splitter.explain(verdict, best);
-    if (verdict.parts > 1 || verdict.limit != Verdict::Limit::kNone) splitting.verdicts.push_back(verdict);
-  }
-  if (splitting.parts.size() > limits::kModules) {
-    throw InputError(
-        fmt::format("the modules would have {} parts in all, and a run takes {}: ask for fewer with --split",
-                    splitting.parts.size(), limits::kModules));
-  }
-  if (splitting.parts.size() == model.modules.size()) splitting.parts.clear();
-  return splitting;
+  return Splitter(model, costs, conditions, request).best();
 }
 
 }  // namespace myelin

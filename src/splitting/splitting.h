@@ -1,4 +1,4 @@
-// Which modules to compute in parts, and in how many.
+// Which modules to compute in parts, in how many, and where.
 #pragma once
 
 #include "placement/costs.h"
@@ -23,6 +23,7 @@ struct SplitConditions {
   unsigned copies = 2;
   PlanOptions options;
   bool paced = true;
+  double shared_cores = 0;  // of the machine, if all nodes are on one
 };
 
 // What becomes of a module that is split, or that would need to be.
@@ -47,10 +48,12 @@ struct Verdict {
 struct Splitting {
   std::vector<Part> parts;  // for Model::parts
   Costs costs;              // by part
+  Plan plan;                // of those parts
   std::vector<Verdict> verdicts;
 };
 
-// `model` and its `costs` are of whole modules. Throws InputError for a request of too many parts.
+// `model` and its `costs` are of whole modules. Throws InputError for a request of too many parts,
+// and as plan_placement does.
 Splitting choose_parts(const Model& model, const Costs& costs, const SplitConditions& conditions,
                        const SplitRequest& request);
 

@@ -58,6 +58,16 @@ TEST(Costs, MachinesThatStallMustHaveMoreToSpare) {
   EXPECT_TRUE(holds(0.4, 6, 0.25));
 }
 
+TEST(Costs, ATwinCoversForAMachineThatStalls) {
+  std::vector<NodeSpec> nodes = equal_nodes(4, 1);
+  for (NodeSpec& node : nodes) node.conditions = {.round_trip_ms = 1, .tail_ms = 1.5};
+  nodes[0].conditions.stolen = 0.25;
+  const Costs costs = costs_by_phase({{0.75}, {0.75}});
+  EXPECT_TRUE(placed(costs, nodes, 2).real_time());
+  for (NodeSpec& node : nodes) node.conditions.stolen = 0.25;
+  EXPECT_FALSE(placed(costs, nodes, 2).real_time());
+}
+
 TEST(Costs, LocalNodesShareOneMachinesCores) {
   const Costs costs = costs_by_phase({{2}, {2}, {2}});
   EXPECT_TRUE(placed(costs, equal_nodes(3), 1, 12).real_time());

@@ -111,9 +111,8 @@ TEST(Feasibility, ManyTightLoopsAreSlowerThanOne) {
   };
   const auto [one, one_loop] = pace_with(1);
   const auto [many, many_loops] = pace_with(8);
-  EXPECT_NEAR(one_loop, many_loops, 0.01);
   EXPECT_NEAR(one, one_loop, 0.02);
-  EXPECT_GT(many, one + 0.07);
+  EXPECT_GT(many - many_loops, one - one_loop + 0.07);
 }
 
 TEST(Feasibility, ALinkWithoutALoopHasOnlyTheLeadToSpare) {
@@ -158,6 +157,15 @@ TEST(NodeLoads, LinksToOnePeerShareTheFastestOnesMessages) {
   EXPECT_NEAR(loads[1].cores, 0.6, 1e-7);
   EXPECT_THAT(loads[2].computes, ElementsAre(0, 1, 2));
   EXPECT_THAT(loads[2].stores, IsEmpty());
+}
+
+TEST(NodeLoads, ModulesThatAreNotInStepSendMoreOften) {
+  Model model = equal_modules(4);
+  for (const ModuleId source : {0, 1}) {
+    for (const ModuleId target : {2, 3}) connect(model, source, target, 1);
+  }
+  EXPECT_EQ(node_loads(model, assumed_costs(model), {{0, 2}, {0, 2}, {1, 2}, {1, 2}})[0].sent_per_tick,
+            2 * 2);
 }
 
 TEST(NodeLoads, ACopyListensToItsOwnNodeIfItCan) {

@@ -378,12 +378,14 @@ TEST(Placement, LeavesNodesWithLongRoundTripsAsSpares) {
 }
 
 // Of 40 surveyed nodes, for 40 modules of that many cores whose loops have plenty of time.
-std::set<NodeId> computing_nodes(const std::vector<NodeSpec>& nodes, float cores, unsigned delay = 40) {
+std::set<NodeId> computing_nodes(const std::vector<NodeSpec>& nodes, float cores, unsigned delay = 40,
+                                 double one_way_ms = 1.7) {
   Model model = equal_modules(40);
   for (ModuleId module = 0; module < 40; ++module) connect(model, module, (module + 1) % 40, delay);
   const Costs costs{.phases = {{}}, .modules = std::vector(40, ModuleCost{cores, {cores}})};
   std::set<NodeId> used;
-  for (const Homes& homes : plan_placement(model, Wiring(model), costs, nodes, 2, {.one_way_ms = 1.7}).homes)
+  for (const Homes& homes :
+       plan_placement(model, Wiring(model), costs, nodes, 2, {.one_way_ms = one_way_ms}).homes)
     used.insert(homes.begin(), homes.end());
   return used;
 }
@@ -400,8 +402,19 @@ TEST(Placement, SparesBadNodesUnlessTheWorkNeedsThem) {
 }
 
 TEST(Placement, DoesNotCrowdTheBestNodesForTightLoops) {
-  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1).size(), 24);
-  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.4F, 1).size(), 28);
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1, 4).size(), 24);
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.4F, 1, 4).size(), 28);
+}
+
+TEST(Placement, KeepsTheMirrorOnFullNodesAndBreaksItOnlyForMemory) {
+  std::vector<NodeSpec> nodes = equal_nodes(11);
+  const Model model = equal_modules(11);
+  Costs costs = costs_by_phase(std::vector(11, std::vector{3.0F}));
+  for (ModuleCost& module : costs.modules) module.bytes = 1e9;
+  const auto used = [&] { return nodes_in(pairs_of(plan_placement(model, Wiring(model), costs, nodes, 2))); };
+  EXPECT_THAT(used(), SizeIs(10));
+  for (NodeSpec& node : nodes) node.memory = 2.5e9;
+  EXPECT_THAT(used(), SizeIs(11));
 }
 
 TEST(Placement, SharesTheMostModulesAmongThreeSurveyedNodes) {

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "splitting/load_profile.h"
 #include "unit/engine/simulation.h"
+#include "unit/placement/networks.h"
 
 namespace myelin {
 namespace {
@@ -30,15 +31,16 @@ struct Cluster {
   double one_way_ms = 0.8;
   bool paced = true;
   SplitRequest request;
+  double shared_cores = 0;
 };
 
 // On machines of 8 threads, with two copies.
 Splitting split(const std::string& text, const std::vector<float>& cores, const Cluster& cluster = {}) {
   Model model = seeded(text);
-  const std::vector<NodeSpec> nodes(cluster.machines, {.threads = 8});
-  Splitting splitting =
-      choose_parts(model, costs_of(model, cores),
-                   {nodes, 2, {.one_way_ms = cluster.one_way_ms}, cluster.paced}, cluster.request);
+  const std::vector<NodeSpec> nodes = equal_nodes(cluster.machines, 8);
+  Splitting splitting = choose_parts(
+      model, costs_of(model, cores),
+      {nodes, 2, {.one_way_ms = cluster.one_way_ms}, cluster.paced, cluster.shared_cores}, cluster.request);
   model.parts = splitting.parts;
   check_decoded(model);
   EXPECT_EQ(splitting.costs.modules.size(), model.part_count());
@@ -103,7 +105,7 @@ TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
   const Splitting splitting = split(area("a", "Izhikevich") + area("b"), {40, 8.5});
   ASSERT_EQ(splitting.verdicts.size(), 1);
   EXPECT_GT(splitting.verdicts[0].parts, 3);
-  EXPECT_THAT(splitting.verdicts[0].tick_ms, testing::AllOf(testing::Gt(1), testing::Lt(1.55)));
+  EXPECT_NEAR(splitting.verdicts[0].tick_ms, 1.55, 0.05);
 }
 
 TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
@@ -113,10 +115,10 @@ TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
 TEST(Splitting, IsNotPutOffByABurstInOtherModules) {
   const Model model = seeded(area("steady") + area("bursting"));
   Costs costs = costs_of(model, {20, 1});
-  costs.phases.resize(2);
+  costs.phases = {{0, 0.99}, {100, 0.01}};
   costs.modules[0].by_phase.push_back(20);
   costs.modules[1].by_phase.push_back(2000);
-  const std::vector<NodeSpec> nodes(40, {.threads = 8});
+  const std::vector<NodeSpec> nodes = equal_nodes(40, 8);
   const std::vector<Verdict> verdicts = choose_parts(model, costs, {nodes}, {}).verdicts;
   ASSERT_EQ(verdicts.size(), 2);
   EXPECT_EQ(verdicts[0].parts, 4);
@@ -126,7 +128,8 @@ TEST(Splitting, IsNotPutOffByABurstInOtherModules) {
 
 TEST(Splitting, CutsWhatNoNodeHasTheMemoryFor) {
   const Model model = seeded(area("a", "Izhikevich"));
-  const std::vector<NodeSpec> nodes(8, {.threads = 8, .memory = 4e8});
+  std::vector<NodeSpec> nodes = equal_nodes(8, 8);
+  for (NodeSpec& node : nodes) node.memory = 4e8;
   EXPECT_EQ(choose_parts(model, costs_of(model, {0.1F}), {nodes}, {}).parts.size(), 3);
 }
 
@@ -135,13 +138,30 @@ TEST(Splitting, GoesOnUnpacedUntilTheWorkIsEven) {
   EXPECT_EQ(split(area("a"), {16}, local).parts.size(), 4);
 }
 
+TEST(Splitting, CutsOverLocalNodesOnlyIfTheMachineHasCoresForTheParts) {
+  Cluster local{.machines = 8, .one_way_ms = 0, .paced = false, .shared_cores = 16};
+  EXPECT_TRUE(split(area("a"), {16}, local).parts.empty());
+  local.shared_cores = 64;
+  EXPECT_EQ(split(area("a"), {16}, local).parts.size(), 4);
+}
+
+TEST(Splitting, LeavesWholeAModuleThatIsNotWhatHoldsTheRunBack) {
+  const std::string loop = projection("b", "c", "{fixed_outdegree = 1}", 0.01, 1) +
+                           projection("c", "b", "{fixed_outdegree = 1}", 0.01, 1);
+  const std::string apart = area("b", "Izhikevich").insert(module("b").size(), "nodes = ['n0', 'n1']\n") +
+                            area("c", "Izhikevich").insert(module("c").size(), "nodes = ['n2', 'n3']\n");
+  const Cluster far{.one_way_ms = 1.5};
+  EXPECT_EQ(split(area("a", "IF_curr_exp", 3) + apart, {10, 1, 1}, far).parts.size(), 2 + 2);
+  EXPECT_TRUE(split(area("a", "IF_curr_exp", 3) + apart + loop, {10, 1, 1}, far).parts.empty());
+}
+
 TEST(Splitting, CutsForARareBurstOnlyIfTheRunIsPaced) {
   const Model model = seeded(area("a") + area("b") + area("c"));
   Costs costs = costs_of(model, {2, 2, 2});
   costs.phases = {{0, 0.98}, {100, 0.02}};
   for (ModuleCost& module : costs.modules) module.by_phase.push_back(2);
   costs.modules[0].by_phase[1] = 10;
-  const std::vector<NodeSpec> nodes(6, {.threads = 8});
+  const std::vector<NodeSpec> nodes = equal_nodes(6, 8);
   EXPECT_EQ(choose_parts(model, costs, {nodes, 2, {.one_way_ms = 0}, true}, {}).parts.size(), 4);
   EXPECT_TRUE(choose_parts(model, costs, {nodes, 2, {.one_way_ms = 0}, false}, {}).parts.empty());
 }
