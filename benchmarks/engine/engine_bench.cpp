@@ -14,15 +14,11 @@ namespace {
 
 using namespace myelin;
 
-constexpr Tick kDigestTicks = 32;
-constexpr Tick kTurnTicks = 100;
-
 struct Options {
   std::string model;
   unsigned threads = 1;
   Tick warm_up = 500;
   Tick ticks = 2000;
-  bool compare = false;
 };
 
 double seconds() {
@@ -43,44 +39,9 @@ double time_of(const Work& work) {
   return (seconds() - begun) * 1000;
 }
 
-// One run on one thread, a run on each thread, and one run on all threads take turns, so that a busy machine
-// slows them alike.
-void compare(const Options& options, const Model& model, Parallel& pool) {
-  Serial serial;
-  Lockstep shared(model, {.threads = options.threads}, serial, pool);
-  Lockstep lone(model, {}, serial, serial);
-  std::vector<std::optional<Lockstep>> separate(options.threads);
-  pool.for_each(separate.size(), [&](std::size_t index) {
-    separate[index].emplace(model, EngineOptions{}, serial, serial);
-    for (Tick tick = 0; tick < options.warm_up; ++tick) separate[index]->step();
-  });
-  for (Tick tick = 0; tick < options.warm_up; ++tick) {
-    lone.step();
-    shared.step();
-  }
-  const auto turn_of = [](Lockstep& run) {
-    std::vector<double> steps(kTurnTicks);
-    for (double& step : steps) step = time_of([&] { run.step(); });
-    return quantile(steps, 0.5);
-  };
-  std::vector<double> alone;
-  std::vector<double> side_by_side;
-  std::vector<double> together;
-  for (Tick tick = 0; tick < options.ticks; tick += kTurnTicks) {
-    alone.push_back(turn_of(lone));
-    std::atomic<double> rate = 0;
-    pool.for_each(separate.size(), [&](std::size_t index) { rate += 1 / turn_of(*separate[index]); });
-    side_by_side.push_back(alone.back() * rate);
-    together.push_back(alone.back() / turn_of(shared));
-  }
-  fmt::print("{:.3f} ms alone; on {} threads {:.2f} times as fast, as separate runs {:.2f}\n",
-             quantile(alone, 0.5), options.threads, quantile(together, 0.5), quantile(side_by_side, 0.5));
-}
-
 void measure(const Options& options, Parallel& pool) {
   const Model model = load_model(options.model);
   Serial serial;
-  if (options.compare) return compare(options, model, pool);
   // Threads share out the modules if there are several, and otherwise split the one.
   const bool split = model.modules.size() == 1;
   const double begun = seconds();
@@ -125,8 +86,6 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--warm-up", options.warm_up, "Ticks that are not timed");
   app.add_option("--ticks", options.ticks)->check(CLI::PositiveNumber);
-  app.add_flag("--compare", options.compare,
-               "Compare one thread, separate runs, and all threads in each module");
   CLI11_PARSE(app, argc, argv);
   posix::ComputePool pool(options.threads);
   measure(options, pool);

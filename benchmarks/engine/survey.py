@@ -6,8 +6,10 @@ the number of synaptic events does not depend on what the cells do.
 """
 
 import argparse
+import json
 import random
 import re
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -174,9 +176,34 @@ def models(folder: Path) -> dict[str, Callable[[], str]]:
     }
 
 
+def real_run(myelin: str, model: Path, threads: int) -> tuple[float, float]:
+    """Milliseconds for a tick, and of all threads' time in it."""
+    with tempfile.TemporaryDirectory(dir=model.parent) as run:
+        options = f"--ticks 2000 --pace off --copies 1 --split off --stay --threads {threads}"
+        subprocess.run(
+            [myelin, "run", model, "--out", run, *options.split()], check=True, capture_output=True
+        )
+        report = json.loads(subprocess.check_output([myelin, "report", run, "--json"]))
+    return 1000 * report["wall_s"] / report["ticks"], report["hop_thread_time_ms"]["slowest"]
+
+
+def scaling(myelin: str, model: Path, threads: int) -> str:
+    turns = [(*real_run(myelin, model, 1), *real_run(myelin, model, threads)) for _ in range(3)]
+    alone, thread_alone, together, thread_together = (
+        statistics.median(column) for column in zip(*turns, strict=True)
+    )
+    return (
+        f"{alone:.3f} ms on one thread; on {threads}, {alone / together:.1f} times as fast "
+        f"in {thread_together / thread_alone:.2f} times the thread time\n"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the program.")
-    parser.add_argument("engine_bench", help="the program, in the build folder")
+    parser.add_argument("program", help="engine_bench, or myelin with --scaling")
+    parser.add_argument(
+        "--scaling", type=int, metavar="THREADS", help="compare real runs on one thread and on so many"
+    )
     parser.add_argument("--only", nargs="*", help="names of models; default: all")
     args, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as folder:
@@ -186,7 +213,10 @@ def main() -> None:
                 continue
             model.write_text(write())
             length = ["--warm-up", "64", "--ticks", "96"] if name == "burst" else []
-            figures = subprocess.check_output([args.engine_bench, model, *options, *length], text=True)
+            if args.scaling:
+                figures = scaling(args.program, model, args.scaling)
+            else:
+                figures = subprocess.check_output([args.program, model, *options, *length], text=True)
             print(f"{name:28} {figures}", end="", flush=True)
 
 
