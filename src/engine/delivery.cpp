@@ -40,6 +40,17 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
     std::ranges::stable_sort(windows, std::greater(),
                              [](const Window* window) { return window->slots.size(); });
   }
+  // A part drops the synapses onto other parts, if that spares enough adds.
+  const NeuronRange own = {layout.own_slots().first / kLanes * kLanes,
+                           (layout.own_slots().last + kLanes - 1) / kLanes * kLanes};
+  for (Window& window : windows_) {
+    const auto is_narrowed = [&](const Strip& strip) {
+      return inflows_[strip.inflow].bundle.stored.narrowed;
+    };
+    if (!window.has_queues && std::ranges::none_of(window.strips, is_narrowed) &&
+        4 * overlap(window.targets, own).size() <= 3 * window.targets.size())
+      window.slots = overlap(window.slots, own);
+  }
 }
 
 void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayout& layout) {
