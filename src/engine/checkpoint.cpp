@@ -80,6 +80,7 @@ void ModuleEngine::load(ByteView state) {
   source_sensors_.load(std::move(header.sensor_rates));
   interventions_.load(header.interventions);
   tick_ = opened_ = header.tick;
+  digested_ = -1;
   first_tick_ = header.first_tick;
   stimuli_.held() = std::move(header.sensor_currents);
   readout_.rates() = std::move(header.actuator_rates);
@@ -94,13 +95,19 @@ void ModuleEngine::load(ByteView state) {
   if (fresh_input_) fresh_input_->restore(tick_);
 }
 
+Digest ModuleEngine::digest_of_band(std::uint32_t band) const {
+  const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
+  Digest digest = 0;
+  for (std::size_t array = 0; array < state_.arrays(); ++array)
+    digest = hash(bytes_at(state_, array, slots), digest);
+  return digest;
+}
+
 Digest ModuleEngine::digest() const {
   std::vector<Digest> parts(layout_.bands());
   for (std::uint32_t band = layout_.own_bands().first; band < layout_.own_bands().last; ++band) {
-    const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
-    for (std::size_t array = 0; array < state_.arrays(); ++array) {
-      parts[band] = hash(bytes_at(state_, array, slots), parts[band]);
-    }
+    const Digest known = digested_ == tick_ ? band_digests_[band] : 0;
+    parts[band] = known != 0 ? known : digest_of_band(band);  // no slice has an empty band
   }
   Digest digest = hash(bytes_of(parts), tick_);
   digest = hash(bytes_of(std::vector{first_tick_}), digest);

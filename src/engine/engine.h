@@ -14,6 +14,9 @@ namespace myelin {
 // Changes whenever any model could give other bits. Runs of another version are refused.
 inline constexpr std::uint32_t kNumericsVersion = 1;
 
+// Engine::digest() is quickest at multiples of this, since the slices have then done most of it.
+inline constexpr Tick kDigestTicks = 32;
+
 struct LinkSpikes {
   Tick sent = 0;                  // the engine checks that this is its tick minus the link's reach
   std::vector<NeuronId> neurons;  // of the source module, ascending, all among the link's senders
@@ -77,7 +80,7 @@ class Engine {
   virtual Bytes save(Bytes room) const = 0;
   // Goes to a saved state, earlier or later. Throws DecodeError.
   virtual void load(ByteView state) = 0;
-  // A hash of that state, the same on every copy. Called every 32 ticks.
+  // A hash of that state, the same on every copy.
   virtual Digest digest() const = 0;
 };
 

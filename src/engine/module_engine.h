@@ -72,6 +72,9 @@ class ModuleEngine final : public Engine {
   void advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace);
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
+  // In checkpoint.cpp.
+  Digest digest_of_band(std::uint32_t band) const;
+
   std::atomic<Tick> tick_;
   Tick opened_;  // the next to open
   Tick first_tick_;
@@ -94,6 +97,8 @@ class ModuleEngine final : public Engine {
   Delivery delivery_;
   std::vector<Slice> slices_;
   std::array<OpenTick, 2> open_ticks_;  // by parity
+  std::vector<Digest> band_digests_;
+  Tick digested_ = -1;  // the tick at whose start they were right
 };
 
 }  // namespace myelin::engine

@@ -18,6 +18,8 @@ bool ascend_within(const std::vector<NeuronId>& neurons, const std::vector<Neuro
   return true;
 }
 
+bool precedes_digest(Tick tick) { return (tick + 1) % kDigestTicks == 0; }
+
 }  // namespace
 
 // A thread uses the same for all modules, which keeps it in cache.
@@ -104,6 +106,10 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
                                               group->terms[Term::kOffset], workspace.currents.data());
     NeuronId* const spikes = workspace.fired.data();
     fired.insert(fired.end(), spikes, advance_cells(*group, slots, currents, state_, spikes));
+    if (precedes_digest(tick) && slots.last == band.last) {
+      const std::uint32_t index = band.first / layout_.band_width();
+      band_digests_[index] = digest_of_band(index);
+    }
   }
   interventions_.silence(tick, fired);
   readout_.sample(slice.slots, state_, shared.probes);
@@ -128,6 +134,7 @@ void ModuleEngine::close(TickOutput& output) {
   output.probes = open_ticks_[tick_ % 2].probes;
   readout_.filter(output.fired, output.actuators);
   histories_.back().put(tick_, output.fired);
+  if (precedes_digest(tick_)) digested_ = tick_ + 1;
   ++tick_;
 }
 

@@ -143,6 +143,19 @@ TEST(Stages, OfRandomModelsGiveTheSameBitsInAnyOrder) {
     expect_same_bits_in_any_order(random_model(largest, largest, 0, largest == 5000), 2 + largest % 7);
 }
 
+TEST(Stages, MakeTheDigestThatTheStateAloneGives) {
+  for (const NeuronId largest : {200, 70'000}) {
+    const Model model = random_model(largest, largest, 0, false);
+    Serial serial;
+    Lockstep run(model, {.threads = 4}, serial, serial);
+    while (run.tick() < kDigestTicks) run.step();
+    const std::vector<Digest> of_slices = run.digests();
+    for (ModuleId module = 0; module < model.modules.size(); ++module)
+      run.engine(module)->load(run.engine(module)->save({}));
+    EXPECT_EQ(run.digests(), of_slices);
+  }
+}
+
 TEST(Stages, OfTicksThatOverlapGiveTheSameBitsWhateverTheirStrips) {
   const char* const drawn = "{normal = [0.004, 0.001]}";
   for (const auto& [rule, longest_delay] : {
