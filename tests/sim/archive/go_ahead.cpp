@@ -86,6 +86,7 @@ void ClusterLife::fork_run(SavedRun parent) {
   spdlog::info("** fork {} at tick {}", layout::run_folder(fork.id), at);
 
   std::vector<Files*> from;
+  from.reserve(site_.setup()->nodes.size());
   for (NodeId node = 0; node < site_.setup()->nodes.size(); ++node)
     from.push_back(site_.setup()->nodes[node].retired ? nullptr : &world_[site_.machine_of(node)].files());
   std::vector<Files*> to;

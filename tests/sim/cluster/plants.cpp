@@ -54,7 +54,7 @@ void Misdelivery::tamper(Key step, LinkSpikes& spikes) {
   }
 }
 
-const Intake& Misdelivery::deliver(ModuleId module, Tick tick, const Intake& intake) {
+Intake Misdelivery::deliver(ModuleId module, Tick tick, const Intake& intake) {
   if (!tampers()) return intake;
   const auto [delivered, first] = delivered_.try_emplace({module, tick}, intake);
   if (first && !intake.links.empty()) tamper({module, tick}, delivered->second.links[0]);

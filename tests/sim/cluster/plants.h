@@ -25,7 +25,7 @@ class Misdelivery {
  public:
   Misdelivery(Plant plant, const Wiring& wiring) : plant_(plant), wiring_(wiring) {}
   bool tampers() const { return plant_ == Plant::kDuplicatedFrame || plant_ == Plant::kEarlySpike; }
-  const Intake& deliver(ModuleId module, Tick tick, const Intake& intake);
+  Intake deliver(ModuleId module, Tick tick, const Intake& intake);
   void see(ModuleId module, Tick tick, const std::vector<NeuronId>& fired) {
     if (tampers()) fired_[{module, tick}] = fired;
   }

@@ -56,7 +56,7 @@ class WatchedEngine final : public Engine {
   Digest digest() const override { return engine_->digest(); }
 
  private:
-  const Intake& see(const Intake& intake) {
+  Intake see(const Intake& intake) {
     Cluster::current()->history().see_intake(module_, opened_, intake, "a computing copy");
     return Cluster::current()->misdelivery().deliver(module_, opened_++, intake);
   }
