@@ -18,12 +18,11 @@ std::unique_ptr<Engine> Engine::build(const Model& model, const Wiring& wiring, 
 namespace engine {
 namespace {
 
-// With two for each thread, a slow one leaves work for the others. More cost a few percent each time they
-// double.
+// With two or three for each thread, a slow one leaves work for the others. More cost a few percent each
+// time they double.
 unsigned slices_for(const EngineOptions& options) {
-  return options.threads <= 1
-             ? 1
-             : std::bit_ceil(std::max(2U, static_cast<unsigned>(2 * options.threads * options.share)));
+  const auto wanted = static_cast<unsigned>(options.threads * std::min(3 * options.share, 2.0));
+  return options.threads <= 1 ? 1 : std::bit_ceil(std::max(2U, wanted));
 }
 
 std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const SlotLayout& layout,

@@ -198,6 +198,8 @@ void check_feeds(const Blueprint& run, const Message& message, bool from_client)
   }
   const auto* frames = std::get_if<msg::Frames>(&message);
   MYELIN_WELL_FORMED(frames != nullptr && !from_client && is_time(frames->stamp));
+  for (const auto& [module, tick] : frames->reached)
+    MYELIN_WELL_FORMED(module < run.model.part_count() && is_tick(tick));
   for (const Frame& frame : frames->frames) {
     MYELIN_WELL_FORMED(frame.feed < run.feeds.size() && frame.from >= 0 && frame.from < frame.to &&
                        frame.to - frame.from <= kMaxFrameTicks);

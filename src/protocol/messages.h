@@ -84,7 +84,10 @@ struct Frames {
   // which the sender has had it.
   Nanos stamp = 0;
   std::optional<Nanos> echo;
-  MYELIN_FIELDS(frames, stamp, echo)
+  // Between the holders of modules, while one is late: the next tick of each of the sender's copies.
+  std::vector<std::pair<ModuleId, Tick>> reached;
+  bool asks_how_far = false;
+  MYELIN_FIELDS(frames, stamp, echo, reached, asks_how_far)
 };
 
 // --- Sensors: from a client to all three members of the input log, again until one of them answers.

@@ -20,7 +20,11 @@ constexpr std::size_t kMostEarlyFrames = 16;
 }  // namespace
 
 Inlets::Inlets(TickContext& context, const RunView& view, const Nanos& now)
-    : context_(context), view_(view), now_(now), inlets_(context.run->feeds.size()) {}
+    : context_(context),
+      view_(view),
+      now_(now),
+      inlets_(context.run->feeds.size()),
+      giving_way_(context.run->wiring.modules.size()) {}
 
 void Inlets::need_from(ModuleId module, Tick tick) {
   for (const FeedId feed : context_.run->feeds.into(module)) {
@@ -43,6 +47,11 @@ void Inlets::close(ModuleId module) {
     context_.heard[feed].close();
   }
   std::erase_if(open_, [this](FeedId feed) { return !inlets_[feed].open; });
+}
+
+void Inlets::note_giving_way(ModuleId module, bool gives_way) {
+  if (gives_way && !giving_way_[module]) sweep_at_ = now_;
+  giving_way_[module] = gives_way;
 }
 
 void Inlets::receive(NodeId from, const msg::Frames& frames) {
@@ -133,7 +142,8 @@ void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) {
   } else {
     const Track& own = context_.source_of(feed);
     const Tick mark = context_.heard[id].to();
-    if (!std::exchange(inlets_[id].own_is_stuck, false) && own.from() <= mark && mark <= own.to()) return;
+    const bool stuck = std::exchange(inlets_[id].own_is_stuck, false);
+    if (!stuck && !giving_way_[feed.source] && own.from() <= mark && mark <= own.to()) return;
     for (const Holder& holder : view_.placement->holders[feed.source]) {
       if (holder.computes) nodes.push_back(holder.node);
     }

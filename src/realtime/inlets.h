@@ -21,6 +21,8 @@ class Inlets {
   // Opens the module's feeds, if need be, and forgets what ticks before `tick` took in.
   void need_from(ModuleId module, Tick tick);
   void close(ModuleId module);
+  // Whether this node's copy of a module does, and so may keep its receivers waiting.
+  void note_giving_way(ModuleId module, bool gives_way);
   // The feed's module has waited for it since `since`. Returns when to call again, if it still does.
   Nanos starved(FeedId feed, Nanos since);
 
@@ -56,7 +58,8 @@ class Inlets {
   TickContext& context_;
   const RunView& view_;
   const Nanos& now_;
-  std::vector<Inlet> inlets_;  // by feed
+  std::vector<Inlet> inlets_;     // by feed
+  std::vector<bool> giving_way_;  // by module
   std::vector<FeedId> open_;
   std::map<NodeId, msg::Subscribe> wants_;
   std::int64_t placement_version_ = 0;

@@ -85,9 +85,10 @@ void Pipeline::offer(Choice& choice) {
   };
   const Tick opened = front_.tick();
   if (closing_.tick() < opened) {
+    const Nanos cost = std::clamp<Nanos>(tick_cost() / std::ssize(slices_), 1, kShortTask);
     for (std::size_t index = 0; const Slice& slice : slices_) {
       if (const auto tick = slice.stage.free_at(); tick && *tick < opened)
-        offer({this, Kind::kSlice, *tick, index}, slice.sends, slice.thread == choice.thread);
+        offer({this, Kind::kSlice, *tick, index, cost}, slice.sends, slice.thread == choice.thread);
       ++index;
     }
   }

@@ -28,7 +28,7 @@ class Runner {
   bool spent() const { return !stepper_ && !pipeline_ && !busy_; }
 
   // Ticks before `paced_limit` may begin. Returns when to call it again.
-  Nanos poll(Tick paced_limit, Nanos now);
+  Nanos poll(Tick paced_limit, bool gives_way, Nanos now);
   const std::shared_ptr<Pipeline>& pipeline() const { return pipeline_; }
 
  private:
@@ -38,7 +38,7 @@ class Runner {
   void free_aside(std::shared_ptr<Stepper> stepper);
   void load();
   void start_pipeline();
-  Nanos steer(Tick paced_limit, Nanos now);
+  Nanos steer(Tick paced_limit, bool gives_way, Nanos now);
   Nanos feed_from_log(Tick tick, Nanos now);
   Nanos watch_feeds(Tick tick, Nanos now);
 

@@ -57,6 +57,7 @@ void Scheduler::receive(Peer from, const Message& message) {
     if (const auto round_trip = context_->round_trips.heard(from, *frames, now_))
       context_->figures.round_trip.add(*round_trip);
     inlets_.receive(from, *frames);
+    precedence_.receive(from, *frames, now_);
   } else {
     outlets_.receive(from, std::get<msg::Subscribe>(message));
   }
@@ -72,11 +73,15 @@ Pacer::Gate Scheduler::gate() const {
 }
 
 Nanos Scheduler::poll_runners(Tick limit) {
-  Nanos wake = kNever;
   std::vector<std::shared_ptr<Pipeline>>& pipelines = agenda_.pipelines;
+  copies_.clear();
+  for (const auto& pipeline : pipelines)
+    copies_.push_back({pipeline->module(), pipeline->tick(), pipeline->tick_cost()});
+  Nanos wake = precedence_.poll(copies_, limit, now_);
   std::size_t count = 0;
   for (auto& [module, runner] : runners_) {
-    wake = std::min(wake, runner.poll(limit, now_));
+    inlets_.note_giving_way(module, precedence_.gives_way(module));
+    wake = std::min(wake, runner.poll(limit, precedence_.gives_way(module), now_));
     if (!runner.pipeline()) continue;
     if (count == pipelines.size()) pipelines.emplace_back();
     if (pipelines[count++] == runner.pipeline()) continue;

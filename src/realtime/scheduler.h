@@ -1,6 +1,7 @@
 #pragma once
 
 #include "realtime/pacer.h"
+#include "realtime/precedence.h"
 #include "realtime/runner.h"
 
 namespace myelin {
@@ -41,6 +42,8 @@ class Scheduler final : public TickActor {
   Nanos poll_due_ = kNever;
   Inlets inlets_{*context_, agenda_.view, now_};
   Outlets outlets_{*context_, agenda_.view};
+  Precedence precedence_{*context_, agenda_.view};
+  std::vector<Precedence::Copy> copies_;
   std::map<ModuleId, Runner> runners_;
 };
 

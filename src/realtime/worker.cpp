@@ -33,7 +33,8 @@ void Worker::finish() {
   // Who subscribed during the task has not had its ticks.
   const ModuleId module = task_.pipeline->module();
   context_->refresh(agenda_, version_);
-  sender_.review(agenda_.audience, module, task_.began);
+  sender_.review(agenda_.audience, module,
+                 task_.kind == Task::Kind::kWhole ? task_.began : task_.began - kShortTask);
 }
 
 }  // namespace myelin
