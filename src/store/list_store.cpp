@@ -55,6 +55,13 @@ void ListStore::go_to(std::uint32_t piece) {
   due_ = 0;
 }
 
+void ListStore::fetch_from(NodeId source) {
+  // Until now it has guessed, and may be waiting for the very holder that has failed.
+  if (std::exchange(source_, source) != kNoNode || source == kNoNode || asks_ == 0) return;
+  asks_ = 0;
+  due_ = 0;
+}
+
 void ListStore::poll() {
   if (next_ == pieces_ || on_disk_ || !context_.reached(due_)) return;
   // After each round of the others it looks at its own disk, where a command may have put the piece.

@@ -27,7 +27,7 @@ class ListStore {
   void discard();
 
   // It is asked first.
-  void fetch_from(NodeId source) { source_ = source; }
+  void fetch_from(NodeId source);
   void receive(NodeId from, msg::ListPiece& answer);
   void poll();
 
