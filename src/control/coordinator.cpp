@@ -8,11 +8,11 @@
 #include "control/padding.h"
 #include "control/repair.h"
 #include "control/saving.h"
+#include "control/time_outs.h"
 
 namespace myelin {
 namespace {
 
-constexpr Nanos kReviewGap = 25 * kMillisecond;
 constexpr Nanos kUsageGap = kSecond;
 // Time for every node to report to a leader that was missing, or was itself paused.
 constexpr Nanos kSettleTime = 300 * kMillisecond;

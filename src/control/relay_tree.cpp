@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "placement/delays.h"
+
 namespace myelin {
 
 RelayTree::RelayTree(const Setup& setup) : parents_(setup.nodes.size(), kNoNode) {
@@ -13,7 +15,12 @@ RelayTree::RelayTree(const Setup& setup) : parents_(setup.nodes.size(), kNoNode)
   std::vector<NodeId> order(setup.nodes.size());
   std::iota(order.begin(), order.end(), 0);
   for (const NodeId member : setup.plan.members) std::erase(order, member);
-  std::ranges::stable_sort(order, {}, [&](NodeId node) { return load[node]; });
+  // A machine is often idle because the survey found it poor.
+  const double usual_ms = usual_conditions(setup.nodes).value_or(Conditions{}).round_trip_ms;
+  const std::vector<double> extra_ms = extra_delays(setup.nodes);
+  std::ranges::stable_sort(order, {}, [&](NodeId node) {
+    return std::tuple(extra_ms[node] > usual_ms / 2, load[node], extra_ms[node]);
+  });
   const std::size_t fan_out = setup.options.fan_out;
   for (std::size_t place = fan_out; place < order.size(); ++place)
     parents_[order[place]] = order[place / fan_out - 1];

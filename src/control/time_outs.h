@@ -1,14 +1,22 @@
-// The one time-out for failures. Other patience with a node is a multiple of it.
+// How long a node may go unheard.
 #pragma once
 
 #include "base/types.h"
 
 namespace myelin {
 
-// Long enough for a restart or a hiccup to pass without moving anything, and short enough to save again
-// within 2 s.
+// Long enough for a restart or a hiccup to pass without moving any computing.
 inline constexpr Nanos kFailureTimeOut = 750 * kMillisecond;
 // Building modules and making connections can keep a node from answering, and no tick is waiting yet.
 inline constexpr Nanos kTimeOutWhilePreparing = 4 * kFailureTimeOut;
+// Nodes report at least this often.
+inline constexpr Nanos kReportGap = 45 * kMillisecond;
+// The leader judges them this often.
+inline constexpr Nanos kReviewGap = 25 * kMillisecond;
+// While ticks are due, the leader asks a node directly that it has not heard for this long.
+inline constexpr Nanos kOverdueTime = 2 * kReportGap;
+// If it does not answer, a third holder stores its modules' blocks. This is over a report's gap and a host's
+// longest usual stall, and leaves half of the 300 ms that readers may wait.
+inline constexpr Nanos kSuspicionTime = 3 * kReportGap;
 
 }  // namespace myelin

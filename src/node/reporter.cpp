@@ -8,13 +8,12 @@
 namespace myelin {
 namespace {
 
-constexpr Nanos kReportGap = 45 * kMillisecond;
 constexpr Nanos kLeastReportGap = 8 * kMillisecond;
 // Several times what it takes to write and read, or a node of thousands of copies would do nothing else.
 constexpr Nanos kRestForEachCopy = 40 * kMicrosecond;
 constexpr Nanos kLongBreak = 300 * kMillisecond;
-// Without an answer a node turns from its relay to the members. Those further down wait longer, since the
-// fault may be above their own relay.
+// Without a timely answer a node turns from its relay to the members. Those further down wait longer, since
+// the fault may be above their own relay.
 constexpr Nanos kPatienceForEachRelay = 100 * kMillisecond;
 constexpr Nanos kTimeToOpen = kSecond;
 // Long enough for the leader to miss a dead relay and name another.
@@ -31,13 +30,12 @@ Reporter::Reporter(RunContext& context, const TickPort& port, bool founding)
       heard_(context.now),
       reported_(context.now - kSecond),
       pressed_(reported_),
-      acknowledged_at_(context.now),
       sent_to_(context.run->nodes.size(), context.now),
       branches_(context),
       usage_{context.self, context.host.random() | 1U} {
   const RelayTree tree(*context.run);
   relay_ = tree.relay_of(context.self, [](NodeId /*above*/) { return true; });
-  patience_ = (1 + tree.depth(context.self)) * kPatienceForEachRelay;
+  patience_ = (1 + tree.depth(context.self)) * (kPatienceForEachRelay + 2 * context.run->options.link_delay);
 }
 
 void Reporter::notice_break() {
@@ -78,7 +76,8 @@ void Reporter::take(const msg::Notice& notice) {
   if (notice.incarnation != usage_.incarnation) return;
   informed_ = true;
   relay_ = notice.relay;
-  if (std::exchange(acknowledged_, notice.serial) != notice.serial) acknowledged_at_ = context_.now;
+  while (!unacknowledged_.empty() && serial_ - std::ssize(unacknowledged_) < notice.serial)
+    unacknowledged_.pop_front();
 }
 
 void Reporter::relay(NodeId from, msg::Reports& reports) {
@@ -92,7 +91,15 @@ void Reporter::relay(NodeId from, msg::Reports& reports) {
   }
 }
 
-void Reporter::invited(NodeId member) { inviters_.insert(member); }
+void Reporter::invited(NodeId member) {
+  inviters_.insert(member);
+  if (member == leader_ && context_.running()) shun_relay();
+}
+
+void Reporter::shun_relay() {
+  shunned_ = relay_;
+  shunned_until_ = context_.now + kShunTime;
+}
 
 void Reporter::count_usage() {
   const TickFigures figures = port_.figures();
@@ -121,6 +128,7 @@ bool Reporter::due(Tick synced) {
   for (const auto& [node, child] : children_) synced_ = std::min(synced_, child.synced);
   pressing_ = synced_ != reported_synced_ || progress.phase == Phase::kPreparing;
   if (!context_.reached(reported_ + rest_)) return false;
+  if (!inviters_.empty() && context_.running()) return true;
   // A robot may be waiting. A summary begins at the saved mark, which can move within its block.
   const bool step_synced =
       context_.run->options.lockstep && synced_ >= progress.stepped() && synced_ > progress.saved;
@@ -137,9 +145,8 @@ NodeId Reporter::choose_relay() {
   // At a start the relay may not have the run yet, and everyone turning to the members would slow them most.
   const Nanos patience =
       patience_ + (context_.progress.phase == Phase::kPreparing && founding_ ? kTimeToOpen : 0);
-  if (context_.now < acknowledged_at_ + patience) return relay_;
-  shunned_ = relay_;
-  shunned_until_ = context_.now + kShunTime;
+  if (context_.now < unacknowledged_.front() + patience) return relay_;
+  shun_relay();
   return kNoNode;
 }
 
@@ -152,6 +159,8 @@ void Reporter::send(msg::Report report) {
   reported_synced_ = synced_;
   reported_saved_ = context_.progress.saved;
   report.serial = ++serial_;
+  unacknowledged_.push_back(context_.now);
+  while (unacknowledged_.front() + kShunTime < context_.now) unacknowledged_.pop_front();
   report.reading = context_.clock.read(context_.now);
   report.round_trip = context_.clock.round_trip();
   report.transit = transit_;

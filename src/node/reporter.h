@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "control/branches.h"
@@ -17,7 +18,7 @@ class Reporter {
   // Returns what it says to this node.
   std::optional<msg::Notice> receive(NodeId from, msg::Bulletin& bulletin);
   void relay(NodeId from, msg::Reports& reports);
-  // That member misses this node, and gets its next report directly.
+  // That member misses this node, and gets a report directly and at once.
   void invited(NodeId member);
 
   // Whether a report is due. `synced` is as in msg::Reports, for this node alone.
@@ -38,6 +39,7 @@ class Reporter {
   void notice_break();
   void set_clock(NodeId from, const msg::Bulletin& bulletin);
   void take(const msg::Notice& notice);
+  void shun_relay();
   NodeId choose_relay();
   void count_usage();
 
@@ -62,8 +64,7 @@ class Reporter {
 
   NodeId relay_;
   Nanos patience_;
-  std::int64_t acknowledged_ = 0;
-  Nanos acknowledged_at_;
+  std::deque<Nanos> unacknowledged_;  // when each of the newest reports was sent
   NodeId shunned_ = kNoNode;
   Nanos shunned_until_ = 0;
   std::vector<Nanos> sent_to_;  // by node: when it last got a report

@@ -1,5 +1,6 @@
 #include "node/reporter.h"
 
+#include "control/time_outs.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -39,6 +40,69 @@ TEST(Reporter, RestsAfterAReportOfThousandsOfCopies) {
   node.run_for(100 * kMillisecond, [&] { EXPECT_FALSE(reporter.due(32)); });
   node.run_for(100 * kMillisecond, [] {});
   EXPECT_TRUE(reporter.due(32));
+}
+
+// Node 0 reports through node 4, and node 1 leads.
+class Relayed : public ::testing::Test, protected testing::LoneNode {
+ protected:
+  static constexpr NodeId kRelay = 4;
+
+  Relayed() : LoneNode(with_a_relay()) {}
+  static myelin::Setup with_a_relay() {
+    myelin::Setup setup = testing::example_setup();
+    setup.nodes.push_back({.name = "n4", .machine = kRelay});
+    setup.plan.members = {1, 2, 3};
+    setup.options.fan_out = 1;
+    return setup;
+  }
+
+  // Sends a report, and gets the answer to the one so many before it. Returns the last node that it went to.
+  Peer report(std::int64_t answered_ago) {
+    reporter.send({});
+    const auto [receiver, message] = sent.back();
+    const msg::Report& own = std::get<msg::Reports>(message).reports.front();
+    run_for(kReportGap, [] {});
+    msg::Bulletin bulletin{.leader = 1, .progress = context.progress, .members = {1, 2, 3}};
+    bulletin.notices.push_back({.node = 0,
+                                .incarnation = own.usage.incarnation,
+                                .serial = own.serial - answered_ago,
+                                .relay = kRelay});
+    reporter.receive(kRelay, bulletin);
+    return receiver;
+  }
+
+  const TickPort port{context};
+  Reporter reporter{context, port, false};
+};
+
+TEST_F(Relayed, LeavesARelayWhoseAnswersKeepComingButEverLater) {
+  for (int turn = 0; turn < 20; ++turn) EXPECT_EQ(report(1), kRelay);
+  for (int turn = 0; turn < 10; ++turn) report(1 + turn / 2);
+  EXPECT_NE(report(6), kRelay);
+}
+
+TEST_F(Relayed, LeavesItsRelayAndReportsAtOnceWhenTheLeaderMissesIt) {
+  context.progress.phase = Phase::kRunning;
+  context.progress.clock = 1;
+  context.start_clock({1, 0}, context.now);
+  EXPECT_EQ(report(0), kRelay);
+  reporter.send({});
+  EXPECT_FALSE(reporter.due(kMaxTick));
+  reporter.invited(1);
+  EXPECT_TRUE(reporter.due(kMaxTick));
+  report(0);
+  EXPECT_NE(report(0), kRelay);
+}
+
+TEST(RelayTree, AnIdleNodeWithAPoorNetworkRelaysForNobody) {
+  myelin::Setup setup = testing::example_setup();
+  setup.nodes.resize(6);
+  setup.plan.homes = {{0, 4}, {1, 5}};
+  setup.options.fan_out = 1;
+  for (NodeSpec& node : setup.nodes) node.conditions = {.round_trip_ms = 1, .tail_ms = 2};
+  EXPECT_EQ(RelayTree(setup).depth(3), 0);
+  setup.nodes[3].conditions = {.round_trip_ms = 3, .tail_ms = 9};
+  EXPECT_EQ(RelayTree(setup).depth(3), 2);
 }
 
 }  // namespace
