@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 
 namespace myelin::posix {
@@ -11,6 +12,20 @@ namespace {
 constexpr int kTcpRtoMinUs = 45;  // Linux 6.15; older kernels refuse it and keep their 200 ms
 // A kernel refuses less than two ticks of its own clock, so the last that it takes holds.
 constexpr std::array kLeastResendWaitsUs{20'000, 8'000};
+
+// Pacing does not help where the wire is slower than the pace, or several connections share it. Whatever is
+// in flight beyond a round trip's worth then waits there, ahead of the frames (journal/stand-ins.md).
+void limit_bytes_in_flight(int descriptor, std::int64_t bytes_per_second) {
+  constexpr std::int64_t kLeast = 32 << 10;
+  constexpr std::int64_t kMost = 200 << 10;  // that a kernel grants; a longer way keeps its own tuning
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_rtt == 0) return;
+  const std::int64_t round_trip_bytes = bytes_per_second * info.tcpi_rtt / 1'000'000;
+  // The kernel doubles it.
+  const std::int64_t bytes = std::max({kLeast, 2 * std::int64_t{info.tcpi_pmtu}, round_trip_bytes * 2 / 3});
+  if (bytes <= kMost) set_option(descriptor, SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
+}
 
 }  // namespace
 
@@ -27,8 +42,9 @@ void tune(Socket& socket, const Tolerance& tolerance) {
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
-  if (tolerance.bytes_per_second > 0 && !remote_address(socket).is_loopback())
-    set_option(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, tolerance.bytes_per_second);
+  if (tolerance.bytes_per_second == 0 || remote_address(socket).is_loopback()) return;
+  set_option(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, tolerance.bytes_per_second);
+  limit_bytes_in_flight(descriptor, tolerance.bytes_per_second);
 }
 
 void close_on_exec(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
