@@ -124,8 +124,14 @@ std::vector<NodeId> RecordStream::candidates() const {
 bool RecordStream::gave_up_on_asked(Outbox& out) {
   const NodeView& node = cluster_.nodes()[asked_];
   if (node.disconnections != asked_disconnections_) return true;
-  // Until the position is saved, silence is the right answer. A disk always answers in the end.
-  if (next_ >= limit() || cluster_.stored()) return false;
+  // A disk always answers in the end.
+  if (cluster_.stored()) return false;
+  // Until the position is saved, silence is the right answer. But saving may be waiting for this very node,
+  // so the other holders get the question too. Each keeps it until it can answer.
+  if (next_ >= limit()) {
+    const auto untried = [&](NodeId holder) { return !tried_.contains(holder); };
+    return cluster_.time(out.now) && std::ranges::any_of(holders(), untried) && out.due(asked_at_ + kSilence);
+  }
   expected_ = std::min(expected_, out.now);
   const Nanos silence = asked_for_backlog_ ? kSilenceWithBacklog : kSilence;
   return out.due(std::max(expected_, node.loaded) + (silence << std::min(rounds_ / 2, kMaxDoublings)));
@@ -176,6 +182,7 @@ void RecordStream::ask_next(Outbox& out) {
     tried_.insert(asked_);
     asked_disconnections_ = cluster_.nodes()[asked_].disconnections;
     asked_for_backlog_ = limit() - next_ > kBacklog;
+    asked_at_ = out.now;
     expected_ = kNever;
     out.send(asked_, msg::Read{request_.stream, next_, known_limit()});
     gave_up_on_asked(out);  // starts the wait

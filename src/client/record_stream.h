@@ -71,6 +71,7 @@ class RecordStream {
   NodeId preferred_ = kNoNode;  // the last to deliver
   NodeId asked_ = kNoNode;
   std::int64_t asked_disconnections_ = 0;
+  Nanos asked_at_ = 0;
   bool asked_for_backlog_ = false;
   Nanos expected_ = kNever;  // since when the asked node could have answered
   // The rest is about the search for the piece at next_.

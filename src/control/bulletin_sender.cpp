@@ -48,11 +48,20 @@ void BulletinSender::poll() {
     send_bulletin(std::exchange(waiting_, std::vector<bool>(waiting_.size())));
 }
 
+bool BulletinSender::needs_inviting(NodeId node) const {
+  if (detector_.missed(node)) return true;
+  if (!detector_.overdue(node)) return false;
+  // The nodes just under a failed relay bring along the reports of all those further down.
+  int overdue_relays = 0;
+  tree_.relay_of(node, [&](NodeId above) { return detector_.overdue(above) && ++overdue_relays > 1; });
+  return overdue_relays <= 1;
+}
+
 void BulletinSender::invite_missed() {
   look_at_ = context_.now + kLookGap;
   int invited = 0;
   for (NodeId node = 0; node < invite_at_.size(); ++node) {
-    if (!detector_.missed(node) || context_.now < invite_at_[node]) continue;
+    if (context_.now < invite_at_[node] || !needs_inviting(node)) continue;
     if (++invited > kInvitesAtOnce) return context_.wake_at(look_at_);
     invite_at_[node] = context_.now + kInviteGap;
     if (node != context_.self)

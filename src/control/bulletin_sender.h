@@ -22,6 +22,7 @@ class BulletinSender {
   void poll();
 
  private:
+  bool needs_inviting(NodeId node) const;
   void invite_missed();
   msg::Notice notice_for(NodeId node, std::vector<msg::Source> sources) const;
   void send_bulletin(const std::vector<bool>& to);

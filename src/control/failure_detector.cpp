@@ -35,6 +35,9 @@ bool FailureDetector::receive(NodeId node, msg::Report report, bool relayed) {
   if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
   report.usage.node = node;
   entry.report = std::move(report);
+  if (entry.suspected && context_.now < entry.heard + kFailureTimeOut)
+    entry.trusted_until = context_.now + kSlowTime;
+  entry.overdue = entry.suspected = false;
   entry.heard = context_.now;
   if (const auto due = due_tick()) watch(node, *entry.report, *due);
   return true;
@@ -162,15 +165,38 @@ void FailureDetector::count_as_slow(Entry& entry) const {
   entry.acquitted = false;
 }
 
+void FailureDetector::find_suspects() {
+  // After a stall of its own, this member reads its sockets before it judges.
+  const Nanos listened_until = std::min(context_.now, reviewed_ + kReviewGap);
+  std::size_t overdue = 0;
+  for (Entry& entry : nodes_) {
+    // It has had a review's gap to answer in.
+    const bool asked = entry.overdue;
+    entry.overdue = due_tick() && entry.trouble.empty() && listened_until >= entry.heard + kOverdueTime;
+    entry.suspected = asked && entry.overdue && listened_until >= entry.heard + kSuspicionTime &&
+                      context_.now >= entry.trusted_until;
+    overdue += entry.overdue ? 1 : 0;
+  }
+  // So many are more likely behind a busy network than gone, and copying would only add to that.
+  if (overdue <= most_failures()) return;
+  for (Entry& entry : nodes_) entry.suspected = false;
+}
+
+std::size_t FailureDetector::most_failures() const {
+  return std::max<std::size_t>(2, nodes_.size() / kNodesForEachSlowOne);
+}
+
 void FailureDetector::review() {
   compare_service_times();
   if (due_tick()) find_slow_nodes();
+  find_suspects();
   name_troubles();
 }
 
 void FailureDetector::review_as_noted(const Ledger& ledger) {
   compare_service_times();
   for (NodeId node = 0; Entry & entry : nodes_) {
+    entry.overdue = entry.suspected = false;
     if (!ledger.standing(node++).slow) {
       // Its time runs on: a verdict of its own that is logged only later must not count as a second one.
       entry.acquitted = true;
@@ -203,7 +229,7 @@ bool FailureDetector::swamped() const {
     return !entry.trouble.empty() && context_.now < entry.since + kSlowTime;
   };
   const std::size_t troubled = std::ranges::count_if(nodes_, lately_troubled);
-  return preparing() && troubled > std::max<std::size_t>(2, nodes_.size() / kNodesForEachSlowOne);
+  return preparing() && troubled > most_failures();
 }
 
 std::vector<NodeHealth> FailureDetector::health() const {

@@ -34,6 +34,9 @@ class FailureDetector {
   bool up(NodeId node) const;
   // Unheard for so long that its relays may have failed, but maybe not yet for long enough to count as down.
   bool missed(NodeId node) const;
+  // The first two steps towards counting as down. Only the leader of a paced run takes them.
+  bool overdue(NodeId node) const { return nodes_[node].overdue; }
+  bool suspected(NodeId node) const { return nodes_[node].suspected; }
   // Empty unless the node's work should go elsewhere.
   const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
   bool only_slow(NodeId node) const { return trouble(node) == kTooSlow; }
@@ -60,7 +63,10 @@ class FailureDetector {
   struct Entry {
     std::optional<msg::Report> report;
     Nanos heard = 0;
-    Tick due = 0;  // by the run's clock, when it made the report
+    bool overdue = false;
+    bool suspected = false;
+    Nanos trusted_until = INT64_MIN;  // after a false alarm
+    Tick due = 0;                     // by the run's clock, when it made the report
     ServiceMeter meter;
     Slowness slowness;
     Nanos slow_for = 0;
@@ -83,6 +89,8 @@ class FailureDetector {
   void find_slow_nodes();
   bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
   void count_as_slow(Entry& entry) const;
+  void find_suspects();
+  std::size_t most_failures() const;
   void name_troubles();
 
   RunContext& context_;

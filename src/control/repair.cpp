@@ -56,6 +56,9 @@ class PlacementRepair {
     for (const std::size_t slot : {0, 1}) {
       if (failed(nodes_[slot])) fill(slot, substitute(slot));
     }
+    for (const std::size_t slot : {0, 1}) {
+      if (detector_.suspected(nodes_[slot])) add_stand_in(slot);
+    }
     std::vector<Holder> returning;
     for (const std::size_t slot : {0, 1}) {
       const Holder home{context_.placement.homes(run_.plan, module)[slot], computes(slot)};
@@ -83,9 +86,8 @@ class PlacementRepair {
   }
   bool computes(std::size_t slot) const { return slot < run_.options.copies; }
   bool failed(NodeId node) const { return !detector_.trouble(node).empty(); }
-  bool steady(NodeId node) const {
-    return detector_.healthy(node) && detector_.unchanged_for(node) > kSteadyTime;
-  }
+  bool sound(NodeId node) const { return detector_.healthy(node) && !detector_.suspected(node); }
+  bool steady(NodeId node) const { return sound(node) && detector_.unchanged_for(node) > kSteadyTime; }
   const NodeSpec& twin_of(std::size_t slot) const { return run_.nodes[nodes_[1 - slot]]; }
   bool apart(NodeId node, std::size_t slot) const {
     return run_.nodes[node].machine != twin_of(slot).machine;
@@ -95,7 +97,7 @@ class PlacementRepair {
     const CopyStatus* status = detector_.status(module_, holder.node);
     const Tick saved = context_.progress.saved;
     const bool must_compute = holder.computes && !context_.progress.over();
-    return status != nullptr && detector_.healthy(holder.node) && (status->live || !must_compute) &&
+    return status != nullptr && sound(holder.node) && (status->live || !must_compute) &&
            status->base <= std::min(saved, status->durable) && status->durable + allowance >= saved &&
            status->gap_from >= status->gap_to && status->lists_lacking == 0;
   }
@@ -138,7 +140,7 @@ class PlacementRepair {
     NodeId best = kNoNode;
     decltype(cost(best)) best_cost;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
-      if (!detector_.healthy(node) || !apart(node, slot) || !relieves(node, slot)) continue;
+      if (!sound(node) || !apart(node, slot) || !relieves(node, slot)) continue;
       // Holding alone is of use only beside a copy that computes.
       const bool needed_to_compute =
           computes(slot) && (!computes(1) || failed(nodes_[1 - slot]) || detector_.only_slow(nodes_[slot]));
@@ -150,6 +152,14 @@ class PlacementRepair {
     load_[best] += work(module_, computes(slot));
     if (computes(slot)) outlook_->move(module_, slot, best);
     return best;
+  }
+
+  // It only stores the twin's blocks, so that saving goes on. If the slot's holder stays silent, it is the
+  // substitute, and has the tail already.
+  void add_stand_in(std::size_t slot) {
+    const auto stands_in = [&](NodeId node) { return sound(node) && apart(node, slot); };
+    if (!computes(1 - slot) || !sound(nodes_[1 - slot]) || std::ranges::any_of(nodes_, stands_in)) return;
+    if (const NodeId node = substitute(slot); node != kNoNode) nodes_.push_back(node);
   }
 
   // The holder that had the slot moves to the back.

@@ -109,7 +109,7 @@ enum class HolderRole : std::uint8_t {
   kNone,
   kPrimary,    // with one computing copy, the one that computes
   kSecondary,  // the primary's twin
-  kExtra,      // it is down, or it is handing over or taking over
+  kExtra,      // it is down, handing over, taking over, or standing in for a silent one
 };
 
 constexpr bool stays(HolderRole role) {

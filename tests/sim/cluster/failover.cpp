@@ -6,7 +6,7 @@
 namespace myelin::sim {
 namespace {
 
-constexpr Nanos kLongestGapInSaving = 2 * kSecond;
+constexpr Nanos kLongestGapInSaving = 300 * kMillisecond;
 constexpr Nanos kLongestWithOneCopy = 10 * kSecond;
 constexpr Nanos kFaultLasts = 5 * kSecond;
 constexpr Tick kLongestGapInSamples = 19;
@@ -47,7 +47,7 @@ void Trial::measure_failover() {
   Random& random = cluster_.random();
   Stopwatch stopwatch(cluster_);
   cluster_.on_step = [&](const Cluster::Step& step, TickOutput&) { stopwatch.see(step); };
-  add_user<Reader>(std::vector{kLogStream});
+  auto& reader = add_user<Reader>(all_streams());
   await_ticks(cluster_.progress().saved + random.between(300, kChunkTicks + 300));
   stopwatch.origin = cluster_.history().start_of(0, cluster_.progress().clock);
 
@@ -60,6 +60,7 @@ void Trial::measure_failover() {
   const Nanos struck = world().now();
   Nanos last_saved = struck;
   Nanos gap_in_saving = 0;
+  reader.take_longest_wait();
   cluster_.on_saved = [&] {
     gap_in_saving = std::max(gap_in_saving, world().now() - std::exchange(last_saved, world().now()));
   };
@@ -77,6 +78,7 @@ void Trial::measure_failover() {
   world().run_for(kSecond);
   cluster_.on_saved();
   cluster_.on_saved = nullptr;
+  const Nanos gap_in_reading = reader.take_longest_wait();
 
   const Tick to = cluster_.progress().saved;
   stop_and_finish();
@@ -86,6 +88,7 @@ void Trial::measure_failover() {
   auto& times = cluster_.tally().times;
   times[title + ": worst lateness"].push_back(lateness);
   times[title + ": longest gap in saving"].push_back(gap_in_saving);
+  times[title + ": longest gap in reading"].push_back(gap_in_reading);
   times[title + ": until two copies compute"].push_back(with_one_copy);
   times[title + ": longest gap in samples"].push_back(gap_in_samples * kTickLength);
   const InputLog& log = cluster_.history().log();
@@ -96,6 +99,8 @@ void Trial::measure_failover() {
   require(lateness <= kLatestTick, "{}: a tick was {} us late", title, lateness / kMicrosecond);
   require(gap_in_saving <= kLongestGapInSaving, "{}: nothing saved for {} ms", title,
           gap_in_saving / kMillisecond);
+  require(gap_in_reading <= kLongestGapInSaving, "{}: a reader got nothing for {} ms", title,
+          gap_in_reading / kMillisecond);
   require(gap_in_samples <= kLongestGapInSamples, "{}: {} ticks in a row without a sample", title,
           gap_in_samples);
 }

@@ -75,12 +75,23 @@ Nanos Reader::act(Client& client, Nanos now) {
   return now + kReopenAfter;
 }
 
+void Reader::end_wait(Cursor& cursor) {
+  const Nanos now = cluster_.world().now();
+  longest_wait_ = std::max(longest_wait_, now - std::exchange(cursor.moved, now));
+}
+
+Nanos Reader::take_longest_wait() {
+  for (Cursor& cursor : cursors_) end_wait(cursor);
+  return std::exchange(longest_wait_, 0);
+}
+
 void Reader::drain(Cursor& cursor) {
   while (const auto piece = cursor.stream->take()) {
     require(piece->from == cursor.next && piece->to > piece->from, "a reader at {} was given {} to {}",
             cursor.next, piece->from, piece->to);
     see(cursor.id, *piece);
     cursor.next = piece->to;
+    end_wait(cursor);
     refusals_.erase(cursor.id);
   }
 }

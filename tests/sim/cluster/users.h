@@ -39,6 +39,8 @@ class Reader final : public User {
   bool satisfied() const override;
   // Where no good copy is left: what each stream's reader was told.
   const std::map<StreamId, std::string>& refusals() const { return refusals_; }
+  // The longest that any stream has gone without a piece since the last call.
+  Nanos take_longest_wait();
 
  private:
   struct Cursor {
@@ -46,9 +48,11 @@ class Reader final : public User {
     std::int64_t next = 0;
     std::shared_ptr<RecordStream> stream{};
     Nanos reopen = 0;
+    Nanos moved = 0;
   };
   Nanos act(Client& client, Nanos now) override;
   void forget() override;
+  void end_wait(Cursor& cursor);
   void drain(Cursor& cursor);
   void see(StreamId stream, const ItemRange& piece);
   std::int64_t start_of(StreamId stream) const;
@@ -56,6 +60,7 @@ class Reader final : public User {
   NodeId only_;
   std::vector<Cursor> cursors_;
   std::map<StreamId, std::string> refusals_;
+  Nanos longest_wait_ = 0;
 };
 
 class Motor final : public User {

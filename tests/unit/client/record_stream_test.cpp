@@ -25,10 +25,14 @@ class Reading : public ClientTest {
   std::shared_ptr<RecordStream> stream = client.read({.stream = 0});
 };
 
-TEST_F(Reading, WaitsAtTheSavedMarkWithOneRequest) {
+TEST_F(Reading, WaitsAtTheSavedMarkWithOneRequestAndAtAStallWithOneForEachHolder) {
   announce(0);
-  pass(10 * kSecond);
+  pass(90 * kMillisecond);
   EXPECT_THAT(receivers<msg::Read>(), ElementsAre(0));
+  pass(20 * kMillisecond);
+  EXPECT_THAT(receivers<msg::Read>(), ElementsAre(1));
+  pass(10 * kSecond);
+  EXPECT_THAT(receivers<msg::Read>(), IsEmpty());
 }
 
 TEST_F(Reading, MovesOnFromASilentHolderAndTakesNoTickTwice) {

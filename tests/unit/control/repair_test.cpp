@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/losses.h"
+#include "control/time_outs.h"
 #include "placement/memory.h"
 #include "unit/protocol/lone_node.h"
 
@@ -57,6 +58,57 @@ TEST_F(RepairTest, AHiccupMovesNothing) {
   up.erase(0);
   wait(500 * kMillisecond);
   EXPECT_TRUE(repair_placement(context, detector).moves.empty());
+}
+
+class PacedRepairTest : public RepairTest {
+ protected:
+  PacedRepairTest() {
+    context.progress.clock = 1;
+    context.start_clock({1, 0}, context.now);
+  }
+  const Holders at_home{{0, true}, {1, true}};
+  const Holders with_stand_in{{0, true}, {1, true}, {3, false}};
+};
+
+TEST_F(PacedRepairTest, AStallOfTheHostCopiesNothing) {
+  up.erase(0);
+  EXPECT_EQ(repaired(kReportGap + 80 * kMillisecond), at_home);
+}
+
+TEST_F(PacedRepairTest, ASuspectsStandInStoresAndThenBecomesItsSubstitute) {
+  up.erase(0);
+  EXPECT_EQ(repaired(kSuspicionTime), with_stand_in);
+  catch_up(0, 3).live = false;
+  EXPECT_EQ(repaired(500 * kMillisecond), with_stand_in);
+  EXPECT_EQ(repaired(200 * kMillisecond), (Holders{{3, true}, {1, true}, {0, false}}));
+}
+
+TEST_F(PacedRepairTest, AStandInGoesOnceTheSuspectHasCaughtUpAndIsNotCalledAgainSoon) {
+  up.erase(0);
+  EXPECT_EQ(repaired(kSuspicionTime), with_stand_in);
+  up.insert(0);
+  catch_up(0, 0).durable = kSaved - kBlockTicks;
+  EXPECT_EQ(repaired(), with_stand_in);
+  catch_up(0, 0);
+  EXPECT_EQ(repaired(), at_home);
+
+  up.erase(0);
+  EXPECT_EQ(repaired(500 * kMillisecond), at_home);
+  up.insert(0);
+  wait(10 * kSecond);
+  up.erase(0);
+  EXPECT_EQ(repaired(kSuspicionTime), with_stand_in);
+}
+
+TEST_F(PacedRepairTest, NobodyIsSuspectedWhenManyAreOverdueOrTheLeaderItselfHasStalled) {
+  run_for(300 * kMillisecond, [] {});
+  detector.review();
+  EXPECT_FALSE(detector.overdue(0));
+  wait(kMillisecond);
+  up = {1};
+  wait(300 * kMillisecond);
+  EXPECT_TRUE(detector.overdue(0));
+  EXPECT_FALSE(detector.suspected(0));
 }
 
 TEST_F(RepairTest, BeforeTheFirstTickANodeMayBeSilentForLonger) {
