@@ -57,7 +57,7 @@ class PlacementRepair {
       if (failed(nodes_[slot])) fill(slot, substitute(slot));
     }
     for (const std::size_t slot : {0, 1}) {
-      if (detector_.suspected(nodes_[slot]) && !std::getenv("MYELIN_TRY_NO_THIRD")) add_stand_in(slot);
+      if (detector_.suspected(nodes_[slot])) add_stand_in(slot);
     }
     std::vector<Holder> returning;
     for (const std::size_t slot : {0, 1}) {
@@ -76,12 +76,6 @@ class PlacementRepair {
     for (const NodeId node : nodes_) {
       if (!redundant && std::ranges::find(holders, node, &Holder::node) == holders.end())
         holders.push_back({node});
-    }
-    // An experiment: a third holder that stores all the time.
-    if (std::getenv("MYELIN_TRY_STANDING_THIRD") && holders.size() == 2 && !context_.progress.over()) {
-      for (NodeId node = 0; node < run_.nodes.size(); ++node) nodes_.push_back((module + node) % run_.nodes.size());
-      const auto third = std::ranges::find_if(nodes_, [&](NodeId node) { return sound(node) && apart(node, 0) && apart(node, 1); });
-      if (third != nodes_.end()) holders.push_back({*third});
     }
     return holders;
   }

@@ -11,13 +11,6 @@ constexpr Nanos kLongestWithOneCopy = 10 * kSecond;
 constexpr Nanos kFaultLasts = 5 * kSecond;
 constexpr Tick kLongestGapInSamples = 19;
 
-// An experiment: shipments take as long as those of a module of 200,000 neurons.
-[[maybe_unused]] const bool kFullSize = std::getenv("MYELIN_TRY_FULL_SIZE") && (full_size = [](ByteView bytes) -> std::size_t {
-  const Message message = decode_envelope(bytes).message;
-  const auto* shipment = std::get_if<msg::Shipment>(&message);
-  return shipment ? shipment->blocks.size() * 40'000 + shipment->checkpoints.size() * 2'400'000 : 0;
-});
-
 // Returns what undoes it.
 std::function<void()> strike(Cluster& cluster, NodeId node, const std::string& fault) {
   World& world = cluster.world();

@@ -2,8 +2,6 @@
 
 namespace myelin::sim {
 
-std::size_t (*full_size)(ByteView) = nullptr;
-
 void Network::mend(std::uint32_t from, std::uint32_t to) {
   if (const auto found = cuts_.find({from, to}); found != cuts_.end()) cuts_.erase(found);
 }
@@ -51,10 +49,6 @@ void Network::send(Machine& from, Peer to, std::optional<Channel> channel, Bytes
     arrival += from.link_.delay + random.between(0, from.link_.jitter);
     if (!channel && takes_datagram(*connection, from, message.size()))
       return send_datagram(*connection, from, arrival, std::move(message));
-  }
-  if (full_size && channel == Channel::kBulk && from.id() < nodes_ && !is_client(to)) {
-    if (const std::size_t bytes = full_size(message))  // at 30 MB/s for each sender
-      arrival = busy_until_[from.id()] = std::max(arrival, busy_until_[from.id()]) + static_cast<Nanos>(bytes) * 33;
   }
   if (random.chance(wires.stall_chance)) arrival += random.between(0, wires.stall);
   Connection::End& end = connection->other(connection->end_at(from));

@@ -8,8 +8,6 @@
 
 namespace myelin::sim {
 
-extern std::size_t (*full_size)(ByteView);
-
 struct Wires {
   Nanos delay = 500 * kMicrosecond;  // one way
   Nanos jitter = 200 * kMicrosecond;
@@ -95,7 +93,6 @@ class Network {
   std::uint32_t nodes_;
   std::map<Route, std::shared_ptr<Connection>> routes_;
   std::multiset<std::pair<std::uint32_t, std::uint32_t>> cuts_;
-  std::map<std::uint32_t, Nanos> busy_until_;
   Peer next_client_ = kFirstClient;
   std::uint64_t messages_ = 0;
 };
