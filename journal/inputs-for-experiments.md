@@ -60,3 +60,8 @@ At a load of 15, a million gave 6 and 10 late samples and 1 late tick, and setti
 At a million, the machine's load decides the figures and not the camera. The third run of each of the last two rows had the camera on connections of its own, which
 cannot show on loopback: they are for a real network, where a whole frame to three members takes many milliseconds. Ten million does not keep time here. The profile is flat,
 and 41% of it is on the nodes' own threads, where copying and encrypting lead. Sorting and Elias-Fano coding at the client would cut the bytes about fourfold, and is the next thing to try.
+
+## The disk that an event takes
+
+All nodes together, for a camera of 1,000 events a tick whose pixels are recorded: 24 bytes an event after 2,000 ticks and 19 after 20,000, and 15 in a fork. What grows is 4 bytes on each of three members,
+and 2 in the record's two copies. The rest is the module logs and the snapshots of the input log, which do not grow. Packing indices to 19 bits would save 5 of those 14 bytes. It was not built, since it needs a new format of entry.

@@ -41,10 +41,31 @@ an accepted sample would be called late. Older outcomes are now kept sparsely, t
 
 Readers sorted inputs in a window of 85 s. Widening it to the lateness would have held an hour of samples, so a second cursor goes ahead and collects only the old markers.
 
+## Punctual samples that were marked late
+
+With that camera 0.4 to 1.4% still were, about once a chunk. On a busy machine counts of late samples say little, so a preloaded library timed the CPU that a node's own thread
+used between two waits, and took a stack in the long turns. The snapshot was the suspect, and was only one of four causes. All members come to them at about the same entry, so no witness helps.
+
+| on the node's thread | longest turn | now |
+|---|---|---|
+| copying the whole log to rewrite its file | 82 ms | entries are shared, and the disk's thread copies them |
+| encoding the snapshot | 55 ms | a copy of the ledger is encoded on the archive's thread |
+| growing and shifting the window of samples | 35 ms | it lies in pages, which that copy shares |
+| freeing an archived chunk | 7 ms | on the archive's thread |
+
+Runs of 10 s in turn, with a deadline of 20 ms for the camera and 5 ms for a sensor of 10 channels, at a load of 55 to 80 on 32 cores:
+
+| | before | after |
+|---|---|---|
+| CPU in turns of over 4 ms, ms | 1,745, 1,177, 1,008 | 472, 203, 139 |
+| late samples of the camera | 123, 119, 44 | 58, 0, 0 |
+| of the small sensor | 288, 227, 95 | 211, 47, 1 |
+
+The load fell during these. At a load of about 30, neither had one in 13,760. A sample is still timed when a member reads it, so one is late if all three lack a core until its deadline.
+The kernel's time stamps were not tried: a camera fills a socket's buffer within such a stall.
+
 ## Left
 
 - A tick's lateness is stored as 32 bits of microseconds, so it reads as 35.8 minutes from there on.
 - If the log's disks or network cannot take a sensor's rate at all, members drop what is over 128 MiB behind, and the sender keeps it until it can be marked.
-- With the camera of 8,192 rates, 0.4 to 1.4% of punctual samples are still marked late, on a shared machine with a deadline of 50 ms. They come about once a chunk, when all three members copy
-  their window into a snapshot at once. Reserving the buffers showed no gain above the noise. The snapshot should be made on another thread. With 512 rates it was 13 of 124,785.
-- That camera's largest node levels off at 825 to 875 MB, from 75 s to 120 s.
+- With the camera of 8,192 rates, the largest node levels off at 825 to 875 MB, from 75 s to 120 s.

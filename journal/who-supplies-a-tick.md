@@ -39,3 +39,20 @@ in turn, on one machine of 32 cores with a load of 20 or more:
 
 With a load of about 16, all three took 1.4 to 2.2 ms after the change. `send` with `actuator()` still overlaps. Not tried: letting a step return once the leader has proposed its samples. That
 saves the sync, but a new leader could then give their ticks to another connection.
+
+Mean ms for a step, with 200 neurons and a delay of 20 ticks, three runs in turn at a load of 30:
+
+| ticks in a step | c06a77d | with the rule |
+|---|---|---|
+| 1 | 0.06 to 0.07 | 1.35 to 1.52 |
+| 20 | 0.80 to 0.87 | 1.49 to 1.85 |
+
+Of about 1.7 ms, the question takes 0.2 (a step without samples asks none), the disk 0.7 (the same run in `/dev/shm`), and wake-ups of threads the rest. Neither of the first two can go while
+"a refused step supplies nothing" and "a step that has returned comes first" hold, so both stay. Against a replay, steps of 20 ticks take 1.14 to 1.29 with 40,000 neurons, where c06a77d took
+1.05 to 1.20. A lighter brain cannot hide the sync: 2.7 with 16,384 Poisson sources, where it was 0.9.
+
+## When a node is killed
+
+A step waited 123 to 136 ms if the leader was killed or paused. Members had the patience of an idle run, since only paced ones counted as live, and the client then found the new leader, and offered
+again, by periods of 25 ms. Now a lock-step run is live for a second after each seal, a waiting step asks all members, and offers are repeated as soon as another leads. That gave 7 to 25 ms.
+The price at a load of 40 was up to 5 needless take-overs in 500 steps, with no change in the median that showed above the noise. Losing another node still costs 3 to 47 ms, as before.
