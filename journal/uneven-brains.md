@@ -49,7 +49,7 @@ Letting a burst that cannot be ridden keep no extra nodes in use gave `burst` 30
 
 | | was | is | from |
 |---|---|---|---|
-| whose pace | the worse side's | the first side's | unpaced `lab` took 0.78 to 0.82 and `tight` 1.17 to 1.31. The first side gave 0.83 and 1.25, the worse 0.90 and 1.35 |
+| whose pace | the worse side's | the first side's | unpaced `lab` took 0.78 to 0.82 on the slower set, and `tight` 1.17 to 1.31. The first side gave 0.83 and 1.25, the worse 0.90 and 1.35 |
 | messages of `k` senders with a batch of `b` | `1 / b` | `1 / (b − 1 + 1/k)` | `tight` sent 417 and 508. The old count was 244 and 318, the new 326 and 397 |
 | a hop's wait for each | 0.035 ms | 0.045 | round trips rose by 0.08 ms for each message of a node, and the count is low |
 | weight of the p90 | 0.5 | 0.25 | those round trips extrapolate to 2.1 ms without messages, where the ping was 1.7 and its p90 3.3 |

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "model/limits.h"
+#include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/pairing.h"
 #include "splitting/cutter.h"
@@ -176,7 +177,11 @@ class Splitter {
         {model, wiring, nodes, splitting.plan.work, costs, copies, options}, pairs_of(splitting.plan));
     for (std::size_t phase = 0; phase < paces.size(); ++phase)
       paces[phase] = std::max(paces[phase], even_ms(costs.total_in(phase)));
-    return {choice, std::move(splitting), judged_ms(paces)};
+    const std::vector<double> bytes = node_bytes(model, splitting.plan, nodes.size(), copies);
+    const bool fits = std::ranges::equal(bytes, nodes, [](double needed, const NodeSpec& node) {
+      return node.memory == 0 || needed <= node.memory;
+    });
+    return {choice, std::move(splitting), fits ? judged_ms(paces) : INFINITY};
   }
 
   void add_verdicts(Outcome& outcome) const {

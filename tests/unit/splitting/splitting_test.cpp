@@ -133,6 +133,16 @@ TEST(Splitting, CutsWhatNoNodeHasTheMemoryFor) {
   EXPECT_EQ(choose_parts(model, costs_of(model, {0.1F}), {nodes}, {}).parts.size(), 3);
 }
 
+TEST(Splitting, TakesNoPartsThatLeaveAnotherModuleNoRoom) {
+  const Model model = seeded(area("a") + area("b"));
+  const Costs costs = costs_of(model, {0.1F, 12});
+  std::vector<NodeSpec> nodes = equal_nodes(4, 8);
+  const SplitConditions conditions{nodes, 2, {.one_way_ms = 0}};
+  EXPECT_EQ(choose_parts(model, costs, conditions, {}).parts.size(), 1 + 2);
+  for (NodeSpec& node : nodes) node.memory = 1.3e9;
+  EXPECT_TRUE(choose_parts(model, costs, conditions, {}).parts.empty());
+}
+
 TEST(Splitting, GoesOnUnpacedUntilTheWorkIsEven) {
   const Cluster local{.machines = 8, .one_way_ms = 0, .paced = false};
   EXPECT_EQ(split(area("a"), {16}, local).parts.size(), 4);
