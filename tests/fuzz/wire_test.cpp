@@ -42,13 +42,12 @@ std::vector<Message> client_messages(const Setup& setup) {
           msg::Bulletin{.progress = initial_progress(setup), .members = {0, 1, 2}}};
 }
 
-// A client has the right to stop the run, to give a sample for a tick that has none, and to displace an
-// open one by a step.
+// A client has the right to stop the run, and to give a sample for a tick that has none.
 bool may_change_the_run(const Bytes& bytes) {
   try {
     const Message message = decode_envelope(bytes).message;
     const auto is_new = [](const msg::Offer& offer) {
-      return (offer.of_step || offer.sample.tick % 3 != 0) && offer.sample.values.size() == 2;
+      return offer.sample.tick % 3 != 0 && offer.sample.values.size() == 2;
     };
     const auto* offers = std::get_if<msg::Offers>(&message);
     return std::holds_alternative<msg::Stop>(message) ||
