@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
-#include "consensus/log_file.h"
 
 namespace myelin {
 namespace {
@@ -58,6 +57,13 @@ void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {
   }
   if (!loaded.damaged && !loaded.spoiled) return;
   loaded.state ? log.replace(files, as_copy(*loaded.state)) : files.remove(log.path());
+  files.remove(log.kept_path());
+}
+
+void drop_damaged_kept_log(Files& files, const LogFile& log, const consensus::LogState& state) {
+  if (!files.exists(log.kept_path()) || !log.parse(files.read(log.kept_path())).damaged) return;
+  // A power cut can undo a removal.
+  files.replace(log.kept_path(), kept_file(log, state));
   files.remove(log.kept_path());
 }
 

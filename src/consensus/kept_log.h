@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "consensus/log_file.h"
 #include "platform/files.h"
 
 namespace myelin {
@@ -17,5 +18,8 @@ void keep_log(Files& files, const std::string& folder, Digest salt, ByteView fil
 void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std::int64_t entries);
 // Leaves of a damaged log what can be read. No member may have it open.
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
+// For a member that has just stored `state` whole. Otherwise every restart would find damage, and nobody
+// could vouch for it.
+void drop_damaged_kept_log(Files& files, const consensus::LogFile& log, const consensus::LogState& state);
 
 }  // namespace myelin

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "consensus/kept_log.h"
+
 namespace myelin::consensus {
 namespace {
 
@@ -58,8 +60,9 @@ void LogWriter::write(LogState& state, bool whole) {
   busy_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kInputLog,
-      [record, log, file = file_](Files& files) {
+      [record, log, file = file_, afresh = !appendable_](Files& files) {
         log ? file.replace(files, {record->marks, log->suffix(-1)}) : file.extend(files, *record);
+        if (afresh) drop_damaged_kept_log(files, file, *log);
         return record->marks;
       },
       [this](Marks marks, const std::string& error) {

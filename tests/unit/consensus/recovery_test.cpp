@@ -99,6 +99,19 @@ TEST_F(Recovery, NobodyCanVouchForADamagedOrEmptyDisk) {
   }
 }
 
+TEST_F(Recovery, ADamagedKeptLogDoesNotCountAgainstAMemberThatWasAdmittedSince) {
+  finish_run();
+  const std::string own = kFile;
+  machine(1).files().replace(own.substr(0, own.rfind("input.log")) + "kept.log", Bytes(100));
+  for (const NodeId node : {0, 1, 2}) start(node);
+  workload.entry_every = kMillisecond;
+  ASSERT_TRUE(becomes_healthy() && commits(10));
+  lose_all_power();
+  for (const NodeId node : {0, 1}) start(node);
+  for (const NodeId node : {0, 1}) vouch(node);
+  EXPECT_TRUE(commits(10, kSecond));
+}
+
 TEST_F(Recovery, ADiskThatIsDamagedBeforeAChangeOfMembersDoesNotPassForANewOne) {
   const std::size_t before_change = machine(1).files().read(kFile).size();
   replace_dead(2, 3);
