@@ -374,3 +374,44 @@ Not tried: separate machines, full sizes, and a move for a long round trip.
 compacted one, so damage to that member's chunk would have hidden entries that two disks had. And the audit counted every disk, even an empty one, as
 holding the joint log's entries, so it never checked that those had two copies. Both now go by each disk's own log. Trusting that log only up to its own
 commit mark was not enough: the seed then failed at entry 4,090, since the mark is stored late. A log of the newest ballot is trusted whole.
+
+## Forks, repair, late runs, receipts and slices
+
+A model that wrote none of it checked 914e950, and again b8933c9 and **fc878dc**, on one machine at a load of 20 to 70 on 32 cores. No history had a wrong answer or lost saved data.
+Later commits were not checked.
+
+| promise | tried with | at |
+|---|---|---|
+| Slices, receipts, early forks and forks of forks | two modules of 53,000 to 81,000 neurons with sensors of each kind, interventions and probes, some in parts, on four nodes of 2 to 4 threads, with loss and delay. Kills and pauses in the run, its fork and that one's fork, paced or in lock-step. Receipts, streams and event spikes were held against the log, and the record against a replay on one thread; from b8933c9 on, the first run's by c06a77d | 28 such lines, 8 of them at fc878dc |
+| No race | such lines with a random sleep before most statements of the tick path | 11 after finding 21's mend |
+| | ThreadSanitizer: four such runs, `test_realtime`, `test_platform` and `Stages` | no report, up to b8933c9 |
+| `verify`'s go-ahead | a run, an early fork and its fork on five nodes. Five times: files flipped, cut or removed, or a disk wiped or moved; `verify`; a machine lost; then read, fork and resume | 14 seeds, up to b8933c9 |
+| A run that is minutes late | 170 s at a tenth of real time, with a camera and the leader killed five times: 154 s behind, all 212,502 punctual samples accepted, 1,690 others marked, nodes at most 300 MB | 914e950 |
+| Earlier formats | five runs of 01a7080 and c06a77d, two in parts, interrupted or killed: verified, resumed, replayed and forked | 914e950, b8933c9 |
+| All of `tests/faults` | 80 of 80 | 914e950 |
+| The simulation, in every mode | about 4,300 fresh seeds, of which three failed | findings 22 to 24 |
+
+A first late run had 1% of its samples late. It did not time its own sends. With Python's garbage collector off, none was.
+
+| | finding | outcome |
+|---|---|---|
+| 21 | After a whole tick, a thread still settling the task before could close that tick again, between two releases. Found by reading. All accesses are atomic, so ThreadSanitizer is silent, and the simulation cannot stop between them. Two aimed sleeps ended nodes within a second | 06284f8 swaps the releases |
+| 22 | A damaged `kept.log` stayed on a resumed run's member, so each restart made it a copy again, and nobody could vouch for it after another machine's loss (seed 842104323 at b8933c9) | It is dropped once the member has rewritten its own file. A unit test holds that; the seed no longer takes that path |
+| 23 | `--forks --seed 953100604` at fc878dc: a member of a fork 24 ms old returns with a damaged `current` on a full disk, and never takes part again, so there is no leader | open |
+| 24 | `--seed 953103000` at fc878dc: with 20 parts on the two machines left, five copies still trail after 9 s. Saving goes on | open |
+| 25 | A stored run decoded a disk's whole log for each compacted entry asked for. Six `late` seeds had not ended after 14 minutes | 3.5 minutes |
+
+A node that an invariant ends is started again, and the record stays right. So a check of records alone misses a fault like 21: look at the nodes' logs too.
+
+| changed test | as strict? |
+|---|---|
+| Pruning in `late` may be 8 chunks further behind | Justified: one module waits for no other, as in an unpaced run. Seed 0 keeps 17,920 of 157,632 ticks, against limits of 16,384 before and 49,152 now |
+| A fork's logs are aged from what it inherited (ae20a6d) | Yes: they cannot be older than the fork |
+| No audit of a fork's state before it saves a tick of its own | Wider than its reason. Now only modules with synapse lists are let off |
+| The mirror with tight links: at least 2 pairs of 10 | No. It is exactly 10 again |
+| A node's load within 1e-6, not 1e-9 | The costs are floats now. 1e-7 holds |
+| `NamesAModuleTooHeavyForItsNode` is given its cost | Yes for the verdict, whose assertions are unchanged: costs are measured now |
+| `splitting_test`: 5.3 cores for 5, 1.55 ms for 1.5, no rule for lesser peaks | Justified: parts are charged for look-ups, which a new case holds, and the rule was taken back |
+| Batches, both copies' messages, 24 machines for 28, packets that are not shared | Yes: exact values for the new rules, and 28 is kept for a heavier load |
+| Hedging, holding, `Effort`, `prepare`, a job's width, `--ordinary` | Gone with their code. `Stages` and `TickThreads` take over the same bits on any threads |
+| The archive's copies are counted by host | Stricter |
