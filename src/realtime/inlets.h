@@ -21,6 +21,8 @@ class Inlets {
   // Opens the module's feeds, if need be, and forgets what ticks before `tick` took in.
   void need_from(ModuleId module, Tick tick);
   void close(ModuleId module);
+  // A copy here has stopped, so those that it fed must hear it from elsewhere at once.
+  void review_suppliers() { sweep_at_ = now_; }
   // Whether this node's copy of a module does, and so may keep its receivers waiting.
   void note_giving_way(ModuleId module, bool gives_way);
   // The feed's module has waited for it since `since`. Returns when to call again, if it still does.

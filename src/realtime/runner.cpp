@@ -60,6 +60,7 @@ Nanos Runner::poll(Tick paced_limit, bool gives_way, Nanos now) {
     pipeline_.reset();
     halting_ = false;
     context_.projected[module_].close();
+    inlets_.review_suppliers();
     for (const std::uint32_t actuator : context_.run->wiring.modules[module_].actuators)
       context_.actuated[actuator].close();
   }

@@ -59,5 +59,36 @@ TEST_F(RunnerTest, ALoggedBlockWithoutItsIntakeIsAFailureAndNoTickOfItIsComputed
   EXPECT_EQ(output->tick, 0);
 }
 
+TEST_F(RunnerTest, WhenASenderLeavesThisNodeItsNewHolderIsAskedAtOnce) {
+  const auto asked_for_link = [&] {
+    std::vector<Peer> nodes;
+    for (const auto& [node, message] : std::exchange(datagrams, {})) {
+      for (const msg::Want& want : std::get<msg::Subscribe>(message).wants) {
+        if (want.feed == context.run->feeds.into(0).front() && want.from != msg::kCancel)
+          nodes.push_back(node);
+      }
+    }
+    return nodes;
+  };
+  ticks->post([&] {
+    scheduler->open(1, nullptr);
+    scheduler->order(1, {.output = std::make_shared<RunnerOutput>(),
+                         .checkpoint = testing::checkpoint_at(0, 1),
+                         .logged_end = 0});
+  });
+  run_for(50 * kMillisecond, [] {});
+  datagrams.clear();
+
+  // The new placement comes first, and the copy here still serves.
+  context.placement.holders[1] = {{1, true}, {2, false}};
+  ++context.placement.version;
+  ticks->post([&] { scheduler->follow(RunView(context, std::make_shared<Placement>(context.placement))); });
+  run_for(2 * kMillisecond, [] {});
+  EXPECT_THAT(asked_for_link(), ::testing::IsEmpty());
+  ticks->post([&] { scheduler->close(1); });
+  run_for(2 * kMillisecond, [] {});
+  EXPECT_THAT(asked_for_link(), ::testing::ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace myelin
