@@ -25,7 +25,9 @@ constexpr double kMessageBudget = 5;
 constexpr double kHighStrain = 0.9;
 // What a node does not use is there for a failed one's modules, for bursts, and for its network, which is
 // slow on a full machine.
-constexpr double kHighestLoad = 2.0 / 3;
+constexpr double kAmpleLoad = 2.0 / 3;
+// This leaves less, but lets a node hold a whole cluster of tight loops. See journal/slices.md.
+constexpr double kHighestLoad = 3.0 / 4;
 // A node is bad if it adds this much more to a loop than the median one. Such machines also stall, which the
 // pace does not show, so up to a quarter are spared whatever it says. See journal/choosing-machines.md.
 constexpr double kBadHopMs = 0.25;
@@ -131,13 +133,14 @@ class Planner {
   std::vector<std::vector<Pair>> fewer_nodes(std::vector<Pair> pairs) const {
     std::vector<std::vector<Pair>> choices;
     if (problem_.options.fill == Fill::kEven || pinned()) return choices;
-    while (pairs.size() > 1 && choices.size() < kMostFullerDrafts) {
-      std::size_t count = evenly_filled(pairs.size() * 3 / 4);
-      while (count < pairs.size() && !have_room(std::span(pairs).first(count), peak_work(), kHighestLoad))
-        ++count;
-      if (count == pairs.size()) break;
-      pairs.resize(count);
-      choices.push_back(pairs);
+    for (const double load : {kAmpleLoad, kHighestLoad}) {
+      while (pairs.size() > 1 && choices.size() < kMostFullerDrafts) {
+        std::size_t count = evenly_filled(pairs.size() * 3 / 4);
+        while (count < pairs.size() && !have_room(std::span(pairs).first(count), peak_work(), load)) ++count;
+        if (count == pairs.size()) break;
+        pairs.resize(count);
+        choices.push_back(pairs);
+      }
     }
     return choices;
   }
@@ -158,7 +161,7 @@ class Planner {
     while (pairs.size() > evenly_filled(all.size() - spared)) {
       std::vector<Pair> rest = pairs;
       rest.erase(std::ranges::max_element(rest, {}, worse_ms));
-      if (!have_room(rest, problem_.costs.total(), kHighestLoad)) break;
+      if (!have_room(rest, problem_.costs.total(), kAmpleLoad)) break;
       if (!have_room(rest, peak_work(), 1) && have_room(all, peak_work(), 1)) break;
       pairs = std::move(rest);
     }

@@ -402,8 +402,9 @@ TEST(Placement, SparesBadNodesUnlessTheWorkNeedsThem) {
 }
 
 TEST(Placement, DoesNotCrowdTheBestNodesForTightLoops) {
-  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1, 4).size(), 24);
-  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.4F, 1, 4).size(), 28);
+  // The fewest pairs that stay under three quarters of their threads.
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1, 4).size(), 22);
+  EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.4F, 1, 4).size(), 24);
 }
 
 TEST(Placement, KeepsTheMirrorOnFullNodesAndBreaksItOnlyForMemory) {
