@@ -397,7 +397,7 @@ A first late run had 1% of its samples late. It did not time its own sends. With
 |---|---|---|
 | 21 | After a whole tick, a thread still settling the task before could close that tick again, between two releases. Found by reading. All accesses are atomic, so ThreadSanitizer is silent, and the simulation cannot stop between them. Two aimed sleeps ended nodes within a second | 06284f8 swaps the releases |
 | 22 | A damaged `kept.log` stayed on a resumed run's member, so each restart made it a copy again, and nobody could vouch for it after another machine's loss (seed 842104323 at b8933c9) | It is dropped once the member has rewritten its own file. A unit test holds that; the seed no longer takes that path |
-| 23 | `--forks --seed 953100604` at fc878dc: a member of a fork 24 ms old returns with a damaged `current` on a full disk, and never takes part again, so there is no leader | open. By reading, `send_setup` answers nobody until the log has a clock, and the command opens a node only once |
+| 23 | `--forks --seed 953100604` at fc878dc: a member of a fork 24 ms old returns with a damaged `current` on a full disk, and never takes part again, so there is no leader | `send_setup` answered nobody until the log had a clock, which needed that member, and the command opens a node only once. Now a fork's node answers, unless it is a founder whose command is still there. Going by the command alone failed the seed: it had opened the restarted nodes. A life-cycle test holds both cases |
 | 24 | `--seed 953103000` at fc878dc: with 20 parts on the two machines left, five copies still trail after 9 s. Saving goes on | Overload, not starvation. Each machine must step 20 parts of 0.4 ms a tick on 8 threads: exactly 100%, before 0.02 ms for each task. So no order of tasks lets a trailing copy gain. Both ran flat out, at 18,100 of the 20,000 steps a second. The judge is unchanged, so such a draw still fails |
 | 25 | A stored run decoded a disk's whole log for each compacted entry asked for. Six `late` seeds had not ended after 14 minutes | 3.5 minutes |
 | 26 | `--mode drift --seed 9600035`: a tick 12 ms late. A sender's copy moved away from its receiver's node. Suppliers were chosen on the new placement while that copy still ran, and again only 20 ms later | They are chosen again when a copy stops. `RunnerTest` holds that |

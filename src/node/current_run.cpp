@@ -102,6 +102,8 @@ archive::OpenRun CurrentRun::open() const {
   return {refounding_.left(), refounding_.left() != 0};
 }
 
+bool CurrentRun::claimed() const { return claim_ && host_.now() < claim_->since + kLongestClaim; }
+
 void CurrentRun::claim_for(const Asker& asker) {
   if (is_client(asker.peer)) claim_ = {asker.peer, host_.now()};
 }
@@ -130,7 +132,7 @@ void CurrentRun::receive(OpenRequest request) {
                  fmt::format("another run is in progress, though halted: resume or stop it (its id is {})",
                              layout::run_folder(participant_->id())));
   }
-  if (participant_ && claim_ && is_client(asker.peer) && host_.now() < claim_->since + kLongestClaim) {
+  if (participant_ && claimed() && is_client(asker.peer)) {
     if (host_.now() < claim_->since + kTimeToHear) return;  // of its end, or the end of its command
     return reply(asker, "another run is starting");
   }
@@ -207,6 +209,7 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
           if (participant_) leave(participant_->id());
           tenure_ = std::move(joined.tenure);
           joined_at_ = host_.now();
+          founder_ = joined.founding;
           spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
           run_host_.emplace(host_, identity_.names, *joined.run);
           participant_.emplace(*run_host_, *run_host_->in_run(identity_.id), std::move(joined.run),
@@ -241,7 +244,10 @@ void CurrentRun::request_setup(NodeId from, RunId run) {
 
 void CurrentRun::send_setup(Peer to) {
   // Until the log has begun, only the command opens nodes: a member opened from here would not be a founder.
-  if (participant_->progress().clock == 0 || sending_setup_ || host_.backlog(to, Channel::kBulk) > 0) return;
+  // A fork's members have their log beforehand and vote without that, so only its launch is waited for.
+  const bool forked = participant_->blueprint()->options.forked_at.has_value();
+  if (participant_->progress().clock == 0 && (!forked || (founder_ && claimed()))) return;
+  if (sending_setup_ || host_.backlog(to, Channel::kBulk) > 0) return;
   sending_setup_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,

@@ -51,6 +51,7 @@ class CurrentRun {
 
   void hear_of_other_run(Peer from, const Envelope& envelope);
   void receive(OpenRequest request);
+  bool claimed() const;
   void claim_for(const Asker& asker);
   void reply(const Asker& asker, std::string refusal);
   void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists);
@@ -71,6 +72,7 @@ class CurrentRun {
   Tenure tenure_;
   RunGeneration declined_;
   Nanos joined_at_ = 0;
+  bool founder_ = false;  // it joined at the run's launch, and has not restarted
   RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&CurrentRun::leave, this),
                                [this] { stored_.forget(); }};
   std::optional<Claim> claim_;

@@ -3,7 +3,10 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include "consensus/replicated_log.h"
 #include "sim/life_cycle/site.h"
+#include "store/layout.h"
+#include "store/node_files.h"
 
 namespace myelin::sim {
 namespace {
@@ -138,6 +141,44 @@ TEST_P(LifeCycle, AStopWithoutTwoMembersLosesNothingThatTheyHold) {
   site.world().run_for(3 * kSecond);
   EXPECT_GE(site.stop().saved, saved);
   finish_and_compare(end);
+}
+
+// The disks are as a blackout leaves them before the fork's first entry.
+TEST_P(LifeCycle, AMemberThatForgetsAForkBeforeItsFirstLeaderIsBroughtBack) {
+  myelin::Setup& fork = site.folder();
+  fork.options.forked_at = fork.options.first_tick;
+  for (const NodeId machine : site.listed()) {
+    site.world()[machine].lose_power();
+    write_setup(site.world()[machine].files(), fork.id, setup_file(fork));
+  }
+  for (const NodeId member : fork.plan.members)
+    found_log(site.world()[member].files(), layout::input_log(fork.id), fork.id, fork.plan.members);
+  const NodeId victim = fork.plan.members[0];
+  const NodeId other = fork.plan.members[1];
+  if (GetParam() % 4 >= 2) {
+    // A command opens each node once, and stays. With a member away there is still no leader.
+    for (const NodeId machine : site.listed()) {
+      if (machine != other) site.start(machine);
+    }
+    site.found(0);
+    site.world().run_for(kSecond);
+    ASSERT_TRUE(site.view().nodes()[victim].opened.has_value());
+    site.world()[victim].lose_power();
+  }
+  Files& damaged = site.world()[victim].files();
+  damaged.replace(GetParam() % 2 == 0 ? std::string(layout::kCurrent) : layout::setup(fork.id), Bytes(40));
+  for (const NodeId machine : site.listed()) {
+    if (machine != victim && !site.world()[machine].running()) site.start(machine);
+  }
+  site.world().run_for(kSecond);
+  site.start(victim);
+
+  site.world().run_for(kTimeToRepair);
+  EXPECT_EQ(read_current_run(damaged), fork.id);
+  EXPECT_TRUE(read_setup(damaged, fork.id).has_value());
+  site.verify();
+  EXPECT_NE(site.view().leader(), kNoNode);
+  EXPECT_NE(site.view().progress().clock, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LifeCycle, testing::Range(0, 8));
