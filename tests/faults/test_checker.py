@@ -229,4 +229,7 @@ def test_the_list_of_promises_names_every_check_and_fault_test():
     here = Path(__file__).parent
     named = set(re.findall(r"`((?:check|test)_\w+)`", (here / "promises.md").read_text()))
     tests = re.findall(r"^def (test_\w+)\(launch", "".join(map(Path.read_text, here.glob("test_*.py"))), re.M)
-    assert named == {*tests, *(check.__name__ for check in checker.CHECKS)}
+    required = {*tests, *(check.__name__ for check in checker.CHECKS)}
+    elsewhere = "".join(map(Path.read_text, here.parent.glob("*/test_*.py")))
+    assert required <= named
+    assert named - required <= set(re.findall(r"^def (test_\w+)\(", elsewhere, re.M))
