@@ -67,6 +67,8 @@ class ReplicatedLog {
   virtual void rewrite() = 0;
   // The last call. A disk that is read alone shows no more to be committed than its commit mark says.
   virtual void store_commit_mark() = 0;
+  // The disk's mark is behind, and will be written shortly.
+  virtual bool owes_commit_mark() const = 0;
   // How long a leader may be silent before another takes over. Heartbeats follow from it.
   virtual void set_patience(Nanos silence) = 0;
   // For a cold start without one member: the operator vouches that this disk, if not empty, is not old.

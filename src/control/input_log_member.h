@@ -30,7 +30,7 @@ class InputLogMember final : private LogUser {
   std::string trouble() const;  // with the disk
   void store_commit_mark() { log_->store_commit_mark(); }
   void rewrite() { log_->rewrite(); }
-  bool settled() const { return !seat_ || chunk_store_.idle(); }
+  bool settled() const { return !seat_ || (chunk_store_.idle() && !log_->owes_commit_mark()); }
 
   // The entries that this node can answer for.
   LogIndex entries() const { return (seat_ ? ledger_.progress() : context_.progress).entries; }

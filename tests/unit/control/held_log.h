@@ -19,6 +19,7 @@ struct HeldLog final : ReplicatedLog {
   bool intact() const override { return true; }
   std::string disk_error() const override { return {}; }
   void store_commit_mark() override {}
+  bool owes_commit_mark() const override { return false; }
   void rewrite() override {}
   void compact(LogIndex /*next*/, Bytes /*snapshot*/) override {}
   void set_patience(Nanos /*silence*/) override {}

@@ -88,5 +88,24 @@ TEST(InputLogMember, WithAFullDiskLetsOldEntriesGoAndCopiesThemOnceItCanWrite) {
     EXPECT_EQ(read_chunk(world[2].files(), setup.id, kLogStream, from).size(), kChunkPositions);
 }
 
+TEST(InputLogMember, IsSettledOnlyOnceItsDiskAloneShowsAllThatItApplied) {
+  myelin::Setup setup = testing::example_setup();
+  setup.nodes.pop_back();
+  sim::World world(1, 3);
+  for (const NodeId id : {0, 1})
+    world[id].start([&](Host& host) { return std::make_unique<Founder>(host, id, setup.id); });
+  world[2].start([&](Host& host) { return std::make_unique<Follower>(host, setup); });
+  const InputLogMember& member = static_cast<Follower*>(world[2].actor())->member;
+
+  const auto shown_if_settled = [&] {
+    if (member.entries() == 0 || !member.settled()) return false;
+    Files* const disk = &world[2].files();
+    const StoredLog log = read_stored_log({&disk, 1}, layout::input_log(setup.id), setup.id);
+    EXPECT_GE(log.first + std::ssize(log.entries), member.entries());
+    return member.entries() >= 100 || HasFailure();
+  };
+  EXPECT_TRUE(world.run_until(shown_if_settled, 60 * kSecond));
+}
+
 }  // namespace
 }  // namespace myelin
