@@ -416,3 +416,30 @@ A node that an invariant ends is started again, and the record stays right. So a
 | Batches, both copies' messages, 24 machines for 28, packets that are not shared | Yes: exact values for the new rules, and 28 is kept for a heavier load |
 | Hedging, holding, `Effort`, `prepare`, a job's width, `--ordinary` | Gone with their code. `Stages` and `TickThreads` take over the same bits on any threads |
 | The archive's copies are counted by host | Stricter |
+
+## Stand-ins, bursts, wide windows and young forks
+
+A model that wrote none of it checked **5e1bd25**, on one machine at a load of 20 to 40 on 32 cores. It found no wrong answer, no lost data and no hang. Timings were not judged.
+
+| promise | tried with | runs |
+|---|---|---|
+| All five, with stand-ins | the recorder and the checker on five nodes, with one or two copies. In a burst a holder is paused for 180 to 670 ms. Then it, its twin or the stand-in is killed, often with its disk. `status` showed a stand-in in 29 of 30 pauses | 10 |
+| What a stand-in saved is saved | a blackout while the holder is still paused, and readers have gone on for 350 to 540 ticks. Then `verify --rebuild`, the twin's disk removed, and `resume` | 6 |
+| A burst changes no spike | eight modules on four nodes of one thread fall hundreds of ticks behind. A node is killed in the burst, twice with its disk. The digest is that of a calm run. No output shows whether a copy followed | 4 |
+| Slices and parts give the same bits | `mammal`, `cerebellar` and `sleep` at a scale of 0.15 for 400 ticks, whole on four threads and with `--split 2` on three, against c06a77d on one | 6 |
+| Lock-step outlives its leader | the last check's lines of a run and two forks, with the leader killed in each, and paused in the first. Two paced lines lost any node | 3 and 2 lines |
+| A fork outlives a machine from its start | a member or the leader is killed and wiped before the fork has saved a tick of its own, six times while it prepares | 9 |
+| Earlier faults stay mended | the 26 shared cases | 1 each |
+| The simulation | 260 usual seeds from 771200950, 140 of `failover`, 60 of `drift` and 140 of `--forks` | none failed |
+
+Not tried: separate machines, full sizes, sanitizers, and the whole of `tests/faults`.
+
+| changed test | as strict? |
+|---|---|
+| `WaitsAtTheSavedMarkWithOneRequest` | Yes, for the new rule: one request for 90 ms, exactly one to the other holder, and then none for 10 s |
+| `DoesNotCrowdTheBestNodesForTightLoops`: a slower network, then 22 and 24 nodes for 24 and 28 | Yes: exact values for the documented three quarters. With nine tenths it fails, at 18 and 20 |
+| `ManyTightLoopsAreSlowerThanOne` | The margin of 0.07 stands, now beyond each pace's own loop. Nothing bounds the tightest of the eight loops any more |
+| A split tick takes 1.5 to 1.6 ms, not 1 to 1.55 | Narrower, but its upper bound rose by 3% for the second time. It follows the dearer hop |
+| The rare burst in `splitting_test` has 1% of the ticks | Yes: its assertions are unchanged |
+| The list of promises may name tests from other folders | Yes: it must still name every check and fault test, and any other `test_` name must exist |
+| Failover's gap in saving, 300 ms for 2 s and now for readers too; the wire's fuzzer | Stricter |
