@@ -65,3 +65,15 @@ and 41% of it is on the nodes' own threads, where copying and encrypting lead. S
 
 All nodes together, for a camera of 1,000 events a tick whose pixels are recorded: 24 bytes an event after 2,000 ticks and 19 after 20,000, and 15 in a fork. What grows is 4 bytes on each of three members,
 and 2 in the record's two copies. The rest is the module logs and the snapshots of the input log, which do not grow. Packing indices to 19 bits would save 5 of those 14 bytes. It was not built, since it needs a new format of entry.
+
+## On separate machines
+
+At 5e1bd25, four nodes and a client, each on its own machine, while a replay of the full `lab` loaded their network. A member that held two modules lost its power early in the paced run.
+
+| | |
+|---|---|
+| 10 s, a 640 × 480 camera at a million events a second, a rate sensor, `set` and `silence` | every receipt true and every accepted event logged. 141 ticks were late, and 1.0% of the camera's samples and 0.9% of the other's, three quarters of them sent in time |
+| lock-step on the three that were left | a step of 20 ticks took 14.7 ms, and 3.7 times the replay, which ran on the client's machine |
+| a fork with a lesion and a new seed | running after 3.8 s |
+
+Each record equalled its replay's. PyNN was not tried there.

@@ -84,6 +84,61 @@ So the spin went, and a module gets slices by its share of its node. Senders fir
 
 `tight` on set 2: the bare run 1.25 s a second, the product 1.17 on 24 machines and 1.31 on 28, and 1.47 with single ticks (849 messages against 417).
 
+**Set 3** (ping 1.8 to 1.9 ms, p90 3.4 to 3.7; the bare run 0% late). With a thread woken for a slice by its cost, on 24 machines, three runs of 5 s each:
+
+| slices of a region | late | cores |
+|---|---|---|
+| 4 | 14.8, 0, 0% | 102 to 105 |
+| **8** | 0.02, 0, 0% | 103 to 104 |
+| 16 | 0.12, 1.4, 1.3% | 107 to 108 |
+
+### How many machines
+
+I expected more machines to buy slack. They do not: each adds messages, and at three modules a machine the thalamus with three tight partners has one of them elsewhere. Runs of 8 to 12 s, in turn:
+
+| machines | set 3: late | set 4: late | cores | messages |
+|---|---|---|---|---|
+| 24 to 26 | 0.02, 0, 0.01% | 0.11, 0, 0% | 100 to 107 | 183 to 203 |
+| 28 | 0.28, 0.16, 0.29% | 0, 0.06, 0% | 104 to 110 | 220 to 232 |
+| 32 | 0.04, 0, 0.06% | | 111 to 112 | 277 |
+
+Two longer runs on 28 of set 3 had 0.12% and 11.4%, the second mostly in that cut loop. So placement now also tries nodes that are three quarters full. The gain in lateness is within the noise; that in messages is not.
+
+### Five minutes
+
+The figures are in [the manual](../docs/performance.md#the-full-lab), whose sets A, B and C are 3, 4 and 5. Set 4 had a ping of 1.6 ms (p90 2.7), and set 5 of 1.6 (3.0).
+
+**One lead is the verdict "too slow".** On set 4, 267 ticks were late in the first 275 s, which is under 0.1%. Then a trailing twin lost its modules, twice, and 708 were late in 25 s, and the record waited 1.4 s.
+The slow copy stops counting at once, its twin must send 20 MB while it alone computes, the three modules went to three machines, and all of it was undone after 10 s and done again. A hand-over that keeps the slow
+copy until one spare has all its modules should cost less. It is not built. On set 3 the evidence is mixed: two of five verdicts had long late spells after them, and the worst spell had none before it.
+A slow spell of the host could also cause both. On set 5 the record did not wait at any of three verdicts, and the eight worst spells began over 3 s from any of them, mostly in the last minute.
+
+Another is the input log: a quarter of the late ticks of sets 4 and 5 waited for a sample's seal, and members often sit on full machines.
+
+Not tried on a cluster: opening a tick before the last one's slices, which took 6 to 10% off a lone module on 7 threads.
+
+## One copy first
+
+The worst lateness of the full `burst` on set 3, in ms:
+
+| | with | without |
+|---|---|---|
+| 28 machines, 4 slices | 926, 953 | 936, 985 |
+| 8 slices | 829, 984 | 912, 1,254 |
+| 16 slices | 783, 749, 738 | 993 |
+| 20 machines, 16 slices | 1,003 | 1,338 |
+
+The gain grows with the slices, since a leader can use only as many threads as it has slices. It is far from the half that I hoped for. With three modules on each of two twins, one must lead two, so a third is the most.
+Sixteen slices would be better in a burst and worse the rest of the time. The release took 2,415 on 34 machines, but falls behind without a burst too.
+
+| variant | |
+|---|---|
+| follow as soon as a node's load is over its threads, and whenever the twin is ahead | `lab` on 18 machines: 76, 58 and 19% late against 74, 2 and 0.8%. Following cuts the loops within a node. No gain on `sleep` or `mammal` |
+| follow only a twin that is ahead, with no leaders (4 slices) | 872, 926: as good there. I did not try it with more slices |
+| also follow when merely late (16 slices) | 844 on 28 machines and 1,064 on 20: no better |
+
+These were switches in a trial build, and have no commit. The run is on time again only 3 s after the burst, since a tick takes 0.8 ms at best.
+
 ## On one machine
 
 Idle Zen 5 of 32 cores, one run each, equal digests.
@@ -97,6 +152,9 @@ Idle Zen 5 of 32 cores, one run each, equal digests.
 | `lab` of 20,000, far links: late | 3.1% | 0.8% | 0.3% | 0.6% |
 | `tight` of 20,000, far links: s a second | 1.14 | 1.19 | 1.05 | 1.06 |
 | `burst` of 16,000: worst, ms | 395 | 405 | 302 | |
+
+At 52a7e7b on a slower machine, medians of three in turn with c06a77d: the full `lab` 2.46 against 3.05, and 2.23 for the bare run; `lab` of 1,000 0.12 against 0.42; 4.3 cores against 4.6; 0.7% late against 99.5%; `tight` 1.14 against 1.36;
+the burst 438 ms against 869. The manual has the same against 01a7080, which still takes fewer cores for `lab` of 2,000 and for `tight`. I did not trace that; hearing both copies doubles the messages that a node takes in.
 
 ## Removed
 

@@ -98,7 +98,7 @@ Before the speed probe and the last changes to the threads; 40 machines and 6 th
 | 0.1% loss, 60 s, readers | 0.13% | 9.6 | one spell, while a slow machine was replaced |
 | `tight`, 3 s, nine runs | 99% | 553 to 1,748 | 318 to 858 messages a tick; hearing twins more made it worse |
 
-At da58579, on 39 fresh machines, came the runs of [the manual](../docs/performance.md#separate-machines). Readers had their own machine by then: beside
+At da58579, on 39 fresh machines, came the runs [below](#quiet-machines). Readers had their own machine by then: beside
 them, the rover had lost 0.43% of its samples in the run with faults. The 5-minute run had no late tick, but its record was 279 ms old at p99.9. I did not trace
 that; the log shows one machine replaced twice as too slow, and the shorter runs without such an event had 55 to 126 ms.
 
@@ -123,3 +123,61 @@ is finished was built, and lost: see [catching up](catching-up.md). The 279 ms a
 
 The first set's other runs with a replay: five faults in 80 s had 0.029% of ticks late, by at most 2.5 ms. `burst` was 863 ms late and on time 3.7 s after.
 `tight --even` took 1.12 s a second.
+
+## Quiet machines
+
+These figures are of 0.1.0. **Each row is one run**, and its record equals its replay's. The readers have a machine of their own.
+The 40 *quiet* machines lost under 0.1% of their processor time to their hosts. Their own round trip was 0.8 to 1.0 ms, so
+delay was added. The 40 *busy* ones lost up to 11%, and differed widely in speed. The quiet runs are of 5ffa26c and the busy ones of about e357e7e, so
+both precede the [building aside](../docs/transport.md#threads-of-a-node) of a substitute's modules.
+
+| Model, at full size | Machines | Readers | Length | Round trip, ms | Ticks late | Worst, ms | In the rover | Readable at p99.9, ms | Samples refused; most in a row | Messages a tick | Cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `lab` | quiet | 4 | 300 s | 1.5 | 0.006% | 9.0 | 3.3 | 47 | 0.002%; 6 | 168 | 71 |
+| | busy | 4 | 300 s | 1.4 | 0.39% | 14 | 9.7 | 103 | 0.06%; 5 | 182 | 114 |
+| the same, with five faults | quiet | 4 | 100 s | 1.5 | 0.002% | 1.0 | 0.7 | 1,675 | 0.001%; 1 | 166 | 71 |
+| with five, and a script started on every machine | busy | 4 | 80 s | 1.4 | 6.8% | 92 | 89 | 1,920 | 0.005%; 2 | 203 | 117 |
+| with three | busy | 4 | 62 s | 1.4 | 0.37% | 9.9 | 5.9 | 1,989 | 0.01%; 4 | 184 | 117 |
+| `burst` | quiet | 4 | 30 s | 1.2 | 10% | 428 | 423 | 171 | none | 187 | 81 |
+| | busy | 0 | 14 s | 1.4 | 36% | 748 | 748 | 346 | 0.007%; 1 | 247 | 128 |
+| the same, with a node killed in one burst | quiet | 4 | 42 s | 1.5 | 9.2% | 443 | 442 | 1,584 | none | 180 | 81 |
+| | busy | 0 | 15 s | 1.4 | 66% | 717 | 717 | 1,653 | 0.02%; 2 | 302 | 130 |
+| `tight` | quiet | 4 | 60 s | 1.2 | 0.003% | 0.3 | 4.5 | 48 | none | 192 | 69 |
+| | busy | 0 | 3 s | 1.6 | 99% | 1,128 | 1,129 | 117 | 0.23%; 7 | 537 | 122 |
+| ten `lab`s of 20,000 neurons a module | 200 of 4 cores, at da58579 | 4 | 30 s | 1.6 | 3.7% | 19 | 14 | 105 | 0.9%; 12 | 860 | 147 |
+
+Five faults are a pause of the input log's leader for 5 s, two power cuts, a machine cut off, and a member made ten times slower. Three are that pause, one power cut
+and the slow member.
+
+| Goal | Quiet machines | Busy machines |
+|---|---|---|
+| `lab` for 5 minutes: at most 0.1% of ticks late | met: 0.006% | **missed**: 0.39%. A hop of a 2 ms loop takes about 2.5 of its 3 ms, so a slow spell of its machines shows |
+| its first tick within 5 s | met: 1.0 s | met: 1.5 s |
+| its record readable within 200 ms at p99.9 | met: 47 ms | met: 103 ms, with three machines replaced as too slow |
+| a failure: no tick over 10 ms late | met: 1.0 ms | met in one run: 9.9 ms. **Missed** in the disturbed one: 19 ms after a fault, and 92 as the script started |
+| saving again within 2 s | met: the oldest tick waited 1.74 s | **at the limit**: 2.04 s, of which about 0.05 is usual |
+| two copies within 10 s | met: the failed holder was dropped within 5,200 ticks | met: within 5,000 |
+| `burst`: never over 500 ms late, and on time within 1 s of its end | met with little to spare: 379 to 462 ms and 0.83 to 0.99 s, in eight bursts, one of them in a run without a replay | **missed**: 748 ms and 4.9 s. The burst is limited by computing, and a tick then takes 0.85 ms |
+| and within 2 s if a machine dies in it | met: 413 ms and 0.87 s | **missed**: 717 ms, and still 80 ms late after 9.8 s |
+| `tight`: at most 0.1% late | met: 0.003% | **missed**: 1.38 s a simulated second. Transit, computing and waking take more than the 3 ms of a hop |
+
+| Goal | Measured | |
+|---|---|---|
+| 400 modules on 200 machines: at most 1% late | 3.7%, and too many samples refused. With that many machines the tunnel stalls for 7 to 15 ms every 2 s, also for a bare ping, and the late ticks have that period. One brain on 20 of the same machines had 1.9% | **missed** |
+| no node's messages or memory over twice those of one brain | 12.0 against 9.5 messages a tick, and 62 against 39 MB | met |
+| a day: constant memory, and 2 bytes a spike | see [long runs](../docs/performance.md#long-runs) | met for 3.6 million ticks |
+
+## Margins
+
+Full `lab` at da58579, in single runs without a replay, on other machines with 6 compute threads, on which it took 98 cores. All but the last have no readers.
+
+| Machines | Round trip, ms | Length | Ticks late | Worst, ms | Messages a tick |
+|---|---|---|---|---|---|
+| 32 | 1.4 | 15 s | 0 | -3.0 | 150 |
+| 28 | 1.4 | 15 s | 0 | -2.8 | 131 |
+| 39, with `--link-delay 0.4` | 2.4 | 12 s | 0 | -2.2 | 174 |
+| 39, with `--link-delay 0.9` | 3.4 | 12 s | 0.23% | 1.9 | 216 |
+| 40, with one copy, one module each | 1.5 | 5 s | 3.6% | 17 | 143; `quiet` 142 |
+| 40, with 0.1% of packets lost | 1.3 | 60 s | 0.13% | 9.6 | 352 |
+
+So it needs about 28 such machines, with nothing in hand for a failure, and a round trip under about 3 ms. The busy ones have no margin at 40.
