@@ -8,19 +8,25 @@ namespace {
 // In bytes or spikes.
 constexpr std::size_t kFullMessage = 256 << 10;
 
+// A node that is behind a source's memory catches up from its twin, so it has no use for later frames.
+Tick first_to_send(Peer peer, const Track& source, Tick next) {
+  return is_client(peer) ? std::max(next, source.from()) : next;
+}
+
 }  // namespace
 
-// A node that is behind a source's memory catches up from its twin, so it has no use for later frames.
 Tick FrameSender::unsent(Peer peer, const Audience::Subscription& subscription) const {
-  const Track& source = subscription.source;
-  const Tick next =
-      is_client(peer) ? std::max(subscription.next.load(), source.from()) : subscription.next.load();
-  return source.end_from(next) - next;
+  const Tick first = first_to_send(peer, subscription.source, subscription.next);
+  return subscription.source.end_from(first) - first;
+}
+
+bool FrameSender::has_batch(Peer peer, const Audience::Subscription& subscription) const {
+  return unsent(peer, subscription) >= context_.run->feeds[subscription.feed].batch;
 }
 
 bool FrameSender::is_due(const Audience::Subscriber& subscriber) const {
   return std::ranges::any_of(subscriber.subscriptions, [&](const auto& subscription) {
-    return unsent(subscriber.peer, *subscription) >= context_.run->feeds[subscription->feed].batch;
+    return has_batch(subscriber.peer, *subscription);
   });
 }
 
@@ -28,7 +34,7 @@ void FrameSender::review(const std::shared_ptr<const Audience>& audience, Module
   const auto found = audience->of_module.find(module);
   if (found == audience->of_module.end()) return;
   for (const auto& [subscriber, subscription] : found->second) {
-    if (unsent(subscriber->peer, *subscription) < context_.run->feeds[subscription->feed].batch) continue;
+    if (!has_batch(subscriber->peer, *subscription)) continue;
     if (due_.empty()) {
       due_since_ = began;
       noticed_at_ = context_.host->now();
@@ -52,7 +58,7 @@ void FrameSender::send_due() {
 bool FrameSender::cut(Peer peer, Audience::Subscription& subscription) {
   const Feed& feed = context_.run->feeds[subscription.feed];
   for (Tick next = subscription.next;;) {
-    const Tick first = is_client(peer) ? std::max(next, subscription.source.from()) : next;
+    const Tick first = first_to_send(peer, subscription.source, next);
     if (first > kMaxTick) return false;
     ticks_.reset(first);
     subscription.source.read(first, first + kMaxFrameTicks, [&](Track::Values values) {

@@ -35,6 +35,7 @@ class FrameSender {
   Nanos due_since() const { return due_since_; }
   void send_due();
 
+  bool has_batch(Peer peer, const Audience::Subscription& subscription) const;
   bool is_due(const Audience::Subscriber& subscriber) const;
   // One message. What is still due afterwards is left to the receiving thread.
   void send(const Audience::Subscriber& subscriber);

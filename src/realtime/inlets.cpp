@@ -50,7 +50,7 @@ void Inlets::close(ModuleId module) {
 }
 
 void Inlets::note_giving_way(ModuleId module, bool gives_way) {
-  if (gives_way && !giving_way_[module]) sweep_at_ = now_;
+  if (gives_way && !giving_way_[module]) review_suppliers();
   giving_way_[module] = gives_way;
 }
 

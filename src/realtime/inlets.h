@@ -21,7 +21,7 @@ class Inlets {
   // Opens the module's feeds, if need be, and forgets what ticks before `tick` took in.
   void need_from(ModuleId module, Tick tick);
   void close(ModuleId module);
-  // A copy here has stopped, so those that it fed must hear it from elsewhere at once.
+  // A copy here has stopped or gives way, so those that it fed must hear it from elsewhere at once.
   void review_suppliers() { sweep_at_ = now_; }
   // Whether this node's copy of a module does, and so may keep its receivers waiting.
   void note_giving_way(ModuleId module, bool gives_way);

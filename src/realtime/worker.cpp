@@ -33,6 +33,7 @@ void Worker::finish() {
   // Who subscribed during the task has not had its ticks.
   const ModuleId module = task_.pipeline->module();
   context_->refresh(agenda_, version_);
+  // A slice may be short, but its frames are not to wait for the next one as a small module's do.
   sender_.review(agenda_.audience, module,
                  task_.kind == Task::Kind::kWhole ? task_.began : task_.began - kShortTask);
 }
