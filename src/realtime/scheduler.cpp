@@ -16,10 +16,12 @@ std::unique_ptr<TickWorker> Scheduler::make_worker(unsigned thread) {
   return std::make_unique<Worker>(context_, thread);
 }
 
-// Timers are always a little late.
 void Scheduler::read_clock() {
   now_ = context_->host->now();
-  if (now_ - kTickLength > poll_due_) context_->figures.stalled.add(now_ - std::exchange(poll_due_, kNever));
+  const Nanos uncounted = context_->stalled_by(now_) - static_cast<Nanos>(context_->figures.stalled.nanos);
+  if (uncounted == 0) return;
+  context_->figures.stalled.add(uncounted);
+  context_->expect_poll(kNever);
 }
 
 void Scheduler::follow(RunView view) {
@@ -106,7 +108,7 @@ Nanos Scheduler::poll() {
   if (const unsigned threads = survey(agenda_, UINT_MAX, now_).threads_wanted())
     context_->host->wake(threads);
   const Nanos wake = std::min({gate_moves_at, look_again, inlets_.poll(), outlets_.poll(now_)});
-  poll_due_ = std::max(wake, now_);
+  context_->expect_poll(std::max(wake, now_));
   return wake;
 }
 

@@ -39,7 +39,6 @@ class Scheduler final : public TickActor {
   Agenda agenda_;
   bool agenda_changed_ = true;
   Nanos now_ = 0;
-  Nanos poll_due_ = kNever;
   Inlets inlets_{*context_, agenda_.view, now_};
   Outlets outlets_{*context_, agenda_.view};
   Precedence precedence_{*context_, agenda_.view};

@@ -35,6 +35,17 @@ class TickContext {
     return (feed.kind == Feed::Kind::kSensor ? sealed : actuated)[feed.index];
   }
 
+  // The receiving thread says when it is next due. If it is much later than that, the process has stood
+  // still.
+  void expect_poll(Nanos due) { stalls_begin_ = due - static_cast<Nanos>(figures.stalled.nanos); }
+  // How long it has in all. Another thread may be the first to wake from a stall, and must know of it too.
+  Nanos stalled_by(Nanos now) const {
+    const Nanos begin = stalls_begin_;
+    const auto counted = static_cast<Nanos>(figures.stalled.nanos);
+    // Timers are always a little late.
+    return now - kTickLength - counted > begin ? now - begin : counted;
+  }
+
   void publish(const Agenda& next) {
     agenda_.publish(std::make_unique<Agenda>(next));
     ++version_;
@@ -64,6 +75,7 @@ class TickContext {
  private:
   Published<Agenda> agenda_;
   std::atomic<std::uint64_t> version_ = 0;
+  std::atomic<Nanos> stalls_begin_ = kNever;  // were they all in one piece, which ends after the next poll
 };
 
 }  // namespace myelin

@@ -37,7 +37,7 @@ void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView&
 
   if (from < view.end) finished_ = {view.has_clock ? view.clock : 0, now + view.clock_offset};
   const Pacer pacer(context_.run->options, view);
-  const auto stalled = static_cast<Nanos>(context_.figures.stalled.nanos);
+  const Nanos stalled = context_.stalled_by(now);
   for (Tick tick = from; tick < to; ++tick) {
     const auto slot = static_cast<std::size_t>(tick % kBlockTicks);
     lateness_us_[slot] = pacer.lateness_us(tick, now);
