@@ -50,7 +50,14 @@ struct Counter {
 
 template <class Stream, class T>
 void write(msgpack::packer<Stream>& out, const T& value) {
-  if constexpr (Struct<T>) {
+  if constexpr (requires { value.omits_last_field(); }) {
+    const std::size_t count =
+        std::tuple_size_v<decltype(value.fields())> - (value.omits_last_field() ? 1 : 0);
+    out.pack_array(count);
+    std::size_t next = 0;
+    std::apply([&](const auto&... members) { ((next++ < count ? write(out, members) : void()), ...); },
+               value.fields());
+  } else if constexpr (Struct<T>) {
     write(out, value.fields());
   } else if constexpr (kIs<T, std::tuple> || kIs<T, std::pair>) {
     out.pack_array(std::tuple_size_v<T>);

@@ -68,6 +68,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
   const std::vector<std::uint32_t>& projections = wiring.modules[module].projections;
   auto built = build_bundles(model, projections, layout_, parallel, options.lists);
   for (std::size_t index = 0; const std::uint32_t projection : projections) {
+    if (model.projections[projection].plasticity) throw InputError("this build does not simulate plasticity");
     std::vector<InputChannels::Origin> origins;
     for (const Share& sources : shares_of(model, model.projections[projection].from)) {
       const std::size_t link = std::ranges::find(links_, sources.part, &Link::source) - links_.begin();

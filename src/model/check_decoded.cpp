@@ -6,6 +6,7 @@
 #include "model/cells.h"
 #include "model/load.h"
 #include "model/parts.h"
+#include "model/read_plasticity.h"
 #include "model/shapes.h"
 #include "model/wiring.h"
 
@@ -92,6 +93,29 @@ void check_targets(const Model& model, const Group& group) {
   check_ranges(model, group, [](Cell cell) { return !is_source(cell); });
 }
 
+void check_plasticity(const Model& model, const Projection& projection, const Plasticity& plasticity) {
+  MYELIN_WELL_FORMED(plasticity.rule <= Plasticity::Rule::kTsodyks &&
+                     plasticity.delay_is <= Plasticity::DelayIs::kDendritic);
+  Plasticity others = plasticity;
+  for (const RuleParameter& parameter : parameters_of(plasticity.rule))
+    MYELIN_WELL_FORMED(parameter.bounds.hold(std::exchange(others.*parameter.member, 0)));
+  for (std::size_t rule = 0; rule < kPlasticityRules.size(); ++rule) {
+    for (const RuleParameter& parameter : parameters_of(static_cast<Plasticity::Rule>(rule)))
+      MYELIN_WELL_FORMED(others.*parameter.member == 0);
+  }
+  MYELIN_WELL_FORMED(plasticity.modulator.has_value() == plasticity.is_modulated());
+  if (const Modulator* spikes = plasticity.modulating_spikes()) {
+    check_group(model, spikes->from);
+    MYELIN_WELL_FORMED(spikes->delay >= 1 && spikes->channels >= 1);
+  } else if (plasticity.modulator) {
+    MYELIN_WELL_FORMED(plasticity.rule == Plasticity::Rule::kDopamine &&
+                       plasticity.modulator->sensor < model.sensors.size() &&
+                       plasticity.modulator->from.ranges.empty());
+  }
+  MYELIN_WELL_FORMED(!parameter_conflict(plasticity) &&
+                     !plasticity_fault(projection, plasticity, model.sensors));
+}
+
 void check_projection(const Model& model, const Projection& projection) {
   check_group(model, projection.from);
   check_targets(model, projection.to);
@@ -108,6 +132,7 @@ void check_projection(const Model& model, const Projection& projection) {
   MYELIN_WELL_FORMED(projection.rows_apart == 0 ||
                      (projection.rule == Rule::kList && projection.list.size() == 0 &&
                       projection.rows_apart <= limits::kListedSynapses));
+  if (projection.plasticity) check_plasticity(model, projection, *projection.plasticity);
 }
 
 void check_stimulus(const Model& model, const Stimulus& stimulus) {
@@ -129,8 +154,7 @@ void check_sensors(const Model& model) {
   std::size_t channels = 0;
   std::int64_t intervened = -1;  // the last module that takes interventions
   for (const Sensor& sensor : model.sensors) {
-    MYELIN_WELL_FORMED(sensor.kind <= Sensor::Kind::kInterventions &&
-                       sensor.channels <= limits::kSourceChannels);
+    MYELIN_WELL_FORMED(sensor.kind <= Sensor::Kind::kLevel && sensor.channels <= limits::kSourceChannels);
     check_ranges(model, sensor.to, [&](Cell cell) { return sensor.drives(cell); });
     if (sensor.takes_interventions()) {
       const ModuleSpec& module = model.modules[sensor.to.module];
@@ -145,7 +169,7 @@ void check_sensors(const Model& model) {
     MYELIN_WELL_FORMED(limits::kAmplitude.hold(sensor.gain));
     MYELIN_WELL_FORMED(sensor.deadline >= 0 && sensor.delay >= 0 && sensor.delay <= kMaxDelay);
     MYELIN_WELL_FORMED(sensor.deadline < sensor.delay || sensor.deadline == 0);
-    if (sensor.kind == Sensor::Kind::kCurrent) channels += sensor.channels;
+    if (sensor.reaches_cells()) channels += sensor.channels;
   }
   MYELIN_WELL_FORMED(channels <= limits::kSensorChannels);
 }
@@ -184,15 +208,16 @@ void check_decoded(const Projection& projection, const SynapseList& list) {
     MYELIN_WELL_FORMED(synapse.target < targets && limits::kAmplitude.hold(synapse.weight));
     MYELIN_WELL_FORMED(synapse.delay >= projection.min_delay && synapse.delay <= projection.max_delay);
   }
+  MYELIN_WELL_FORMED(!projection.plasticity || !listed_weight_fault(list, *projection.plasticity));
 }
 
 void check_decoded(const Model& model) {
   MYELIN_WELL_FORMED(!model.modules.empty() && model.modules.size() <= limits::kModules);
   MYELIN_WELL_FORMED(model.projections.size() <= limits::kProjections);
   for (const ModuleSpec& module : model.modules) check_module(module);
+  check_sensors(model);
   for (const Projection& projection : model.projections) check_projection(model, projection);
   for (const Stimulus& stimulus : model.stimuli) check_stimulus(model, stimulus);
-  check_sensors(model);
   check_outputs(model);
   check_parts(model);
   MYELIN_WELL_FORMED(std::ranges::is_sorted(model.reseedings, {}, &Reseeding::tick));

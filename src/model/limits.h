@@ -20,7 +20,7 @@ inline constexpr std::size_t kPopulations = 65'536;
 inline constexpr std::size_t kProjections = 262'144;
 inline constexpr std::size_t kGroupRanges = 4'194'304;  // a group counts once for each of its populations
 inline constexpr std::size_t kListedSynapses = 100'000'000;
-inline constexpr std::size_t kSensorChannels = 4096;  // of currents
+inline constexpr std::size_t kSensorChannels = 4096;  // of currents and levels
 
 // In one sensor of rates or spikes.
 inline constexpr std::size_t kSourceChannels = 1 << 20;
@@ -62,6 +62,9 @@ inline constexpr Bounds kSourceRate{0, 1000};
 inline constexpr Bounds kStimulusRate{0, 1e8};
 inline constexpr Bounds kProbability{0, 1};
 inline constexpr Bounds kDeviation{0, 1e9};
+inline constexpr Bounds kPairingTime{0.1, 1000};  // tau_plus and tau_minus
+inline constexpr Bounds kKernelTime{0, 1000};     // a teacher's onset and peak
+inline constexpr double kLeastWeightBound = 1e-12;
 
 // Names go unquoted into CSV, paths and groups.
 constexpr bool is_valid_name(std::string_view name) {

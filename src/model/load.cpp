@@ -6,6 +6,7 @@
 
 #include "model/cells.h"
 #include "model/read_module.h"
+#include "model/read_plasticity.h"
 #include "model/read_projection.h"
 #include "model/read_sensors.h"
 #include "model/wiring.h"
@@ -130,11 +131,11 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
   for (const Field& table : root.tables("stimulus")) model.stimuli.push_back(read_stimulus(table, groups));
   model.sensors = read_sensors(
       named_tables(root, "sensor", {"name", "to", "kind", "channels", "gain", "deadline", "delay"}),
-      root.tables("module"), model.modules, groups);
+      root.tables("module"), modulated_groups(root), groups);
   model.actuators = read_actuators(root, groups);
   model.probes = read_probes(root, groups, model.modules);
   // Last, so that a slip elsewhere is reported without waiting for large synapse files.
-  model.projections = read_projections(root, groups, file.parent_path());
+  model.projections = read_projections(root, model.sensors, groups, file.parent_path());
   return model;
 }
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "base/types.h"
+#include "model/plasticity.h"
 #include "model/synapse_list.h"
 
 namespace myelin {
@@ -41,14 +41,6 @@ constexpr bool responds_next_tick(Cell cell) {
   return !is_source(cell) && cell != Cell::kIfCurrDelta && cell != Cell::kIzhikevich;
 }
 
-// Half-open.
-struct NeuronRange {
-  NeuronId first = 0;
-  NeuronId last = 0;
-  NeuronId size() const { return last - first; }
-  MYELIN_FIELDS(first, last)
-};
-
 // A grid on the unit square, in row order, with a neuron in the middle of each field.
 struct Shape {
   std::uint32_t rows = 0;
@@ -78,19 +70,6 @@ struct ModuleSpec {
   MYELIN_FIELDS(name, populations, nodes)
 };
 
-// Neurons of one module. Index i of the group is the i-th neuron of its ranges, which ascend, are not
-// empty, and lie within one population each. They adjoin, except around the spike sources left out of a `to`.
-struct Group {
-  ModuleId module = 0;
-  std::vector<NeuronRange> ranges;
-  NeuronId size() const {
-    NeuronId total = 0;
-    for (const NeuronRange& range : ranges) total += range.size();
-    return total;
-  }
-  MYELIN_FIELDS(module, ranges)
-};
-
 enum class Rule : std::uint8_t {
   kOneToOne,
   kAllToAll,
@@ -116,6 +95,12 @@ struct Projection {
   std::uint32_t rows_apart = 0;  // of a list that is kept apart from the model, whose `list` is then empty
   std::optional<std::uint64_t> weight_seed;  // in place of `seed`, for the draws that choose no pair
   double sigma = 0;                          // of kGaussian
+  std::optional<Plasticity> plasticity;
+  // So that a static model has the bytes, and so the hash, that it had in runs already stored.
+  bool omits_last_field() const { return !plasticity; }
+  const Modulator* modulating_spikes() const {
+    return plasticity ? plasticity->modulating_spikes() : nullptr;
+  }
   // Whether targets are redrawn at each spike, from the same random words as the weights.
   bool is_redrawn() const { return rule == Rule::kFixedOutdegree || rule == Rule::kFixedTotal; }
   // For kProbability, the expected number.
@@ -142,7 +127,7 @@ struct Projection {
     return static_cast<double>(list.size() + rows_apart);
   }
   MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart,
-                weight_seed, sigma)
+                weight_seed, sigma, plasticity)
 };
 
 struct Stimulus {
@@ -161,9 +146,9 @@ struct Stimulus {
 };
 
 // A stream of inputs. Those of kInterventions stand for modules' declarations: they come last, and are named
-// after their modules.
+// after their modules. One of kLevel modulates synapses into its `to`, and changes no cell.
 struct Sensor {
-  enum class Kind : std::uint8_t { kCurrent, kRate, kSpikes, kInterventions };
+  enum class Kind : std::uint8_t { kCurrent, kRate, kSpikes, kInterventions, kLevel };
   std::string name;
   Group to;
   std::uint32_t channels = 1;
@@ -174,15 +159,18 @@ struct Sensor {
   MYELIN_FIELDS(name, to, channels, gain, deadline, delay, kind)
 
   bool takes_interventions() const { return kind == Kind::kInterventions; }
+  // Rather than spike sources.
+  bool reaches_cells() const { return kind == Kind::kCurrent || kind == Kind::kLevel; }
   // A sample then has a value for each channel, and acts until the next. Otherwise it has any number.
-  bool holds() const { return kind == Kind::kCurrent || kind == Kind::kRate; }
+  bool holds() const { return reaches_cells() || kind == Kind::kRate; }
   bool drives(Cell cell) const {
-    if (kind == Kind::kCurrent) return !is_source(cell);
+    if (reaches_cells()) return !is_source(cell);
     return takes_interventions() || cell == (kind == Kind::kRate ? Cell::kPoissonSource : Cell::kArraySource);
   }
 };
 
-inline constexpr std::array<std::string_view, 3> kSensorKinds = {"current", "rate", "spikes"};
+// As the model file has them.
+inline constexpr std::array<std::string_view, 5> kSensorKinds = {"current", "rate", "spikes", "", "level"};
 inline constexpr const char* kInterventionsSuffix = ".interventions";
 
 struct Actuator {

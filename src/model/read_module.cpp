@@ -13,10 +13,7 @@ namespace myelin {
 namespace {
 
 Cell read_cell(const Field& field) {
-  const std::vector<std::string_view> names = names_of(cell_specs());
-  const auto found = std::ranges::find(names, field.text());
-  if (found == names.end()) field.fail(unknown_name("cell", field.text(), names));
-  return static_cast<Cell>(found - names.begin());
+  return static_cast<Cell>(field.index_among(names_of(cell_specs()), "cell"));
 }
 
 // A distribution, or { values = [...] }.

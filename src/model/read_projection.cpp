@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "model/read_module.h"
+#include "model/read_plasticity.h"
 #include "model/shapes.h"
 #include "model/synapse_file.h"
 #include "model/wording.h"
@@ -139,14 +140,15 @@ void read_listed(const Field& table, const std::filesystem::path& folder, std::s
 
 }  // namespace
 
-std::vector<Projection> read_projections(const Field& root, GroupReader& groups,
-                                         const std::filesystem::path& folder) {
+std::vector<Projection> read_projections(const Field& root, const std::vector<Sensor>& sensors,
+                                         GroupReader& groups, const std::filesystem::path& folder) {
   std::vector<Projection> projections;
   std::size_t rows_left = limits::kListedSynapses;
   for (const Field& table : root.tables("projection")) {
     if (projections.size() == limits::kProjections)
       table.fail(past_limit(limits::kProjections, "projections in a model"));
-    table.allow_only({"from", "to", "connect", "weight", "delay", "seed", "weight_seed"}, "projection key");
+    table.allow_only({"from", "to", "connect", "weight", "delay", "seed", "weight_seed", "plasticity"},
+                     "projection key");
     Projection& projection = projections.emplace_back();
     projection.from = groups.read(table.at("from"));
     projection.to = groups.read_targets(table.at("to"));
@@ -165,6 +167,8 @@ std::vector<Projection> read_projections(const Field& root, GroupReader& groups,
     } else {
       read_drawn(table, projection);
     }
+    if (const auto plasticity = table.find("plasticity"))
+      projection.plasticity = read_plasticity(*plasticity, projection, sensors, groups);
   }
   return projections;
 }

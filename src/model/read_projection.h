@@ -6,7 +6,7 @@
 namespace myelin {
 
 // Synapse files are found from `folder`.
-std::vector<Projection> read_projections(const Field& root, GroupReader& groups,
-                                         const std::filesystem::path& folder);
+std::vector<Projection> read_projections(const Field& root, const std::vector<Sensor>& sensors,
+                                         GroupReader& groups, const std::filesystem::path& folder);
 
 }  // namespace myelin

@@ -13,19 +13,15 @@ namespace {
 
 using Kind = Sensor::Kind;
 
-Kind read_kind(const Field& table) {
+Kind read_kind(const Field& table, Kind standard) {
   const std::optional<Field> field = table.find("kind");
-  if (!field) return Kind::kCurrent;
-  const auto found = std::ranges::find(kSensorKinds, field->text());
-  if (found == kSensorKinds.end())
-    field->fail(unknown_name("sensor kind", field->text(), {kSensorKinds.begin(), kSensorKinds.end()}));
-  return static_cast<Kind>(found - kSensorKinds.begin());
+  return field ? static_cast<Kind>(field->index_among(kSensorKinds, "sensor kind")) : standard;
 }
 
 // Only those of the group's populations that this kind drives.
 Group read_driven(const Field& field, const Sensor& sensor, const std::vector<ModuleSpec>& modules,
                   GroupReader& groups) {
-  if (sensor.kind == Kind::kCurrent) return groups.read_targets(field);
+  if (sensor.reaches_cells()) return groups.read_targets(field);
   Group group = groups.read(field);
   std::erase_if(group.ranges, [&](const NeuronRange& range) {
     return !sensor.drives(population_of(modules[group.module], range.first).cell);
@@ -47,11 +43,19 @@ void read_lookahead(const Field& table, Sensor& sensor) {
 }
 
 // Without its lookahead.
-Sensor read_sensor(const Field& table, const std::vector<ModuleSpec>& modules, GroupReader& groups) {
-  Sensor sensor{.name = table.at("name").text(), .kind = read_kind(table)};
-  sensor.to = read_driven(table.at("to"), sensor, modules, groups);
+Sensor read_sensor(const Field& table, const std::map<std::string, Field>& modulated, GroupReader& groups) {
+  Sensor sensor{table.at("name").text()};
+  const bool modulates = modulated.contains(sensor.name);
+  sensor.kind = read_kind(table, modulates ? Kind::kLevel : Kind::kCurrent);
+  if (sensor.kind == Kind::kLevel && !modulates) {
+    table.fail(
+        fmt::format(R"(this level would have no effect: no projection has modulator = {{ sensor = "{}" }})",
+                    sensor.name));
+  }
+  const Field to = modulates && !table.find("to") ? modulated.at(sensor.name) : table.at("to");
+  sensor.to = read_driven(to, sensor, groups.modules(), groups);
   sensor.channels = read_channels(table, sensor.to, sensor.kind == Kind::kSpikes ? sensor.to.size() : 1);
-  if (sensor.channels > limits::kSourceChannels && sensor.kind != Kind::kCurrent)
+  if (sensor.channels > limits::kSourceChannels && !sensor.reaches_cells())
     table.fail(past_limit(limits::kSourceChannels, "channels of a sensor"));
   if (const auto gain = table.find("gain")) {
     if (sensor.kind == Kind::kSpikes) gain->fail("a sensor of spikes has no gain");
@@ -88,12 +92,13 @@ std::uint32_t read_channels(const Field& table, const Group& group, std::uint32_
 }
 
 std::vector<Sensor> read_sensors(const std::vector<Field>& tables, const std::vector<Field>& module_tables,
-                                 const std::vector<ModuleSpec>& modules, GroupReader& groups) {
+                                 const std::map<std::string, Field>& modulated, GroupReader& groups) {
+  const std::vector<ModuleSpec>& modules = groups.modules();
   std::vector<Sensor> sensors;
   std::size_t currents = 0;
   for (const Field& table : tables) {
-    Sensor& sensor = sensors.emplace_back(read_sensor(table, modules, groups));
-    if (sensor.kind == Kind::kCurrent && (currents += sensor.channels) > limits::kSensorChannels)
+    Sensor& sensor = sensors.emplace_back(read_sensor(table, modulated, groups));
+    if (sensor.reaches_cells() && (currents += sensor.channels) > limits::kSensorChannels)
       table.fail(past_limit(limits::kSensorChannels, "sensor channels in a model"));
     read_lookahead(table, sensor);
   }

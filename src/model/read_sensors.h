@@ -5,8 +5,9 @@
 namespace myelin {
 
 // The [[sensor]] tables, and after them one sensor for each of the `module_tables` that takes interventions.
+// `modulated` is from modulated_groups().
 std::vector<Sensor> read_sensors(const std::vector<Field>& tables, const std::vector<Field>& module_tables,
-                                 const std::vector<ModuleSpec>& modules, GroupReader& groups);
+                                 const std::map<std::string, Field>& modulated, GroupReader& groups);
 
 // Of a sensor or an actuator.
 std::uint32_t read_channels(const Field& table, const Group& group, std::uint32_t standard = 1);

@@ -145,6 +145,14 @@ std::int64_t Field::whole(std::int64_t least, std::int64_t most) const {
   return *value;
 }
 
+std::size_t Field::index_among(std::span<const std::string_view> names, std::string_view what) const {
+  const auto found = std::ranges::find(names, text());
+  if (found != names.end() && !found->empty()) return found - names.begin();
+  std::vector<std::string_view> known(names.begin(), names.end());
+  std::erase(known, "");
+  fail(unknown_name(what, text(), known));
+}
+
 std::vector<Field> Field::items(std::string_view shape) const {
   const toml::array* array = node_->as_array();
   if (array == nullptr) must_be(shape);

@@ -35,6 +35,8 @@ class Field {
   double number() const;            // finite
   double number(limits::Bounds bounds) const;
   std::int64_t whole(std::int64_t least, std::int64_t most) const;  // 2.0 counts
+  // Which of the names this text is. An empty one is never meant.
+  std::size_t index_among(std::span<const std::string_view> names, std::string_view what) const;
 
   // `shape` describes the array to someone who wrote something else.
   std::vector<Field> items(std::string_view shape) const;

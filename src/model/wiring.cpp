@@ -20,18 +20,22 @@ std::vector<NeuronRange> united(std::vector<NeuronRange> ranges) {
 // `divide` gives a group's shares.
 std::vector<Link> links_of(const Model& model, const auto& divide) {
   std::map<std::pair<ModuleId, ModuleId>, Link> by_ends;
+  const auto join = [&](const std::vector<Share>& sources, ModuleId target, Tick lookahead, Tick reach) {
+    for (const auto& [source, senders] : sources) {
+      if (source == target) continue;
+      Link& link =
+          by_ends.try_emplace({source, target}, Link{source, target, INT64_MAX, INT64_MAX}).first->second;
+      link.lookahead = std::min(link.lookahead, lookahead);
+      link.reach = std::min(link.reach, reach);
+      link.senders.insert(link.senders.end(), senders.ranges.begin(), senders.ranges.end());
+    }
+  };
   for (const Projection& projection : model.projections) {
     const std::vector<Share> sources = divide(projection.from);
+    const Modulator* modulator = projection.modulating_spikes();
     for (const auto& [target, targets] : divide(projection.to)) {
-      const Tick reach = reach_of(model, projection, targets);
-      for (const auto& [source, senders] : sources) {
-        if (source == target) continue;
-        Link& link =
-            by_ends.try_emplace({source, target}, Link{source, target, INT64_MAX, INT64_MAX}).first->second;
-        link.lookahead = std::min<Tick>(link.lookahead, projection.min_delay);
-        link.reach = std::min(link.reach, reach);
-        link.senders.insert(link.senders.end(), senders.ranges.begin(), senders.ranges.end());
-      }
+      join(sources, target, projection.min_delay, reach_of(model, projection, targets));
+      if (modulator != nullptr) join(divide(modulator->from), target, modulator->delay, modulator->delay);
     }
   }
   std::vector<Link> links;

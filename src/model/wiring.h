@@ -7,7 +7,7 @@ namespace myelin {
 
 using LinkId = std::uint32_t;
 
-// An ordered pair of different modules with a projection between them.
+// An ordered pair of different modules with a projection, or a modulator's spikes, between them.
 struct Link {
   ModuleId source = 0;
   ModuleId target = 0;

@@ -18,6 +18,8 @@ SHA256_BEGINS = {
     "make_model lab": "10e93d22cdf348ad",
     "make_model burst": "3359ee68ca1a1b83",
     "make_model tight": "6c487bf77ec30a27",
+    "make_model lab --plastic": "fde4321bcf12d0fb",
+    "make_model region --plastic": "2bcb3cadabe7989d",
 }
 
 

@@ -1,0 +1,77 @@
+#include "model/plasticity.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace myelin {
+
+const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
+  using P = Plasticity;
+  constexpr limits::Bounds kShare{0, 1};
+  constexpr limits::Bounds kMagnitude{0, limits::kAmplitude.most};
+  constexpr limits::Bounds kTimeOrNone{0, limits::kPositive.most};
+  static const RuleParameter w_max{"w_max", &P::w_max, std::nullopt, limits::kAmplitude};
+  static const RuleParameter w_min{"w_min", &P::w_min, 0, limits::kAmplitude};
+  static const RuleParameter tau_plus{"tau_plus", &P::tau_plus, 20, limits::kPairingTime};
+  static const RuleParameter tau_minus{"tau_minus", &P::tau_minus, 20, limits::kPairingTime};
+  static const std::array<std::vector<RuleParameter>, kPlasticityRules.size()> parameters = {{
+      {w_max,
+       w_min,
+       tau_plus,
+       tau_minus,
+       {"A_plus", &P::a_plus, 0.01, kShare},
+       {"A_minus", &P::a_minus, 0.01, kShare},
+       {"mu_plus", &P::mu_plus, 0, kShare},
+       {"mu_minus", &P::mu_minus, 0, kShare}},
+      {w_max,
+       w_min,
+       tau_plus,
+       tau_minus,
+       {"A_plus", &P::a_plus, 1, kMagnitude},
+       {"A_minus", &P::a_minus, 1.5, kMagnitude},
+       {"tau_c", &P::tau_c, 1000, limits::kPositive},
+       {"tau_n", &P::tau_n, 200, limits::kPositive},
+       {"b", &P::b, 0, limits::kAmplitude}},
+      {w_max,
+       w_min,
+       {"A_plus", &P::a_plus, 0.002, kShare},
+       {"A_minus", &P::a_minus, 0.001, kShare},
+       {"onset", &P::onset, 70, limits::kKernelTime},
+       {"peak", &P::peak, 100, limits::kKernelTime}},
+      {{"U", &P::u, 0.5, kShare},
+       {"tau_rec", &P::tau_rec, 100, limits::kPositive},
+       {"tau_facil", &P::tau_facil, 0, kTimeOrNone},
+       {"tau_psc", &P::tau_psc, 0, kTimeOrNone}},
+  }};
+  return parameters.at(static_cast<std::size_t>(rule));
+}
+
+std::optional<std::string> parameter_conflict(const Plasticity& plasticity) {
+  const Plasticity& p = plasticity;
+  if (!p.changes_weights()) {
+    if (p.tau_rec != p.tau_psc) return std::nullopt;
+    return fmt::format("tau_rec must differ from tau_psc, the synapse's time constant ({})", p.tau_psc);
+  }
+  if (std::abs(p.w_max) < limits::kLeastWeightBound)
+    return fmt::format("w_max must be at least {:g} away from 0", limits::kLeastWeightBound);
+  if (p.w_min * p.w_max < 0 || std::abs(p.w_min) >= std::abs(p.w_max)) {
+    return fmt::format(
+        "w_min ({}) must lie from 0 to short of w_max ({}): a weight keeps its sign, and w_max is the bound "
+        "further from 0",
+        p.w_min, p.w_max);
+  }
+  if (p.rule != Plasticity::Rule::kTeacher) return std::nullopt;
+  if (p.onset != std::round(p.onset)) return fmt::format("onset must be whole ticks, not {}", p.onset);
+  if (p.peak < p.onset + 1)
+    return fmt::format("peak ({}) must be at least 1 after onset ({})", p.peak, p.onset);
+  return std::nullopt;
+}
+
+limits::Bounds weight_bounds(const Plasticity& plasticity) {
+  if (!plasticity.changes_weights()) return limits::kAmplitude;
+  return {std::min(plasticity.w_min, plasticity.w_max), std::max(plasticity.w_min, plasticity.w_max)};
+}
+
+}  // namespace myelin

@@ -1,0 +1,171 @@
+#include "model/read_plasticity.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "model/cells.h"
+#include "model/parts.h"
+#include "model/wiring.h"
+#include "model/wording.h"
+
+namespace myelin {
+namespace {
+
+std::string_view modulator_key(const Plasticity& plasticity) {
+  return plasticity.rule == Plasticity::Rule::kTeacher ? "teacher" : "modulator";
+}
+
+// The names of those that its synapses use, by their signs.
+std::set<std::string> time_constants_used(const Projection& projection) {
+  const auto name_for = [](bool inhibitory) { return inhibitory ? "tau_syn_I" : "tau_syn_E"; };
+  if (projection.rule != Rule::kList) return {name_for(projection.weight.mean() < 0)};
+  std::set<std::string> names;
+  const std::vector<std::uint64_t>& rows = projection.list.packed;
+  if (std::ranges::any_of(rows, [](std::uint64_t row) { return unpacked(row).weight < 0; }))
+    names.insert(name_for(true));
+  if (names.empty() || std::ranges::any_of(rows, [](std::uint64_t row) { return unpacked(row).weight > 0; }))
+    names.insert(name_for(false));
+  return names;
+}
+
+// One value for the whole projection leaves one state for each source, not for each synapse.
+double synaptic_time_constant(const Field& table, const Projection& projection, const ModuleSpec& module) {
+  std::set<double> values;
+  for (const std::string& name : time_constants_used(projection)) {
+    for (const NeuronRange& range : projection.to.ranges) {
+      const auto& params = population_of(module, range.first).params;
+      const Distribution value = params.contains(name) ? params.at(name) : Distribution{};
+      values.insert(value.a);
+      if (value.kind != Distribution::Kind::kConstant)
+        values.insert(value.kind == Distribution::Kind::kUniform ? value.b : value.a + value.b);
+    }
+  }
+  if (values.size() > 1) table.fail("the targets' synaptic time constants differ, so tsodyks needs tau_psc");
+  return *values.begin();
+}
+
+Plasticity::DelayIs read_delay_is(const Field& table) {
+  const std::optional<Field> field = table.find("delay_is");
+  if (!field) {
+    table.fail(
+        R"(plasticity needs delay_is: with "axonal" a pair's interval is t_post - (t_pre + delay), and with )"
+        R"("dendritic", as in NEST, it is t_post + delay - t_pre)");
+  }
+  return static_cast<Plasticity::DelayIs>(field->index_among(kDelayKinds, "delay_is"));
+}
+
+Modulator read_modulator(const Field& table, const Plasticity& plasticity, const Projection& projection,
+                         const std::vector<Sensor>& sensors, GroupReader& groups) {
+  const bool teaches = plasticity.rule == Plasticity::Rule::kTeacher;
+  if (!table.is_table()) table.must_be(R"(a table such as { from = "module.population", delay = 2 })");
+  if (const std::optional<Field> name = table.find("sensor")) {
+    if (teaches)
+      name->fail("a teacher is spikes: let a sensor of spikes drive a SpikeSourceArray, and name that");
+    for (const std::string_view key : {"from", "delay", "channels"}) {
+      if (table.find(key)) table.fail(fmt::format("a modulator with a sensor takes no {}", key));
+    }
+    table.allow_only({"sensor"}, "modulator key");
+    const auto found = std::ranges::find(sensors, name->text(), &Sensor::name);
+    if (found == sensors.end()) name->fail(unknown_name("sensor", name->text(), names_of(sensors)));
+    return {.sensor = found - sensors.begin()};
+  }
+  table.allow_only({"from", "delay", "channels", "sensor"}, fmt::format("{} key", table.label()));
+  Modulator modulator{groups.read(table.at("from")),
+                      static_cast<std::uint8_t>(table.at("delay").whole(1, kMaxDelay))};
+  if (teaches) modulator.channels = std::min(modulator.from.size(), projection.to.size());
+  if (const auto channels = table.find("channels")) modulator.channels = channels->whole(1, limits::kNeurons);
+  return modulator;
+}
+
+std::string outside_bounds(double weight, const Plasticity& plasticity) {
+  return fmt::format("the initial weight {:g} is not between w_min ({:g}) and w_max ({:g}){}", weight,
+                     plasticity.w_min, plasticity.w_max,
+                     weight * plasticity.w_max < 0 ? ": w_max must have the weights' sign" : "");
+}
+
+std::optional<std::string> modulator_fault(const Projection& projection, const Modulator& modulator,
+                                           const std::vector<Sensor>& sensors) {
+  if (!modulator.sensor) {
+    if (modulator.from.size() % modulator.channels == 0 && projection.to.size() % modulator.channels == 0)
+      return std::nullopt;
+    return fmt::format("channels ({}) must divide both the {} neurons that modulate and the {} targets",
+                       modulator.channels, modulator.from.size(), projection.to.size());
+  }
+  const Sensor& sensor = sensors.at(*modulator.sensor);
+  if (sensor.kind != Sensor::Kind::kLevel)
+    return fmt::format(R"(the sensor "{}" must be of kind "level" to modulate)", sensor.name);
+  const auto is_covered = [&](NeuronRange range) { return clipped(sensor.to, range).size() == range.size(); };
+  if (sensor.to.module == projection.to.module && std::ranges::all_of(projection.to.ranges, is_covered))
+    return std::nullopt;
+  return fmt::format(R"(the sensor "{}" needs a `to` that includes all of this projection's targets)",
+                     sensor.name);
+}
+
+}  // namespace
+
+Plasticity read_plasticity(const Field& table, const Projection& projection,
+                           const std::vector<Sensor>& sensors, GroupReader& groups) {
+  if (!table.is_table()) table.must_be(R"(a table such as { rule = "tsodyks", U = 0.2 })");
+  Plasticity plasticity{
+      static_cast<Plasticity::Rule>(table.at("rule").index_among(kPlasticityRules, "plasticity rule"))};
+  std::vector<std::string_view> keys = names_of(parameters_of(plasticity.rule));
+  keys.emplace_back("rule");
+  if (plasticity.pairs_spikes()) keys.emplace_back("delay_is");
+  if (plasticity.is_modulated()) keys.push_back(modulator_key(plasticity));
+  table.allow_only(keys, fmt::format("{} key", table.at("rule").text()));
+
+  for (const RuleParameter& parameter : parameters_of(plasticity.rule)) {
+    const bool is_left_out = parameter.standard && !table.find(parameter.name);
+    plasticity.*parameter.member =
+        is_left_out ? *parameter.standard : table.at(parameter.name).number(parameter.bounds);
+  }
+  if (!plasticity.changes_weights() && !table.find("tau_psc"))
+    plasticity.tau_psc = synaptic_time_constant(table, projection, groups.modules()[projection.to.module]);
+  if (plasticity.pairs_spikes()) plasticity.delay_is = read_delay_is(table);
+  if (plasticity.is_modulated()) {
+    plasticity.modulator =
+        read_modulator(table.at(modulator_key(plasticity)), plasticity, projection, sensors, groups);
+  }
+  if (const auto conflict = parameter_conflict(plasticity)) table.fail(*conflict);
+  if (const auto fault = plasticity_fault(projection, plasticity, sensors)) table.fail(*fault);
+  return plasticity;
+}
+
+std::map<std::string, Field> modulated_groups(const Field& root) {
+  std::map<std::string, Field> groups;
+  for (const Field& table : root.tables("projection")) {
+    std::optional<Field> field = table;
+    for (const std::string_view key : {"plasticity", "modulator", "sensor"})
+      field = field && field->is_table() ? field->find(key) : std::nullopt;
+    if (field) groups.emplace(field->text(), table.at("to"));
+  }
+  return groups;
+}
+
+std::optional<std::string> plasticity_fault(const Projection& projection, const Plasticity& plasticity,
+                                            const std::vector<Sensor>& sensors) {
+  if (projection.rule != Rule::kList) {
+    const Distribution& weight = projection.weight;
+    for (const double end : {weight.a, weight.kind == Distribution::Kind::kUniform ? weight.b : weight.a}) {
+      if (!weight_bounds(plasticity).hold(end)) return outside_bounds(end, plasticity);
+    }
+  }
+  if (auto fault = listed_weight_fault(projection.list, plasticity)) return fault;
+  return plasticity.modulator ? modulator_fault(projection, *plasticity.modulator, sensors) : std::nullopt;
+}
+
+std::optional<std::string> listed_weight_fault(const SynapseList& list, const Plasticity& plasticity) {
+  // Lists hold single precision, in which a weight at a bound may lie just past it.
+  const limits::Bounds bounds = weight_bounds(plasticity);
+  const auto least = static_cast<float>(bounds.least);
+  const auto most = static_cast<float>(bounds.most);
+  for (const std::uint64_t row : list.packed) {
+    const float weight = unpacked(row).weight;
+    if (weight < least || weight > most) return outside_bounds(weight, plasticity);
+  }
+  return std::nullopt;
+}
+
+}  // namespace myelin

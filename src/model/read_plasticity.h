@@ -1,0 +1,22 @@
+// A projection's `plasticity`.
+#pragma once
+
+#include "model/group_reader.h"
+
+namespace myelin {
+
+// Of a projection that is otherwise complete.
+Plasticity read_plasticity(const Field& table, const Projection& projection,
+                           const std::vector<Sensor>& sensors, GroupReader& groups);
+
+// By the name of each sensor that modulates: the `to` of the first projection that says so.
+std::map<std::string, Field> modulated_groups(const Field& root);
+
+// What is wrong between a projection and its plasticity, which are each sound.
+std::optional<std::string> plasticity_fault(const Projection& projection, const Plasticity& plasticity,
+                                            const std::vector<Sensor>& sensors);
+
+// The same, of listed weights alone.
+std::optional<std::string> listed_weight_fault(const SynapseList& list, const Plasticity& plasticity);
+
+}  // namespace myelin
