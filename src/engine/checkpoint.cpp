@@ -5,11 +5,20 @@
 #include "engine/numerics.h"
 #include "model/limits.h"
 
-namespace myelin::engine {
+namespace myelin {
+
+Bytes Engine::save(Bytes room) const {
+  Bytes bytes = save_unlearnt(std::move(room));
+  bytes.reserve(bytes.size() + learnt().bytes());
+  learnt().append_to(bytes);
+  return bytes;
+}
+
+namespace engine {
 namespace {
 
-// A checkpoint is the length of this as eight bytes, this, and then the neurons' arrays as they are in
-// memory.
+// A checkpoint is the length of this as eight bytes, this, the neurons' arrays as they are in memory, and
+// what synapses have learnt unless that is in pages.
 struct Header {
   std::uint32_t numerics_version = kNumericsVersion;
   Tick tick = 0;
@@ -38,7 +47,7 @@ ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) 
 
 }  // namespace
 
-Bytes ModuleEngine::save(Bytes room) const {
+Bytes ModuleEngine::save_unlearnt(Bytes room) const {
   Header header{kNumericsVersion, tick_, first_tick_, stimuli_.held(), readout_.rates()};
   for (const History& history : histories_) header.histories.push_back(history.ticks());
   header.sensor_rates = source_sensors_.held();
@@ -62,7 +71,9 @@ void ModuleEngine::load(ByteView state) {
   std::uint64_t length = 0;
   MYELIN_WELL_FORMED(state.size() >= sizeof length + state_.arrays() * array_bytes);
   std::memcpy(&length, state.data(), sizeof length);
-  MYELIN_WELL_FORMED(length == state.size() - sizeof length - state_.arrays() * array_bytes);
+  MYELIN_WELL_FORMED(length <= state.size() - sizeof length - state_.arrays() * array_bytes);
+  const ByteView learnt = state.subspan(sizeof length + length + state_.arrays() * array_bytes);
+  MYELIN_WELL_FORMED(learnt.empty() || learnt.size() == learnt_.bytes());
   auto header = decode<Header>(state.subspan(sizeof length, length));
   MYELIN_WELL_FORMED(header.numerics_version == kNumericsVersion);
   MYELIN_WELL_FORMED(header.first_tick >= 0 && header.tick >= header.first_tick &&
@@ -91,6 +102,8 @@ void ModuleEngine::load(ByteView state) {
     std::memcpy(state_.array(array) + layout_.own_slots().first,
                 state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
+  if (!learnt.empty()) learnt_.load(learnt);
+  known_spikes_.reset();
   delivery_.restore(tick_);
   if (fresh_input_) fresh_input_->restore(tick_);
 }
@@ -121,4 +134,5 @@ Digest ModuleEngine::digest() const {
   return digest;
 }
 
-}  // namespace myelin::engine
+}  // namespace engine
+}  // namespace myelin

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/parallel.h"
+#include "engine/learnt_state.h"
 #include "model/wiring.h"
 
 namespace myelin {
@@ -77,11 +78,21 @@ class Engine {
   // The rest is for when no tick is open.
   // The whole changing state, with the tick and the spikes under way: the same bytes on every copy.
   // The memory of `room` is used for them, if there is enough.
-  virtual Bytes save(Bytes room) const = 0;
-  // Goes to a saved state, earlier or later. Throws DecodeError.
+  Bytes save(Bytes room) const;
+  // The same without what synapses have learnt.
+  virtual Bytes save_unlearnt(Bytes room) const = 0;
+  // Goes to a saved state, earlier or later. One without what was learnt leaves that as it is. Throws
+  // DecodeError.
   virtual void load(ByteView state) = 0;
   // A hash of that state, the same on every copy.
   virtual Digest digest() const = 0;
+
+  // What synapses have learnt: the same bytes on every copy. Empty unless the module learns.
+  virtual engine::LearntState& learnt() const = 0;
+  // A tick whose spikes are known: `fired` is what step() gave. Synapses that were right before it are right
+  // after it, whatever the others hold, and so is all that follows from spikes and samples alone. The rest is
+  // undefined until load(). So pages that were copied at different ticks add up to one state.
+  virtual void relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) = 0;
 };
 
 // The instruction set that engines use on this machine.

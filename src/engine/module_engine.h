@@ -20,6 +20,7 @@ class ModuleEngine final : public Engine {
   Tick tick() const override { return tick_; }
   std::size_t slices() const override { return slices_.size(); }
   bool sends(std::size_t slice) const override { return slices_[slice].sends; }
+  LearntState& learnt() const override { return learnt_; }
 
   // In module_step.cpp.
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
@@ -30,9 +31,10 @@ class ModuleEngine final : public Engine {
   void advance(Tick tick, std::size_t slice) override;
   void gather_sent(Tick tick, std::vector<NeuronId>& fired) const override { gather(tick, true, fired); }
   void close(TickOutput& output) override;
+  void relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) override;
 
   // In checkpoint.cpp.
-  Bytes save(Bytes room) const override;
+  Bytes save_unlearnt(Bytes room) const override;
   void load(ByteView state) override;
   Digest digest() const override;
 
@@ -70,6 +72,7 @@ class ModuleEngine final : public Engine {
   // In module_step.cpp.
   std::size_t open(const Intake& intake, unsigned threads);
   void advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace);
+  void recall(const Slice& slice, std::vector<NeuronId>& fired) const;
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
   // In checkpoint.cpp.
@@ -93,6 +96,8 @@ class ModuleEngine final : public Engine {
   std::vector<const Link*> links_;
   std::vector<History> histories_;  // of each link, and last of the module itself
   std::deque<Bundle> bundles_;
+  mutable LearntState learnt_;
+  std::optional<std::span<const NeuronId>> known_spikes_;  // of the tick that is being relearnt
   bool hears_own_last_tick_ = false;
   Delivery delivery_;
   std::vector<Slice> slices_;

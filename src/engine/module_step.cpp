@@ -52,6 +52,25 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
   close(output);
 }
 
+void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) {
+  TickOutput output;
+  known_spikes_ = fired;
+  step(intake, output, parallel);
+}
+
+void ModuleEngine::recall(const Slice& slice, std::vector<NeuronId>& fired) const {
+  const auto take = [&, known = known_spikes_.value_or(std::span<const NeuronId>())](NeuronRange neurons) {
+    fired.insert(fired.end(), std::ranges::lower_bound(known, neurons.first),
+                 std::ranges::lower_bound(known, neurons.last));
+  };
+  fired.clear();
+  for (const Sources::Piece& piece : slice.sources) take(piece.neurons);
+  for (const auto& [group, slots, stimuli] : slice.segments) {
+    const NeuronId first = group->first_neuron + (slots.first - group->slots.first);
+    take({first, first + slots.size()});
+  }
+}
+
 // Slices read sensors' currents from a copy, and all else that samples change from the one place.
 bool ModuleEngine::may_overlap(const Intake& intake) const {
   return !hears_own_last_tick_ && !fresh_input_ && !source_sensors_.acts_on(intake.samples) &&
@@ -112,6 +131,7 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
     }
   }
   interventions_.silence(tick, fired);
+  if (known_spikes_) recall(slice, fired);
   readout_.sample(slice.slots, state_, shared.probes);
 }
 
@@ -135,6 +155,7 @@ void ModuleEngine::close(TickOutput& output) {
   readout_.filter(output.fired, output.actuators);
   histories_.back().put(tick_, output.fired);
   if (precedes_digest(tick_)) digested_ = tick_ + 1;
+  known_spikes_.reset();
   ++tick_;
 }
 

@@ -45,15 +45,20 @@ class WatchedEngine final : public Engine {
   void work(std::size_t piece) override { engine_->work(piece); }
   std::size_t proceed() override { return engine_->proceed(); }
   Tick tick() const override { return engine_->tick(); }
-  Bytes save(Bytes room) const override {
+  Bytes save_unlearnt(Bytes room) const override {
     if (const auto& tell = Cluster::current()->on_checkpoint) tell(Machine::current()->id());
-    return engine_->save(std::move(room));
+    return engine_->save_unlearnt(std::move(room));
   }
   void load(ByteView state) override {
     engine_->load(state);
     opened_ = tick();
   }
   Digest digest() const override { return engine_->digest(); }
+  engine::LearntState& learnt() const override { return engine_->learnt(); }
+  void relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) override {
+    Machine::current()->spend_step();
+    engine_->relearn(see(intake), fired, parallel);
+  }
 
  private:
   Intake see(const Intake& intake) {
