@@ -6,9 +6,17 @@ add_executable(test_sim_world world/world_test.cpp)
 target_link_libraries(test_sim_world PRIVATE sim_world GTest::gtest_main)
 gtest_discover_tests(test_sim_world DISCOVERY_MODE PRE_TEST)
 
-add_executable(test_sim_growth growth_test.cpp)
-target_link_libraries(test_sim_growth PRIVATE sim_world node client GTest::gtest_main)
+add_library(sim_brains STATIC growth/brains.cpp)
+target_link_libraries(sim_brains PUBLIC sim_world node client)
+add_executable(test_sim_growth growth/growth_test.cpp)
+target_link_libraries(test_sim_growth PRIVATE sim_brains GTest::gtest_main)
 gtest_discover_tests(test_sim_growth DISCOVERY_MODE PRE_TEST)
+
+set(join_current _ZN6myelin12join_currentERNS_5FilesERKNS_12NodeIdentityE)
+add_executable(growth_bench growth/growth_bench.cpp)
+target_link_libraries(growth_bench PRIVATE sim_brains CLI11::CLI11)
+target_compile_definitions(growth_bench PRIVATE JOIN_CURRENT_SYMBOL="${join_current}")
+target_link_options(growth_bench PRIVATE LINKER:--wrap=${join_current})
 
 add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/site.cpp cluster/scenario.cpp
                cluster/random_model.cpp)

@@ -17,7 +17,7 @@ Machine::Machine(Timeline& timeline, Network& network, std::uint32_t id)
 
 Machine::~Machine() {
   running_ = false;
-  current_ = nullptr;
+  switch_to(nullptr);
   actor_.reset();
   ticks_.end_process();
 }
@@ -28,9 +28,9 @@ void Machine::start(const std::function<std::unique_ptr<Actor>(Host&)>& make) {
   ++life_;
   cpu_ = 0;
   link_ = {};
-  current_ = this;
+  switch_to(this);
   actor_ = make(*this);
-  current_ = nullptr;
+  switch_to(nullptr);
   wake();
 }
 
@@ -79,6 +79,11 @@ void Machine::strike_mid_write(int changes, std::function<void()> fault, std::st
 
 void Machine::call_off_strike() { strike_mid_write(-1, nullptr); }
 
+void Machine::switch_to(Machine* machine, bool own_thread) {
+  current_ = machine;
+  if (on_switch) on_switch(machine, own_thread);
+}
+
 Nanos Machine::vary(Nanos mean) {
   return timeline_.random().between(mean / 2, mean * 3 / 2) * speed.slowdown;
 }
@@ -91,9 +96,9 @@ void Machine::later(Nanos delay, std::function<void()> step) {
   timeline_.after(delay, [this, life = life_, step = std::move(step)]() mutable {
     if (life != life_) return;
     if (paused_) return frozen_.push_back(std::move(step));
-    current_ = this;
+    switch_to(this);
     step();
-    current_ = nullptr;
+    switch_to(nullptr);
   });
 }
 
@@ -141,10 +146,10 @@ Nanos Machine::true_time_of(Nanos wake) {
 
 void Machine::turn() {
   busy_until_ = spend_turn(inbox_.size());
-  current_ = this;
+  switch_to(this, true);
   for (Input& input : std::exchange(inbox_, {})) handle(input);
   const Nanos next = actor_->poll();
-  current_ = nullptr;
+  switch_to(nullptr);
   turn_at(true_time_of(next));
 }
 
@@ -204,7 +209,7 @@ void Machine::start_disk(std::deque<DiskJob>& lane) {
   later(before, [this, &lane, rest = first_sync - before] {
     const std::uint64_t syncs = disk_.syncs();
     if (!run_disk_job(lane.front())) {
-      current_ = nullptr;
+      switch_to(nullptr);
       std::exchange(strike_, nullptr)();
       MYELIN_CHECK(!running_);
       return;

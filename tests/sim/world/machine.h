@@ -67,6 +67,8 @@ class Machine final : public Host {
 
   // The machine whose code runs now, if any.
   static Machine* current() { return current_; }
+  // For measuring: told of each change of that, and whether the code is the actor's own.
+  static inline thread_local std::function<void(const Machine*, bool own_thread)> on_switch;
 
   Nanos now() override { return clock_.now(); }
   std::uint64_t random() override { return timeline_.random().next(); }
@@ -94,6 +96,7 @@ class Machine final : public Host {
     std::function<void()> done;
   };
 
+  static void switch_to(Machine* machine, bool own_thread = false);
   Nanos vary(Nanos mean);
   Nanos sync_time();
   // Not if the process has ended by then, and not while it is paused.

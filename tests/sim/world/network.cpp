@@ -45,6 +45,7 @@ void Network::send(Machine& from, Peer to, std::optional<Channel> channel, Bytes
 
   Nanos arrival = timeline_.now() + wires.delay + random.between(0, wires.jitter);
   if (from.id() < nodes_ && !is_client(to)) {
+    if (on_send) on_send(from.id(), to, message);
     if (random.chance(wires.loss_chance)) return;
     arrival += from.link_.delay + random.between(0, from.link_.jitter);
     if (!channel && takes_datagram(*connection, from, message.size()))

@@ -65,6 +65,8 @@ class Network {
 
   // Called when an actor throws DecodeError.
   std::function<void(const Machine& from, const Machine& to, const DecodeError&)> on_refusal;
+  // Called for each message between nodes.
+  std::function<void(std::uint32_t from, std::uint32_t to, ByteView message)> on_send;
   std::uint64_t messages() const { return messages_; }
 
  private:

@@ -46,10 +46,10 @@ void TickLoop::turn_at(Nanos time) {
 
 void TickLoop::turn() {
   busy_until_ = machine_.spend_turn(events_.size());
-  Machine::current_ = &machine_;
+  Machine::switch_to(&machine_);
   for (const auto& event : std::exchange(events_, {})) event();
   const Nanos next = actor_ ? actor_->poll() : kNever;
-  Machine::current_ = nullptr;
+  Machine::switch_to(nullptr);
   if (actor_) turn_at(machine_.true_time_of(next));
 }
 
