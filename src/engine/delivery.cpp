@@ -18,10 +18,15 @@ Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
   return items == 0 ? Load{} : Load{items, kRouteCost + rows * row_cost};
 }
 
+// With more pieces than threads, a slow core or a wrong estimate holds the stage up less.
+std::size_t pieces_for(Cost cost, Cost least, unsigned threads) {
+  return cost >= 4 * threads * least ? 2 * threads : std::clamp<Cost>(cost / least, 1, threads);
+}
+
 }  // namespace
 
 Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices)
-    : channels_(std::move(channels)), band_width_(layout.band_width()), windows_over_(layout.bands()) {
+    : channels_(std::move(channels)), band_width_(layout.band_width()), windows_over_(layout.bands()), slices_(slices.begin(), slices.end()) {
   for (std::uint32_t index = 0; InputChannel & channel : channels_.channels()) {
     for (Route& route : channel.routes) {
       inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()),
@@ -33,8 +38,10 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
   for (Window& window : windows_) {
     const NeuronRange own = layout.own_among(window.targets);
     window.first_own = own.first;
-    window.slices =
-        std::ranges::count_if(slices, [&](NeuronRange slice) { return !is_empty(overlap(slice, own)); });
+    const auto slice_of = [&](std::uint32_t slot) -> std::uint32_t {
+      return std::ranges::upper_bound(slices, slot, {}, &NeuronRange::last) - slices.begin();
+    };
+    window.slices = {slice_of(own.first), slice_of(own.last - 1) + 1};
   }
   for (std::vector<Window*>& windows : windows_over_) {
     std::ranges::stable_sort(windows, std::greater(),
@@ -82,7 +89,8 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayo
   }
 }
 
-std::size_t Delivery::open(Tick tick, unsigned threads) {
+std::size_t Delivery::open(Tick tick, unsigned threads, bool overlaps) {
+  overlaps_ = overlaps;
   tick_ = tick;
   threads_ = threads;
   located_ = false;
@@ -108,7 +116,7 @@ std::size_t Delivery::open(Tick tick, unsigned threads) {
   }
   lend_memory(pass);
 
-  pieces_ = std::clamp<Cost>(cost_ / kWorthAPiece, 1, threads);
+  pieces_ = threads == 1 ? 1 : pieces_for(cost_, kWorthAPiece, threads);
   if (pieces_ > 1) return pieces_;
   work(0);
   return proceed();
@@ -186,30 +194,46 @@ void Delivery::locate(Portion portion) {
   finish();
 }
 
-// Returns the number of pieces.
-std::size_t Delivery::share_windows(Pass& pass) {
+void Delivery::choose_shared(Pass& pass) {
   Cost total = 0;
+  slice_costs_.clear();
+  for (const NeuronRange slots : slices_) total += slice_costs_.emplace_back(cost_of_cells(slots.size()));
+  const auto slices_under = [&](const Window& window) {
+    return std::span(slice_costs_).subspan(window.slices.first, window.slices.size());
+  };
+  // A slice that is still at the last tick has the queues that were not shared then.
+  const auto is_settled = [&](const Window& window) { return window.has_queues && overlaps_; };
   for (const Window& window : windows_) {
-    Cost& cost = pass.windows[window.index].cost;
+    auto& [first, shared, cost] = pass.windows[window.index];
     for (const Strip& strip : window.strips)
       cost += load_of(pass.due[strip.inflow].items, pass.due[strip.inflow].weight, strip.row_cost).cost;
     total += cost;
+    const std::uint32_t repeats = window.slices.size() - 1;
+    shared = is_settled(window)  ? pass_of(tick_ + 1).windows[window.index].shared
+             : window.has_queues ? repeats > 0
+                                 : repeats * cost_of_repeating(cost) > cost_of_sharing(window.targets.size());
+    for (Cost& slice : slices_under(window)) slice += shared ? 0 : cost / window.slices.size();
   }
   const Cost longest = std::max(total / threads_, 4 * kWorthAPiece);
+  for (const Window& window : windows_) {
+    auto& [first, shared, cost] = pass.windows[window.index];
+    shared |= !is_settled(window) && cost > 2 * cost_of_sharing(window.targets.size()) &&
+              std::ranges::max(slices_under(window)) > longest;
+  }
+}
+
+// Returns the number of pieces.
+std::size_t Delivery::share_windows(Pass& pass) {
+  choose_shared(pass);
   std::uint32_t widest = 0;
   cost_ = 0;
   for (const Window& window : windows_) {
-    WindowSums& sums = pass.windows[window.index];
-    // Who has a queue is the same in every tick, since a slice may still be at the one before.
-    sums.shared = window.has_queues
-                      ? window.slices > 1 || windows_over_.size() == 1
-                      : sums.cost > longest || (window.slices - 1) * cost_of_repeating(sums.cost) >
-                                                   cost_of_sharing(window.targets.size());
+    const WindowSums& sums = pass.windows[window.index];
     if (!sums.shared || sums.cost == 0) continue;
     cost_ += sums.cost;
     widest = std::max(widest, window.targets.size());
   }
-  return cost_ == 0 ? 0 : std::clamp<Cost>(cost_ / (kWorthAPiece + cost_of_own_sums(widest)), 1, threads_);
+  return cost_ == 0 ? 0 : pieces_for(cost_, kWorthAPiece + cost_of_own_sums(widest), threads_);
 }
 
 void Delivery::sum_shared(Piece& piece, Portion portion) {
@@ -280,7 +304,7 @@ std::uint64_t Delivery::deliver(Tick tick, NeuronRange slice, NeuronRange slots,
   for (const Window* window : windows_over_[slots.first / band_width_]) {
     const WindowSums& sums = pass.windows[window->index];
     PartialSums*& own = workspace.own[window->index];
-    const bool is_cut = window->slices > 1 && !window->has_queues;
+    const bool is_cut = window->slices.size() > 1 && !window->has_queues;
     const NeuronRange bands = is_cut ? overlap(window->slots, its_bands) : window->slots;
     if (!sums.shared && std::max(window->first_own, slice.first) - slots.first < slots.size() &&
         window->targets.last > slots.first)

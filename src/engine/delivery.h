@@ -28,8 +28,8 @@ class Delivery {
   Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices);
 
   // As in Engine. For one thread there are no pieces, no window is shared, and that thread must deliver to
-  // all bands before the next tick is opened.
-  std::size_t open(Tick tick, unsigned threads);
+  // all bands before the next tick is opened. If the tick `overlaps`, slices may still be at the last.
+  std::size_t open(Tick tick, unsigned threads, bool overlaps);
   void work(std::size_t piece);
   std::size_t proceed();
   // Then this for the own slots of each band, with a slice's bands in order and in one use of the workspace.
@@ -64,7 +64,7 @@ class Delivery {
     std::uint32_t index;
     NeuronRange targets;
     std::uint32_t first_own = 0;  // of those
-    std::uint32_t slices = 0;     // that have some
+    NeuronRange slices;           // that have some
     bool has_queues = false;      // whose ticks must be summed in order
     std::vector<Strip> strips;
   };
@@ -94,6 +94,7 @@ class Delivery {
   void lend_memory(Pass& pass);
   Load locating_load(const Pass& pass, const Inflow& inflow) const;
   void locate(Portion portion);
+  void choose_shared(Pass& pass);
   std::size_t share_windows(Pass& pass);
   void sum_shared(Piece& piece, Portion portion);
   PartialSums* wider_sums(const Window& window, NeuronRange slots, const Workspace& workspace) const;
@@ -105,12 +106,15 @@ class Delivery {
   std::vector<Inflow> inflows_;
   std::deque<Window> windows_;
   std::vector<std::vector<Window*>> windows_over_;  // each band, the widest first
+  std::vector<NeuronRange> slices_;
+  std::vector<Cost> slice_costs_;  // scratch
   std::array<Pass, 2> passes_;
   std::array<std::uint8_t, 2> pass_index_{};  // by the tick's parity
 
   // Of the tick that was opened last.
   Tick tick_ = 0;
   unsigned threads_ = 1;
+  bool overlaps_ = false;
   bool located_ = false;
   std::size_t pieces_ = 0;  // of its present stage
   Cost cost_ = 0;           // of those

@@ -46,7 +46,7 @@ void FreshInput::plan_channels() {
 }
 
 void FreshInput::sum(Tick tick) {
-  delivery_->open(tick, 1);
+  delivery_->open(tick, 1, false);
   workspace_.space.begin();
   Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t band = layout_.own_bands().first; band < layout_.own_bands().last; ++band) {

@@ -13,6 +13,9 @@ using Cost = std::uint64_t;
 // About what it costs to hand work to another thread, ten times over.
 inline constexpr Cost kWorthAPiece = 65'536;
 
+// Of their noise, their sums and their step.
+constexpr Cost cost_of_cells(std::uint32_t slots) { return 2 * Cost{slots}; }
+
 // Of clearing one more thread's sums for some slots, and fetching them from its cache.
 constexpr Cost cost_of_own_sums(std::uint32_t slots) { return slots / 2; }
 

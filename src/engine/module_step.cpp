@@ -94,7 +94,8 @@ std::size_t ModuleEngine::open(const Intake& intake, unsigned threads) {
   shared.sensor_currents = stimuli_.held();
   shared.probes.resize(readout_.probe_values());
   if (fresh_input_) fresh_input_->sum(opened_);
-  return delivery_.open(opened_++, threads);
+  const bool overlaps = opened_ > tick_;
+  return delivery_.open(opened_++, threads, overlaps);
 }
 
 void ModuleEngine::advance(Tick tick, std::size_t slice) {

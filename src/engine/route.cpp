@@ -8,7 +8,7 @@ namespace myelin::engine {
 namespace {
 
 constexpr Cost kSubrowCost = 6;
-constexpr Cost kCacheMissCost = 10;  // with others under way
+constexpr Cost kCacheMissCost = 24;  // with others under way
 constexpr double kQueuedEventCost = 5;
 constexpr Cost kLeastLaneCost = 16'384;
 
