@@ -93,11 +93,12 @@ std::uint64_t for_each_batch(const Subrows& subrows, const Take& take) {
   const auto fetch = listed ? fetch_batch<true> : fetch_batch<false>;
   Batch batch;
   std::uint64_t total = 0;
-  if (bundle.is_stored()) fetch(subrows, 0);
+  const bool fetches = bundle.is_stored() && !subrows.fetched;
+  if (fetches) fetch(subrows, 0);
   Cursor cursor;
   while (cursor.index < subrows.rows.size()) {
     const std::size_t size = fill(subrows, cursor, batch);
-    if (bundle.is_stored() && cursor.index < subrows.rows.size()) fetch(subrows, cursor.index);
+    if (fetches && cursor.index < subrows.rows.size()) fetch(subrows, cursor.index);
     take(batch, size);
     total += size;
   }

@@ -26,7 +26,10 @@ std::size_t pieces_for(Cost cost, Cost least, unsigned threads) {
 }  // namespace
 
 Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices)
-    : channels_(std::move(channels)), band_width_(layout.band_width()), windows_over_(layout.bands()), slices_(slices.begin(), slices.end()) {
+    : channels_(std::move(channels)),
+      band_width_(layout.band_width()),
+      windows_over_(layout.bands()),
+      slices_(slices.begin(), slices.end()) {
   for (std::uint32_t index = 0; InputChannel & channel : channels_.channels()) {
     for (Route& route : channel.routes) {
       inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()),
@@ -84,7 +87,7 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayo
                          channels_.has_lag(layout.own_among({targets.first, targets.first + 1}), lag);
     window.strips.push_back({inflow.index, strip, inflow.route.row_cost(strip), targets, counted});
     window.targets = hull(window.targets, targets);
-    window.has_queues |= bundle.is_queued();
+    window.has_queues |= inflow.route.has_queues();
     inflow.strips.push_back(strip);
   }
 }

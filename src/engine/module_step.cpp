@@ -8,14 +8,13 @@ namespace myelin::engine {
 namespace {
 
 bool ascend_within(const std::vector<NeuronId>& neurons, const std::vector<NeuronRange>& ranges) {
-  auto range = ranges.begin();
-  NeuronId least = 0;
-  for (const NeuronId neuron : neurons) {
-    while (range != ranges.end() && neuron >= range->last) ++range;
-    if (range == ranges.end() || neuron < std::max(least, range->first)) return false;
-    least = neuron + 1;
+  if (std::ranges::adjacent_find(neurons, std::greater_equal()) != neurons.end()) return false;
+  auto next = neurons.begin();
+  for (const NeuronRange range : ranges) {
+    if (next == neurons.end() || *next < range.first) break;
+    next = std::lower_bound(next, neurons.end(), range.last);
   }
-  return true;
+  return next == neurons.end();
 }
 
 bool precedes_digest(Tick tick) { return (tick + 1) % kDigestTicks == 0; }
@@ -38,13 +37,16 @@ struct ModuleEngine::Workspace {
 void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& parallel) {
   MYELIN_CHECK(opened_ == tick_);
   const unsigned threads = std::min(parallel.width(), threads_);
-  for (std::size_t pieces = open(intake, threads); pieces > 0; pieces = proceed())
-    parallel.for_each(pieces, [this](std::size_t piece) { work(piece); });
-  if (threads > 1) {
+  const auto share_out = [&](std::size_t count, const auto& body) {
     std::atomic<std::size_t> next = 0;
-    parallel.for_each(std::min<std::size_t>(threads, slices_.size()), [&](std::size_t /*thread*/) {
-      for (std::size_t slice = next++; slice < slices_.size(); slice = next++) advance(tick_, slice);
+    parallel.for_each(std::min<std::size_t>(threads, count), [&](std::size_t /*thread*/) {
+      for (std::size_t index = next++; index < count; index = next++) body(index);
     });
+  };
+  for (std::size_t pieces = open(intake, threads); pieces > 0; pieces = proceed())
+    share_out(pieces, [this](std::size_t piece) { work(piece); });
+  if (threads > 1) {
+    share_out(slices_.size(), [this](std::size_t slice) { advance(tick_, slice); });
   } else {
     Workspace& workspace = Workspace::afresh();
     for (Slice& slice : slices_) advance(tick_, slice, layout_.own_slots(), workspace);

@@ -30,28 +30,38 @@ std::uint32_t lanes_for(const Bundle& bundle, unsigned threads) {
   return threads == 1 ? 1 : (4 * threads - 1) / bundle.strips + 1;
 }
 
+NeuronRange rows_of_lane(const DueRows& due, std::uint32_t lane) {
+  const auto edge = [&](std::uint64_t lanes) -> std::uint32_t { return due.rows * lanes / due.filled_lanes; };
+  return {edge(lane), edge(lane + 1)};
+}
+
 }  // namespace
 
 Route::Route(const Bundle& bundle, const History& history, Tick lag, unsigned threads)
     : bundle_(&bundle),
       history_(&history),
       lag_(lag),
+      sums_ahead_(SumRing::suits(bundle)),
+      waits_(sums_ahead_ ? bundle.delays() : bundle.waits),
       arrivals_(bundle.delays()),
-      words_per_row_(LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1)),
-      rows_in_word_(rows_worth_keeping(bundle)) {
-  if (!bundle.is_queued()) return;
+      words_per_row_(sums_ahead_ ? 0 : LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1)),
+      rows_in_word_(sums_ahead_ ? 0 : rows_worth_keeping(bundle)) {
+  if (!has_queues()) return;
   lane_busy_until_.resize(lanes_for(bundle, threads), -1);
-  queues_.resize(lane_busy_until_.size() * bundle.strips * bundle.waits);
+  if (!sums_ahead_) queues_.resize(lane_busy_until_.size() * bundle.strips * bundle.waits);
+  while (sums_ahead_ && rings_.size() < lane_busy_until_.size()) rings_.emplace_back(bundle);
 }
 
 Cost Route::row_cost(std::uint32_t strip) const {
   const double synapses = bundle_->degree / bundle_->rows_per_source * bundle_->slots_of_strip(strip).size() /
                           bundle_->targets.size();
+  if (sums_ahead_) return 2 * kCacheMissCost + waits_ * (2 * kSubrowCost + static_cast<Cost>(synapses));
   return kSubrowCost + (bundle_->is_stored() ? kCacheMissCost : 0) +
          static_cast<Cost>(synapses * (bundle_->is_queued() ? kQueuedEventCost : 1));
 }
 
 Cost Route::locating_cost() const {
+  if (sums_ahead_) return 1;
   return (kCacheMissCost + bundle_->strips / 2) / std::clamp(rows_in_word_, 1U, bundle_->rows_per_source) + 1;
 }
 
@@ -68,7 +78,7 @@ void Route::age() {
   now_ = now_ + 1 == arrivals_.size() ? 0 : now_ + 1;
   const std::uint32_t finished = std::exchange(arrivals_[now_], 0);
   under_way_ -= finished;
-  head_ = bundle_->is_queued() ? end_ : head_ + finished;
+  head_ = has_queues() ? end_ : head_ + finished;
   first_new_ = end_;
 }
 
@@ -104,18 +114,21 @@ DueRows Route::begin_tick(Tick tick, unsigned threads) {
   admit(history_->at(tick - lag_ - bundle_->min_delay));
   if (under_way_ == 0) return {};
   const std::uint32_t rows = end_ - head_;
-  return bundle_->is_queued() ? choose_lanes(tick, threads) : DueRows{rows, rows, rows};
+  return has_queues() ? choose_lanes(tick, threads) : DueRows{rows, rows, rows};
 }
 
 DueRows Route::choose_lanes(Tick tick, unsigned threads) {
   const std::uint32_t rows = end_ - head_;
-  const Cost least = kLeastLaneCost + cost_of_own_sums(bundle_->slots_of_strip(0).size());
+  const std::uint32_t slots = bundle_->slots_of_strip(0).size();
+  // A ring is likely to be in another core's cache.
+  const Cost least =
+      kLeastLaneCost + (sums_ahead_ ? 4 * waits_ * cost_of_sharing(slots) : cost_of_own_sums(slots));
   const std::uint32_t filled = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / least + 1);
-  if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled, tick + bundle_->waits - 1);
+  if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled, tick + waits_ - 1);
   const std::uint32_t lanes =
       std::ranges::count_if(lane_busy_until_, [&](Tick last) { return last >= tick; });
-  // Filling the queues is about two thirds of the work.
-  return {rows, lanes, (2 * rows + under_way_ / bundle_->waits) / 3 + 1, now_, filled};
+  // Filling queues of events is about two thirds of the work.
+  return {rows, lanes, (sums_ahead_ ? rows : (2 * rows + under_way_ / waits_) / 3) + 1, now_, filled};
 }
 
 std::uint32_t Route::words_for_a_row(bool with_numbers) const {
@@ -165,6 +178,7 @@ void Route::locate(const DueRows& due, NeuronRange rows) {
 // Calls visit(part of the rows, whether the words that they had a tick ago tell of them).
 template <class Visit>
 void Route::for_each_age(NeuronRange rows, const Visit& visit) const {
+  if (sums_ahead_) return;
   if (rows_in_word_ == 0) return visit(rows, false);
   const NeuronRange places = {head_ + rows.first, head_ + rows.last};
   const auto emit = [&](NeuronRange run, bool kept) {
@@ -201,17 +215,28 @@ Subrows Route::subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows
 std::vector<Event>& Route::advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane,
                                           int shift) {
   std::vector<Event>* ring = &queues_[(lane * bundle_->strips + strip) * bundle_->waits];
-  const auto edge = [&](std::uint64_t lanes) -> std::uint32_t { return due.rows * lanes / due.filled_lanes; };
   if (lane < due.filled_lanes)
-    queue_subrows(subrows(due, strip, {edge(lane), edge(lane + 1)}, shift), ring, due.now);
+    queue_subrows(subrows(due, strip, rows_of_lane(due, lane), shift), ring, due.now);
   return ring[due.now];
+}
+
+SumRing& Route::advance_ring(const DueRows& due, std::uint32_t lane, int shift) {
+  if (lane < due.filled_lanes) {
+    const NeuronRange rows = rows_of_lane(due, lane);
+    rings_[lane].add({due.numbers + rows.first, rows.size()}, due.now, shift);
+  }
+  return rings_[lane];
 }
 
 std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange items, int shift,
                          const StripSums& to) {
-  if (!bundle_->is_queued()) return sum_subrows(subrows(due, strip, items, shift), to);
+  if (!has_queues()) return sum_subrows(subrows(due, strip, items, shift), to);
   std::uint64_t events = 0;
   for (std::uint32_t lane = items.first; lane < items.last; ++lane) {
+    if (sums_ahead_) {
+      events += advance_ring(due, lane, shift).take(due.now, to);
+      continue;
+    }
     std::vector<Event>& queue = advance_queues(due, strip, lane, shift);
     sum_events(queue, to);
     events += queue.size();
@@ -221,6 +246,7 @@ std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange it
 }
 
 void Route::skip(const DueRows& due, std::uint32_t strip, int shift) {
+  if (sums_ahead_) advance_ring(due, 0, shift).drop(due.now);
   if (bundle_->is_queued()) advance_queues(due, strip, 0, shift).clear();
 }
 
@@ -229,6 +255,9 @@ void Route::reset() {
   std::ranges::fill(arrivals_, 0);
   std::ranges::fill(lane_busy_until_, -1);
   for (std::vector<Event>& queue : queues_) queue.clear();
+  for (SumRing& ring : rings_) {
+    for (std::uint32_t place = 0; place < waits_; ++place) ring.drop(place);
+  }
 }
 
 }  // namespace myelin::engine

@@ -4,14 +4,14 @@
 
 #include "engine/history.h"
 #include "engine/loads.h"
-#include "engine/synapse_kernels.h"
+#include "engine/sum_ring.h"
 
 namespace myelin::engine {
 
 // What a route has to do in one tick.
 struct DueRows {
   std::uint32_t rows = 0;    // to locate
-  std::uint32_t items = 0;   // to sum in each strip: those rows, or the lanes of a queued bundle
+  std::uint32_t items = 0;   // to sum in each strip: those rows, or the lanes of its queues
   std::uint32_t weight = 0;  // that work, counted in rows
   std::uint32_t now = 0;     // the place in the ring of delays
   std::uint32_t filled_lanes = 0;
@@ -28,6 +28,8 @@ class Route {
 
   const Bundle& bundle() const { return *bundle_; }
   const History& history() const { return *history_; }
+  // Whether a spike is one row for all of its delays, whose input then waits: as events, or in rings of sums.
+  bool has_queues() const { return waits_ > 1; }
   // Of summing one row's synapses in a strip, and of locating a row.
   Cost row_cost(std::uint32_t strip) const;
   Cost locating_cost() const;
@@ -63,10 +65,13 @@ class Route {
   LocatedRows located(const DueRows& due);
   Subrows subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows, int shift) const;
   std::vector<Event>& advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);
+  SumRing& advance_ring(const DueRows& due, std::uint32_t lane, int shift);
 
   const Bundle* bundle_;
   const History* history_;
   Tick lag_;
+  bool sums_ahead_;  // in rings, which locate their rows themselves
+  std::uint32_t waits_;
   std::vector<std::uint32_t> arrivals_;  // how many spikes came in each tick, as a ring
   std::uint32_t now_ = 0;                // the place in that ring
   std::uint32_t under_way_ = 0;          // the sum of it
@@ -88,6 +93,7 @@ class Route {
   // A strip's queues come in *lanes*, which threads fill and empty side by side.
   std::vector<Tick> lane_busy_until_;
   std::vector<std::vector<Event>> queues_;  // by lane, strip and tick
+  std::vector<SumRing> rings_;              // or these, by lane
 };
 
 }  // namespace myelin::engine

@@ -14,7 +14,8 @@ struct Subrows {
   std::uint32_t strip;
   std::span<const std::uint32_t> rows;
   LocatedSubrows located;
-  int shift = 0;  // from the bundle's unit to the one wanted
+  int shift = 0;         // from the bundle's unit to the one wanted
+  bool fetched = false;  // what is stored of them is in cache
 };
 
 // Memory that will be needed next. Adding weights leaves the memory bus idle, so it is fetched meanwhile.

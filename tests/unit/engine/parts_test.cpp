@@ -134,6 +134,16 @@ TEST(Part, TakesItsShareOfAStripWithTheWholeModulesWeights) {
   expect_the_same_ticks(uncut, model);
 }
 
+TEST(Part, TakesItsShareOfInputThatIsSummedAhead) {
+  const Model uncut = seeded(
+      module("m") + population("noise", 20'000, "SpikeSourcePoisson", "rate = 20") + integrator("few", 100) +
+      probe("m.few") +
+      projection("m.noise", "m.few", "'all_to_all'", "{lognormal = [0.01, 0.007]}", "{uniform = [1, 3]}"));
+  Model model = uncut;
+  model.parts = {{0, {0, 9000}}, {0, {9000, 20'041}}, {0, {20'041, 20'100}}};
+  expect_the_same_ticks(uncut, model);
+}
+
 TEST(Part, HasItsShareOfAMap) {
   const Model uncut = seeded(module("m") + population("noise", 900, "SpikeSourcePoisson", "rate = 100") +
                              "shape = [30, 30]\n" + integrator("cells", 90'000) + "shape = [300, 300]\n" +

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/hash.h"
 #include "engine/isa.h"
+#include "engine/sum_ring.h"
 #include "unit/engine/random_model.h"
 #include "unit/engine/reference.h"
 #include "unit/engine/simulation.h"
@@ -259,6 +260,30 @@ TEST(SparseRows, ArriveAsInTheReferenceAlsoAfterACheckpoint) {
     spikes += fired.size();
   }
   EXPECT_GT(spikes, 40'000U);
+}
+
+// Such input is summed ahead of its tick. The second projection's sums carry, and the third is a list.
+TEST(FewCellsWithManyInputs, HaveThemAsInTheReferenceHoweverAStepIsDivided) {
+  std::string rows;
+  for (int row = 0; row < 30'000; ++row)
+    rows += fmt::format("[{}, {}, {}, {}],", row % 5999, row % 4, 0.01 + 1e-6 * row, 2 + row % 7 % 3);
+  const Model model = seeded(
+      module("a") + population("s", 30'000, "SpikeSourcePoisson", "rate = 100, duration = 45") + module("m") +
+      integrator("before", 21) + integrator("t", 90) + population("u", 45, "IF_curr_exp") + probe("m.t") +
+      probe("m.u") +
+      projection("a.s", "m.t", "{probability = 0.5}", "{lognormal = [0.01, 0.007]}", "{uniform = [1, 6]}") +
+      projection("a.s", "m", "'all_to_all'", -0.003, "{uniform = [2, 3]}") +
+      listed("a.s[0:6000]", "m.u[3:7]", rows));
+  Serial serial;
+  for (std::uint32_t index = 0; index < model.projections.size(); ++index)
+    EXPECT_TRUE(SumRing::suits(build_bundles(model, index, SlotLayout(model.modules[1]), serial).at(0)));
+  Reference reference(model, 0);
+  Lockstep run(model, {}, serial, serial);
+  for (Tick tick = 0; tick < 12; ++tick) {
+    run.step();
+    ASSERT_EQ(run.outputs()[1].probes, reference.step()[1].probes) << "tick " << tick;
+  }
+  expect_same_bits_however_divided(model, 0, 1);
 }
 
 // A thread takes over the bands of those that have not begun.

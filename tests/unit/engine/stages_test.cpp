@@ -156,6 +156,21 @@ TEST(Stages, MakeTheDigestThatTheStateAloneGives) {
   }
 }
 
+// They come and go, so the one slice under them has their queues in some ticks, and pieces in others.
+TEST(Stages, OfTicksThatOverlapKeepQueuesInOrder) {
+  const std::string delays = "{uniform = [1, 4]}";
+  const Model model = seeded(
+      module("a") + population("s", 40'000, "SpikeSourcePoisson", "rate = 200, start = 10, duration = 20") +
+      module("b") + population("t", 70'000, "IF_curr_exp") + population("u", 200, "IF_curr_exp") +
+      projection("a.s", "b.u", "{probability = 0.4}", "{normal = [0.0004, 0.0001]}", delays) +
+      projection("a.s", "b.u", "{fixed_outdegree = 3}", -0.001, delays) + probe("b.u"));
+  for (const unsigned threads : {3, 7}) {
+    const auto [overlaps, pieces] = expect_same_bits_in_any_order(model, threads);
+    EXPECT_GT(overlaps, kTicks / 2);
+    EXPECT_GT(pieces, 0);
+  }
+}
+
 TEST(Stages, OfTicksThatOverlapGiveTheSameBitsWhateverTheirStrips) {
   const char* const drawn = "{normal = [0.004, 0.001]}";
   for (const auto& [rule, longest_delay] : {
