@@ -28,14 +28,17 @@ struct Header {
   std::vector<std::vector<std::vector<NeuronId>>> histories;
   std::vector<float> sensor_rates;
   Bytes interventions;
+  Bytes learning;
+  bool omits_last_field() const { return learning.empty(); }
   MYELIN_FIELDS(numerics_version, tick, first_tick, sensor_currents, actuator_rates, histories, sensor_rates,
-                interventions)
+                interventions, learning)
 };
 
-// A module that has neither sensors' rates nor interventions leaves those two out, so that its checkpoints
+// A module that has no sensors' rates, interventions or learning leaves those out, so that its checkpoints
 // are the same bytes in every release with these numerics.
 Bytes encode_header(const Header& header) {
-  if (!header.sensor_rates.empty() || !header.interventions.empty()) return encode(header);
+  if (!header.sensor_rates.empty() || !header.interventions.empty() || !header.learning.empty())
+    return encode(header);
   return encode(std::tie(header.numerics_version, header.tick, header.first_tick, header.sensor_currents,
                          header.actuator_rates, header.histories));
 }
@@ -52,6 +55,7 @@ Bytes ModuleEngine::save_unlearnt(Bytes room) const {
   for (const History& history : histories_) header.histories.push_back(history.ticks());
   header.sensor_rates = source_sensors_.held();
   header.interventions = interventions_.save();
+  header.learning = learning_.save();
   const Bytes encoded = encode_header(header);
   const std::vector<std::uint64_t> length = {encoded.size()};
   Bytes bytes = std::move(room);
@@ -103,7 +107,7 @@ void ModuleEngine::load(ByteView state) {
                 state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
   if (!learnt.empty()) learnt_.load(learnt);
-  known_spikes_.reset();
+  learning_.load(header.learning, tick_);
   delivery_.restore(tick_);
   if (fresh_input_) fresh_input_->restore(tick_);
 }
@@ -126,7 +130,7 @@ Digest ModuleEngine::digest() const {
   digest = hash(bytes_of(std::vector{first_tick_}), digest);
   digest = hash(bytes_of(stimuli_.held()), digest);
   if (!source_sensors_.held().empty()) digest = hash(bytes_of(source_sensors_.held()), digest);
-  digest = interventions_.digest(digest);
+  digest = learning_.digest(interventions_.digest(digest));
   digest = hash(bytes_of(readout_.rates()), digest);
   for (const History& history : histories_) {
     for (const std::vector<NeuronId>& spikes : history.ticks()) digest = hash(bytes_of(spikes), digest);

@@ -45,6 +45,13 @@ struct EngineOptions {
   double share = 1;  // of those threads' work that is this module's
 };
 
+struct Synapse {
+  NeuronId source = 0;  // both count within the projection's groups
+  NeuronId target = 0;
+  float weight = 0;
+  std::uint8_t delay = 0;
+};
+
 class Engine {
  public:
   // `model` and `wiring` must outlive the engine.
@@ -87,6 +94,10 @@ class Engine {
   // A hash of that state, the same on every copy.
   virtual Digest digest() const = 0;
 
+  // Visits the synapses of a plastic projection from some of its sources onto the own neurons, in order of
+  // source, with every change that the ticks so far have brought. Several threads may call it at once.
+  virtual void for_each_synapse(std::uint32_t projection, NeuronRange sources,
+                                const std::function<void(std::span<const Synapse>)>& visit) const = 0;
   // What synapses have learnt: the same bytes on every copy. Empty unless the module learns.
   virtual engine::LearntState& learnt() const = 0;
   // A tick whose spikes are known: `fired` is what step() gave. Synapses that were right before it are right
@@ -98,14 +109,7 @@ class Engine {
 // The instruction set that engines use on this machine.
 std::string instruction_set();
 
-struct Synapse {
-  NeuronId source = 0;  // both count within the projection's groups
-  NeuronId target = 0;
-  float weight = 0;
-  std::uint8_t delay = 0;
-};
-
-// Visits a projection's synapses exactly as they are simulated, a batch at a time.
+// Visits a projection's synapses exactly as a run begins with them, a batch at a time.
 void for_each_synapse(const Model& model, std::uint32_t projection,
                       const std::function<void(std::span<const Synapse>)>& visit);
 

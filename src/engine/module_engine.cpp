@@ -67,14 +67,22 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
   histories_.resize(links_.size() + 1);
   const std::vector<std::uint32_t>& projections = wiring.modules[module].projections;
   auto built = build_bundles(model, projections, layout_, parallel, options.lists);
-  for (std::size_t index = 0; const std::uint32_t projection : projections) {
-    if (model.projections[projection].plasticity) throw InputError("this build does not simulate plasticity");
+  const auto origins_of = [&](const Group& group) {
     std::vector<InputChannels::Origin> origins;
-    for (const Share& sources : shares_of(model, model.projections[projection].from)) {
+    for (const Share& sources : shares_of(model, group)) {
       const std::size_t link = std::ranges::find(links_, sources.part, &Link::source) - links_.begin();
       if (sources.part == module) origins.push_back({&histories_.back(), 1});
       if (link < links_.size()) origins.push_back({&histories_[link], links_[link]->reach});
     }
+    return origins;
+  };
+  for (std::size_t index = 0; const std::uint32_t projection : projections) {
+    if (model.projections[projection].plasticity) {
+      learning_.add({model, wiring.modules[module], layout_, {&histories_.back(), 1}, origins_of}, projection,
+                    std::move(built[index++]), learnt_, parallel);
+      continue;
+    }
+    const std::vector<InputChannels::Origin> origins = origins_of(model.projections[projection].from);
     for (Bundle& bundle : built[index++]) {
       channels.add(bundles_.emplace_back(std::move(bundle)), origins);
       if (fresh_input_) fresh_input_->add(bundles_.back(), origins);

@@ -6,6 +6,7 @@
 #include "engine/delivery.h"
 #include "engine/fresh_input.h"
 #include "engine/interventions.h"
+#include "engine/plasticity/learning.h"
 #include "engine/readout.h"
 #include "engine/source_sensors.h"
 #include "engine/stimuli.h"
@@ -21,13 +22,17 @@ class ModuleEngine final : public Engine {
   std::size_t slices() const override { return slices_.size(); }
   bool sends(std::size_t slice) const override { return slices_[slice].sends; }
   LearntState& learnt() const override { return learnt_; }
+  void for_each_synapse(std::uint32_t projection, NeuronRange sources,
+                        const std::function<void(std::span<const Synapse>)>& visit) const override {
+    learning_.for_each_synapse(projection, sources, tick_, visit);
+  }
 
   // In module_step.cpp.
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
   bool may_overlap(const Intake& intake) const override;
   std::size_t open(const Intake& intake) override { return open(intake, threads_); }
-  void work(std::size_t piece) override { delivery_.work(piece); }
-  std::size_t proceed() override { return delivery_.proceed(); }
+  void work(std::size_t piece) override;
+  std::size_t proceed() override;
   void advance(Tick tick, std::size_t slice) override;
   void gather_sent(Tick tick, std::vector<NeuronId>& fired) const override { gather(tick, true, fired); }
   void close(TickOutput& output) override;
@@ -70,9 +75,9 @@ class ModuleEngine final : public Engine {
   void lay_slices(const Wiring& wiring, ModuleId module, unsigned wanted);
 
   // In module_step.cpp.
+  void take_in(const Intake& intake);
   std::size_t open(const Intake& intake, unsigned threads);
   void advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace);
-  void recall(const Slice& slice, std::vector<NeuronId>& fired) const;
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
   // In checkpoint.cpp.
@@ -97,9 +102,12 @@ class ModuleEngine final : public Engine {
   std::vector<History> histories_;  // of each link, and last of the module itself
   std::deque<Bundle> bundles_;
   mutable LearntState learnt_;
-  std::optional<std::span<const NeuronId>> known_spikes_;  // of the tick that is being relearnt
+  Learning learning_;
   bool hears_own_last_tick_ = false;
   Delivery delivery_;
+  // Of the present stage. The two go through their stages side by side.
+  std::size_t learning_pieces_ = 0;
+  std::size_t delivery_pieces_ = 0;
   std::vector<Slice> slices_;
   std::array<OpenTick, 2> open_ticks_;  // by parity
   std::vector<Digest> band_digests_;

@@ -55,32 +55,24 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
 }
 
 void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) {
-  TickOutput output;
-  known_spikes_ = fired;
-  step(intake, output, parallel);
-}
-
-void ModuleEngine::recall(const Slice& slice, std::vector<NeuronId>& fired) const {
-  const auto take = [&, known = known_spikes_.value_or(std::span<const NeuronId>())](NeuronRange neurons) {
-    fired.insert(fired.end(), std::ranges::lower_bound(known, neurons.first),
-                 std::ranges::lower_bound(known, neurons.last));
-  };
-  fired.clear();
-  for (const Sources::Piece& piece : slice.sources) take(piece.neurons);
-  for (const auto& [group, slots, stimuli] : slice.segments) {
-    const NeuronId first = group->first_neuron + (slots.first - group->slots.first);
-    take({first, first + slots.size()});
-  }
+  const FloatMode mode;
+  MYELIN_CHECK(opened_ == tick_);
+  take_in(intake);
+  const unsigned threads = std::min(parallel.width(), threads_);
+  for (std::size_t pieces = learning_.open(opened_++, intake, threads, false); pieces > 0;
+       pieces = learning_.proceed())
+    parallel.for_each(pieces, [this](std::size_t piece) { learning_.work(piece); });
+  histories_.back().put(tick_, {fired.begin(), fired.end()});
+  learning_.close(tick_++);
 }
 
 // Slices read sensors' currents from a copy, and all else that samples change from the one place.
 bool ModuleEngine::may_overlap(const Intake& intake) const {
-  return !hears_own_last_tick_ && !fresh_input_ && !source_sensors_.acts_on(intake.samples) &&
-         !interventions_.acts_on(intake.samples);
+  return !hears_own_last_tick_ && learning_.empty() && !fresh_input_ &&
+         !source_sensors_.acts_on(intake.samples) && !interventions_.acts_on(intake.samples);
 }
 
-std::size_t ModuleEngine::open(const Intake& intake, unsigned threads) {
-  const FloatMode mode;
+void ModuleEngine::take_in(const Intake& intake) {
   MYELIN_CHECK(intake.links.size() == links_.size() && intake.samples.size() == samples_);
   MYELIN_CHECK(opened_ - tick_ <= (may_overlap(intake) ? 1 : 0));
   for (std::size_t link = 0; const auto& [sent, neurons] : intake.links) {
@@ -92,12 +84,29 @@ std::size_t ModuleEngine::open(const Intake& intake, unsigned threads) {
   interventions_.take(intake.samples, opened_);
   source_sensors_.take(intake.samples);
   stimuli_.hold(intake.samples);
+}
+
+std::size_t ModuleEngine::open(const Intake& intake, unsigned threads) {
+  const FloatMode mode;
+  take_in(intake);
   OpenTick& shared = open_ticks_[opened_ % 2];
   shared.sensor_currents = stimuli_.held();
   shared.probes.resize(readout_.probe_values());
   if (fresh_input_) fresh_input_->sum(opened_);
   const bool overlaps = opened_ > tick_;
-  return delivery_.open(opened_++, threads, overlaps);
+  learning_pieces_ = learning_.open(opened_, intake, threads, true);
+  delivery_pieces_ = delivery_.open(opened_++, threads, overlaps);
+  return learning_pieces_ + delivery_pieces_;
+}
+
+void ModuleEngine::work(std::size_t piece) {
+  piece < learning_pieces_ ? learning_.work(piece) : delivery_.work(piece - learning_pieces_);
+}
+
+std::size_t ModuleEngine::proceed() {
+  if (learning_pieces_ > 0) learning_pieces_ = learning_.proceed();
+  if (delivery_pieces_ > 0) delivery_pieces_ = delivery_.proceed();
+  return learning_pieces_ + delivery_pieces_;
 }
 
 void ModuleEngine::advance(Tick tick, std::size_t slice) {
@@ -122,6 +131,8 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
                         (state_.array(1) - state_.array(0)) * sizeof(float));
       events += delivery_.deliver(tick, together, band, workspace.delivery, upcoming, state_);
     }
+    learning_.deliver(lag_of(group->cell), slots, workspace.delivery.space, state_);
+    if (fresh_input_) fresh_input_->add_previews(learning_, slots, workspace.delivery.space);
     const Tick taken_in = tick - lag_of(group->cell);
     if (taken_in >= first_tick_) stimuli_.add_noise(stimuli, taken_in, slots, state_);
     const Column currents = stimuli_.currents(stimuli, tick, shared.sensor_currents, slots,
@@ -134,7 +145,6 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
     }
   }
   interventions_.silence(tick, fired);
-  if (known_spikes_) recall(slice, fired);
   readout_.sample(slice.slots, state_, shared.probes);
 }
 
@@ -157,8 +167,8 @@ void ModuleEngine::close(TickOutput& output) {
   output.probes = open_ticks_[tick_ % 2].probes;
   readout_.filter(output.fired, output.actuators);
   histories_.back().put(tick_, output.fired);
+  output.synaptic_events += learning_.close(tick_);
   if (precedes_digest(tick_)) digested_ = tick_ + 1;
-  known_spikes_.reset();
   ++tick_;
 }
 

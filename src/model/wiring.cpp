@@ -62,14 +62,18 @@ std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module) {
   return united(std::move(ranges));
 }
 
-Tick reach_of(const Model& model, const Projection& projection, const Group& targets) {
+bool feels_input_at_once(const Model& model, const Group& targets) {
   const bool next_tick = std::ranges::all_of(targets.ranges, [&](const NeuronRange& range) {
     return responds_next_tick(population_of(model.modules[targets.module], range.first).cell);
   });
-  const bool probed = std::ranges::any_of(probed_at_once(model, targets.module), [&](NeuronRange range) {
+  return !next_tick || std::ranges::any_of(probed_at_once(model, targets.module), [&](NeuronRange range) {
     return range.first < targets.ranges.back().last && range.last > targets.ranges.front().first;
   });
-  return projection.min_delay + (next_tick && !probed ? 1 : 0);
+}
+
+// Weights that are read after a tick must show the spikes that were taken in during it.
+Tick reach_of(const Model& model, const Projection& projection, const Group& targets) {
+  return projection.min_delay + (projection.plasticity || feels_input_at_once(model, targets) ? 0 : 1);
 }
 
 const Population& population_of(const ModuleSpec& module, NeuronId neuron) {

@@ -43,6 +43,9 @@ struct Wiring {
 // of exponential synapses.
 std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module);
 
+// Whether input moves some of these cells, or shows in their probes, in the tick when it is taken in.
+bool feels_input_at_once(const Model& model, const Group& targets);
+
 // The reach of a projection into some of its targets.
 Tick reach_of(const Model& model, const Projection& projection, const Group& targets);
 

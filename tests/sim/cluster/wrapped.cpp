@@ -54,6 +54,10 @@ class WatchedEngine final : public Engine {
     opened_ = tick();
   }
   Digest digest() const override { return engine_->digest(); }
+  void for_each_synapse(std::uint32_t projection, NeuronRange sources,
+                        const std::function<void(std::span<const Synapse>)>& visit) const override {
+    engine_->for_each_synapse(projection, sources, visit);
+  }
   engine::LearntState& learnt() const override { return engine_->learnt(); }
   void relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) override {
     Machine::current()->spend_step();

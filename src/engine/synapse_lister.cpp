@@ -1,22 +1,21 @@
-// Lists a projection's synapses through the same tables and kernels that deliver its spikes.
+#include "engine/synapse_lister.h"
+
 #include <cmath>
 
-#include "engine/engine.h"
 #include "engine/isa.h"
 #include "engine/numerics.h"
-#include "engine/synapse_kernels.h"
 
 namespace myelin {
-namespace {
+namespace engine {
 
-using namespace engine;
-
-constexpr std::size_t kVisitedAtOnce = 65'536;
-
-// `queues` holds an empty one for each wait.
-void append_synapses(const Bundle& bundle, NeuronId source, std::vector<Event>* queues,
-                     std::vector<Synapse>& synapses) {
+std::span<const Synapse> SynapseLister::of(std::span<const Bundle> bundles, NeuronId source) {
   const FloatMode mode;
+  synapses_.clear();
+  for (const Bundle& bundle : bundles) append(bundle, source);
+  return synapses_;
+}
+
+void SynapseLister::append(const Bundle& bundle, NeuronId source) {
   std::vector<std::uint64_t> sizes(LocatedRows::words(bundle));
   std::vector<std::uint64_t> places(bundle.is_stored() ? sizes.size() : 0);
   const float unit = std::ldexp(bundle.weights.inhibitory ? -1.0F : 1.0F, bundle.weights.exponent);
@@ -26,23 +25,36 @@ void append_synapses(const Bundle& bundle, NeuronId source, std::vector<Event>* 
     const LocatedRows located(bundle, {&row, 1}, sizes.data(), places.data());
     if (strip == 0) located.gather({0, 1});
     if (bundle.subrows.size(row, strip) == 0) continue;
-    queue_subrows({bundle, strip, {&row, 1}, located.subrows(strip)}, queues, 0);
+    queue_subrows({bundle, strip, {&row, 1}, located.subrows(strip)}, queues_.data(), 0);
     const NeuronId first = bundle.slots_of_strip(strip).first - bundle.targets.first;
     for (std::uint32_t wait = 0; wait < bundle.waits; ++wait) {
       const auto delay = static_cast<std::uint8_t>(bundle.min_delay + subrow / bundle.strips + wait);
-      for (const auto [target, weight] : queues[wait]) {
-        synapses.push_back(
+      for (const auto [target, weight] : queues_[wait]) {
+        synapses_.push_back(
             {source, first + target, weight == 0 ? 0 : static_cast<float>(weight) * unit, delay});
       }
-      queues[wait].clear();
+      queues_[wait].clear();
     }
   }
 }
 
-}  // namespace
+void visit_in_batches(NeuronRange sources, const std::function<void(std::span<const Synapse>)>& visit,
+                      const std::function<void(NeuronId, std::vector<Synapse>&)>& append) {
+  constexpr std::size_t kVisitedAtOnce = 65'536;
+  std::vector<Synapse> synapses;
+  for (NeuronId source = sources.first; source < sources.last; ++source) {
+    append(source, synapses);
+    if (synapses.size() < (source + 1 < sources.last ? kVisitedAtOnce : 1)) continue;
+    visit(synapses);
+    synapses.clear();
+  }
+}
+
+}  // namespace engine
 
 void for_each_synapse(const Model& model, std::uint32_t projection,
                       const std::function<void(std::span<const Synapse>)>& visit) {
+  using namespace engine;
   apply_instruction_set_limit();
   const Projection& spec = model.projections.at(projection);
   const std::vector<Bundle> bundles = [&] {
@@ -50,15 +62,11 @@ void for_each_synapse(const Model& model, std::uint32_t projection,
     Serial serial;
     return build_bundles(model, projection, SlotLayout(model.modules[spec.to.module]), serial);
   }();
-  std::vector<std::vector<Event>> queues(kMaxDelay);
-  std::vector<Synapse> synapses;
-  const NeuronId sources = spec.from.size();
-  for (NeuronId source = 0; source < sources; ++source) {
-    for (const Bundle& bundle : bundles) append_synapses(bundle, source, queues.data(), synapses);
-    if (synapses.size() < (source + 1 < sources ? kVisitedAtOnce : 1)) continue;
-    visit(synapses);
-    synapses.clear();
-  }
+  SynapseLister lister;
+  visit_in_batches({0, spec.from.size()}, visit, [&](NeuronId source, std::vector<Synapse>& synapses) {
+    const std::span<const Synapse> more = lister.of(bundles, source);
+    synapses.insert(synapses.end(), more.begin(), more.end());
+  });
 }
 
 }  // namespace myelin

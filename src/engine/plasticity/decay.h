@@ -1,0 +1,22 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+#include "engine/numerics.h"
+
+namespace myelin::engine {
+
+// exp(-age / tau) for whole ages up to a limit, and 0 beyond.
+class Decay {
+ public:
+  Decay(double tau, Tick oldest) : shares_(oldest + 2) {
+    for (Tick age = 0; age <= oldest; ++age) shares_[age] = exp(-age / tau);
+  }
+  double operator()(Tick age) const { return shares_[std::min<std::size_t>(age, shares_.size() - 1)]; }
+
+ private:
+  std::vector<double> shares_;
+};
+
+}  // namespace myelin::engine

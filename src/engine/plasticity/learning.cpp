@@ -1,0 +1,145 @@
+#include "engine/plasticity/learning.h"
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "engine/numerics.h"
+#include "engine/synapse_lister.h"
+
+namespace myelin::engine {
+
+void Learning::add(const TargetPart& part, std::uint32_t projection, std::vector<Bundle> bundles,
+                   LearntState& learnt, Parallel& parallel) {
+  if (bundles.empty() || is_empty(part.layout.own_among(bundles.front().targets))) return;
+  // Only a list under `tsodyks` has both signs. Any other has a band of the wrong one if all its weights are
+  // 0.
+  const Plasticity& plasticity = part.model.projections[projection].plasticity.value();
+  const auto is_inhibitory = [&](const Bundle& bundle) {
+    return plasticity.changes_weights() ? plasticity.w_max < 0 : bundle.weights.inhibitory;
+  };
+  for (Bundle& bundle : bundles) bundle.weights.inhibitory = is_inhibitory(bundle);
+  const auto others = std::ranges::stable_partition(bundles, is_inhibitory).begin();
+  for (const std::span<const Bundle> some :
+       {std::span(bundles.begin(), others), std::span(others, bundles.end())}) {
+    if (!some.empty()) projections_.emplace_back(part, projection, some, parallel).share_with(learnt);
+  }
+  for (Stage& stage : stages_) stage.sums.resize(projections_.size());
+}
+
+std::size_t Learning::open(Tick tick, const Intake& intake, unsigned threads, bool sending) {
+  if (empty()) return 0;
+  tick_ = tick;
+  threads_ = threads;
+  sending_ = sending;
+  tally_ = {};
+  for (PlasticProjection& projection : projections_) tally_.checksum += projection.open(tick, intake);
+  return begin(Pass::kLearning);
+}
+
+std::size_t Learning::begin(Pass pass) {
+  pass_ = pass;
+  Stage& now = stage();
+  now.cost = 0;
+  for (PlasticProjection& projection : projections_) {
+    projection.begin(pass, tick_, sending_);
+    for (std::uint32_t strip = 0; strip < projection.synapses().shape.strips; ++strip)
+      now.cost += projection.load_of(strip).cost;
+  }
+  // With two for each thread, a slow one leaves work for the others.
+  now.count =
+      now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, threads_ == 1 ? 1 : 2 * threads_);
+  while (now.pieces.size() < now.count) now.pieces.emplace_back();
+  if (now.count > 1) return now.count;
+  if (now.count == 1) work(0);
+  return proceed();
+}
+
+void Learning::work(std::size_t piece) {
+  const FloatMode mode;
+  auto& [space, sums, tally] = stage().pieces[piece];
+  space.begin();
+  sums.clear();
+  tally = {};
+  Portion portion(stage().cost, piece, stage().count);
+  Upcoming nothing(nullptr, 0, 0, 0);
+  for (std::uint32_t index = 0; PlasticProjection & projection : projections_) {
+    const PlasticSynapses& synapses = projection.synapses();
+    for (std::uint32_t strip = 0; strip < synapses.shape.strips; ++strip) {
+      const NeuronRange rows = portion.take(projection.load_of(strip));
+      if (is_empty(rows)) continue;
+      std::optional<StripSums> to;
+      if (projection.sends()) {
+        const NeuronRange slots = synapses.shape.slots_of_strip(strip);
+        PartialSums& part = space.open(index, {slots.first / kLanes * kLanes, slots.last});
+        part.touched = overlap(slots, synapses.own_slots);
+        to.emplace(part.sums + slots.first % kLanes, slots.first, part.carries, nothing, part.touched);
+        sums.push_back(&part);
+      }
+      const PlasticProjection::Tally more = projection.visit(strip, rows, to ? &*to : nullptr);
+      tally = {tally.events + more.events, tally.checksum + more.checksum};
+    }
+    ++index;
+  }
+}
+
+std::size_t Learning::proceed() {
+  const FloatMode mode;
+  Stage& done = stage();
+  for (std::vector<const PartialSums*>& sums : done.sums) sums.clear();
+  for (std::size_t index = 0; index < done.count; ++index) {
+    const Piece& piece = done.pieces[index];
+    for (const PartialSums* part : piece.sums) done.sums[part->channel].push_back(part);
+    tally_ = {tally_.events + piece.tally.events, tally_.checksum + piece.tally.checksum};
+  }
+  return pass_ == Pass::kLearning ? begin(Pass::kPreview) : 0;
+}
+
+void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const {
+  const Stage& done = stages_[static_cast<std::size_t>(lag == 0 ? Pass::kPreview : Pass::kLearning)];
+  for (std::size_t index = 0; const PlasticProjection& projection : projections_) {
+    const PlasticSynapses& synapses = projection.synapses();
+    space.fold(done.sums[index++], slots, static_cast<float>(synapses.unit),
+               state.input(synapses.shape.weights.inhibitory));
+  }
+}
+
+std::uint64_t Learning::close(Tick tick) {
+  if (empty()) return 0;
+  for (PlasticProjection& projection : projections_) projection.close(tick);
+  written_ =
+      hash({reinterpret_cast<const std::uint8_t*>(&tally_.checksum), sizeof tally_.checksum}, written_);
+  return tally_.events;
+}
+
+void Learning::for_each_synapse(std::uint32_t projection, NeuronRange sources, Tick tick,
+                                const std::function<void(std::span<const Synapse>)>& visit) const {
+  visit_in_batches(sources, visit, [&](NeuronId source, std::vector<Synapse>& synapses) {
+    const FloatMode mode;
+    for (const PlasticProjection& some : projections_) {
+      if (some.index() == projection && source < some.synapses().shape.sources.size())
+        some.append_synapses(source, tick, synapses);
+    }
+  });
+}
+
+Bytes Learning::save() const {
+  if (empty()) return {};
+  std::vector<Bytes> states;
+  states.reserve(projections_.size());
+  for (const PlasticProjection& projection : projections_) states.push_back(projection.save());
+  return encode(std::tie(written_, states));
+}
+
+void Learning::load(ByteView saved, Tick tick) {
+  MYELIN_WELL_FORMED(saved.empty() == empty());
+  if (empty()) return;
+  const auto [written, states] = decode<std::pair<Digest, std::vector<Bytes>>>(saved);
+  MYELIN_WELL_FORMED(states.size() == projections_.size());
+  written_ = written;
+  for (std::size_t index = 0; index < states.size(); ++index) projections_[index].load(states[index], tick);
+}
+
+Digest Learning::digest(Digest before) const {
+  return empty() ? before : hash(bytes_of(std::vector{written_}), before);
+}
+
+}  // namespace myelin::engine

@@ -1,0 +1,70 @@
+// A module's plastic projections. A synapse may be written only once in a pass, so slices cannot each produce
+// a strip and keep their own part, as they do with static ones. All is done before the slices, in equal
+// pieces, and they add the sums to their neurons.
+#pragma once
+
+#include <deque>
+
+#include "engine/cells.h"
+#include "engine/partial_sums.h"
+#include "engine/plasticity/plastic_projection.h"
+
+namespace myelin::engine {
+
+class Learning {
+ public:
+  // `bundles` are those that the projection would have if it were static.
+  void add(const TargetPart& part, std::uint32_t projection, std::vector<Bundle> bundles, LearntState& learnt,
+           Parallel& parallel);
+  bool empty() const { return projections_.empty(); }
+
+  // As in Engine, but every tick must be closed before the next is opened. Without `sending`, synapses learn
+  // and no input is summed.
+  std::size_t open(Tick tick, const Intake& intake, unsigned threads, bool sending);
+  void work(std::size_t piece);
+  std::size_t proceed();
+  // Then this adds the input that was taken in `lag` ticks ago to some slots of one band.
+  void deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const;
+  // Once the tick's own spikes are in their history. Returns its synaptic events.
+  std::uint64_t close(Tick tick);
+
+  // The rest is for between ticks.
+  void for_each_synapse(std::uint32_t projection, NeuronRange sources, Tick tick,
+                        const std::function<void(std::span<const Synapse>)>& visit) const;
+  // Without what LearntState has. Empty if nothing learns.
+  Bytes save() const;
+  // Once the histories are loaded. Throws DecodeError.
+  void load(ByteView saved, Tick tick);
+  Digest digest(Digest before) const;
+
+ private:
+  using Pass = PlasticProjection::Pass;
+  struct alignas(64) Piece {
+    SumSpace space;
+    std::vector<const PartialSums*> sums;  // whose channel is the projection's place here
+    PlasticProjection::Tally tally;
+  };
+  struct Stage {
+    std::deque<Piece> pieces;
+    std::size_t count = 0;
+    Cost cost = 0;
+    std::vector<std::vector<const PartialSums*>> sums;  // by projection
+  };
+
+  Stage& stage() { return stages_[static_cast<std::size_t>(pass_)]; }
+  std::size_t begin(Pass pass);
+
+  std::deque<PlasticProjection> projections_;
+  std::array<Stage, 2> stages_;  // by pass
+  // Chains the checksums of all that each tick wrote. So the digest covers the weights without reading them.
+  Digest written_ = 0;
+
+  // Of the open tick.
+  Tick tick_ = 0;
+  unsigned threads_ = 1;
+  bool sending_ = true;
+  Pass pass_ = Pass::kLearning;
+  PlasticProjection::Tally tally_;
+};
+
+}  // namespace myelin::engine

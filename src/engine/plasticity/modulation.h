@@ -1,0 +1,56 @@
+// What dopamine has done lately to a synapse of any eligibility. As an eligibility only decays between
+// spikes, the change of a weight over any such time is that eligibility times an integral that all synapses
+// of a channel share.
+#pragma once
+
+#include "engine/plasticity/decay.h"
+#include "engine/plasticity/rule.h"
+
+namespace myelin::engine {
+
+class Modulation {
+ public:
+  // A channel's past, as rings by tick.
+  struct Channel {
+    double level = 0;
+    std::vector<double> integrals;     // from the tick until now, for an eligibility of 1 then
+    std::vector<double> variations;    // the sum of the sizes of all earlier ticks' integrals
+    std::vector<std::uint64_t> turns;  // how often their sign had changed by the end of the tick
+    bool falling = false;
+    MYELIN_FIELDS(level, integrals, variations, turns, falling)
+  };
+
+  // Remembers `depth` ticks.
+  Modulation(const RuleContext& context, Tick depth);
+
+  void open(Tick tick, const Intake& intake);
+  const std::vector<Channel>& save() const { return channels_; }
+  void load(std::vector<Channel> saved);
+
+  // From the start of one tick to that of another, which is at most one after the open tick.
+  void follow(std::uint32_t slot, Tick from, Tick to, double& weight, double& eligibility) const;
+
+ private:
+  std::size_t place_of(Tick tick) const { return tick & (places_ - 1); }
+  void raise_levels(Tick tick, const Intake& intake);
+
+  const Plasticity& spec_;
+  const Modulator& modulator_;
+  const double least_;
+  const double full_;
+  const Tick places_;
+  const Decay decay_;
+  // A tick's integral for a level of 1, and for the baseline, in the weights' unit.
+  double of_level_ = 0;
+  double of_baseline_ = 0;
+  double level_decay_ = 1;
+  std::optional<SpikeFeed> spikes_;
+  std::size_t sample_ = 0;  // which of a tick's, without spikes
+  double gain_ = 0;
+  std::uint32_t first_slot_ = 0;  // of the first channel that is kept
+  std::uint32_t first_channel_ = 0;
+  Divider channel_of_{1};
+  std::vector<Channel> channels_;
+};
+
+}  // namespace myelin::engine

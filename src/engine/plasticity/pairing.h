@@ -1,0 +1,58 @@
+// The pairs of a source's and a target's spikes, as NEST counts them: all pairs but the coincident.
+#pragma once
+
+#include "engine/plasticity/decay.h"
+#include "engine/plasticity/recent_spikes.h"
+#include "engine/plasticity/rule.h"
+
+namespace myelin::engine {
+
+// After this long a source's trace is taken as 0. It has then fallen to 2e-6.
+Tick lifetime_of_trace(const Plasticity& plasticity);
+
+class Pairing {
+ public:
+  // No stretch is longer than `period`.
+  Pairing(const RuleContext& context, Tick period);
+
+  // As in PlasticityRule.
+  void close(Tick tick);
+  float fire(Tick age, float& trace) const { return std::exchange(trace, trace * plus_(age) + 1); }
+  std::vector<float> save() const;
+  void load(std::span<const float> saved, Tick tick);
+
+  // How long before it is taken in a spike passes its synapse. A target's spike gets there as much later.
+  Tick lead(Tick delay) const { return dendritic_ ? delay : 0; }
+
+  // Calls visit(tick, the source's trace then) for each of a target's spikes that the stretch has.
+  template <class Visit>
+  void for_each_pair(const Stretch& stretch, std::uint32_t slot, const Visit& visit) const {
+    const Tick shift = 2 * lead(stretch.delay);
+    spikes_.for_each(slot - slots_.first, stretch.from - shift, stretch.to - shift, [&](Tick fired) {
+      visit(fired + shift, stretch.trace * plus_(fired + shift - stretch.last_spike));
+    });
+  }
+  // What the spike that ends the stretch finds.
+  double target_trace(const Stretch& stretch, std::uint32_t slot) const;
+
+ private:
+  void remember(Tick tick);
+  Tick origin() const { return round_down(std::max<Tick>(untraced_, 0), epoch_); }
+
+  const bool dendritic_;
+  const NeuronRange slots_;
+  const std::uint32_t first_own_;  // among those
+  const Tick longest_shift_;
+  const Tick depth_;
+  const Tick epoch_;
+  const Decay plus_;
+  const Decay minus_;
+  SpikeFeed feed_;
+  RecentSpikes spikes_;
+  // Targets' traces of the spikes before `untraced_`, which every row has seen. They are scaled to what they
+  // would have been at origin(), so that nothing decays from tick to tick.
+  Buffer<float> traces_;
+  Tick untraced_ = 0;
+};
+
+}  // namespace myelin::engine

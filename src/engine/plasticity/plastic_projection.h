@@ -1,0 +1,75 @@
+// The synapses of one plastic projection and one sign, with their rule.
+//
+// The spikes that are taken in during a tick change their synapses in the next, since a target's spike of the
+// same tick comes first. That suits the cells which add their input a tick later. For the others, and for
+// probes of conductances, a tick also *previews* its own spikes' weights, and changes nothing.
+#pragma once
+
+#include "engine/learnt_state.h"
+#include "engine/plasticity/visits.h"
+
+namespace myelin::engine {
+
+// The rows that a pass visits, those with spikes first.
+struct DueVisits {
+  std::vector<DueRow> rows;
+  std::uint32_t spiking = 0;
+};
+
+class PlasticProjection {
+ public:
+  enum class Pass : std::uint8_t { kLearning, kPreview };
+  // Of some of a pass.
+  struct Tally {
+    std::uint64_t events = 0;
+    std::uint32_t checksum = 0;
+  };
+
+  // `bundles` are as in PlasticSynapses.
+  PlasticProjection(const TargetPart& part, std::uint32_t index, std::span<const Bundle> bundles,
+                    Parallel& parallel);
+
+  std::uint32_t index() const { return index_; }
+  const PlasticSynapses& synapses() const { return synapses_; }
+  void share_with(LearntState& learnt);
+
+  // Returns what the tick adds to the digest.
+  std::uint32_t open(Tick tick, const Intake& intake);
+  // Finds the rows of a pass of the open tick. Without `sending`, no input is wanted.
+  void begin(Pass pass, Tick tick, bool sending);
+  Load load_of(std::uint32_t strip) const;
+  bool sends() const { return sends_; }
+  // For every part of the rows in every strip, on any threads. `sums` are needed if it sends().
+  Tally visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums);
+  void close(Tick tick) { rule_->close(tick); }
+
+  // Between ticks.
+  void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const;
+  Bytes save() const;
+  // Once the histories are loaded. Throws DecodeError.
+  void load(ByteView saved, Tick tick);
+
+ private:
+  struct Scratch;
+
+  RuleContext context(const TargetPart& part) const {
+    return {part, part.model.projections[index_], spec_, synapses_};
+  }
+  SynapseValues read(const Subrow& subrow, Scratch& scratch) const;
+
+  const std::uint32_t index_;
+  const Plasticity& spec_;
+  PlasticSynapses synapses_;
+  std::unique_ptr<PlasticityRule> rule_;
+  Visits visits_;
+  bool has_late_targets_ = false;  // that add their input a tick later
+  bool needs_preview_ = false;
+
+  // Of the present pass.
+  DueVisits due_;
+  bool stores_ = false;
+  bool sends_ = false;
+  bool counts_ = false;
+};
+
+}  // namespace myelin::engine

@@ -1,0 +1,84 @@
+// What a rule of plasticity has to say. A synapse is brought up to date only when its row is *visited*: by a
+// spike, or after a long silence, to *settle* it while the spikes that it depends on are still remembered.
+#pragma once
+
+#include <utility>
+
+#include "engine/engine.h"
+#include "engine/plasticity/spike_feed.h"
+#include "engine/plasticity/synapses.h"
+
+namespace myelin::engine {
+
+// The time from one visit of a row to the next. Its ticks are those in which spikes are taken in.
+struct Stretch {
+  Tick from = 0;
+  Tick to = 0;
+  bool ends_in_spike = false;
+  Tick last_spike = 0;
+  float trace = 0;  // what fire() returned
+  std::uint32_t source = 0;
+  Tick delay = 0;
+};
+
+// Some of a row's synapses.
+struct SynapseValues {
+  std::span<const std::uint32_t> slots;
+  std::span<double> weights;
+  std::span<float> eligibilities;
+};
+
+// The part that synapses end in.
+struct TargetPart {
+  const Model& model;
+  const ModuleWiring& wiring;
+  const SlotLayout& layout;
+  // Of its own neurons' spikes, and of those of any group that it hears.
+  InputChannels::Origin own;
+  std::function<std::vector<InputChannels::Origin>(const Group&)> origins_of;
+};
+
+// What a rule is built from.
+struct RuleContext : TargetPart {
+  const Projection& projection;
+  const Plasticity& plasticity;
+  const PlasticSynapses& synapses;
+};
+
+// For how long after a spike a row's synapses may change, and how often they are settled meanwhile.
+struct Settling {
+  Tick lifetime = 0;
+  Tick period = 1;
+};
+
+class PlasticityRule {
+ public:
+  explicit PlasticityRule(Settling schedule) : settling(schedule) {}
+  virtual ~PlasticityRule() = default;
+
+  // Before the rows of a tick are visited, and once its own spikes are in their history.
+  virtual void open(Tick /*tick*/, const Intake& /*intake*/) {}
+  virtual void close(Tick /*tick*/) {}
+
+  // A source's spike, which its first row takes in at `tick`, `age` ticks after the last. `trace` is the
+  // source's own, and 0 once its lifetime is over. Returns what the spike's stretches get.
+  virtual float fire(std::uint32_t source, Tick tick, Tick age, float& trace) = 0;
+  // From the weights after the visit that begins the stretch to those after the one that ends it.
+  virtual void change(const Stretch& stretch, const SynapseValues& values) const = 0;
+  // Where a stretch must end to have all that has happened before `tick`.
+  virtual Tick present(Tick tick, Tick /*delay*/) const { return tick - 1; }
+
+  // What does not follow from the histories.
+  virtual Bytes save() const { return {}; }
+  // Once the histories are loaded. Throws DecodeError.
+  virtual void load(ByteView saved, Tick tick) = 0;
+
+  const Settling settling;
+};
+
+std::unique_ptr<PlasticityRule> stdp_rule(const RuleContext& context);
+std::unique_ptr<PlasticityRule> dopamine_rule(const RuleContext& context);
+std::unique_ptr<PlasticityRule> teacher_rule(const RuleContext& context);
+std::unique_ptr<PlasticityRule> tsodyks_rule(const RuleContext& context);
+
+}  // namespace myelin::engine

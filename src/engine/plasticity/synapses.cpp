@@ -1,0 +1,107 @@
+#include "engine/plasticity/synapses.h"
+
+#include <cmath>
+#include <utility>
+
+#include "base/errors.h"
+#include "engine/synapse_lister.h"
+
+namespace myelin::engine {
+namespace {
+
+bool can_be_redrawn(const Bundle& bundle) { return !bundle.is_stored() && !bundle.is_queued(); }
+
+Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
+  const Bundle& widest = *std::ranges::max_element(bundles, {}, &Bundle::strip_width);
+  Bundle shape{.sources = widest.sources,
+               .targets = widest.targets,
+               .min_delay = widest.min_delay,
+               .rows_per_source = widest.delays(),
+               .strip_bands = widest.strip_bands,
+               .strip_width = widest.strip_width,
+               .first_strip = own_slots.first / widest.strip_width,
+               .weights = widest.weights,
+               .key = widest.key};
+  shape.strips = (own_slots.last - 1) / shape.strip_width - shape.first_strip + 1;
+  for (const Bundle& bundle : bundles) shape.degree += bundle.degree;
+  return shape;
+}
+
+double largest_weight(const Plasticity& plasticity, std::span<const Bundle> bundles) {
+  if (plasticity.changes_weights()) return std::abs(plasticity.w_max);
+  double largest = limits::kLeastWeightBound;
+  for (const Bundle& bundle : bundles)
+    largest = std::max(largest, std::ldexp(bundle.weights.largest, bundle.weights.exponent));
+  return largest;
+}
+
+// Calls visit(subrow, slot, weight) for each synapse onto `slots`, on several threads.
+template <class Visit>
+void list_synapses(std::span<const Bundle> bundles, const Bundle& shape, NeuronRange slots,
+                   Parallel& parallel, const Visit& visit) {
+  for_each_part(shape.sources.size(), shape.degree * shape.sources.size(), parallel, [&](NeuronRange part) {
+    SynapseLister lister;
+    const Divider strip_of(shape.strip_width);
+    for (NeuronId source = part.first; source < part.last; ++source) {
+      for (const Synapse& synapse : lister.of(bundles, source)) {
+        const std::uint32_t slot = shape.targets.first + synapse.target;
+        if (slot < slots.first || slot >= slots.last) continue;
+        const std::size_t row = std::size_t{source} * shape.rows_per_source + synapse.delay - shape.min_delay;
+        visit(row * shape.strips + strip_of(slot) - shape.first_strip, slot, std::abs(synapse.weight));
+      }
+    }
+  });
+}
+
+}  // namespace
+
+PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles,
+                                 const SlotLayout& layout, Parallel& parallel)
+    : shape(shape_of(bundles, layout.own_among(bundles.front().targets))),
+      own_slots(layout.own_among(shape.targets)),
+      slots(own_slots),
+      starts(std::size_t{shape.rows()} * shape.strips + 1) {
+  const Plasticity& plasticity = projection.plasticity.value();
+  const bool has_eligibilities = plasticity.rule == Plasticity::Rule::kDopamine;
+  full = projection.synapses() >= kManySynapses && !has_eligibilities ? UINT16_MAX : 1U << kSummedWeightBits;
+  unit = largest_weight(plasticity, bundles) / full;
+  least = std::min<double>(std::ceil(std::abs(plasticity.w_min) / unit), full);
+
+  // Each subrow's entry is at first that of the one before, and has moved on by its size once it is filled.
+  std::uint32_t* const next = starts.data() + 1;
+  const bool redrawn = can_be_redrawn(bundles.front());
+  if (redrawn) {
+    slots = hull(shape.slots_of_strip(0), shape.slots_of_strip(shape.strips - 1));
+    for (std::size_t subrow = 0; subrow + 1 < starts.size(); ++subrow)
+      next[subrow] = bundles.front().subrows.size(subrow / shape.strips, subrow % shape.strips);
+  } else {
+    list_synapses(bundles, shape, slots, parallel,
+                  [&](std::size_t subrow, std::uint32_t /*slot*/, float /*weight*/) { ++next[subrow]; });
+  }
+  std::uint64_t count = 0;
+  for (std::uint32_t& entry : std::span(next, starts.size() - 1)) count += std::exchange(entry, count);
+  if (count > UINT32_MAX) throw InputError("a plastic projection has at most 2^32 - 1 synapses in one part");
+
+  if (!redrawn) targets = Buffer<std::uint16_t>(count);
+  if (are_narrow()) narrow_weights = Buffer<std::uint16_t>(count);
+  if (!are_narrow()) wide_weights = Buffer<std::uint32_t>(count);
+  if (has_eligibilities) eligibilities = Buffer<float>(count);
+  list_synapses(bundles, shape, slots, parallel, [&](std::size_t subrow, std::uint32_t slot, float weight) {
+    const std::uint32_t place = next[subrow]++;
+    if (!redrawn) targets[place] = slot - shape.slots_of_strip(subrow % shape.strips).first;
+    set_weight(place, std::clamp<double>(weight / unit + 0.5, least, full));
+  });
+}
+
+void PlasticSynapses::list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const {
+  const NeuronRange strip = shape.slots_of_strip(subrow.strip);
+  listed.resize(round_up(subrow.size, kLanes));
+  if (are_redrawn())
+    fill_random(shape.key, {0, subrow.row, shape.strips_before() + subrow.strip, 0}, listed.data(),
+                listed.size());
+  listed.resize(subrow.size);
+  for (std::uint32_t place = subrow.first; std::uint32_t& word : listed)
+    word = strip.first + (are_redrawn() ? choose(word, strip.size()) : targets[place++]);
+}
+
+}  // namespace myelin::engine

@@ -1,0 +1,72 @@
+// A plastic projection's synapses: those that it would have if it were static, with a weight kept for each.
+#pragma once
+
+#include "engine/bundle.h"
+
+namespace myelin::engine {
+
+// From so many synapses in a projection on, a weight has 16 bits.
+inline constexpr double kManySynapses = 1 << 22;
+
+// Those of one row in one strip.
+struct Subrow {
+  std::uint32_t row;
+  std::uint32_t strip;
+  std::uint32_t first;  // the place of its first synapse
+  std::uint32_t size;
+};
+
+// Synapses lie row by row, so that a spike reads and writes one run of memory. A weight is a size, in whole
+// numbers up to `full`.
+struct PlasticSynapses {
+  // `bundles` are the projection's static ones of one sign, which must reach some own slots.
+  PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles, const SlotLayout& layout,
+                  Parallel& parallel);
+
+  Bundle shape;  // never queued, and without a table or synapses
+  NeuronRange own_slots;
+  // Those of its targets. If they are redrawn, that includes other parts' in the first and the last strip.
+  NeuronRange slots;
+  std::uint32_t full;
+  std::uint32_t least = 0;
+  double unit;
+  Buffer<std::uint32_t> starts;  // of each subrow, and the end
+
+  // By place.
+  Buffer<std::uint16_t> targets;  // counting from the strip's first; none if they are redrawn
+  Buffer<std::uint16_t> narrow_weights;
+  Buffer<std::uint32_t> wide_weights;  // instead
+  Buffer<float> eligibilities;         // under dopamine
+
+  std::uint32_t size() const { return starts[starts.size() - 1]; }
+  bool are_narrow() const { return full == UINT16_MAX; }
+  bool are_redrawn() const { return targets.data() == nullptr; }
+  Subrow subrow(std::uint32_t row, std::uint32_t strip) const {
+    const std::uint32_t* start = &starts[std::size_t{row} * shape.strips + strip];
+    return {row, strip, start[0], start[1] - start[0]};
+  }
+  std::uint32_t weight(std::uint32_t place) const {
+    return are_narrow() ? narrow_weights[place] : wide_weights[place];
+  }
+  void set_weight(std::uint32_t place, std::uint32_t weight) {
+    are_narrow() ? void(narrow_weights[place] = weight) : void(wide_weights[place] = weight);
+  }
+  // Overwrites `listed` with the slots of the subrow's targets.
+  void list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const;
+};
+
+// A weight is rounded down after a random fraction is added, so that on average no change is lost. That
+// fraction is the high bits of dither_of(), which depends on nothing but the row, the tick and the target.
+inline std::uint32_t dither_seed(std::uint32_t row, Tick tick) {
+  std::uint64_t bits = (static_cast<std::uint64_t>(tick) * 0x9e3779b97f4a7c15 + row) * 0xbf58476d1ce4e5b9;
+  bits = (bits ^ bits >> 32U) * 0x94d049bb133111eb;
+  return (bits ^ bits >> 29U) * 0xbf58476d1ce4e5b9 >> 32U;
+}
+inline std::uint32_t dither_of(std::uint32_t seed, std::uint32_t slot) { return seed + slot * kStir; }
+
+// What a write adds to the digest: a sum, so that writes count the same in any order.
+inline std::uint32_t checksum_of(std::uint32_t written, std::uint32_t dither) {
+  return written * (dither | 1U);
+}
+
+}  // namespace myelin::engine

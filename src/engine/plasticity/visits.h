@@ -1,0 +1,59 @@
+// Which rows are visited in a tick. A source's rows have the same past, each a tick later than the one
+// before, so a visit is worked out once, for the first, and then goes from row to row.
+#pragma once
+
+#include "engine/plasticity/rule.h"
+
+namespace myelin::engine {
+
+// A row, and the stretch that its visit ends.
+struct DueRow {
+  std::uint32_t row;
+  Stretch stretch;
+};
+
+class Visits {
+ public:
+  // A source's first row just before a visit.
+  struct Past {
+    std::vector<std::uint32_t> sources;  // ascending
+    std::vector<Tick> last_spikes;
+    std::vector<float> traces;
+    MYELIN_FIELDS(sources, last_spikes, traces)
+  };
+  struct State {
+    // By source.
+    std::vector<Tick> last_spikes;
+    std::vector<float> traces;
+    // Rings by the tick of the first row's visit.
+    std::vector<Past> spiking;
+    std::vector<Past> settling;
+    MYELIN_FIELDS(last_spikes, traces, spiking, settling)
+  };
+
+  Visits(const RuleContext& context, PlasticityRule& rule);
+
+  // Returns what the tick adds to the digest.
+  std::uint32_t open(Tick tick);
+  // Appends the rows of the open tick, or of the one before.
+  void list(Tick tick, bool spiking, std::vector<DueRow>& rows) const;
+  // Between ticks: the stretches that bring a row up to date. The visits of the last tick are still to come.
+  std::array<Stretch, 2> until_present(std::uint32_t row, Tick tick) const;
+
+  const State& save() const { return state_; }
+  void load(State saved, Tick tick);
+
+ private:
+  std::size_t place_of(Tick tick) const { return (tick + 2 * kMaxDelay) % state_.spiking.size(); }
+  Stretch stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, float trace) const;
+
+  PlasticityRule& rule_;
+  const Settling settling_;
+  const Bundle& shape_;
+  SpikeFeed feed_;
+  State state_;
+  // A ring by tick: the sources that are settled then, unless they have fired meanwhile. Ascending.
+  std::vector<std::vector<std::uint32_t>> unsettled_;
+};
+
+}  // namespace myelin::engine
