@@ -5,6 +5,12 @@
 
 namespace myelin {
 
+unsigned ModuleCost::threads_for(double ms) const {
+  const double share = ms / peak();
+  if (share <= std::max(serial, kUnshared)) return 0;
+  return static_cast<unsigned>(std::ceil((1 - kUnshared) / (share - kUnshared)));
+}
+
 double ModuleCost::peak() const { return std::ranges::max(by_phase); }
 
 void ModuleCost::scale(double factor) {

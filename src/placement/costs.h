@@ -15,6 +15,10 @@ struct LoadPhase {
 };
 
 struct ModuleCost {
+  // Of a tick: what threads lose by waiting for each other between its stages. Seven are six times as fast as
+  // one.
+  static constexpr double kUnshared = 0.03;
+
   double cores = 0;             // that one copy takes in real time, on average
   std::vector<float> by_phase;  // and at most in each phase
   double serial = 0;            // the largest share of that work which only one thread can do
@@ -24,8 +28,14 @@ struct ModuleCost {
   double peak() const;
   // Of its time.
   void scale(double factor);
-  // Its longest tick, with that many threads to itself.
-  double tick_ms(double threads) const { return peak() * std::max(serial, 1 / threads); }
+  // Of its time on one thread, with that many to itself.
+  double share_on(double threads) const {
+    return std::max({serial, 1 / threads, kUnshared + (1 - kUnshared) / threads});
+  }
+  // Its longest tick on them.
+  double tick_ms(double threads) const { return peak() * share_on(threads); }
+  // The fewest with which that is at most `ms`, or 0 if no number will do.
+  unsigned threads_for(double ms) const;
 };
 
 // In a second, on average.

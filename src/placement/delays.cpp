@@ -1,5 +1,9 @@
 #include "placement/delays.h"
 
+#include <set>
+
+#include "base/members.h"
+
 namespace myelin {
 namespace {
 
@@ -20,6 +24,18 @@ std::optional<Conditions> usual_conditions(const std::vector<NodeSpec>& nodes) {
     usual.*figure = measured[measured.size() / 2].*figure;
   }
   return usual;
+}
+
+std::vector<NodeId> answering(const std::vector<NodeSpec>& nodes) {
+  std::set<std::uint32_t> machines;
+  for (const NodeSpec& node : nodes) {
+    if (node.conditions.measured()) machines.insert(node.machine);
+  }
+  std::vector<NodeId> ids;
+  for (NodeId id = 0; id < nodes.size(); ++id) {
+    if (machines.size() < kMembers || nodes[id].conditions.measured()) ids.push_back(id);
+  }
+  return ids;
 }
 
 std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes) {

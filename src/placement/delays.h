@@ -10,6 +10,10 @@ namespace myelin {
 // The medians of the nodes that were measured, if any was.
 std::optional<Conditions> usual_conditions(const std::vector<NodeSpec>& nodes);
 
+// Those that answered the survey, since any other may be down. All, if that leaves too few machines for a
+// run.
+std::vector<NodeId> answering(const std::vector<NodeSpec>& nodes);
+
 // By node, in ms: what it adds to a hop at either end, beyond the usual node's typical delay. It is below 0
 // for a good node.
 std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes);

@@ -1,6 +1,5 @@
 #include "placement/pairing.h"
 
-#include <numeric>
 #include <set>
 
 namespace myelin {
@@ -8,13 +7,13 @@ namespace {
 
 class Matcher {
  public:
-  Matcher(const std::vector<NodeSpec>& nodes, const std::vector<double>& hop_ms, const Separation& separation)
+  Matcher(const std::vector<NodeSpec>& nodes, std::vector<NodeId> candidates,
+          const std::vector<double>& hop_ms, const Separation& separation)
       : nodes_(nodes),
         hop_ms_(hop_ms),
         separation_(separation),
-        single_(nodes.size()),
+        single_(std::move(candidates)),
         rivals_(nodes.size()) {
-    std::iota(single_.begin(), single_.end(), 0);
     for (const NodeId node : single_) count_rival(node, 1);
   }
 
@@ -35,7 +34,7 @@ class Matcher {
       take(*partner);
     }
     const std::size_t matched = pairs_.size();
-    for (std::size_t index = 0; index < left_over.size(); ++index) {
+    for (std::size_t index = 0; matched > 0 && index < left_over.size(); ++index) {
       attach(left_over[index], pairs_[matched - 1 - index % matched]);
     }
     return pairs_;
@@ -92,9 +91,9 @@ bool Separation::apart(NodeId first, NodeId second) const {
   return machines_[first] != machines_[second] && zones_[first] != zones_[second];
 }
 
-std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const std::vector<double>& hop_ms,
-                          const Separation& separation) {
-  return Matcher(nodes, hop_ms, separation).match();
+std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, std::vector<NodeId> candidates,
+                          const std::vector<double>& hop_ms, const Separation& separation) {
+  return Matcher(nodes, std::move(candidates), hop_ms, separation).match();
 }
 
 void put_best_first(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes,

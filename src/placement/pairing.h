@@ -18,9 +18,9 @@ class Separation {
 
 // Nodes that mirror each other: those with the most threads first, and among them those with the least
 // `hop_ms`. A node that is left over comes last: in a ring of three if it can, so that all three can be
-// filled.
-std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, const std::vector<double>& hop_ms,
-                          const Separation& separation);
+// filled. There are none if no two of the `candidates` are apart.
+std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, std::vector<NodeId> candidates,
+                          const std::vector<double>& hop_ms, const Separation& separation);
 
 // Trades places among pairs that share no node, so that the better half of the nodes are the first holders.
 // They then form a whole brain that waits for no bad machine.

@@ -64,7 +64,10 @@ double least_memory(const NodeSpec& one, const NodeSpec& other) {
 class Planner {
  public:
   explicit Planner(const Problem& problem)
-      : problem_(problem), separation_(problem.nodes), hop_ms_(extra_delays(problem.nodes)) {
+      : problem_(problem),
+        separation_(problem.nodes),
+        answering_(answering(problem.nodes)),
+        hop_ms_(extra_delays(problem.nodes)) {
     // Every node of a loop is at two ends of its hops, and is taken to be half full.
     for (NodeId node = 0; node < hop_ms_.size(); ++node)
       hop_ms_[node] = 2 * hop_ms_[node] + 0.5 / problem.nodes[node].speed;
@@ -72,19 +75,13 @@ class Planner {
       pins_.push_back(read_pins(problem.model.module_of(part), problem.nodes));
   }
 
+  // A node that did not answer the survey would hold the start up, so it is taken only if it must be.
   std::vector<Pair> homes() const {
-    std::vector<Pair> pairs = pair_up(problem_.nodes, hop_ms_, separation_);
-    while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
-    const std::vector<Pair> even = pair_as_pinned(without_odd_node(pairs), pins_, separation_);
-    // A spare is given up only for its memory.
-    std::vector choices = {without_bad_nodes(even), even, pair_as_pinned(pairs, pins_, separation_)};
-    choices.erase(std::ranges::unique(choices).begin(), choices.end());
-    Draft draft;
-    for (const std::vector<Pair>& choice : choices) {
-      draft = best_draft(choice);
-      if (draft.fits) break;
-    }
-    return std::move(draft.homes);
+    Draft draft = draft_among(answering_);
+    if (draft.fits || answering_.size() == problem_.nodes.size()) return std::move(draft.homes);
+    std::vector<NodeId> all(problem_.nodes.size());
+    std::iota(all.begin(), all.end(), 0);
+    return draft_among(all).homes;
   }
 
   // With one computing copy, second holders only store: they are spread so that a failure is too.
@@ -104,6 +101,23 @@ class Planner {
     double messages = 0;  // that a node sends in a tick
     bool fits = true;     // in their memory
   };
+
+  Draft draft_among(const std::vector<NodeId>& candidates) const {
+    std::vector<Pair> pairs = pair_up(problem_.nodes, candidates, hop_ms_, separation_);
+    if (pairs.empty()) return {.fits = false};
+    while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
+    const std::vector<Pair> even =
+        pair_as_pinned(without_odd_node(pairs, candidates.size()), pins_, separation_);
+    // A spare is given up only for its memory.
+    std::vector choices = {without_bad_nodes(even), even, pair_as_pinned(pairs, pins_, separation_)};
+    choices.erase(std::ranges::unique(choices).begin(), choices.end());
+    Draft draft;
+    for (const std::vector<Pair>& choice : choices) {
+      draft = best_draft(choice);
+      if (draft.fits) break;
+    }
+    return draft;
+  }
 
   // On those pairs, or on fewer of them.
   Draft best_draft(const std::vector<Pair>& pairs) const {
@@ -194,9 +208,9 @@ class Planner {
   }
 
   // Among many nodes, an odd one is worth more as a spare than the mirror that it would break.
-  std::vector<Pair> without_odd_node(const std::vector<Pair>& pairs) const {
+  std::vector<Pair> without_odd_node(const std::vector<Pair>& pairs, std::size_t nodes) const {
     std::vector<Pair> even = pairs;
-    even.resize(std::min(pairs.size(), problem_.nodes.size() / 2));
+    even.resize(std::min(pairs.size(), nodes / 2));
     return even.size() >= kFewestPairsForSpare && can_mirror(even) ? even : pairs;
   }
 
@@ -253,7 +267,7 @@ class Planner {
     const std::vector<NodeSpec>& nodes = problem_.nodes;
     const auto rank = [&](NodeId other) {
       return std::tuple(nodes[other].machine == nodes[node].machine, !separation_.apart(node, other),
-                        work[other] / nodes[other].threads);
+                        !std::ranges::binary_search(answering_, other), work[other] / nodes[other].threads);
     };
     // Ties go to the next node round the ring, so that each is someone's first choice.
     NodeId best = node;
@@ -287,6 +301,7 @@ class Planner {
 
   const Problem& problem_;
   Separation separation_;
+  std::vector<NodeId> answering_;
   std::vector<double> hop_ms_;  // by node: how bad it is to have in a loop
   std::vector<Pair> pins_;
 };
@@ -300,8 +315,7 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arr
     return on_the_way_ms[node] + (kWakeMs + kMemberWaitMs * arrangement.load(node)) / nodes[node].speed;
   };
   std::set<NodeId> twins;
-  std::vector<NodeId> candidates(nodes.size());
-  std::iota(candidates.begin(), candidates.end(), 0);
+  std::vector<NodeId> candidates = answering(nodes);
   std::vector<NodeId> members;
   std::multiset<std::string> zones;
   while (members.size() < kMembers) {

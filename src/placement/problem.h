@@ -11,7 +11,8 @@ namespace myelin {
 using Pair = std::array<NodeId, 2>;
 
 inline constexpr double kWakeMs = 0.1;  // from a frame's arrival to the step that it frees
-// Of a step, only the slices that send hold a hop up, and they go first.
+// A hop waits for its sender's own tick, and for at least this much of the node's step. The rest is done
+// while frames travel.
 inline constexpr double kStepInHop = 0.3;
 // What a hop waits for each message a tick at its ends. Fitted to a cluster.
 inline constexpr double kQueueMs = 0.045;

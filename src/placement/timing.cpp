@@ -14,18 +14,17 @@ double crowding_ms(double load) {
 
 Timing::Timing(const Arrangement& arrangement, double one_way_ms)
     : arrangement_(arrangement), copies_(arrangement.problem().copies), one_way_ms_(one_way_ms) {
-  unsigned threads = 1;
-  for (const NodeSpec& node : problem().nodes) threads = std::max(threads, node.threads);
-  for (const ModuleCost& module : problem().costs.modules) alone_ms_.push_back(module.tick_ms(threads));
+  for (const ModuleCost& module : problem().costs.modules) peaks_.push_back(module.peak());
 }
 
 double Timing::alone_ms(std::uint32_t vertex) const {
   const NodeSpec& node = problem().nodes[node_of(vertex)];
-  return problem().costs.modules[module_of(vertex)].tick_ms(node.threads) / node.speed;
+  const ModuleId module = module_of(vertex);
+  return peaks_[module] * problem().costs.modules[module].share_on(node.threads) / node.speed;
 }
 
 double Timing::step_ms(std::uint32_t vertex) const {
-  return std::max(alone_ms_[module_of(vertex)], arrangement_.load(node_of(vertex)));
+  return std::max(alone_ms(vertex), arrangement_.load(node_of(vertex)));
 }
 
 Edge Timing::hop(const Link& link, unsigned copy) const {
@@ -34,8 +33,9 @@ Edge Timing::hop(const Link& link, unsigned copy) const {
   const NodeId sender = node_of(from);
   const NodeId receiver = node_of(to);
   const auto reach = static_cast<double>(link.reach);
-  if (sender == receiver) return {from, to, kStepInHop * step_ms(from), reach};
-  Edge edge{from, to, steps_in_hop(link) * step_ms(from), reach - mean_wait(link)};
+  const double computing_ms = std::max(kStepInHop * step_ms(from), alone_ms(from));
+  if (sender == receiver) return {from, to, computing_ms, reach};
+  Edge edge{from, to, computing_ms + mean_wait(link) * step_ms(from), reach - mean_wait(link)};
   edge.cost += std::max(kWakeMs, transit_ms() + arrangement_.extra_ms(sender, receiver)) +
                (arrangement_.traffic(sender) + arrangement_.traffic(receiver)) / 2 * kQueueMs +
                crowding_ms(arrangement_.load(sender)) + crowding_ms(arrangement_.load(receiver));

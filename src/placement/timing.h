@@ -15,7 +15,7 @@ class Timing {
   Timing(const Arrangement& arrangement, double one_way_ms);
 
   const Problem& problem() const { return arrangement_.problem(); }
-  std::uint32_t vertices() const { return static_cast<std::uint32_t>(alone_ms_.size()) * copies_; }
+  std::uint32_t vertices() const { return static_cast<std::uint32_t>(peaks_.size()) * copies_; }
   std::uint32_t vertex_of(ModuleId module, unsigned copy) const { return module * copies_ + copy; }
   ModuleId module_of(std::uint32_t vertex) const { return vertex / copies_; }
   NodeId node_of(std::uint32_t vertex) const {
@@ -44,7 +44,7 @@ class Timing {
   const Arrangement& arrangement_;
   unsigned copies_;
   double one_way_ms_;
-  std::vector<double> alone_ms_;  // by module, on as many threads as it can use
+  std::vector<double> peaks_;  // by module
 };
 
 }  // namespace myelin

@@ -7,6 +7,13 @@
 #include "protocol/batch.h"
 
 namespace myelin {
+namespace {
+
+// Parts in a loop pass every hold-up on to each other, so others are better even if they are this much
+// slower.
+constexpr double kLoopPenalty = 1.2;
+
+}  // namespace
 
 Cutter::Cutter(const Model& model, const Costs& costs, const SplitConditions& conditions)
     : model_(model),
@@ -15,7 +22,8 @@ Cutter::Cutter(const Model& model, const Costs& costs, const SplitConditions& co
       one_way_ms_(conditions.options.one_way_ms - first_side_gain_ms(conditions.nodes)),
       inner_(model.modules.size()) {
   std::vector<double> memories;
-  for (const NodeSpec& node : conditions.nodes) {
+  for (const NodeId id : answering(conditions.nodes)) {
+    const NodeSpec& node = conditions.nodes[id];
     powers_.push_back(node.power());
     memories.push_back(node.memory);
   }
@@ -61,7 +69,10 @@ Cutting Cutter::into(ModuleId module, std::size_t parts) const {
 }
 
 Cutting Cutter::into(ModuleId module, const LoadProfile& profile, std::size_t parts) const {
-  return weighed(module, profile, {profile.cut(parts)});
+  Cutting even = weighed(module, profile, {profile.cut(parts)});
+  if (even.loop.edges.empty()) return even;
+  Cutting open = weighed(module, profile, {profile.without_loops().cut(parts)});
+  return open.parts.size() == parts && open.tick_ms() < kLoopPenalty * even.tick_ms() ? open : even;
 }
 
 Cutting Cutter::as_in(ModuleId module, const std::vector<Part>& parts) const {
@@ -86,13 +97,12 @@ Cutting Cutter::weighed(ModuleId module, const LoadProfile& profile, Cutting cut
   std::vector<Edge> hops;
   for (const auto& [ends, reach] : links) {
     const auto [source, target] = ends;
-    const double cost = one_way_ms_ + kWakeMs + kStepInHop * whole_ms * cutting.shares[target] +
+    const double cost = one_way_ms_ + kWakeMs + whole_ms * cutting.shares[source] +
                         kQueueMs * (messages[source] + messages[target]) / 2;
     hops.push_back({source, target, cost, static_cast<double>(reach)});
   }
   cutting.loop = critical_cycle(cutting.parts.size(), hops);
-  for (const Edge& hop : cutting.loop.edges)
-    cutting.loop_steps_ms += kStepInHop * whole_ms * cutting.shares[hop.to];
+  for (const Edge& hop : cutting.loop.edges) cutting.loop_steps_ms += whole_ms * cutting.shares[hop.from];
   return cutting;
 }
 

@@ -18,6 +18,8 @@ constexpr double kSimpleCellWork = 1;
 constexpr double kConductanceCellWork = 4;
 constexpr double kAdaptiveCellWork = 8;
 
+constexpr Tick kLongLoop = 8;  // its delays, there and back
+
 constexpr NeuronId kEvenEdges = 64;
 constexpr int kBisections = 40;
 
@@ -63,6 +65,7 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
   for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
     const Projection& projection = model.projections[index];
     if (projection.to.module != module) continue;
+    if (projection.from.module == module) add_crossings(projection);
     const double events_a_tick = events[index] / 1000.0;
     const std::vector<engine::Bundle> bundles = engine::build_bundles(model, index, layout, serial);
     for (const engine::Bundle& bundle : bundles) {
@@ -119,6 +122,22 @@ void LoadProfile::add_divisible(NeuronRange neurons, double work) {
     add_strip({first, last}, work * (last - first) / neurons.size());
     first = last;
   }
+}
+
+void LoadProfile::add_crossings(const Projection& inner) {
+  const NeuronRange from = engine::extent(inner.from);
+  const NeuronRange to = engine::extent(inner.to);
+  for (auto& [neuron, begun, ended, onward, back] : edges_) {
+    if (from.first < neuron && neuron < to.last) onward = std::min<Tick>(onward, inner.min_delay);
+    if (to.first < neuron && neuron < from.last) back = std::min<Tick>(back, inner.min_delay);
+  }
+}
+
+LoadProfile LoadProfile::without_loops() const {
+  LoadProfile open = *this;
+  for (std::vector<Edge>* edges : {&open.edges_, &open.stored_})
+    std::erase_if(*edges, [](const Edge& edge) { return edge.onward + edge.back < kLongLoop; });
+  return open;
 }
 
 double LoadProfile::share_of(const std::vector<Edge>& edges, NeuronRange part) const {

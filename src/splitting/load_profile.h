@@ -13,6 +13,8 @@ class LoadProfile {
 
   // Into that many parts, or as many as it can have, so that the heaviest is as light as can be.
   std::vector<NeuronRange> cut(std::size_t parts) const;
+  // One that cuts only where no short loop crosses, as between the layers of a feed-forward circuit.
+  LoadProfile without_loops() const;
   // Of the module's work, for one of those parts. A strip of targets is summed whole by every part that holds
   // some of it, and a spike is looked up by every part that it may reach, so shares may add up to more
   // than 1.
@@ -24,12 +26,16 @@ class LoadProfile {
     NeuronId neuron = 0;
     double begun = 0;  // the work that a part which ends here has a hand in, if it began at the start
     double ended = 0;  // and the work that a part which begins here has none in
+    // The least delays of the projections that cross it, from the neurons before and from those after.
+    Tick onward = kMaxDelay;
+    Tick back = kMaxDelay;
   };
 
   static void add_up(std::vector<Edge>& edges);
   double share_of(const std::vector<Edge>& edges, NeuronRange part) const;
   void add_divisible(NeuronRange neurons, double work);
   void add_strip(NeuronRange targets, double work);
+  void add_crossings(const Projection& inner);
   std::size_t edge_from(NeuronId neuron) const;
   std::vector<NeuronRange> cut_within(double most, std::size_t parts) const;
 

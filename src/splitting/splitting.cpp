@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "model/limits.h"
+#include "placement/feasibility.h"
 #include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/pairing.h"
@@ -18,6 +19,10 @@ namespace {
 
 // Parts wait for each other whenever one is held up, so more of them must bring the time down to this share.
 constexpr double kWorthwhile = 0.9;
+constexpr double kWorthwhileInTime = 0.96;  // where real time is at stake
+constexpr std::size_t kFruitlessParts = 2;  // in a row, after which more would not help either
+// Threads are never all busy, so parts are not made for the sake of filling them further.
+constexpr double kFullest = 0.82;
 constexpr int kAims = 6;  // each may take a placement
 
 // A cutting for each module.
@@ -51,7 +56,7 @@ class Splitter {
       others.push_back(std::async(std::launch::async, [&] { return outcome_of(choice); }));
     Outcome best = outcome_of(choices.front());
     for (std::future<Outcome>& other : others) {
-      if (Outcome finer = other.get(); finer.ms < kWorthwhile * best.ms) best = std::move(finer);
+      if (Outcome finer = other.get(); is_worthwhile(finer.ms, best.ms)) best = std::move(finer);
     }
     add_verdicts(best);
     return std::move(best.splitting);
@@ -64,10 +69,16 @@ class Splitter {
     double ms = 0;
   };
 
+  bool is_worthwhile(double finer_ms, double ms) const {
+    return finer_ms <
+           ms * (conditions_.paced && finer_ms < 1 && ms > kFeasibleShare ? kWorthwhileInTime : kWorthwhile);
+  }
+
   // A tick, with that work of one copy spread evenly.
   double even_ms(double cores) const {
     const double shared = conditions_.shared_cores;
-    return std::max(cores / cutter_.power_of_a_copy(), shared > 0 ? cores * conditions_.copies / shared : 0);
+    return std::max(cores / cutter_.power_of_a_copy(), shared > 0 ? cores * conditions_.copies / shared : 0) /
+           kFullest;
   }
 
   // From the fewest parts on, each notably faster than the last, until one is fast enough.
@@ -80,9 +91,10 @@ class Splitter {
     for (std::size_t parts = steps.back().parts.size() + 1;
          parts <= cutter_.most_parts(module) && steps.back().tick_ms() > least_aim_ms_; ++parts) {
       Cutting next = cutter_.into(module, profile, parts);
-      if (next.loop.ratio() > steps.back().tick_ms()) break;
+      if (parts > steps.back().parts.size() + kFruitlessParts && next.loop.ratio() > steps.back().tick_ms())
+        break;
       // Parts that are made for a burst also wait for each other in the calm between bursts.
-      if (next.tick_ms() < kWorthwhile * steps.back().tick_ms() &&
+      if (is_worthwhile(next.tick_ms(), steps.back().tick_ms()) &&
           mean_ms(module, next) < mean_ms(module, steps.back()))
         steps.push_back(std::move(next));
     }
@@ -111,7 +123,7 @@ class Splitter {
     for (const Cutting* cutting : choices[0]) longest_ms = std::max(longest_ms, cutting->tick_ms());
     for (int aim = kAims - 1; aim >= 0; --aim) {
       Choice finer = choice_for(least_aim_ms_ * std::pow(longest_ms / least_aim_ms_, 1.0 * aim / kAims));
-      if (parts_in(finer) <= limits::kModules && least_ms(finer) < kWorthwhile * least_ms(choices.back()))
+      if (parts_in(finer) <= limits::kModules && is_worthwhile(least_ms(finer), least_ms(choices.back())))
         choices.push_back(std::move(finer));
     }
     return choices;
@@ -155,6 +167,16 @@ class Splitter {
     return judged_ms(paces);
   }
 
+  // The tick of the first side's busiest node.
+  double fullest_ms(const Splitting& splitting, std::size_t phase) const {
+    std::vector<double> loads(conditions_.nodes.size());
+    for (ModuleId part = 0; const ModuleCost& cost : splitting.costs.modules) {
+      const NodeId node = splitting.plan.homes[part++][0];
+      loads[node] += cost.by_phase[phase] / conditions_.nodes[node].power();
+    }
+    return std::ranges::max(loads) / kFullest;
+  }
+
   Outcome outcome_of(const Choice& choice) const {
     Splitting splitting{.costs = costs_};
     Costs& costs = splitting.costs;
@@ -176,7 +198,7 @@ class Splitter {
     std::vector<double> paces = pace_by_phase(
         {model, wiring, nodes, splitting.plan.work, costs, copies, options}, pairs_of(splitting.plan));
     for (std::size_t phase = 0; phase < paces.size(); ++phase)
-      paces[phase] = std::max(paces[phase], even_ms(costs.total_in(phase)));
+      paces[phase] = std::max({paces[phase], even_ms(costs.total_in(phase)), fullest_ms(splitting, phase)});
     const std::vector<double> bytes = node_bytes(model, splitting.plan, nodes.size(), copies);
     const bool fits = std::ranges::equal(bytes, nodes, [](double needed, const NodeSpec& node) {
       return node.memory == 0 || needed <= node.memory;
@@ -205,10 +227,8 @@ class Splitter {
   // time.
   void explain(Verdict& verdict, const Cutting& best) const {
     const ModuleId module = verdict.module;
-    const ModuleCost& cost = costs_.modules[module];
-    const double cores = cost.peak() * std::ranges::max(best.shares);
-    if (cores * cost.serial < 1 && best.loop.ratio() <= 1)
-      verdict.threads_enough = static_cast<unsigned>(std::ceil(cores));
+    if (best.loop.ratio() <= 1)
+      verdict.threads_enough = costs_.modules[module].threads_for(1 / std::ranges::max(best.shares));
     const LoadProfile profile = cutter_.profile_of(module);
     verdict.limit = Verdict::Limit::kCuts;
     for (std::size_t parts = 2; parts <= kMostParts; parts += (parts + 7) / 8) {

@@ -436,6 +436,33 @@ TEST(Placement, ChoosesANodeThatDidNotAnswerLast) {
   EXPECT_THAT(plan.members, Each(testing::Ne(0)));
 }
 
+TEST(Placement, LeavesOutANodeThatDidNotAnswerEvenIfTheOthersAreOverloaded) {
+  const Model model = equal_modules(24, 2'000'000);
+  std::vector<NodeSpec> nodes = uneven_nodes(6, 3);
+  nodes[2].conditions = {};
+  for (const unsigned copies : {1, 2}) {
+    const Plan plan = plan_placement(model, Wiring(model), assumed_costs(model), nodes, copies);
+    EXPECT_THAT(plan.homes, Each(Each(testing::Ne(2))));
+    EXPECT_THAT(plan.members, Each(testing::Ne(2)));
+  }
+}
+
+TEST(Placement, TakesANodeThatDidNotAnswerForItsMemoryOrItsZone) {
+  const Model model = equal_modules(8);
+  Costs costs = assumed_costs(model);
+  for (ModuleCost& module : costs.modules) module.bytes = 1e9;
+  std::vector<NodeSpec> nodes = uneven_nodes(4, 3);
+  nodes[2].conditions = {};
+  const auto used = [&] { return nodes_in(pairs_of(plan_placement(model, Wiring(model), costs, nodes, 2))); };
+  for (NodeSpec& node : nodes) node.memory = 4.5e9;
+  EXPECT_THAT(used(), SizeIs(4));
+  for (NodeSpec& node : nodes) {
+    node.memory = 0;
+    node.zone = node.conditions.measured() ? "a" : "b";
+  }
+  EXPECT_THAT(used(), testing::Contains(2));
+}
+
 TEST(Placement, PutsALoopThatMustBeCutOnTheBestNodes) {
   Model model = equal_modules(6, 2'000'000);
   for (ModuleId module = 0; module < 6; ++module) connect(model, module, (module + 1) % 6, 40);
@@ -482,7 +509,7 @@ TEST(Placement, GivesTheOddModuleToTheFastPair) {
 TEST(Pairing, LeavesNobodyOutWhenAZoneHasHalfTheNodes) {
   std::vector<NodeSpec> nodes = equal_nodes(8);
   for (NodeId node = 0; node < 8; ++node) nodes[node].zone = std::string(1, "aabbcccc"[node]);
-  const std::vector<Pair> pairs = pair_up(nodes, std::vector<double>(8), Separation(nodes));
+  const std::vector<Pair> pairs = pair_up(nodes, answering(nodes), std::vector<double>(8), Separation(nodes));
   EXPECT_EQ(pairs.size(), 4);
   EXPECT_EQ(nodes_in(pairs).size(), 8);
 }

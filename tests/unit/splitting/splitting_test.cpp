@@ -98,14 +98,29 @@ TEST(Splitting, KeepsAModuleWholeIfItsPartsWouldWaitLongerThanItComputes) {
   EXPECT_GT(splitting.verdicts[0].hop_ms, 1);
   // Either cure works.
   EXPECT_EQ(split(area("a", "Izhikevich", 2), {9}).parts.size(), 2);
-  EXPECT_EQ(split(area("a", "Izhikevich"), {9}, {.one_way_ms = 0.3}).parts.size(), 2);
+  EXPECT_EQ(split(area("a", "Izhikevich"), {9}, {.one_way_ms = 0.1}).parts.size(), 2);
 }
 
 TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
   const Splitting splitting = split(area("a", "Izhikevich") + area("b"), {40, 8.5});
   ASSERT_EQ(splitting.verdicts.size(), 1);
   EXPECT_GT(splitting.verdicts[0].parts, 3);
-  EXPECT_NEAR(splitting.verdicts[0].tick_ms, 1.55, 0.05);
+  // A hop of 1 ms has to hold a part's whole step, the way between machines, and the other parts' messages.
+  const auto parts = static_cast<double>(splitting.verdicts[0].parts);
+  EXPECT_NEAR(splitting.verdicts[0].tick_ms,
+              splitting.costs.modules[0].tick_ms(8) + 0.8 + 0.1 + 0.045 * 2 * (parts - 1), 0.15);
+}
+
+TEST(Splitting, CutsBetweenLayersRatherThanThroughALoop) {
+  std::string text = module("m");
+  for (const auto& [name, size] : {std::pair("a", 70'000), {"b", 61'072}})
+    text += population(name, size, "IF_curr_exp");
+  for (const auto& [from, to] : {std::pair("m.a", "m.a"), {"m.a", "m.b"}, {"m.b", "m.b"}})
+    text += projection(
+        from, to, from == std::string(to) ? "{fixed_outdegree = 2000}" : "{fixed_outdegree = 1}", 0.01, 1);
+  const Splitting splitting = split(text, {9});
+  ASSERT_EQ(splitting.parts.size(), 2);
+  EXPECT_EQ(splitting.parts[0].neurons.size(), 70'000);
 }
 
 TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
