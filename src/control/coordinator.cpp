@@ -216,9 +216,9 @@ void Coordinator::review() {
   // Members first: with only two, every commit waits for the slower disk.
   const auto change = repair_members(context_, detector_);
   if (change && log_.replace_member(change->out, change->in)) return;
-  if (entry::Place place = repair_placement(context_, detector_); !place.moves.empty())
-    return decide(std::move(place));
-  Rebalancing rebalancing = rebalancer_.review();
+  Rebalancing rebalancing = rebalancer_.replace_slow_nodes();
+  if (rebalancing.place.moves.empty()) rebalancing.place = repair_placement(context_, detector_);
+  if (rebalancing.place.moves.empty()) rebalancing = rebalancer_.review();
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
   if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));
 }

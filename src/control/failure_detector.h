@@ -40,6 +40,8 @@ class FailureDetector {
   // Empty unless the node's work should go elsewhere.
   const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
   bool only_slow(NodeId node) const { return trouble(node) == kTooSlow; }
+  // It is too slow, but nothing waits for it: its twins compute, and it stores their blocks in time.
+  bool only_trails(NodeId node) const { return only_slow(node) && !nodes_[node].slowness.holds_others_up(); }
   // What this member last found it too slow for.
   const std::string& why_slow(NodeId node) const { return nodes_[node].why_slow; }
   bool ever_slow(NodeId node) const { return nodes_[node].slow_for > 0; }

@@ -1,6 +1,7 @@
 #include "control/rebalancer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/repair.h"
 
@@ -60,9 +61,23 @@ Measurements Rebalancer::extremes(bool most) const {
   return extreme;
 }
 
-Rebalancing Rebalancer::review() {
+bool Rebalancer::may_move() const {
   const RunOptions& options = context_.run->options;
-  if (!options.paced || options.stay || !context_.running()) return {};
+  return options.paced && !options.stay && context_.running();
+}
+
+Rebalancing Rebalancer::replace_slow_nodes() {
+  const auto trails = [&](NodeId node) { return detector_.only_trails(node); };
+  if (!may_move() || std::ranges::none_of(std::views::iota(NodeId{0}, NodeId(node_rests_.size())), trails))
+    return {};
+  const Measurements now = take_sample().measured;
+  Trends trends{.least = now, .most = now, .resting = std::vector<bool>(module_rests_.size())};
+  for (const Rest& rest : node_rests_) trends.unfit.push_back(context_.now < rest.until);
+  return myelin::replace_slow_nodes(context_, detector_, trends);
+}
+
+Rebalancing Rebalancer::review() {
+  if (!may_move()) return {};
   // After a gap, another member has led meanwhile.
   if (version_ != context_.placement.version || context_.now > sampled_at_ + 2 * kSampleGap) {
     samples_.clear();

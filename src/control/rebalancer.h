@@ -16,6 +16,8 @@ class Rebalancer {
 
   Rebalancer(const RunContext& context, const FailureDetector& detector);
 
+  // For the leader to call before it repairs the placement, which would take a slow node's modules at once.
+  Rebalancing replace_slow_nodes();
   // For the leader to call often, while the placement needs no repair. Mostly it has no moves.
   Rebalancing review();
 
@@ -31,6 +33,7 @@ class Rebalancer {
     void begin(Nanos now);
   };
 
+  bool may_move() const;
   Sample take_sample();
   // The least or the most that each figure has been.
   Measurements extremes(bool most) const;

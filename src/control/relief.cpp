@@ -50,10 +50,19 @@ class Relief {
     return std::move(found_);
   }
 
+  Rebalancing replace_slow() {
+    for (NodeId node = 0; node < run_.nodes.size(); ++node) {
+      const auto at_home = [&](Resident copy) { return homes(copy.module)[copy.slot] == node; };
+      if (detector_.only_trails(node) && std::ranges::all_of(residents_[node], at_home))
+        replace(node, INFINITY, "that node is too slow");
+    }
+    return std::move(found_);
+  }
+
  private:
   const std::vector<Holder>& holders(ModuleId module) const { return context_.placement.holders[module]; }
   bool pinned(ModuleId module) const { return !run_.model.module_of(module).nodes.empty(); }
-  Homes homes(ModuleId module) const { return context_.placement.homes(run_.plan, module); }
+  const Homes& homes(ModuleId module) const { return context_.placement.homes(run_.plan, module); }
 
   void give_homes(ModuleId module, Homes homes, std::string reason) {
     moved_[module] = true;
@@ -102,27 +111,42 @@ class Relief {
                            run_.nodes[from].name, run_.nodes[to].name, why));
   }
 
-  // All its modules go to one spare, so that their loops stay whole.
   bool replace_if_distant(NodeId node) {
     const double round_trip = trends_.least.round_trip_ms[node];
-    if (!trends_.pressed[node] || round_trip <= kFarTooLong * trends_.least.usual_round_trip_ms) return false;
+    return trends_.pressed[node] && round_trip > kFarTooLong * trends_.least.usual_round_trip_ms &&
+           replace(node, round_trip / kFarTooLong,
+                   fmt::format("that node's round trip is {:.1f} ms", round_trip));
+  }
+
+  // All its modules go to one spare, so that their loops stay whole and their messages few.
+  bool replace(NodeId node, double round_trip_under_ms, const std::string& why) {
+    const std::vector<double>& round_trips = trends_.most.round_trip_ms;
+    const auto rank = [&](NodeId spare) {
+      return std::pair(std::ranges::count(context_.members, spare), round_trips[spare]);
+    };
     NodeId best = kNoNode;
     for (NodeId spare = 0; spare < run_.nodes.size(); ++spare) {
-      const std::vector<double>& round_trips = trends_.most.round_trip_ms;
-      if (!residents_[spare].empty() || kFarTooLong * round_trips[spare] >= round_trip) continue;
+      if (!is_spare(spare) || round_trips[spare] >= round_trip_under_ms) continue;
       double load = 0;
       for (const Resident copy : residents_[node]) load += most_.load_with(copy.module, copy.slot, spare);
       const bool takes_all = load <= kFullLoad && std::ranges::all_of(residents_[node], [&](Resident copy) {
                                return may_move(copy, spare);
                              });
-      if (takes_all && (best == kNoNode || round_trips[spare] < round_trips[best])) best = spare;
+      if (takes_all && (best == kNoNode || rank(spare) < rank(best))) best = spare;
     }
     if (best == kNoNode) return false;
     for (const Resident copy : residents_[node]) {
-      if (may_move(copy, best))
-        move(copy, best, fmt::format("that node's round trip is {:.1f} ms", round_trip));
+      if (may_move(copy, best)) move(copy, best, why);
     }
     return true;
+  }
+
+  // One that is about to be given modules is none.
+  bool is_spare(NodeId node) const {
+    for (ModuleId module = 0; module < moved_.size() && residents_[node].empty(); ++module) {
+      if (std::ranges::count(std::span(homes(module)).first(run_.options.copies), node) > 0) return false;
+    }
+    return residents_[node].empty();
   }
 
   void unload(NodeId node) {
@@ -173,6 +197,11 @@ class Relief {
 };
 
 }  // namespace
+
+Rebalancing replace_slow_nodes(const RunContext& context, const FailureDetector& detector,
+                               const Trends& trends) {
+  return Relief(context, detector, trends).replace_slow();
+}
 
 Rebalancing find_relief(const RunContext& context, const FailureDetector& detector, const Trends& trends) {
   return Relief(context, detector, trends).find();

@@ -20,6 +20,10 @@ struct Rebalancing {
   std::vector<std::string> reasons;  // for the run's log
 };
 
+// New homes on a spare for all modules of a node that is too slow, where there is one with room. Slow spells
+// last for minutes, so they do not come back.
+Rebalancing replace_slow_nodes(const RunContext& context, const FailureDetector& detector,
+                               const Trends& trends);
 Rebalancing find_relief(const RunContext& context, const FailureDetector& detector, const Trends& trends);
 
 }  // namespace myelin

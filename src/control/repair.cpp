@@ -54,7 +54,7 @@ class PlacementRepair {
       load_[nodes_[0]] += work(module, true);
     }
     for (const std::size_t slot : {0, 1}) {
-      if (failed(nodes_[slot])) fill(slot, substitute(slot));
+      if (must_go(slot)) fill(slot, substitute(slot));
     }
     for (const std::size_t slot : {0, 1}) {
       if (detector_.suspected(nodes_[slot])) add_stand_in(slot);
@@ -65,7 +65,7 @@ class PlacementRepair {
       if (home.node == nodes_[slot] || !apart(home.node, slot) || !steady(home.node)) continue;
       const bool ready =
           complete(home, context_.progress.over() ? 0 : kCloseEnough) &&
-          (!home.computes || failed(nodes_[slot]) || keeps_up(detector_, module, home.node, nodes_[slot]));
+          (!home.computes || must_go(slot) || keeps_up(detector_, module, home.node, nodes_[slot]));
       ready ? fill(slot, home.node) : returning.push_back(home);
     }
 
@@ -86,6 +86,12 @@ class PlacementRepair {
   }
   bool computes(std::size_t slot) const { return slot < run_.options.copies; }
   bool failed(NodeId node) const { return !detector_.trouble(node).empty(); }
+  // A slow copy is of more use than none until its new home has caught up.
+  bool must_go(std::size_t slot) const {
+    const NodeId home = context_.placement.homes(run_.plan, module_)[slot];
+    return failed(nodes_[slot]) &&
+           !(detector_.only_trails(nodes_[slot]) && steady(home) && apart(home, slot));
+  }
   bool sound(NodeId node) const { return detector_.healthy(node) && !detector_.suspected(node); }
   bool steady(NodeId node) const { return sound(node) && detector_.unchanged_for(node) > kSteadyTime; }
   const NodeSpec& twin_of(std::size_t slot) const { return run_.nodes[nodes_[1 - slot]]; }

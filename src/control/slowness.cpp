@@ -89,4 +89,9 @@ std::optional<Slowness::Verdict> Slowness::verdict() const {
   return std::nullopt;
 }
 
+bool Slowness::holds_others_up() const {
+  return !has_twins_ ||
+         std::ranges::any_of(charges_, [&](const auto& copy) { return seen_at_ > copy.second.saves_until; });
+}
+
 }  // namespace myelin

@@ -38,6 +38,7 @@ class Slowness {
 
   void see(const Evidence& evidence);
   std::optional<Verdict> verdict() const;
+  bool holds_others_up() const;
 
  private:
   // What is held against one copy.

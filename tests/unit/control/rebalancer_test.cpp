@@ -66,7 +66,8 @@ class RebalancerTest : public ::testing::Test, protected testing::LoneNode {
       if (due % 25 != 0) return;
       for (NodeId node = 0; node < machines.size(); ++node) report(node, due);
       detector.review();
-      Rebalancing decided{repair_placement(context, detector)};
+      Rebalancing decided = rebalancer.replace_slow_nodes();
+      if (decided.place.moves.empty()) decided.place = repair_placement(context, detector);
       if (decided.place.moves.empty()) decided = rebalancer.review();
       reasons.insert(reasons.end(), decided.reasons.begin(), decided.reasons.end());
       if (decided.place.moves.empty()) return;
@@ -148,7 +149,7 @@ TEST_F(RebalancerTest, ANodeWithALongRoundTripGivesAllToOneSpareOnlyIfItsLeadSuf
   EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
   machines[1].lag = -2;
   EXPECT_THAT(play(kLongEnough), ElementsAre(HasSubstr("round trip"), HasSubstr("round trip")));
-  EXPECT_THAT(computing(), ElementsAre(0, 0, 2, 2));
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 3, 3)) << "node 2 is a member of the input log";
 }
 
 TEST_F(RebalancerTest, ANewHomeThatDoesNotKeepUpIsGivenUp) {
@@ -170,6 +171,34 @@ TEST_F(RebalancerTest, ANodeThatWasTooSlowGetsNothingBackWhileItIsStillOverloade
     for (const Holders& holders : context.placement.holders) ASSERT_NE(holders[0].node, 0) << second;
   }
   EXPECT_EQ(computing().count(0), 0);
+}
+
+class TrailingNodeTest : public RebalancerTest {
+ protected:
+  TrailingNodeTest() {
+    machines[0].round_trip = 10 * kMillisecond;
+    machines[0].lag = 20;
+    machines[3].lag = 100;
+  }
+};
+
+TEST_F(TrailingNodeTest, ComputesOnUntilOneSpareKeepsUpAndGetsNothingBack) {
+  EXPECT_THAT(play(4 * kSecond), ElementsAre(HasSubstr("from n0 to n3: that node is too slow"),
+                                             HasSubstr("from n0 to n3: that node is too slow")));
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 3, 3));
+  machines[3].lag = -8;
+  play(kSecond);
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+  machines[0] = {};
+  EXPECT_THAT(play(60 * kSecond), IsEmpty());
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+}
+
+TEST_F(TrailingNodeTest, GoesAtOnceIfItsSpareDies) {
+  play(4 * kSecond);
+  machines[3].memory = -1;
+  play(kSecond);
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
 }
 
 TEST_F(RebalancerTest, NothingGoesToANodeWithoutTheMemory) {
