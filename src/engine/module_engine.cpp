@@ -78,8 +78,9 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
   };
   for (std::size_t index = 0; const std::uint32_t projection : projections) {
     if (model.projections[projection].plasticity) {
-      learning_.add({model, wiring.modules[module], layout_, {&histories_.back(), 1}, origins_of}, projection,
-                    std::move(built[index++]), learnt_, parallel);
+      learning_.add(
+          {model, wiring.modules[module], layout_, first_tick_, {&histories_.back(), 1}, origins_of},
+          projection, std::move(built[index++]), learnt_, parallel);
       continue;
     }
     const std::vector<InputChannels::Origin> origins = origins_of(model.projections[projection].from);

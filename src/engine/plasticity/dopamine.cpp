@@ -31,6 +31,7 @@ class Dopamine final : public PlasticityRule {
     return pairing_.fire(age, trace);
   }
   Tick present(Tick tick, Tick delay) const override { return tick + pairing_.lead(delay); }
+  void prefetch(std::uint32_t slot) const override { pairing_.prefetch(slot); }
   Bytes save() const override { return encode(State{pairing_.save(), modulation_.save()}); }
   void load(ByteView saved, Tick tick) override {
     auto [traces, channels] = decode<State>(saved);

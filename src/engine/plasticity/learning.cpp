@@ -74,8 +74,7 @@ void Learning::work(std::size_t piece) {
         to.emplace(part.sums + slots.first % kLanes, slots.first, part.carries, nothing, part.touched);
         sums.push_back(&part);
       }
-      const PlasticProjection::Tally more = projection.visit(strip, rows, to ? &*to : nullptr);
-      tally = {tally.events + more.events, tally.checksum + more.checksum};
+      tally.add(projection.visit(strip, rows, to ? &*to : nullptr));
     }
     ++index;
   }
@@ -88,7 +87,7 @@ std::size_t Learning::proceed() {
   for (std::size_t index = 0; index < done.count; ++index) {
     const Piece& piece = done.pieces[index];
     for (const PartialSums* part : piece.sums) done.sums[part->channel].push_back(part);
-    tally_ = {tally_.events + piece.tally.events, tally_.checksum + piece.tally.checksum};
+    tally_.add(piece.tally);
   }
   return pass_ == Pass::kLearning ? begin(Pass::kPreview) : 0;
 }

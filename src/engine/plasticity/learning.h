@@ -42,7 +42,7 @@ class Learning {
   struct alignas(64) Piece {
     SumSpace space;
     std::vector<const PartialSums*> sums;  // whose channel is the projection's place here
-    PlasticProjection::Tally tally;
+    Tally tally;
   };
   struct Stage {
     std::deque<Piece> pieces;
@@ -64,7 +64,7 @@ class Learning {
   unsigned threads_ = 1;
   bool sending_ = true;
   Pass pass_ = Pass::kLearning;
-  PlasticProjection::Tally tally_;
+  Tally tally_;
 };
 
 }  // namespace myelin::engine

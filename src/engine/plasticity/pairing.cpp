@@ -19,7 +19,14 @@ Pairing::Pairing(const RuleContext& context, Tick period)
       minus_(context.plasticity.tau_minus, epoch_ + longest_shift_ + 1),
       feed_(clipped(context.projection.to, context.layout.own_neurons()), {context.own}, depth_),
       spikes_(slots_.size(), depth_),
-      traces_(slots_.size()) {}
+      records_(slots_.size()) {
+  trace_before(context.first_tick - 1 - longest_shift_);
+}
+
+void Pairing::trace_before(Tick tick) {
+  untraced_ = tick;
+  origin_ = round_down(std::max<Tick>(tick, 0), epoch_);
+}
 
 void Pairing::remember(Tick tick) {
   const std::span<const std::uint32_t> fired = feed_.fired(tick);
@@ -29,31 +36,36 @@ void Pairing::remember(Tick tick) {
 
 void Pairing::close(Tick tick) {
   remember(tick);
-  untraced_ = tick - longest_shift_;
+  trace_before(tick - longest_shift_);
   if (untraced_ <= 0) return;
-  if (untraced_ == origin()) {
+  if (untraced_ == origin_) {
     const auto share = static_cast<float>(minus_(epoch_));
-    for (float& trace : std::span(traces_.data(), traces_.size())) trace *= share;
+    for (TargetRecord& record : records()) record.trace *= share;
   }
   const Tick fired = untraced_ - 1;
-  const auto rise = static_cast<float>(fired < origin() ? minus_(1) : 1 / minus_(fired - origin()));
-  for (const std::uint32_t target : feed_.fired(fired)) traces_[first_own_ + target] += rise;
+  const auto rise = static_cast<float>(fired < origin_ ? minus_(1) : 1 / minus_(fired - origin_));
+  for (const std::uint32_t target : feed_.fired(fired)) records_[first_own_ + target].trace += rise;
 }
 
 double Pairing::target_trace(const Stretch& stretch, std::uint32_t slot) const {
   const Tick tick = stretch.to - 2 * lead(stretch.delay);
-  double trace = traces_[slot - slots_.first] * minus_(tick - origin());
+  double trace = records_[slot - slots_.first].trace * trace_factor(stretch);
   spikes_.for_each(slot - slots_.first, untraced_ - 1, tick - 1,
                    [&](Tick fired) { trace += minus_(tick - fired); });
   return trace;
 }
 
-std::vector<float> Pairing::save() const { return {traces_.data(), traces_.data() + traces_.size()}; }
+std::vector<float> Pairing::save() const {
+  std::vector<float> traces(records_.size());
+  for (std::size_t index = 0; index < traces.size(); ++index) traces[index] = records_[index].trace;
+  return traces;
+}
 
 void Pairing::load(std::span<const float> saved, Tick tick) {
-  MYELIN_WELL_FORMED(saved.size() == traces_.size());
-  std::ranges::copy(saved, traces_.data());
-  untraced_ = tick - 1 - longest_shift_;
+  MYELIN_WELL_FORMED(saved.size() == records_.size());
+  MYELIN_WELL_FORMED(std::ranges::all_of(saved, [](float trace) { return trace >= 0 && trace < 1e30F; }));
+  for (std::size_t index = 0; index < saved.size(); ++index) records_[index].trace = saved[index];
+  trace_before(tick - 1 - longest_shift_);
   spikes_.clear();
   for (Tick past = tick - depth_; past < tick; ++past) remember(past);
 }

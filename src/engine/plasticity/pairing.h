@@ -34,10 +34,25 @@ class Pairing {
   }
   // What the spike that ends the stretch finds.
   double target_trace(const Stretch& stretch, std::uint32_t slot) const;
+  void prefetch(std::uint32_t slot) const {
+    spikes_.prefetch(slot - slots_.first);
+    __builtin_prefetch(&records_[slot - slots_.first]);
+  }
+
+  // For kernels. A record's trace has the spikes before untraced(), and this factor takes it to a stretch's
+  // end.
+  std::span<TargetRecord> records() { return {records_.data(), records_.size()}; }
+  Tick untraced() const { return untraced_; }
+  double trace_factor(const Stretch& stretch) const {
+    return minus_(stretch.to - 2 * lead(stretch.delay) - origin_);
+  }
+  double source_trace(const Stretch& stretch) const {
+    return stretch.trace * plus_(stretch.from - stretch.last_spike);
+  }
 
  private:
   void remember(Tick tick);
-  Tick origin() const { return round_down(std::max<Tick>(untraced_, 0), epoch_); }
+  void trace_before(Tick tick);
 
   const bool dendritic_;
   const NeuronRange slots_;
@@ -50,9 +65,10 @@ class Pairing {
   SpikeFeed feed_;
   RecentSpikes spikes_;
   // Targets' traces of the spikes before `untraced_`, which every row has seen. They are scaled to what they
-  // would have been at origin(), so that nothing decays from tick to tick.
-  Buffer<float> traces_;
+  // would have been at `origin_`, so that nothing decays from tick to tick.
+  Buffer<TargetRecord> records_;
   Tick untraced_ = 0;
+  Tick origin_ = 0;
 };
 
 }  // namespace myelin::engine

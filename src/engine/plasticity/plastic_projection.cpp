@@ -5,8 +5,10 @@
 namespace myelin::engine {
 namespace {
 
-constexpr Cost kSubrowCost = 40;
-constexpr double kSynapseCost = 4;
+constexpr Cost kSubrowCost = 12;
+constexpr double kSynapseCost = 3;
+constexpr double kPlainFactor = 10;
+constexpr std::uint32_t kFetchedAhead = 8;
 
 std::unique_ptr<PlasticityRule> rule_for(const RuleContext& context) {
   // In the order of Plasticity::Rule.
@@ -26,6 +28,7 @@ struct PlasticProjection::Scratch {
   std::vector<double> weights;
   std::vector<float> eligibilities;
   std::vector<Event> events;
+  std::vector<Leftover> leftovers;
 };
 
 PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index,
@@ -64,62 +67,107 @@ void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
   stores_ = learns && spec_.changes_weights();
   sends_ = sending && (learns ? has_late_targets_ : needs_preview_);
   counts_ = learns == has_late_targets_;
-  due_.rows.clear();
-  if (stores_ || sends_) visits_.list(learns ? tick - 1 : tick, true, due_.rows);
-  due_.spiking = due_.rows.size();
-  sends_ &= due_.spiking > 0;
-  if (stores_) visits_.list(tick - 1, false, due_.rows);
+  due_.clear();
+  if (stores_ || sends_) visits_.list(learns ? tick - 1 : tick, true, due_);
+  spiking_ = due_.size();
+  sends_ &= spiking_ > 0;
+  if (stores_) visits_.list(tick - 1, false, due_);
+  if (due_.empty() || !rule_->has_kernel()) return;
+  terms_.rows.clear();
+  for (const auto& [row, stretch] : due_) terms_.rows.push_back({row, dither_seed(row, stretch.to)});
+  rule_->fill_in(due_, terms_);
 }
 
 Load PlasticProjection::load_of(std::uint32_t strip) const {
   const Bundle& shape = synapses_.shape;
   const double size =
       shape.degree / shape.rows_per_source * shape.slots_of_strip(strip).size() / shape.targets.size();
-  const auto rows = static_cast<std::uint32_t>(due_.rows.size());
-  return {rows, rows * (kSubrowCost + static_cast<Cost>(size * kSynapseCost))};
+  const auto rows = static_cast<std::uint32_t>(due_.size());
+  return {rows, rows * (kSubrowCost +
+                        static_cast<Cost>(size * kSynapseCost * (rule_->has_kernel() ? 1 : kPlainFactor)))};
 }
 
-SynapseValues PlasticProjection::read(const Subrow& subrow, Scratch& scratch) const {
-  synapses_.list_targets(subrow, scratch.slots);
-  scratch.weights.resize(subrow.size);
-  for (std::uint32_t place = subrow.first; double& weight : scratch.weights)
-    weight = synapses_.weight(place++);
+Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums) {
+  Tally tally;
+  for (const bool spiking : {true, false}) {
+    const NeuronRange some =
+        overlap(rows, spiking ? NeuronRange{0, spiking_} : NeuronRange{spiking_, rows.last});
+    if (is_empty(some)) continue;
+    const auto way =
+        rule_->has_kernel() ? &PlasticProjection::visit_in_bulk : &PlasticProjection::visit_plainly;
+    tally.add((this->*way)(strip, some, spiking ? sums : nullptr, Scratch::of_thread()));
+  }
+  if (!counts_) tally.events = 0;
+  return tally;
+}
+
+Tally PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums,
+                                       Scratch& scratch) {
+  std::vector<Leftover>& leftovers = scratch.leftovers;
+  leftovers.clear();
+  Tally tally =
+      engine::visit_in_bulk({synapses_, strip, std::span(terms_.rows).subspan(rows.first, rows.size()),
+                             terms_.pairs ? &*terms_.pairs : nullptr, stores_, sums, leftovers});
+  for (std::size_t next = 0, fetched = 0; next < leftovers.size(); ++next) {
+    for (; fetched < std::min(next + kFetchedAhead, leftovers.size()); ++fetched)
+      rule_->prefetch(leftovers[fetched].slot);
+    const auto [visit, index, slot] = leftovers[next];
+    const DueRow& due = due_[rows.first + visit];
+    scratch.slots.assign(1, slot);
+    tally.checksum += update(due, synapses_.subrow(due.row, strip).first + index, sums, scratch);
+  }
+  if (sums != nullptr) sum_events(scratch.events, *sums);
+  scratch.events.clear();
+  return tally;
+}
+
+Tally PlasticProjection::visit_plainly(std::uint32_t strip, NeuronRange rows, const StripSums* sums,
+                                       Scratch& scratch) {
+  Tally tally;
+  for (std::uint32_t next = rows.first; next < rows.last; ++next) {
+    synapses_.prefetch(synapses_.subrow(due_[std::min(next + kFetchedAhead, rows.last - 1)].row, strip));
+    const Subrow subrow = synapses_.subrow(due_[next].row, strip);
+    if (subrow.size == 0) continue;
+    synapses_.list_targets(subrow, scratch.slots);
+    for (const std::uint32_t slot : scratch.slots) rule_->prefetch(slot);
+    tally.checksum += update(due_[next], subrow.first, sums, scratch);
+    if (sums != nullptr) sum_events(scratch.events, *sums);
+    tally.events += scratch.events.size();
+    scratch.events.clear();
+  }
+  return tally;
+}
+
+SynapseValues PlasticProjection::read(std::uint32_t place, Scratch& scratch) const {
   scratch.eligibilities.clear();
   if (const float* all = synapses_.eligibilities.data())
-    scratch.eligibilities.assign(all + subrow.first, all + subrow.first + subrow.size);
+    scratch.eligibilities.assign(all + place, all + place + scratch.slots.size());
+  scratch.weights.resize(scratch.slots.size());
+  for (double& weight : scratch.weights) weight = synapses_.weight(place++);
   return {scratch.slots, scratch.weights, scratch.eligibilities};
 }
 
-PlasticProjection::Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows,
-                                                  const StripSums* sums) {
-  Scratch& scratch = Scratch::of_thread();
-  Tally tally;
-  for (const auto& [row, stretch] : std::span(due_.rows).subspan(rows.first, rows.size())) {
-    const Subrow subrow = synapses_.subrow(row, strip);
-    if (subrow.size == 0) continue;
-    const SynapseValues values = read(subrow, scratch);
-    rule_->change(stretch, values);
-    const std::uint32_t seed = dither_seed(row, stretch.to);
-    scratch.events.clear();
-    for (std::uint32_t index = 0; const std::uint32_t slot : values.slots) {
-      const std::uint32_t dither = dither_of(seed, slot);
-      const auto weight = static_cast<std::uint32_t>(values.weights[index] + (dither >> 16U) * 0x1p-16);
-      if (stores_) {
-        synapses_.set_weight(subrow.first + index, weight);
-        tally.checksum += checksum_of(weight, dither);
-      }
-      if (sends_ && stretch.ends_in_spike && slot - sums->wanted.first < sums->wanted.size())
-        scratch.events.push_back({slot - sums->first_slot, weight});
-      ++index;
-    }
-    for (std::uint32_t index = 0; stores_ && index < values.eligibilities.size(); ++index) {
-      const float eligibility = synapses_.eligibilities[subrow.first + index] = values.eligibilities[index];
-      tally.checksum += checksum_of(std::bit_cast<std::uint32_t>(eligibility), seed + 2 * index);
-    }
-    if (!scratch.events.empty()) sum_events(scratch.events, *sums);
-    if (counts_) tally.events += scratch.events.size();
+std::uint32_t PlasticProjection::update(const DueRow& due, std::uint32_t place, const StripSums* sums,
+                                        Scratch& scratch) {
+  const SynapseValues values = read(place, scratch);
+  rule_->change(due.stretch, values);
+  const std::uint32_t seed = dither_seed(due.row, due.stretch.to);
+  std::uint32_t checksum = 0;
+  for (std::uint32_t index = 0; index < values.slots.size(); ++index) {
+    const std::uint32_t slot = values.slots[index];
+    const std::uint32_t dither = dither_of(seed, slot);
+    const auto weight = static_cast<std::uint32_t>(
+        values.weights[index] + 1.0 * (dither >> (32 - kDitherBits)) / (1U << kDitherBits));
+    if (sums != nullptr && slot - sums->wanted.first < sums->wanted.size())
+      scratch.events.push_back({slot - sums->first_slot, weight});
+    if (!stores_) continue;
+    synapses_.set_weight(place + index, weight);
+    checksum += checksum_of(weight, dither);
+    if (values.eligibilities.empty()) continue;
+    synapses_.eligibilities[place + index] = values.eligibilities[index];
+    checksum += checksum_of(std::bit_cast<std::uint32_t>(values.eligibilities[index]), ~dither);
   }
-  return tally;
+  return checksum;
 }
 
 void PlasticProjection::append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const {
@@ -131,7 +179,10 @@ void PlasticProjection::append_synapses(NeuronId source, Tick tick, std::vector<
     if (synapses_.subrow(row, 0).first == synapses_.starts[(row + std::size_t{1}) * shape.strips]) continue;
     const std::array<Stretch, 2> stretches = visits_.until_present(row, tick);
     for (std::uint32_t strip = 0; strip < shape.strips; ++strip) {
-      const SynapseValues values = read(synapses_.subrow(row, strip), scratch);
+      const Subrow subrow = synapses_.subrow(row, strip);
+      synapses_.list_targets(subrow, scratch.slots);
+      for (const std::uint32_t slot : scratch.slots) rule_->prefetch(slot);
+      const SynapseValues values = read(subrow.first, scratch);
       for (const Stretch& stretch : stretches) {
         if (spec_.changes_weights()) rule_->change(stretch, values);
       }

@@ -10,20 +10,9 @@
 
 namespace myelin::engine {
 
-// The rows that a pass visits, those with spikes first.
-struct DueVisits {
-  std::vector<DueRow> rows;
-  std::uint32_t spiking = 0;
-};
-
 class PlasticProjection {
  public:
   enum class Pass : std::uint8_t { kLearning, kPreview };
-  // Of some of a pass.
-  struct Tally {
-    std::uint64_t events = 0;
-    std::uint32_t checksum = 0;
-  };
 
   // `bundles` are as in PlasticSynapses.
   PlasticProjection(const TargetPart& part, std::uint32_t index, std::span<const Bundle> bundles,
@@ -55,7 +44,12 @@ class PlasticProjection {
   RuleContext context(const TargetPart& part) const {
     return {part, part.model.projections[index_], spec_, synapses_};
   }
-  SynapseValues read(const Subrow& subrow, Scratch& scratch) const;
+  Tally visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
+  Tally visit_plainly(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
+  // Of the synapses from `place` on, whose targets `scratch` has.
+  SynapseValues read(std::uint32_t place, Scratch& scratch) const;
+  // Also appends their events to `scratch`. Returns the checksum.
+  std::uint32_t update(const DueRow& due, std::uint32_t place, const StripSums* sums, Scratch& scratch);
 
   const std::uint32_t index_;
   const Plasticity& spec_;
@@ -66,7 +60,9 @@ class PlasticProjection {
   bool needs_preview_ = false;
 
   // Of the present pass.
-  DueVisits due_;
+  std::vector<DueRow> due_;  // those with spikes first
+  std::uint32_t spiking_ = 0;
+  BulkTerms terms_;
   bool stores_ = false;
   bool sends_ = false;
   bool counts_ = false;

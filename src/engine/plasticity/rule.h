@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "engine/engine.h"
+#include "engine/plasticity/bulk_kernels.h"
 #include "engine/plasticity/spike_feed.h"
-#include "engine/plasticity/synapses.h"
 
 namespace myelin::engine {
 
@@ -21,6 +21,18 @@ struct Stretch {
   Tick delay = 0;
 };
 
+// A row, and the stretch that its visit ends.
+struct DueRow {
+  std::uint32_t row;
+  Stretch stretch;
+};
+
+// What a kernel needs for some due rows.
+struct BulkTerms {
+  std::vector<RowTerms> rows;
+  std::optional<PairTerms> pairs;
+};
+
 // Some of a row's synapses.
 struct SynapseValues {
   std::span<const std::uint32_t> slots;
@@ -33,6 +45,7 @@ struct TargetPart {
   const Model& model;
   const ModuleWiring& wiring;
   const SlotLayout& layout;
+  Tick first_tick;
   // Of its own neurons' spikes, and of those of any group that it hears.
   InputChannels::Origin own;
   std::function<std::vector<InputChannels::Origin>(const Group&)> origins_of;
@@ -65,6 +78,11 @@ class PlasticityRule {
   virtual float fire(std::uint32_t source, Tick tick, Tick age, float& trace) = 0;
   // From the weights after the visit that begins the stretch to those after the one that ends it.
   virtual void change(const Stretch& stretch, const SynapseValues& values) const = 0;
+  // What that will read of a target.
+  virtual void prefetch(std::uint32_t /*slot*/) const {}
+  // Whether a kernel can do that for most synapses, given what fill_in() adds to the rows' numbers and seeds.
+  virtual bool has_kernel() const { return false; }
+  virtual void fill_in(std::span<const DueRow> /*rows*/, BulkTerms& /*terms*/) const {}
   // Where a stretch must end to have all that has happened before `tick`.
   virtual Tick present(Tick tick, Tick /*delay*/) const { return tick - 1; }
 

@@ -59,7 +59,7 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
                                  const SlotLayout& layout, Parallel& parallel)
     : shape(shape_of(bundles, layout.own_among(bundles.front().targets))),
       own_slots(layout.own_among(shape.targets)),
-      slots(own_slots),
+      slots(hull(shape.slots_of_strip(0), shape.slots_of_strip(shape.strips - 1))),
       starts(std::size_t{shape.rows()} * shape.strips + 1) {
   const Plasticity& plasticity = projection.plasticity.value();
   const bool has_eligibilities = plasticity.rule == Plasticity::Rule::kDopamine;
@@ -70,12 +70,12 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   // Each subrow's entry is at first that of the one before, and has moved on by its size once it is filled.
   std::uint32_t* const next = starts.data() + 1;
   const bool redrawn = can_be_redrawn(bundles.front());
+  const NeuronRange kept = redrawn ? slots : own_slots;
   if (redrawn) {
-    slots = hull(shape.slots_of_strip(0), shape.slots_of_strip(shape.strips - 1));
     for (std::size_t subrow = 0; subrow + 1 < starts.size(); ++subrow)
       next[subrow] = bundles.front().subrows.size(subrow / shape.strips, subrow % shape.strips);
   } else {
-    list_synapses(bundles, shape, slots, parallel,
+    list_synapses(bundles, shape, kept, parallel,
                   [&](std::size_t subrow, std::uint32_t /*slot*/, float /*weight*/) { ++next[subrow]; });
   }
   std::uint64_t count = 0;
@@ -86,11 +86,23 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   if (are_narrow()) narrow_weights = Buffer<std::uint16_t>(count);
   if (!are_narrow()) wide_weights = Buffer<std::uint32_t>(count);
   if (has_eligibilities) eligibilities = Buffer<float>(count);
-  list_synapses(bundles, shape, slots, parallel, [&](std::size_t subrow, std::uint32_t slot, float weight) {
+  list_synapses(bundles, shape, kept, parallel, [&](std::size_t subrow, std::uint32_t slot, float weight) {
     const std::uint32_t place = next[subrow]++;
     if (!redrawn) targets[place] = slot - shape.slots_of_strip(subrow % shape.strips).first;
     set_weight(place, std::clamp<double>(weight / unit + 0.5, least, full));
   });
+}
+
+void PlasticSynapses::prefetch(const Subrow& subrow) const {
+  const auto fetch = [&](const auto& column) {
+    if (column.data() == nullptr) return;
+    for_each_line(&column[subrow.first], std::min(subrow.size, 64U),
+                  [](const void* line) { __builtin_prefetch(line); });
+  };
+  fetch(targets);
+  fetch(narrow_weights);
+  fetch(wide_weights);
+  fetch(eligibilities);
 }
 
 void PlasticSynapses::list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const {

@@ -25,7 +25,7 @@ struct PlasticSynapses {
 
   Bundle shape;  // never queued, and without a table or synapses
   NeuronRange own_slots;
-  // Those of its targets. If they are redrawn, that includes other parts' in the first and the last strip.
+  // Of its strips, the first and the last of which may be partly another part's.
   NeuronRange slots;
   std::uint32_t full;
   std::uint32_t least = 0;
@@ -51,12 +51,14 @@ struct PlasticSynapses {
   void set_weight(std::uint32_t place, std::uint32_t weight) {
     are_narrow() ? void(narrow_weights[place] = weight) : void(wide_weights[place] = weight);
   }
+  void prefetch(const Subrow& subrow) const;
   // Overwrites `listed` with the slots of the subrow's targets.
   void list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const;
 };
 
 // A weight is rounded down after a random fraction is added, so that on average no change is lost. That
 // fraction is the high bits of dither_of(), which depends on nothing but the row, the tick and the target.
+inline constexpr int kDitherBits = 23;
 inline std::uint32_t dither_seed(std::uint32_t row, Tick tick) {
   std::uint64_t bits = (static_cast<std::uint64_t>(tick) * 0x9e3779b97f4a7c15 + row) * 0xbf58476d1ce4e5b9;
   bits = (bits ^ bits >> 32U) * 0x94d049bb133111eb;

@@ -33,6 +33,11 @@ class Tsodyks final : public PlasticityRule {
     if (!stretch.ends_in_spike) return;
     for (double& weight : values.weights) weight *= stretch.trace;
   }
+  bool has_kernel() const override { return true; }
+  void fill_in(std::span<const DueRow> rows, BulkTerms& terms) const override {
+    for (std::size_t index = 0; index < rows.size(); ++index)
+      terms.rows[index].scale = rows[index].stretch.trace;
+  }
 
   Bytes save() const override { return encode(state_); }
   void load(ByteView saved, Tick /*tick*/) override {

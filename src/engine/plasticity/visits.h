@@ -6,12 +6,6 @@
 
 namespace myelin::engine {
 
-// A row, and the stretch that its visit ends.
-struct DueRow {
-  std::uint32_t row;
-  Stretch stretch;
-};
-
 class Visits {
  public:
   // A source's first row just before a visit.

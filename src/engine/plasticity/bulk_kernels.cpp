@@ -1,0 +1,322 @@
+#include "engine/plasticity/bulk_kernels.h"
+
+#include <utility>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "engine/plasticity/bulk_kernels.cpp"
+#include <hwy/foreach_target.h>
+
+#include "engine/adder-inl.h"
+#include "engine/plasticity/chunk-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace myelin::engine::HWY_NAMESPACE {
+
+enum class Change : std::uint8_t { kScaling, kHardPairs, kSoftPairs };
+
+inline constexpr std::uint32_t kAddsBehind = 2 * kLanes;
+
+// The four words of each lane's record.
+struct RecordWords {
+  Words trace;
+  Words pairs[3];
+};
+
+#if HWY_TARGET <= HWY_SSE4
+
+// The records of every fourth target.
+template <class Tag>
+HWY_INLINE hn::Vec<Tag> load_quads(Tag tag, const TargetRecord* records, const std::uint32_t* targets) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    return hn::Load(tag, reinterpret_cast<const std::uint32_t*>(records + *targets));
+  } else {
+    const hn::Half<Tag> half;
+    return hn::Combine(tag, load_quads(half, records, targets + hn::MaxLanes(half)),
+                       load_quads(half, records, targets));
+  }
+}
+
+// A third of the time that gathers take.
+HWY_INLINE RecordWords load_records(const TargetRecord* records, const std::uint32_t* targets) {
+  const hn::Repartition<std::uint64_t, decltype(kWord)> wide;
+  const Words a = load_quads(kWord, records, targets);
+  const Words b = load_quads(kWord, records, targets + 1);
+  const Words c = load_quads(kWord, records, targets + 2);
+  const Words d = load_quads(kWord, records, targets + 3);
+  const auto low_ab = hn::BitCast(wide, hn::InterleaveLower(kWord, a, b));
+  const auto low_cd = hn::BitCast(wide, hn::InterleaveLower(kWord, c, d));
+  const auto high_ab = hn::BitCast(wide, hn::InterleaveUpper(kWord, a, b));
+  const auto high_cd = hn::BitCast(wide, hn::InterleaveUpper(kWord, c, d));
+  return {hn::BitCast(kWord, hn::InterleaveLower(wide, low_ab, low_cd)),
+          {hn::BitCast(kWord, hn::InterleaveUpper(wide, low_ab, low_cd)),
+           hn::BitCast(kWord, hn::InterleaveLower(wide, high_ab, high_cd)),
+           hn::BitCast(kWord, hn::InterleaveUpper(wide, high_ab, high_cd))}};
+}
+
+#else
+
+inline RecordWords load_records(const TargetRecord* records, const std::uint32_t* targets) {
+  const auto word = [&](std::size_t index) {
+    return each_lane(hn::LoadU(kWord, targets), [&](std::uint32_t target) {
+      return std::bit_cast<std::array<std::uint32_t, 4> >(records[target])[index];
+    });
+  };
+  return {word(0), {word(1), word(2), word(3)}};
+}
+
+#endif
+
+HWY_INLINE Mask below(Words a, Words b) {
+  return hn::RebindMask(kFloat, hn::BitCast(kInt, a) < hn::BitCast(kInt, b));
+}
+
+// What a stretch does to a vector of weights under STDP.
+template <bool kSoft>
+class PairChange {
+ public:
+  HWY_INLINE PairChange(const PairTerms& terms, const PlasticSynapses& synapses)
+      : too_new_(hn::Set(kWord, terms.too_new)),
+        full_(splat(synapses.full)),
+        loss_slope_(splat(terms.soft_minus ? 1 : 0)),
+        loss_offset_(splat(terms.soft_minus ? -static_cast<float>(synapses.least) : synapses.full)) {}
+
+  // `unknown` gets the lanes for which the record is not enough.
+  HWY_INLINE Floats operator()(Floats weight, const RecordWords& record, Floats scale, Words limit,
+                               Floats depression, Mask& unknown) const {
+    const auto newer = [](Words pair)
+                           MYELIN_INLINE { return hn::ShiftRight<16 - kCodeShift>(hn::ShiftLeft<16>(pair)); };
+    const auto older = [](Words pair)
+                           MYELIN_INLINE { return hn::ShiftLeft<kCodeShift>(hn::ShiftRight<16>(pair)); };
+    const auto share = [&](Words spike) MYELIN_INLINE {
+      return hn::IfThenElseZero(below(spike, limit), hn::BitCast(kFloat, spike) * scale);
+    };
+    // Either way the order of the pairs does not matter, and one clip at the end does for all.
+    const auto both = [](Floats a, Floats b) MYELIN_INLINE { return kSoft ? a + b - a * b : a + b; };
+    const auto of_pair = [&](Words pair)
+                             MYELIN_INLINE { return both(share(newer(pair)), share(older(pair))); };
+    unknown = hn::Or(below(newer(record.pairs[0]), too_new_), below(older(record.pairs[2]), limit));
+    const Floats shares =
+        both(both(of_pair(record.pairs[0]), of_pair(record.pairs[1])), of_pair(record.pairs[2]));
+    const Floats room = full_ - weight;
+    const Floats gain = kSoft ? shares * room : hn::Min(shares * full_, room);
+    const Floats loss =
+        hn::BitCast(kFloat, record.trace) * depression * ((weight + gain) * loss_slope_ + loss_offset_);
+    return gain - hn::Min(loss, full_);
+  }
+
+ private:
+  Words too_new_;
+  Floats full_;
+  Floats loss_slope_;
+  Floats loss_offset_;
+};
+
+// What a chunk's change leaves besides its weights.
+struct Outcome {
+  alignas(64) std::uint32_t sent[kChunk];
+  std::uint32_t unknown[kChunk];  // places in the chunk
+  std::uint32_t unknowns = 0;
+  std::uint32_t checksum = 0;
+};
+
+// The rule keeps the vector units busy and adding the others, so one loop does both, on different synapses.
+template <class Weight, Change kChange, bool kAdds>
+HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome& outcome) {
+  static constexpr PairTerms kNoPairs;
+  const PairTerms& terms = kChange == Change::kScaling ? kNoPairs : *job.pairs;
+  const std::uint32_t first_slot = job.synapses.shape.slots_of_strip(job.strip).first;
+  const TargetRecord* records =
+      kChange == Change::kScaling ? nullptr : terms.records + (first_slot - job.synapses.slots.first);
+  PairChange<kChange == Change::kSoftPairs> change_of(terms, job.synapses);
+  Ints least = hn::Set(kInt, job.synapses.least);
+  Ints full = hn::Set(kInt, job.synapses.full);
+  Words checksum = hn::Zero(kWord);
+  std::uint32_t* unknowns = outcome.unknown;
+  const std::uint32_t size = chunk.size;
+
+  const auto change = [&](std::uint32_t at) MYELIN_INLINE {
+    const std::uint32_t owner = chunk.owners[at];
+    const auto owners = hn::IndicesFromVec(kWord, chunk.widened(chunk.owners + at) - hn::Set(kWord, owner));
+    const auto term = [&](const std::uint32_t* terms_of_runs) MYELIN_INLINE {
+      return hn::TableLookupLanes(hn::LoadU(kWord, terms_of_runs + owner), owners);
+    };
+    const Ints before = hn::BitCast(kInt, chunk.widened(chunk.weights + at));
+    const Floats weight = hn::ConvertTo(kFloat, before);
+    const Floats scale = hn::BitCast(kFloat, term(chunk.scales));
+    const Words dither =
+        term(chunk.seeds) +
+        (hn::Load(kWord, chunk.targets + at) + hn::Set(kWord, first_slot)) * hn::Set(kWord, kStir);
+    const Floats fraction =
+        as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
+    Mask known = below(hn::Iota(kWord, 0), hn::Set(kWord, size - at));
+    Words after;
+    if constexpr (kChange == Change::kScaling) {
+      after = truncated(weight * scale + fraction);
+    } else {
+      Mask unknown;
+      const Floats step =
+          change_of(weight, load_records(records, chunk.targets + at), scale, term(chunk.limits),
+                    hn::BitCast(kFloat, term(chunk.depressions)), unknown);
+      const Ints moved = before + hn::BitCast(kInt, truncated(hn::Floor(step + fraction)));
+      after = hn::BitCast(kWord, hn::Min(hn::Max(moved, least), full));
+      unknown = hn::And(unknown, known);
+      known = hn::AndNot(unknown, known);
+      unknowns = append_fired(unknown, at, unknowns);
+      chunk.set_weights(at, hn::IfThenElse(hn::RebindMask(kWord, known), after, hn::BitCast(kWord, before)));
+    }
+    after = hn::IfThenElseZero(hn::RebindMask(kWord, known), after);
+    hn::Store(after, kWord, outcome.sent + at);
+    checksum += after * (dither | hn::Set(kWord, 1));
+  };
+
+  if constexpr (kAdds) {
+    Adder::Carried carried;
+    Adder add(*job.sums, carried);
+    std::uint32_t at = 0;
+    for (; at < std::min(size, kAddsBehind); at += kWidth) change(at);
+    std::uint32_t added = 0;
+    for (; at < size; at += kWidth, added += kWidth) {
+      change(at);
+#pragma GCC unroll 16
+      for (std::uint32_t lane = 0; lane < kWidth; ++lane)
+        add({chunk.targets[added + lane], outcome.sent[added + lane]});
+    }
+    for (; added < size; ++added) add({chunk.targets[added], outcome.sent[added]});
+    add.finish(*job.sums);
+  } else {
+    for (std::uint32_t at = 0; at < size; at += kWidth) change(at);
+  }
+  outcome.unknowns = unknowns - outcome.unknown;
+  outcome.checksum = hn::GetLane(hn::SumOfLanes(kWord, checksum));
+}
+
+// For a strip that is partly another part's. Returns how many were own.
+inline std::size_t add_own(std::span<const std::uint32_t> targets, const std::uint32_t* sent,
+                           const StripSums& to) {
+  std::array<Event, kChunk> events;
+  std::size_t count = 0;
+  for (const std::uint32_t target : targets) {
+    events[count] = {target, *sent++};
+    count += target + to.first_slot - to.wanted.first < to.wanted.size() ? 1 : 0;
+  }
+  sum_events(std::span(events).first(count), to);
+  return count;
+}
+
+// Cuts subrows into runs, and has their memory fetched.
+template <class Weight>
+class RunFinder {
+ public:
+  RunFinder(const BulkJob& job, const Weight* weights) : job_(job), weights_(weights) {}
+
+  HWY_NOINLINE std::span<const Run> next(std::array<Run, kRuns>& runs) {
+    const PlasticSynapses& synapses = job_.synapses;
+    const std::uint32_t* starts = synapses.starts.data() + job_.strip;
+    const std::size_t strips = synapses.shape.strips;
+    const std::span<const RowTerms> visits = job_.visits;
+    std::uint32_t visit = visit_;
+    std::uint32_t index = index_;
+    std::size_t count = 0;
+    while (count < kRuns && visit < visits.size()) {
+      __builtin_prefetch(
+          starts + visits[std::min<std::size_t>(visit + 2 * kRuns, visits.size() - 1)].row * strips + 1);
+      const std::uint32_t* start = starts + visits[visit].row * strips;
+      const std::uint32_t left = start[1] - start[0] - index;
+      runs[count] = {visit, index, start[0] + index, std::min(left, kRun)};
+      count += left != 0 ? 1 : 0;
+      index = left > kRun ? index + kRun : 0;
+      visit += left > kRun ? 0 : 1;
+    }
+    visit_ = visit;
+    index_ = index;
+    const std::span<const Run> found = std::span(runs).first(count);
+    for (const Run& run : found) {
+      __builtin_prefetch(weights_ + run.place, 1);
+      if (sizeof(Weight) == 4) __builtin_prefetch(weights_ + run.place + run.size / 2, 1);
+      __builtin_prefetch(weights_ + run.place + run.size - 1, 1);
+    }
+    if (synapses.are_redrawn()) return found;
+    for (const Run& run : found) {
+      __builtin_prefetch(&synapses.targets[run.place]);
+      __builtin_prefetch(&synapses.targets[run.place + kRun - 1]);
+    }
+    return found;
+  }
+
+ private:
+  const BulkJob& job_;
+  const Weight* weights_;
+  std::uint32_t visit_ = 0;
+  std::uint32_t index_ = 0;
+};
+
+template <class Weight, bool kAdds>
+constexpr std::array kChangeChunk = {change_chunk<Weight, Change::kScaling, kAdds>,
+                                     change_chunk<Weight, Change::kHardPairs, kAdds>,
+                                     change_chunk<Weight, Change::kSoftPairs, kAdds>};
+
+template <class Weight>
+Tally visit_chunks(const BulkJob& job, Weight* weights) {
+  const NeuronRange slots = job.synapses.shape.slots_of_strip(job.strip);
+  const bool adds_all = job.sums != nullptr && job.sums->wanted.size() == slots.size();
+  const auto change =
+      (adds_all ? kChangeChunk<Weight, true> : kChangeChunk<Weight, false>)[job.pairs == nullptr   ? 0
+                                                                            : job.pairs->soft_plus ? 2
+                                                                                                   : 1];
+  Chunk<Weight> chunk;
+  Outcome outcome;
+  Tally tally;
+  RunFinder<Weight> finder(job, weights);
+  std::array<std::array<Run, kRuns>, 2> memory;
+  std::span<const Run> coming = finder.next(memory[0]);
+  for (std::size_t turn = 1; !coming.empty(); ++turn) {
+    const std::span<const Run> runs = std::exchange(coming, finder.next(memory[turn % 2]));
+    chunk.fill(job, weights, runs);
+    change(job, chunk, outcome);
+    if (job.stores) {
+      chunk.put_back(weights, runs);
+      tally.checksum += outcome.checksum;
+    }
+    if (job.sums != nullptr)
+      tally.events += adds_all ? chunk.size : add_own({chunk.targets, chunk.size}, outcome.sent, *job.sums);
+    for (const std::uint32_t at : std::span(outcome.unknown, outcome.unknowns)) {
+      const std::uint32_t owner = chunk.owners[at];
+      job.leftovers.push_back(
+          {runs[owner].visit, runs[owner].index + at - chunk.starts[owner], slots.first + chunk.targets[at]});
+    }
+  }
+  return tally;
+}
+
+Tally visit_all(const BulkJob& job) {
+  return job.synapses.are_narrow() ? visit_chunks(job, job.synapses.narrow_weights.data())
+                                   : visit_chunks(job, job.synapses.wide_weights.data());
+}
+
+void age_all(std::span<TargetRecord> records, std::uint16_t more) {
+  const hn::CappedTag<std::uint16_t, 2 * kLanes> tag;
+  std::array<std::uint16_t, 2 * kLanes> added;
+  for (std::size_t lane = 0; lane < added.size(); ++lane) added[lane] = lane % 8 < 2 ? 0 : more;
+  auto* const halves = reinterpret_cast<std::uint16_t*>(records.data());
+  for (std::size_t at = 0; at < 8 * records.size(); at += hn::MaxLanes(tag))
+    hn::Store(hn::SaturatedAdd(hn::Load(tag, halves + at), hn::LoadU(tag, &added[at % added.size()])), tag,
+              halves + at);
+}
+
+}  // namespace myelin::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace myelin::engine {
+
+HWY_EXPORT(visit_all);
+HWY_EXPORT(age_all);
+
+Tally visit_in_bulk(const BulkJob& job) { return HWY_DYNAMIC_DISPATCH(visit_all)(job); }
+
+void age_codes(std::span<TargetRecord> records, std::uint16_t more) {
+  HWY_DYNAMIC_DISPATCH(age_all)(records, more);
+}
+
+}  // namespace myelin::engine
+#endif

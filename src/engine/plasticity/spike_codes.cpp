@@ -1,0 +1,92 @@
+#include "engine/plasticity/spike_codes.h"
+
+#include <cmath>
+#include <numbers>
+
+namespace myelin::engine {
+namespace {
+
+constexpr int kFractionBits = 48;
+constexpr int kCodesInOctave = 1 << (23 - kCodeShift);
+constexpr int kOctaves = 30;  // without the lowest, which has no floats, and the highest, where codes stop
+
+Tick lag_of(const RuleContext& context, const Pairing& pairing) {
+  return std::max<Tick>(2 * pairing.lead(context.projection.min_delay) - 1, 0);
+}
+
+Tick span_of(const RuleContext& context, const Pairing& pairing, Tick period) {
+  return period + 2 * pairing.lead(context.projection.max_delay) - lag_of(context, pairing) + 1;
+}
+
+double spare_octaves(const RuleContext& context, Tick span) {
+  return kOctaves - span * std::numbers::log2e / context.plasticity.tau_plus;
+}
+
+}  // namespace
+
+bool SpikeCodes::suit(const RuleContext& context, const Pairing& pairing, Tick period) {
+  return spare_octaves(context, span_of(context, pairing, period)) >= 2;
+}
+
+SpikeCodes::SpikeCodes(const RuleContext& context, Pairing& pairing, Tick period)
+    : records_(pairing.records()),
+      first_own_(context.synapses.own_slots.first - context.synapses.slots.first),
+      lag_(lag_of(context, pairing)),
+      span_(span_of(context, pairing, period)),
+      step_(std::ldexp(std::numbers::log2e / context.plasticity.tau_plus, kFractionBits)),
+      octaves_at_once_(spare_octaves(context, span_)),
+      feed_(clipped(context.projection.to, context.layout.own_neurons()), {context.own}, lag_ + span_ + 1),
+      values_(std::bit_ceil<std::uint64_t>(span_ + 1)) {
+  restore(context.first_tick);
+}
+
+std::uint16_t SpikeCodes::code_of(double value) {
+  const std::uint32_t bits = std::bit_cast<std::uint32_t>(static_cast<float>(value));
+  return (bits + (1U << (kCodeShift - 1))) >> kCodeShift;
+}
+
+// Counted from before any tick that has a value, so that it is positive.
+__int128_t SpikeCodes::octaves_at(Tick tick) const {
+  return __int128_t{tick + 2 * kMaxDelay + span_} * step_;
+}
+
+__int128_t SpikeCodes::base_at(Tick tick) const {
+  return ((octaves_at(tick) >> kFractionBits) / octaves_at_once_ + 1) * octaves_at_once_;
+}
+
+void SpikeCodes::set_value(Tick tick) {
+  const __int128_t octaves = octaves_at(tick);
+  const __int128_t whole = octaves >> kFractionBits;
+  const double fraction = std::ldexp(static_cast<double>(octaves - (whole << kFractionBits)), -kFractionBits);
+  values_[tick & (values_.size() - 1)] =
+      std::ldexp(exp(-fraction * std::numbers::ln2), static_cast<int>(base_ - whole) - 126);
+}
+
+void SpikeCodes::record(Tick tick) {
+  set_value(tick);
+  const std::uint16_t code = code_of(value(tick));
+  const std::span<const std::uint32_t> fired = feed_.fired(tick);
+  for (const std::uint32_t target : fired) __builtin_prefetch(&records_[first_own_ + target], 1);
+  for (const std::uint32_t target : fired) {
+    auto& spikes = records_[first_own_ + target].spikes;
+    spikes = {code, spikes[0], spikes[1], spikes[2], spikes[3], spikes[4]};
+  }
+}
+
+void SpikeCodes::close(Tick tick) {
+  const __int128_t before = std::exchange(base_, base_at(newest_ = tick - lag_));
+  if (base_ != before) {
+    age_codes(records_, static_cast<int>(base_ - before) * kCodesInOctave);
+    for (Tick past = newest_ - span_; past < newest_; ++past) set_value(past);
+  }
+  record(newest_);
+}
+
+void SpikeCodes::restore(Tick tick) {
+  newest_ = tick - lag_ - 1;
+  base_ = base_at(newest_);
+  age_codes(records_, UINT16_MAX);
+  for (Tick past = newest_ - span_; past <= newest_; ++past) record(past);
+}
+
+}  // namespace myelin::engine
