@@ -9,6 +9,7 @@ namespace {
 
 constexpr Nanos kSilence = 40 * kMillisecond;
 constexpr std::size_t kQueueBytes = std::size_t{4} << 20;
+constexpr std::size_t kMostEarlyFrames = 32;
 
 }  // namespace
 
@@ -63,18 +64,29 @@ void ActuatorStream::deliver(const ItemRange& piece, Nanos now) {
   }
 }
 
-void ActuatorStream::receive(NodeId node, const Frame& frame, Nanos now) {
-  MYELIN_WELL_FORMED(frame.from >= 0 && frame.from <= frame.to && frame.to - frame.from <= kMaxFrameTicks);
-  // After a gap the source counts as silent, so the missing ticks are asked for again.
-  if (next_ == msg::kFromNow || frame.from > next_ || values_.size() >= capacity_) return;
-  const auto source = std::ranges::find(sources_, node, &Source::node);
-  if (source != sources_.end()) source->renew = now + kSilence;
+void ActuatorStream::deliver(const Frame& frame, Nanos now) {
   const Tick stop = std::min(frame.to, cluster_.progress().end);
   if (stop <= next_) return;
   Raster raster;
   decode_values(frame.data, frame.from, frame.to, actuator_.channels, raster);
   while (next_ < stop) deliver(raster.floats_at(next_), now);
   advanced_ = now;
+}
+
+void ActuatorStream::receive(NodeId node, const Frame& frame, Nanos now) {
+  MYELIN_WELL_FORMED(frame.from >= 0 && frame.from <= frame.to && frame.to - frame.from <= kMaxFrameTicks);
+  if (next_ == msg::kFromNow || values_.size() >= capacity_) return;
+  // Any of a node's threads may send a frame, so one can overtake another. Meanwhile the source counts as
+  // silent, and is asked again if the gap stays.
+  if (frame.from > next_) {
+    if (early_.size() < kMostEarlyFrames) early_.emplace(frame.from, frame);
+    return;
+  }
+  const auto source = std::ranges::find(sources_, node, &Source::node);
+  if (source != sources_.end()) source->renew = now + kSilence;
+  deliver(frame, now);
+  while (!early_.empty() && early_.begin()->first <= next_)
+    deliver(early_.extract(early_.begin()).mapped(), now);
 }
 
 void ActuatorStream::receive(NodeId node, const msg::Items& items) {

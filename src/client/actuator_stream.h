@@ -36,6 +36,7 @@ class ActuatorStream {
   };
 
   void deliver(std::vector<float> values, Nanos now);
+  void deliver(const Frame& frame, Nanos now);
   void deliver(const ItemRange& piece, Nanos now);
   void fill_from_record(Outbox& out);
   void subscribe(Outbox& out);
@@ -50,6 +51,7 @@ class ActuatorStream {
   std::size_t capacity_;  // in ticks
   Tick next_;
   std::deque<ActuatorValue> values_;
+  std::multimap<Tick, Frame> early_;  // by their first ticks
   std::string error_;
   std::vector<Source> sources_;
   std::optional<RecordStream> filler_;

@@ -40,6 +40,15 @@ TEST_F(Steering, TakesEachTickFromTheFirstCopy) {
   EXPECT_EQ(take_all(), 4);
 }
 
+TEST_F(Steering, KeepsFramesThatOvertookAnother) {
+  announce(0);
+  frame(0, 20, 26);
+  frame(0, 12, 20);
+  EXPECT_EQ(take_all(), 0);
+  frame(0, 0, 12);
+  EXPECT_EQ(take_all(), 26);
+}
+
 TEST_F(Steering, BeginsAtTheTickOfAskingAndMeasuresLateness) {
   progress.origin -= 100 * kTickLength;
   announce(64);
