@@ -64,7 +64,17 @@ and 41% of it is on the nodes' own threads, where copying and encrypting lead. S
 ## The disk that an event takes
 
 All nodes together, for a camera of 1,000 events a tick whose pixels are recorded: 24 bytes an event after 2,000 ticks and 19 after 20,000, and 15 in a fork. What grows is 4 bytes on each of three members,
-and 2 in the record's two copies. The rest is the module logs and the snapshots of the input log, which do not grow. Packing indices to 19 bits would save 5 of those 14 bytes. It was not built, since it needs a new format of entry.
+and 2 in the record's two copies. The rest is the module logs and the snapshots of the input log, which do not grow.
+
+Samples of whole numbers are now packed, as each value's distance from the one before, in groups of 32 with one width. That keeps the order in which events were sent, which Elias-Fano coding would not.
+A fixed 19 bits would be 5% shorter for random pixels, and 60% longer for the ascending ones of a mask. It is in the codec, so offers, appends and chunks all gain, and so do the pixels of a frame camera.
+
+| bytes an event, on all disks | before | random order | ascending |
+|---|---|---|---|
+| after 2,000 ticks | 23.4 | 19.0 | 16.0 |
+| after 20,000 | 18.9 | 14.4 | 12.7 |
+
+Three pairs of paced runs at a load of 50, old and new in turn: at a million events a second, 214, 113 and 99 of the small sensor's samples were late before, and 133, 74 and 87 after. At ten million the load decided.
 
 ## On separate machines
 

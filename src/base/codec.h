@@ -18,6 +18,7 @@
 
 #include "base/errors.h"
 #include "base/types.h"
+#include "base/whole_numbers.h"
 
 namespace myelin {
 namespace codec {
@@ -66,6 +67,10 @@ void write(msgpack::packer<Stream>& out, const T& value) {
     const ByteView bytes = bytes_of(value);
     MYELIN_CHECK(bytes.size() <= UINT32_MAX);
     out.pack_bin(bytes.size()).pack_bin_body(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  } else if constexpr (kIs<T, MayBeWhole>) {
+    const Bytes packed = pack_whole_numbers(value.values);
+    const std::size_t count = value.values.size();
+    packed.empty() ? write(out, value.values) : write(out, std::tie(count, packed));
   } else if constexpr (kIs<T, std::vector> || kIs<T, std::map>) {
     out.pack_array(value.size());
     for (const auto& element : value) write(out, element);
@@ -103,6 +108,11 @@ void read(const msgpack::object& in, T& value) {
     MYELIN_WELL_FORMED(in.type == msgpack::type::BIN && in.via.bin.size % sizeof(value[0]) == 0);
     value.resize(in.via.bin.size / sizeof(value[0]));
     if (!value.empty()) std::memcpy(value.data(), in.via.bin.ptr, in.via.bin.size);
+  } else if constexpr (kIs<T, MayBeWhole>) {
+    if (in.type == msgpack::type::BIN) return read(in, value.values);
+    std::pair<std::size_t, Bytes> packed;
+    read(in, packed);
+    value.values = unpack_whole_numbers(packed.second, packed.first);
   } else if constexpr (kIs<T, std::vector>) {
     value.clear();
     value.reserve(elements(in).size());

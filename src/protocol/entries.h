@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/whole_numbers.h"
 #include "protocol/holdups.h"
 #include "protocol/hop_stages.h"
 #include "protocol/state.h"
@@ -18,7 +19,8 @@ inline constexpr std::int32_t kUntimed = INT32_MIN;
 struct Sample {
   Tick tick = 0;
   std::vector<float> values;
-  MYELIN_FIELDS(tick, values)
+  auto fields() { return std::make_tuple(std::ref(tick), MayBeWhole{values}); }
+  auto fields() const { return std::tuple(tick, MayBeWhole{values}); }
 };
 
 struct Overrun {
