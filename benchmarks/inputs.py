@@ -1,8 +1,8 @@
 """Times lock-step, interventions and cameras through Python, at a small, a usual and a tenfold size.
 
-    PYTHONPATH=build/python python benchmarks/inputs.py steps|set|rates|camera [SIZE...]
+    PYTHONPATH=build/python python benchmarks/inputs.py CASE [SIZE...] [--no-confirm]
 
-Every run is replayed, and must give the same record.
+The cases are steps, set, rates, camera, kill and disk. The first four must equal their replays.
 """
 
 import os
@@ -10,7 +10,9 @@ import signal
 import sys
 import tempfile
 import time
+import timeit
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import myelin
@@ -18,6 +20,7 @@ import numpy as np
 
 STEP_TICKS = 20
 PIXELS = 640 * 480
+CONFIRM = "--no-confirm" not in sys.argv
 
 
 def brain(neurons: int, interventions: dict[str, int] | None = None) -> myelin.Model:
@@ -58,8 +61,31 @@ def in_steps(model: myelin.Model, out: Path, steps: int, step: Callable[[myelin.
     )
 
 
+def sense(run: myelin.Connection) -> None:
+    run.step(STEP_TICKS, {"range": np.ones(10)}, confirm=CONFIRM)
+
+
 def steps(out: Path, neurons: int) -> str:
-    return in_steps(brain(neurons), out, 200, lambda run: run.step(STEP_TICKS, {"range": np.ones(10)}))
+    return in_steps(brain(neurons), out, 200, sense)
+
+
+def kill(out: Path, neurons: int) -> str:
+    """The longest of 300 steps after each of four nodes in turn is killed, in a run of its own."""
+    waits = []
+    for victim in range(4):
+        folder = out.with_name(f"run-{victim}")
+        with (
+            myelin.start(brain(neurons), folder, 8000, pace="lockstep", nodes=4) as job,
+            job.connect() as run,
+        ):
+            for _ in range(100):
+                sense(run)
+            node = run.status()["nodes"][victim]
+            sense(run)
+            os.kill(node["pid"], signal.SIGKILL)
+            longest = max(timeit.repeat(partial(sense, run), repeat=299, number=1))
+        waits.append(f"{1000 * longest:.0f} ms ({' '.join(node['roles'] + node['computes'])})")
+    return ", ".join(waits)
 
 
 def set_and_wait(out: Path, neurons: int) -> str:
@@ -79,7 +105,9 @@ def rates(out: Path, channels: int) -> str:
     retina = model.module("retina").population("on", channels, "SpikeSourcePoisson")
     model.sensor("camera", retina, kind="rate", channels=channels, deadline=5, delay=20)
     frames = np.random.default_rng(1).uniform(0, 20, (7, channels)).astype(np.float32)
-    return in_steps(model, out, 100, lambda run: run.step(STEP_TICKS, {"camera": frames[run.tick() % 7]}))
+    return in_steps(
+        model, out, 100, lambda run: run.step(STEP_TICKS, {"camera": frames[run.tick() % 7]}, confirm=CONFIRM)
+    )
 
 
 def camera(out: Path, events_a_second: int) -> str:
@@ -104,15 +132,34 @@ def camera(out: Path, events_a_second: int) -> str:
     return f"late samples {late}; {report['overrun_ticks']} late ticks in {report['wall_s']:.2f} s"
 
 
+def disk(out: Path, ticks: int) -> str:
+    """Bytes on all nodes for each of 1,000 events a tick, whose pixels are recorded."""
+    model = myelin.Model(seed=1)
+    pixels = model.module("retina").population("pixels", PIXELS, "SpikeSourceArray")
+    model.sensor("camera", pixels, kind="spikes", deadline=5, delay=20)
+    scattered = np.random.default_rng(1).integers(0, PIXELS, (100, 1000))
+    figures = []
+    for order, events in (("random", scattered), ("ascending", np.sort(scattered))):
+        folder = out.with_name(order)
+        with myelin.start(model, folder, ticks, pace="lockstep") as job, job.connect() as run:
+            for _ in range(ticks // len(events)):
+                run.step(len(events), {"camera": list(events)})
+        size = sum(file.stat().st_size for file in folder.rglob("*") if file.is_file())
+        figures.append(f"{size / ticks / 1000:.1f} bytes in {order} order")
+    return ", ".join(figures)
+
+
 CASES: dict[str, tuple[Callable[[Path, int], str], tuple[int, ...]]] = {
     "steps": (steps, (200, 40_000, 400_000)),
     "set": (set_and_wait, (200, 40_000, 400_000)),
     "rates": (rates, (256, 16_384, 163_840)),
+    "kill": (kill, (200, 40_000)),
+    "disk": (disk, (2_000, 20_000, 200_000)),
     "camera": (camera, (10_000, 1_000_000, 10_000_000)),
 }
 
 if __name__ == "__main__":
     case, sizes = CASES[sys.argv[1]]
-    for size in map(int, sys.argv[2:] or sizes):
+    for size in [int(word) for word in sys.argv[2:] if word.isdigit()] or sizes:
         with tempfile.TemporaryDirectory() as folder:
             print(f"{sys.argv[1]} {size}: {case(Path(folder) / 'run', size)}", flush=True)

@@ -52,7 +52,7 @@ Receipt silence(const OpenConnection& link, const std::string& group, const Indi
 
 void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples,
                 const std::map<std::string, std::vector<std::optional<Sample>>>& series,
-                const std::vector<std::string>& elsewhere) {
+                const std::vector<std::string>& elsewhere, bool confirm) {
   NamedValues same;
   for (const auto& [sensor, values] : samples) same[sensor] = flat(values);
   NamedSeries by_tick;
@@ -61,7 +61,7 @@ void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::stri
     for (const std::optional<Sample>& row : rows)
       each.push_back(row ? std::optional(flat(*row)) : std::nullopt);
   }
-  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere);
+  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere, confirm);
 }
 
 py::object finish_step(const OpenConnection& link, double timeout) {

@@ -61,6 +61,7 @@ class Connection:
         samples: dict[str, NDArray[np.float32]],
         series: dict[str, list[NDArray[np.float32] | None]],
         elsewhere: list[str],
+        confirm: bool,
         /,
     ) -> None: ...
     def mid_step(self) -> bool: ...

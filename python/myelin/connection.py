@@ -213,12 +213,14 @@ class Connection:
         samples: Mapping[str, ArrayLike | list[ArrayLike | None]] | None = None,
         *,
         elsewhere: str | Iterable[str] = (),
+        confirm: bool = True,
     ) -> dict[str, NDArray[np.float32]]:
         """In lock-step: supplies the next `n` ticks, and gives each actuator's values in the last of them.
 
         A sensor in `samples` has one sample for all the ticks, or a list with a sample or None for each.
         Any other gets only what send() has given it, unless another connection supplies it: see `elsewhere`.
         A step that raises InputError has supplied nothing.
+        Without `confirm` it may return before its samples are logged, and a later call raises if one is lost.
         """
         same: dict[str, _arrays.Sample] = {}
         series: dict[str, list[_arrays.Sample | None]] = {}
@@ -234,7 +236,7 @@ class Connection:
             if link.mid_step():  # Ctrl-C came in the last one
                 with contextlib.suppress(InputError):
                     in_slices(link.finish_step)
-            link.begin_step(_arrays.tick(n), same, series, others)
+            link.begin_step(_arrays.tick(n), same, series, others, bool(confirm))
             return in_slices(link.finish_step) or {}
 
     def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:

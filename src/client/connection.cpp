@@ -239,7 +239,7 @@ Steps& Connection::steps(Client& client) {
 }
 
 void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
-                            const std::vector<std::string>& elsewhere) {
+                            const std::vector<std::string>& elsewhere, bool confirm) {
   if (!setup().options.lockstep)
     throw InputError("only a run that was started with pace=\"lockstep\" or --pace lockstep takes steps");
   if (ticks < 1 || ticks > kMaxTick)
@@ -269,7 +269,7 @@ void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
   }
   for (const std::string& name : elsewhere) supplies[index_of(name)].elsewhere = true;
   give_warnings();
-  session_->change([&](Client& client) { steps(client).begin(ticks, std::move(supplies)); });
+  session_->change([&](Client& client) { steps(client).begin(ticks, std::move(supplies), confirm); });
 }
 
 bool Connection::mid_step() {
@@ -292,7 +292,9 @@ std::optional<Tick> Connection::stepped() {
 bool Connection::wait_until_steps_saved(Nanos timeout) {
   if (!stepped()) return true;
   session_->change([&](Client&) { steps_->watch_saving(); });
-  return session_->wait([&](Client&) { return steps_->saved(); }, timeout);
+  if (!session_->wait([&](Client&) { return steps_->saved(); }, timeout)) return false;
+  session_->look([&](Client&, Nanos) { steps_->report_loss(); });
+  return true;
 }
 
 ActuatorReader Connection::actuator(const std::string& name, Tick from) {

@@ -92,14 +92,15 @@ class Connection {
   // In lock-step: supplies the next `ticks`, with the same `samples` in each or a `series` of one or none for
   // each. Any other sensor gets what send() has given it and no more, unless it is supplied `elsewhere`.
   // Gives each actuator's values in the last tick. Throws RunError, or InputError and then changes nothing.
+  // Without `confirm` it may return before its samples are logged, and a later call throws if one is lost.
   NamedValues step(Tick ticks, NamedValues samples = {}, NamedSeries series = {},
-                   const std::vector<std::string>& elsewhere = {}) {
-    begin_step(ticks, std::move(samples), std::move(series), elsewhere);
+                   const std::vector<std::string>& elsewhere = {}, bool confirm = true) {
+    begin_step(ticks, std::move(samples), std::move(series), elsewhere, confirm);
     return *finish_step();
   }
   // The same in two halves. The second gives nothing if the time runs out, and may then be called again.
   void begin_step(Tick ticks, NamedValues samples, NamedSeries series = {},
-                  const std::vector<std::string>& elsewhere = {});
+                  const std::vector<std::string>& elsewhere = {}, bool confirm = true);
   std::optional<NamedValues> finish_step(Nanos timeout = kNever);
   bool mid_step();
   // Where this connection's steps have got to, if it has taken any.

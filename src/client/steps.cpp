@@ -56,8 +56,12 @@ std::size_t Steps::held_back() const {
   return count;
 }
 
-void Steps::begin(Tick ticks, std::vector<Supply> supplies) {
-  if (std::exchange(under_way_, true)) throw InputError("the last step has not ended");
+void Steps::begin(Tick ticks, std::vector<Supply> supplies, bool confirm) {
+  if (under_way_) throw InputError("the last step has not ended");
+  report_loss();
+  under_way_ = true;
+  confirm_ = confirm;
+  waiting_since_.reset();
   queued_ticks_ = ticks;
   calls_.emplace_back(Step{ticks, std::move(supplies)});
 }
@@ -78,6 +82,7 @@ bool Steps::view_is_current(Nanos now) {
 void Steps::start_at(Tick tick) {
   placed_ = true;
   begin_ = offered_ = end_ = tick;
+  unconfirmed_end_ = 0;
   actuators_.clear();
   inputs_.resize(setup_.model.sensors.size());
   for (std::uint32_t sensor = 0; Input & input : inputs_) {
@@ -92,14 +97,14 @@ bool Steps::take_next_call(Nanos now) {
   if (calls_.empty()) return false;
   Step* step = std::get_if<Step>(&calls_.front());
   Offer* offer = std::get_if<Offer>(&calls_.front());
-  if (!placed_ || (step != nullptr && std::ranges::any_of(step->supplies, has_samples))) {
+  if (!placed_ || (step != nullptr && confirm_ && std::ranges::any_of(step->supplies, has_samples))) {
     if (!view_is_current(now)) return false;
     asked_.reset();
   }
   if (!placed_) start_at(first_open_tick(setup_, client_.cluster()));
   // Nothing overtakes a step.
-  if (offer != nullptr && under_way_ && queued_ticks_ == 0 && !supplied() &&
-      !inputs_[offer->sensor].supply.elsewhere)
+  if (offer != nullptr && !supplied() && !inputs_[offer->sensor].supply.elsewhere &&
+      ((under_way_ && queued_ticks_ == 0) || offer->offer.sample.tick < unconfirmed_end_))
     return false;
   step != nullptr ? admit(std::move(*step)) : accept(std::move(*offer));
   calls_.pop_front();
@@ -160,6 +165,7 @@ void Steps::admit(Step step) {
   }
   begin_ = std::exchange(end_, end_ + step.ticks);
   stepped_ = end_;
+  if (!confirm_) unconfirmed_end_ = end_;
   for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor)
     inputs_[sensor].supply = std::move(step.supplies[sensor]);
   last_tick_.reset();
@@ -262,7 +268,8 @@ Nanos Steps::advance(Nanos now) {
   // A stop refuses what was under way, so after a resume the log alone says what is supplied.
   if (std::exchange(seen_ended_, ended) && !ended) {
     for (Input& input : inputs_) input = {.early = std::move(input.early)};
-    if (under_way_ && queued_ticks_ == 0) loss_ = "the run was stopped during the step";
+    if ((under_way_ && queued_ticks_ == 0) || first_open_tick(setup_, client_.cluster()) < unconfirmed_end_)
+      loss_ = "the run was stopped during the step";
     placed_ = false;
     stepped_.reset();
     offered_ = end_;
@@ -280,6 +287,15 @@ void Steps::watch_saving() {
     last_tick_ = client_.read({.from = *stepped_ - 1, .to = *stepped_, .ahead = true});
 }
 
+bool Steps::saved() const {
+  const bool answered = under_way_ || unconfirmed_end_ < end_ || supplied();
+  return (saved_ >= stepped_.value_or(0) && answered) || client_.cluster().ended();
+}
+
+void Steps::report_loss() {
+  if (!under_way_ && unconfirmed_end_ > 0 && !loss_.empty()) throw RunError(std::exchange(loss_, {}));
+}
+
 bool Steps::supplied() const {
   const auto waits = [&](const Input& input) {
     return !input.early.empty() && input.early.begin()->first < end_;
@@ -290,7 +306,8 @@ bool Steps::supplied() const {
 
 bool Steps::complete() const {
   const auto at_end = [&](const ActuatorValue& value) { return value.tick + 1 == end_; };
-  return supplied() && (actuators_.empty() ? saved_ >= end_ : std::ranges::all_of(newest_, at_end));
+  return (confirm_ ? supplied() : offered_ == end_) &&
+         (actuators_.empty() ? saved_ >= end_ : std::ranges::all_of(newest_, at_end));
 }
 
 bool Steps::ready() const {
@@ -301,8 +318,8 @@ bool Steps::ready() const {
 
 Steps::Values Steps::take() {
   under_way_ = false;
-  const std::string loss = std::exchange(loss_, {});
   if (!refusal_.empty()) throw InputError(std::exchange(refusal_, {}));
+  const std::string loss = std::exchange(loss_, {});
   if (placed_ && !complete()) {
     const Progress& progress = client_.cluster().progress();
     throw RunError(progress.failure.empty()

@@ -33,8 +33,9 @@ class Steps {
   // Of those, the ones that the client has not been given yet.
   std::size_t held_back() const;
 
-  // By sensor. Throws InputError unless the last has been taken.
-  void begin(Tick ticks, std::vector<Supply> supplies);
+  // By sensor. Throws InputError unless the last has been taken. Without `confirm`, it asks the input log
+  // nothing first, and is ready before its samples are answered.
+  void begin(Tick ticks, std::vector<Supply> supplies, bool confirm);
   bool under_way() const { return under_way_; }
   // Returns when the client next needs a poll, and this a call.
   Nanos advance(Nanos now);
@@ -44,7 +45,9 @@ class Steps {
 
   // Asks until the steps' ticks are saved, or the run has ended.
   void watch_saving();
-  bool saved() const { return saved_ >= stepped_.value_or(0) || client_.cluster().ended(); }
+  bool saved() const;
+  // Throws RunError, once, if a step that has been taken lost a sample.
+  void report_loss();
   Tick seen_saved() const { return saved_; }
 
  private:
@@ -99,9 +102,11 @@ class Steps {
   Tick begin_ = 0;
   Tick offered_ = 0;
   Tick end_ = 0;
+  Tick unconfirmed_end_ = 0;  // of the last step that did not wait for its answers
   std::optional<Tick> stepped_;
 
   bool under_way_ = false;
+  bool confirm_ = true;
   Tick queued_ticks_ = 0;  // of a step that is still among the calls
   std::string refusal_;
   std::string loss_;

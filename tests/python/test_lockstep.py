@@ -50,12 +50,13 @@ def test_a_step_is_saved_when_it_ends_and_no_tick_after_it(cli, copies):
     assert exported_spikes(cli, myelin.replay("run", "again")) == rows[-1]
 
 
-def test_steps_outlive_killed_nodes_and_a_resume(cli):
-    def step(run):
-        return run.step(10, {"light": [run.tick() % 3, 1]})["muscle"]
+@pytest.mark.parametrize("confirm", [True, False])
+def test_steps_outlive_killed_nodes_and_a_resume(cli, confirm):
+    def step(run, confirm=confirm):
+        return run.step(10, {"light": [run.tick() % 3, 1]}, confirm=confirm)["muscle"]
 
     with myelin.start(loop_model(), "calm", 600, pace="lockstep") as job, job.connect() as run:
-        calm = [step(run) for _ in range(60)]
+        calm = [step(run, confirm=True) for _ in range(60)]
     seen = []
     with myelin.start(loop_model(), "run", 410, pace="lockstep", nodes=5) as job, job.connect() as run:
         for key, role in (("roles", "input_leader"), ("computes", "motor")):
@@ -222,6 +223,33 @@ def test_connections_never_lose_each_others_samples_in_silence():
         expected = [1] * 10 + [2] * 10 + [4] * 10 + [5] + [8] * 9 + [9] * 20
         assert logged(run) == {tick: [pixel] for tick, pixel in enumerate(expected)}
         assert list(logged(run, "touch")) == list(range(40, 60))
+
+
+@pytest.mark.filterwarnings("ignore:the sample for tick")
+def test_nothing_overtakes_a_step_that_is_not_confirmed():
+    with myelin.start(loop_model(), "run", 300, pace="lockstep") as job, job.connect() as run:
+        receipts = []
+        for tick in range(300):
+            run.step(1, {"light": [1, 0]} if tick % 2 else {}, confirm=False)
+            if tick % 10 == 0:
+                receipts.append(run.send("light", tick, [0, 1]))
+        assert {each.result(60) for each in receipts} == {"late"}
+        assert run.saved() == 300
+        expected = {tick: [1, 0] for tick in range(1, 300, 2)} | dict.fromkeys(range(0, 300, 10), "late")
+        assert logged(run, "light") == expected
+
+
+@pytest.mark.parametrize("then", ["step", "saved", "close"])
+def test_a_step_that_is_not_confirmed_loses_no_sample_in_silence(then):
+    with myelin.start(loop_model(), "run", 100, pace="lockstep") as job:
+        one, two = job.connect(), job.connect()
+        one.step(1, {"light": [1, 0]})
+        two.step(1, {"light": [2, 0]})
+        # It is refused at once if `one` happens to have heard of the other step.
+        with pytest.raises((myelin.RunError, myelin.InputError), match="tick 1 of sensor light"):
+            one.step(1, {"light": [3, 0]}, confirm=False)
+            one.step(50) if then == "step" else getattr(one, then)()
+        assert logged(two, "light") == {0: [1, 0], 1: [2, 0]}
 
 
 def test_a_lost_input_warns_unless_its_receipt_was_read():
