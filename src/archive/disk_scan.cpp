@@ -26,6 +26,16 @@ bool leads_to(const consensus::LogState& log, const Setup& setup, const Outcome&
          encode(ledger.placement()) == encode(outcome.placement);
 }
 
+std::vector<RepairUnit> pages_of(const RunOptions& options, const Checkpoint& checkpoint) {
+  std::vector<RepairUnit> units;
+  for (std::size_t page = 0; page < checkpoint.pages.size(); ++page) {
+    const FileId id = page_of(options, checkpoint, page);
+    const bool kept = id.kind == FileId::Kind::kKeptPage;
+    units.push_back({kept ? RepairUnit::Kind::kKeptPage : RepairUnit::Kind::kPage, id.module, id.number});
+  }
+  return units;
+}
+
 enum class Depth : std::uint8_t { kNames, kLogs, kRecord };
 
 class DiskScan {
@@ -42,6 +52,8 @@ class DiskScan {
     }
     list_by_module(RepairUnit::Kind::kList, layout::lists(run), &Holding::lists);
     list_by_module(RepairUnit::Kind::kSnapshot, layout::snapshots(run), &Holding::snapshots);
+    list_by_module(RepairUnit::Kind::kPage, layout::pages(run, false), &Holding::pages);
+    list_by_module(RepairUnit::Kind::kKeptPage, layout::pages(run, true), &Holding::kept_pages);
     found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
     found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
                     files.size(layout::setup(run)) + files.size(layout::outcome(run));
@@ -75,10 +87,11 @@ class DiskScan {
   }
 
  private:
+  template <class Number>
   void list_by_module(RepairUnit::Kind kind, const std::string& root,
-                      std::vector<std::uint32_t> Holding::* numbers) {
+                      std::vector<Number> Holding::* numbers) {
     for (const auto& [module, folder] : numbered_in(files_, root)) {
-      for (const auto& [number, name] : numbered_in(files_, (root + '/').append(folder))) {
+      for (const auto& [number, name] : numbered_in<Number>(files_, (root + '/').append(folder))) {
         if (count({kind, module, number})) (holdings_[module].*numbers).push_back(number);
       }
     }
@@ -114,6 +127,27 @@ class DiskScan {
     }
   }
 
+  bool is_whole(const RunOptions& options, const Checkpoint& checkpoint) {
+    return std::ranges::all_of(pages_of(options, checkpoint),
+                               std::bind_front(&Holding::has_page, &holdings_[checkpoint.module]));
+  }
+
+  // The log outlives the pages of its older checkpoints.
+  Tick whole_base(const RunOptions& options, const Tail& tail) {
+    for (const CheckpointPtr& checkpoint : tail.checkpoints()) {
+      if (is_whole(options, *checkpoint)) return std::max(checkpoint->tick, tail.base());
+    }
+    return kMaxTick;
+  }
+
+  // Of those that are early enough: a whole one, or else the newest, which other disks may complete.
+  std::vector<RepairUnit> needed_pages(const RunOptions& options, const Tail& tail, Tick saved) {
+    const CheckpointPtr newest = tail.checkpoint_by(latest_base(options.first_tick, saved));
+    CheckpointPtr needed = newest;
+    while (needed && !is_whole(options, *needed)) needed = tail.checkpoint_by(needed->tick - 1);
+    return newest ? pages_of(options, needed ? *needed : *newest) : std::vector<RepairUnit>();
+  }
+
   void read_logs(RunOnDisk disk) {
     found_.problems = std::move(disk.problems);
     module_log_ = std::move(disk.module_log);
@@ -121,7 +155,7 @@ class DiskScan {
     std::ranges::copy(module_log_.problems, std::back_inserter(found_.problems));
     for (const auto& [module, digest] : module_log_.fragments) holdings_[module].fragments = digest;
     for (const auto& [module, tail] : module_log_.tails)
-      holdings_[module].state = {tail.base(), tail.reach()};
+      holdings_[module].state = {whole_base(disk.setup->options, tail), tail.reach()};
     found_.input_log_damaged = !attempt([&] { read_input_log(); });
     if (!disk.setup) return;
     found_.setup = disk.setup->generation;
@@ -156,7 +190,9 @@ class DiskScan {
       for (const SavedDigest& saved : stored.digests(module)) {
         if (tail.matches(saved)) confirmed = std::max(confirmed, saved.tick);
       }
-      if (tail.base() <= confirmed) holdings_[module].reach = confirmed;
+      Holding& holding = holdings_[module];
+      if (holding.state.from <= confirmed) holding.reach = confirmed;
+      holding.needed_pages = needed_pages(setup->options, tail, std::max(stored.progress().saved, confirmed));
       note_leftovers(module, tail.start(), confirmed);
     }
   }
@@ -216,13 +252,18 @@ Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUni
 
 std::optional<RepairUnit> Scrub::take_next() {
   for (; !holdings_.empty(); holdings_.pop_back()) {
-    auto& [stream, spans, reach, state, fragments, lists, snapshots] = holdings_.back();
-    if (auto& numbers = lists.empty() ? snapshots : lists; !numbers.empty()) {
-      RepairUnit unit{lists.empty() ? RepairUnit::Kind::kSnapshot : RepairUnit::Kind::kList, stream,
-                      numbers.back()};
+    Holding& holding = holdings_.back();
+    const StreamId stream = holding.stream;
+    const auto take = [&](RepairUnit::Kind kind, auto& numbers) {
+      RepairUnit unit{kind, stream, numbers.back()};
       numbers.pop_back();
       return unit;
-    }
+    };
+    if (!holding.lists.empty()) return take(RepairUnit::Kind::kList, holding.lists);
+    if (!holding.snapshots.empty()) return take(RepairUnit::Kind::kSnapshot, holding.snapshots);
+    if (!holding.pages.empty()) return take(RepairUnit::Kind::kPage, holding.pages);
+    if (!holding.kept_pages.empty()) return take(RepairUnit::Kind::kKeptPage, holding.kept_pages);
+    std::vector<Span>& spans = holding.chunks;
     if (spans.empty()) continue;
     RepairUnit unit{RepairUnit::Kind::kChunk, stream, spans.back().to -= kChunkPositions};
     if (spans.back().to <= spans.back().from) spans.pop_back();

@@ -19,7 +19,7 @@ struct Findings {
   RecoveredLog module_log;  // with the record in it
   std::optional<consensus::LogState> input_log;
 };
-// As scan_disk, but it reads every list and snapshot too, and keeps what is in the logs.
+// As scan_disk, but it reads every list, snapshot and page too, and keeps what is in the logs.
 Findings scan_with_logs(Files& files, RunId run);
 
 // Only its size, for a run whose files are changing.

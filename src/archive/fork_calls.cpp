@@ -6,6 +6,7 @@
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/log_segments.h"
+#include "store/module_files.h"
 #include "store/node_files.h"
 
 namespace myelin::archive {
@@ -19,7 +20,7 @@ void put(Files& files, RunId run, const PutChunk& chunk) {
 
 // A segment for each module. The node joins them when it opens the run.
 void put(Files& files, RunId run, const PutTail& request) {
-  const auto& [checkpoint, blocks] = request.tail;
+  const auto& [checkpoint, blocks] = request.tail.fields();
   MYELIN_WELL_FORMED(checkpoint && std::ranges::count(blocks, nullptr) == 0);
   std::vector<LogRecord> records(blocks.begin(), blocks.end());
   records.emplace_back(checkpoint);
@@ -30,6 +31,8 @@ void put(Files& files, RunId run, const PutLog& request) {
   MYELIN_WELL_FORMED(request.log.first >= 0 && request.log.first <= kMaxTick);
   seed_log(files, layout::input_log(run), run, request.log);
 }
+
+void put(Files& files, RunId run, const PutPage& page) { write_module_file(files, run, page.id, page.file); }
 
 }  // namespace
 
@@ -59,7 +62,10 @@ ForkAnswer serve(Files& files, RunId run, const ForkRequest& request) {
     const std::optional<Setup> setup = read_setup(files, run);
     return setup ? get_snapshots(files, *setup, wanted) : ForkAnswer{};
   };
-  return std::visit(Overloaded{fetch, store}, request);
+  const auto read = [&](const GetPage& page) {
+    return ForkAnswer{.page = read_module_file(files, run, page.id)};
+  };
+  return std::visit(Overloaded{fetch, read, store}, request);
 }
 
 Bytes serve_encoded(Files& files, RunId run, ByteView request) {

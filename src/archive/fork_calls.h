@@ -15,6 +15,11 @@ struct GetSnapshots {
   MYELIN_FIELDS(tick, modules)
 };
 
+struct GetPage {
+  FileId id;
+  MYELIN_FIELDS(id)
+};
+
 // The others are refused for a run that the disk has a setup of.
 
 struct PutChunk {
@@ -35,12 +40,19 @@ struct PutLog {
   MYELIN_FIELDS(log)
 };
 
-using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog>;
+struct PutPage {
+  FileId id;
+  Bytes file;
+  MYELIN_FIELDS(id, file)
+};
+
+using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog, GetPage, PutPage>;
 
 struct ForkAnswer {
   std::vector<Snapshot> snapshots;
   std::vector<ModuleId> left_out;  // to keep the answer small: the disk has these too
-  MYELIN_FIELDS(snapshots, left_out)
+  Bytes page;                      // empty if the disk has no good copy
+  MYELIN_FIELDS(snapshots, left_out, page)
 };
 
 // All throw RunError. What is stored is durable on return.

@@ -7,6 +7,10 @@ bool Holding::has_chunk(std::int64_t position) const {
   return span != chunks.end() && span->from <= position;
 }
 
+bool Holding::has_page(const RepairUnit& page) const {
+  return std::ranges::binary_search(page.kind == RepairUnit::Kind::kPage ? pages : kept_pages, page.position);
+}
+
 const Holding& Inventory::holding(StreamId stream) const {
   static const Holding nothing;
   const auto found = std::ranges::lower_bound(holdings, stream, {}, &Holding::stream);
@@ -34,6 +38,9 @@ bool Inventory::holds(const RepairUnit& unit) const {
       return std::ranges::binary_search(holding(unit.stream).lists, unit.position);
     case RepairUnit::Kind::kSnapshot:
       return std::ranges::binary_search(holding(unit.stream).snapshots, unit.position);
+    case RepairUnit::Kind::kPage:
+    case RepairUnit::Kind::kKeptPage:
+      return holding(unit.stream).has_page(unit);
   }
   return false;
 }

@@ -17,11 +17,14 @@ struct RepairUnit {
     kFragments,
     kChunk,
     kList,
-    kSnapshot
+    kSnapshot,
+    kPage,
+    kKeptPage
   };
   Kind kind = Kind::kSetup;
-  StreamId stream = 0;        // of fragments, and of an immutable one
-  std::int64_t position = 0;  // a chunk's start, a list's or snapshot's number, or how far others must reach
+  StreamId stream = 0;  // of fragments, and of an immutable one
+  std::int64_t position =
+      0;  // a chunk's start, a list's or snapshot's number, a page's tick, or how far others must reach
   std::vector<ModuleId> modules;  // of tails, in order
   Tick base = kMaxTick;           // of tails: they begin with a checkpoint no later than this
   MYELIN_FIELDS(kind, stream, position, modules, base)
@@ -50,12 +53,18 @@ struct Holding {
   Digest fragments = 0;                  // as in RecoveredLog; 0 if they have no record of the module
   std::vector<std::uint32_t> lists;      // the pieces of a module's synapse lists, in order
   std::vector<std::uint32_t> snapshots;  // their numbers, in order
-  MYELIN_FIELDS(stream, chunks, reach, state, fragments, lists, snapshots)
+  std::vector<Tick> pages;               // both in order
+  std::vector<Tick> kept_pages;
+  // Those of the checkpoint that it would go on from, whether it has them or not.
+  std::vector<RepairUnit> needed_pages;
+  MYELIN_FIELDS(stream, chunks, reach, state, fragments, lists, snapshots, pages, kept_pages, needed_pages)
 
   bool has_anything() const {
-    return reach >= 0 || fragments != 0 || !chunks.empty() || !lists.empty() || !snapshots.empty();
+    return reach >= 0 || fragments != 0 || !chunks.empty() || !lists.empty() || !snapshots.empty() ||
+           !pages.empty() || !kept_pages.empty();
   }
   bool has_chunk(std::int64_t position) const;
+  bool has_page(const RepairUnit& page) const;
 };
 
 struct Inventory {

@@ -68,6 +68,7 @@ class Assessor {
     Disks with_last = secure(last, homes, known);
     if (with_last.empty()) {
       if (stream != kLogStream) pool_fragments(stream, known);
+      for (const Disk* target : known) copy_pages(target, target->inventory.holding(stream), known);
       // What is left of it is no less worth keeping.
       RepairUnit shorter = last;
       shorter.position = first;
@@ -87,6 +88,12 @@ class Assessor {
         snapshots.insert(held.begin(), held.end());
       }
       for (const std::uint32_t number : snapshots) secure({Kind::kSnapshot, stream, number}, homes, known);
+      std::set<Tick> kept_pages;
+      for (const Disk* disk : known) {
+        const std::vector<Tick>& held = disk->inventory.holding(stream).kept_pages;
+        kept_pages.insert(held.begin(), held.end());
+      }
+      for (const Tick tick : kept_pages) secure({Kind::kKeptPage, stream, tick}, homes, known);
     }
     for (std::int64_t start = first; start + kChunkPositions <= end; start += kChunkPositions)
       secure({Kind::kChunk, stream, start}, homes, known);
@@ -101,6 +108,15 @@ class Assessor {
         if (target->writable && own != 0 && other != 0 && own != other)
           order(target, source, {Kind::kFragments, module});
       }
+    }
+  }
+
+  // Those that `holding` needs, and the target lacks.
+  void copy_pages(const Disk* target, const Holding& holding, const Disks& known) {
+    for (const RepairUnit& page : holding.needed_pages) {
+      const auto has_it = [&](const Disk* disk) { return disk->inventory.holds(page); };
+      const auto source = std::ranges::find_if(known, has_it);
+      if (target->writable && !has_it(target) && source != known.end()) order(target, *source, page);
     }
   }
 
@@ -123,6 +139,7 @@ class Assessor {
       if (target == nullptr || !target->writable || std::ranges::count(having, target) > 0) return;
       having.push_back(target);
       describe_to(target);
+      if (unit.kind == Kind::kTails) copy_pages(target, source->inventory.holding(unit.stream), known);
       if (unit.kind != Kind::kSetup) order(target, source, unit);
     };
     for (const Disk* disk : wanting) add(disk);
@@ -190,7 +207,7 @@ class Assessor {
     const std::string stream =
         unit.stream == kLogStream ? "the input log" : "module " + newest_.modules[unit.stream];
     if (unit.kind == Kind::kList) return "the synapse lists of " + stream;
-    if (unit.kind == Kind::kSnapshot) return "a snapshot of " + stream;
+    if (unit.kind == Kind::kSnapshot || unit.kind == Kind::kKeptPage) return "a snapshot of " + stream;
     if (unit.kind != Kind::kChunk) return "the end of " + stream;
     return fmt::format("{} {} to {} of {}", unit.stream == kLogStream ? "entries" : "ticks", unit.position,
                        unit.position + kChunkPositions - 1, stream);

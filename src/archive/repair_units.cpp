@@ -2,10 +2,10 @@
 
 #include "consensus/kept_log.h"
 #include "control/stored_run.h"
-#include "protocol/list_file.h"
 #include "store/chunks.h"
 #include "store/kept_tails.h"
 #include "store/layout.h"
+#include "store/module_files.h"
 #include "store/node_files.h"
 #include "store/snapshots.h"
 
@@ -14,10 +14,16 @@ namespace {
 
 using Kind = RepairUnit::Kind;
 
+// Of a list's piece or a page.
+FileId file_of(const RepairUnit& unit) {
+  const FileId::Kind page = unit.kind == Kind::kPage ? FileId::Kind::kPage : FileId::Kind::kKeptPage;
+  return {unit.kind == Kind::kList ? FileId::Kind::kList : page, unit.stream, unit.position};
+}
+
 bool is_intact(ByteView file, RunId run, const RepairUnit& unit) {
   if (unit.kind == Kind::kSnapshot) return is_snapshot_file(file, run, unit.stream, unit.position);
-  return unit.kind == Kind::kList ? is_list_file(file, run, unit.stream, unit.position)
-                                  : is_whole_chunk(file, run, unit.stream, unit.position);
+  return unit.kind == Kind::kChunk ? is_whole_chunk(file, run, unit.stream, unit.position)
+                                   : is_module_file(file, run, file_of(unit));
 }
 
 Outcome outcome_of(const StoredRun& stored) {
@@ -68,8 +74,8 @@ void install_setup(Files& files, RunId run, ByteView file) {
 
 std::string path_of(RunId run, const RepairUnit& unit) {
   if (unit.kind == Kind::kSnapshot) return layout::snapshot(run, unit.stream, unit.position);
-  return (unit.kind == Kind::kList) ? layout::list_piece(run, unit.stream, unit.position)
-                                    : layout::chunk(run, unit.stream, unit.position);
+  return unit.kind == Kind::kChunk ? layout::chunk(run, unit.stream, unit.position)
+                                   : myelin::path_of(run, file_of(unit));
 }
 
 std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
@@ -107,6 +113,8 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
     case Kind::kChunk:
     case Kind::kList:
     case Kind::kSnapshot:
+    case Kind::kPage:
+    case Kind::kKeptPage:
       MYELIN_WELL_FORMED(is_intact(file, run, unit));
       return files.replace(path_of(run, unit), file);
   }

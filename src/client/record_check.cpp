@@ -78,7 +78,7 @@ void Checker::inspect(const msg::Inspect& request) {
   }
 }
 
-// Damaged lists show in the module's state.
+// Damaged lists and pages show in the module's state.
 void Checker::note_damage(NodeId node, const archive::RepairUnit& unit) {
   using Kind = archive::RepairUnit::Kind;
   const auto& [kind, stream, position, modules, base] = unit;
@@ -92,6 +92,9 @@ void Checker::note_damage(NodeId node, const archive::RepairUnit& unit) {
              position < std::ssize(setup_.options.snapshots)) {
     result_.problems.push_back(
         fmt::format("on {}, {} is damaged", name, describe_snapshot(setup_, stream, position)));
+  } else if (kind == Kind::kKeptPage && of_module) {
+    result_.problems.push_back(fmt::format("on {}, a page of a snapshot of module {} is damaged", name,
+                                           setup_.model.part_name(stream)));
   }
 }
 
@@ -206,8 +209,11 @@ std::string Checker::exposure() const {
   for (const auto& [node, inventory] : inventories_) {
     disks.push_back(
         {.machine = {setup_.nodes[node].name, setup_.nodes[node].machine}, .inventory = inventory});
-    for (archive::Holding& holding : disks.back().inventory.holdings)
-      holding.snapshots.clear();  // forks can do without
+    for (archive::Holding& holding : disks.back().inventory.holdings) {
+      // Forks can do without these. A tail that needs such pages has been judged already.
+      holding.snapshots.clear();
+      holding.kept_pages.clear();
+    }
   }
   const archive::Assessment assessment = archive::assess(setup_.id, disks);
   return assessment.copies == 2 ? "" : "the nodes count " + assessment.verdict();

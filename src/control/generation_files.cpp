@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "consensus/log_copy.h"
 #include "store/layout.h"
+#include "store/module_files.h"
 #include "store/run_on_disk.h"
 
 namespace myelin {
@@ -41,8 +42,13 @@ msg::Holdings read_holdings(Files& files, RunId run) {
   for (const std::string& problem : disk.problems) spdlog::warn("{}", problem);
   if (disk.outcome) holdings.known = disk.outcome->progress;
   if (disk.setup) holdings.roster = {disk.setup->generation, disk.setup->nodes};
-  for (const auto& [module, tail] : disk.module_log.tails)
-    holdings.states.push_back({module, tail.base(), tail.reach()});
+  for (const auto& [module, tail] : disk.module_log.tails) {
+    const auto whole = std::ranges::find_if(tail.checkpoints(), [&](const CheckpointPtr& checkpoint) {
+      return has_pages(files, *disk.setup, *checkpoint);
+    });
+    const Tick base = whole == tail.checkpoints().end() ? kMaxTick : std::max((*whole)->tick, tail.base());
+    holdings.states.push_back({module, base, tail.reach()});
+  }
   try {
     if (const auto log = log_of(files, run)) holdings.log = encode(*log);
   } catch (const RunError& error) {

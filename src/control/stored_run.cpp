@@ -9,8 +9,8 @@
 #include "protocol/checks.h"
 #include "store/chunks.h"
 #include "store/layout.h"
-#include "store/list_files.h"
 #include "store/log_segments.h"
+#include "store/module_files.h"
 #include "store/node_files.h"
 #include "store/salvage.h"
 
@@ -185,11 +185,13 @@ StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const
   if (tail->reach() >= progress().saved &&
       std::max(tail->start(), state_->confirmed(*tail, module)) < progress().saved)
     return {};
-  Recovery recovery{tail->checkpoint_by(progress().saved)};
+  Files& files = *state_->disks[disk].files;
+  Recovery recovery{whole_checkpoint_by(files, *state_->setup, *tail, progress().saved)};
+  recovery.pages = [&files, setup = state_->setup, checkpoint = recovery.checkpoint](std::size_t page) {
+    return read_module_file(files, setup->id, page_of(setup->options, *checkpoint, page));
+  };
   recovery.lists = std::make_shared<SynapseLists>();
-  if (!recovery.checkpoint ||
-      !read_lists(*state_->disks[disk].files, *state_->setup, module, recovery.lists.get()))
-    return {};
+  if (!recovery.checkpoint || !read_lists(files, *state_->setup, module, recovery.lists.get())) return {};
   for (Tick tick = recovery.checkpoint->tick; tick < tail->reach(); tick += kBlockTicks) {
     recovery.blocks.push_back(tail->block_at(tick));
   }

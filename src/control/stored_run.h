@@ -25,13 +25,14 @@ class StoredRun {
   // What a node with that disk would answer, without waiting. May be called from several threads.
   msg::Items read(std::size_t disk, const msg::Read& request) const;
 
-  // The newest checkpoint at or before the saved mark, and the blocks from there on. Without a checkpoint,
-  // that disk cannot rebuild the module's state.
+  // The newest whole checkpoint at or before the saved mark, and the blocks from there on. Without a
+  // checkpoint, that disk cannot rebuild the module's state.
   struct Recovery {
     CheckpointPtr checkpoint;
     std::vector<BlockPtr> blocks;
     std::shared_ptr<SynapseLists>
         lists;  // those that the run keeps apart, without which there is no checkpoint
+    PageSource pages;
   };
   Recovery recovery(std::size_t disk, ModuleId module) const;
 

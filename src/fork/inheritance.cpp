@@ -55,6 +55,8 @@ class PastWriter {
     for (const BlockPtr& block : snapshot.blocks) {
       if (block->to() <= fork_.options.forked_at) tail.blocks.push_back(untimed(*block));
     }
+    for (std::size_t page = 0; page < base.pages.size(); ++page)
+      store(homes, archive::PutPage{page_of(fork_.options, base, page), snapshot.pages(page)});
     store(homes, archive::PutTail{std::move(tail)});
   }
 

@@ -25,7 +25,7 @@ class LocalDisk final : public NodeDisk {
     // A gathered run's nodes have no setup of their own.
     if (const auto* wanted = std::get_if<archive::GetSnapshots>(&request))
       return is_directory(data_) ? get_snapshots(*open_files(data_), setup_, *wanted) : archive::ForkAnswer{};
-    make_output_folder(data_);
+    if (!std::holds_alternative<archive::GetPage>(request)) make_output_folder(data_);
     return archive::serve(*open_files(data_), run, request);
   }
 

@@ -17,7 +17,7 @@ class NodeDisk {
   virtual std::launch launch() const { return std::launch::async; }
 };
 
-using NodeDisks = std::vector<std::unique_ptr<NodeDisk>>;  // by node
+using NodeDisks = std::vector<std::shared_ptr<NodeDisk>>;  // by node
 
 // `setup` must outlive them.
 NodeDisks local_disks(const std::filesystem::path& run_folder, const Setup& setup);

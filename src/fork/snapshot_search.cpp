@@ -1,5 +1,7 @@
 #include "fork/snapshot_search.h"
 
+#include <fmt/core.h>
+
 #include <future>
 #include <utility>
 
@@ -55,12 +57,27 @@ class Search {
     for (const auto& [node, modules] : asked)
       answers.push_back(
           std::async(disks_[node]->launch(), fetch, std::ref(*disks_[node]), setup_.id, tick_, modules));
-    for (auto& answer : answers) {
-      for (Snapshot& snapshot : answer.get()) {
-        if (const ModuleId module = module_of(snapshot); is_whole(snapshot) && is_saved(snapshot))
-          found_[module] = std::move(snapshot);
+    for (auto answer = answers.begin(); const auto& [node, modules] : asked) {
+      for (Snapshot& snapshot : answer++->get()) {
+        const ModuleId module = module_of(snapshot);
+        // A running node may remove other pages before they have been copied.
+        const bool lasts = record_.progress.over() || is_kept(setup_.options, *snapshot.checkpoint);
+        if (!lasts || !is_whole(snapshot) || !is_saved(snapshot)) continue;
+        snapshot.pages = pages_on(node, snapshot.checkpoint);
+        found_[module] = std::move(snapshot);
       }
     }
+  }
+
+  PageSource pages_on(NodeId node, const CheckpointPtr& checkpoint) const {
+    if (checkpoint->pages.empty()) return {};
+    return [disk = disks_[node], &setup = setup_, node, checkpoint](std::size_t page) {
+      const FileId id = page_of(setup.options, *checkpoint, page);
+      Bytes file = disk->call(setup.id, archive::GetPage{id}).page;
+      if (is_page_file(file, id)) return file;
+      throw RunError(fmt::format("node {} has just lost a page of module {}: try again",
+                                 setup.nodes[node].name, setup.model.part_name(id.module)));
+    };
   }
 
   ModuleId module_of(const Snapshot& snapshot) const {

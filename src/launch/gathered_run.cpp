@@ -13,6 +13,7 @@
 #include "platform/posix/posix_files.h"
 #include "store/chunks.h"
 #include "store/layout.h"
+#include "store/module_files.h"
 #include "store/node_files.h"
 
 namespace myelin {
@@ -100,7 +101,12 @@ class Copier {
       if (!found) continue;
       for (const Snapshot& snapshot : *found) {
         const NodeId home = setup.plan.homes[snapshot.checkpoint->module][0];
-        write_snapshot(*open_files(to_.node_data(home)), setup.id, number, snapshot);
+        const auto files = open_files(to_.node_data(home));
+        for (std::size_t page = 0; page < snapshot.checkpoint->pages.size(); ++page) {
+          write_module_file(*files, setup.id, page_of(setup.options, *snapshot.checkpoint, page),
+                            snapshot.pages(page));
+        }
+        write_snapshot(*files, setup.id, number, snapshot);
       }
     }
   }

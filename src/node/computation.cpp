@@ -9,16 +9,17 @@
 
 namespace myelin {
 
-bool has_room(const Tail& tail, Tick saved) {
+bool has_room(const Tail& tail, Tick saved, bool learns) {
   constexpr Tick kMaxTicks = 8 * kChunkTicks;
   constexpr std::size_t kMaxBytes = 256 << 20;
-  return tail.end() - tail.start() < kMaxTicks &&
-         (tail.bytes() < kMaxBytes || tail.end() < saved + kFeedHistory);
+  // Its checkpoints may be further apart than that, and it must always get to the next.
+  const Tick start = learns ? std::max(tail.start(), saved) : tail.start();
+  return tail.end() - start < kMaxTicks && (tail.bytes() < kMaxBytes || tail.end() < saved + kFeedHistory);
 }
 
-Computation::Computation(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module,
-                         std::shared_ptr<const SynapseLists> lists)
-    : context_(context), log_(log), port_(port), module_(module) {
+Computation::Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port,
+                         ModuleId module, std::shared_ptr<const SynapseLists> lists)
+    : context_(context), log_(log), pages_(pages), port_(port), module_(module) {
   port.post([module, lists = std::move(lists)](Scheduler& scheduler) { scheduler.open(module, lists); });
   start_over();
   poll();
@@ -32,12 +33,14 @@ Computation::~Computation() {
 void Computation::start_over() {
   if (output_) output_->heeded = false;
   output_ = std::make_shared<RunnerOutput>();
-  output_->take_block = [this](const BlockPtr& block, const CheckpointPtr& checkpoint) {
-    take(block, checkpoint);
+  output_->take_block = std::bind_front(&Computation::take, this);
+  output_->absorbed_page = [this] {
+    if (loader_) loader_->absorbed();
   };
   output_->fail = [this](const std::string& cause) { fail(": " + cause); };
-  checkpoint_ = handed_until_ = -1;
-  logged_end_and_room_.reset();
+  checkpoint_ = handed_until_ = taken_until_ = -1;
+  loader_.reset();
+  limits_.reset();
 }
 
 void Computation::poll() {
@@ -46,8 +49,13 @@ void Computation::poll() {
                       .wants_checkpoint = std::exchange(checkpoint_wanted_, false)};
   // Neither its own log nor the senders can carry an older tail forward. Its twin will replace it.
   if (tail.end() >= std::max(tail.base(), context_.progress.saved - kLongestReach)) offer_tail(orders);
-  const std::pair told(orders.logged_end, orders.room_until);
-  if (std::exchange(logged_end_and_room_, told) == told && !orders.checkpoint && !orders.wants_checkpoint)
+  if (learns_) {
+    const Tick room = static_cast<Tick>(PageStore::kMostWaiting) - static_cast<Tick>(pages_.waiting());
+    orders.pages_room_until = std::max(taken_until_, checkpoint_) + room * kBlockTicks;
+  }
+  const std::array told{orders.logged_end, orders.room_until, orders.pages_room_until};
+  if (std::exchange(limits_, told) == told && !orders.checkpoint && !orders.wants_checkpoint &&
+      orders.pages.empty())
     return;
   orders.output = output_;
   port_.post([module = module_, orders = std::move(orders)](Scheduler& scheduler) mutable {
@@ -55,22 +63,53 @@ void Computation::poll() {
   });
 }
 
+// Null if the runner had best go on as it is, or there is none to go on from.
+CheckpointPtr Computation::checkpoint_to_load() const {
+  const Tail& tail = log_.tail(module_);
+  const CheckpointPtr whole = pages_.whole_by(tail, tail.end());
+  if (loader_) {
+    const CheckpointPtr& begun = loader_->checkpoint();
+    const bool in_tail = std::ranges::count(tail.checkpoints(), begun) > 0;
+    if (in_tail && (pages_.lacking(*begun) == 0 || (!whole && pages_.target() == begun))) return begun;
+  } else if (bound_for() >= tail.start()) {
+    // Pages take about as long to load as their sweep takes to compute.
+    return whole && bound_for() + 2 * kBlockTicks < sweep_start(*whole) ? whole : nullptr;
+  }
+  // They are loaded as they come.
+  return whole || !pages_.target() || pages_.target()->tick > tail.end() ? whole : pages_.target();
+}
+
 void Computation::offer_tail(RunnerOrders& orders) {
   const Tail& tail = log_.tail(module_);
-  const Tick reached = std::max(tick(), checkpoint_);
-  const CheckpointPtr newest = tail.checkpoint_by(tail.end());
-  if (reached < tail.start() || reached + 2 * kBlockTicks < newest->tick) {
-    orders.checkpoint = newest;
-    checkpoint_ = handed_until_ = newest->tick;
-    const Tick needed =
-        std::max(first_whole_block(context_.run->options, tail), context_.progress.saved - kFeedHistory);
-    for (Tick from = round_down(needed, kBlockTicks); from < newest->tick; from += kBlockTicks)
-      orders.recent.push_back(tail.block_at(from));
+  const CheckpointPtr checkpoint = checkpoint_to_load();
+  if (loader_ ? loader_->checkpoint() != checkpoint : checkpoint && !checkpoint->pages.empty()) {
+    start_over();
+    if (checkpoint && !checkpoint->pages.empty()) {
+      loader_.emplace(context_.run->options, pages_, checkpoint);
+      checkpoint_ = checkpoint->tick;
+    }
   }
-  handed_until_ = std::max(handed_until_, round_down(reached, kBlockTicks));
+  if (loader_ && !loader_->finished()) {
+    orders.pages = loader_->poll();
+    return;
+  }
+  if (checkpoint) offer_checkpoint(checkpoint, orders);
+  if (bound_for() < tail.start()) return;
+  handed_until_ = std::max(handed_until_, round_down(bound_for(), kBlockTicks));
   for (; handed_until_ < tail.end(); handed_until_ += kBlockTicks)
     orders.logged.push_back(tail.block_at(handed_until_));
   orders.logged_end = tail.end();
+}
+
+void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders) {
+  const Tail& tail = log_.tail(module_);
+  loader_.reset();
+  orders.checkpoint = checkpoint;
+  checkpoint_ = handed_until_ = checkpoint->tick;
+  const Tick needed =
+      std::max(first_whole_block(context_.run->options, tail), context_.progress.saved - kFeedHistory);
+  for (Tick from = round_down(needed, kBlockTicks); from < checkpoint->tick; from += kBlockTicks)
+    orders.recent.push_back(tail.block_at(from));
 }
 
 // Far enough that no tick waits while this thread is held up, unless blocks are large.
@@ -78,19 +117,21 @@ Tick Computation::room_until() const {
   constexpr std::size_t kMostBytesAhead = 8 << 20;
   constexpr std::size_t kMostBlocksAhead = 32;
   const Tail& tail = log_.tail(module_);
-  if (!has_room(tail, context_.progress.saved)) return tail.end();
+  if (!has_room(tail, context_.progress.saved, learns_)) return tail.end();
   const std::size_t fitting =
       tail.end() > tail.start() ? kMostBytesAhead / tail.block_at(tail.end() - 1)->bytes() : 0;
   return tail.end() + static_cast<Tick>(std::clamp<std::size_t>(fitting, 2, kMostBlocksAhead)) * kBlockTicks;
 }
 
-void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint) {
+void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page) {
   Tail& tail = log_.tail(module_);
+  if (!block->is_stub()) taken_until_ = block->to();
   if (block->from < tail.start()) return;
   const bool is_new = block->from == tail.end();
   if (is_new ? !tail.continues_with(*block) : !tail.matches({block->reach(), block->digest}))
     return fail(fmt::format(" differs from its log in ticks {} to {}", block->from, block->reach() - 1));
   if (is_new) tail.extend(block);
+  if (page) pages_.write(page);
   if (checkpoint) tail.add(checkpoint);
 }
 

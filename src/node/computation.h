@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/page_loader.h"
 #include "node/tick_port.h"
 #include "store/module_log.h"
 
@@ -9,7 +10,7 @@ namespace myelin {
 // the runner's blocks against the tail or adds them to it.
 class Computation {
  public:
-  Computation(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module,
+  Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port, ModuleId module,
               std::shared_ptr<const SynapseLists> lists);
   ~Computation();
   Computation(const Computation&) = delete;
@@ -22,30 +23,38 @@ class Computation {
   void ask_for_checkpoint() { checkpoint_wanted_ = true; }
 
   Tick tick() const { return output_->tick; }  // the next to compute, or -1
+  // Or that of the checkpoint which it is loading.
+  Tick bound_for() const { return std::max(tick(), checkpoint_); }
   bool live() const { return tick() >= log_.tail(module_).end(); }
   FeedId waiting_for() const { return output_->waiting_for; }
   Nanos tick_cost() const { return output_->tick_cost; }
 
  private:
   void offer_tail(RunnerOrders& orders);
+  CheckpointPtr checkpoint_to_load() const;
+  void offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders);
   Tick room_until() const;
-  void take(const BlockPtr& block, const CheckpointPtr& checkpoint);
+  void take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page);
   void fail(const std::string& failure);
 
   RunContext& context_;
   ModuleLog& log_;
+  PageStore& pages_;
   TickPort& port_;
   const ModuleId module_;
   std::shared_ptr<RunnerOutput> output_;
+  const bool learns_ = learns(*context_.run, module_);
   bool checkpoint_wanted_ = false;
+  std::optional<PageLoader> loader_;
+  Tick taken_until_ = -1;  // from the runner
 
   // What the runner has been told.
   Tick checkpoint_ = -1;
   Tick handed_until_ = -1;
-  std::optional<std::pair<Tick, Tick>> logged_end_and_room_;
+  std::optional<std::array<Tick, 3>> limits_;
 };
 
 // Whether the tail may grow. This bounds a node's memory while saving is stalled or its disk is slow.
-bool has_room(const Tail& tail, Tick saved);
+bool has_room(const Tail& tail, Tick saved, bool learns);
 
 }  // namespace myelin

@@ -24,7 +24,7 @@ Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module)
 
 CopyFacts::Tail Copy::tail_state() const {
   const Tick saved = context_.progress.saved;
-  if (!starts_early_enough(tail(), context_.run->options.first_tick, saved))
+  if (!starts_early_enough(tail(), context_.run->options.first_tick, saved) || pages_.lost(tail()))
     return CopyFacts::Tail::kUnusable;
   return tail().reach() < saved ? CopyFacts::Tail::kShortOfSaved : CopyFacts::Tail::kReachesSaved;
 }
@@ -37,7 +37,7 @@ CopyFacts Copy::facts() const {
                   .run_over = context_.progress.over(),
                   .wrong = confirmation_.wrong(),
                   .tail = tail_state(),
-                  .full = !has_room(tail(), saved),
+                  .full = !has_room(tail(), saved, learns_),
                   .unconfirmed = confirmed().tick + kChunkTicks <= std::min(saved, tail().end()),
                   .runner = CopyFacts::Runner::kNone,
                   .late = late_};
@@ -49,9 +49,37 @@ CopyFacts Copy::facts() const {
 }
 
 bool Copy::settled() const {
-  if (!all_archived() || !snapshots_.idle()) return false;
-  return !held() || (chunk_store_.idle() && lists_.lacking() == 0 &&
+  if (!all_archived() || !snapshots_.idle() || !pages_.idle()) return false;
+  return !held() || (chunk_store_.idle() && files_lacking() == 0 &&
                      tail_state() == CopyFacts::Tail::kReachesSaved && confirmation_.finished());
+}
+
+const std::string& Copy::error() const {
+  if (!lists_.error().empty()) return lists_.error();
+  return pages_.error().empty() ? chunk_store_.error() : pages_.error();
+}
+
+std::uint32_t Copy::files_lacking() const {
+  std::size_t pages = pages_.lacking(*tail().checkpoints().front());
+  if (pages > 0 && pages_.target()) pages = std::max<std::size_t>(pages_.lacking(*pages_.target()), 1);
+  return lists_.lacking() + pages;
+}
+
+void Copy::receive(NodeId from, msg::FileCopy& file) {
+  file.id.kind == FileId::Kind::kList ? lists_.receive(from, file) : pages_.receive(from, file);
+}
+
+void Copy::lend(NodeId to, const FileId& id) {
+  if (id.kind != FileId::Kind::kList) pages_.lend(to, id);
+}
+
+void Copy::doubt(const FileId& id) {
+  id.kind == FileId::Kind::kList ? lists_.doubt(id.number) : pages_.doubt(id);
+}
+
+void Copy::discard_files() {
+  lists_.discard();
+  pages_.discard();
 }
 
 bool Copy::all_archived() const {
@@ -63,6 +91,7 @@ void Copy::poll(Tick paced_limit) {
   if (held()) lists_.poll();
   confirmation_.poll();
   keep_record();
+  pages_.poll(tail(), held(), computation_ ? std::optional(computation_->bound_for()) : std::nullopt);
   if (computation_) computation_->poll();
   watch_pace(paced_limit);
   fetcher_.poll(tail(), facts());
@@ -75,7 +104,8 @@ void Copy::start_or_stop_runner() {
     computation_.reset();
     lists_.forgo();
   } else if (action == RunnerAction::kStart) {
-    if (auto lists = lists_.take()) computation_.emplace(context_, log_, port_, module_, std::move(lists));
+    if (auto lists = lists_.take())
+      computation_.emplace(context_, log_, pages_, port_, module_, std::move(lists));
   }
 }
 
@@ -85,6 +115,16 @@ void Copy::watch_pace(Tick paced_limit) {
   const Tick to_spare = computation_->tick() + kBlockTicks - paced_limit;
   late_ = to_spare < 0;
   if (context_.running() && !late_) context_.wake_at(context_.now + (to_spare + 1) * kTickLength);
+}
+
+void Copy::prune() {
+  Tick settled = std::min(context_.progress.saved - kLongestReach, snapshots_.poll(tail(), confirmed().tick));
+  // Older pages go at once, and not with a write of the log. So the new base must be on disk, all of it.
+  if (!tail().checkpoints().back()->pages.empty()) {
+    const CheckpointPtr base = pages_.whole_by(tail(), std::min(settled, log_.durable_checkpoint(module_)));
+    settled = base ? base->tick : -1;
+  }
+  tail().prune(settled, chunk_store_.archived());
 }
 
 void Copy::keep_record() {
@@ -99,8 +139,7 @@ void Copy::keep_record() {
       return items;
     });
   }
-  const Tick needed = snapshots_.poll(tail(), confirmed().tick);
-  tail().prune(std::min(context_.progress.saved - kLongestReach, needed), chunk_store_.archived());
+  prune();
   if (chunk_store_.checked() == chunk_store_.archived() || !held()) return;
   // Old chunks come from the same twin over the same connection, and saving waits only for the tail.
   if (fetcher_.has_source() && context_.running() && tail().end() + kLongestReach < context_.progress.saved)
@@ -111,6 +150,8 @@ void Copy::keep_record() {
 }
 
 void Copy::receive(NodeId from, const msg::Fetch& fetch) {
+  // Two holders that have both lost their pages would take each other's tails, and lose blocks by it.
+  if (fetch.from < 0 && pages_.lacking(*tail().checkpoints().front()) > 0) return;
   shipper_.receive(from, fetch);
   // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
   const Holder* asker = context_.placement.find(module_, from);
@@ -122,6 +163,7 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
 
 void Copy::fetch_from(NodeId source) {
   lists_.fetch_from(source);
+  pages_.fetch_from(source);
   fetcher_.fetch_from(source);
 }
 
@@ -155,14 +197,14 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .live = computation_ && computation_->live() &&
                                   tail().end() + kLongestReach >= context_.progress.saved,
                           .waiting_for = computation_ ? computation_->waiting_for() : kNoFeed,
-                          .base = tail().base(),
+                          .base = pages_.lost(tail()) ? kMaxTick : tail().base(),
                           .durable = log_.durable(module_),
                           .gap_from = chunk_store_.checked(),
                           .gap_to = chunk_store_.archived(),
                           .held = tail().reach(),
-                          .lists_lacking = lists_.lacking(),
+                          .lists_lacking = files_lacking(),
                           .tick_cost = computation_ ? computation_->tick_cost() : 0}};
-  if (log_.error().empty() && !confirmation_.wrong() && lists_.lacking() == 0) {
+  if (log_.error().empty() && !confirmation_.wrong() && files_lacking() == 0) {
     report.blocks =
         summarize_unsaved(context_, tail(), report.status.durable, confirmation_.heard_at(), most_blocks);
   }

@@ -11,8 +11,8 @@
 
 namespace myelin {
 
-// This node's copy of one module: its tail, its synapse lists, its share of the record and, if it computes,
-// its runner. recovery.h decides what it does next.
+// This node's copy of one module: its tail, its synapse lists and pages, its share of the record and, if it
+// computes, its runner. recovery.h decides what it does next.
 class Copy {
  public:
   // The log has a tail for the module.
@@ -22,7 +22,7 @@ class Copy {
   void receive(NodeId from, msg::Shipment& shipment);
   void receive(NodeId from, const msg::StatePiece& piece) { pieces_.add(from, piece); }
   void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
-  void receive(NodeId from, msg::ListPiece& piece) { lists_.receive(from, piece); }
+  void receive(NodeId from, msg::FileCopy& file);
   void fetch_from(NodeId source);
   // Takes the digests only.
   void hear(const msg::Source& source) { confirmation_.hear(source); }
@@ -33,8 +33,14 @@ class Copy {
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const { return !held() && tail().reach() < context_.progress.saved && all_archived(); }
   bool settled() const;
-  const std::string& error() const { return lists_.error().empty() ? chunk_store_.error() : lists_.error(); }
-  ListStore& lists() { return lists_; }
+  const std::string& error() const;
+  // Another node has asked for that file.
+  void lend(NodeId to, const FileId& id);
+  // A read of it found nothing.
+  void doubt(const FileId& id);
+  void doubt_pages() { pages_.doubt_all(); }
+  // Once it is spent.
+  void discard_files();
   msg::CopyReport report(std::size_t most_blocks) const;
 
   const SavedDigest& confirmed() const { return confirmation_.confirmed(); }
@@ -48,11 +54,14 @@ class Copy {
   Tail& tail() const { return log_.tail(module_); }
   bool has_tick(Tick tick) const { return tick >= tail().start() && tick < tail().reach(); }
   bool all_archived() const;
+  // Until its base is whole, it counts the pages of the checkpoint that is to be.
+  std::uint32_t files_lacking() const;
   CopyFacts::Tail tail_state() const;
   CopyFacts facts() const;
 
   void start_or_stop_runner();
   void watch_pace(Tick paced_limit);
+  void prune();
   void keep_record();
 
   RunContext& context_;
@@ -61,6 +70,8 @@ class Copy {
   const ModuleId module_;
   ChunkStore chunk_store_;
   ListStore lists_{context_, module_};
+  PageStore pages_{context_, module_};
+  const bool learns_ = learns(*context_.run, module_);
   SnapshotWriter snapshots_{context_};
   Shipper shipper_;
   StateAssembly pieces_;

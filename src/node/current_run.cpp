@@ -6,7 +6,7 @@
 
 #include "protocol/checks.h"
 #include "store/layout.h"
-#include "store/list_files.h"
+#include "store/module_files.h"
 
 namespace myelin {
 namespace {

@@ -10,7 +10,7 @@
 #include "engine/engine.h"
 #include "protocol/roster.h"
 #include "store/layout.h"
-#include "store/list_files.h"
+#include "store/module_files.h"
 #include "store/node_files.h"
 
 namespace myelin {

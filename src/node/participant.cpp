@@ -71,8 +71,8 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](msg::Items& items) {
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
-                 [&](const msg::ListRequest& request) { list_server_.receive(from, request); },
-                 [&](msg::ListPiece& piece) { to_copy(piece.module, piece); },
+                 [&](const msg::FileRequest& request) { file_server_.receive(from, request); },
+                 [&](msg::FileCopy& file) { to_copy(file.id.module, file); },
                  [&](msg::Bulletin& bulletin) { hear(from, bulletin); },
                  [&](const auto& /*for_clients*/) { throw DecodeError("a message that no node takes"); },
              },
@@ -150,7 +150,7 @@ void Participant::poll_copies(Tick limit) {
       continue;
     }
     log_.drop(copy->first);
-    copy->second.lists().discard();
+    copy->second.discard_files();
     copy = copies_.erase(copy);
   }
 }
@@ -239,7 +239,8 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
   if (inventory.input_log_damaged || (is_member && falls_short(kLogStream, member_.entries())))
     member_.rewrite();
   for (auto& [module, copy] : copies_) {
-    if (!inventory.has_lists(module)) copy.lists().doubt(0);
+    if (!inventory.has_lists(module)) copy.doubt(FileId{FileId::Kind::kList, module, 0});
+    copy.doubt_pages();
   }
   if (inventory.outcome < 0) stored_outcome_ = {-1, 0};
   if (inventory.setup >= 0) return;

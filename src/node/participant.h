@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/inventory.h"
-#include "node/list_server.h"
+#include "node/file_server.h"
 #include "node/record_server.h"
 #include "node/reporter.h"
 
@@ -57,7 +57,7 @@ class Participant {
   InputLogMember member_;
   std::map<ModuleId, Copy> copies_;
   RecordServer server_;
-  ListServer list_server_{context_, copies_};
+  FileServer file_server_{context_, copies_};
   Reporter reporter_;
 
   std::int64_t placement_version_ = -1;

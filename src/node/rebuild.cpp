@@ -13,7 +13,7 @@ Tick rebuild_module(const Setup& setup, ModuleId module, const StoredRun::Recove
   if (setup.numerics != kNumericsVersion) throw RunError("the run was computed with other numerics");
   Serial serial;
   Stepper stepper(std::make_shared<Blueprint>(without_lists(setup)), module, 1, recovery.lists);
-  stepper.load(*recovery.checkpoint, serial);
+  stepper.load(*recovery.checkpoint, recovery.pages, serial);
   for (const BlockPtr& logged : recovery.blocks) {
     stepper.take_logged(*logged);
     stepper.run(logged->reach());

@@ -49,8 +49,8 @@ CheckpointPtr split_off_state(msg::Shipment& shipment) {
   CheckpointPtr& last = shipment.checkpoints.back();
   shipment.pieced = true;
   Bytes rest = piece_of(*last, bytes_in_pieces(*last)).bytes;
-  return std::exchange(last, std::make_shared<Checkpoint>(
-                                 Checkpoint{last->module, last->tick, last->digest, std::move(rest)}));
+  return std::exchange(last, std::make_shared<Checkpoint>(Checkpoint{last->module, last->tick, last->digest,
+                                                                     std::move(rest), last->pages}));
 }
 
 std::size_t bytes_in_pieces(const Checkpoint& checkpoint) {
@@ -83,7 +83,7 @@ bool StateAssembly::complete(NodeId from, msg::Shipment& shipment) {
   append(taken.state_, last->state);
   if (last->tick != taken.tick_ || taken.state_.size() != taken.size_) return false;
   last = std::make_shared<Checkpoint>(
-      Checkpoint{last->module, last->tick, last->digest, std::move(taken.state_)});
+      Checkpoint{last->module, last->tick, last->digest, std::move(taken.state_), last->pages});
   return true;
 }
 

@@ -18,7 +18,8 @@ enum class FileKind : std::uint16_t {
   kCurrentRun,
   kOutcome,
   kLists,
-  kSnapshot
+  kSnapshot,
+  kPage
 };
 
 // `salt` seeds the checksums, so a file that was meant for another run or place reads as damaged.

@@ -71,8 +71,12 @@ struct Checkpoint {
   Tick tick = 0;
   Digest digest = 0;  // of the block that ends there
   Bytes state;
-  MYELIN_FIELDS(module, tick, digest, state)
+  std::vector<Digest> pages;  // if what its synapses have learnt is not in `state`: see pages.h
+  MYELIN_FIELDS(module, tick, digest, state, pages)
 };
+
+// Where in each period a module's checkpoint lies. It differs between modules, to spread the writes.
+constexpr Tick checkpoint_phase(ModuleId module, Tick period) { return module * (37 * kBlockTicks) % period; }
 
 // How far an answer's items count, if its holder is confirmed only to that tick. Without stubs, a block that
 // is confirmed at all is whole and right.

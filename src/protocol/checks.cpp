@@ -86,8 +86,9 @@ void check(const Blueprint& run, const msg::Read& read) {
   MYELIN_WELL_FORMED(is_count(read.known.tick));
 }
 
-void check(const Blueprint& run, const msg::ListRequest& request) {
-  MYELIN_WELL_FORMED(is_module(run, request.module));
+void check(const Blueprint& run, const msg::FileRequest& request) {
+  const FileId& id = request.id;
+  MYELIN_WELL_FORMED(is_module(run, id.module) && id.kind <= FileId::Kind::kKeptPage && is_tick(id.number));
 }
 
 void check(const Blueprint& run, const msg::Offers& offers) {
@@ -247,6 +248,8 @@ void check_logged(const Setup& setup, const CheckpointPtr& checkpoint) {
   MYELIN_WELL_FORMED(checkpoint && is_module(setup, checkpoint->module));
   MYELIN_WELL_FORMED(is_block_start(setup, checkpoint->tick));
   MYELIN_WELL_FORMED(checkpoint->state.empty() == (checkpoint->tick == setup.options.first_tick));
+  MYELIN_WELL_FORMED(checkpoint->pages.empty() || (checkpoint->pages.size() <= Sweeps::kMostPages &&
+                                                   sweep_start(*checkpoint) > setup.options.first_tick));
 }
 
 }  // namespace myelin

@@ -9,6 +9,7 @@
 #include "protocol/entries.h"
 #include "protocol/feeds.h"
 #include "protocol/inspection.h"
+#include "protocol/pages.h"
 #include "protocol/refounding_messages.h"
 #include "protocol/survey_messages.h"
 
@@ -39,7 +40,8 @@ struct CopyStatus {
   Tick gap_from = 0;
   Tick gap_to = 0;
   Tick held = 0;  // like `durable`, but in memory
-  // Pieces of the module's synapse lists. While it lacks any, it can rebuild no state at all.
+  // Pieces of the module's synapse lists, and pages of its base. While it lacks any, it can rebuild no state
+  // at all.
   std::uint32_t lists_lacking = 0;
   Nanos tick_cost = 0;  // of all the threads that compute it, in the last few ticks
   MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking,
@@ -299,21 +301,26 @@ struct SetupRequest {
   MYELIN_FIELDS()
 };
 
-// To any node, for a piece of the synapse lists into a module.
-struct ListRequest {
-  ModuleId module = 0;
-  std::uint32_t piece = 0;
-  MYELIN_FIELDS(module, piece)
+// To any node, for a piece of a module's synapse lists or a page of its checkpoint.
+struct FileRequest {
+  FileId id;
+  MYELIN_FIELDS(id)
 };
+
+struct FileCopy {
+  FileId id;
+  Bytes file;  // empty if the sender has no good copy
+  MYELIN_FIELDS(id, file)
+};
+
+// --- Commands.
 
 struct ListPiece {
   ModuleId module = 0;
   std::uint32_t piece = 0;
-  Bytes file;  // empty if the sender has no good copy
+  Bytes file;
   MYELIN_FIELDS(module, piece, file)
 };
-
-// --- Commands.
 
 // Makes this the node's current run, unless another is in progress. Also the answer to SetupRequest.
 struct Open {
@@ -397,7 +404,7 @@ using Message =
     std::variant<msg::Subscribe, msg::Frames, msg::Offers, msg::Answers, msg::Read, msg::Items, msg::Fetch,
                  msg::Shipment, msg::Reports, msg::Bulletin, msg::Consensus, msg::Invite, msg::SetupRequest,
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
-                 msg::ListRequest, msg::ListPiece, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
+                 msg::FileRequest, msg::FileCopy, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
                  msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
                  msg::Archive, msg::Ping>;
 

@@ -2,6 +2,13 @@
 
 namespace myelin {
 
+bool learns(const Blueprint& run, ModuleId module) {
+  return std::ranges::any_of(run.wiring.modules[module].projections, [&](std::uint32_t projection) {
+    const auto& plasticity = run.model.projections[projection].plasticity;
+    return plasticity && plasticity->changes_weights();
+  });
+}
+
 RunContext::RunContext(Host& machine, NodeId id, std::shared_ptr<const Blueprint> blueprint)
     : host(machine), self(id), run(std::move(blueprint)) {
   update_now();

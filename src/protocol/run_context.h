@@ -16,6 +16,9 @@ struct Blueprint : Setup {
   Feeds feeds;
 };
 
+// Whether any synapse into the module has a weight that changes.
+bool learns(const Blueprint& run, ModuleId module);
+
 // Feeds are served from this far behind the saved mark: the longest reach, and as much again for holders
 // that are slightly behind.
 inline constexpr Tick kLongestReach = kMaxDelay + 1;

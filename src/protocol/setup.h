@@ -49,8 +49,11 @@ struct RunOptions {
   std::optional<Tick> forked_at;         // the run's ticks and samples before it are another run's
   std::optional<std::uint32_t> unused;   // keeps its place in stored runs
   std::optional<ForkOrigin> origin;      // also in a replay of a fork
+  // For modules that learn: see pages.h. Only tests change these.
+  std::uint32_t page_bytes = 1 << 20;
+  Tick sweep_step = kChunkTicks;  // the time between their checkpoints is a multiple of this
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
-                link_loss, lockstep, stay, snapshots, forked_at, unused, origin)
+                link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step)
 };
 
 // Except in lock-step only whole blocks are saved, so the last is computed past the run's end,

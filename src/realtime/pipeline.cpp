@@ -273,8 +273,8 @@ void Pipeline::hand_back_block() {
   if (!is_stub && wants_checkpoint.exchange(false) && !stepper_->checkpoint) stepper_->add_checkpoint();
   timekeeper_.stamp(*stepper_->block);
   context_.host->post_back([output = output_, block = BlockPtr(std::move(stepper_->block)),
-                            checkpoint = std::move(stepper_->checkpoint)] {
-    if (output->heeded) output->take_block(block, checkpoint);
+                            checkpoint = std::move(stepper_->checkpoint), page = std::move(stepper_->page)] {
+    if (output->heeded) output->take_block(block, checkpoint, page);
   });
   // Touching fresh memory can take 20 times as long as copying the state into it, and both copies of a module
   // would stall at the same tick.

@@ -43,6 +43,8 @@ void Runner::obey(RunnerOrders orders) {
     orders.checkpoint = std::move(orders_.checkpoint);
     orders.recent = std::move(orders_.recent);
   }
+  if (starts_over) pages_.clear();
+  for (Bytes& page : std::exchange(orders.pages, {})) pages_.push_back(std::move(page));
   for (BlockPtr& block : std::exchange(orders.logged, {})) logged_.push_back(std::move(block));
   orders.wants_checkpoint |= orders_.wants_checkpoint;
   orders_ = std::move(orders);
@@ -69,6 +71,8 @@ Nanos Runner::poll(Tick paced_limit, bool gives_way, Nanos now) {
   if (!std::exchange(built_, true)) {
     // Building can take seconds, and must not hold back the modules that keep time.
     submit(has_twin() && view_.phase == Phase::kRunning ? kAside : 0, &Stepper::build, [] {});
+  } else if (!pages_.empty() && !view_.over()) {
+    absorb_page();
   } else if (orders_.checkpoint && orders_.logged_end >= 0 && !view_.over()) {
     load();
   }
@@ -99,7 +103,22 @@ void Runner::fail(const std::string& failure) {
   context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, orders_.output, failure));
   halting_ = pipeline_ != nullptr;
   orders_.checkpoint.reset();
+  pages_.clear();
   logged_.clear();
+}
+
+void Runner::absorb_page() {
+  submit(
+      has_twin() && view_.phase == Phase::kRunning ? kAside : 0,
+      [page = std::move(pages_.front())](Stepper& stepper, Parallel& parallel) {
+        stepper.absorb(page, parallel);
+      },
+      [this] {
+        context_.host->post_back([output = orders_.output] {
+          if (output->heeded) output->absorbed_page();
+        });
+      });
+  pages_.pop_front();
 }
 
 void Runner::load() {
@@ -140,7 +159,8 @@ Nanos Runner::steer(Tick paced_limit, bool gives_way, Nanos now) {
   } else if (listening_from_ < round_down(tick, kBlockTicks)) {
     inlets_.need_from(module_, listening_from_ = tick);
   }
-  set(pipeline.limit, active ? std::max(std::min(paced_limit, orders_.room_until), orders_.logged_end) : 0);
+  const Tick limit = std::max(std::min(paced_limit, orders_.room_until), orders_.logged_end);
+  set(pipeline.limit, active ? std::min(limit, orders_.pages_room_until) : 0);
   set(pipeline.needed_from, gives_way ? kMaxTick : has_twin() ? orders_.logged_end : 0);
   set(pipeline.stepped, active ? view_.stepped : 0);
   if (std::exchange(orders_.wants_checkpoint, false)) pipeline.wants_checkpoint = true;

@@ -36,6 +36,7 @@ class Runner {
   void submit(std::int64_t rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done);
   void fail(const std::string& failure);
   void free_aside(std::shared_ptr<Stepper> stepper);
+  void absorb_page();
   void load();
   void start_pipeline();
   Nanos steer(Tick paced_limit, bool gives_way, Nanos now);
@@ -53,7 +54,8 @@ class Runner {
   std::shared_ptr<Pipeline> pipeline_;
   bool halting_ = false;
 
-  RunnerOrders orders_;  // whose logged blocks move to the queue
+  RunnerOrders orders_;  // whose pages and logged blocks move to the queues
+  std::deque<Bytes> pages_;
   std::deque<BlockPtr> logged_;
   Tick fed_until_ = -1;  // the inlets have had their intake so far
   Tick listening_from_ = -1;

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <functional>
 
-#include "protocol/blocks.h"
 #include "protocol/feeds.h"
+#include "protocol/pages.h"
 
 namespace myelin {
 
@@ -21,12 +21,15 @@ struct RunnerOutput {
     if (heeded) fail(failure);
   }
   bool heeded = true;  // until the copy starts over or ends
-  std::function<void(const BlockPtr&, const CheckpointPtr&)> take_block;
+  std::function<void(const BlockPtr&, const CheckpointPtr&, const PageFilePtr&)> take_block;
+  std::function<void()> absorbed_page;
   std::function<void(const std::string&)> fail;
 };
 
 struct RunnerOrders {
   std::shared_ptr<RunnerOutput> output;
+  // The next of a checkpoint's, for a runner that has started over. It gets the checkpoint after the last.
+  std::vector<Bytes> pages;
   // To go on from, unless the runner has got there meanwhile; and the blocks before it that receivers may
   // still need.
   CheckpointPtr checkpoint;
@@ -36,7 +39,8 @@ struct RunnerOrders {
   // The tail's end, from which frames are needed. -1 if no frames could carry the tail forward.
   Tick logged_end = -1;
   Tick room_until = 0;
-  bool wants_checkpoint = false;  // within two blocks
+  Tick pages_room_until = kMaxTick;  // this holds back logged ticks too
+  bool wants_checkpoint = false;     // within two blocks
 };
 
 }  // namespace myelin

@@ -14,10 +14,8 @@ namespace {
 // It is one record of the module log.
 constexpr std::size_t kMostStateBytes = std::size_t{4095} << 20U;
 
-// Once in every chunk, and at different ticks for different modules, so that the writes are spread out.
 bool checkpoint_due(ModuleId module, Tick tick) {
-  constexpr Tick kStagger = 37 * kBlockTicks;
-  return tick % kChunkTicks == module * kStagger % kChunkTicks;
+  return tick % kChunkTicks == checkpoint_phase(module, kChunkTicks);
 }
 
 // A paced run is spared the checkpoints for its end, which all modules would make in the same tick.
@@ -69,14 +67,44 @@ void Stepper::build(Parallel& parallel) {
   engine_ = Engine::build(run_->model, run_->wiring, module_,
                           {run_->options.first_tick, threads_, lists_.get(), share_}, parallel);
   // Loading touches all of the state's memory, which the first tick would otherwise wait for.
-  Bytes state = engine_->save({});
+  const Bytes state = engine_->save_unlearnt({});
   engine_->load(state);
-  checkpoint_bytes_ = state.size();
-  if (lists_ && !lists_->empty()) first_state_ = std::move(state);
+  pages_ = Sweeps::pages_for(run_->options, engine_->learnt().bytes());
+  checkpoint_bytes_ = state.size() + (pages_ == 0 ? engine_->learnt().bytes() : 0);
+  if (lists_ && !lists_->empty()) first_state_ = engine_->save({});
   lists_.reset();
 }
 
+// Pages that have not come yet hold anything meanwhile. That cannot reach the others, since the spikes are
+// known.
+void Stepper::absorb(ByteView page_file, Parallel& parallel) {
+  if (!engine_) build(parallel);
+  const auto [head, synapses] = split_page_file(page_file);
+  if (head.index == 0) {
+    engine_->load(head.state);
+  } else {
+    MYELIN_WELL_FORMED(head.index == absorbed_);
+    take_logged(head.intake, tick() + kBlockTicks);
+    const auto relearn = [&](std::span<const NeuronId> fired) {
+      prepare_intake(tick());
+      engine_->relearn(step_intake_, fired, parallel);
+    };
+    decode_fired(head.recorded, head.unrecorded, tick(), relearn);
+  }
+  engine_->learnt().load(synapses, {head.index, head.count});
+  absorbed_ = head.index + 1;
+  open_block();
+}
+
+void Stepper::load(const Checkpoint& from, const PageSource& pages, Parallel& parallel) {
+  for (std::size_t index = 0; index < from.pages.size(); ++index) absorb(pages(index), parallel);
+  load(from, parallel);
+}
+
 void Stepper::load(const Checkpoint& from, Parallel& parallel) {
+  MYELIN_WELL_FORMED(from.pages.empty() || (absorbed_ == from.pages.size() && tick() == from.tick));
+  absorbed_ = 0;
+  swept_.clear();
   if (!engine_ || (from.state.empty() && tick() != from.tick)) build(parallel);
   if (!from.state.empty()) engine_->load(from.state);
   MYELIN_WELL_FORMED(tick() == from.tick);
@@ -86,8 +114,8 @@ void Stepper::load(const Checkpoint& from, Parallel& parallel) {
 
 void Stepper::open_block() {
   open_ = {.module = module_, .from = tick(), .previous = digest_};
-  makes_checkpoint_ =
-      checkpoint_due(module_, open_.to()) || may_be_forked(run_->options, open_.to() + kLongestReach);
+  makes_checkpoint_ = pages_ == 0 && (checkpoint_due(module_, open_.to()) ||
+                                      may_be_forked(run_->options, open_.to() + kLongestReach));
   open_.spikes.reserve(kBlockTicks);
   open_.link_spikes.reserve(kBlockTicks);
   open_.synaptic_events.reserve(kBlockTicks);
@@ -102,10 +130,14 @@ void Stepper::open_block() {
 
 void Stepper::take_logged(const Block& logged) {
   MYELIN_CHECK(logged.from == open_.from);
-  MYELIN_WELL_FORMED(logged.intake.size() == intake_.size());
+  take_logged(logged.intake, logged.reach());
+}
+
+void Stepper::take_logged(const std::vector<Bytes>& intake, Tick to) {
+  MYELIN_WELL_FORMED(intake.size() == intake_.size());
   for (std::size_t index = 0; index < intake_.size(); ++index) {
     const Feed& feed = run_->feeds[run_->feeds.into(module_)[index]];
-    feed.decode(logged.intake[index], logged.from - feed.reach, logged.reach() - feed.reach, intake_[index]);
+    feed.decode(intake[index], open_.from - feed.reach, to - feed.reach, intake_[index]);
   }
 }
 
@@ -242,35 +274,65 @@ void Stepper::close_block() {
   open_.record = encode_record_block(record_);
   open_.record.shrink_to_fit();
   block = std::make_shared<Block>(std::move(open_));
-  if (makes_checkpoint_) {
-    checkpoint = std::make_shared<Checkpoint>(
-        Checkpoint{module_, tick(), digest_, engine_->save(std::move(checkpoint_room))});
-    checkpoint_bytes_ = checkpoint->state.size();
-    if (checkpoint_bytes_ > kMostStateBytes) {
-      throw RunError(fmt::format("its state has {} MiB, and a checkpoint holds {}: cut it with --split",
-                                 checkpoint_bytes_ >> 20U, kMostStateBytes >> 20U));
-    }
-  }
+  if (makes_checkpoint_) make_checkpoint(engine_->save(std::move(checkpoint_room)), {});
+  if (pages_ > 0) cut_page();
   open_block();
 }
 
+void Stepper::make_checkpoint(Bytes state, std::vector<Digest> pages) {
+  checkpoint_bytes_ = state.size();
+  if (checkpoint_bytes_ > kMostStateBytes) {
+    throw RunError(fmt::format("its state has {} MiB, and a checkpoint holds {}: cut it with --split",
+                               checkpoint_bytes_ >> 20U, kMostStateBytes >> 20U));
+  }
+  checkpoint =
+      std::make_shared<Checkpoint>(Checkpoint{module_, tick(), digest_, std::move(state), std::move(pages)});
+}
+
+void Stepper::cut_page() {
+  const Sweeps sweeps(run_->options, module_, pages_);
+  // A sweep that began before the run did is left out.
+  if (sweeps.page_at(tick()) != swept_.size()) return;
+  PageHead head{static_cast<std::uint32_t>(swept_.size()), static_cast<std::uint32_t>(pages_)};
+  if (head.index == 0) {
+    head.state = engine_->save_unlearnt({});
+  } else {
+    std::tie(head.recorded, head.unrecorded, head.intake) =
+        std::tie(record_.spikes, block->unrecorded, block->intake);
+  }
+  PageFile file{sweeps.file(sweeps.end_from(tick()), head.index, 0), std::move(checkpoint_room)};
+  begin_page_file(head, file.bytes);
+  engine_->learnt().append_to(file.bytes, {head.index, pages_});
+  swept_.push_back(file.id.digest = seal_page_file(file.id, file.bytes));
+  page = std::make_shared<PageFile>(std::move(file));
+  if (swept_.size() == pages_) make_checkpoint(engine_->save_unlearnt({}), std::exchange(swept_, {}));
+}
+
 std::size_t Stepper::upcoming_checkpoint_bytes() const {
-  return makes_checkpoint_ ? checkpoint_bytes_ + checkpoint_bytes_ / 8 : 0;
+  std::size_t bytes = makes_checkpoint_ ? checkpoint_bytes_ : 0;
+  if (pages_ > 0 && Sweeps(run_->options, module_, pages_).page_at(open_.to()) == swept_.size())
+    bytes = engine_->learnt().bytes() / pages_ + (swept_.empty() ? checkpoint_bytes_ : 0);
+  return bytes + bytes / 8;
+}
+
+void Stepper::decode_fired(ByteView recorded, ByteView unrecorded, Tick from,
+                           const std::function<void(std::span<const NeuronId>)>& take) const {
+  std::array<Raster, 2> spikes;
+  decode_spikes(recorded, from, from + kBlockTicks, size_, spikes[0]);
+  decode_spikes(unrecorded, from, from + kBlockTicks, size_, spikes[1]);
+  std::vector<NeuronId> fired;
+  for (Tick at = from; at < from + kBlockTicks; ++at) {
+    fired.clear();
+    std::ranges::merge(spikes[0].at(at), spikes[1].at(at), std::back_inserter(fired));
+    take(fired);
+  }
 }
 
 void Stepper::recall(const std::vector<BlockPtr>& blocks) {
   projected.reset(blocks.empty() ? tick() : blocks.front()->from);
-  Raster recorded;
-  Raster unrecorded;
-  std::vector<NeuronId> fired;
   for (const BlockPtr& past : blocks) {
-    decode_spikes(decode_record_block(past->record).spikes, past->from, past->to(), size_, recorded);
-    decode_spikes(past->unrecorded, past->from, past->to(), size_, unrecorded);
-    for (Tick at = past->from; at < past->to(); ++at) {
-      fired.clear();
-      std::ranges::merge(recorded.at(at), unrecorded.at(at), std::back_inserter(fired));
-      project(fired);
-    }
+    decode_fired(decode_record_block(past->record).spikes, past->unrecorded, past->from,
+                 std::bind_front(&Stepper::project, this));
   }
   for (Raster& actuator : actuators) actuator.reset(tick());
 }

@@ -15,7 +15,11 @@ class Stepper {
           std::shared_ptr<const SynapseLists> lists = nullptr, double share = 1);
 
   void build(Parallel& parallel);
+  // A checkpoint's pages go first, in order. Both throw DecodeError.
+  void absorb(ByteView page_file, Parallel& parallel);
   void load(const Checkpoint& checkpoint, Parallel& parallel);
+  // Both in one.
+  void load(const Checkpoint& checkpoint, const PageSource& pages, Parallel& parallel);
   Tick tick() const { return engine_->tick(); }
 
   Engine& engine() { return *engine_; }
@@ -40,9 +44,9 @@ class Stepper {
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
   void recall(const std::vector<BlockPtr>& blocks);
 
-  // Makes the open block end with a checkpoint, whether or not one is due.
-  void add_checkpoint() { makes_checkpoint_ = true; }
-  // If the open block ends with a checkpoint, about how many bytes that will take. Otherwise 0.
+  // Makes the open block end with a checkpoint, whether or not one is due. One in pages cannot be hurried.
+  void add_checkpoint() { makes_checkpoint_ = pages_ == 0; }
+  // If the open block ends with a checkpoint or a page, about how many bytes that will take. Otherwise 0.
   std::size_t upcoming_checkpoint_bytes() const;
   Bytes checkpoint_room;  // memory for it, if any has been made ready
 
@@ -51,11 +55,17 @@ class Stepper {
   std::vector<Raster> actuators;  // for each of the module's
   std::shared_ptr<Block> block;   // that it closed or cut, without times
   CheckpointPtr checkpoint;       // if one is due at that block's end
+  PageFilePtr page;               // likewise
 
  private:
   void open_block();
+  void take_logged(const std::vector<Bytes>& intake, Tick to);
   void prepare_intake(Tick tick);
   void record();
+  void cut_page();
+  void make_checkpoint(Bytes state, std::vector<Digest> pages);
+  void decode_fired(ByteView recorded, ByteView unrecorded, Tick from,
+                    const std::function<void(std::span<const NeuronId>)>& take) const;
   void project(std::span<const NeuronId> fired);
 
   const std::shared_ptr<const Blueprint> run_;
@@ -71,7 +81,10 @@ class Stepper {
   std::shared_ptr<const SynapseLists> lists_;
   Bytes first_state_;  // of a module that cannot be built again without them
   std::unique_ptr<Engine> engine_;
-  std::size_t checkpoint_bytes_ = 0;  // of the last
+  std::size_t checkpoint_bytes_ = 0;  // of the last, without what is in pages
+  std::size_t pages_ = 0;             // of each
+  std::vector<Digest> swept_;         // the pages of the next, so far
+  std::size_t absorbed_ = 0;
   Intake step_intake_;
   TickOutput output_;
   std::vector<NeuronId> unpacked_;

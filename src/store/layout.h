@@ -26,6 +26,8 @@ inline std::string list_piece(RunId run, ModuleId module, std::uint32_t piece) {
   return fmt::format("{}/{}/{:04}", lists(run), module, piece);
 }
 
+inline std::string pages(RunId run, bool kept) { return run_folder(run) + (kept ? "/kept-pages" : "/pages"); }
+
 inline std::string snapshots(RunId run) { return run_folder(run) + "/snapshots"; }
 inline std::string snapshot(RunId run, ModuleId module, std::uint32_t number) {
   return fmt::format("{}/{}/{:04}", snapshots(run), module, number);

@@ -65,8 +65,8 @@ bool supersedes(Files& files, RunId run, const Tail& tail, const Tail& other) {
 // Leaves what links the chain, and the record from that tick on.
 LogRecord strip(const LogRecord& record, Tick record_from) {
   if (const auto* checkpoint = std::get_if<CheckpointPtr>(&record))
-    return std::make_shared<Checkpoint>(
-        Checkpoint{(*checkpoint)->module, (*checkpoint)->tick, (*checkpoint)->digest});
+    return std::make_shared<Checkpoint>(Checkpoint{
+        (*checkpoint)->module, (*checkpoint)->tick, (*checkpoint)->digest, {}, (*checkpoint)->pages});
   const Block& block = *std::get<BlockPtr>(record);
   auto link = std::make_shared<Block>(Block{block.module, block.from, block.previous, block.digest,
                                             block.from < record_from ? Bytes() : block.record});

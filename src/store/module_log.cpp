@@ -137,7 +137,7 @@ void ModuleLog::write() {
   std::vector<Mark> marks;
   marks.reserve(logged_.size());
   for (const auto& [module, logged] : logged_)
-    marks.push_back({module, logged.identity, logged.tail.reach()});
+    marks.push_back({module, logged.identity, logged.tail.reach(), logged.written_checkpoint});
 
   needs_new_segment_ = false;
   written_starts_ = starts();
@@ -170,6 +170,7 @@ void ModuleLog::write() {
           const auto logged = logged_.find(mark.module);
           if (logged != logged_.end() && logged->second.identity == mark.identity) {
             logged->second.durable = mark.durable;
+            logged->second.durable_checkpoint = mark.checkpoint;
           }
         }
       });

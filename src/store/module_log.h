@@ -24,6 +24,8 @@ class ModuleLog {
 
   // The tail is synced up to this tick.
   Tick durable(ModuleId module) const { return logged_.at(module).durable; }
+  // And so are its checkpoints up to this one.
+  Tick durable_checkpoint(ModuleId module) const { return logged_.at(module).durable_checkpoint; }
   bool idle() const { return !writing_ && waiting_since_ == kNever; }
   // Not empty from a failed write until the whole of every tail is in a new segment.
   const std::string& error() const { return error_; }
@@ -41,6 +43,7 @@ class ModuleLog {
     Tick written_stub = -1;  // its reach
     Tick written_checkpoint = -1;
     Tick durable = tail.start();
+    Tick durable_checkpoint = -1;
     bool behind() const {
       return std::max(written, written_stub) < tail.reach() ||
              (!tail.blank() && written_checkpoint < tail.checkpoints().back()->tick);
@@ -54,6 +57,7 @@ class ModuleLog {
     ModuleId module;
     std::uint64_t identity;
     Tick durable;
+    Tick checkpoint;
   };
 
   void release_salvage();

@@ -10,7 +10,8 @@ Tick SnapshotWriter::poll(const Tail& tail, Tick confirmed) {
     const Tick tick = options.snapshots[next_];
     if (tail.base() > snapshot_base(options, tick)) continue;
     if (confirmed < tick) return snapshot_base(options, tick);
-    if (auto snapshot = snapshot_of(tail, options, tick, tick)) write(std::move(*snapshot));
+    auto snapshot = snapshot_of(tail, tail.checkpoint_by(snapshot_base(options, tick)), tick, tick);
+    if (snapshot && is_kept(options, *snapshot->checkpoint)) write(std::move(*snapshot));
   }
   return kMaxTick;
 }

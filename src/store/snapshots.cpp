@@ -3,9 +3,11 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "platform/record_file.h"
+#include "protocol/checks.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
 #include "store/log_segments.h"
+#include "store/module_files.h"
 
 namespace myelin {
 namespace {
@@ -21,7 +23,10 @@ std::optional<Snapshot> read_file(Files& files, const Setup& setup, Tick tick, M
   try {
     const Bytes file = files.read(layout::snapshot(setup.id, module, number));
     const auto record = single_record(file, FileKind::kSnapshot, salt_of(setup.id, module, number));
-    return record ? std::optional(decode<Snapshot>(*record)) : std::nullopt;
+    if (!record) return std::nullopt;
+    auto snapshot = decode<Snapshot>(*record);
+    check_logged(setup, snapshot.checkpoint);
+    return has_pages(files, setup, *snapshot.checkpoint) ? std::optional(std::move(snapshot)) : std::nullopt;
   } catch (const DiskError&) {
     return std::nullopt;
   }
@@ -29,12 +34,16 @@ std::optional<Snapshot> read_file(Files& files, const Setup& setup, Tick tick, M
 
 }  // namespace
 
-std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options, Tick tick, Tick to) {
-  Snapshot snapshot{tail.checkpoint_by(snapshot_base(options, tick))};
+std::optional<Snapshot> snapshot_of(const Tail& tail, const CheckpointPtr& checkpoint, Tick tick, Tick to) {
+  Snapshot snapshot{checkpoint};
   if (!snapshot.checkpoint || tail.end() < tick || tail.reach() < to) return std::nullopt;
   for (Tick from = snapshot.checkpoint->tick; from < to; from += kBlockTicks)
     snapshot.blocks.push_back(tail.block_at(from));
   return snapshot;
+}
+
+bool is_kept(const RunOptions& options, const Checkpoint& checkpoint) {
+  return checkpoint.pages.empty() || page_of(options, checkpoint, 0).kind == FileId::Kind::kKeptPage;
 }
 
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot) {
@@ -81,7 +90,8 @@ std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Ti
   }
   if (lacking.empty()) return found;
   for (const auto& [module, tail] : recover_log(files, setup, std::nullopt, lacking).tails) {
-    if (auto snapshot = snapshot_of(tail, setup.options, tick, tail.reach()))
+    const CheckpointPtr whole = whole_checkpoint_by(files, setup, tail, snapshot_base(setup.options, tick));
+    if (auto snapshot = snapshot_of(tail, whole, tick, tail.reach()))
       found.emplace(module, std::move(*snapshot));
   }
   return found;

@@ -14,6 +14,7 @@ namespace myelin {
 struct Snapshot {
   CheckpointPtr checkpoint;      // no later than snapshot_base()
   std::vector<BlockPtr> blocks;  // from there to the snapshot's tick, or further
+  PageSource pages;              // set by whoever has found it
   MYELIN_FIELDS(checkpoint, blocks)
 };
 
@@ -21,8 +22,11 @@ inline Tick snapshot_base(const RunOptions& options, Tick tick) {
   return latest_base(options.first_tick, tick);
 }
 
-// With the blocks up to `to`. Nothing if the tail begins too late or ends too soon.
-std::optional<Snapshot> snapshot_of(const Tail& tail, const RunOptions& options, Tick tick, Tick to);
+// From one of the tail's checkpoints, with the blocks up to `to`. Nothing if that is null or the tail ends
+// too soon.
+std::optional<Snapshot> snapshot_of(const Tail& tail, const CheckpointPtr& checkpoint, Tick tick, Tick to);
+// Whether its pages, if it has any, are not removed as the run goes on.
+bool is_kept(const RunOptions& options, const Checkpoint& checkpoint);
 
 // `number` is the place in RunOptions::snapshots.
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot);
@@ -33,8 +37,8 @@ std::string describe_snapshot(const Setup& setup, ModuleId module, std::uint32_t
 // Reads every snapshot on the disk, and adds a line for each that is damaged.
 void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::string>& problems);
 
-// Those that the disk has, in files or in its module log. They have not been compared with the record.
-// `modules` are in order.
+// Those that the disk has, in files or in its module log, and with their pages. They have not been compared
+// with the record. `modules` are in order.
 std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,
                                             std::span<const ModuleId> modules);
 

@@ -72,7 +72,7 @@ TEST_F(CopyTest, AFullTailFetchesOnlyUntilItIsConfirmed) {
   context.placement.holders[0] = {{1, true}, {0, false}};
   context.progress.saved = 10 * kChunkTicks;
   Tail& tail = log.tail(0);
-  for (Digest from = 0; has_room(tail, context.progress.saved); ++from)
+  for (Digest from = 0; has_room(tail, context.progress.saved, false); ++from)
     tail.extend(std::make_shared<Block>(Block{.from = tail.end(), .previous = from, .digest = from + 1}));
   EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).from, tail.end());
 

@@ -8,7 +8,7 @@ namespace {
 class RunnerTest : public ::testing::Test, protected testing::LoneNode {
  protected:
   RunnerTest() {
-    output->take_block = [this](const BlockPtr& block, const CheckpointPtr&) {
+    output->take_block = [this](const BlockPtr& block, const CheckpointPtr&, const PageFilePtr& /*page*/) {
       computed.push_back(block->from);
     };
     output->fail = [this](const std::string& why) { failure = why; };

@@ -54,7 +54,8 @@ class ThreadedNode final : public TickHost {
     threads_.work_for(&*scheduler);
     for (ModuleId module = 0; module < 4; ++module) {
       const auto output = std::make_shared<RunnerOutput>();
-      output->take_block = [this, module](const BlockPtr& block, const CheckpointPtr&) {
+      output->take_block = [this, module](const BlockPtr& block, const CheckpointPtr&,
+                                          const PageFilePtr& /*page*/) {
         digests[module].push_back(block->digest);
       };
       output->fail = [](const std::string& failure) { ADD_FAILURE() << failure; };

@@ -2,7 +2,7 @@
 
 #include "model/list_pieces.h"
 #include "store/layout.h"
-#include "store/list_files.h"
+#include "store/module_files.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -35,7 +35,8 @@ class ListStoreTest : public ::testing::Test, protected testing::LoneNode {
       if (!taken) taken = store.take();
       store.poll();
       for (const auto& [node, message] : std::exchange(sent, {})) {
-        msg::ListPiece answer = pieces.at(std::get<msg::ListRequest>(message).piece);
+        const FileId id = std::get<msg::FileRequest>(message).id;
+        msg::FileCopy answer{id, pieces.at(id.number).file};
         if (node != giver) answer.file.clear();
         if (node != silent) store.receive(node, answer);
       }

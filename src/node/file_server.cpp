@@ -1,0 +1,29 @@
+#include "node/file_server.h"
+
+#include "store/module_files.h"
+
+namespace myelin {
+
+void FileServer::receive(NodeId from, const msg::FileRequest& request) {
+  constexpr std::size_t kMaxBacklog = 4 << 20;
+  constexpr std::size_t kMostReads = 64;
+  const FileId& id = request.id;
+  if (const auto copy = copies_.find(id.module); copy != copies_.end()) copy->second.lend(from, id);
+  if (context_.host.backlog(from, Channel::kBulk) > kMaxBacklog || reading_.size() >= kMostReads ||
+      !reading_.emplace(from, id).second)
+    return;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run->id, id](Files& files) {
+        Bytes file = read_module_file(files, run, id);
+        return file.empty() ? file : encode_envelope({run, msg::FileCopy{id, std::move(file)}});
+      },
+      [this, from, id](Bytes message, const std::string& /*error*/) {
+        reading_.erase({from, id});
+        if (!message.empty()) return context_.send_encoded(from, std::move(message), Channel::kBulk);
+        if (const auto copy = copies_.find(id.module); copy != copies_.end()) copy->second.doubt(id);
+        context_.send(from, msg::FileCopy{id}, Channel::kBulk);
+      });
+}
+
+}  // namespace myelin

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+
+#include "node/copy.h"
+
+namespace myelin {
+
+// Hands other nodes the pieces of synapse lists and the pages that are on this node's disk, whether or not it
+// still holds their module.
+class FileServer {
+ public:
+  FileServer(RunContext& context, std::map<ModuleId, Copy>& copies) : context_(context), copies_(copies) {}
+
+  void receive(NodeId from, const msg::FileRequest& request);
+
+ private:
+  RunContext& context_;
+  std::map<ModuleId, Copy>& copies_;
+  std::set<std::pair<NodeId, FileId>> reading_;  // nodes ask again, so one request of each is enough
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin

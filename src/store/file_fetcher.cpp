@@ -1,0 +1,106 @@
+#include "store/file_fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "store/module_files.h"
+#include "store/patience.h"
+
+namespace myelin {
+namespace {
+
+// Between rounds. Short, since saving may be waiting.
+constexpr Nanos kAskAgain = 100 * kMillisecond;
+
+}  // namespace
+
+void FileFetcher::fetch(const FileId& id, std::function<void(ByteView)> use) {
+  wanted_ = id;
+  use_ = std::move(use);
+  missing_ = false;
+  asks_ = 0;
+  also_lack_.clear();
+  if (error_.empty()) due_ = 0;
+}
+
+void FileFetcher::fetch_from(NodeId source) {
+  // Until now it has guessed, and may be waiting for the very holder that has failed.
+  if (std::exchange(source_, source) != kNoNode || source == kNoNode || asks_ == 0) return;
+  asks_ = 0;
+  due_ = 0;
+}
+
+void FileFetcher::poll() {
+  if (!wanted_ || on_disk_ || !context_.reached(due_)) return;
+  // After each round of the others it looks at its own disk, where a command may have put the file.
+  const std::vector<NodeId> nodes = missing_ ? sources() : std::vector<NodeId>();
+  if (asks_ >= nodes.size()) return visit({});
+  context_.send(nodes[asks_++], msg::FileRequest{*wanted_}, Channel::kBulk);
+  context_.wake_at(due_ = context_.now + patience_);
+}
+
+void FileFetcher::receive(NodeId from, msg::FileCopy& answer) {
+  if (!missing_ || on_disk_ || answer.id != wanted_) return;
+  if (answer.file.empty()) {
+    also_lack_.insert(from);
+    due_ = context_.now + kAskGap;
+    return;
+  }
+  source_ = from;
+  visit(std::move(answer.file));
+}
+
+void FileFetcher::visit(Bytes copied) {
+  if (!wanted_) return;
+  on_disk_ = true;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run->id, id = *wanted_, copied = std::move(copied), use = use_](Files& files) {
+        if (!copied.empty()) write_module_file(files, run, id, copied);
+        const Bytes file = read_module_file(files, run, id);
+        if (!file.empty() && use) use(file);
+        return !file.empty();
+      },
+      [this, id = *wanted_](bool found, const std::string& error) { visited(id, found, error); });
+}
+
+void FileFetcher::visited(const FileId& id, bool found, const std::string& error) {
+  on_disk_ = false;
+  if (!error.empty() && error_.empty()) {
+    spdlog::error("a file of module {} could not be stored: {}", context_.run->model.part_name(id.module),
+                  error);
+  }
+  if (found || !error.empty()) error_ = error;
+  if (id != wanted_) return;
+  const auto lacks_it = [&](NodeId node) { return node == context_.self || also_lack_.contains(node); };
+  const bool asked_all = !found && missing_ && error.empty();
+  const Attempt attempt{
+      id, found, asked_all,
+      asked_all && std::ranges::all_of(context_.placement.holders[id.module], lacks_it, &Holder::node),
+      asked_all && std::ranges::all_of(sources(), lacks_it)};
+  due_ = !error.empty() ? context_.host.now() + kRetryTime : asked_all ? context_.host.now() + kAskAgain : 0;
+  missing_ = true;
+  asks_ = 0;
+  also_lack_.clear();
+  if (found) wanted_.reset();
+  tell_(attempt);
+}
+
+// The likeliest first.
+std::vector<NodeId> FileFetcher::sources() const {
+  std::vector<NodeId> order;
+  const auto add = [&](NodeId node) {
+    if (node != context_.self && node != kNoNode && std::ranges::count(order, node) == 0)
+      order.push_back(node);
+  };
+  add(source_);
+  const ModuleId module = wanted_.value_or(FileId{}).module;
+  for (const Holder& holder : context_.placement.holders[module]) add(holder.node);
+  for (const NodeId home : context_.run->plan.homes[module]) add(home);
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) add(node);
+  return order;
+}
+
+}  // namespace myelin

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+
+#include "platform/lifeline.h"
+#include "protocol/run_context.h"
+
+namespace myelin {
+
+// Sees to it that one of a module's files is on this node's disk: reads it, and copies it from another node
+// if it is missing or damaged.
+class FileFetcher {
+ public:
+  struct Attempt {
+    FileId id;
+    bool found = false;
+    bool asked_all = false;        // or else it has only looked at its own disk, and goes on to ask
+    bool holders_lack_it = false;  // all the others have said so
+    bool all_lack_it = false;
+  };
+  // `tell` hears of each look at the disk. The fetcher is idle once the file is found. It waits so long for
+  // each node's answer.
+  FileFetcher(RunContext& context, Nanos patience, std::function<void(const Attempt&)> tell)
+      : context_(context), patience_(patience), tell_(std::move(tell)) {}
+
+  // Takes the place of the last, unless that is being read. `use` gets its bytes on the disk's thread.
+  void fetch(const FileId& id, std::function<void(ByteView)> use = {});
+  void give_up() { wanted_.reset(); }
+  const std::optional<FileId>& wanted() const { return wanted_; }
+  bool on_disk() const { return on_disk_; }
+  const std::string& error() const { return error_; }
+
+  // It is asked first.
+  void fetch_from(NodeId source);
+  void receive(NodeId from, msg::FileCopy& answer);
+  void poll();
+
+ private:
+  void visit(Bytes copied);
+  void visited(const FileId& id, bool found, const std::string& error);
+  std::vector<NodeId> sources() const;
+
+  RunContext& context_;
+  const Nanos patience_;
+  const std::function<void(const Attempt&)> tell_;
+  std::optional<FileId> wanted_;
+  std::function<void(ByteView)> use_;
+  bool on_disk_ = false;
+  std::string error_;
+
+  bool missing_ = false;
+  std::size_t asks_ = 0;
+  NodeId source_ = kNoNode;
+  std::set<NodeId> also_lack_;
+  Nanos due_ = 0;
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin

@@ -1,0 +1,87 @@
+#include "store/module_files.h"
+
+#include "base/errors.h"
+#include "store/file_numbers.h"
+#include "store/layout.h"
+
+namespace myelin {
+namespace {
+
+using Kind = FileId::Kind;
+
+std::string folder_of(RunId run, Kind kind, ModuleId module) {
+  return fmt::format("{}/{}", layout::pages(run, kind == Kind::kKeptPage), module);
+}
+
+}  // namespace
+
+std::string path_of(RunId run, const FileId& id) {
+  if (id.kind == Kind::kList) return layout::list_piece(run, id.module, id.number);
+  return fmt::format("{}/{:013}", folder_of(run, id.kind, id.module), id.number);
+}
+
+bool is_module_file(ByteView file, RunId run, const FileId& id) {
+  return id.kind == Kind::kList ? is_list_file(file, run, id.module, id.number) : is_page_file(file, id);
+}
+
+Bytes read_module_file(Files& files, RunId run, const FileId& id) {
+  try {
+    Bytes file = files.read(path_of(run, id));
+    if (is_module_file(file, run, id)) return file;
+  } catch (const DiskError&) {
+    return {};
+  }
+  return {};
+}
+
+void write_module_file(Files& files, RunId run, const FileId& id, ByteView file) {
+  MYELIN_WELL_FORMED(is_module_file(file, run, id));
+  if (read_module_file(files, run, id).empty()) files.replace(path_of(run, id), file);
+}
+
+void write_list_pieces(Files& files, RunId run, const std::vector<msg::ListPiece>& pieces) {
+  for (const auto& [module, piece, file] : pieces)
+    write_module_file(files, run, {Kind::kList, module, piece}, file);
+}
+
+bool read_lists(Files& files, const Setup& setup, ModuleId module, SynapseLists* lists) {
+  for (std::uint32_t piece = 0, pieces = list_pieces(setup, module); piece < pieces; ++piece) {
+    const Bytes file = read_module_file(files, setup.id, {Kind::kList, module, piece});
+    if (file.empty()) return false;
+    if (lists != nullptr) join_list_file(setup, module, piece, file, *lists);
+  }
+  return true;
+}
+
+void remove_lists(Files& files, const Setup& setup, ModuleId module) {
+  for (std::uint32_t piece = 0, pieces = list_pieces(setup, module); piece < pieces; ++piece)
+    files.remove(layout::list_piece(setup.id, module, piece));
+}
+
+bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint) {
+  for (std::size_t page = 0; page < checkpoint.pages.size(); ++page) {
+    if (read_module_file(files, setup.id, page_of(setup.options, checkpoint, page)).empty()) return false;
+  }
+  return true;
+}
+
+CheckpointPtr whole_checkpoint_by(Files& files, const Setup& setup, const Tail& tail, Tick tick) {
+  CheckpointPtr found = tail.checkpoint_by(tick);
+  while (found && !has_pages(files, setup, *found)) found = tail.checkpoint_by(found->tick - 1);
+  return found;
+}
+
+std::vector<Tick> list_pages(Files& files, RunId run, Kind kind, ModuleId module) {
+  std::vector<Tick> ticks;
+  for (const auto& [tick, name] : numbered_in<Tick>(files, folder_of(run, kind, module)))
+    ticks.push_back(tick);
+  return ticks;
+}
+
+void remove_pages_before(Files& files, RunId run, ModuleId module, Tick tick) {
+  for (const Tick page : list_pages(files, run, Kind::kPage, module)) {
+    if (page < tick) files.remove(path_of(run, {Kind::kPage, module, page}));
+  }
+}
+
+}  // namespace myelin

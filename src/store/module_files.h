@@ -1,0 +1,31 @@
+// A module's files that never change: the pieces of its synapse lists, and the pages of its checkpoints.
+#pragma once
+
+#include "platform/files.h"
+#include "protocol/list_file.h"
+#include "store/tail.h"
+
+namespace myelin {
+
+std::string path_of(RunId run, const FileId& id);
+bool is_module_file(ByteView file, RunId run, const FileId& id);
+// The file's bytes, or none if it is missing or damaged.
+Bytes read_module_file(Files& files, RunId run, const FileId& id);
+// Leaves a good file alone. Throws DecodeError unless `file` is that one.
+void write_module_file(Files& files, RunId run, const FileId& id, ByteView file);
+
+void write_list_pieces(Files& files, RunId run, const std::vector<msg::ListPiece>& pieces);
+// Whether every piece is there and intact. They are added to `lists`, if given. Throws DecodeError.
+bool read_lists(Files& files, const Setup& setup, ModuleId module, SynapseLists* lists = nullptr);
+void remove_lists(Files& files, const Setup& setup, ModuleId module);
+
+// Whether they are all there and intact.
+bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint);
+// The newest at or before `tick` that has them, or null.
+CheckpointPtr whole_checkpoint_by(Files& files, const Setup& setup, const Tail& tail, Tick tick);
+// The ticks of those in one folder, in order.
+std::vector<Tick> list_pages(Files& files, RunId run, FileId::Kind kind, ModuleId module);
+// Not the kept ones.
+void remove_pages_before(Files& files, RunId run, ModuleId module, Tick tick);
+
+}  // namespace myelin
