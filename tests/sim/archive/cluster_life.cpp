@@ -30,7 +30,8 @@ Scenario empty_cluster(std::uint64_t seed) {
 
 }  // namespace
 
-ClusterLife::ClusterLife(std::uint64_t seed) : site_(seed, empty_cluster(seed)), in_parts_(has_parts(seed)) {}
+ClusterLife::ClusterLife(std::uint64_t seed)
+    : site_(seed, empty_cluster(seed)), in_parts_(has_parts(seed)), learns_(has_learning(seed)) {}
 
 void ClusterLife::live() {
   add_run();
@@ -80,7 +81,11 @@ void ClusterLife::note_end(SavedRun& run, const Progress& progress) {
 
 void ClusterLife::add_run() {
   Setup setup{.id = random().next() | 1U, .numerics = kNumericsVersion};
-  const std::string model = random_model(random(), 0, false);
+  std::string model = random_model(random(), 0, false);
+  if (learns_) {
+    model += random_learning(random(), parse_model(model), false);
+    draw_paging(random(), setup.options);
+  }
   setup.model = parse_model(model + random_lists(random(), parse_model(model)));
   if (in_parts_) setup.model.parts = random_parts(random(), setup.model);
   setup.lists_apart = random().chance(0.8);

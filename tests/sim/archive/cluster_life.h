@@ -47,6 +47,7 @@ class ClusterLife {
 
   Site site_;
   bool in_parts_;
+  const bool learns_;
   World& world_ = site_.world();
   std::vector<SavedRun> runs_;
   std::vector<RunId> deleted_;

@@ -23,8 +23,10 @@ void Nemesis::strike_mid_write(NodeId node, int changes, std::string folder) {
 
 void Nemesis::crash_mid_write() {
   const RunId run = cluster_.setup().id;
-  const std::string folder =
+  std::string folder =
       random_.one_of({layout::input_log(run), layout::module_log(run), layout::run_folder(run) + "/record"});
+  if (cluster_.setup().options.page_bytes < RunOptions().page_bytes && random_.chance(0.3))
+    folder = layout::pages(run, false);
   strike_mid_write(victim(), static_cast<int>(random_.spread(1, 16)) - 1, folder);
 }
 

@@ -38,6 +38,7 @@ History::History(const Setup& setup)
     records_.emplace_back("the record of " + name, saved_);
     digests_.emplace_back("the digest of " + name, saved_);
     intakes_.emplace_back("the intake of " + name, saved_);
+    weights_.emplace_back("the weights of " + name, saved_);
   }
   for (const Actuator& actuator : setup.model.actuators) {
     actuators_.emplace_back("the value of " + actuator.name, saved_);
@@ -74,6 +75,10 @@ void History::see_intake(ModuleId module, Tick tick, const Intake& intake, const
   for (const LinkSpikes& link : intake.links) digest = chain<NeuronId>(digest + link.sent, link.neurons);
   for (const auto& sample : intake.samples) digest = chain<float>(digest, sample);
   intakes_[module].see(tick, digest, observer);
+}
+
+void History::see_weights(ModuleId module, Tick tick, Digest weights) {
+  if (checks_unsaved_) weights_[module].see(tick, weights, "a computing copy");
 }
 
 void History::see_actuator(std::uint32_t actuator, Tick tick, std::span<const float> values,

@@ -43,6 +43,8 @@ class History {
   // Ticks [from, to) of the block that holds `from`.
   void see_block(ModuleId module, Tick from, Tick to, ByteView item, const char* observer);
   void see_intake(ModuleId module, Tick tick, const Intake& intake, const char* observer);
+  // A hash of all that a copy has learnt before that tick.
+  void see_weights(ModuleId module, Tick tick, Digest weights);
   void see_actuator(std::uint32_t actuator, Tick tick, std::span<const float> values, const char* observer);
   // For a copy that computes wrong spikes: they leave before they are compared, but are never published.
   void ignore_unsaved_ticks() { checks_unsaved_ = false; }
@@ -80,9 +82,10 @@ class History {
   InputLog log_;
   Tick saved_;
   bool checks_unsaved_ = true;
-  std::vector<Agreed> records_;  // these three by module
+  std::vector<Agreed> records_;  // these four by module
   std::vector<Agreed> digests_;
   std::vector<Agreed> intakes_;
+  std::vector<Agreed> weights_;
   std::vector<Agreed> actuators_;
   std::map<OfferKey, Offered> offers_;
   std::vector<std::tuple<std::uint32_t, InputLog::InterventionId, bool>> receipts_;

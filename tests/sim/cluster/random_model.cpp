@@ -154,6 +154,45 @@ std::string random_lists(Random& random, const Model& model) {
   return text;
 }
 
+std::string random_learning(Random& random, const Model& model, bool lab_timing) {
+  const auto any_module = [&] {
+    std::string name;
+    while (!name.starts_with('m')) name = random.pick(model.modules).name;
+    return name;
+  };
+  const auto delay = [&] { return random.between(lab_timing ? 2 : 1, 20); };
+  std::string text;
+  for (auto left = random.between(1, 3); left > 0; --left) {
+    const std::string source = any_module();
+    const std::string target = any_module();
+    const std::string third = any_module();
+    const std::string modulator =
+        fmt::format("{{ from = '{}.main', delay = {}, channels = 2 }}", third, delay());
+    const std::array<std::string, 4> rules{
+        "rule = 'stdp', delay_is = 'axonal', w_max = 0.4, A_plus = 0.1, A_minus = 0.1, mu_plus = 1, mu_minus "
+        "= 1",
+        "rule = 'dopamine', delay_is = 'dendritic', w_max = 0.4, A_plus = 0.001, A_minus = 0.001, tau_c = "
+        "100, modulator = " +
+            modulator,
+        "rule = 'teacher', w_max = 0.4, A_plus = 0.01, A_minus = 0.005, onset = 5, peak = 20, teacher = " +
+            modulator,
+        "rule = 'tsodyks', tau_facil = 50"};
+    const std::string& rule = random.pick(rules);
+    const Tick least = delay();
+    text +=
+        fmt::format("[[projection]]\nfrom = '{}.main'\nto = '{}.main'\nweight = 0.2\nplasticity = {{ {} }}\n",
+                    source, target, rule);
+    text += fmt::format("connect = {{ fixed_outdegree = 5 }}\ndelay = {{ uniform = [{}, {}] }}\n", least,
+                        least + random.between(0, 4));
+  }
+  return text;
+}
+
+void draw_paging(Random& random, RunOptions& options) {
+  options.page_bytes = random.one_of({4, 32, 32, 64, 64, 128, 128, 1 << 20});
+  options.sweep_step = random.one_of({1, 1, 8, 128}) * kBlockTicks;
+}
+
 std::vector<Part> random_parts(Random& random, const Model& model) {
   std::vector<Part> parts;
   for (ModuleId module = 0; module < model.modules.size(); ++module) {

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/types.h"
-#include "model/model.h"
+#include "protocol/setup.h"
 #include "sim/world/random.h"
 
 namespace myelin::sim {
@@ -18,6 +18,14 @@ std::string random_lists(Random& random, const Model& model);
 
 // Whether a seed's modules are cut into parts.
 constexpr bool has_parts(std::uint64_t seed) { return seed / 1000 % 2 == 1; }
+
+// Whether some of them learn.
+constexpr bool has_learning(std::uint64_t seed) { return seed / 4000 % 2 == 1; }
+
+// Plastic projections of any rule, to append to that model's file.
+std::string random_learning(Random& random, const Model& model, bool lab_timing);
+// So that those few synapses fill from none to hundreds of pages, with checkpoints near or far apart.
+void draw_paging(Random& random, RunOptions& options);
 
 // That file with a module of sources, which sensors of rates and of spikes drive, and with interventions.
 std::string with_experiments(Random& random, std::string file);

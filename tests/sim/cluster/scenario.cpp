@@ -98,6 +98,10 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   Random for_lists(seed ^ 0x115757U);
   if (seed % 3 != 0 && mode != Mode::kLate)
     scenario.model_file += random_lists(for_lists, parse_model(scenario.model_file));
+  if (Random for_learning(seed ^ 0x1ea24U); has_learning(seed) && mode != Mode::kLate) {
+    scenario.model_file += random_learning(for_learning, parse_model(scenario.model_file), is_timed(mode));
+    draw_paging(for_learning, setup.options);
+  }
   Random for_experiments(seed ^ 0xe8be7U);
   const bool experiments = seed / 2000 % 2 == 1 && mode == Mode::kStorm;
   if (experiments) scenario.model_file = with_experiments(for_experiments, scenario.model_file);

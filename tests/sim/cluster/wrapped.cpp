@@ -53,7 +53,10 @@ class WatchedEngine final : public Engine {
     engine_->load(state);
     opened_ = tick();
   }
-  Digest digest() const override { return engine_->digest(); }
+  Digest digest() const override {
+    Cluster::current()->history().see_weights(module_, tick(), learnt().digest({}, 0));
+    return engine_->digest();
+  }
   void for_each_synapse(std::uint32_t projection, NeuronRange sources,
                         const std::function<void(std::span<const Synapse>)>& visit) const override {
     engine_->for_each_synapse(projection, sources, visit);
@@ -61,6 +64,7 @@ class WatchedEngine final : public Engine {
   engine::LearntState& learnt() const override { return engine_->learnt(); }
   void relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) override {
     Machine::current()->spend_step();
+    ++Cluster::current()->tally().counts["ticks relearnt"];
     engine_->relearn(see(intake), fired, parallel);
   }
 
