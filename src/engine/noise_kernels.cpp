@@ -81,15 +81,17 @@ NeuronId* fire(const std::int32_t* limits, NeuronRange indices, const Key& key, 
   return fired;
 }
 
-void gaps(const Key& key, const Quad& counter, double scale, double* out) {
+void gaps(const Key& key, const Quad& counter, double scale, std::uint32_t most, std::int32_t* out) {
   const hn::CappedTag<double, kLanes / 2> real;
   const hn::RebindToUnsigned<decltype(real)> whole;
   const auto all = [&](double value) MYELIN_INLINE { return hn::Set(real, value); };
   std::array<std::uint32_t, 2 * kGapsAtOnce> words;
   fill(key, counter, words.data(), words.size());
-  std::memcpy(out, words.data(), sizeof words);
+  std::array<double, kGapsAtOnce> bits;
+  std::memcpy(bits.data(), words.data(), sizeof words);
+  const hn::Rebind<std::int32_t, decltype(real)> narrow;
   for (std::size_t at = 0; at < kGapsAtOnce; at += hn::MaxLanes(real)) {
-    const auto fraction = hn::ShiftRight<12>(hn::BitCast(whole, hn::LoadU(real, out + at)));
+    const auto fraction = hn::ShiftRight<12>(hn::BitCast(whole, hn::LoadU(real, bits.data() + at)));
     const auto uniform = hn::BitCast(whole, all(2) - (hn::BitCast(real, fraction) | all(1)));
     // As a power of two times a number between the square roots of a half and of two.
     const auto halvings = hn::ShiftRight<52>(hn::BitCast(whole, all(std::numbers::sqrt2)) - uniform);
@@ -99,7 +101,23 @@ void gaps(const Key& key, const Quad& counter, double scale, double* out) {
 #pragma GCC unroll 5
     for (int odd = 9; odd > 0; odd -= 2) series = series * (ratio * ratio) + all(2.0 / odd);
     const auto twos = all(0x1p52) - (hn::BitCast(real, halvings) | all(0x1p52));
-    hn::StoreU((twos * all(std::numbers::ln2) + ratio * series) * all(scale), real, out + at);
+    const auto gap = (twos * all(std::numbers::ln2) + ratio * series) * all(scale);
+    hn::StoreU(hn::DemoteTo(narrow, hn::Min(gap, all(most))), narrow, out + at);
+  }
+}
+
+// The compiler makes vector code of the inner loop.
+void subrows(SubrowGrid grid, std::span<std::uint32_t> words) {
+  const std::uint32_t inverse = UINT32_MAX / grid.strip_width;
+  const auto high = [](std::uint64_t a, std::uint64_t b)
+                        MYELIN_INLINE -> std::uint32_t { return a * b >> 32U; };
+  for (std::size_t first = 0; first < words.size(); first += kLanes) {
+    for (std::uint32_t& word : std::span<std::uint32_t, kLanes>(&words[first], kLanes)) {
+      const std::uint32_t place = grid.offset + high(word * grid.rows, grid.targets);
+      const std::uint32_t strip = high(place, inverse);  // or one too few
+      word = high(word, grid.rows) * grid.strips + strip +
+             (place - strip * grid.strip_width >= grid.strip_width ? 1 : 0);
+    }
   }
 }
 
@@ -113,6 +131,7 @@ HWY_EXPORT(poisson);
 HWY_EXPORT(fire);
 HWY_EXPORT(fill);
 HWY_EXPORT(gaps);
+HWY_EXPORT(subrows);
 
 void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
                  float* inputs) {
@@ -124,8 +143,12 @@ NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const 
   return HWY_DYNAMIC_DISPATCH(fire)(limits, indices, key, tick, first, fired);
 }
 
-void draw_gaps(const Key& key, const Quad& counter, double scale, double* out) {
-  HWY_DYNAMIC_DISPATCH(gaps)(key, counter, scale, out);
+void draw_gaps(const Key& key, const Quad& counter, double scale, std::uint32_t most, std::int32_t* out) {
+  HWY_DYNAMIC_DISPATCH(gaps)(key, counter, scale, most, out);
+}
+
+void choose_subrows(const SubrowGrid& grid, std::span<std::uint32_t> words) {
+  HWY_DYNAMIC_DISPATCH(subrows)(grid, words);
 }
 
 void fill_random(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count) {

@@ -18,7 +18,20 @@ NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const 
 
 inline constexpr std::size_t kGapsAtOnce = 64;
 
-// Writes `scale` times the logarithms of that many uniform numbers, of 52 bits each.
-void draw_gaps(const Key& key, const Quad& counter, double scale, double* out);
+// Writes `scale` times the logarithms of that many uniform numbers, of 52 bits each: rounded down, and at
+// most `most`, which is below 2^31.
+void draw_gaps(const Key& key, const Quad& counter, double scale, std::uint32_t most, std::int32_t* out);
+
+// A source's subrows, by row and strip.
+struct SubrowGrid {
+  std::uint32_t rows;
+  std::uint32_t strips;
+  std::uint32_t targets;
+  std::uint32_t offset;  // of the first of those in its strip
+  std::uint32_t strip_width;
+};
+
+// Replaces each word with the subrow of the row and the target that it chooses, and up to 15 more words.
+void choose_subrows(const SubrowGrid& grid, std::span<std::uint32_t> words);
 
 }  // namespace myelin::engine

@@ -67,16 +67,28 @@ void fill_random(const Key& key, const Quad& counter, std::uint32_t* words, std:
 
 inline constexpr std::size_t kWordsInBlock = 1024;
 
-// Calls visit(word) for the first `count` words of a sequence, but those in the blocks before `block`.
+// Calls visit(words) for the first `count` words of a sequence, block by block from `block` on. They have
+// room up to a multiple of 16.
 template <class Visit>
-void for_each_word(const Key& key, std::uint32_t sequence, std::uint64_t count, Visit visit,
-                   std::uint32_t block = 0) {
+void for_each_block(const Key& key, std::uint32_t sequence, std::uint64_t count, Visit visit,
+                    std::uint32_t block = 0) {
   std::array<std::uint32_t, kWordsInBlock> words;
   for (std::uint64_t done = block * words.size(); done < count; done += words.size()) {
     const std::size_t size = std::min<std::uint64_t>(count - done, words.size());
     fill_random(key, {0, block++, sequence, 0}, words.data(), round_up(size, 16));
-    for (std::size_t index = 0; index < size; ++index) visit(words[index]);
+    visit(std::span(words.data(), size));
   }
+}
+
+// The same with visit(word).
+template <class Visit>
+void for_each_word(const Key& key, std::uint32_t sequence, std::uint64_t count, Visit visit,
+                   std::uint32_t block = 0) {
+  const auto each = [visit](std::span<const std::uint32_t> words) mutable {
+#pragma GCC unroll 4
+    for (const std::uint32_t word : words) visit(word);
+  };
+  for_each_block(key, sequence, count, each, block);
 }
 
 // A uniform choice among `count` things. `word` is left with the randomness that the choice did not use.

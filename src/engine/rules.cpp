@@ -26,15 +26,17 @@ void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double 
   bundle.subrows = SubrowTable(bundle.rows(), bundle.strips, largest);
   for_each_part(degrees.size(), work, parallel, [&](NeuronRange part) {
     std::vector<std::uint32_t> sizes(bundle.subrows_per_source());
-    const auto count = [first = sizes.data(), strip_of = StripFinder(bundle), rows = bundle.rows_per_source,
-                        strips = bundle.strips, targets = bundle.targets.size()](std::uint32_t word) {
-      const std::uint32_t row = choose(word, rows);
-      ++first[row * strips + strip_of(choose(word, targets))];
+    const SubrowGrid grid{bundle.rows_per_source, bundle.strips, bundle.targets.size(),
+                          bundle.targets.first % bundle.strip_width, bundle.strip_width};
+    const auto count = [first = sizes.data(), &grid](std::span<std::uint32_t> words) {
+      choose_subrows(grid, words);
+#pragma GCC unroll 4
+      for (const std::uint32_t subrow : words) ++first[subrow];
     };
     std::uint64_t before = std::accumulate(degrees.begin(), degrees.begin() + part.first, std::uint64_t{0});
     for (std::uint32_t source = part.first; source < part.last; before += degrees[source++]) {
       std::ranges::fill(sizes, sizes.size() == 1 ? degrees[source] : 0);
-      if (sizes.size() > 1) for_each_word(key, source, degrees[source], count);
+      if (sizes.size() > 1) for_each_block(key, source, degrees[source], count);
       bundle.subrows.set_sizes(source * sizes.size(), before, sizes);
     }
   });
@@ -47,14 +49,21 @@ std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t so
   // A part must also pay for clearing and adding its counts.
   const double work = std::min(1.0 * total, kSynapsesInPart * total / (16.0 * sources));
   for_each_part((total - 1) / kWordsInBlock + 1, work, parallel, [&](NeuronRange blocks) {
-    std::vector<std::uint32_t> counts(sources);
-    const auto count = [first = counts.data(), sources](std::uint32_t word) {
-      MYELIN_CHECK(++first[choose(word, sources)] != 0);
+    // The low bytes of the counts lie apart, where they fit the cache.
+    std::vector<std::uint8_t> low(sources);
+    std::vector<std::uint32_t> high(sources);
+    const auto count = [lows = low.data(), highs = high.data(), sources](std::uint32_t word) {
+      const std::uint32_t source = choose(word, sources);
+      if (++lows[source] == 0) [[unlikely]]
+        ++highs[source];
     };
     for_each_word(key, 0, std::min(total, blocks.last * kWordsInBlock), count, blocks.first);
     const std::scoped_lock lock(adding);
-    for (std::uint32_t source = 0; source < sources; ++source)
-      MYELIN_CHECK((degrees[source] += counts[source]) >= counts[source]);
+    for (std::uint32_t source = 0; source < sources; ++source) {
+      const std::uint64_t degree = degrees[source] + (std::uint64_t{high[source]} << 8U) + low[source];
+      MYELIN_CHECK(degree <= UINT32_MAX);
+      degrees[source] = degree;
+    }
   });
   return degrees;
 }
@@ -65,17 +74,19 @@ void draw_rows(const Key& key, std::uint32_t source, std::uint32_t rows, std::sp
                 [next = drawn.data(), rows](std::uint32_t word) mutable { *next++ = choose(word, rows); });
 }
 
-// For the rules that join a pair at most once: `targets_of(source, join)` calls join(target).
+// For the rules that join a pair at most once: `targets_of(source, targets)` gives those, ascending.
 template <class TargetsOf>
 void connect_pairs(const Key& key, double work, Bundle& bundle, Parallel& parallel,
                    const TargetsOf& targets_of) {
   const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
-    Degree degree;
-    targets_of(source, [&](std::uint32_t target) { degree.count(target, kept); });
-    return degree;
+    thread_local std::vector<std::uint32_t> targets;
+    targets_of(source, targets);
+    const auto own =
+        std::ranges::lower_bound(targets, kept.last) - std::ranges::lower_bound(targets, kept.first);
+    return Degree{static_cast<std::uint32_t>(targets.size()), static_cast<std::uint32_t>(own)};
   };
   store_by_source(bundle, work, parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
-    targets_of(source, [next = synapses.target.data()](std::uint32_t target) mutable { *next++ = target; });
+    targets_of(source, synapses.target);
     draw_rows(key, source, bundle.rows_per_source, synapses.row);
   });
 }
@@ -98,29 +109,38 @@ void connect_gaussian(const GaussianTargets& targets, std::uint32_t degree, cons
 }
 
 void connect_all(const Key& key, double work, Bundle& bundle, Parallel& parallel) {
-  connect_pairs(key, work, bundle, parallel,
-                [targets = bundle.targets.size()](std::uint32_t /*source*/, auto join) {
-                  for (std::uint32_t target = 0, last = targets; target < last; ++target) join(target);
-                });
+  connect_pairs(
+      key, work, bundle, parallel,
+      [targets = bundle.targets.size()](std::uint32_t /*source*/, std::vector<std::uint32_t>& joined) {
+        joined.resize(targets);
+        std::iota(joined.begin(), joined.end(), 0);
+      });
 }
 
 void connect_with_probability(double probability, const Key& key, const Key& for_delays, double work,
                               Bundle& bundle, Parallel& parallel) {
   if (probability == 1) return connect_all(for_delays, work, bundle, parallel);
   const double scale = 1 / log1p(-std::max(probability, 1e-300));
-  connect_pairs(for_delays, work, bundle, parallel, [&](std::uint32_t source, auto join) {
-    const std::uint32_t targets = bundle.targets.size();
-    // The gaps between successes are geometric.
-    std::array<double, kGapsAtOnce> gaps;
-    for (std::uint32_t target = 0, batch = 0;; ++batch) {
-      draw_gaps(key, {0, batch, source, 1}, scale, gaps.data());
-      for (const double gap : gaps) {
-        target += static_cast<std::uint32_t>(std::min<double>(gap, targets));
-        if (target >= targets) return;
-        join(target++);
-      }
-    }
-  });
+  connect_pairs(for_delays, work, bundle, parallel,
+                [&](std::uint32_t source, std::vector<std::uint32_t>& joined) {
+                  const std::uint32_t targets = bundle.targets.size();
+                  // The gaps between successes are geometric.
+                  std::array<std::int32_t, kGapsAtOnce> gaps;
+                  std::array<std::uint32_t, kGapsAtOnce> successes;
+                  joined.clear();
+                  std::uint64_t next = 0;
+                  for (std::uint32_t batch = 0; next < targets; ++batch) {
+                    draw_gaps(key, {0, batch, source, 1}, scale, targets, gaps.data());
+                    std::size_t within = 0;
+#pragma GCC unroll 8
+                    for (std::size_t index = 0; index < kGapsAtOnce; ++index) {
+                      next += gaps[index] + 1;
+                      successes[index] = next - 1;
+                      within += next <= targets ? 1 : 0;
+                    }
+                    joined.insert(joined.end(), successes.begin(), successes.begin() + within);
+                  }
+                });
 }
 
 }  // namespace
@@ -146,8 +166,9 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
     case Rule::kAllToAll:
       return connect_all(for_delays, work, bundle, parallel);
     case Rule::kOneToOne:
-      return connect_pairs(for_delays, work, bundle, parallel,
-                           [](std::uint32_t source, auto join) { join(source); });
+      return connect_pairs(
+          for_delays, work, bundle, parallel,
+          [](std::uint32_t source, std::vector<std::uint32_t>& joined) { joined = {source}; });
     case Rule::kGaussian:
       return connect_gaussian({model, projection, projection_key(model, index, Purpose::kConnections, 1)},
                               projection.count, for_delays, work, bundle, parallel);
