@@ -15,17 +15,21 @@ namespace {
 constexpr double kWholeNeurons = 20'000;
 constexpr double kWholeSynapses = 20'000'000;
 constexpr double kMostWholes = 32;  // in a miniature
+// A longer trial counts as a larger model, up to this many times.
+constexpr double kUsualTicks = 1000;
+constexpr double kLongest = 8;
 
 // Shorter peaks are mostly absorbed by the lead, and in a miniature they are mostly chance.
 constexpr Tick kStretchTicks = 50;
 
-double scale_for(const Model& model) {
+double scale_for(const Model& model, Tick ticks) {
   double neurons = 0;
   double synapses = 0;
   for (const ModuleSpec& module : model.modules) neurons += module.size();
   for (const Projection& projection : model.projections) synapses += projection.synapses();
   const double wholes = std::max({1.0, neurons / kWholeNeurons, synapses / kWholeSynapses});
-  return std::min(1 / std::sqrt(wholes), kMostWholes / wholes);
+  const double length = std::clamp(static_cast<double>(ticks) / kUsualTicks, 1.0, std::min(wholes, kLongest));
+  return std::min(1 / std::sqrt(wholes), kMostWholes / wholes) / std::sqrt(length);
 }
 
 // Shrinking leaves the number of these, so a model with very many is followed for less long.
@@ -89,10 +93,10 @@ class Observer {
 
 Firing observe_firing(const Model& model, const Segments& segments, Parallel& parallel,
                       const std::function<void(double)>& tell, std::chrono::seconds longest) {
-  const double scale = scale_for(model);
   std::vector<Window> windows = choose_windows(model, follow_for(model, segments));
   Tick ticks = 0;
   for (const Window& window : windows) ticks += window.weight > 0 ? window.ticks : 0;
+  const double scale = scale_for(model, ticks);
   windows.back().ticks += round_up(ticks, kStretchTicks) - ticks;
   Miniature small = shrink(model, segments, std::vector(model.modules.size(), scale));
   splice(small.model, windows);
