@@ -47,6 +47,8 @@ Json check_json(const Checked& checked) {
   Json json{{"feasible", checked.feasible()},
             {"cores", std::reduce(feasibility.cores.begin(), feasibility.cores.end())},
             {"tick_ms", feasibility.share()},
+            {"wall_s_per_s", feasibility.wall_s},
+            {"floor_s_per_s", checked.floor_s()},
             {"round_trip_ms", checked.round_trip.ms},
             {"synaptic_events_per_s", sum(activity.events)},
             {"link_spikes_per_s", sum(activity.link_spikes)},

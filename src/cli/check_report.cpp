@@ -208,6 +208,10 @@ class Report {
         "  As delays vary, a tick takes {:.2f} ms{}\n", pace,
         pace < 1 ? fmt::format(": a hold-up of 10 ms is made good in {:.0f} ms", 10 * pace / (1 - pace))
                  : ": the run falls ever further behind");
+    if (feasibility_.wall_s > 1) {
+      out_ << fmt::format("  A simulated second takes {:.2f} s; the floor on these machines is {:.2f}\n",
+                          feasibility_.wall_s, checked_.floor_s());
+    }
     const double longest = feasibility_.longest_round_trip_ms;
     out_ << fmt::format("  Longest round trip that this placement tolerates: {}\n",
                         longest < 0 ? "none"

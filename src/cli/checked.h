@@ -17,6 +17,7 @@ struct Checked {
           RoundTrip between);
 
   bool feasible() const { return feasibility.real_time() && shortage.empty(); }
+  double floor_s() const { return std::min(splitting.floor_s, feasibility.wall_s); }
   // Such as "the loop a -> b -> a".
   std::string subject(const Limit& limit) const;
   std::string loop_text(const std::vector<ModuleId>& loop) const;

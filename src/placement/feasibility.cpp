@@ -170,6 +170,11 @@ Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
     for (const NodeId node : std::span(plan.homes[module]).first(copies)) slowness += 1 / nodes[node].speed;
     result.cores.push_back(costs.modules[module].cores * slowness / copies + upkeep_of_each);
   }
+  std::vector<double> paces = pace_by_phase(arrangement.problem(), arrangement.homes());
+  for (std::size_t phase = 0; shared_cores > 0 && phase < paces.size(); ++phase)
+    paces[phase] =
+        std::max(paces[phase], (costs.total_in(phase) * copies + upkeep(arrangement)) / shared_cores);
+  result.wall_s = std::max(1.0, paced_ms(costs, paces));
   result.longest_round_trip_ms = longest_round_trip_ms(arrangement.problem(), plan, shared_cores);
   return result;
 }

@@ -41,6 +41,8 @@ struct Feasibility {
   std::vector<Limit> limits;  // the tightest of each kind that the model has, the tightest of all first
   // The ms that a tick would take, unpaced, given that delays vary. It is above the share of every loop.
   double pace = 0;
+  // The wall seconds of a simulated one, over all phases. At least 1.
+  double wall_s = 1;
   // Between nodes, with which this placement would still keep time. Negative if none is short enough.
   double longest_round_trip_ms = 0;
   double stalled = 0;  // the share of time that the machines' stalls take

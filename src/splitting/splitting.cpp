@@ -59,6 +59,7 @@ class Splitter {
       if (Outcome finer = other.get(); is_worthwhile(finer.ms, best.ms)) best = std::move(finer);
     }
     add_verdicts(best);
+    best.splitting.floor_s = std::max(1.0, paced_ms(costs_, least_paces(choice_for(0))));
     return std::move(best.splitting);
   }
 
@@ -153,7 +154,9 @@ class Splitter {
   }
 
   // No placement does better.
-  double least_ms(const Choice& choice) const {
+  double least_ms(const Choice& choice) const { return judged_ms(least_paces(choice)); }
+
+  std::vector<double> least_paces(const Choice& choice) const {
     std::vector<double> paces(costs_.phases.size());
     for (std::size_t phase = 0; phase < paces.size(); ++phase) {
       double cores = 0;
@@ -164,7 +167,7 @@ class Splitter {
       }
       paces[phase] = std::max(paces[phase], even_ms(cores));
     }
-    return judged_ms(paces);
+    return paces;
   }
 
   // The tick of the first side's busiest node.

@@ -50,6 +50,8 @@ struct Splitting {
   Costs costs;              // by part
   Plan plan;                // of those parts
   std::vector<Verdict> verdicts;
+  // The wall seconds of a simulated one, with the quickest parts and a perfect placement. At least 1.
+  double floor_s = 1;
 };
 
 // `model` and its `costs` are of whole modules. Throws InputError for a request of too many parts,

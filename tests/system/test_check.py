@@ -32,7 +32,10 @@ def test_a_late_burst_that_no_node_can_ride_is_not_feasible(myelin):
     burst = stimulus("m", current=100, start=600_000, stop=600_100)
     assert check(myelin, myelin.write(calm))["synaptic_events_per_s"] == 0
     model = myelin.write(calm + burst)
-    assert not check(myelin, model, "--threads", 1)["feasible"]
+    checked = check(myelin, model, "--threads", 1)
+    assert not checked["feasible"]
+    # The burst is so rare that it adds little to the whole run.
+    assert 1 < checked["floor_s_per_s"] <= checked["wall_s_per_s"] < checked["tick_ms"]
     assert "near tick 6000" in myelin("check", model).stdout
 
 

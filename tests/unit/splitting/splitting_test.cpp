@@ -123,6 +123,16 @@ TEST(Splitting, CutsBetweenLayersRatherThanThroughALoop) {
   EXPECT_EQ(splitting.parts[0].neurons.size(), 70'000);
 }
 
+TEST(Splitting, GivesTheFloorThatALoopOrTheWorkSets) {
+  EXPECT_EQ(split(area("a"), {5}).floor_s, 1);
+  const Splitting looped = split(area("a", "Izhikevich"), {40});
+  EXPECT_LE(looped.floor_s, looped.verdicts.at(0).tick_ms);
+  EXPECT_GT(looped.floor_s, 2);
+  // Two copies of 60 cores on 32 threads.
+  const std::string many = area("a") + area("b") + area("c") + area("d") + area("e") + area("f");
+  EXPECT_NEAR(split(many, std::vector(6, 10.0F), {.machines = 4}).floor_s, 3.75 / 0.82, 0.01);
+}
+
 TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
   EXPECT_TRUE(split(area("a") + area("b"), {20, 20}, {.machines = 4}).parts.empty());
 }
