@@ -1,7 +1,5 @@
 #include "engine/plasticity/bulk_kernels.h"
 
-#include <utility>
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "engine/plasticity/bulk_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -210,44 +208,53 @@ class RunFinder {
   RunFinder(const BulkJob& job, const Weight* weights) : job_(job), weights_(weights) {}
 
   HWY_NOINLINE std::span<const Run> next(std::array<Run, kRuns>& runs) {
-    const PlasticSynapses& synapses = job_.synapses;
-    const std::uint32_t* starts = synapses.starts.data() + job_.strip;
-    const std::size_t strips = synapses.shape.strips;
-    const std::span<const RowTerms> visits = job_.visits;
+    const std::uint32_t visits = job_.visits.size();
+    const std::uint32_t* firsts = job_.firsts;
+    const std::uint32_t* ends = job_.ends;
     std::uint32_t visit = visit_;
     std::uint32_t index = index_;
     std::size_t count = 0;
-    while (count < kRuns && visit < visits.size()) {
-      __builtin_prefetch(
-          starts + visits[std::min<std::size_t>(visit + 2 * kRuns, visits.size() - 1)].row * strips + 1);
-      const std::uint32_t* start = starts + visits[visit].row * strips;
-      const std::uint32_t left = start[1] - start[0] - index;
-      runs[count] = {visit, index, start[0] + index, std::min(left, kRun)};
+    while (count < kRuns && visit < visits) {
+      const std::uint32_t left = ends[visit] - firsts[visit] - index;
+      runs[count] = {visit, index, firsts[visit] + index, std::min(left, kRun)};
       count += left != 0 ? 1 : 0;
       index = left > kRun ? index + kRun : 0;
       visit += left > kRun ? 0 : 1;
     }
     visit_ = visit;
     index_ = index;
-    const std::span<const Run> found = std::span(runs).first(count);
-    for (const Run& run : found) {
-      __builtin_prefetch(weights_ + run.place, 1);
-      if (sizeof(Weight) == 4) __builtin_prefetch(weights_ + run.place + run.size / 2, 1);
-      __builtin_prefetch(weights_ + run.place + run.size - 1, 1);
-    }
-    if (synapses.are_redrawn()) return found;
-    for (const Run& run : found) {
-      __builtin_prefetch(&synapses.targets[run.place]);
-      __builtin_prefetch(&synapses.targets[run.place + kRun - 1]);
-    }
-    return found;
+    while (fetched_ < std::min(visit + 1, visits)) fetch({fetched_, std::min(fetched_ + kFetchedAtOnce, visits)});
+    return std::span(runs).first(count);
   }
 
  private:
+  static constexpr std::uint32_t kFetchedAtOnce = 256;
+
+  // A whole run, since a load waits for its masked lanes too. The processor finds the rest of a long subrow itself.
+  void fetch(NeuronRange visits) {
+    Burst burst;
+    const auto add = [&](const auto* column) {
+      std::uintptr_t* lines = burst.room_for(3 * visits.size());
+      for (std::uint32_t visit = visits.first; visit < visits.last; ++visit) {
+        lines[0] = std::bit_cast<std::uintptr_t>(column + job_.firsts[visit]);
+        lines[1] = lines[0] + kCacheLine;
+        lines[2] = lines[1] + kCacheLine;
+        const std::uint32_t size = job_.ends[visit] - job_.firsts[visit];
+        lines += size == 0 ? 0 : size > kRun || sizeof *column == 4 ? 3 : 2;
+      }
+      burst.end_at(lines);
+    };
+    add(weights_);
+    if (!job_.synapses.are_redrawn()) add(job_.synapses.targets.data());
+    burst.fetch();
+    fetched_ = visits.last;
+  }
+
   const BulkJob& job_;
   const Weight* weights_;
   std::uint32_t visit_ = 0;
   std::uint32_t index_ = 0;
+  std::uint32_t fetched_ = 0;
 };
 
 template <class Weight, bool kAdds>
@@ -267,10 +274,8 @@ Tally visit_chunks(const BulkJob& job, Weight* weights) {
   Outcome outcome;
   Tally tally;
   RunFinder<Weight> finder(job, weights);
-  std::array<std::array<Run, kRuns>, 2> memory;
-  std::span<const Run> coming = finder.next(memory[0]);
-  for (std::size_t turn = 1; !coming.empty(); ++turn) {
-    const std::span<const Run> runs = std::exchange(coming, finder.next(memory[turn % 2]));
+  std::array<Run, kRuns> memory;
+  for (std::span<const Run> runs = finder.next(memory); !runs.empty(); runs = finder.next(memory)) {
     chunk.fill(job, weights, runs);
     change(job, chunk, outcome);
     if (job.stores) {

@@ -42,6 +42,8 @@ struct BulkJob {
   PlasticSynapses& synapses;
   std::uint32_t strip;
   std::span<const RowTerms> visits;
+  const std::uint32_t* firsts;  // the places of their subrows
+  const std::uint32_t* ends;
   const PairTerms* pairs;  // or none, to scale what is sent
   bool stores;
   const StripSums* sums;  // or none, to send nothing

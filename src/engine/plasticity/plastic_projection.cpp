@@ -8,6 +8,7 @@ namespace {
 constexpr Cost kSubrowCost = 12;
 constexpr double kSynapseCost = 3;
 constexpr double kPlainFactor = 10;
+constexpr std::size_t kLocatedAtOnce = 128;
 constexpr std::uint32_t kFetchedAhead = 8;
 
 std::unique_ptr<PlasticityRule> rule_for(const RuleContext& context) {
@@ -76,18 +77,43 @@ void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
   terms_.rows.clear();
   for (const auto& [row, stretch] : due_) terms_.rows.push_back({row, dither_seed(row, stretch.to)});
   rule_->fill_in(due_, terms_);
+  locate();
+}
+
+// A row's entries would have left the cache from one strip to the next.
+void PlasticProjection::locate() {
+  const std::size_t strips = synapses_.shape.strips;
+  const std::size_t rows = due_.size();
+  places_.resize((strips + 1) * rows);
+  for (std::size_t first = 0; first < rows; first += kLocatedAtOnce) {
+    const std::span<const RowTerms> some = std::span(terms_.rows).subspan(first, std::min(kLocatedAtOnce, rows - first));
+    Burst burst;
+    for (const RowTerms& terms : some) burst.add(&synapses_.starts[terms.row * strips], strips + 1);
+    burst.fetch();
+    for (std::size_t strip = 0; strip <= strips; ++strip) {
+      std::ranges::transform(some, &places_[strip * rows + first],
+                             [strips, starts = &synapses_.starts[strip]](const RowTerms& terms) { return starts[terms.row * strips]; });
+    }
+  }
+}
+
+double PlasticProjection::subrow_size(std::uint32_t strip) const {
+  const Bundle& shape = synapses_.shape;
+  return shape.degree / shape.rows_per_source * shape.slots_of_strip(strip).size() / shape.targets.size();
 }
 
 Load PlasticProjection::load_of(std::uint32_t strip) const {
-  const Bundle& shape = synapses_.shape;
-  const double size =
-      shape.degree / shape.rows_per_source * shape.slots_of_strip(strip).size() / shape.targets.size();
+  const double size = subrow_size(strip);
   const auto rows = static_cast<std::uint32_t>(due_.size());
   return {rows, rows * (kSubrowCost +
                         static_cast<Cost>(size * kSynapseCost * (rule_->has_kernel() ? 1 : kPlainFactor)))};
 }
 
 Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums) {
+  // Records that are read in order come many times faster than those that synapses ask for.
+  const NeuronRange slots = synapses_.shape.slots_of_strip(strip);
+  if (terms_.pairs && rows.size() * subrow_size(strip) > slots.size() / 8)
+    prefetch(terms_.pairs->records + (slots.first - synapses_.slots.first), slots.size());
   Tally tally;
   for (const bool spiking : {true, false}) {
     const NeuronRange some =
@@ -105,16 +131,15 @@ Tally PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, co
                                        Scratch& scratch) {
   std::vector<Leftover>& leftovers = scratch.leftovers;
   leftovers.clear();
-  Tally tally =
-      engine::visit_in_bulk({synapses_, strip, std::span(terms_.rows).subspan(rows.first, rows.size()),
-                             terms_.pairs ? &*terms_.pairs : nullptr, stores_, sums, leftovers});
+  const std::uint32_t* firsts = &places_[strip * due_.size() + rows.first];
+  Tally tally = engine::visit_in_bulk({synapses_, strip, std::span(terms_.rows).subspan(rows.first, rows.size()), firsts, firsts + due_.size(),
+                                       terms_.pairs ? &*terms_.pairs : nullptr, stores_, sums, leftovers});
   for (std::size_t next = 0, fetched = 0; next < leftovers.size(); ++next) {
     for (; fetched < std::min(next + kFetchedAhead, leftovers.size()); ++fetched)
       rule_->prefetch(leftovers[fetched].slot);
     const auto [visit, index, slot] = leftovers[next];
-    const DueRow& due = due_[rows.first + visit];
     scratch.slots.assign(1, slot);
-    tally.checksum += update(due, synapses_.subrow(due.row, strip).first + index, sums, scratch);
+    tally.checksum += update(due_[rows.first + visit], firsts[visit] + index, sums, scratch);
   }
   if (sums != nullptr) sum_events(scratch.events, *sums);
   scratch.events.clear();

@@ -44,6 +44,8 @@ class PlasticProjection {
   RuleContext context(const TargetPart& part) const {
     return {part, part.model.projections[index_], spec_, synapses_};
   }
+  double subrow_size(std::uint32_t strip) const;  // on average
+  void locate();
   Tally visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
   Tally visit_plainly(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
   // Of the synapses from `place` on, whose targets `scratch` has.
@@ -63,6 +65,7 @@ class PlasticProjection {
   std::vector<DueRow> due_;  // those with spikes first
   std::uint32_t spiking_ = 0;
   BulkTerms terms_;
+  std::vector<std::uint32_t> places_;  // of their subrows, by strip, and of their ends
   bool stores_ = false;
   bool sends_ = false;
   bool counts_ = false;
