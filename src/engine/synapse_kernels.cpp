@@ -4,7 +4,6 @@
 #define HWY_TARGET_INCLUDE "engine/synapse_kernels.cpp"
 #include <hwy/foreach_target.h>
 
-#include "engine/adder-inl.h"
 #include "engine/decoder-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -13,6 +12,36 @@ namespace myelin::engine::HWY_NAMESPACE {
 // The locals that hold a loop's constants are not const, which would make g++ keep them in memory.
 
 inline constexpr std::size_t kDecodedAhead = 64;  // of the adds
+
+// Adds up to a batch of events. It makes no call, which would cost the loops their registers.
+class Adder {
+ public:
+  using Carried = std::array<std::uint32_t, kBatch + kPiece>;
+
+  Adder(const StripSums& to, Carried& carried) : sums_(to.sums), first_(carried.data()), last_(first_) {}
+
+  HWY_INLINE void operator()(Event event) {
+    bool passed = false;  // Compilers take three instructions for what this does in one.
+    asm("addl %2, %0" : "+m"(sums_[event.target]), "=@ccs"(passed) : "r"(event.weight));
+    if (HWY_LIKELY(!passed)) return;
+    asm("" : "+r"(event.target));  // or the address would be kept for here, in one more instruction for all
+    sums_[event.target] &= INT32_MAX;
+    *last_++ = event.target;
+  }
+
+  HWY_INLINE void finish(const StripSums& to) const {
+    if (HWY_UNLIKELY(last_ != first_)) note_carries({first_, last_}, to);
+  }
+
+ private:
+  static HWY_NOINLINE void note_carries(std::span<const std::uint32_t> targets, const StripSums& to) {
+    for (const std::uint32_t target : targets) to.carries.push_back(to.first_slot + target);
+  }
+
+  std::uint32_t* sums_;
+  std::uint32_t* first_;
+  std::uint32_t* last_;
+};
 
 // Decoding keeps the vector units busy and adding the others, so one loop does both, on different synapses.
 template <bool kStored, Kind kKind>

@@ -1,10 +1,11 @@
 #include "engine/plasticity/bulk_kernels.h"
 
+#include <utility>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "engine/plasticity/bulk_kernels.cpp"
 #include <hwy/foreach_target.h>
 
-#include "engine/adder-inl.h"
 #include "engine/plasticity/chunk-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -12,7 +13,8 @@ namespace myelin::engine::HWY_NAMESPACE {
 
 enum class Change : std::uint8_t { kScaling, kHardPairs, kSoftPairs };
 
-inline constexpr std::uint32_t kAddsBehind = 2 * kLanes;
+// Records push the sums out of the first-level cache, so adds wait until there are enough to bring them back.
+inline constexpr std::uint32_t kAddedAtOnce = 8192;
 
 // The four words of each lane's record.
 struct RecordWords {
@@ -109,17 +111,19 @@ class PairChange {
   Floats loss_offset_;
 };
 
+HWY_INLINE void store_events(Words targets, Words weights, Event* events) {
+  hn::StoreInterleaved2(targets, weights, kWord, reinterpret_cast<std::uint32_t*>(events));
+}
+
 // What a chunk's change leaves besides its weights.
 struct Outcome {
-  alignas(64) std::uint32_t sent[kChunk];
   std::uint32_t unknown[kChunk];  // places in the chunk
   std::uint32_t unknowns = 0;
   std::uint32_t checksum = 0;
 };
 
-// The rule keeps the vector units busy and adding the others, so one loop does both, on different synapses.
-template <class Weight, Change kChange, bool kAdds>
-HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome& outcome) {
+template <class Weight, Change kChange>
+HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome& outcome, Event* events) {
   static constexpr PairTerms kNoPairs;
   const PairTerms& terms = kChange == Change::kScaling ? kNoPairs : *job.pairs;
   const std::uint32_t first_slot = job.synapses.shape.slots_of_strip(job.strip).first;
@@ -132,7 +136,7 @@ HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome
   std::uint32_t* unknowns = outcome.unknown;
   const std::uint32_t size = chunk.size;
 
-  const auto change = [&](std::uint32_t at) MYELIN_INLINE {
+  for (std::uint32_t at = 0; at < size; at += kWidth) {
     const std::uint32_t owner = chunk.owners[at];
     const auto owners = hn::IndicesFromVec(kWord, chunk.widened(chunk.owners + at) - hn::Set(kWord, owner));
     const auto term = [&](const std::uint32_t* terms_of_runs) MYELIN_INLINE {
@@ -141,9 +145,10 @@ HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome
     const Ints before = hn::BitCast(kInt, chunk.widened(chunk.weights + at));
     const Floats weight = hn::ConvertTo(kFloat, before);
     const Floats scale = hn::BitCast(kFloat, term(chunk.scales));
+    const Words targets = hn::Load(kWord, chunk.targets + at);
     const Words dither =
         term(chunk.seeds) +
-        (hn::Load(kWord, chunk.targets + at) + hn::Set(kWord, first_slot)) * hn::Set(kWord, kStir);
+        (targets + hn::Set(kWord, first_slot)) * hn::Set(kWord, kStir);
     const Floats fraction =
         as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
     Mask known = below(hn::Iota(kWord, 0), hn::Set(kWord, size - at));
@@ -163,42 +168,26 @@ HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome
       chunk.set_weights(at, hn::IfThenElse(hn::RebindMask(kWord, known), after, hn::BitCast(kWord, before)));
     }
     after = hn::IfThenElseZero(hn::RebindMask(kWord, known), after);
-    hn::Store(after, kWord, outcome.sent + at);
+    if (events != nullptr) store_events(targets, after, events + at);
     checksum += after * (dither | hn::Set(kWord, 1));
-  };
-
-  if constexpr (kAdds) {
-    Adder::Carried carried;
-    Adder add(*job.sums, carried);
-    std::uint32_t at = 0;
-    for (; at < std::min(size, kAddsBehind); at += kWidth) change(at);
-    std::uint32_t added = 0;
-    for (; at < size; at += kWidth, added += kWidth) {
-      change(at);
-#pragma GCC unroll 16
-      for (std::uint32_t lane = 0; lane < kWidth; ++lane)
-        add({chunk.targets[added + lane], outcome.sent[added + lane]});
-    }
-    for (; added < size; ++added) add({chunk.targets[added], outcome.sent[added]});
-    add.finish(*job.sums);
-  } else {
-    for (std::uint32_t at = 0; at < size; at += kWidth) change(at);
   }
   outcome.unknowns = unknowns - outcome.unknown;
   outcome.checksum = hn::GetLane(hn::SumOfLanes(kWord, checksum));
 }
 
-// For a strip that is partly another part's. Returns how many were own.
-inline std::size_t add_own(std::span<const std::uint32_t> targets, const std::uint32_t* sent,
-                           const StripSums& to) {
-  std::array<Event, kChunk> events;
-  std::size_t count = 0;
-  for (const std::uint32_t target : targets) {
-    events[count] = {target, *sent++};
-    count += target + to.first_slot - to.wanted.first < to.wanted.size() ? 1 : 0;
+// Returns how many were own.
+inline std::size_t add_own(std::span<Event> events, const BulkJob& job) {
+  const StripSums& to = *job.sums;
+  if (to.wanted.size() < job.synapses.shape.slots_of_strip(job.strip).size()) {
+    std::size_t count = 0;
+    for (const Event event : events) {
+      events[count] = event;
+      count += event.target + to.first_slot - to.wanted.first < to.wanted.size() ? 1 : 0;
+    }
+    events = events.first(count);
   }
-  sum_events(std::span(events).first(count), to);
-  return count;
+  sum_events(events, to);
+  return events.size();
 }
 
 // Cuts subrows into runs, and has their memory fetched.
@@ -218,8 +207,13 @@ class RunFinder {
       const std::uint32_t left = ends[visit] - firsts[visit] - index;
       runs[count] = {visit, index, firsts[visit] + index, std::min(left, kRun)};
       count += left != 0 ? 1 : 0;
-      index = left > kRun ? index + kRun : 0;
-      visit += left > kRun ? 0 : 1;
+      if (HWY_UNLIKELY(left > kRun)) {
+        asm("");  // or this would be no branch, and each turn would wait for the last one's loads
+        index += kRun;
+      } else {
+        index = 0;
+        ++visit;
+      }
     }
     visit_ = visit;
     index_ = index;
@@ -257,19 +251,12 @@ class RunFinder {
   std::uint32_t fetched_ = 0;
 };
 
-template <class Weight, bool kAdds>
-constexpr std::array kChangeChunk = {change_chunk<Weight, Change::kScaling, kAdds>,
-                                     change_chunk<Weight, Change::kHardPairs, kAdds>,
-                                     change_chunk<Weight, Change::kSoftPairs, kAdds>};
-
 template <class Weight>
 Tally visit_chunks(const BulkJob& job, Weight* weights) {
   const NeuronRange slots = job.synapses.shape.slots_of_strip(job.strip);
-  const bool adds_all = job.sums != nullptr && job.sums->wanted.size() == slots.size();
-  const auto change =
-      (adds_all ? kChangeChunk<Weight, true> : kChangeChunk<Weight, false>)[job.pairs == nullptr   ? 0
-                                                                            : job.pairs->soft_plus ? 2
-                                                                                                   : 1];
+  const auto change = job.pairs == nullptr ? change_chunk<Weight, Change::kScaling> : job.pairs->soft_plus ? change_chunk<Weight, Change::kSoftPairs> : change_chunk<Weight, Change::kHardPairs>;
+  std::array<Event, kAddedAtOnce + kChunk> events;
+  std::size_t waiting = 0;
   Chunk<Weight> chunk;
   Outcome outcome;
   Tally tally;
@@ -277,19 +264,20 @@ Tally visit_chunks(const BulkJob& job, Weight* weights) {
   std::array<Run, kRuns> memory;
   for (std::span<const Run> runs = finder.next(memory); !runs.empty(); runs = finder.next(memory)) {
     chunk.fill(job, weights, runs);
-    change(job, chunk, outcome);
+    change(job, chunk, outcome, job.sums == nullptr ? nullptr : &events[waiting]);
     if (job.stores) {
       chunk.put_back(weights, runs);
       tally.checksum += outcome.checksum;
     }
-    if (job.sums != nullptr)
-      tally.events += adds_all ? chunk.size : add_own({chunk.targets, chunk.size}, outcome.sent, *job.sums);
+    if (job.sums != nullptr) waiting += chunk.size;
+    if (waiting >= kAddedAtOnce) tally.events += add_own({events.data(), std::exchange(waiting, 0)}, job);
     for (const std::uint32_t at : std::span(outcome.unknown, outcome.unknowns)) {
       const std::uint32_t owner = chunk.owners[at];
       job.leftovers.push_back(
           {runs[owner].visit, runs[owner].index + at - chunk.starts[owner], slots.first + chunk.targets[at]});
     }
   }
+  if (waiting > 0) tally.events += add_own({events.data(), waiting}, job);
   return tally;
 }
 
