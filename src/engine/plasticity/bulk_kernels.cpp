@@ -19,7 +19,7 @@ inline constexpr std::uint32_t kAddedAtOnce = 8192;
 // The four words of each lane's record.
 struct RecordWords {
   Words trace;
-  Words pairs[3];
+  Words spikes[3];  // two in each
 };
 
 #if HWY_TARGET <= HWY_SSE4
@@ -70,105 +70,93 @@ HWY_INLINE Mask below(Words a, Words b) {
   return hn::RebindMask(kFloat, hn::BitCast(kInt, a) < hn::BitCast(kInt, b));
 }
 
-// What a stretch does to a vector of weights under STDP.
-template <bool kSoft>
-class PairChange {
- public:
-  HWY_INLINE PairChange(const PairTerms& terms, const PlasticSynapses& synapses)
-      : too_new_(hn::Set(kWord, terms.too_new)),
-        full_(splat(synapses.full)),
-        loss_slope_(splat(terms.soft_minus ? 1 : 0)),
-        loss_offset_(splat(terms.soft_minus ? -static_cast<float>(synapses.least) : synapses.full)) {}
-
-  // `unknown` gets the lanes for which the record is not enough.
-  HWY_INLINE Floats operator()(Floats weight, const RecordWords& record, Floats scale, Words limit,
-                               Floats depression, Mask& unknown) const {
-    const auto newer = [](Words pair)
-                           MYELIN_INLINE { return hn::ShiftRight<16 - kCodeShift>(hn::ShiftLeft<16>(pair)); };
-    const auto older = [](Words pair)
-                           MYELIN_INLINE { return hn::ShiftLeft<kCodeShift>(hn::ShiftRight<16>(pair)); };
-    const auto share = [&](Words spike) MYELIN_INLINE {
-      return hn::IfThenElseZero(below(spike, limit), hn::BitCast(kFloat, spike) * scale);
-    };
-    // Either way the order of the pairs does not matter, and one clip at the end does for all.
-    const auto both = [](Floats a, Floats b) MYELIN_INLINE { return kSoft ? a + b - a * b : a + b; };
-    const auto of_pair = [&](Words pair)
-                             MYELIN_INLINE { return both(share(newer(pair)), share(older(pair))); };
-    unknown = hn::Or(below(newer(record.pairs[0]), too_new_), below(older(record.pairs[2]), limit));
-    const Floats shares =
-        both(both(of_pair(record.pairs[0]), of_pair(record.pairs[1])), of_pair(record.pairs[2]));
-    const Floats room = full_ - weight;
-    const Floats gain = kSoft ? shares * room : hn::Min(shares * full_, room);
-    const Floats loss =
-        hn::BitCast(kFloat, record.trace) * depression * ((weight + gain) * loss_slope_ + loss_offset_);
-    return gain - hn::Min(loss, full_);
-  }
-
- private:
-  Words too_new_;
-  Floats full_;
-  Floats loss_slope_;
-  Floats loss_offset_;
-};
-
-HWY_INLINE void store_events(Words targets, Words weights, Event* events) {
-  hn::StoreInterleaved2(targets, weights, kWord, reinterpret_cast<std::uint32_t*>(events));
-}
-
-// What a chunk's change leaves besides its weights.
+// What a chunk's targets have to say, and what its change leaves besides weights.
 struct Outcome {
-  std::uint32_t unknown[kChunk];  // places in the chunk
+  // By synapse, as shares. A negative gain marks one for which the record is not enough.
+  alignas(64) float gains[kChunk];
+  alignas(64) float losses[kChunk];
+  std::uint32_t unknown[kChunk];  // the places of those
   std::uint32_t unknowns = 0;
   std::uint32_t checksum = 0;
 };
 
+// Gives each lane the term of its run. A vector has no more runs than lanes.
+class TermsOfLanes {
+ public:
+  HWY_INLINE explicit TermsOfLanes(const std::uint8_t* owners)
+      : first_(*owners), lanes_(hn::IndicesFromVec(kWord, widened(owners) - hn::Set(kWord, first_))) {}
+  HWY_INLINE Words words(const std::uint32_t* terms) const {
+    return hn::TableLookupLanes(hn::LoadU(kWord, terms + first_), lanes_);
+  }
+  HWY_INLINE Floats floats(const std::uint32_t* terms) const { return hn::BitCast(kFloat, words(terms)); }
+
+ private:
+  std::uint32_t first_;
+  decltype(hn::IndicesFromVec(kWord, Words())) lanes_;
+};
+
+// This and change_chunk() would be one chain of over 100 cycles, which clogs the processor.
+template <class Weight, bool kSoft>
+HWY_NOINLINE void find_shares(const BulkJob& job, const Chunk<Weight>& chunk, Outcome& outcome) {
+  const TargetRecord* records = job.pairs->records + (job.synapses.shape.slots_of_strip(job.strip).first - job.synapses.slots.first);
+  Words too_new = hn::Set(kWord, job.pairs->too_new);
+  const auto newer = [](Words two) MYELIN_INLINE { return hn::ShiftRight<16 - kCodeShift>(hn::ShiftLeft<16>(two)); };
+  const auto older = [](Words two) MYELIN_INLINE { return hn::ShiftLeft<kCodeShift>(hn::ShiftRight<16>(two)); };
+  // Either way the order of the pairs does not matter, and one clip at the end does for all.
+  const auto both = [](Floats a, Floats b) MYELIN_INLINE { return kSoft ? a + b - a * b : a + b; };
+  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
+    const TermsOfLanes terms(chunk.owners + at);
+    const Floats scale = terms.floats(chunk.scales);
+    const Words limit = terms.words(chunk.limits);
+    const auto share = [&](Words spike) MYELIN_INLINE {
+      return hn::IfThenElseZero(below(spike, limit), hn::BitCast(kFloat, spike) * scale);
+    };
+    const auto of_two = [&](Words two) MYELIN_INLINE { return both(share(newer(two)), share(older(two))); };
+    const auto [trace, spikes] = load_records(records, chunk.targets + at);
+    const Mask unknown = hn::Or(below(newer(spikes[0]), too_new), below(older(spikes[2]), limit));
+    const Floats gain = both(both(of_two(spikes[0]), of_two(spikes[1])), of_two(spikes[2]));
+    hn::Store(hn::IfThenElse(unknown, splat(-1), gain), kFloat, outcome.gains + at);
+    hn::Store(hn::BitCast(kFloat, trace) * terms.floats(chunk.depressions), kFloat, outcome.losses + at);
+  }
+}
+
 template <class Weight, Change kChange>
 HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome& outcome, Event* events) {
-  static constexpr PairTerms kNoPairs;
-  const PairTerms& terms = kChange == Change::kScaling ? kNoPairs : *job.pairs;
-  const std::uint32_t first_slot = job.synapses.shape.slots_of_strip(job.strip).first;
-  const TargetRecord* records =
-      kChange == Change::kScaling ? nullptr : terms.records + (first_slot - job.synapses.slots.first);
-  PairChange<kChange == Change::kSoftPairs> change_of(terms, job.synapses);
+  if constexpr (kChange != Change::kScaling) find_shares<Weight, kChange == Change::kSoftPairs>(job, chunk, outcome);
+  const bool soft_loss = kChange != Change::kScaling && job.pairs->soft_minus;
+  Words first_slot = hn::Set(kWord, job.synapses.shape.slots_of_strip(job.strip).first);
   Ints least = hn::Set(kInt, job.synapses.least);
-  Ints full = hn::Set(kInt, job.synapses.full);
+  Ints most = hn::Set(kInt, job.synapses.full);
+  Floats full = hn::ConvertTo(kFloat, most);
+  Floats loss_slope = splat(soft_loss ? 1 : 0);
+  Floats loss_offset = soft_loss ? hn::Neg(hn::ConvertTo(kFloat, least)) : full;
   Words checksum = hn::Zero(kWord);
   std::uint32_t* unknowns = outcome.unknown;
-  const std::uint32_t size = chunk.size;
-
-  for (std::uint32_t at = 0; at < size; at += kWidth) {
-    const std::uint32_t owner = chunk.owners[at];
-    const auto owners = hn::IndicesFromVec(kWord, chunk.widened(chunk.owners + at) - hn::Set(kWord, owner));
-    const auto term = [&](const std::uint32_t* terms_of_runs) MYELIN_INLINE {
-      return hn::TableLookupLanes(hn::LoadU(kWord, terms_of_runs + owner), owners);
-    };
-    const Ints before = hn::BitCast(kInt, chunk.widened(chunk.weights + at));
-    const Floats weight = hn::ConvertTo(kFloat, before);
-    const Floats scale = hn::BitCast(kFloat, term(chunk.scales));
+  for (std::uint32_t at = 0, size = chunk.size; at < size; at += kWidth) {
+    const TermsOfLanes terms(chunk.owners + at);
     const Words targets = hn::Load(kWord, chunk.targets + at);
-    const Words dither =
-        term(chunk.seeds) +
-        (targets + hn::Set(kWord, first_slot)) * hn::Set(kWord, kStir);
-    const Floats fraction =
-        as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
+    const Words before = widened(chunk.weights + at);
+    const Floats weight = as_floats(before);
+    const Words dither = terms.words(chunk.seeds) + (targets + first_slot) * hn::Set(kWord, kStir);
+    const Floats fraction = as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
     Mask known = below(hn::Iota(kWord, 0), hn::Set(kWord, size - at));
     Words after;
     if constexpr (kChange == Change::kScaling) {
-      after = truncated(weight * scale + fraction);
+      after = truncated(weight * terms.floats(chunk.scales) + fraction);
     } else {
-      Mask unknown;
-      const Floats step =
-          change_of(weight, load_records(records, chunk.targets + at), scale, term(chunk.limits),
-                    hn::BitCast(kFloat, term(chunk.depressions)), unknown);
-      const Ints moved = before + hn::BitCast(kInt, truncated(hn::Floor(step + fraction)));
-      after = hn::BitCast(kWord, hn::Min(hn::Max(moved, least), full));
-      unknown = hn::And(unknown, known);
+      const Floats share = hn::Load(kFloat, outcome.gains + at);
+      const Mask unknown = hn::And(share < splat(0), known);
       known = hn::AndNot(unknown, known);
       unknowns = append_fired(unknown, at, unknowns);
-      chunk.set_weights(at, hn::IfThenElse(hn::RebindMask(kWord, known), after, hn::BitCast(kWord, before)));
+      const Floats gain = kChange == Change::kSoftPairs ? share * (full - weight) : hn::Min(share * full, full - weight);
+      const Floats loss = hn::Load(kFloat, outcome.losses + at) * ((weight + gain) * loss_slope + loss_offset);
+      // Only the change is a float, so that a small one counts however large the weight is.
+      const Words moved = before + truncated(hn::Floor(gain + fraction - hn::Min(loss, full)));
+      after = hn::BitCast(kWord, hn::Min(hn::Max(hn::BitCast(kInt, moved), least), most));
+      chunk.set_weights(at, hn::IfThenElse(hn::RebindMask(kWord, known), after, before));
     }
     after = hn::IfThenElseZero(hn::RebindMask(kWord, known), after);
-    if (events != nullptr) store_events(targets, after, events + at);
+    if (events != nullptr) hn::StoreInterleaved2(targets, after, kWord, reinterpret_cast<std::uint32_t*>(events + at));
     checksum += after * (dither | hn::Set(kWord, 1));
   }
   outcome.unknowns = unknowns - outcome.unknown;

@@ -41,6 +41,15 @@ HWY_INLINE void copy_run(const Weight* from, std::uint32_t count, Weight* to) {
 #endif
 }
 
+  template <class Narrow>
+  HWY_INLINE Words widened(const Narrow* from) {
+    if constexpr (sizeof(Narrow) == 4) {
+      return hn::LoadU(kWord, from);
+    } else {
+      return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<Narrow, decltype(kWord)>(), from));
+    }
+  }
+
 template <class Weight>
 struct Chunk {
   // By synapse. Past the last, targets are 0.
@@ -93,14 +102,6 @@ struct Chunk {
       copy_run(weights + *start++, run.size, all + run.place);
   }
 
-  template <class Narrow>
-  static HWY_INLINE Words widened(const Narrow* from) {
-    if constexpr (sizeof(Narrow) == 4) {
-      return hn::LoadU(kWord, from);
-    } else {
-      return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<Narrow, decltype(kWord)>(), from));
-    }
-  }
   HWY_INLINE void set_weights(std::uint32_t at, Words values) {
     if constexpr (sizeof(Weight) == 4) {
       hn::Store(values, kWord, weights + at);
