@@ -80,6 +80,17 @@ struct Outcome {
   std::uint32_t checksum = 0;
 };
 
+// In no order.
+HWY_INLINE void store_events(Words targets, Words weights, Event* events) {
+  auto* words = reinterpret_cast<std::uint32_t*>(events);
+#if HWY_TARGET <= HWY_SSE4
+  hn::StoreU(hn::InterleaveLower(kWord, targets, weights), kWord, words);
+  hn::StoreU(hn::InterleaveUpper(kWord, targets, weights), kWord, words + kWidth);
+#else
+  hn::StoreInterleaved2(targets, weights, kWord, words);
+#endif
+}
+
 // Gives each lane the term of its run. A vector has no more runs than lanes.
 class TermsOfLanes {
  public:
@@ -98,10 +109,13 @@ class TermsOfLanes {
 // This and change_chunk() would be one chain of over 100 cycles, which clogs the processor.
 template <class Weight, bool kSoft>
 HWY_NOINLINE void find_shares(const BulkJob& job, const Chunk<Weight>& chunk, Outcome& outcome) {
-  const TargetRecord* records = job.pairs->records + (job.synapses.shape.slots_of_strip(job.strip).first - job.synapses.slots.first);
+  const TargetRecord* records =
+      job.pairs->records + (job.synapses.shape.slots_of_strip(job.strip).first - job.synapses.slots.first);
   Words too_new = hn::Set(kWord, job.pairs->too_new);
-  const auto newer = [](Words two) MYELIN_INLINE { return hn::ShiftRight<16 - kCodeShift>(hn::ShiftLeft<16>(two)); };
-  const auto older = [](Words two) MYELIN_INLINE { return hn::ShiftLeft<kCodeShift>(hn::ShiftRight<16>(two)); };
+  const auto newer = [](Words two)
+                         MYELIN_INLINE { return hn::ShiftRight<16 - kCodeShift>(hn::ShiftLeft<16>(two)); };
+  const auto older = [](Words two)
+                         MYELIN_INLINE { return hn::ShiftLeft<kCodeShift>(hn::ShiftRight<16>(two)); };
   // Either way the order of the pairs does not matter, and one clip at the end does for all.
   const auto both = [](Floats a, Floats b) MYELIN_INLINE { return kSoft ? a + b - a * b : a + b; };
   for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
@@ -113,8 +127,12 @@ HWY_NOINLINE void find_shares(const BulkJob& job, const Chunk<Weight>& chunk, Ou
     };
     const auto of_two = [&](Words two) MYELIN_INLINE { return both(share(newer(two)), share(older(two))); };
     const auto [trace, spikes] = load_records(records, chunk.targets + at);
-    const Mask unknown = hn::Or(below(newer(spikes[0]), too_new), below(older(spikes[2]), limit));
-    const Floats gain = both(both(of_two(spikes[0]), of_two(spikes[1])), of_two(spikes[2]));
+    Mask unknown = below(newer(spikes[0]), too_new);
+    Floats gain = both(of_two(spikes[0]), of_two(spikes[1]));
+    if (!hn::AllFalse(kFloat, below(newer(spikes[2]), limit))) {
+      unknown = hn::Or(unknown, below(older(spikes[2]), limit));
+      gain = both(gain, of_two(spikes[2]));
+    }
     hn::Store(hn::IfThenElse(unknown, splat(-1), gain), kFloat, outcome.gains + at);
     hn::Store(hn::BitCast(kFloat, trace) * terms.floats(chunk.depressions), kFloat, outcome.losses + at);
   }
@@ -122,9 +140,9 @@ HWY_NOINLINE void find_shares(const BulkJob& job, const Chunk<Weight>& chunk, Ou
 
 template <class Weight, Change kChange>
 HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome& outcome, Event* events) {
-  if constexpr (kChange != Change::kScaling) find_shares<Weight, kChange == Change::kSoftPairs>(job, chunk, outcome);
+  if constexpr (kChange != Change::kScaling)
+    find_shares<Weight, kChange == Change::kSoftPairs>(job, chunk, outcome);
   const bool soft_loss = kChange != Change::kScaling && job.pairs->soft_minus;
-  Words first_slot = hn::Set(kWord, job.synapses.shape.slots_of_strip(job.strip).first);
   Ints least = hn::Set(kInt, job.synapses.least);
   Ints most = hn::Set(kInt, job.synapses.full);
   Floats full = hn::ConvertTo(kFloat, most);
@@ -137,45 +155,48 @@ HWY_NOINLINE void change_chunk(const BulkJob& job, Chunk<Weight>& chunk, Outcome
     const Words targets = hn::Load(kWord, chunk.targets + at);
     const Words before = widened(chunk.weights + at);
     const Floats weight = as_floats(before);
-    const Words dither = terms.words(chunk.seeds) + (targets + first_slot) * hn::Set(kWord, kStir);
-    const Floats fraction = as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
-    Mask known = below(hn::Iota(kWord, 0), hn::Set(kWord, size - at));
+    const Words dither = terms.words(chunk.seeds) + targets * hn::Set(kWord, kStir);
+    const Floats fraction =
+        as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
     Words after;
     if constexpr (kChange == Change::kScaling) {
       after = truncated(weight * terms.floats(chunk.scales) + fraction);
     } else {
       const Floats share = hn::Load(kFloat, outcome.gains + at);
-      const Mask unknown = hn::And(share < splat(0), known);
-      known = hn::AndNot(unknown, known);
+      const Mask unknown = share < splat(0);
       unknowns = append_fired(unknown, at, unknowns);
-      const Floats gain = kChange == Change::kSoftPairs ? share * (full - weight) : hn::Min(share * full, full - weight);
-      const Floats loss = hn::Load(kFloat, outcome.losses + at) * ((weight + gain) * loss_slope + loss_offset);
+      const Floats gain =
+          kChange == Change::kSoftPairs ? share * (full - weight) : hn::Min(share * full, full - weight);
+      const Floats loss =
+          hn::Load(kFloat, outcome.losses + at) * ((weight + gain) * loss_slope + loss_offset);
       // Only the change is a float, so that a small one counts however large the weight is.
       const Words moved = before + truncated(hn::Floor(gain + fraction - hn::Min(loss, full)));
       after = hn::BitCast(kWord, hn::Min(hn::Max(hn::BitCast(kInt, moved), least), most));
-      chunk.set_weights(at, hn::IfThenElse(hn::RebindMask(kWord, known), after, before));
+      chunk.set_weights(at, hn::IfThenElse(hn::RebindMask(kWord, unknown), before, after));
+      after = hn::IfThenZeroElse(hn::RebindMask(kWord, unknown), after);
     }
-    after = hn::IfThenElseZero(hn::RebindMask(kWord, known), after);
-    if (events != nullptr) hn::StoreInterleaved2(targets, after, kWord, reinterpret_cast<std::uint32_t*>(events + at));
+    if (events != nullptr) store_events(targets, after, events + at);
     checksum += after * (dither | hn::Set(kWord, 1));
   }
-  outcome.unknowns = unknowns - outcome.unknown;
+  outcome.unknowns = std::lower_bound(outcome.unknown, unknowns, chunk.size) - outcome.unknown;
   outcome.checksum = hn::GetLane(hn::SumOfLanes(kWord, checksum));
 }
 
-// Returns how many were own.
-inline std::size_t add_own(std::span<Event> events, const BulkJob& job) {
-  const StripSums& to = *job.sums;
-  if (to.wanted.size() < job.synapses.shape.slots_of_strip(job.strip).size()) {
+HWY_INLINE bool is_wanted(std::uint32_t target, const StripSums& to) {
+  return target + to.first_slot - to.wanted.first < to.wanted.size();
+}
+
+// Drops the events of another part's targets.
+inline void add_own(std::span<Event> events, const StripSums& to, bool are_all_own) {
+  if (!are_all_own) {
     std::size_t count = 0;
     for (const Event event : events) {
       events[count] = event;
-      count += event.target + to.first_slot - to.wanted.first < to.wanted.size() ? 1 : 0;
+      count += is_wanted(event.target, to) ? 1 : 0;
     }
     events = events.first(count);
   }
   sum_events(events, to);
-  return events.size();
 }
 
 // Cuts subrows into runs, and has their memory fetched.
@@ -205,14 +226,16 @@ class RunFinder {
     }
     visit_ = visit;
     index_ = index;
-    while (fetched_ < std::min(visit + 1, visits)) fetch({fetched_, std::min(fetched_ + kFetchedAtOnce, visits)});
+    while (fetched_ < std::min(visit + 1, visits))
+      fetch({fetched_, std::min(fetched_ + kFetchedAtOnce, visits)});
     return std::span(runs).first(count);
   }
 
  private:
   static constexpr std::uint32_t kFetchedAtOnce = 256;
 
-  // A whole run, since a load waits for its masked lanes too. The processor finds the rest of a long subrow itself.
+  // A whole run, since a load waits for its masked lanes too. The processor finds the rest of a long subrow
+  // itself.
   void fetch(NeuronRange visits) {
     Burst burst;
     const auto add = [&](const auto* column) {
@@ -242,9 +265,12 @@ class RunFinder {
 template <class Weight>
 Tally visit_chunks(const BulkJob& job, Weight* weights) {
   const NeuronRange slots = job.synapses.shape.slots_of_strip(job.strip);
-  const auto change = job.pairs == nullptr ? change_chunk<Weight, Change::kScaling> : job.pairs->soft_plus ? change_chunk<Weight, Change::kSoftPairs> : change_chunk<Weight, Change::kHardPairs>;
+  const auto change = job.pairs == nullptr   ? change_chunk<Weight, Change::kScaling>
+                      : job.pairs->soft_plus ? change_chunk<Weight, Change::kSoftPairs>
+                                             : change_chunk<Weight, Change::kHardPairs>;
   std::array<Event, kAddedAtOnce + kChunk> events;
   std::size_t waiting = 0;
+  const bool are_all_own = overlap(slots, job.synapses.own_slots).size() == slots.size();
   Chunk<Weight> chunk;
   Outcome outcome;
   Tally tally;
@@ -257,15 +283,22 @@ Tally visit_chunks(const BulkJob& job, Weight* weights) {
       chunk.put_back(weights, runs);
       tally.checksum += outcome.checksum;
     }
-    if (job.sums != nullptr) waiting += chunk.size;
-    if (waiting >= kAddedAtOnce) tally.events += add_own({events.data(), std::exchange(waiting, 0)}, job);
+    if (job.sums != nullptr) {
+      waiting += round_up(chunk.size, kWidth);
+      if (waiting >= kAddedAtOnce)
+        add_own({events.data(), std::exchange(waiting, 0)}, *job.sums, are_all_own);
+      tally.events += are_all_own ? chunk.size
+                                  : std::ranges::count_if(
+                                        std::span(chunk.targets, chunk.size),
+                                        [&](std::uint32_t target) { return is_wanted(target, *job.sums); });
+    }
     for (const std::uint32_t at : std::span(outcome.unknown, outcome.unknowns)) {
       const std::uint32_t owner = chunk.owners[at];
       job.leftovers.push_back(
           {runs[owner].visit, runs[owner].index + at - chunk.starts[owner], slots.first + chunk.targets[at]});
     }
   }
-  if (waiting > 0) tally.events += add_own({events.data(), waiting}, job);
+  if (waiting > 0) add_own({events.data(), waiting}, *job.sums, are_all_own);
   return tally;
 }
 

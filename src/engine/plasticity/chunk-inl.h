@@ -41,18 +41,18 @@ HWY_INLINE void copy_run(const Weight* from, std::uint32_t count, Weight* to) {
 #endif
 }
 
-  template <class Narrow>
-  HWY_INLINE Words widened(const Narrow* from) {
-    if constexpr (sizeof(Narrow) == 4) {
-      return hn::LoadU(kWord, from);
-    } else {
-      return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<Narrow, decltype(kWord)>(), from));
-    }
+template <class Narrow>
+HWY_INLINE Words widened(const Narrow* from) {
+  if constexpr (sizeof(Narrow) == 4) {
+    return hn::LoadU(kWord, from);
+  } else {
+    return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<Narrow, decltype(kWord)>(), from));
   }
+}
 
 template <class Weight>
 struct Chunk {
-  // By synapse. Past the last, targets are 0.
+  // By synapse. Those past the last have target 0, and a run that makes them send nothing.
   alignas(64) std::uint32_t targets[kChunk];  // counting from the strip's first
   alignas(64) Weight weights[kChunk];
   alignas(64) std::uint8_t owners[kChunk];  // the runs
@@ -67,6 +67,7 @@ struct Chunk {
   HWY_NOINLINE void fill(const BulkJob& job, const Weight* all, std::span<const Run> runs) {
     const Bundle& shape = job.synapses.shape;
     const Generator generator(shape.key, {0, 0, shape.strips_before() + job.strip, 0});
+    const NeuronRange slots = shape.slots_of_strip(job.strip);
     const std::uint16_t* stored = job.synapses.targets.data();
     const RowTerms* visits = job.visits.data();
     std::uint32_t at = 0;
@@ -84,7 +85,7 @@ struct Chunk {
       const hn::CappedTag<std::uint8_t, kRun> bytes;
       for (std::uint32_t lane = 0; lane < kRun; lane += hn::MaxLanes(bytes))
         hn::StoreU(hn::Set(bytes, owner), bytes, owners + at + lane);
-      seeds[owner] = visit.seed;
+      seeds[owner] = dither_of(visit.seed, slots.first);
       scales[owner] = std::bit_cast<std::uint32_t>(visit.scale);
       limits[owner] = visit.limit;
       depressions[owner] = std::bit_cast<std::uint32_t>(visit.depression);
@@ -92,9 +93,11 @@ struct Chunk {
       at += run.size;
     }
     size = at;
+    scales[runs.size()] = 0;
+    limits[runs.size()] = INT32_MAX;
     std::fill_n(targets + at, kLanes, 0);
     std::fill_n(owners + at, kLanes, runs.size());
-    if (stored == nullptr) choose_targets(shape.slots_of_strip(job.strip).size());
+    if (stored == nullptr) choose_targets(slots.size());
   }
 
   HWY_INLINE void put_back(Weight* all, std::span<const Run> runs) const {
@@ -107,7 +110,7 @@ struct Chunk {
       hn::Store(values, kWord, weights + at);
     } else {
       const hn::Rebind<Weight, decltype(kWord)> narrow;
-      hn::Store(hn::DemoteTo(narrow, hn::BitCast(kInt, values)), narrow, weights + at);
+      hn::Store(hn::TruncateTo(narrow, values), narrow, weights + at);
     }
   }
 

@@ -86,13 +86,16 @@ void PlasticProjection::locate() {
   const std::size_t rows = due_.size();
   places_.resize((strips + 1) * rows);
   for (std::size_t first = 0; first < rows; first += kLocatedAtOnce) {
-    const std::span<const RowTerms> some = std::span(terms_.rows).subspan(first, std::min(kLocatedAtOnce, rows - first));
+    const std::span<const RowTerms> some =
+        std::span(terms_.rows).subspan(first, std::min(kLocatedAtOnce, rows - first));
     Burst burst;
     for (const RowTerms& terms : some) burst.add(&synapses_.starts[terms.row * strips], strips + 1);
     burst.fetch();
     for (std::size_t strip = 0; strip <= strips; ++strip) {
       std::ranges::transform(some, &places_[strip * rows + first],
-                             [strips, starts = &synapses_.starts[strip]](const RowTerms& terms) { return starts[terms.row * strips]; });
+                             [strips, starts = &synapses_.starts[strip]](const RowTerms& terms) {
+                               return starts[terms.row * strips];
+                             });
     }
   }
 }
@@ -132,8 +135,9 @@ Tally PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, co
   std::vector<Leftover>& leftovers = scratch.leftovers;
   leftovers.clear();
   const std::uint32_t* firsts = &places_[strip * due_.size() + rows.first];
-  Tally tally = engine::visit_in_bulk({synapses_, strip, std::span(terms_.rows).subspan(rows.first, rows.size()), firsts, firsts + due_.size(),
-                                       terms_.pairs ? &*terms_.pairs : nullptr, stores_, sums, leftovers});
+  Tally tally = engine::visit_in_bulk(
+      {synapses_, strip, std::span(terms_.rows).subspan(rows.first, rows.size()), firsts,
+       firsts + due_.size(), terms_.pairs ? &*terms_.pairs : nullptr, stores_, sums, leftovers});
   for (std::size_t next = 0, fetched = 0; next < leftovers.size(); ++next) {
     for (; fetched < std::min(next + kFetchedAhead, leftovers.size()); ++fetched)
       rule_->prefetch(leftovers[fetched].slot);
