@@ -44,6 +44,12 @@ std::string quoted_for_csv(std::string_view text) {
 
 std::string describe(const entry::Move& move, const Setup& setup) {
   MYELIN_WELL_FORMED(move.module < setup.model.part_count());
+  if (move.reserve) {
+    return fmt::format("module {} has {}", setup.model.part_name(move.module),
+                       *move.reserve < setup.nodes.size()
+                           ? "its reserve on " + setup.nodes[*move.reserve].name
+                           : "no reserve");
+  }
   std::vector<std::string> holders;
   for (const Holder& holder : move.holders) {
     MYELIN_WELL_FORMED(holder.node < setup.nodes.size());

@@ -56,6 +56,20 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
   return run;
 }
 
+// Without them, the tails of so many neurons take over 50 ms to reach a stand-in. Loopback takes no time.
+bool needs_reserves(const Setup& setup) {
+  constexpr std::size_t kFewNeurons = 25'000;
+  const auto is_local = [](const NodeSpec& node) { return node.host == kLoopback; };
+  if (!setup.options.paced || setup.options.copies == 1 || std::ranges::all_of(setup.nodes, is_local))
+    return false;
+  std::vector<std::size_t> neurons(setup.nodes.size());
+  for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
+    for (const NodeId home : setup.plan.homes[module])
+      neurons[home] += setup.model.part(module).neurons.size();
+  }
+  return std::ranges::max(neurons) > kFewNeurons;
+}
+
 void refuse_for(const std::string& shortage) {
   if (!shortage.empty()) throw InputError(shortage);
 }
@@ -182,6 +196,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     Planning planning = plan_model(setup.model, cluster, options.machines, setup.options.paced);
     refuse_for(planning.shortage);
     setup.plan = std::move(planning.plan);
+    setup.options.reserves = !options.no_reserves && needs_reserves(setup);
   };
   plan();
 

@@ -93,6 +93,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
                    "How far a module may be ahead of the clock (default: 8)");
   add_number(command, "--seed", options.seed, std::uint64_t{0}, UINT64_MAX, "Replaces the model's seed");
   command.add_flag("--stay", options.stay, "Move modules only when a node fails, and never for their load");
+  command.add_flag("--no-reserves", options.no_reserves,
+                   "Spare the network a third copy of recent ticks; readers wait longer in a failure");
   const auto store_snapshots = [&options](const std::vector<std::string>& ticks) {
     for (const std::string& tick : ticks)
       options.snapshots.push_back(number_within("--snapshot-at", tick, Tick{0}, kMaxTick));

@@ -40,8 +40,9 @@ struct LaunchOptions {
   bool lockstep = false;
   Nanos lead = RunOptions().lead;
   std::optional<std::uint64_t> seed;  // replaces the model's
-  bool stay = false;                  // modules move only for failures
-  bool rover = false;                 // keeps `myelin rover RUN` running beside the nodes
+  bool no_reserves = false;
+  bool stay = false;   // modules move only for failures
+  bool rover = false;  // keeps `myelin rover RUN` running beside the nodes
   std::vector<Tick> snapshots;
   bool view = false;  // serves the view for as long as the command runs
   bool json = false;  // of `check`

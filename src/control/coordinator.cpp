@@ -7,6 +7,7 @@
 #include "control/notes.h"
 #include "control/padding.h"
 #include "control/repair.h"
+#include "control/reserves.h"
 #include "control/saving.h"
 #include "control/time_outs.h"
 
@@ -218,6 +219,7 @@ void Coordinator::review() {
   if (change && log_.replace_member(change->out, change->in)) return;
   Rebalancing rebalancing = rebalancer_.replace_slow_nodes();
   if (rebalancing.place.moves.empty()) rebalancing.place = repair_placement(context_, detector_);
+  if (rebalancing.place.moves.empty()) rebalancing.place = choose_reserves(context_, detector_);
   if (rebalancing.place.moves.empty()) rebalancing = rebalancer_.review();
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
   if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));

@@ -257,6 +257,8 @@ void Ledger::take(const entry::Place& place) {
   for (const entry::Move& move : place.moves) {
     placement_.holders[move.module] = move.holders;
     if (!move.homes.empty()) placement_.new_homes[move.module] = move.homes;
+    if (move.reserve) placement_.reserves[move.module] = *move.reserve;
+    if (move.reserve == kNoNode) placement_.reserves.erase(move.module);
   }
   placement_.version = progress_.entries;
 }

@@ -15,6 +15,7 @@ namespace {
 constexpr Nanos kSteadyTime = 2 * kSecond;
 constexpr double kStandbyShare = 0.05;  // of a computing copy's work
 constexpr double kMsForEachHeldModule = 0.05;
+constexpr double kHeadStart = 0.8;
 // A third holder trails the two that move the saved mark.
 constexpr Tick kCloseEnough = 4 * kBlockTicks;
 
@@ -134,14 +135,16 @@ class PlacementRepair {
   NodeId substitute(std::size_t slot) {
     const auto cost = [&](NodeId node) {
       const NodeSpec& spec = run_.nodes[node];
-      const bool holds = std::ranges::find(nodes_, node) != nodes_.end();
+      // A reserve was not chosen for computing, so its head start counts only for a little.
+      const bool is_reserve = node == context_.placement.reserve(module_);
+      const bool holds = !is_reserve && std::ranges::find(nodes_, node) != nodes_.end();
       const bool same_zone = !spec.zone.empty() && spec.zone == twin_of(slot).zone;
       const double load = load_with_module(node, slot);
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
       return std::tuple(computes(slot) && !has_memory(node), !holds, same_zone, load > 1,
                         alone_[node] || detector_.ever_slow(node), load > kFullLoad, is_member,
-                        strain_with_module(node, slot));
+                        strain_with_module(node, slot) * (is_reserve ? kHeadStart : 1));
     };
     NodeId best = kNoNode;
     decltype(cost(best)) best_cost;
@@ -160,12 +163,14 @@ class PlacementRepair {
     return best;
   }
 
-  // It only stores the twin's blocks, so that saving goes on. If the slot's holder stays silent, it is the
-  // substitute, and has the tail already.
+  // It only stores the twin's blocks, so that saving goes on. If the slot's holder stays silent, it is
+  // usually the substitute too.
   void add_stand_in(std::size_t slot) {
     const auto stands_in = [&](NodeId node) { return sound(node) && apart(node, slot); };
     if (!computes(1 - slot) || !sound(nodes_[1 - slot]) || std::ranges::any_of(nodes_, stands_in)) return;
-    if (const NodeId node = substitute(slot); node != kNoNode) nodes_.push_back(node);
+    const NodeId reserve = context_.placement.reserve(module_);
+    const NodeId node = reserve != kNoNode && stands_in(reserve) ? reserve : substitute(slot);
+    if (node != kNoNode) nodes_.push_back(node);
   }
 
   // The holder that had the slot moves to the back.

@@ -11,6 +11,9 @@ namespace myelin {
 namespace {
 
 constexpr Tick kMostRecomputed = 512;
+constexpr Tick kUsualSavingLag = 4 * kBlockTicks;
+// For the time-out, and for a substitute to build its module and catch up.
+constexpr Nanos kYouth = 3 * kSecond;
 
 }  // namespace
 
@@ -20,13 +23,21 @@ Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module)
       port_(port),
       module_(module),
       chunk_store_(context, module, tail().start()),
-      shipper_(context) {}
+      shipper_(context),
+      young_until_(context.running() && context.run->options.paced ? context.now + kYouth : INT64_MIN) {}
 
 CopyFacts::Tail Copy::tail_state() const {
-  const Tick saved = context_.progress.saved;
-  if (!starts_early_enough(tail(), context_.run->options.first_tick, saved) || pages_.lost(tail()))
-    return CopyFacts::Tail::kUnusable;
-  return tail().reach() < saved ? CopyFacts::Tail::kShortOfSaved : CopyFacts::Tail::kReachesSaved;
+  return pages_.lost(tail()) ? CopyFacts::Tail::kUnusable : state_of_tail(context_, tail());
+}
+
+bool Copy::young() const { return context_.running() && context_.now < young_until_; }
+
+// They come from the same twin over the same wire, and saving waits only for the tail.
+bool Copy::old_chunks_wait() const {
+  if (!context_.running()) return false;
+  const bool level = computation_ && computation_->live() && !late_ && !saving_lags_;
+  return (young() && !level) || stands_in() ||
+         (fetcher_.has_source() && tail().end() + kLongestReach < context_.progress.saved);
 }
 
 CopyFacts Copy::facts() const {
@@ -40,7 +51,9 @@ CopyFacts Copy::facts() const {
                   .full = !has_room(tail(), saved, learns_),
                   .unconfirmed = confirmed().tick + kChunkTicks <= std::min(saved, tail().end()),
                   .runner = CopyFacts::Runner::kNone,
-                  .late = late_};
+                  .late = late_,
+                  .blocks_first = young() && !learns_ &&
+                                  (saving_lags_ || (role() == HolderRole::kExtra && !holder->computes))};
   if (computation_) {
     facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
     facts.far_behind = computation_->tick() + kMostRecomputed < std::max(tail().end(), saved);
@@ -110,6 +123,7 @@ void Copy::start_or_stop_runner() {
 }
 
 void Copy::watch_pace(Tick paced_limit) {
+  saving_lags_ = context_.progress.saved + kUsualSavingLag < paced_limit;
   late_ = false;
   if (!computation_ || !context_.run->options.paced) return;
   const Tick to_spare = computation_->tick() + kBlockTicks - paced_limit;
@@ -140,10 +154,7 @@ void Copy::keep_record() {
     });
   }
   prune();
-  if (chunk_store_.checked() == chunk_store_.archived() || !held()) return;
-  // Old chunks come from the same twin over the same connection, and saving waits only for the tail.
-  if (fetcher_.has_source() && context_.running() && tail().end() + kLongestReach < context_.progress.saved)
-    return;
+  if (chunk_store_.checked() == chunk_store_.archived() || !held() || old_chunks_wait()) return;
   std::vector<NodeId> holders;
   for (const Holder& holder : context_.placement.holders[module_]) holders.push_back(holder.node);
   chunk_store_.poll(holders);

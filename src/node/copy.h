@@ -30,6 +30,9 @@ class Copy {
 
   HolderRole role() const { return context_.placement.role(module_, context_.self); }
   bool held() const { return role() != HolderRole::kNone; }
+  bool stands_in() const {
+    return role() == HolderRole::kExtra && context_.placement.reserve(module_) == context_.self;
+  }
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const { return !held() && tail().reach() < context_.progress.saved && all_archived(); }
   bool settled() const;
@@ -57,6 +60,8 @@ class Copy {
   // Until its base is whole, it counts the pages of the checkpoint that is to be.
   std::uint32_t files_lacking() const;
   CopyFacts::Tail tail_state() const;
+  bool young() const;
+  bool old_chunks_wait() const;
   CopyFacts facts() const;
 
   void start_or_stop_runner();
@@ -78,7 +83,10 @@ class Copy {
   std::optional<Computation> computation_;
   Confirmation confirmation_{context_, log_, module_};
   TailFetcher fetcher_{context_, module_};
-  bool late_ = false;  // at the last poll
+  const Nanos young_until_;
+  // At the last poll.
+  bool late_ = false;
+  bool saving_lags_ = false;
 };
 
 }  // namespace myelin

@@ -57,6 +57,10 @@ void Participant::from_node(NodeId from, Message& message) {
   const auto to_copy = [&](ModuleId module, auto& about) {
     if (Copy* copy = copy_of(module)) copy->receive(from, about);
   };
+  const auto to_tail = [&](auto& about) {
+    const auto reserve = reserves_.find(about.module);
+    reserve == reserves_.end() ? to_copy(about.module, about) : reserve->second.receive(from, about);
+  };
   std::visit(Overloaded{
                  [&](const msg::Consensus& consensus) { member_.receive(from, consensus); },
                  [&](msg::Reports& reports) {
@@ -64,10 +68,10 @@ void Participant::from_node(NodeId from, Message& message) {
                    reports.to_relay ? reporter_.relay(from, reports) : member_.receive(from, reports);
                  },
                  [&](const msg::ClockProbe& probe) { member_.receive(from, probe); },
-                 [&](const msg::StatePiece& piece) { to_copy(piece.module, piece); },
+                 [&](const msg::StatePiece& piece) { to_tail(piece); },
                  [&](const msg::Invite& /*invite*/) { reporter_.invited(from); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
-                 [&](msg::Shipment& shipment) { to_copy(shipment.module, shipment); },
+                 [&](msg::Shipment& shipment) { to_tail(shipment); },
                  [&](msg::Items& items) {
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
@@ -103,8 +107,24 @@ void Participant::follow_placement() {
   placement_version_ = context_.placement.version;
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (context_.placement.find(module, context_.self) == nullptr || copies_.contains(module)) continue;
-    log_.put(module, empty_tail(context_.run->options, module));
+    auto reserve = reserves_.extract(module);
+    log_.put(module,
+             reserve ? std::move(reserve.mapped()).take() : empty_tail(context_.run->options, module));
     open_copy(module);
+  }
+  reserved_.clear();
+  for (const auto& [module, node] : context_.placement.reserves) {
+    if (node == context_.self) reserved_.push_back(module);
+  }
+}
+
+void Participant::poll_reserves() {
+  const auto wanted = [&](ModuleId module) {
+    return context_.running() && !copies_.contains(module) && std::ranges::binary_search(reserved_, module);
+  };
+  std::erase_if(reserves_, [&](const auto& reserve) { return !wanted(reserve.first); });
+  for (const ModuleId module : reserved_) {
+    if (wanted(module)) reserves_.try_emplace(module, context_, module).first->second.poll();
   }
 }
 
@@ -135,6 +155,7 @@ void Participant::poll_parts() {
   port_.follow(member_.ledger());
   follow_placement();
   if (reporter_.informed()) poll_copies(port_.paced_limit());
+  poll_reserves();
   port_.flush();
   log_.poll();
   server_.poll();
@@ -155,12 +176,13 @@ void Participant::poll_copies(Tick limit) {
   }
 }
 
-// A copy that is behind the saved mark, or is not meant to stay, holds nothing up.
+// A copy that is behind the saved mark, or neither stays nor stands in, holds nothing up.
 Tick Participant::synced() const {
   Tick least = kMaxTick;
   for (const auto& [module, copy] : copies_) {
     const Tick durable = log_.durable(module);
-    if (stays(copy.role()) && durable >= context_.progress.saved) least = std::min(least, durable);
+    const bool needed = stays(copy.role()) || copy.stands_in();
+    if (needed && durable >= context_.progress.saved) least = std::min(least, durable);
   }
   if (context_.run->options.lockstep) least = std::min(least, context_.progress.stepped());
   return least;

@@ -4,6 +4,7 @@
 #include "node/file_server.h"
 #include "node/record_server.h"
 #include "node/reporter.h"
+#include "node/reserve.h"
 
 namespace myelin {
 
@@ -44,6 +45,7 @@ class Participant {
   void follow_placement();
   void poll_parts();
   void poll_copies(Tick limit);
+  void poll_reserves();
   Tick synced() const;
   std::string trouble() const;
   void report();
@@ -56,10 +58,12 @@ class Participant {
   TickPort port_{context_};
   InputLogMember member_;
   std::map<ModuleId, Copy> copies_;
+  std::map<ModuleId, Reserve> reserves_;  // of modules that it has no copy of
   RecordServer server_;
   FileServer file_server_{context_, copies_};
   Reporter reporter_;
 
+  std::vector<ModuleId> reserved_;  // by the placement
   std::int64_t placement_version_ = -1;
   OutcomeVersion stored_outcome_{-1, 0};
   std::optional<std::int64_t> recalled_entries_;  // of the outcome on disk at the start, once that is read

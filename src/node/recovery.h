@@ -18,8 +18,10 @@ struct CopyFacts {
   bool full = false;         // the tail may not grow
   bool unconfirmed = false;  // a whole chunk of its saved ticks has yet to be matched with a saved digest
   Runner runner = Runner::kLive;
-  bool late = false;        // the runner trails the clock by over a block
-  bool far_behind = false;  // it has more to recompute than a checkpoint is worth
+  bool late = false;          // the runner trails the clock by over a block
+  bool far_behind = false;    // it has more to recompute than a checkpoint is worth
+  bool blocks_first = false;  // it is a new holder, and saving may wait for the blocks on its twin's wire
+  bool in_reserve = false;
 };
 
 enum class CopyState : std::uint8_t {
@@ -70,6 +72,7 @@ enum class WantedCheckpoints : std::uint8_t { kNone, kAnyNewer, kOneInAChunk };
 // A checkpoint is as large as many blocks, and saving waits for the blocks behind it. A copy that trails by
 // little makes its own, and a holder on its way out needs only enough of them to prune.
 constexpr WantedCheckpoints checkpoints_wanted(const CopyFacts& copy) {
+  if (copy.blocks_first) return WantedCheckpoints::kNone;
   if (copy.runner != CopyFacts::Runner::kNone)
     return copy.far_behind ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kNone;
   return stays(copy.role) ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kOneInAChunk;

@@ -8,79 +8,106 @@ namespace myelin {
 namespace {
 
 constexpr std::size_t kMaxBacklog = 1 << 20;
+// Less, so that pieces never keep blocks out.
+constexpr std::size_t kMaxBacklogForPieces = 256 << 10;
 // The asker renews its fetch with each block that it finishes, so one block ahead could be a dead heat.
 constexpr Tick kFarAhead = 2 * kBlockTicks;
 constexpr Nanos kBacklogWait = 2 * kMillisecond;
+constexpr Nanos kCrossingTime = 500 * kMillisecond;
 constexpr std::size_t kMostEncodedBetweenTicks = 256 << 10;
+// A tail spans up to two chunks. A reserve would never catch up with one that grows faster than this.
+constexpr std::size_t kMostReserveBytes = 2 * kChunkTicks * kTrickleBytesPerTick;
 
 }  // namespace
 
 void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
   Asker& asker = askers_[from];
   // A large shipment takes longer than the asker waits before it asks again.
-  const bool under_way = asker.shipment || asker.encoding || context_.host.backlog(from, Channel::kBulk) > 0;
-  if (under_way && fetch.fields() == std::as_const(asker.fetch).fields()) return;
-  asker.fetch = fetch;
-  asker.waiting = true;
+  const bool under_way = asker.held_up() || context_.host.backlog(from, asker.channel()) > 0;
+  const msg::Fetch before = std::exchange(asker.fetch, fetch);
+  const bool promoted = fetch.in_reserve != before.in_reserve;
+  if (promoted) asker.transfer.reset();
+  if (promoted || !under_way || fetch.from != before.from || fetch.reach != before.reach)
+    asker.waiting = true;
 }
 
 void Shipper::poll(const Tail& tail, Tick confirmed) {
   for (auto& [node, asker] : askers_) {
-    if (asker.waiting && !asker.shipment && !asker.encoding) prepare(node, asker, tail, confirmed);
-    // After the ticks that are being computed now, but not after all later ones: saving may wait for it.
-    if (asker.shipment && send_pieces(node, asker))
-      send(node, asker, *std::exchange(asker.shipment, std::nullopt), tail.end() + kBlockTicks);
+    if (asker.waiting && !asker.held_up()) answer(node, asker, tail, confirmed);
+    if (asker.transfer && !asker.encoding) send_piece(node, asker, tail);
   }
 }
 
-bool Shipper::congested(NodeId to) {
-  if (context_.host.backlog(to, Channel::kBulk) <= kMaxBacklog) return false;
+bool Shipper::congested(NodeId to, const Asker& asker, std::size_t most_bytes) {
+  if (context_.host.backlog(to, asker.channel()) <= most_bytes) return false;
   context_.wake_at(context_.now + kBacklogWait);
   return true;
 }
 
-void Shipper::prepare(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) {
+void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) {
   const Tick saved = context_.progress.saved;
-  const Tick ahead = tail.reach() - std::max(asker.fetch.from, asker.fetch.reach);
-  if (ahead < (asker.fetch.only_if_ahead ? kFarAhead : 1)) return;
-  const bool afresh = asker.fetch.from < tail.start();
-  if ((afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) || congested(to))
-    return;
-  asker.shipment = pack_shipment(tail, asker.fetch, saved, confirmed);
-  if (!asker.shipment) return;
+  msg::Fetch fetch = asker.fetch;
+  const Tick ahead = tail.reach() - std::max(fetch.from, fetch.reach);
+  if (ahead < (fetch.only_if_ahead ? kFarAhead : 1)) return;
+  if (fetch.in_reserve && tail.bytes() > kMostReserveBytes) return;
+  const bool afresh = fetch.from < tail.start();
+  if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) return;
+  if (congested(to, asker, kMaxBacklog)) return;
+
+  if (afresh) asker.transfer.reset();
+  if (asker.transfer) fetch.checkpoint = kMaxTick;
+  if (context_.now < asker.sent_at + kCrossingTime)
+    fetch.checkpoint = std::max(fetch.checkpoint, asker.sent_checkpoint);
+  std::optional<msg::Shipment> shipment = pack_shipment(tail, fetch, saved, confirmed);
+  if (!shipment) return;
   asker.waiting = false;
-  asker.large = split_off_state(*asker.shipment);
-  asker.offset = 0;
+  if (!ends_with_large_checkpoint(*shipment)) return send(to, asker, std::move(*shipment), tail);
+
+  // Saving may be waiting for the blocks, so they go first, and go on between the pieces.
+  if (!afresh || shipment->checkpoints.size() > 1) {
+    msg::Shipment later{.module = fetch.module,
+                        .saved = saved,
+                        .checkpoints = {shipment->checkpoints.back()},
+                        .blocks = {shipment->blocks.back()}};
+    shipment->checkpoints.pop_back();
+    send(to, asker, std::exchange(*shipment, std::move(later)), tail);
+  }
+  CheckpointPtr checkpoint = split_off_state(*shipment);
+  asker.transfer = {std::move(checkpoint), std::move(*shipment)};
 }
 
-// One in each poll, so that ticks go on in between. True once all have gone.
-bool Shipper::send_pieces(NodeId to, Asker& asker) {
-  if (!asker.large) return true;
-  if (congested(to)) return false;
-  msg::StatePiece piece = piece_of(*asker.large, asker.offset);
-  asker.offset += piece.bytes.size();
-  context_.send(to, std::move(piece), Channel::kBulk);
-  if (asker.offset == bytes_in_pieces(*asker.large)) asker.large.reset();
+// One in each poll, so that ticks go on in between.
+void Shipper::send_piece(NodeId to, Asker& asker, const Tail& tail) {
+  if (congested(to, asker, kMaxBacklogForPieces)) return;
+  Transfer& transfer = *asker.transfer;
+  msg::StatePiece piece = piece_of(*transfer.checkpoint, transfer.offset);
+  transfer.offset += piece.bytes.size();
+  context_.send(to, std::move(piece), asker.channel());
   context_.wake_at(context_.now + 1);
-  return !asker.large;
+  if (transfer.offset < bytes_in_pieces(*transfer.checkpoint)) return;
+  asker.sent_checkpoint = transfer.checkpoint->tick;
+  asker.sent_at = context_.now;
+  send(to, asker, std::move(transfer.shipment), tail);
+  asker.transfer.reset();
 }
 
-void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, Tick rank) {
+void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& tail) {
   std::size_t bytes = 0;
   for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
   for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();
-  if (bytes <= kMostEncodedBetweenTicks) return context_.send(to, std::move(shipment), Channel::kBulk);
+  if (bytes <= kMostEncodedBetweenTicks) return context_.send(to, std::move(shipment), asker.channel());
 
   asker.encoding = true;
   const auto message = std::make_shared<Bytes>();
+  // After the ticks that are being computed now, but not after all later ones: saving may wait for it.
   context_.host.compute(
-      rank,
+      tail.end() + kBlockTicks,
       [message, envelope = Envelope{context_.run->id, std::move(shipment)}](Parallel& /*parallel*/) {
         *message = encode_envelope(envelope);
       },
-      lifeline_.guard([this, to, message, &asker] {
+      lifeline_.guard([this, to, message, &asker, channel = asker.channel()] {
         asker.encoding = false;
-        context_.send_encoded(to, std::move(*message), Channel::kBulk);
+        context_.send_encoded(to, std::move(*message), channel);
       }));
 }
 

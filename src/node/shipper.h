@@ -8,7 +8,7 @@
 
 namespace myelin {
 
-// Answers the fetches of a module's other holders, at the least cost to this node's own ticks.
+// Answers the fetches of a module's other holders and of its reserve, at the least cost to this node's ticks.
 class Shipper {
  public:
   explicit Shipper(RunContext& context) : context_(context) {}
@@ -17,19 +17,29 @@ class Shipper {
   void poll(const Tail& tail, Tick confirmed);
 
  private:
-  struct Asker {
-    msg::Fetch fetch;
-    bool waiting = false;
-    bool encoding = false;
-    std::optional<msg::Shipment> shipment;  // goes once `large` has
-    CheckpointPtr large;                    // its state goes in pieces
+  // A large checkpoint, which goes in pieces, and the shipment that follows them.
+  struct Transfer {
+    CheckpointPtr checkpoint;
+    msg::Shipment shipment;
     std::size_t offset = 0;
   };
+  struct Asker {
+    msg::Fetch fetch{.from = kMaxTick};  // at first unlike any
+    bool waiting = false;
+    bool encoding = false;
+    std::optional<Transfer> transfer;
+    // A fetch that has crossed this checkpoint on the wire must not get it again.
+    Tick sent_checkpoint = 0;
+    Nanos sent_at = 0;
 
-  bool congested(NodeId to);
-  void prepare(NodeId to, Asker& asker, const Tail& tail, Tick confirmed);
-  bool send_pieces(NodeId to, Asker& asker);
-  void send(NodeId to, Asker& asker, msg::Shipment shipment, Tick rank);
+    Channel channel() const { return fetch.in_reserve ? Channel::kTrickle : Channel::kBulk; }
+    bool held_up() const { return encoding || (transfer && transfer->shipment.afresh); }
+  };
+
+  bool congested(NodeId to, const Asker& asker, std::size_t most_bytes);
+  void answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed);
+  void send_piece(NodeId to, Asker& asker, const Tail& tail);
+  void send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& tail);
 
   RunContext& context_;
   std::map<NodeId, Asker> askers_;

@@ -9,7 +9,8 @@ namespace myelin {
 namespace {
 
 constexpr std::size_t kFullShipment = 2 << 20;
-constexpr std::size_t kPieceBytes = 256 << 10;
+constexpr std::size_t kLargeCheckpoint = 512 << 10;
+constexpr std::size_t kPieceBytes = 128 << 10;
 
 }  // namespace
 
@@ -29,7 +30,7 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
   std::size_t bytes = 0;
   const auto add_checkpoint = [&] { bytes += shipment.checkpoints.emplace_back(*next++)->state.size(); };
   if (shipment.afresh) add_checkpoint();
-  while (!shipment.afresh && next != last && (*next)->tick <= fetch.checkpoint) ++next;
+  while (next != last && (*next)->tick <= fetch.checkpoint) ++next;
   do {
     bytes += shipment.blocks.emplace_back(tail.block_at(tick))->bytes();
     tick += kBlockTicks;
@@ -43,9 +44,11 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
 }
 
 // One that fills a shipment is always its last.
+bool ends_with_large_checkpoint(const msg::Shipment& shipment) {
+  return !shipment.checkpoints.empty() && shipment.checkpoints.back()->state.size() >= kLargeCheckpoint;
+}
+
 CheckpointPtr split_off_state(msg::Shipment& shipment) {
-  if (shipment.checkpoints.empty() || shipment.checkpoints.back()->state.size() < kFullShipment)
-    return nullptr;
   CheckpointPtr& last = shipment.checkpoints.back();
   shipment.pieced = true;
   Bytes rest = piece_of(*last, bytes_in_pieces(*last)).bytes;

@@ -17,8 +17,9 @@ bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved);
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
                                            Tick confirmed);
 
-// Takes all but the end of the state out of the shipment's last checkpoint, if that is too large for one
-// message, and returns the checkpoint as it was. Otherwise null.
+// Too large for one message.
+bool ends_with_large_checkpoint(const msg::Shipment& shipment);
+// Takes all but the end of the state out of that checkpoint, and returns it as it was.
 CheckpointPtr split_off_state(msg::Shipment& shipment);
 std::size_t bytes_in_pieces(const Checkpoint& checkpoint);
 msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset);

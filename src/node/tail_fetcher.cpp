@@ -1,5 +1,7 @@
 #include "node/tail_fetcher.h"
 
+#include "node/shipping.h"
+
 namespace myelin {
 namespace {
 
@@ -11,6 +13,12 @@ Tick checkpoints_after(const Tail& tail, WantedCheckpoints wanted) {
 }
 
 }  // namespace
+
+CopyFacts::Tail state_of_tail(const RunContext& context, const Tail& tail) {
+  const Tick saved = context.progress.saved;
+  if (!starts_early_enough(tail, context.run->options.first_tick, saved)) return CopyFacts::Tail::kUnusable;
+  return tail.reach() < saved ? CopyFacts::Tail::kShortOfSaved : CopyFacts::Tail::kReachesSaved;
+}
 
 void TailFetcher::fetch_from(NodeId source) {
   if (std::exchange(source_, source) != source) due_ = 0;
@@ -26,7 +34,7 @@ void TailFetcher::poll(const Tail& tail, const CopyFacts& copy) {
   context_.send(
       source_,
       msg::Fetch{module_, whole ? -1 : tail.end(), checkpoints_after(tail, checkpoints_wanted(copy)),
-                 action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach()},
+                 action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach(), copy.in_reserve},
       Channel::kBulk);
 }
 

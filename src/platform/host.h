@@ -9,8 +9,10 @@
 
 namespace myelin {
 
-// Separate connections, so that nothing urgent queues behind a checkpoint.
-enum class Channel : std::uint8_t { kUrgent, kBulk };
+// Separate connections, so that nothing urgent queues behind a checkpoint. The last is for what nobody waits
+// for: all of a node's trickles together are so slow and even that no frame queues behind them.
+enum class Channel : std::uint8_t { kUrgent, kBulk, kTrickle };
+inline constexpr std::size_t kTrickleBytesPerTick = 8 << 10;
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
 

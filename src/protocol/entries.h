@@ -118,8 +118,9 @@ struct Publish {
 struct Move {
   ModuleId module = 0;
   std::vector<Holder> holders;
-  Homes homes;  // from now on; empty if they stay
-  MYELIN_FIELDS(module, holders, homes)
+  Homes homes;                    // from now on; empty if they stay
+  std::optional<NodeId> reserve;  // likewise; kNoNode for none
+  MYELIN_FIELDS(module, holders, homes, reserve)
 };
 
 struct Place {

@@ -172,8 +172,9 @@ struct Fetch {
   Tick checkpoint = 0;  // the asker wants only later ones
   // The asker computes these ticks itself, and wants them only from a twin that is far ahead.
   bool only_if_ahead = false;
-  Tick reach = 0;  // of the asker's stub, if it has one
-  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach)
+  Tick reach = 0;           // of the asker's stub, if it has one
+  bool in_reserve = false;  // the answer may trickle
+  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach, in_reserve)
 };
 
 struct Shipment {

@@ -52,8 +52,10 @@ struct RunOptions {
   // For modules that learn: see pages.h. Only tests change these.
   std::uint32_t page_bytes = 1 << 20;
   Tick sweep_step = kChunkTicks;  // the time between their checkpoints is a multiple of this
+  bool reserves = false;          // a third node keeps each module's tail in memory
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
-                link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step)
+                link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
+                reserves)
 };
 
 // Except in lock-step only whole blocks are saved, so the last is computed past the run's end,

@@ -20,6 +20,11 @@ NodeId Placement::twin(ModuleId module, NodeId node) const {
   return stays(own) ? holders[module][own == HolderRole::kPrimary ? 1 : 0].node : kNoNode;
 }
 
+NodeId Placement::reserve(ModuleId module) const {
+  const auto found = reserves.find(module);
+  return found == reserves.end() ? kNoNode : found->second;
+}
+
 const Homes& Placement::homes(const Plan& plan, ModuleId module) const {
   const auto found = new_homes.find(module);
   return found == new_homes.end() ? plan.homes[module] : found->second;

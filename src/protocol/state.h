@@ -121,7 +121,9 @@ struct Placement {
   // By module, in the order of their roles.
   std::vector<std::vector<Holder>> holders;
   std::map<ModuleId, Homes> new_homes;  // in place of the plan's
-  MYELIN_FIELDS(version, holders, new_homes)
+  // Nodes that keep the module's tail in memory. One that is also an extra holder is standing in.
+  std::map<ModuleId, NodeId> reserves;
+  MYELIN_FIELDS(version, holders, new_homes, reserves)
 
   // Where a module belongs while all is well.
   const Homes& homes(const Plan& plan, ModuleId module) const;
@@ -130,6 +132,7 @@ struct Placement {
   // The primary and the secondary.
   Homes staying(ModuleId module) const { return {holders[module][0].node, holders[module][1].node}; }
   std::span<const Holder> extras(ModuleId module) const { return std::span(holders[module]).subspan(2); }
+  NodeId reserve(ModuleId module) const;  // or kNoNode
   // kNoNode unless the node stays.
   NodeId twin(ModuleId module, NodeId node) const;
 };

@@ -149,9 +149,23 @@ void Connection::flush() {
 
 void Connection::write() {
   if (awaiting_room_ || tls_lent_ || !socket_.is_open()) return;
+  if (next_turn_ == nullptr) return write_slice(kSliceBytes);
+  const std::size_t bytes = std::min(backlog(), kTrickleBytesPerTick);
+  if (bytes == 0) return;
+  const Clock::time_point turn = std::max(*next_turn_, Clock::now());
+  *next_turn_ = turn + std::chrono::nanoseconds(kTickLength * bytes / kTrickleBytesPerTick);
+  awaiting_room_ = true;
+  deadline_.expires_at(turn);
+  deadline_.async_wait([self = shared_from_this(), bytes](std::error_code) {
+    self->awaiting_room_ = false;
+    if (self->socket_.is_open()) self->write_slice(bytes);
+  });
+}
+
+void Connection::write_slice(std::size_t bytes) {
   Bytes& output = tls_.output();
-  while (!queue_.empty() && output.size() < kSliceBytes) {
-    const ByteView record = queue_.front(kTlsRecordBytes);
+  while (!queue_.empty() && output.size() < bytes) {
+    const ByteView record = queue_.front(std::min(kTlsRecordBytes, bytes - output.size()));
     if (!tls_.encrypt(record)) return;  // the session has failed, so digest() is closing the connection
     queue_.pop(record.size());
   }

@@ -33,6 +33,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Without `on_notice`, a notice closes the connection.
   void establish(const Tolerance& tolerance, OnMessage on_message, OnClosed on_closed,
                  OnMessage on_notice = nullptr);
+  // From now on it sends in small slices, and takes turns with the connections that share `next_turn`.
+  void trickle(Clock::time_point& next_turn) { next_turn_ = &next_turn; }
   bool established() const { return on_message_ != nullptr; }
 
   Socket& socket() { return socket_; }
@@ -55,9 +57,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void digest();
   bool deliver_some();
   void write();
+  void write_slice(std::size_t bytes);
 
   Socket socket_;
-  Timer deadline_;
+  Timer deadline_;  // of the opening, and later of its turn
   TaskThread& handshakes_;
   TlsSession tls_;
   Opening opening_;
@@ -65,6 +68,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   OnMessage on_notice_;
   OnClosed on_closed_;
   Tolerance tolerance_ = kUrgentTolerance;
+
+  Clock::time_point* next_turn_ = nullptr;
 
   SendQueue queue_;
   MessageReader reader_;

@@ -124,7 +124,7 @@ void Network::answer(const std::shared_ptr<Connection>& connection, const Greeti
     return;
   }
   const NodeId node = caller - addresses_.begin();
-  MYELIN_WELL_FORMED(node != station_.self && greeting.channel <= Channel::kBulk);
+  MYELIN_WELL_FORMED(node != station_.self && greeting.channel <= Channel::kTrickle);
   link(node, greeting.channel).answer(connection, greeting);
 }
 

@@ -40,7 +40,7 @@ class Network {
   std::vector<Address> addresses_;
   std::mt19937_64 random_;
   Station station_;
-  std::vector<std::array<std::unique_ptr<PeerLink>, 2>> links_;  // by node and channel, made when first used
+  std::vector<std::array<std::unique_ptr<PeerLink>, 3>> links_;  // by node and channel, made when first used
   std::unordered_map<Peer, std::shared_ptr<Connection>> clients_;
   Peer next_client_ = kFirstClient;
   std::optional<Listener> listener_;

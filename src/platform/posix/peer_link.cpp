@@ -118,6 +118,7 @@ void PeerLink::adopt(std::shared_ptr<Connection> connection, const Greeting& gre
         station_.ticks->with_datagrams([node = node_, kept = Bytes(notice.begin(), notice.end())](
                                            Datagrams& datagrams) { datagrams.receive_notice(node, kept); });
       });
+  if (channel_ == Channel::kTrickle) connection_->trickle(station_.next_trickle);
   if (station_.ticks != nullptr && channel_ == Channel::kUrgent) open_path(side);
   station_.note_error(node_, "");
   transmit(unconnected_);

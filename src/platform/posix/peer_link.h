@@ -22,6 +22,7 @@ struct Station {
   std::function<void(NodeId, const std::string&)> note_error;  // empty once connected
   std::uint64_t greetings = 0;
   TickLoop* ticks = nullptr;  // null in a client
+  Clock::time_point next_trickle{};
 
   Greeting greeting(NodeId to, const std::string& to_name, Channel channel) {
     return {kTransportVersion, self, to, channel, incarnation, ++greetings, name, to_name};

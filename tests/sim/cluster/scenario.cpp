@@ -122,6 +122,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
     setup.nodes.push_back({.name = name, .host = name, .threads = 2, .machine = node});
   }
   if (nodes > 3 && mode == Mode::kStorm && random.chance(0.1)) setup.nodes.back().machine = random.below(3);
+  setup.options.reserves = setup.options.paced && setup.options.copies == 2 && seed / 7 % 2 == 0;
   setup.options.fan_out = std::array{1, 1, 2, 6}[seed / 40 % 4];
   setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
                               setup.options.copies);

@@ -11,8 +11,7 @@ bool Network::reaches(const Machine& from, const Machine& to) const {
 }
 
 Network::Route Network::route(const Machine& from, Peer to, Channel channel) const {
-  const bool bulk = from.id() < nodes_ && !is_client(to) && channel == Channel::kBulk;
-  return {from.id(), to, bulk ? Channel::kBulk : Channel::kUrgent};
+  return {from.id(), to, from.id() < nodes_ && !is_client(to) ? channel : Channel::kUrgent};
 }
 
 Connection* Network::connect(Machine& from, Peer to, Channel channel) {

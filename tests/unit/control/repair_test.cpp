@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/losses.h"
+#include "control/reserves.h"
 #include "control/time_outs.h"
 #include "placement/memory.h"
 #include "unit/protocol/lone_node.h"
@@ -24,6 +25,7 @@ class RepairTest : public ::testing::Test, protected testing::LoneNode {
   static myelin::Setup with_copies(std::uint32_t computing) {
     myelin::Setup setup = testing::example_setup();
     setup.options.copies = computing;
+    setup.options.reserves = true;
     return setup;
   }
 
@@ -81,6 +83,35 @@ TEST_F(PacedRepairTest, ASuspectsStandInStoresAndThenBecomesItsSubstitute) {
   catch_up(0, 3).live = false;
   EXPECT_EQ(repaired(500 * kMillisecond), with_stand_in);
   EXPECT_EQ(repaired(200 * kMillisecond), (Holders{{3, true}, {1, true}, {0, false}}));
+}
+
+TEST_F(PacedRepairTest, TheReserveStandsInEvenWhereAnotherNodeWouldComputeBetter) {
+  context.placement.reserves[0] = 2;
+  up.erase(0);
+  EXPECT_EQ(repaired(kSuspicionTime), (Holders{{0, true}, {1, true}, {2, false}}));
+  catch_up(0, 2).live = false;
+  EXPECT_EQ(repaired(kSecond), (Holders{{3, true}, {1, true}, {2, false}, {0, false}}));
+}
+
+TEST_F(RepairTest, AReserveIsOnAThirdMachineAndIsReplacedOnlyIfItFails) {
+  const auto chosen = [&](Nanos time) {
+    wait(time);
+    const entry::Place place = choose_reserves(context, detector);
+    for (const entry::Move& move : place.moves) {
+      EXPECT_EQ(move.holders, context.placement.holders[move.module]);
+      context.placement.reserves[move.module] = move.reserve.value_or(0);
+    }
+    return place.moves.size();
+  };
+  EXPECT_EQ(chosen(kMillisecond), 2);
+  EXPECT_EQ(context.placement.reserve(0), 3);
+  EXPECT_EQ(chosen(kSecond), 0);
+  up.erase(3);
+  chosen(kSecond);
+  EXPECT_EQ(context.placement.reserve(0), 2);
+  EXPECT_EQ(context.placement.reserve(1), 0);
+  up.insert(3);
+  EXPECT_EQ(chosen(5 * kSecond), 0);
 }
 
 TEST_F(PacedRepairTest, AStandInGoesOnceTheSuspectHasCaughtUpAndIsNotCalledAgainSoon) {

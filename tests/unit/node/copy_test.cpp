@@ -94,7 +94,16 @@ TEST_F(CopyTest, AForkComparesInheritedBlocksOnlyAtTheirEnds) {
 
 TEST_F(CopyTest, AHolderOnItsWayOutAsksForOneCheckpointInAChunk) {
   context.placement.holders[0] = {{1, true}, {3, true}, {0, false}};
+  EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kMaxTick) << "it may be standing in";
+  run_for(3 * kSecond, [&] { poll(20); });
   EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kChunkTicks - 1);
+}
+
+TEST_F(CopyTest, ANewHolderAsksForNoCheckpointWhileSavingWaitsButNotForEver) {
+  context.progress.saved = 1024;
+  EXPECT_EQ(fetch_at(2000).value_or(msg::Fetch{}).checkpoint, kMaxTick);
+  run_for(3 * kSecond, [&] { poll(2000); });
+  EXPECT_EQ(fetch_at(2000).value_or(msg::Fetch{.checkpoint = -1}).checkpoint, 0);
 }
 
 }  // namespace

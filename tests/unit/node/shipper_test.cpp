@@ -68,6 +68,8 @@ TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
     EXPECT_NO_THROW(check_message(*context.run, message));
   }
 
+  EXPECT_TRUE(std::get<msg::Shipment>(sent.front().second).checkpoints.empty()) << "the blocks go first";
+  sent.erase(sent.begin());
   for (const std::size_t lost : {std::size_t{0}, std::size_t{3}, sent.size() - 2, sent.size()}) {
     StateAssembly assembly;
     for (std::size_t index = 0; index + 1 < sent.size(); ++index) {
@@ -75,9 +77,36 @@ TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
     }
     auto shipment = std::get<msg::Shipment>(sent.back().second);
     ASSERT_EQ(assembly.complete(0, shipment), lost == sent.size());
-    if (lost == sent.size())
-      EXPECT_TRUE(shipment.checkpoints.at(0)->fields() == std::as_const(checkpoint).fields());
+    if (lost < sent.size()) continue;
+    EXPECT_TRUE(shipment.checkpoints.at(0)->fields() == std::as_const(checkpoint).fields());
   }
+}
+
+TEST_F(ShipperTest, BlocksPassACheckpointThatIsUnderWayAndItGoesOnce) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  tail.extend(testing::block_at(0));
+  Checkpoint checkpoint = *testing::checkpoint_at(kBlockTicks);
+  checkpoint.state.resize(2'400'000);
+  tail.add(std::make_shared<Checkpoint>(checkpoint));
+  Shipper shipper(context);
+  // As an asker that has yet to get the checkpoint.
+  const auto fetch_next = [&](Nanos time) {
+    shipper.receive(1, {.module = 0, .from = tail.end()});
+    tail.extend(testing::block_at(tail.end()));
+    run_for(time, [&] { shipper.poll(tail, 0); });
+  };
+  backlogs[1] = 512 << 10;
+  for (int block = 0; block < 3; ++block) fetch_next(5 * kMillisecond);
+  EXPECT_EQ(sent.size(), 3);
+  backlogs.clear();
+  for (int block = 0; block < 3; ++block) fetch_next(50 * kMillisecond);
+
+  std::size_t checkpoints = 0;
+  for (const auto& [to, message] : sent) {
+    if (const auto* shipment = std::get_if<msg::Shipment>(&message))
+      checkpoints += shipment->checkpoints.size();
+  }
+  EXPECT_EQ(checkpoints, 1);
 }
 
 }  // namespace

@@ -119,7 +119,7 @@ TEST_F(Refusal, BadGreetings) {
         encode(Greeting{.version = 3, .from = 1, .from_name = "1", .to_name = "0"}),
         encode(Greeting{.from = 0, .from_name = "0", .to_name = "0"}),
         encode(Greeting{.from = 1, .from_name = "3", .to_name = "0"}),
-        encode(Greeting{.from = 1, .channel = Channel{2}, .from_name = "1", .to_name = "0"})}) {
+        encode(Greeting{.from = 1, .channel = Channel{3}, .from_name = "1", .to_name = "0"})}) {
     KeyHolder caller(options(kNoNode));
     caller.write(greeting);
     caller.write(text("smuggled"));
