@@ -240,12 +240,19 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Fail
 
 NodeId best_source(const RunContext& context, const FailureDetector& detector, ModuleId module, NodeId node) {
   NodeId best = kNoNode;
-  std::tuple<bool, bool, bool, Tick> best_merit;
+  // Sending a tail slows a machine's frames, so it is left to the one that is handing over, not to its twin.
+  NodeId leaving = kNoNode;
+  for (const std::size_t slot : {0, 1}) {
+    if (context.placement.homes(context.run->plan, module)[slot] == node)
+      leaving = context.placement.staying(module)[slot];
+  }
+  std::tuple<bool, bool, bool, bool, Tick> best_merit;
   for (const Holder& holder : context.placement.holders[module]) {
     const CopyStatus* status = detector.status(module, holder.node);
     if (holder.node == node || status == nullptr) continue;
     const bool current = detector.has_saved_state(module, holder.node);
-    const std::tuple merit(current, current && status->live, detector.healthy(holder.node), status->held);
+    const std::tuple merit(current, current && holder.node == leaving && !detector.suspected(leaving),
+                           current && status->live, detector.healthy(holder.node), status->held);
     if (best != kNoNode && merit <= best_merit) continue;
     best = holder.node;
     best_merit = merit;

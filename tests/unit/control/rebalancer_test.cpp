@@ -186,6 +186,7 @@ TEST_F(TrailingNodeTest, ComputesOnUntilOneSpareKeepsUpAndGetsNothingBack) {
   EXPECT_THAT(play(4 * kSecond), ElementsAre(HasSubstr("from n0 to n3: that node is too slow"),
                                              HasSubstr("from n0 to n3: that node is too slow")));
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 3, 3));
+  EXPECT_EQ(best_source(context, detector, 0, 3), 0) << "the twin has no time to spare";
   machines[3].lag = -8;
   play(kSecond);
   EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
