@@ -1,6 +1,7 @@
 """Times a model like `region` in Brian2's C++ standalone mode.
 
-It takes IF_curr_exp cells that share their parameters, fixed out-degrees and steady Poisson stimuli.
+It takes IF_curr_exp cells that share their parameters, fixed out-degrees and steady Poisson stimuli,
+and multiplicative STDP with time constants of 20 ms.
 """
 
 import math
@@ -18,6 +19,10 @@ dv/dt = (-v / tau_m + (exc + inh) / c_m) / ms : 1 (unless refractory)
 dexc/dt = -exc / tau_syn_E / ms : 1
 dinh/dt = -inh / tau_syn_I / ms : 1
 """
+# One trace for each neuron is Brian2's fastest STDP, though it leaves the delays out of the pairs.
+TRACE = "dtrace/dt = -trace / (20 * ms) : 1"
+DEPRESSION = "w = clip(w - {A_minus} * w * trace_post, 0, {w_max})\n"
+POTENTIATION = "w = clip(w + {A_plus} * ({w_max} - w) * trace_pre, 0, {w_max})"
 POISSON_SOURCES = 1000  # Brian2 draws a binomial count
 
 
@@ -30,11 +35,12 @@ def create(model: ModelFile) -> Any:
     if any((each.cell, each.params) != ("IF_curr_exp", first.params) for each in model.populations):
         raise ValueError("every population must be of the same IF_curr_exp cell")
     params = first.params
+    learns = any("plasticity" in each for each in model.all("projection"))
     cells = b2.NeuronGroup(
         model.size,
-        EQUATIONS,
+        EQUATIONS + (TRACE if learns else ""),
         threshold="v >= v_thresh - v_rest",
-        reset="v = v_reset - v_rest",
+        reset="v = v_reset - v_rest" + ("; trace += 1" if learns else ""),
         refractory=(math.ceil(params["tau_refrac"]) + 1) * b2.ms,  # Brian2 counts the spike's own tick
         method="exact",
         namespace=params | {"c_m": params["cm"]},  # to Brian2, cm is a length
@@ -48,11 +54,14 @@ def connect(model: ModelFile, cells: Any, projection: Table) -> Any:
     """Brian2 delivers after the update, as NEST does for these cells, so the delays carry over."""
     mean, sd = projection["weight"]["normal"]
     delay = projection["delay"]
+    rule = projection.get("plasticity")
     synapses = b2.Synapses(
         part(cells, model.group(projection["from"])),
         part(cells, model.group(projection["to"])),
         "w : 1",
-        on_pre="exc_post += w" if mean > 0 else "inh_post += w",
+        on_pre=(DEPRESSION.format(**rule) if rule else "")
+        + ("exc_post += w" if mean > 0 else "inh_post += w"),
+        on_post=POTENTIATION.format(**rule) if rule else None,
         delay=None if isinstance(delay, dict) else delay * b2.ms,
     )
     synapses.connect(j=f"k for k in sample(N_post, size={projection['connect']['fixed_outdegree']})")

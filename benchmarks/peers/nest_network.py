@@ -133,11 +133,22 @@ class NestNetwork:
         ((kind, count),) = rule.items()
         name, key = RANDOM_RULES[kind]
         synapse = {
-            "synapse_model": self.synapse_model,
+            "synapse_model": self._synapse_model(projection.get("plasticity"), targets),
             "weight": weight(projection["weight"], self._unit(targets)),
             "delay": delay(projection["delay"]),
         }
         nest.Connect(nodes(sources), nodes(targets), {"rule": name, key: count}, synapse)
+
+    def _synapse_model(self, plasticity: Table | None, targets: list[int]) -> str:
+        """Only STDP with time constants of 20 ms, in NEST's leanest form. Its delays are always dendritic."""
+        if plasticity is None:
+            return self.synapse_model
+        name = f"plastic{len(nest.synapse_models)}"
+        params = {key: float(plasticity[key]) for key in ("mu_plus", "mu_minus")}
+        params |= {"lambda": plasticity["A_plus"], "alpha": plasticity["A_minus"] / plasticity["A_plus"]}
+        params |= {"Wmax": plasticity["w_max"] * self._unit(targets)}
+        nest.CopyModel(self.synapse_model.replace("static_synapse", "stdp_synapse_hom"), name, params)
+        return name
 
     def _drive(self, to: str, poisson: Table) -> None:
         targets = self.model.group(to, takes_input=True)

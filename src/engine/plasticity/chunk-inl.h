@@ -9,7 +9,7 @@
 
 #include "engine/generator-inl.h"
 #include "engine/plasticity/bulk_kernels.h"
-#include "engine/synapse_draw-inl.h"
+#include "engine/plasticity/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
@@ -41,21 +41,13 @@ HWY_INLINE void copy_run(const Weight* from, std::uint32_t count, Weight* to) {
 #endif
 }
 
-template <class Narrow>
-HWY_INLINE Words widened(const Narrow* from) {
-  if constexpr (sizeof(Narrow) == 4) {
-    return hn::LoadU(kWord, from);
-  } else {
-    return hn::PromoteTo(kWord, hn::LoadU(hn::Rebind<Narrow, decltype(kWord)>(), from));
-  }
-}
-
 template <class Weight>
 struct Chunk {
-  // By synapse. Those past the last have target 0, and a run that makes them send nothing.
+  // By synapse. Those past the last have target 0, and the last run.
   alignas(64) std::uint32_t targets[kChunk];  // counting from the strip's first
   alignas(64) Weight weights[kChunk];
-  alignas(64) std::uint8_t owners[kChunk];  // the runs
+  alignas(64) std::uint32_t eligibilities[kChunk];  // floats
+  alignas(64) std::uint8_t owners[kChunk];          // the runs
   // By run.
   std::uint32_t seeds[kRuns + kLanes]{};
   std::uint32_t scales[kRuns + kLanes]{};
@@ -67,7 +59,7 @@ struct Chunk {
   HWY_NOINLINE void fill(const BulkJob& job, const Weight* all, std::span<const Run> runs) {
     const Bundle& shape = job.synapses.shape;
     const Generator generator(shape.key, {0, 0, shape.strips_before() + job.strip, 0});
-    const NeuronRange slots = shape.slots_of_strip(job.strip);
+    const NeuronRange slots = job.slots();
     const std::uint16_t* stored = job.synapses.targets.data();
     const RowTerms* visits = job.visits.data();
     std::uint32_t at = 0;
@@ -87,22 +79,30 @@ struct Chunk {
         hn::StoreU(hn::Set(bytes, owner), bytes, owners + at + lane);
       seeds[owner] = dither_of(visit.seed, slots.first);
       scales[owner] = std::bit_cast<std::uint32_t>(visit.scale);
-      limits[owner] = visit.limit;
+      limits[owner] = visit.limits;
       depressions[owner] = std::bit_cast<std::uint32_t>(visit.depression);
       starts[owner++] = at;
       at += run.size;
     }
     size = at;
-    scales[runs.size()] = 0;
-    limits[runs.size()] = INT32_MAX;
     std::fill_n(targets + at, kLanes, 0);
-    std::fill_n(owners + at, kLanes, runs.size());
+    std::fill_n(owners + at, kLanes, runs.size() - 1);
+    std::fill_n(weights + at, kLanes, 0);
     if (stored == nullptr) choose_targets(slots.size());
+    const auto* column = reinterpret_cast<const std::uint32_t*>(job.synapses.eligibilities.data());
+    if (column == nullptr) return;
+    for (const std::uint32_t* start = starts; const Run run : runs)
+      copy_run(column + run.place, run.size, eligibilities + *start++);
+    std::fill_n(eligibilities + at, kLanes, 0);
   }
 
-  HWY_INLINE void put_back(Weight* all, std::span<const Run> runs) const {
+  HWY_INLINE void put_back(const BulkJob& job, Weight* all, std::span<const Run> runs) const {
     for (const std::uint32_t* start = starts; const Run run : runs)
       copy_run(weights + *start++, run.size, all + run.place);
+    auto* column = reinterpret_cast<std::uint32_t*>(job.synapses.eligibilities.data());
+    if (column == nullptr) return;
+    for (const std::uint32_t* start = starts; const Run run : runs)
+      copy_run(eligibilities + *start++, run.size, column + run.place);
   }
 
   HWY_INLINE void set_weights(std::uint32_t at, Words values) {

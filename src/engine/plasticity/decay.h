@@ -1,11 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <numbers>
 
 #include "base/types.h"
 #include "engine/numerics.h"
 
 namespace myelin::engine {
+
+inline float octaves_in_a_tick(double tau) { return static_cast<float>(-std::numbers::log2e / tau); }
 
 // exp(-age / tau) for whole ages up to a limit, and 0 beyond.
 class Decay {

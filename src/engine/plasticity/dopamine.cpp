@@ -4,12 +4,15 @@
 
 #include "base/codec.h"
 #include "engine/plasticity/modulation.h"
-#include "engine/plasticity/pairing.h"
+#include "engine/plasticity/spike_codes.h"
 
 namespace myelin::engine {
 namespace {
 
 constexpr Tick kPeriod = 480;  // with short delays, the modulation's past then fits 512 places
+
+// For each tick of a channel's past. With fewer, the kernel's table takes longer than it saves.
+constexpr double kLeastSynapses = 20;
 
 // An eligibility has by then fallen to 2e-9.
 Settling settling_of(const Plasticity& plasticity) {
@@ -23,10 +26,20 @@ class Dopamine final : public PlasticityRule {
       : PlasticityRule(settling_of(context.plasticity)),
         spec_(context.plasticity),
         pairing_(context, kPeriod),
-        modulation_(context, kPeriod + pairing_.lead(context.projection.max_delay) + 2) {}
+        modulation_(context, kPeriod + pairing_.lead(context.projection.max_delay) + 2) {
+    if (context.projection.synapses() >= kLeastSynapses * kPeriod * modulation_.all_channels())
+      codes_.emplace(context, pairing_, kPeriod, false);
+  }
 
-  void open(Tick tick, const Intake& intake) override { modulation_.open(tick, intake); }
-  void close(Tick tick) override { pairing_.close(tick); }
+  void open(Tick tick, const Intake& intake) override {
+    tick_ = tick;
+    modulation_.open(tick, intake);
+    table_.clear();
+  }
+  void close(Tick tick) override {
+    pairing_.close(tick);
+    if (codes_) codes_->close(tick);
+  }
   float fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, float& trace) override {
     return pairing_.fire(age, trace);
   }
@@ -36,7 +49,18 @@ class Dopamine final : public PlasticityRule {
   void load(ByteView saved, Tick tick) override {
     auto [traces, channels] = decode<State>(saved);
     pairing_.load(traces, tick);
+    if (codes_) codes_->restore(tick);
     modulation_.load(std::move(channels));
+  }
+
+  bool has_kernel() const override { return codes_.has_value(); }
+  void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
+    if (table_.empty()) modulation_.tabulate(tick_ + 1, table_);
+    const SpikeCodes& codes = codes_.value();
+    terms.rule = DopamineTerms{codes.fill_in(rows, terms), octaves_in_a_tick(spec_.tau_c),
+                               modulation_.channels(),     table_.data(),
+                               modulation_.ages(),         codes.code(rows.front().stretch.to),
+                               codes.code(tick_ + 1)};
   }
 
   void change(const Stretch& stretch, const SynapseValues& values) const override {
@@ -65,6 +89,9 @@ class Dopamine final : public PlasticityRule {
   const Plasticity& spec_;
   Pairing pairing_;
   Modulation modulation_;
+  std::optional<SpikeCodes> codes_;
+  Tick tick_ = 0;
+  std::vector<DopamineSince> table_;  // of that tick, once it is needed
 };
 
 }  // namespace

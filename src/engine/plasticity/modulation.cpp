@@ -12,14 +12,15 @@ Modulation::Modulation(const RuleContext& context, Tick depth)
       modulator_(spec_.modulator.value()),
       least_(context.synapses.least),
       full_(context.synapses.full),
-      places_(std::bit_ceil<std::uint64_t>(depth + 2)),
-      decay_(spec_.tau_c, places_) {
+      ages_(depth + 1),
+      places_(std::bit_ceil(ages_ + 1)),
+      decay_(spec_.tau_c, places_),
+      all_channels_(modulator_.channels) {
   NeuronRange slots = context.synapses.shape.targets;
-  std::uint32_t channels = modulator_.channels;
   if (modulator_.sensor) {
     const Sensor& sensor = context.model.sensors[*modulator_.sensor];
     slots = context.layout.slots_of(sensor.to);
-    channels = sensor.channels;
+    all_channels_ = sensor.channels;
     sample_ = std::ranges::find(context.wiring.sensors, *modulator_.sensor) - context.wiring.sensors.begin();
     gain_ = sensor.gain;
   } else {
@@ -29,12 +30,12 @@ Modulation::Modulation(const RuleContext& context, Tick depth)
   of_level_ = exp_slope(-1 / spec_.tau_c - (spikes_ ? 1 / spec_.tau_n : 0)) / context.synapses.unit;
   of_baseline_ = exp_slope(-1 / spec_.tau_c) / context.synapses.unit * spec_.b;
 
-  const std::uint32_t width = slots.size() / channels;
+  const std::uint32_t width = slots.size() / all_channels_;
   channel_of_ = Divider(width);
   first_channel_ = channel_of_(context.synapses.slots.first - slots.first);
-  first_slot_ = slots.first + first_channel_ * width;
+  kept_ = {slots.first + first_channel_ * width, width};
   channels_.resize(
-      channel_of_(context.synapses.slots.last - 1 - first_slot_) + 1,
+      channel_of_(context.synapses.slots.last - 1 - kept_.first_slot) + 1,
       {0, std::vector<double>(places_), std::vector<double>(places_), std::vector<std::uint64_t>(places_)});
 }
 
@@ -70,7 +71,7 @@ void Modulation::open(Tick tick, const Intake& intake) {
 }
 
 void Modulation::follow(std::uint32_t slot, Tick from, Tick to, double& weight, double& eligibility) const {
-  const Channel& channel = channels_[channel_of_(slot - first_slot_)];
+  const Channel& channel = channels_[channel_of_(slot - kept_.first_slot)];
   const auto has_not_turned = [&](Tick tick) {
     return channel.turns[place_of(tick)] == channel.turns[place_of(from)];
   };
@@ -86,6 +87,20 @@ void Modulation::follow(std::uint32_t slot, Tick from, Tick to, double& weight, 
     weight = std::clamp(weight, least_, full_);
     eligibility *= left;
     from = until;
+  }
+}
+
+void Modulation::tabulate(Tick now, std::vector<DopamineSince>& table) const {
+  // Far past any bound, and its products stay numbers.
+  const auto narrowed = [](double value) { return static_cast<float>(std::clamp(value, -1e20, 1e20)); };
+  table.resize(channels_.size() * ages_);
+  for (DopamineSince* next = table.data(); const Channel& channel : channels_) {
+    for (Tick tick = now; tick > now - ages_; --tick) {
+      *next++ = {narrowed(channel.integrals[place_of(tick)]),
+                 narrowed(channel.variations[place_of(now)] - channel.variations[place_of(tick)]),
+                 static_cast<std::uint32_t>(channel.turns[place_of(tick - 1)]),
+                 static_cast<std::uint32_t>(channel.turns[place_of(tick)])};
+    }
   }
 }
 

@@ -30,6 +30,12 @@ class Modulation {
   // From the start of one tick to that of another, which is at most one after the open tick.
   void follow(std::uint32_t slot, Tick from, Tick to, double& weight, double& eligibility) const;
 
+  // For a kernel: the table of the channels that are kept, whose age 0 is the tick after the open one.
+  void tabulate(Tick now, std::vector<DopamineSince>& table) const;
+  std::uint32_t ages() const { return ages_; }
+  Channels channels() const { return kept_; }
+  std::uint32_t all_channels() const { return all_channels_; }
+
  private:
   std::size_t place_of(Tick tick) const { return tick & (places_ - 1); }
   void raise_levels(Tick tick, const Intake& intake);
@@ -38,6 +44,7 @@ class Modulation {
   const Modulator& modulator_;
   const double least_;
   const double full_;
+  const std::uint32_t ages_;
   const Tick places_;
   const Decay decay_;
   // A tick's integral for a level of 1, and for the baseline, in the weights' unit.
@@ -47,8 +54,9 @@ class Modulation {
   std::optional<SpikeFeed> spikes_;
   std::size_t sample_ = 0;  // which of a tick's, without spikes
   double gain_ = 0;
-  std::uint32_t first_slot_ = 0;  // of the first channel that is kept
-  std::uint32_t first_channel_ = 0;
+  std::uint32_t all_channels_;
+  std::uint32_t first_channel_ = 0;  // that is kept
+  Channels kept_;
   Divider channel_of_{1};
   std::vector<Channel> channels_;
 };

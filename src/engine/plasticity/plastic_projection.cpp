@@ -115,8 +115,8 @@ Load PlasticProjection::load_of(std::uint32_t strip) const {
 Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums) {
   // Records that are read in order come many times faster than those that synapses ask for.
   const NeuronRange slots = synapses_.shape.slots_of_strip(strip);
-  if (terms_.pairs && rows.size() * subrow_size(strip) > slots.size() / 8)
-    prefetch(terms_.pairs->records + (slots.first - synapses_.slots.first), slots.size());
+  if (terms_.records != nullptr && 8 * subrow_size(strip) * rows.size() > slots.size())
+    prefetch(terms_.records + (slots.first - synapses_.slots.first), slots.size());
   Tally tally;
   for (const bool spiking : {true, false}) {
     const NeuronRange some =
@@ -136,8 +136,8 @@ Tally PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, co
   leftovers.clear();
   const std::uint32_t* firsts = &places_[strip * due_.size() + rows.first];
   Tally tally = engine::visit_in_bulk(
-      {synapses_, strip, std::span(terms_.rows).subspan(rows.first, rows.size()), firsts,
-       firsts + due_.size(), terms_.pairs ? &*terms_.pairs : nullptr, stores_, sums, leftovers});
+      {synapses_, strip, terms_, std::span(terms_.rows).subspan(rows.first, rows.size()), firsts,
+       firsts + due_.size(), rows.first < spiking_, stores_, sums, leftovers});
   for (std::size_t next = 0, fetched = 0; next < leftovers.size(); ++next) {
     for (; fetched < std::min(next + kFetchedAhead, leftovers.size()); ++fetched)
       rule_->prefetch(leftovers[fetched].slot);
@@ -212,9 +212,7 @@ void PlasticProjection::append_synapses(NeuronId source, Tick tick, std::vector<
       synapses_.list_targets(subrow, scratch.slots);
       for (const std::uint32_t slot : scratch.slots) rule_->prefetch(slot);
       const SynapseValues values = read(subrow.first, scratch);
-      for (const Stretch& stretch : stretches) {
-        if (spec_.changes_weights()) rule_->change(stretch, values);
-      }
+      for (const Stretch& stretch : stretches) rule_->change(stretch, values);
       for (std::size_t index = 0; const std::uint32_t slot : values.slots) {
         const double weight = values.weights[index++];
         if (slot - synapses_.own_slots.first >= synapses_.own_slots.size()) continue;

@@ -27,12 +27,6 @@ struct DueRow {
   Stretch stretch;
 };
 
-// What a kernel needs for some due rows.
-struct BulkTerms {
-  std::vector<RowTerms> rows;
-  std::optional<PairTerms> pairs;
-};
-
 // Some of a row's synapses.
 struct SynapseValues {
   std::span<const std::uint32_t> slots;
@@ -80,9 +74,10 @@ class PlasticityRule {
   virtual void change(const Stretch& stretch, const SynapseValues& values) const = 0;
   // What that will read of a target.
   virtual void prefetch(std::uint32_t /*slot*/) const {}
-  // Whether a kernel can do that for most synapses, given what fill_in() adds to the rows' numbers and seeds.
-  virtual bool has_kernel() const { return false; }
-  virtual void fill_in(std::span<const DueRow> /*rows*/, BulkTerms& /*terms*/) const {}
+  // Whether a kernel does that for most synapses, given what fill_in() adds to the rows' numbers and seeds.
+  // Its bits differ from change()'s, so which synapses it leaves must not depend on the part.
+  virtual bool has_kernel() const { return true; }
+  virtual void fill_in(std::span<const DueRow> rows, BulkTerms& terms) = 0;
   // Where a stretch must end to have all that has happened before `tick`.
   virtual Tick present(Tick tick, Tick /*delay*/) const { return tick - 1; }
 

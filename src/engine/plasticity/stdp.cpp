@@ -19,7 +19,12 @@ Settling settling_of(const Plasticity& plasticity) {
   return {lifetime_of_trace(plasticity), std::min<Tick>(std::ceil(16 * plasticity.tau_plus), kLongestPeriod)};
 }
 
-bool is_hard_or_soft(double mu) { return mu == 0 || mu == 1; }
+bool suits_exponential_codes(const RuleContext& context, const Pairing& pairing, Tick period) {
+  const auto is_hard_or_soft = [](double mu) { return mu == 0 || mu == 1; };
+  return is_hard_or_soft(context.plasticity.mu_plus) && is_hard_or_soft(context.plasticity.mu_minus) &&
+         pairing.lead(context.projection.min_delay) == pairing.lead(context.projection.max_delay) &&
+         SpikeCodes::can_be_exponential(context, pairing, period);
+}
 
 class Stdp final : public PlasticityRule {
  public:
@@ -28,17 +33,13 @@ class Stdp final : public PlasticityRule {
         spec_(context.plasticity),
         least_(context.synapses.least),
         full_(context.synapses.full),
-        has_one_lead_(spec_.delay_is == Plasticity::DelayIs::kAxonal || context.synapses.shape.delays() == 1),
         pairing_(context, settling.period),
-        records_(pairing_.records().data()) {
-    if (is_hard_or_soft(spec_.mu_plus) && is_hard_or_soft(spec_.mu_minus) &&
-        SpikeCodes::suit(context, pairing_, settling.period))
-      codes_.emplace(context, pairing_, settling.period);
-  }
+        codes_(context, pairing_, settling.period,
+               suits_exponential_codes(context, pairing_, settling.period)) {}
 
   void close(Tick tick) override {
     pairing_.close(tick);
-    if (codes_) codes_->close(tick);
+    codes_.close(tick);
   }
   float fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, float& trace) override {
     return pairing_.fire(age, trace);
@@ -47,28 +48,31 @@ class Stdp final : public PlasticityRule {
   Bytes save() const override { return encode(pairing_.save()); }
   void load(ByteView saved, Tick tick) override {
     pairing_.load(decode<std::vector<float>>(saved), tick);
-    if (codes_) codes_->restore(tick);
+    codes_.restore(tick);
   }
   void prefetch(std::uint32_t slot) const override { pairing_.prefetch(slot); }
 
-  bool has_kernel() const override { return codes_.has_value(); }
-  void fill_in(std::span<const DueRow> rows, BulkTerms& terms) const override {
-    const SpikeCodes& codes = codes_.value();
-    // A spike that the traces lack is of use only where it coincides with every row's.
-    const Stretch& any = rows.front().stretch;
-    const bool coincides = has_one_lead_ && any.to - 2 * pairing_.lead(any.delay) == pairing_.untraced();
-    terms.pairs = {records_, spec_.mu_plus == 1, spec_.mu_minus == 1,
-                   codes.bits(pairing_.untraced() - (coincides ? 0 : 1))};
+  void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
+    if (!codes_.are_exponential()) {
+      terms.rule = StdpTerms{codes_.fill_in(rows, terms), static_cast<float>(spec_.mu_plus),
+                             static_cast<float>(spec_.mu_minus)};
+      return;
+    }
+    // A spike that the traces lack is of use only where it coincides with the rows'.
+    const Tick shift = 2 * pairing_.lead(rows.front().stretch.delay);
+    const Tick usable =
+        pairing_.untraced() - (rows.front().stretch.to - shift == pairing_.untraced() ? 0 : 1);
+    terms.rule = CodedTerms{spec_.mu_plus == 1, spec_.mu_minus == 1, codes_.code(usable) << kCodeShift};
+    terms.records = pairing_.records().data();
     for (std::size_t index = 0; RowTerms & row : terms.rows) {
       const Stretch& stretch = rows[index++].stretch;
       if (stretch.ends_in_spike)
         row.depression = static_cast<float>(spec_.a_minus * pairing_.trace_factor(stretch));
       if (stretch.from == stretch.to) continue;
-      const Tick from = stretch.from - 2 * pairing_.lead(stretch.delay);
       const double share = spec_.a_plus * pairing_.source_trace(stretch);
       // Above 1 each pair needs a clip of its own. No record tells enough for a limit over all codes.
-      row.limit = share > 1 ? INT32_MAX : codes.bits(from);
-      row.scale = share > 1 ? 0 : static_cast<float>(share / codes.value(from));
+      row.limits = share > 1 ? INT32_MAX : codes_.code(stretch.from - shift) << kCodeShift;
+      row.scale = share > 1 ? 0 : static_cast<float>(share / codes_.value(stretch.from - shift));
     }
   }
 
@@ -90,10 +94,8 @@ class Stdp final : public PlasticityRule {
   const Plasticity& spec_;
   const double least_;
   const double full_;
-  const bool has_one_lead_;
   Pairing pairing_;
-  const TargetRecord* records_;
-  std::optional<SpikeCodes> codes_;
+  SpikeCodes codes_;
 };
 
 }  // namespace

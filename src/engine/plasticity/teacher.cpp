@@ -2,6 +2,7 @@
 // about 100 ms before. The target's own spikes play no part.
 #include <cmath>
 
+#include "base/codec.h"
 #include "engine/numerics.h"
 #include "engine/plasticity/recent_spikes.h"
 #include "engine/plasticity/rule.h"
@@ -34,7 +35,8 @@ class Teacher final : public PlasticityRule {
         input_feed_(context.projection.from, context.origins_of(context.projection.from), input_depth_),
         teacher_feed_(teacher_.from, context.origins_of(teacher_.from), settling.period + teacher_.delay + 2),
         inputs_(context.projection.from.size(), input_depth_),
-        lessons_(teacher_.from.size(), settling.period + 2) {}
+        lessons_(teacher_.from.size(), settling.period + 2),
+        last_lessons_(teacher_.channels) {}
 
   void open(Tick tick, const Intake& /*intake*/) override {
     remember_inputs(tick - synapses_.shape.min_delay);
@@ -43,12 +45,30 @@ class Teacher final : public PlasticityRule {
   float fire(std::uint32_t /*source*/, Tick /*tick*/, Tick /*age*/, float& trace) override {
     return std::exchange(trace, 1);
   }
-  void load(ByteView /*saved*/, Tick tick) override {
+  Bytes save() const override { return encode(last_lessons_); }
+  void load(ByteView saved, Tick tick) override {
+    last_lessons_ = decode<std::vector<std::uint32_t>>(saved);
+    MYELIN_WELL_FORMED(last_lessons_.size() == teacher_.channels);
     inputs_.clear();
     lessons_.clear();
     for (Tick sent = tick - input_depth_; sent < tick - synapses_.shape.min_delay; ++sent)
       remember_inputs(sent);
     for (Tick past = tick - settling.period - 2; past < tick; ++past) remember_lessons(past);
+  }
+
+  void prefetch(std::uint32_t slot) const override {
+    lessons_.prefetch(channel_of_(slot - synapses_.shape.targets.first) * teachers_in_channel_);
+  }
+  void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
+    const NeuronRange slots = synapses_.shape.targets;
+    terms.rule = TeacherTerms{{slots.first, slots.size() / teacher_.channels},
+                              last_lessons_.data(),
+                              static_cast<std::uint32_t>(settling.period + 1)};
+    for (std::size_t index = 0; RowTerms & row : terms.rows) {
+      const Stretch& stretch = rows[index++].stretch;
+      row.scale = stretch.ends_in_spike ? static_cast<float>(spec_.a_plus * synapses_.full) : 0;
+      row.limits = stretch.from;
+    }
   }
 
   void change(const Stretch& stretch, const SynapseValues& values) const override {
@@ -68,8 +88,10 @@ class Teacher final : public PlasticityRule {
     for (const std::uint32_t source : input_feed_.fired(sent)) inputs_.add(source, sent);
   }
   void remember_lessons(Tick tick) {
-    for (const std::uint32_t teacher : teacher_feed_.fired(tick - teacher_.delay))
+    for (const std::uint32_t teacher : teacher_feed_.fired(tick - teacher_.delay)) {
       lessons_.add(teacher, tick);
+      last_lessons_[teacher / teachers_in_channel_] = tick;
+    }
   }
   // The kernel, summed over all pairs of an input and a later spike of the channel's teachers.
   double taught(const Stretch& stretch, std::uint32_t channel) const {
@@ -93,8 +115,9 @@ class Teacher final : public PlasticityRule {
   const Tick input_depth_;
   SpikeFeed input_feed_;
   SpikeFeed teacher_feed_;
-  RecentSpikes inputs_;   // as they were fired
-  RecentSpikes lessons_;  // the teachers' spikes, as they are taken in
+  RecentSpikes inputs_;                      // as they were fired
+  RecentSpikes lessons_;                     // the teachers' spikes, as they are taken in
+  std::vector<std::uint32_t> last_lessons_;  // as in TeacherTerms
 };
 
 }  // namespace

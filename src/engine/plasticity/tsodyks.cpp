@@ -29,12 +29,9 @@ class Tsodyks final : public PlasticityRule {
     state_.use[source] = static_cast<float>(use);
     return static_cast<float>(released);
   }
-  void change(const Stretch& stretch, const SynapseValues& values) const override {
-    if (!stretch.ends_in_spike) return;
-    for (double& weight : values.weights) weight *= stretch.trace;
-  }
-  bool has_kernel() const override { return true; }
-  void fill_in(std::span<const DueRow> rows, BulkTerms& terms) const override {
+  // It leaves the weights that are kept as they are, and its kernel leaves no synapse.
+  void change(const Stretch& /*stretch*/, const SynapseValues& /*values*/) const override {}
+  void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
     for (std::size_t index = 0; index < rows.size(); ++index)
       terms.rows[index].scale = rows[index].stretch.trace;
   }

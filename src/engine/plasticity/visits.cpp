@@ -61,7 +61,8 @@ std::uint32_t Visits::open(Tick tick) {
 
 // Up to the visit that the first row has at `tick`, for the row that is `later`.
 Stretch Visits::stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, float trace) const {
-  const Tick from = trace == 0 ? tick : last_spike + round_down(tick - 1 - last_spike, settling_.period);
+  const bool is_settled = trace == 0 || last_spike >= tick;
+  const Tick from = is_settled ? tick : last_spike + round_down(tick - 1 - last_spike, settling_.period);
   return {from + later, tick + later, false, last_spike + later, trace, source, shape_.min_delay + later};
 }
 

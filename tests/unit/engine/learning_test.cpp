@@ -20,6 +20,9 @@ const std::map<std::string, std::string> kRules = {
      "tau_plus = 7, tau_minus = 35, delay_is = 'axonal'"},
     {"Mixed",
      "rule = 'stdp', w_max = 1, mu_minus = 1, tau_plus = 100, tau_minus = 2, delay_is = 'dendritic'"},
+    {"Brief",
+     "rule = 'stdp', w_max = 1, A_plus = 0.9, A_minus = 1, mu_plus = 1, tau_plus = 0.5, tau_minus = 0.1, "
+     "delay_is = 'dendritic'"},
     {"Guetig",
      "rule = 'stdp', w_max = 1, A_plus = 0.05, A_minus = 0.05, mu_plus = 0.5, mu_minus = 0.4, delay_is = "
      "'axonal'"},
@@ -319,9 +322,10 @@ Model large_network(const std::string& rule) {
 TEST_P(EachRule, HoldsInLargeModules) {
   const Model model = large_network(rule());
   expect_the_same_bits(model, 0, 120, 40);
-  Recording recording(model);
-  while (recording.run.tick() < 600) recording.step();
-  EXPECT_LT(recording.worst_error(97), 3e-4);
+  // Codes that count ticks are raised on the way.
+  Recording recording(model, {15'000});
+  while (recording.run.tick() < 16'200) recording.step();
+  EXPECT_LT(recording.worst_error(197), 3e-4);
 }
 
 TEST_P(EachRule, IsRelearntFromKnownSpikes) {

@@ -1,0 +1,254 @@
+// The rules, for a vector of synapses at a time. Each finds the *step* that a stretch adds to a weight. Only
+// the step is a float, so that a small one counts however large the weight is.
+#if defined(MYELIN_ENGINE_STEPS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef MYELIN_ENGINE_STEPS_INL_H
+#undef MYELIN_ENGINE_STEPS_INL_H
+#else
+#define MYELIN_ENGINE_STEPS_INL_H
+#endif
+
+#include <numbers>
+
+#include "engine/plasticity/chunk-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace myelin::engine::HWY_NAMESPACE {
+
+// The step of a synapse that the kernel knows too little of.
+inline constexpr float kUnknown = 0x1p30F;
+
+struct Steps {
+  alignas(64) float weights[kChunk];
+  alignas(64) float eligibilities[kChunk];  // not steps, but the new values
+
+  HWY_INLINE void set(std::size_t at, Floats step, Mask unknown) {
+    hn::Store(hn::IfThenElse(unknown, splat(kUnknown), step), kFloat, weights + at);
+  }
+};
+
+// How far weights are from their bounds.
+class Bounds {
+ public:
+  HWY_INLINE explicit Bounds(const PlasticSynapses& synapses)
+      : least_(splat_word(synapses.least)), full_(splat_word(synapses.full)) {}
+  HWY_INLINE Floats full() const { return as_floats(full_); }
+  HWY_INLINE Floats room(Words weights) const { return as_floats(full_ - weights); }
+  HWY_INLINE Floats height(Words weights) const { return as_floats(weights - least_); }
+
+ private:
+  Words least_;
+  Words full_;
+};
+
+HWY_INLINE const TargetRecord* records_of(const BulkJob& job) {
+  return job.terms.records + (job.slots().first - job.synapses.slots.first);
+}
+
+template <class Weight>
+HWY_NOINLINE void find_steps(ScalingTerms /*terms*/, const BulkJob& /*job*/, const Chunk<Weight>& chunk,
+                             Steps& steps) {
+  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
+    const Floats scale = TermsOfLanes(chunk.owners + at).floats(chunk.scales);
+    hn::Store(as_floats(widened(chunk.weights + at)) * (scale - splat(1)), kFloat, steps.weights + at);
+  }
+}
+
+template <bool kSoft, class Weight>
+HWY_NOINLINE void find_coded_steps(CodedTerms terms, const BulkJob& job, const Chunk<Weight>& chunk,
+                                   Steps& steps) {
+  const TargetRecord* records = records_of(job);
+  Bounds bounds(job.synapses);
+  Floats full = bounds.full();
+  Words too_new = splat_word(terms.too_new);
+  const auto newer = [](Words two)
+                         MYELIN_INLINE { return hn::ShiftRight<16 - kCodeShift>(hn::ShiftLeft<16>(two)); };
+  const auto older = [](Words two)
+                         MYELIN_INLINE { return hn::ShiftLeft<kCodeShift>(hn::ShiftRight<16>(two)); };
+  // Either way the order of the pairs does not matter, and one clip at the end does for all.
+  const auto both = [](Floats a, Floats b) MYELIN_INLINE { return kSoft ? a + b - a * b : a + b; };
+  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
+    const TermsOfLanes row(chunk.owners + at);
+    const Floats scale = row.floats(chunk.scales);
+    const Words limit = row.words(chunk.limits);
+    const auto share = [&](Words spike) MYELIN_INLINE {
+      return hn::IfThenElseZero(below(spike, limit), floats_in(spike) * scale);
+    };
+    const auto of_two = [&](Words two) MYELIN_INLINE { return both(share(newer(two)), share(older(two))); };
+    const auto [trace, newest, middle, oldest] = load_records(records, chunk.targets + at);
+    Mask unknown = below(newer(newest), too_new);
+    Floats shares = both(of_two(newest), of_two(middle));
+    if (!hn::AllFalse(kFloat, below(newer(oldest), limit))) {
+      unknown = hn::Or(unknown, below(older(oldest), limit));
+      shares = both(shares, of_two(oldest));
+    }
+    const Words weights = widened(chunk.weights + at);
+    const Floats gain = kSoft ? shares * bounds.room(weights) : hn::Min(shares * full, bounds.room(weights));
+    const Floats loss = floats_in(trace) * row.floats(chunk.depressions) *
+                        (terms.soft_minus ? bounds.height(weights) + gain : full);
+    steps.set(at, gain - hn::Min(loss, full), unknown);
+  }
+}
+
+template <class Weight>
+HWY_INLINE void find_steps(CodedTerms terms, const BulkJob& job, const Chunk<Weight>& chunk, Steps& steps) {
+  (terms.soft_plus ? find_coded_steps<true, Weight> : find_coded_steps<false, Weight>)(terms, job, chunk,
+                                                                                       steps);
+}
+
+// As Pairing has them, from codes that count ticks.
+class TimedPairs {
+ public:
+  template <class Weight>
+  HWY_INLINE TimedPairs(const PairTerms& terms, const TargetRecord* records, const Chunk<Weight>& chunk,
+                        std::size_t at)
+      : terms_(terms) {
+    const TermsOfLanes row(chunk.owners + at);
+    const auto [trace, newest, middle, oldest] = load_records(records, chunk.targets + at);
+    split(row.words(chunk.limits), from, to);
+    split(newest, codes_[0], codes_[1]);
+    split(middle, codes_[2], codes_[3]);
+    split(oldest, codes_[4], codes_[5]);
+    scale_ = row.floats(chunk.scales);
+    traced_ = floats_in(trace) * row.floats(chunk.depressions);
+  }
+
+  HWY_INLINE Mask unknown() const {
+    return hn::Or(below(codes_[5], from), below(codes_[5], splat_word(terms_.untraced)));
+  }
+  // Calls visit(lanes, their codes, their amplitudes), oldest first. The others have the code of the start.
+  template <class Visit>
+  HWY_INLINE void for_each(const Visit& visit) const {
+    int count = 0;
+    for (int place = 0; place < 5; ++place) count += hn::AllFalse(kFloat, below(codes_[place], from)) ? 0 : 1;
+    while (count-- > 0) {
+      const Mask lanes = hn::AndNot(below(codes_[count], to), below(codes_[count], from));
+      const Words codes = either(lanes, codes_[count], from);
+      visit(lanes, codes,
+            hn::IfThenElseZero(lanes,
+                               scale_ * power_of_two(as_floats(from - codes) * splat(terms_.plus_decay))));
+    }
+  }
+  // The amplitude of a spike at the end.
+  HWY_INLINE Floats depression() const {
+    Floats sum = traced_;
+    for (int place = 0; place < 5; ++place) {
+      const Mask untraced = below(codes_[place], splat_word(terms_.untraced));
+      if (hn::AllFalse(kFloat, untraced)) break;
+      const Floats share = power_of_two(as_floats(codes_[place] - to) * splat(terms_.minus_decay));
+      sum += hn::IfThenElseZero(hn::And(untraced, below(to, codes_[place])), share * splat(terms_.a_minus));
+    }
+    return sum;
+  }
+
+  Words from;
+  Words to;
+
+ private:
+  static HWY_INLINE void split(Words two, Words& low, Words& high) {
+    low = two & splat_word(UINT16_MAX);
+    high = hn::ShiftRight<16>(two);
+  }
+
+  const PairTerms& terms_;
+  Words codes_[6];
+  Floats scale_;
+  Floats traced_;
+};
+
+// For shares from 0 to 1, within 1e-5.
+HWY_INLINE Floats power(Floats share, float exponent) {
+  if (exponent == 0 || exponent == 1) return exponent == 0 ? splat(1) : share;
+  const Words bits = hn::BitCast(kWord, share);
+  const Ints octaves = hn::ShiftRight<23>(
+      hn::BitCast(kInt, bits - splat_word(std::bit_cast<std::uint32_t>(std::numbers::sqrt2_v<float> / 2))));
+  const Floats rest = floats_in(bits - hn::ShiftLeft<23>(hn::BitCast(kWord, octaves)));
+  const Floats ratio = (rest - splat(1)) / (rest + splat(1));
+  const Floats square = ratio * ratio;
+  const Floats series = ((square * splat(1.0F / 5) + splat(1.0F / 3)) * square + splat(1)) * ratio;
+  const Floats logarithm = hn::ConvertTo(kFloat, octaves) + series * splat(2 * std::numbers::log2e_v<float>);
+  return hn::IfThenElseZero(share > splat(0), power_of_two(logarithm * splat(exponent)));
+}
+
+template <class Weight>
+HWY_NOINLINE void find_steps(StdpTerms terms, const BulkJob& job, const Chunk<Weight>& chunk, Steps& steps) {
+  Bounds bounds(job.synapses);
+  Floats full = bounds.full();
+  Floats per_unit = splat(1) / full;
+  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
+    const TimedPairs pairs(terms.pairs, records_of(job), chunk, at);
+    const Words weights = widened(chunk.weights + at);
+    const Floats room = bounds.room(weights);
+    Floats step = splat(0);
+    pairs.for_each([&](Mask /*lanes*/, Words /*codes*/, Floats amplitude) MYELIN_INLINE {
+      step = hn::Min(step + amplitude * full * power((room - step) * per_unit, terms.mu_plus), room);
+    });
+    if (job.spiking)
+      step -= hn::Min(pairs.depression() * power((bounds.height(weights) + step) * per_unit, terms.mu_minus),
+                      splat(1)) *
+              full;
+    steps.set(at, step, pairs.unknown());
+  }
+}
+
+// As Modulation::follow(), but for weights that must be clipped on their way.
+template <class Weight>
+HWY_NOINLINE void find_steps(DopamineTerms terms, const BulkJob& job, const Chunk<Weight>& chunk,
+                             Steps& steps) {
+  Bounds bounds(job.synapses);
+  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
+    const TimedPairs pairs(terms.pairs, records_of(job), chunk, at);
+    const Words channels =
+        channels_of(hn::Load(kWord, chunk.targets + at) + splat_word(job.slots().first), terms.channels);
+    // From a code to its place in the table. Dopamine and targets' spikes are a lead apart.
+    const Words offset = channels * splat_word(terms.ages) -
+                         hn::ShiftRight<1>(pairs.to - splat_word(terms.arrival)) - splat_word(terms.now);
+    const Words weights = widened(chunk.weights + at);
+    const Floats most = bounds.room(weights);
+    const Floats least = splat(0) - bounds.height(weights);
+    Floats step = splat(0);
+    Floats eligibility = floats_in(hn::Load(kWord, chunk.eligibilities + at));
+    Mask unknown = pairs.unknown();
+    Words reached = pairs.from;
+    Columns since = load_records(terms.table, reached + offset);
+    const auto go_to = [&](Words codes) MYELIN_INLINE {
+      const Columns next = load_records(terms.table, codes + offset);
+      const Floats reach = hn::Abs(eligibility) * (floats_in(since.second) - floats_in(next.second));
+      const Mask turns = hn::RebindMask(kFloat, since.fourth != next.third);
+      unknown = hn::Or(unknown, hn::And(turns, reach > hn::Min(most - step, step - least)));
+      const Floats left = power_of_two(as_floats(reached - codes) * splat(terms.decay));
+      step += eligibility * (floats_in(since.first) - left * floats_in(next.first));
+      step = hn::Min(hn::Max(step, least), most);
+      eligibility *= left;
+      reached = codes;
+      since = next;
+    };
+    pairs.for_each([&](Mask lanes, Words codes, Floats amplitude) MYELIN_INLINE {
+      go_to(either(lanes, codes, reached));
+      eligibility += amplitude;
+    });
+    go_to(pairs.to);
+    if (job.spiking) eligibility -= pairs.depression();
+    // Or whether a 0 keeps its sign would depend on the other lanes' pairs.
+    hn::Store(eligibility + splat(0), kFloat, steps.eligibilities + at);
+    steps.set(at, step, unknown);
+  }
+}
+
+template <class Weight>
+HWY_NOINLINE void find_steps(TeacherTerms terms, const BulkJob& job, const Chunk<Weight>& chunk,
+                             Steps& steps) {
+  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
+    const TermsOfLanes row(chunk.owners + at);
+    const Words channels =
+        channels_of(hn::Load(kWord, chunk.targets + at) + splat_word(job.slots().first), terms.channels);
+    const Words later =
+        hn::GatherIndex(kWord, terms.last_lessons, hn::BitCast(kInt, channels)) - row.words(chunk.limits);
+    steps.set(at, row.floats(chunk.scales),
+              hn::AndNot(below(splat_word(terms.longest), later), below(splat_word(0), later)));
+  }
+}
+
+}  // namespace myelin::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
