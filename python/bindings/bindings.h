@@ -19,6 +19,7 @@ namespace py = pybind11;
 void bind_connection(py::module_& module);
 void bind_model(py::module_& module);
 void bind_readers(py::module_& module);
+void bind_synapses(py::module_& module);
 
 // Lets other Python threads run while it lives.
 class WithoutGil {

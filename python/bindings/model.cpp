@@ -6,10 +6,8 @@
 #include "client/figures.h"
 #include "client/fork_facts.h"
 #include "client/run_folder.h"
-#include "engine/engine.h"
 #include "model/cells.h"
 #include "model/intervention.h"
-#include "model/load.h"
 
 namespace myelin::python {
 namespace {
@@ -50,6 +48,15 @@ py::dict describe_probe(const Probe& probe) {
                   "size"_a = probe.of.size(), "variable"_a = probe.variable);
 }
 
+py::dict describe_projection(const Projection& projection) {
+  std::optional<std::string_view> rule;
+  if (projection.plasticity)
+    rule = kPlasticityRules.at(static_cast<std::size_t>(projection.plasticity->rule));
+  return py::dict("source_module"_a = projection.from.module, "sources"_a = projection.from.size(),
+                  "target_module"_a = projection.to.module, "targets"_a = projection.to.size(),
+                  "plasticity"_a = rule);
+}
+
 py::dict describe_run(const RunFolder& folder) {
   const Model& model = folder.setup()->model;
   std::vector<Sensor> sensors = model.sensors;
@@ -60,31 +67,11 @@ py::dict describe_run(const RunFolder& folder) {
                   "seed"_a = model.seed, "first_tick"_a = folder.setup()->options.first_tick,
                   "paced"_a = folder.setup()->options.paced, "lockstep"_a = folder.setup()->options.lockstep,
                   "modules"_a = describe_each(model.modules, describe_module),
+                  "projections"_a = describe_each(model.projections, describe_projection),
                   "sensors"_a = describe_each(sensors, describe_sensor),
                   "actuators"_a = describe_each(model.actuators, describe_actuator),
                   "probes"_a = describe_each(model.probes, describe_probe),
                   "fork"_a = json_text(fork_facts(*folder.setup()), -1));
-}
-
-py::tuple synapses(const std::filesystem::path& file, std::uint32_t projection) {
-  struct {
-    std::vector<NeuronId> source;
-    std::vector<NeuronId> target;
-    std::vector<float> weight;
-    std::vector<std::uint8_t> delay;
-  } list;
-  without_gil([&] {
-    for_each_synapse(load_model(file), projection, [&](std::span<const Synapse> batch) {
-      for (const Synapse& synapse : batch) {
-        list.source.push_back(synapse.source);
-        list.target.push_back(synapse.target);
-        list.weight.push_back(synapse.weight);
-        list.delay.push_back(synapse.delay);
-      }
-    });
-  });
-  return py::make_tuple(to_array(std::move(list.source)), to_array(std::move(list.target)),
-                        to_array(std::move(list.weight)), to_array(std::move(list.delay)));
 }
 
 using Numbers = py::array_t<double, py::array::c_style | py::array::forcecast>;
@@ -145,7 +132,6 @@ bool takes_interventions(const RunFolder& folder) {
 
 void bind_model(py::module_& module) {
   module.def("synapse_lines", synapse_lines);
-  module.def("synapses", synapses);
   module.def("holds_run", RunFolder::holds_run);
   py::class_<RunFolder>(module, "RunFolder")
       .def(py::init(&RunFolder::open))

@@ -16,4 +16,5 @@ PYBIND11_MODULE(_core, module) {
   python::bind_model(module);
   python::bind_connection(module);
   python::bind_readers(module);
+  python::bind_synapses(module);
 }

@@ -7,6 +7,7 @@ from ._core import VERSION as _VERSION
 from ._core import InputError, RunError
 from .connection import Connection, Receipt, Stream, connect
 from .model import Model, Module, Population
+from .plasticity import dopamine, stdp, teacher, tsodyks
 from .records import ForkInfo, Input, Intervention, Lesion, RunInfo, SpikeBatch, ValueBatch
 from .rules import (
     Synapses,
@@ -49,6 +50,7 @@ __all__ = [
     "all_to_all",
     "check",
     "connect",
+    "dopamine",
     "fixed_indegree",
     "fixed_outdegree",
     "fixed_total",
@@ -66,5 +68,8 @@ __all__ = [
     "start",
     "start_fork",
     "start_resume",
+    "stdp",
+    "teacher",
+    "tsodyks",
     "uniform",
 ]

@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import json
+import operator
 import os
 import threading
 import time
@@ -22,9 +23,10 @@ from ._lesions import Silence, lesions_of
 from ._waiting import in_slices, in_thread
 from .model import Group
 from .records import Input, Intervention, Lesion, SpikeBatch, Status, ValueBatch, run_info
+from .rules import Synapses
 
 T = TypeVar("T")
-Reader = TypeVar("Reader", _core.SpikeReader, _core.ValueReader, _core.InputReader)
+Reader = TypeVar("Reader", _core.SpikeReader, _core.ValueReader, _core.InputReader, _core.SavedSynapses)
 Modules = str | Iterable[str] | None
 
 # A sample may be 10 s ahead, and is answered when its tick is sealed.
@@ -102,6 +104,8 @@ class Connection:
         self._closed = False
         self._sensors = {sensor.name: sensor for sensor in self.info.sensors}
         self._stepping = threading.Lock()
+        self._recomputing = threading.Lock()
+        self._states: dict[int, _core.SavedSynapses] = {}  # by module
         self._readers: weakref.WeakSet[Any] = weakref.WeakSet()
         _open_connections.add(self)
 
@@ -264,6 +268,29 @@ class Connection:
     ) -> Stream[ValueBatch]:
         """The same for the saved values of their actuators."""
         return self._values(_selection(modules, start, stop, follow), probes=False)
+
+    def synapses(self, projection: int, at: int | None = None) -> Synapses:
+        """A projection's synapses, with the weights before tick `at`, or after the last saved one.
+
+        The connection keeps the module's state, so that a later tick costs only the ticks between.
+        """
+        count = len(self.info.projections)
+        if not -count <= operator.index(projection) < count:
+            raise InputError(f"there is no projection {projection}: the model has {count}")
+        module = self.info.projections[projection].target_module
+        tick = None if at is None else _arrays.tick(at)
+        self._await_steps()
+        with self._recomputing:
+            state = self._while_open(self._states).pop(module, None) or self._keep(
+                lambda: _core.SavedSynapses(self._folder, module, len(os.sched_getaffinity(0)))
+            )
+            try:
+                columns = in_thread(lambda: state.read(int(projection) % count, tick))
+            except BaseException:
+                state.close()  # which also stops its work, after Ctrl-C
+                raise
+            self._states[module] = state
+        return Synapses(*columns)
 
     def inputs(self) -> Iterator[Input]:
         """The samples that the input log holds now, by tick, then sensor."""

@@ -21,6 +21,7 @@ from .records import SensorKind
 from .rules import Number, Rule, Synapses
 
 Table = dict[str, Any]
+Plasticity = Mapping[str, Any]
 
 _ROWS_AT_ONCE = 100_000
 
@@ -110,11 +111,13 @@ class Model:
         delay: Number | None = None,
         seed: int | None = None,
         weight_seed: int | None = None,
+        plasticity: Plasticity | None = None,
     ) -> int:
         """Returns the projection's index. With a `seed` of its own, no other projection affects its draws."""
         ends = {"from": source, "to": target}
         seeds = {"seed": seed, "weight_seed": weight_seed}
-        _append(self._tables, "projection", **ends, connect=connect, weight=weight, delay=delay, **seeds)
+        synapses = {"connect": connect, "weight": weight, "delay": delay}
+        _append(self._tables, "projection", **ends, **synapses, **seeds, plasticity=plasticity)
         return len(self._tables["projection"]) - 1
 
     def poisson(
@@ -144,7 +147,7 @@ class Model:
     def sensor(
         self,
         name: str,
-        to: Group,
+        to: Group | None = None,
         *,
         deadline: int,
         delay: int,
@@ -152,7 +155,7 @@ class Model:
         gain: float | None = None,
         kind: SensorKind | None = None,
     ) -> None:
-        """It has one channel by default, or for spikes one for each neuron."""
+        """It has one channel by default, or for spikes one for each neuron. A modulator may lack `to`."""
         _append(
             self._tables,
             "sensor",
@@ -186,7 +189,7 @@ class Model:
         return file
 
     def synapses(self, projection: int) -> Synapses:
-        """A projection's synapses exactly as a run would simulate them."""
+        """A projection's synapses exactly as a run would begin with them."""
         index = range(len(self._tables.get("projection", [])))[projection]
         with model_file(self) as file:
             return Synapses(*in_thread(lambda: _core.synapses(file, index)))

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Status = Literal["accepted", "late"]
-SensorKind = Literal["current", "rate", "spikes"]
+SensorKind = Literal["current", "rate", "spikes", "level"]
 
 # Of the variables that a probe can sample.
 UNITS = {"v": "mV", "u": "mV/ms", "w": "nA", "gsyn_exc": "uS", "gsyn_inh": "uS"}
@@ -33,6 +33,15 @@ class ModuleInfo:
     @property
     def size(self) -> int:
         return sum(population.size for population in self.populations)
+
+
+@dataclass(frozen=True)
+class ProjectionInfo:
+    source_module: int
+    sources: int  # how many neurons its `from` has
+    target_module: int
+    targets: int
+    plasticity: str | None  # its rule
 
 
 @dataclass(frozen=True)
@@ -90,6 +99,7 @@ class RunInfo:
     started: datetime | None  # runs of version 0.1.0 do not say
     lockstep: bool
     fork: ForkInfo | None
+    projections: tuple[ProjectionInfo, ...]
 
     def probed(self, probe: int) -> list[tuple[str, int]]:
         """For each column of a probe's values: the population, and the neuron's index within it."""
@@ -118,6 +128,7 @@ def run_info(described: dict[str, Any]) -> RunInfo:
         datetime.fromisoformat(described["started"]) if described["started"] else None,
         described["lockstep"],
         ForkInfo(**fork) if fork else None,
+        tuple(ProjectionInfo(**each) for each in described["projections"]),
     )
 
 

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "cli/exporters.h"
+#include "cli/number_option.h"
 #include "cli/reading_options.h"
 #include "model/wording.h"
 
@@ -15,10 +16,10 @@ namespace {
 struct Exporter {
   std::string_view table;
   std::string_view format;
-  void (*write)(const RunFolder&, const Selection&, Output&);
+  std::function<void(const RunFolder&, const ExportSelection&, Output&)> write;
 };
 
-constexpr auto kExporters = std::to_array<Exporter>({
+const auto kExporters = std::to_array<Exporter>({
     {"spikes", "csv", export_spikes_csv},
     {"spikes", "nest", export_spikes_nest},
     {"spikes", "sonata", export_spikes_sonata},
@@ -34,7 +35,7 @@ struct Options {
   std::string table;
   std::string format = "csv";
   std::string output;
-  Selection selection;
+  ExportSelection selection;
 };
 
 std::vector<std::string_view> tables() {
@@ -59,6 +60,8 @@ const Exporter& find_exporter(const Options& options) {
 void export_table(const RunFolder& run, const Options& options) {
   const Exporter& exporter = find_exporter(options);
   check_selection(options.selection, run.setup()->model);
+  if (options.selection.at && options.table != "synapses")
+    throw InputError("--at is for synapses; other tables take --from and --to");
   if (!options.output.empty() && run.owns(options.output)) {
     throw InputError(options.output + " is one of the run's own files");
   }
@@ -79,6 +82,9 @@ void add_export_command(CLI::App& app) {
                                           [options](const RunFolder& run) { export_table(run, *options); });
   command.add_option("TABLE", options->table, fmt::format("{}", fmt::join(tables(), ", ")))->required();
   add_selection_options(command, options->selection);
+  add_number(command, "--at", options->selection.at, Tick{0}, kMaxTick,
+             "Of synapses: the weights before this tick (default: after the last saved)")
+      ->type_name("TICK");
   command.add_option("--format", options->format, "csv, or for spikes also nest or sonata");
   command.add_option("--output", options->output, "A file to write in place of standard output")
       ->type_name("FILE");

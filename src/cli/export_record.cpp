@@ -1,24 +1,13 @@
 #include <algorithm>
-#include <charconv>
 #include <cstring>
 
-#include "base/errors.h"
+#include "cli/csv_numbers.h"
 #include "cli/exporters.h"
 #include "client/spike_reader.h"
 #include "client/value_reader.h"
-#include "engine/engine.h"
 
 namespace myelin {
 namespace {
-
-constexpr std::size_t kNumberBytes = 24;  // enough for any tick, index or float
-
-template <class Number>
-char* put(char* at, Number number, char after) {
-  at = std::to_chars(at, at + kNumberBytes, number).ptr;
-  *at = after;
-  return at + 1;
-}
 
 // Text that begins or ends many rows. Copying it in fixed steps is several times faster than by its length.
 class Repeated {
@@ -132,30 +121,6 @@ void export_actuators_csv(const RunFolder& run, const Selection& selection, Outp
     out.print(FMT_COMPILE("{},{},"), run.setup()->model.actuators[actuator].name, tick);
     write_values(values, out);
   });
-}
-
-void export_synapses_csv(const RunFolder& run, const Selection& selection, Output& out) {
-  const Model& model = run.setup()->model;
-  if (selection.follow || selection.from != 0 || selection.to != kNoEnd) {
-    throw InputError("synapses do not change over time, so --from, --to and --follow do not apply");
-  }
-  if (run.setup()->numerics != kNumericsVersion) {
-    throw RunError(
-        fmt::format("the run has numerics version {}, and this release would draw version {}'s synapses",
-                    run.setup()->numerics, kNumericsVersion));
-  }
-  const std::vector<ModuleId> targets = select_modules(model, selection.modules);
-  out.write("projection,source,target,weight,delay\n");
-  for (std::uint32_t projection = 0; projection < model.projections.size(); ++projection) {
-    if (!std::ranges::binary_search(targets, model.projections[projection].to.module)) continue;
-    for_each_synapse(model, projection, [&](std::span<const Synapse> synapses) {
-      for (const Synapse& synapse : synapses) {
-        char* at = put(out.room(5 * kNumberBytes), projection, ',');
-        at = put(put(at, synapse.source, ','), synapse.target, ',');
-        out.wrote(put(put(at, synapse.weight, ','), synapse.delay, '\n'));
-      }
-    });
-  }
 }
 
 }  // namespace myelin

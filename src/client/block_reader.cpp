@@ -14,6 +14,11 @@ BlockReader::BlockReader(const RunFolder& folder, std::vector<ModuleId> modules,
   for (const ModuleId module : modules_) cursors_.push_back({reader_.open({module, next_, to})});
 }
 
+BlockReader::BlockReader(StreamReader reader, std::vector<ModuleId> modules, Tick from, Tick to)
+    : reader_(std::move(reader)), modules_(std::move(modules)), next_(from) {
+  for (const ModuleId module : modules_) cursors_.push_back({reader_.open({module, from, to})});
+}
+
 bool BlockReader::wait(Nanos timeout) {
   const auto deadline =
       std::chrono::steady_clock::now() + std::chrono::nanoseconds(std::min(timeout, kNever / 2));

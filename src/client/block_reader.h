@@ -17,6 +17,8 @@ class BlockReader {
  public:
   // Reads `modules` over the selection's ticks.
   BlockReader(const RunFolder& folder, std::vector<ModuleId> modules, const Selection& selection);
+  // Ticks [from, to), which that reader knows to be saved.
+  BlockReader(StreamReader reader, std::vector<ModuleId> modules, Tick from, Tick to);
 
   const std::vector<ModuleId>& modules() const { return modules_; }
   // Overwrites `row`. False at the end. Throws RunError.

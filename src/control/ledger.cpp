@@ -54,6 +54,8 @@ void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
                        backlog.next < snapshot.progress.entries);
 }
 
+}  // namespace
+
 void feed_samples(const entry::Seal& seal, Raster& ticks) {
   auto sample = seal.accepted.begin();
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
@@ -61,8 +63,6 @@ void feed_samples(const entry::Seal& seal, Raster& ticks) {
     ticks.close_tick();
   }
 }
-
-}  // namespace
 
 Ledger::Ledger(const Setup& setup)
     : setup_(setup),

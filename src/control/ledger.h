@@ -16,6 +16,9 @@ inline constexpr std::uint32_t kLateSample = 1;
 // Sealed ticks further than this past the saved mark are not kept in memory.
 inline constexpr Tick kMaxUnsavedTicks = 32'768;
 
+// Adds a seal's ticks to the feed of a sensor that takes no interventions.
+void feed_samples(const entry::Seal& seal, Raster& ticks);
+
 // The state that the input log's entries add up to: the same on every member, and on any later reading, but
 // for how far samples() have got. A copy shares them, so it is quickly made.
 class Ledger {

@@ -35,10 +35,14 @@ class Search {
       : setup_(run), disks_(disks), record_(record), tick_(tick) {}
 
   // Each module's first home, then its second, then every other node.
-  std::optional<std::vector<Snapshot>> run() && {
+  std::optional<std::vector<Snapshot>> run(std::span<const ModuleId> parts) && {
+    const auto is_wanted = [&](ModuleId part) {
+      return parts.empty() || std::ranges::binary_search(parts, part);
+    };
     for (const std::size_t round : {0, 1, 2}) {
       Asked asked;
       for (ModuleId module = 0; module < found_.size(); ++module) {
+        if (!is_wanted(module)) continue;
         const Homes& homes = setup_.plan.homes[module];
         for (NodeId node = 0; node < disks_.size() && !found_[module].checkpoint; ++node) {
           if (std::cmp_equal(std::ranges::find(homes, node) - homes.begin(), round))
@@ -47,8 +51,13 @@ class Search {
       }
       ask(asked);
     }
-    if (std::ranges::count(found_, nullptr, &Snapshot::checkpoint) > 0) return std::nullopt;
-    return std::move(found_);
+    std::vector<Snapshot> wanted;
+    for (ModuleId module = 0; module < found_.size(); ++module) {
+      if (!is_wanted(module)) continue;
+      if (!found_[module].checkpoint) return std::nullopt;
+      wanted.push_back(std::move(found_[module]));
+    }
+    return wanted;
   }
 
  private:
@@ -113,13 +122,15 @@ class Search {
 }  // namespace
 
 std::optional<std::vector<Snapshot>> find_snapshots(const Setup& run, const NodeDisks& disks,
-                                                    const ParentRecord& record, Tick tick) {
+                                                    const ParentRecord& record, Tick tick,
+                                                    std::span<const ModuleId> parts) {
   if (tick == run.options.first_tick) return std::vector<Snapshot>();
-  return Search(run, disks, record, tick).run();
+  return Search(run, disks, record, tick).run(parts);
 }
 
-std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick) {
-  return find_snapshots(*run.setup(), disks_of(run), record_of(record, [] { return false; }), tick);
+std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick,
+                                                    std::span<const ModuleId> parts) {
+  return find_snapshots(*run.setup(), disks_of(run), record_of(record, [] { return false; }), tick, parts);
 }
 
 }  // namespace myelin

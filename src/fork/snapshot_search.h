@@ -9,7 +9,10 @@ namespace myelin {
 // disks that answer have them all. At the run's first tick none is needed, and the list is empty. The
 // setup must outlive their page sources.
 std::optional<std::vector<Snapshot>> find_snapshots(const Setup& run, const NodeDisks& disks,
-                                                    const ParentRecord& record, Tick tick);
-std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick);
+                                                    const ParentRecord& record, Tick tick,
+                                                    std::span<const ModuleId> parts = {});
+// Or only those of some parts, which ascend.
+std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick,
+                                                    std::span<const ModuleId> parts = {});
 
 }  // namespace myelin

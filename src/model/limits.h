@@ -63,6 +63,7 @@ inline constexpr Bounds kStimulusRate{0, 1e8};
 inline constexpr Bounds kProbability{0, 1};
 inline constexpr Bounds kDeviation{0, 1e9};
 inline constexpr Bounds kPairingTime{0.1, 1000};  // tau_plus and tau_minus
+inline constexpr Bounds kSlowTime{0.1, 1e5};      // the other time constants of plasticity
 inline constexpr Bounds kKernelTime{0, 1000};     // a teacher's onset and peak
 inline constexpr double kLeastWeightBound = 1e-12;
 

@@ -101,6 +101,7 @@ struct Projection {
   const Modulator* modulating_spikes() const {
     return plasticity ? plasticity->modulating_spikes() : nullptr;
   }
+  bool learns() const { return plasticity && plasticity->changes_weights(); }
   // Whether targets are redrawn at each spike, from the same random words as the weights.
   bool is_redrawn() const { return rule == Rule::kFixedOutdegree || rule == Rule::kFixedTotal; }
   // For kProbability, the expected number.

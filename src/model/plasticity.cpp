@@ -11,7 +11,7 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
   using P = Plasticity;
   constexpr limits::Bounds kShare{0, 1};
   constexpr limits::Bounds kMagnitude{0, limits::kAmplitude.most};
-  constexpr limits::Bounds kTimeOrNone{0, limits::kPositive.most};
+  constexpr limits::Bounds kTimeOrNone{0, limits::kSlowTime.most};
   static const RuleParameter w_max{"w_max", &P::w_max, std::nullopt, limits::kAmplitude};
   static const RuleParameter w_min{"w_min", &P::w_min, 0, limits::kAmplitude};
   static const RuleParameter tau_plus{"tau_plus", &P::tau_plus, 20, limits::kPairingTime};
@@ -31,8 +31,8 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
        tau_minus,
        {"A_plus", &P::a_plus, 1, kMagnitude},
        {"A_minus", &P::a_minus, 1.5, kMagnitude},
-       {"tau_c", &P::tau_c, 1000, limits::kPositive},
-       {"tau_n", &P::tau_n, 200, limits::kPositive},
+       {"tau_c", &P::tau_c, 1000, limits::kSlowTime},
+       {"tau_n", &P::tau_n, 200, limits::kSlowTime},
        {"b", &P::b, 0, limits::kAmplitude}},
       {w_max,
        w_min,
@@ -41,7 +41,7 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
        {"onset", &P::onset, 70, limits::kKernelTime},
        {"peak", &P::peak, 100, limits::kKernelTime}},
       {{"U", &P::u, 0.5, kShare},
-       {"tau_rec", &P::tau_rec, 100, limits::kPositive},
+       {"tau_rec", &P::tau_rec, 100, limits::kSlowTime},
        {"tau_facil", &P::tau_facil, 0, kTimeOrNone},
        {"tau_psc", &P::tau_psc, 0, kTimeOrNone}},
   }};

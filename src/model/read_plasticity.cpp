@@ -17,33 +17,25 @@ std::string_view modulator_key(const Plasticity& plasticity) {
   return plasticity.rule == Plasticity::Rule::kTeacher ? "teacher" : "modulator";
 }
 
-// The names of those that its synapses use, by their signs.
-std::set<std::string> time_constants_used(const Projection& projection) {
-  const auto name_for = [](bool inhibitory) { return inhibitory ? "tau_syn_I" : "tau_syn_E"; };
-  if (projection.rule != Rule::kList) return {name_for(projection.weight.mean() < 0)};
-  std::set<std::string> names;
-  const std::vector<std::uint64_t>& rows = projection.list.packed;
-  if (std::ranges::any_of(rows, [](std::uint64_t row) { return unpacked(row).weight < 0; }))
-    names.insert(name_for(true));
-  if (names.empty() || std::ranges::any_of(rows, [](std::uint64_t row) { return unpacked(row).weight > 0; }))
-    names.insert(name_for(false));
-  return names;
+bool has_weight_of_sign(const Projection& projection, float sign) {
+  if (projection.rule != Rule::kList) return sign * projection.weight.mean() > 0;
+  return std::ranges::any_of(projection.list.packed,
+                             [&](std::uint64_t row) { return sign * unpacked(row).weight > 0; });
 }
 
 // One value for the whole projection leaves one state for each source, not for each synapse.
 double synaptic_time_constant(const Field& table, const Projection& projection, const ModuleSpec& module) {
   std::set<double> values;
-  for (const std::string& name : time_constants_used(projection)) {
-    for (const NeuronRange& range : projection.to.ranges) {
-      const auto& params = population_of(module, range.first).params;
-      const Distribution value = params.contains(name) ? params.at(name) : Distribution{};
-      values.insert(value.a);
-      if (value.kind != Distribution::Kind::kConstant)
-        values.insert(value.kind == Distribution::Kind::kUniform ? value.b : value.a + value.b);
-    }
+  const std::string name = has_weight_of_sign(projection, -1) ? "tau_syn_I" : "tau_syn_E";
+  for (const NeuronRange& range : projection.to.ranges) {
+    const auto& params = population_of(module, range.first).params;
+    const Distribution value = params.contains(name) ? params.at(name) : Distribution{};
+    values.insert(value.a);
+    if (value.kind != Distribution::Kind::kConstant)
+      values.insert(value.kind == Distribution::Kind::kUniform ? value.b : value.a + value.b);
   }
   if (values.size() > 1) table.fail("the targets' synaptic time constants differ, so tsodyks needs tau_psc");
-  return *values.begin();
+  return std::min(*values.begin(), limits::kSlowTime.most);
 }
 
 Plasticity::DelayIs read_delay_is(const Field& table) {
@@ -152,6 +144,9 @@ std::optional<std::string> plasticity_fault(const Projection& projection, const 
       if (!weight_bounds(plasticity).hold(end)) return outside_bounds(end, plasticity);
     }
   }
+  if (has_weight_of_sign(projection, 1) && has_weight_of_sign(projection, -1) &&
+      !plasticity.changes_weights())
+    return "the weights of a projection with tsodyks must have one sign";
   if (auto fault = listed_weight_fault(projection.list, plasticity)) return fault;
   return plasticity.modulator ? modulator_fault(projection, *plasticity.modulator, sensors) : std::nullopt;
 }

@@ -172,12 +172,17 @@ void Stepper::prepare_intake(Tick tick) {
 }
 
 void Stepper::run(Tick stop) {
+  Serial serial;
+  run(stop, serial);
+}
+
+void Stepper::run(Tick stop, Parallel& parallel) {
   MYELIN_CHECK(stop <= open_.to());
   projected.reset(tick());
   for (Raster& actuator : actuators) actuator.reset(tick());
-  for (Serial serial; tick() < stop;) {
+  while (tick() < stop) {
     prepare_intake(tick());
-    engine_->step(step_intake_, output_, serial);
+    engine_->step(step_intake_, output_, parallel);
     project(output_.fired);
     record();
   }

@@ -33,6 +33,7 @@ class Stepper {
 
   // Computes up to `stop`, within the open block.
   void run(Tick stop);
+  void run(Tick stop, Parallel& parallel);
   // Or a tick in the engine's stages. open() gives nothing if the tick must not overlap, and would.
   std::optional<std::size_t> open(Tick tick, bool overlaps);
   void gather_sent(Tick tick);

@@ -1,0 +1,92 @@
+// Synapses as columns: a model's, and a run's at a saved tick.
+#include <atomic>
+
+#include "bindings.h"
+#include "fork/saved_synapses.h"
+#include "model/load.h"
+
+namespace myelin::python {
+namespace {
+
+struct Columns {
+  // `list` passes the projection's synapses to its argument.
+  Columns(const Projection& projection, const std::function<void(const VisitSynapses&)>& list) {
+    const auto room = static_cast<std::size_t>(projection.synapses() * 1.01);  // a count may be random
+    std::apply([&](auto&... column) { (column.reserve(room), ...); },
+               std::tie(source, target, weight, delay));
+    list([&](std::span<const Synapse> batch) {
+      append(source, batch, &Synapse::source);
+      append(target, batch, &Synapse::target);
+      append(weight, batch, &Synapse::weight);
+      append(delay, batch, &Synapse::delay);
+    });
+  }
+
+  template <class T>
+  static void append(std::vector<T>& column, std::span<const Synapse> batch, T Synapse::* member) {
+    column.resize(column.size() + batch.size());
+    std::ranges::transform(batch, column.end() - std::ssize(batch), member);
+  }
+
+  py::tuple to_arrays() && {
+    return py::make_tuple(to_array(std::move(source)), to_array(std::move(target)),
+                          to_array(std::move(weight)), to_array(std::move(delay)));
+  }
+
+  std::vector<NeuronId> source;
+  std::vector<NeuronId> target;
+  std::vector<float> weight;
+  std::vector<std::uint8_t> delay;
+};
+
+py::tuple initial_synapses(const std::filesystem::path& file, std::uint32_t projection) {
+  Columns columns = without_gil([&] {
+    const Model model = load_model(file);
+    return Columns(model.projections.at(projection),
+                   [&](const VisitSynapses& visit) { for_each_initial_synapse(model, projection, visit); });
+  });
+  return std::move(columns).to_arrays();
+}
+
+// Those into one module.
+class ModuleSynapses {
+ public:
+  ModuleSynapses(const RunFolder& run, ModuleId module, unsigned threads)
+      : setup_(run.setup()), synapses_(run, std::vector{module}, threads) {}
+
+  py::tuple read(std::uint32_t projection, std::optional<Tick> tick) {
+    const Projection& spec = setup_->model.projections.at(projection);
+    const std::shared_ptr<SavedSynapses> synapses = synapses_.get();
+    Columns columns = without_gil([&] {
+      if (spec.learns()) {
+        synapses->go_to(tick, {.interrupted = [this] { return closed_.load(); }});
+      } else if (tick) {
+        synapses->check_saved(*tick);
+      }
+      return Columns(spec, [&](const VisitSynapses& visit) { synapses->for_each(projection, visit); });
+    });
+    return std::move(columns).to_arrays();
+  }
+
+  void close() {
+    closed_ = true;
+    synapses_.close();
+  }
+
+ private:
+  const std::shared_ptr<const Setup> setup_;
+  Closable<SavedSynapses> synapses_;
+  std::atomic<bool> closed_ = false;
+};
+
+}  // namespace
+
+void bind_synapses(py::module_& module) {
+  module.def("synapses", initial_synapses);
+  py::class_<ModuleSynapses>(module, "SavedSynapses")
+      .def(py::init<const RunFolder&, ModuleId, unsigned>())
+      .def("read", &ModuleSynapses::read)
+      .def("close", &ModuleSynapses::close);
+}
+
+}  // namespace myelin::python

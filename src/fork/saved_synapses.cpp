@@ -1,0 +1,99 @@
+#include "fork/saved_synapses.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+namespace myelin {
+namespace {
+
+constexpr double kSynapsesInPiece = 65'536;
+
+// Synapses that are alike in all three stay in the order in which they were drawn or listed.
+void sort_synapses(std::span<Synapse> synapses) {
+  std::ranges::stable_sort(synapses, {}, [](const Synapse& synapse) {
+    return std::uint64_t{synapse.source} << 40U | std::uint64_t{synapse.target} << 8U | synapse.delay;
+  });
+}
+
+}  // namespace
+
+void for_each_initial_synapse(const Model& model, std::uint32_t projection, const VisitSynapses& visit) {
+  if (!model.projections.at(projection).learns()) return for_each_synapse(model, projection, visit);
+  std::vector<Synapse> sorted;
+  for_each_synapse(model, projection, [&](std::span<const Synapse> rows) {
+    sorted.assign(rows.begin(), rows.end());
+    sort_synapses(sorted);
+    visit(sorted);
+  });
+}
+
+SavedSynapses::SavedSynapses(RunFolder run, std::span<const ModuleId> modules, unsigned threads)
+    : run_(std::move(run)), pool_(threads) {
+  const Setup& setup = *run_.setup();
+  if (setup.numerics != kNumericsVersion) {
+    throw RunError(
+        fmt::format("the run has numerics version {}, and this release would draw version {}'s synapses",
+                    setup.numerics, kNumericsVersion));
+  }
+  std::set<ModuleId> parts;
+  for (const Projection& projection : setup.model.projections) {
+    if (!projection.learns() || std::ranges::count(modules, projection.to.module) == 0) continue;
+    for (const Share& share : shares_of(setup.model, projection.to)) parts.insert(share.part);
+  }
+  learning_.assign(parts.begin(), parts.end());
+}
+
+StreamReader SavedSynapses::record_to(std::optional<Tick> tick) const {
+  StreamReader record(run_, false, tick.value_or(kNoEnd));
+  const Tick first = run_.setup()->options.first_tick;
+  const Tick saved = record.progress().saved;
+  if (!tick || (*tick >= first && *tick <= saved)) return record;
+  throw InputError(
+      fmt::format("the tick must be from {} to {}, where the saved ticks end, not {}", first, saved, *tick));
+}
+
+void SavedSynapses::go_to(std::optional<Tick> tick, const Listener& listener) {
+  if (!tick && learning_.empty()) return;
+  StreamReader record = record_to(tick);
+  if (learning_.empty()) return;
+  const Tick wanted = tick.value_or(record.progress().saved);
+  if (!state_) state_.emplace(run_, learning_, pool_);
+  try {
+    listener.recomputing(state_->seek(record, wanted), wanted);
+    state_->advance(record, wanted, listener.interrupted);
+  } catch (...) {
+    state_.reset();
+    throw;
+  }
+}
+
+void SavedSynapses::for_each(std::uint32_t projection, const VisitSynapses& visit) {
+  const Model& model = run_.setup()->model;
+  const Projection& spec = model.projections.at(projection);
+  if (!spec.learns()) return for_each_synapse(model, projection, visit);
+  MYELIN_CHECK(state_);
+  const std::vector<Share> shares = shares_of(model, spec.to);
+  const std::uint64_t sources = spec.from.size();
+  const auto step = static_cast<std::uint64_t>(
+      std::clamp<double>(kSynapsesInPiece * sources / std::max(spec.synapses(), 1.0), 1, sources));
+  std::vector<std::vector<Synapse>> pieces(pool_.width());
+  for (std::uint64_t first = 0; first < sources; first += step * pieces.size()) {
+    const std::size_t count = std::min(pieces.size(), (sources - first + step - 1) / step);
+    pool_.for_each(count, [&](std::size_t index) {
+      const NeuronRange range(first + index * step, std::min(first + (index + 1) * step, sources));
+      std::vector<Synapse>& piece = pieces[index];
+      piece.clear();
+      for (const Share& share : shares) {
+        state_->engine(share.part).for_each_synapse(projection, range, [&](std::span<const Synapse> rows) {
+          piece.insert(piece.end(), rows.begin(), rows.end());
+        });
+      }
+      sort_synapses(piece);
+    });
+    for (const std::vector<Synapse>& piece : std::span(pieces).first(count)) visit(piece);
+  }
+}
+
+}  // namespace myelin
