@@ -54,7 +54,7 @@ std::optional<std::string> parameter_conflict(const Plasticity& plasticity) {
     if (p.tau_rec != p.tau_psc) return std::nullopt;
     return fmt::format("tau_rec must differ from tau_psc, the synapse's time constant ({})", p.tau_psc);
   }
-  if (std::abs(p.w_max) < limits::kLeastWeightBound)
+  if (std::max(std::abs(p.w_max), std::abs(p.w_min)) < limits::kLeastWeightBound)
     return fmt::format("w_max must be at least {:g} away from 0", limits::kLeastWeightBound);
   if (p.w_min * p.w_max < 0 || std::abs(p.w_min) >= std::abs(p.w_max)) {
     return fmt::format(

@@ -148,6 +148,10 @@ std::optional<std::string> plasticity_fault(const Projection& projection, const 
       !plasticity.changes_weights())
     return "the weights of a projection with tsodyks must have one sign";
   if (auto fault = listed_weight_fault(projection.list, plasticity)) return fault;
+  if (plasticity.rule == Plasticity::Rule::kDopamine &&
+      plasticity.modulator->channels > limits::kModulatorChannels) {
+    return past_limit(limits::kModulatorChannels, "channels of a modulator");
+  }
   return plasticity.modulator ? modulator_fault(projection, *plasticity.modulator, sensors) : std::nullopt;
 }
 

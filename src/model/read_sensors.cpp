@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/cells.h"
 #include "model/wiring.h"
@@ -51,6 +52,11 @@ Sensor read_sensor(const Field& table, const std::map<std::string, Field>& modul
     table.fail(
         fmt::format(R"(this level would have no effect: no projection has modulator = {{ sensor = "{}" }})",
                     sensor.name));
+  }
+  if (!modulates && !table.find("to") && !modulated.empty()) {
+    const auto names = std::views::keys(modulated);
+    table.fail(fmt::format(R"(the sensor "{}" needs a `to`, as it is not among the modulators: {})",
+                           sensor.name, fmt::join(names, ", ")));
   }
   const Field to = modulates && !table.find("to") ? modulated.at(sensor.name) : table.at("to");
   sensor.to = read_driven(to, sensor, groups.modules(), groups);

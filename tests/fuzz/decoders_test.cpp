@@ -5,9 +5,12 @@
 
 #include "base/codec.h"
 #include "control/ledger.h"
+#include "engine/lockstep.h"
 #include "fuzz/mutate.h"
 #include "fuzz/small_run.h"
+#include "model/load.h"
 #include "model/synapse_file.h"
+#include "unit/model/learning_example.h"
 #include "unit/protocol/example.h"
 
 namespace myelin::fuzz {
@@ -159,6 +162,20 @@ TEST(FuzzDecoders, NodesCanRunAnySetupThatTheyTake) {
     run.start_all();
     run.command(msg::Open{setup_file(setup), true});
     EXPECT_NO_THROW(run.finish(200 * kMillisecond));
+  });
+}
+
+TEST(FuzzDecoders, EnginesCanRunAnyPlasticityThatPassesTheChecks) {
+  const Model original = parse_model(kLearningExample);
+  fuzz(3000, [&](Random& random) {
+    Model model = original;
+    auto& plasticity = model.projections[random.below(model.projections.size())].plasticity;
+    plasticity = decode<std::optional<Plasticity>>(mutate_value(encode(plasticity), random));
+    check_decoded(model);
+    Serial serial;
+    Lockstep engines(model, {}, serial, serial);
+    engines.samples(0).at(0) = {1, -1};
+    while (engines.tick() < 70) EXPECT_NO_THROW(engines.step());
   });
 }
 

@@ -57,11 +57,22 @@ from .models import (
     list_standard_models,
 )
 from .models import unavailable as __getattr__  # noqa: F401
+from .plasticity import (
+    AdditivePotentiationMultiplicativeDepression,
+    AdditiveWeightDependence,
+    GutigWeightDependence,
+    MultiplicativeWeightDependence,
+    SpikePairRule,
+    STDPMechanism,
+    TsodyksMarkramSynapse,
+)
 from .populations import Assembly, Population, PopulationView
 from .projections import Projection
 
 __all__ = [
     "ACSource",
+    "AdditivePotentiationMultiplicativeDepression",
+    "AdditiveWeightDependence",
     "AllToAllConnector",
     "ArrayConnector",
     "Assembly",
@@ -76,6 +87,7 @@ __all__ = [
     "FixedTotalNumberConnector",
     "FromFileConnector",
     "FromListConnector",
+    "GutigWeightDependence",
     "IF_cond_alpha",
     "IF_cond_exp",
     "IF_curr_alpha",
@@ -83,6 +95,7 @@ __all__ = [
     "IF_curr_exp",
     "IndexBasedProbabilityConnector",
     "Izhikevich",
+    "MultiplicativeWeightDependence",
     "NativeRNG",
     "Network",
     "NoisyCurrentSource",
@@ -92,11 +105,14 @@ __all__ = [
     "PopulationView",
     "Projection",
     "RandomDistribution",
+    "STDPMechanism",
     "Space",
+    "SpikePairRule",
     "SpikeSourceArray",
     "SpikeSourcePoisson",
     "StaticSynapse",
     "StepCurrentSource",
+    "TsodyksMarkramSynapse",
     "connect",
     "create",
     "end",

@@ -2,17 +2,28 @@
 
 import os
 import warnings
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from pyNN import common, errors
 from pyNN.parameters import LazyArray
 
 from .listing import SOURCE, TARGET, TYPES, Columns
-from .simulator import Floats
+from .plasticity import shared_value
+from .simulator import Floats, state
 from .synapse_values import Signs, over_pairs, values_at, whole_delays
 
-_SETTABLE = ("weight", "delay")
+_OF_EACH = ("weight", "delay")
+# From all synapses' values and the index of each pair's first.
+_OF_A_PAIR: dict[str, Callable[[Any, Any], Any]] = {
+    "sum": np.add.reduceat,
+    "min": np.minimum.reduceat,
+    "max": np.maximum.reduceat,
+    "first": np.take,
+    "last": lambda values, firsts: values[np.append(firsts[1:], len(values)) - 1],
+}
 
 
 class Connection(common.Connection):
@@ -22,12 +33,12 @@ class Connection(common.Connection):
         self.__dict__.update(_projection=projection, _index=index)
 
     def __getattr__(self, name: str) -> Any:
-        if name not in TYPES:
+        if name not in TYPES and name not in self._projection.shared:
             raise AttributeError(name)
-        return self._projection.columns()[name][self._index].item()
+        return self._projection.column(name)[self._index].item()
 
     def __setattr__(self, name: str, value: float) -> None:
-        if name not in _SETTABLE:
+        if name not in _OF_EACH:
             raise AttributeError(f"cannot set {name}")
         self._projection.change(name, self._index, self._projection.checked(name, value))
 
@@ -37,10 +48,20 @@ class Connection(common.Connection):
 
 class Attributes(common.Projection):
     signs: Signs
+    shared: dict[str, float]  # the parameters of its plasticity
 
     def columns(self) -> Columns:
-        """The synapses as they are simulated, with PyNN's indices and signs, by source and then target."""
+        """The synapses at 0 ms, with PyNN's indices and signs, by source and then target."""
         raise NotImplementedError
+
+    def weights_now(self) -> Floats:
+        raise NotImplementedError
+
+    def column(self, name: str) -> NDArray[Any]:
+        """As it is at the script's present time."""
+        if name in self.shared:
+            return np.broadcast_to(self.shared[name], len(self))
+        return self.weights_now() if name == "weight" else self.columns()[name]
 
     def change(self, name: str, which: int | slice, values: Any) -> None:
         raise NotImplementedError
@@ -60,21 +81,32 @@ class Attributes(common.Projection):
 
     def set(self, **attributes: Any) -> None:
         """Also takes a list with a value for each synapse, in the order of get()."""
-        for name in attributes.keys() - _SETTABLE:
-            raise errors.NonExistentParameterError(name, "StaticSynapse", list(_SETTABLE))
+        known = [*_OF_EACH, *self.shared]
+        for name in attributes.keys() - known:
+            raise errors.NonExistentParameterError(name, type(self.synapse_type).__name__, known)
+        shared = {name: shared_value(name, attributes.pop(name)) for name in attributes.keys() - _OF_EACH}
         changes = {name: self.checked(name, self._values(name, value)) for name, value in attributes.items()}
+        for name, _ in shared.items() - self.shared.items():
+            state.refuse_once_running(f"changing a synapse's {name}")
         for name, values in changes.items():
             self.change(name, slice(None), values)
+        self.shared |= shared
 
     def initialize(self, **initial_values: Any) -> None:
         for name in initial_values:
-            raise errors.NonExistentParameterError(name, "StaticSynapse", [])
+            if name in self.synapse_type.default_initial_values:
+                raise NotImplementedError(f"initializing a synapse's {name} is not supported")
+            raise errors.NonExistentParameterError(name, type(self.synapse_type).__name__, [])
 
     def save(
         self, attribute_names: Any, file: Any, format: str = "list", *arguments: Any, **keywords: Any
     ) -> None:
         """PyNN would write a single name into the header letter by letter."""
-        names = [attribute_names] if attribute_names in _SETTABLE and format == "list" else attribute_names
+        names = (
+            [attribute_names]
+            if attribute_names in (*_OF_EACH, *self.shared) and format == "list"
+            else attribute_names
+        )
         path = os.fspath(file) if isinstance(file, os.PathLike) else file
         super().save(names, path, format, *arguments, **keywords)
 
@@ -86,7 +118,7 @@ class Attributes(common.Projection):
                 return self._from_list(name, value)
             if value.shape == self.shape and self._has_repeats():
                 if np.array_equal(value, self.get(name, "array"), equal_nan=True):
-                    return self.columns()[name]
+                    return self.column(name)
                 warnings.warn(
                     f"each of a pair's several synapses gets the whole {name} of the matrix, "
                     "where get() gives their sum; a list sets them one by one",
@@ -114,13 +146,12 @@ class Attributes(common.Projection):
         return not self._starts_pair().all()
 
     def _get_attributes_as_list(self, names: list[str]) -> list[tuple[Any, ...]]:
-        return list(zip(*(self.columns()[name].tolist() for name in names)))
+        return list(zip(*(self.column(name).tolist() for name in names)))
 
     def _get_attributes_as_arrays(self, names: list[str], multiple_synapses: str = "sum") -> list[Floats]:
-        combine = self.MULTI_SYNAPSE_OPERATIONS[multiple_synapses]
+        firsts = np.flatnonzero(self._starts_pair())
+        pairs = (self.columns()[SOURCE][firsts], self.columns()[TARGET][firsts])
         arrays = [np.full(self.shape, np.nan) for _ in names]
-        for name, array in zip(names, arrays):
-            for source, target, value in self._get_attributes_as_list([SOURCE, TARGET, name]):
-                earlier = array[source, target]
-                array[source, target] = value if earlier != earlier else combine(earlier, value)
+        for name, array in zip(names, arrays if len(firsts) else ()):
+            array[pairs] = _OF_A_PAIR[multiple_synapses](self.column(name), firsts)
         return arrays

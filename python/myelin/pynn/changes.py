@@ -7,8 +7,8 @@ import numpy as np
 from pyNN import errors
 
 from .electrodes import Injection
-from .history import Epoch, Parameters
-from .populations import Population
+from .history import Epoch
+from .populations import Parameters, Population
 from .simulator import Floats, Indices
 from .translation import engine_parameters, firing_ticks
 from .waveforms import Steps

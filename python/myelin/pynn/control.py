@@ -47,6 +47,7 @@ class _Clock:
 
 
 _clock = _Clock()
+state.synapses_now = lambda projection: _clock.segment.synapses(projection)
 atexit.register(lambda: _clock.segment.discard())
 
 

@@ -5,18 +5,15 @@ anew, to the same bits.
 """
 
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from .electrodes import CurrentSource, Injection
 from .poisson import Drive, drives_now, poisson_drives
-from .populations import VARIABLES, Population
+from .populations import VARIABLES, Parameters, Population
 from .projections import Projection
 from .simulator import Floats, Indices, state
-
-Parameters = dict[str, NDArray[Any]]
 
 
 class Assignment(NamedTuple):

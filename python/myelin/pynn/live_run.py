@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from .._core import RunError
 from ..connection import Receipt
 from ..records import UNITS
+from ..rules import Synapses
 from .changes import Change, Changes
 from .history import Epoch, History
 from .layout import by_module
@@ -58,8 +59,15 @@ class LiveRun:
             ]
             self._stack = stack.pop_all()
 
+    def is_ours(self) -> bool:
+        """And not the parent process's."""
+        return self._owner == os.getpid()
+
+    def synapses(self, projection: int) -> Synapses:
+        return self._run.synapses(projection, self._first_tick + self._time)
+
     def close(self) -> None:
-        if self._owner == os.getpid():
+        if self.is_ours():
             self._stack.close()
         else:
             _inherited.append(self)
@@ -67,7 +75,7 @@ class LiveRun:
     def serves(self, epoch: Epoch) -> bool:
         """Whether its model has the stimuli and the probes that are needed now."""
         return (
-            self._owner == os.getpid()
+            self.is_ours()
             and epoch.drives == self._drives
             and all(each in self._spiking for each in with_recorded_spikes())
             and all(

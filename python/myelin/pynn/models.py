@@ -69,9 +69,13 @@ def with_rows_listed(parameters: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-class StaticSynapse(SameNames, synapses.StaticSynapse):
+class WithLeastDelay:
     def _get_minimum_delay(self) -> float:
         return state.given_min_delay or state.dt
+
+
+class StaticSynapse(WithLeastDelay, SameNames, synapses.StaticSynapse):
+    pass
 
 
 _CELLS = (

@@ -36,6 +36,7 @@ def poisson_drives() -> dict[Population, Projection]:
         for source, (projection, *others) in outputs.items()
         if source.cell == "SpikeSourcePoisson"
         and not others
+        and projection.plasticity() is None
         and not len(source.recorder.indices("spikes"))
         and (native := projection.native)
         and native.rule == rules.one_to_one()

@@ -20,6 +20,8 @@ from .recording import Recorder
 from .simulator import Floats, Indices, state
 
 DEFAULT_MODULE = "main"
+Parameters = dict[str, NDArray[Any]]
+
 VARIABLES = ("v", "u", "w")  # that may have an initial value
 
 

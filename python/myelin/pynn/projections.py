@@ -1,7 +1,8 @@
 """Projections: a native rule where one means the same, and otherwise a list of synapses."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import partial
 from itertools import product
 from typing import Any
 
@@ -10,16 +11,19 @@ from pyNN import errors
 from pyNN.space import Space
 
 from .. import rules
-from ..model import Model
+from ..model import Model, Plasticity
 from . import simulator
 from .attributes import Attributes
 from .layout import bare_model
 from .listing import SOURCE, TARGET, Columns, Listing, joined
 from .models import StaticSynapse
 from .native import native_form
-from .populations import Cells, parts_of, with_offsets
-from .simulator import hashed, state
+from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rule_of, shared_parameters
+from .populations import Cells, Parameters, Population, parts_of, with_offsets
+from .simulator import Floats, Indices, hashed, state
 from .synapse_values import Signs
+
+_MOST_TIME_CONSTANTS = 256  # each takes a projection of the model
 
 
 class Projection(Attributes):
@@ -38,9 +42,10 @@ class Projection(Attributes):
         label: str | None = None,
     ) -> None:
         state.refuse_once_running("creating a Projection")
-        if not isinstance(synapse_type, StaticSynapse | None):
+        if synapse_type is not None and not isinstance(synapse_type, SYNAPSE_TYPES):
+            supported = ", ".join(each.__name__ for each in SYNAPSE_TYPES)
             raise NotImplementedError(
-                f"{type(synapse_type).__name__} is not the StaticSynapse of myelin.pynn"
+                f"{type(synapse_type).__name__} is not a synapse type of myelin.pynn, which has {supported}"
             )
         ends = (presynaptic_neurons, postsynaptic_neurons)
         if getattr(postsynaptic_neurons, "receptor_types", None) in ((), []):
@@ -56,6 +61,10 @@ class Projection(Attributes):
         for part in parts_of(self.pre) + parts_of(self.post):
             part.refuse_if_stale()
         self.signs = Signs(receptor, self.post.conductance_based, connector.safe)
+        self.shared = shared_parameters(self.synapse_type)
+        self._indices: list[int] = []  # in the latest model, one for each of _parts()
+        self._learnt: tuple[tuple[int, float], Floats] | None = None  # a trial and time, and its weights
+        self._engine_order: Indices | None = None
         self.settled = False  # whether its synapses have been read or run
         self._may_have_moved = False
         self._size: int | None = None
@@ -86,6 +95,42 @@ class Projection(Attributes):
             self.settled = True
         return self._columns
 
+    def plasticity(self) -> Plasticity | None:
+        return rule_of(self.synapse_type, self.shared, self.signs.in_model)
+
+    def weights_now(self) -> Floats:
+        if not self._is_learning():
+            return self.columns()["weight"]
+        now = (state.segment_counter, state.t)
+        if self._learnt is None or self._learnt[0] != now:
+            self._refuse_if_stale()
+            self._learnt = (now, self._read_weights())
+        return self._learnt[1]
+
+    def _is_learning(self) -> bool:
+        return state.t > 0 and isinstance(self.synapse_type, STDPMechanism)
+
+    def _read_weights(self) -> Floats:
+        if self._engine_order is None:
+            columns = self.columns()
+            keys: list[Any] = [columns["delay"]]
+            part: Any = 0
+            for name, cells in ((SOURCE, self.pre), (TARGET, self.post)):
+                parts = parts_of(cells)
+                keys.insert(1, np.concatenate([each.indices for each in parts])[columns[name]])
+                part_of_cell = np.repeat(np.arange(len(parts)), [each.size for each in parts])
+                part = part * len(parts) + part_of_cell[columns[name]]
+            self._engine_order = np.lexsort([*keys, part])
+        weights = np.empty(len(self._engine_order))
+        weights[self._engine_order] = np.concatenate(
+            [state.synapses_now(each).weight for each in self._indices]
+        )
+        return self.signs.in_model * weights + 0.0
+
+    def _refuse_if_stale(self) -> None:
+        if self not in state.all(Projection):
+            raise ValueError(f"{self.label} was made before the last setup(), and is not in this network")
+
     def _least_delay(self) -> float | None:
         if self.native is None:
             return float(self.columns()["delay"].min()) if len(self) else None
@@ -93,6 +138,11 @@ class Projection(Attributes):
         return delay["uniform"][0] if isinstance(delay, dict) else delay
 
     def change(self, name: str, which: int | slice, values: Any) -> None:
+        if name == "weight" and self._is_learning():
+            if np.any(self.weights_now()[which] != values):
+                state.refuse_once_running("changing a synapse's weight")
+            return
+        self._engine_order = None
         is_uniform = which == slice(None) and np.size(values) > 0 and np.ptp(values) == 0
         # A drawn delay decides where a synapse is kept, and with that its other draws.
         if self.native and is_uniform and (name == "weight" or not self.native.is_random()):
@@ -111,27 +161,62 @@ class Projection(Attributes):
             self.columns()[name][which] = values
             self.native = None
 
-    def add_to(self, model: Model) -> None:
-        """As many projections for a rule as for a list."""
+    def add_to(self, model: Model, parameters: dict[Population, Parameters]) -> list[Callable[[], int]]:
+        """As many projections for a rule as for a list. Returns calls that add any more that it needs."""
         if self.native and self._may_have_moved:
             drawn = self._draw()
             if not all(np.array_equal(drawn[name], column) for name, column in self.columns().items()):
                 self.native = None
         self._may_have_moved = False
-        if self.native:
-            self._add_rule(model)
-            return
+        time_constants = self._time_constants(parameters)
+        if self.native and time_constants is None:
+            self._indices = self._add_rule(model)
+            return []
         columns = self.columns()
+        more: list[Callable[[], int]] = []
+        self._indices = []
         for (first_source, source), (first_target, target) in self._parts():
             sources, targets = columns[SOURCE] - first_source, columns[TARGET] - first_target
             inside = (sources >= 0) & (sources < source.size) & (targets >= 0) & (targets < target.size)
-            synapses = rules.listed(
-                source.indices[sources[inside]],
-                target.indices[targets[inside]],
-                self.signs.in_model * columns["weight"][inside],
-                columns["delay"][inside],
+            calls = []
+            for rows, plasticity in self._by_rule(np.flatnonzero(inside), time_constants):
+                synapses = rules.listed(
+                    source.indices[sources[rows]],
+                    target.indices[targets[rows]],
+                    self.signs.in_model * columns["weight"][rows],
+                    columns["delay"][rows],
+                )
+                ends = (source.whole.group, target.whole.group)
+                calls.append(partial(model.project, *ends, synapses, plasticity=plasticity))
+            self._indices.append(calls[0]())
+            more += calls[1:]
+        return more
+
+    def _time_constants(self, parameters: dict[Population, Parameters]) -> Floats | None:
+        """The tau_psc of each target, unless the model file finds one for all by itself."""
+        if not isinstance(self.synapse_type, TsodyksMarkramSynapse):
+            return None
+        name = "tau_syn_I" if self.receptor_type == "inhibitory" else "tau_syn_E"
+        parts = parts_of(self.post)
+        wholes = [parameters[part.whole].get(name, np.zeros(part.whole.size)) for part in parts]
+        if all(np.ptp(each) == 0 for each in wholes):
+            return None
+        values = np.concatenate([each[part.indices] for each, part in zip(wholes, parts)])
+        if len(np.unique(values)) > _MOST_TIME_CONSTANTS:
+            raise NotImplementedError(
+                f"the targets of a TsodyksMarkramSynapse may have {_MOST_TIME_CONSTANTS} values of {name}"
             )
-            model.project(source.whole.group, target.whole.group, synapses)
+        return values
+
+    def _by_rule(
+        self, rows: Indices, time_constants: Floats | None
+    ) -> list[tuple[Indices, Plasticity | None]]:
+        """Those synapses in one or more groups, each of which can be a projection of the model."""
+        plasticity = self.plasticity()
+        if plasticity is None or time_constants is None or not len(rows):
+            return [(rows, plasticity if len(rows) or time_constants is None else None)]
+        values = time_constants[self.columns()[TARGET][rows]]
+        return [(rows[values == value], {**plasticity, "tau_psc": value}) for value in np.unique(values)]
 
     def add_placeholders(self, model: Model) -> None:
         """Keeps the indices of later projections, which decide the draws of those without a seed."""
@@ -153,6 +238,7 @@ class Projection(Attributes):
                 native.rule,
                 weight=native.weight,
                 delay=native.delay,
+                plasticity=self.plasticity(),
                 seed=None if native.seed is None else hashed(native.seed, part),
                 weight_seed=None if native.weight_seed is None else hashed(native.weight_seed, part),
             )
@@ -166,9 +252,8 @@ class Projection(Attributes):
 
     def _draw(self) -> Columns:
         assert self.native
+        self._refuse_if_stale()
         model, projections = bare_model(), state.all(Projection)
-        if self not in projections:
-            raise ValueError(f"{self.label} was made before the last setup(), and is not in this network")
         for earlier in projections[: projections.index(self)]:
             earlier.add_placeholders(model)
         batches = []

@@ -32,7 +32,7 @@ def rows_of(connector: Any, shape: tuple[int, int]) -> dict[str, Floats] | None:
         names = ["i", "j", *names]
     for name in names:
         if name not in _NAMES:
-            raise ValueError(f"{name} is not a valid parameter for StaticSynapse")
+            raise ValueError(f"{name} is not a valid parameter for a list's column, as weight and delay are")
     columns = dict(zip(names, rows.T))
     if not (len(columns) == len(names) == rows.shape[1] and {"i", "j"} <= columns.keys()):
         raise ValueError(f"the connections have {rows.shape[1]} columns, which cannot be {names}")

@@ -1,5 +1,6 @@
 """What a script runs between two resets: one run, unless it needs another model part of the way through."""
 
+from ..rules import Synapses
 from .electrodes import CurrentSource
 from .history import History
 from .live_run import LiveRun
@@ -29,6 +30,12 @@ class Segment:
         for projection in state.all(Projection):
             projection.settled = True
         self._ticks = ticks
+
+    def synapses(self, projection: int) -> Synapses:
+        if not (self._run and self._run.is_ours()):
+            self.discard()
+            self._run = LiveRun(self._history, self._first_tick)
+        return self._run.synapses(projection)
 
     def successor(self) -> "Segment":
         """Noise is drawn by tick, so a later segment gets new noise from later ticks, in the same network."""

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from pyNN import common
 
+from ..rules import Synapses
 from ..running import RunOptions
 
 name = "Myelin"
@@ -30,6 +31,7 @@ class State(common.control.BaseState):
     dt = 1.0
     mpi_rank = 0
     num_processes = 1
+    synapses_now: Callable[[int], Synapses]  # of one of the running model's projections
 
     def __init__(self) -> None:
         self.clear()

@@ -8,10 +8,10 @@ from pyNN.parameters import simplify
 from .. import model as models
 from ..model import Model
 from ..records import UNITS
-from .history import Epoch, History, Parameters
+from .history import Epoch, History
 from .layout import model_with
 from .poisson import check_rates, window
-from .populations import Population, parts_of
+from .populations import Parameters, Population, parts_of
 from .projections import Projection
 from .simulator import NEVER, Floats, Indices, snapped, state
 from .waveforms import Steps
@@ -44,11 +44,14 @@ def translate(
         for source, projection in history.drive_projections.items()
         if all(source in epoch.drives for epoch in history.epochs)
     ]
+    additions = []
     for projection in state.all(Projection):
         if projection in unused:
             projection.add_placeholders(model)
         else:
-            projection.add_to(model)
+            additions += projection.add_to(model, first.parameters)
+    for add in additions:  # last, since a projection's draws may depend on its index
+        add()
     # Before the currents: a stimulus's draws depend on its index.
     _add_drives(model, history, first_tick)
     _add_steps(model, first, first_tick)
