@@ -9,9 +9,9 @@ namespace myelin::python {
 namespace {
 
 struct Columns {
-  // `list` passes the projection's synapses to its argument.
-  Columns(const Projection& projection, const std::function<void(const VisitSynapses&)>& list) {
-    const auto room = static_cast<std::size_t>(projection.synapses() * 1.01);  // a count may be random
+  // `list` passes about that many synapses to its argument.
+  Columns(double synapses, const std::function<void(const VisitSynapses&)>& list) {
+    const auto room = static_cast<std::size_t>(synapses * 1.01);  // a count may be random
     std::apply([&](auto&... column) { (column.reserve(room), ...); },
                std::tie(source, target, weight, delay));
     list([&](std::span<const Synapse> batch) {
@@ -41,9 +41,10 @@ struct Columns {
 
 py::tuple initial_synapses(const std::filesystem::path& file, std::uint32_t projection) {
   Columns columns = without_gil([&] {
-    const Model model = load_model(file);
-    return Columns(model.projections.at(projection),
-                   [&](const VisitSynapses& visit) { for_each_initial_synapse(model, projection, visit); });
+    Model model = load_model(file);
+    return Columns(model.projections.at(projection).synapses(), [&](const VisitSynapses& visit) {
+      for_each_initial_synapse(std::move(model), projection, visit);
+    });
   });
   return std::move(columns).to_arrays();
 }
@@ -63,7 +64,8 @@ class ModuleSynapses {
       } else if (tick) {
         synapses->check_saved(*tick);
       }
-      return Columns(spec, [&](const VisitSynapses& visit) { synapses->for_each(projection, visit); });
+      return Columns(spec.synapses(),
+                     [&](const VisitSynapses& visit) { synapses->for_each(projection, visit); });
     });
     return std::move(columns).to_arrays();
   }

@@ -71,7 +71,9 @@ class Report {
     std::size_t neurons = 0;
     std::vector<double> synapses(model_.part_count());
     for (const ModuleSpec& module : model_.modules) neurons += module.size();
+    double plastic = 0;
     for (const Projection& projection : model_.projections) {
+      if (projection.plasticity) plastic += projection.synapses();
       for (const Share& share : shares_of(model_, projection.to))
         synapses[share.part] += projection.synapses() * share.neurons.size() / projection.to.size();
     }
@@ -79,7 +81,9 @@ class Report {
         static_cast<std::size_t>(std::accumulate(synapses.begin(), synapses.end(), 0.5));
     out_ << fmt::format(
         "Model: {}, {}, {} in {}\n  {}, {}, {}, {}\n\n", counted(model_.modules.size(), "module"),
-        counted(neurons, "neuron"), counted(all_synapses, "synapse"),
+        counted(neurons, "neuron"),
+        counted(all_synapses, "synapse") +
+            (plastic > 0 ? fmt::format(" ({} plastic)", grouped(plastic)) : ""),
         counted(model_.projections.size(), "projection"),
         counted(model_.stimuli.size(), "stimulus", "stimuli"),
         counted(model_.sensors.size() - std::ranges::count_if(model_.sensors, &Sensor::takes_interventions),

@@ -7,6 +7,7 @@
 
 #include "fork/logged_samples.h"
 #include "realtime/stepper.h"
+#include "store/snapshots.h"
 
 namespace myelin {
 

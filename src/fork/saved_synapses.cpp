@@ -19,14 +19,23 @@ void sort_synapses(std::span<Synapse> synapses) {
 
 }  // namespace
 
-void for_each_initial_synapse(const Model& model, std::uint32_t projection, const VisitSynapses& visit) {
-  if (!model.projections.at(projection).learns()) return for_each_synapse(model, projection, visit);
+void for_each_initial_synapse(Model model, std::uint32_t projection, const VisitSynapses& visit) {
+  const Projection& spec = model.projections.at(projection);
+  if (!spec.learns()) return for_each_synapse(model, projection, visit);
+  // Only an engine clips and rounds weights as a run does. The other projections keep their places, on which
+  // the draws depend.
+  for (Projection& other : model.projections) {
+    if (&other != &spec) other = {other.from, other.to, Rule::kFixedTotal};
+  }
+  const Wiring wiring(model);
+  Serial serial;
   std::vector<Synapse> sorted;
-  for_each_synapse(model, projection, [&](std::span<const Synapse> rows) {
-    sorted.assign(rows.begin(), rows.end());
-    sort_synapses(sorted);
-    visit(sorted);
-  });
+  Engine::build(model, wiring, spec.to.module, {}, serial)
+      ->for_each_synapse(projection, {0, spec.from.size()}, [&](std::span<const Synapse> rows) {
+        sorted.assign(rows.begin(), rows.end());
+        sort_synapses(sorted);
+        visit(sorted);
+      });
 }
 
 SavedSynapses::SavedSynapses(RunFolder run, std::span<const ModuleId> modules, unsigned threads)

@@ -8,8 +8,8 @@ namespace myelin {
 
 using VisitSynapses = std::function<void(std::span<const Synapse>)>;
 
-// A projection's synapses before the first tick, in the order of SavedSynapses.
-void for_each_initial_synapse(const Model& model, std::uint32_t projection, const VisitSynapses& visit);
+// A projection's synapses before the first tick, in the order of SavedSynapses. The model has no parts.
+void for_each_initial_synapse(Model model, std::uint32_t projection, const VisitSynapses& visit);
 
 class SavedSynapses {
  public:

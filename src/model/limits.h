@@ -38,6 +38,7 @@ inline constexpr std::uint32_t kModulatorChannels = 4096;  // of dopamine, each 
 inline constexpr std::int64_t kSynapses = std::int64_t{1} << 34;
 // On average. The engine counts a source's synapses in 32 bits, which leaves room for chance.
 inline constexpr std::int64_t kSynapsesOfASource = 4'000'000'000;
+inline constexpr std::int64_t kLearningSynapses = 4'000'000'000;  // likewise, in all
 
 inline constexpr Tick kTick = Tick{1} << 61;  // sums of a few still fit
 

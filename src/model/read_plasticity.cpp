@@ -147,6 +147,8 @@ std::optional<std::string> plasticity_fault(const Projection& projection, const 
   if (has_weight_of_sign(projection, 1) && has_weight_of_sign(projection, -1) &&
       !plasticity.changes_weights())
     return "the weights of a projection with tsodyks must have one sign";
+  if (projection.synapses() > limits::kLearningSynapses)
+    return past_limit(limits::kLearningSynapses, "synapses in a plastic projection");
   if (auto fault = listed_weight_fault(projection.list, plasticity)) return fault;
   if (plasticity.rule == Plasticity::Rule::kDopamine &&
       plasticity.modulator->channels > limits::kModulatorChannels) {

@@ -5,7 +5,16 @@ namespace {
 
 constexpr double kNeuronBytes = 8;
 constexpr double kStoredSynapseBytes = 2;
+constexpr double kLearntWeightBytes = 2;
+constexpr double kDopamineBytes = 8;
 constexpr double kSpikeListBytes = 24;
+
+double synapse_bytes(const Projection& projection) {
+  const double stored = projection.is_redrawn() ? 0 : kStoredSynapseBytes;
+  if (!projection.learns()) return stored;
+  const bool has_eligibility = projection.plasticity->rule == Plasticity::Rule::kDopamine;
+  return stored + (has_eligibility ? kDopamineBytes : kLearntWeightBytes);
+}
 
 }  // namespace
 
@@ -14,8 +23,7 @@ double least_bytes(const Model& model, const Wiring& wiring, ModuleId module) {
   double bytes = kNeuronBytes * neurons.size();
   for (const std::uint32_t index : wiring.modules[module].projections) {
     const Projection& projection = model.projections[index];
-    if (projection.is_redrawn()) continue;
-    bytes += kStoredSynapseBytes * projection.synapses() * clipped(projection.to, neurons).size() /
+    bytes += synapse_bytes(projection) * projection.synapses() * clipped(projection.to, neurons).size() /
              projection.to.size();
   }
   return bytes;

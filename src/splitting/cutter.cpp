@@ -32,7 +32,10 @@ Cutter::Cutter(const Model& model, const Costs& costs, const SplitConditions& co
   std::ranges::sort(memories);
   memory_ = memories[memories.size() / 2];
   for (const Projection& projection : model.projections) {
-    if (projection.from.module == projection.to.module) inner_[projection.to.module].push_back(&projection);
+    const Modulator* modulator = projection.modulating_spikes();
+    const bool modulates_itself = modulator != nullptr && modulator->from.module == projection.to.module;
+    if (projection.from.module == projection.to.module || modulates_itself)
+      inner_[projection.to.module].push_back(&projection);
   }
 }
 
@@ -108,16 +111,20 @@ Cutting Cutter::weighed(ModuleId module, const LoadProfile& profile, Cutting cut
 
 Cutter::Reaches Cutter::reaches(ModuleId module, const std::vector<NeuronRange>& parts) const {
   Reaches least;
+  const auto join = [&](const Group& from, ModuleId target, Tick reach) {
+    for (ModuleId source = 0; source < parts.size() && from.module == module; ++source) {
+      if (source == target || clipped(from, parts[source]).ranges.empty()) continue;
+      Tick& known = least.try_emplace({source, target}, reach).first->second;
+      known = std::min(known, reach);
+    }
+  };
   for (const Projection* projection : inner_[module]) {
     for (ModuleId target = 0; target < parts.size(); ++target) {
       const Group targets = clipped(projection->to, parts[target]);
       if (targets.ranges.empty()) continue;
-      const Tick reach = reach_of(model_, *projection, targets);
-      for (ModuleId source = 0; source < parts.size(); ++source) {
-        if (source == target || clipped(projection->from, parts[source]).ranges.empty()) continue;
-        Tick& known = least.try_emplace({source, target}, reach).first->second;
-        known = std::min(known, reach);
-      }
+      join(projection->from, target, reach_of(model_, *projection, targets));
+      if (const Modulator* modulator = projection->modulating_spikes())
+        join(modulator->from, target, modulator->delay);
     }
   }
   return least;

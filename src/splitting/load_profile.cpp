@@ -14,6 +14,7 @@ using engine::SlotLayout;
 constexpr double kSubrowWork = 10;
 constexpr double kNarrowedSubrowWork = 17;  // more, in each part that has a run of it
 constexpr double kSpikeWork = 32;  // to take it in and find its row, in each part that its projection reaches
+constexpr double kLearningWork = 4;  // for each event, if its weight changes
 constexpr double kSimpleCellWork = 1;
 constexpr double kConductanceCellWork = 4;
 constexpr double kAdaptiveCellWork = 8;
@@ -66,7 +67,7 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
     const Projection& projection = model.projections[index];
     if (projection.to.module != module) continue;
     if (projection.from.module == module) add_crossings(projection);
-    const double events_a_tick = events[index] / 1000.0;
+    const double events_a_tick = events[index] / 1000.0 * (projection.learns() ? kLearningWork : 1);
     const std::vector<engine::Bundle> bundles = engine::build_bundles(model, index, layout, serial);
     for (const engine::Bundle& bundle : bundles) {
       const double rows = events_a_tick / projection.synapses() * bundle.rows();
@@ -75,7 +76,7 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
         const NeuronRange targets{neuron_at(spec, layout, slots.first),
                                   neuron_at(spec, layout, slots.last - 1) + 1};
         const double sums = events_a_tick * slots.size() / bundle.targets.size() / bundles.size();
-        const double divisible = engine::can_be_narrowed(projection, bundle, layout)
+        const double divisible = !projection.learns() && engine::can_be_narrowed(projection, bundle, layout)
                                      ? std::max(0.0, sums - rows * kNarrowedSubrowWork)
                                      : 0;
         // Most subrows of a very sparse projection are empty, and cost next to nothing.

@@ -54,19 +54,28 @@ struct Rig {
 Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
   Rig rig{.model = {.seed = model.seed, .modules = {model.modules[module]}}, .originals = {module}};
   std::map<ModuleId, ModuleId> stand_ins;
-  for (const std::uint32_t index : wiring.projections) {
-    Projection& projection = rig.model.projections.emplace_back(model.projections[index]);
-    const ModuleId source = projection.from.module;
-    const auto [stand_in, is_new] = stand_ins.try_emplace(source, rig.originals.size());
+  const auto hear = [&](Group& from) {
+    const auto [stand_in, is_new] = stand_ins.try_emplace(from.module, rig.originals.size());
     if (is_new) {
-      rig.originals.push_back(source);
+      rig.originals.push_back(from.module);
       std::vector<Population>& sources = rig.model.modules.emplace_back().populations;
-      for (const Population& population : model.modules[source].populations)
+      for (const Population& population : model.modules[from.module].populations)
         sources.push_back(
             {.neurons = population.neurons, .cell = Cell::kArraySource, .shape = population.shape});
     }
-    projection.from.module = stand_in->second;
+    from.module = stand_in->second;
+  };
+  for (const std::uint32_t index : wiring.projections) {
+    Projection& projection = rig.model.projections.emplace_back(model.projections[index]);
+    hear(projection.from);
     projection.to.module = 0;
+    if (!projection.plasticity || !projection.plasticity->modulator) continue;
+    Modulator& modulator = *projection.plasticity->modulator;
+    if (modulator.sensor) {
+      modulator.sensor = std::ranges::find(wiring.sensors, *modulator.sensor) - wiring.sensors.begin();
+    } else {
+      hear(modulator.from);
+    }
   }
   for (const std::uint32_t index : wiring.sensors)
     rig.model.sensors.emplace_back(model.sensors[index]).to.module = 0;

@@ -142,9 +142,22 @@ class Shrinker {
     }
   }
 
+  // What a modulator teaches depends on inputs and channels that a miniature lacks. So one stand-in takes its
+  // place, and the weights all but stay, though the rule does its work.
+  void quieten(Plasticity& plasticity, const Group& targets) const {
+    constexpr double kNextToNothing = 1e-12;
+    const Modulator* spikes = plasticity.modulating_spikes();
+    Group from = cover(spikes != nullptr ? spikes->from : targets);
+    from.ranges = {{from.ranges.front().first, from.ranges.front().first + 1}};
+    plasticity.modulator = Modulator{from, spikes != nullptr ? spikes->delay : std::uint8_t{1}};
+    plasticity.a_plus *= kNextToNothing;
+    plasticity.a_minus *= kNextToNothing;
+  }
+
   void add_projection(const Projection& projection) {
     std::vector<Projection>& added = small_.model.projections;
     Projection small = projection;
+    if (small.plasticity && small.plasticity->modulator) quieten(*small.plasticity, projection.to);
     if (scales_[projection.from.module] == 1 && scales_[projection.to.module] == 1)
       return added.push_back(std::move(small));
     small.to = cover(projection.to);

@@ -1,7 +1,6 @@
 """Learnt weights through the real commands: they depend on the model, the seed and the input log alone."""
 
 import shutil
-import signal
 
 import pytest
 from cluster import Cluster
@@ -14,8 +13,12 @@ population = [{ name = "cells", size = 60, cell = "SpikeSourcePoisson", params =
 
 [[module]]
 name = "cortex"
-interventions = { deadline = 0, delay = 0 }
-population = [{ name = "cells", size = 64, cell = "IF_curr_exp", params = { i_offset = { uniform = [0.6, 1] } } }]
+interventions = { deadline = 5, delay = 20 }
+[[module.population]]
+name = "cells"
+size = 64
+cell = "IF_curr_exp"
+params = { i_offset = { uniform = [0.6, 1] } }
 
 [[module]]
 name = "olive"
@@ -104,7 +107,7 @@ def test_the_weights_at_a_tick_are_those_of_a_run_that_ends_there(myelin, parent
 
 def test_a_replay_on_other_nodes_threads_and_parts_has_the_same_weights(myelin, parent):
     myelin("replay", parent, "--out", "again", "--nodes", 5, "--threads", 3, "--split", "cortex=3,eye=2")
-    assert len(myelin.status("again")["modules"]) >= 3
+    assert any("parts" in node for node in myelin.status("again")["nodes"])
     assert myelin.digest("again") == myelin.digest(parent)
     for at in (None, 333):
         assert weights(myelin, "again", at) == weights(myelin, parent, at)
@@ -128,7 +131,7 @@ def test_a_live_run_and_its_resume(myelin, parent):
     saved = myelin.wait_for_saved("live", 700)["saved_ticks"]
     early, late = weights(myelin, "live", 50), weights(myelin, "live", saved)
     assert weights(myelin, "live") != early
-    live.signal(signal.SIGINT)
+    myelin("stop", "live")
     live.wait()
     myelin("resume", "live", "--ticks", myelin.status("live")["saved_ticks"] + 100)
     end = myelin.status("live")["saved_ticks"]

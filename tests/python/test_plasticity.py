@@ -1,5 +1,7 @@
 """Rules of plasticity, and their weights, from Python."""
 
+import dataclasses
+
 import myelin
 import numpy as np
 import pytest
@@ -76,7 +78,9 @@ def test_learnt_synapses_can_begin_another_model():
         assert same(run.synapses(0, at=0), first.synapses(0))
         learnt = run.synapses(0)
     np.testing.assert_allclose([learnt.weight.min(), learnt.weight.max()], [0.01, 0.07], rtol=1e-4)
-    assert same(brain(learnt).synapses(0), learnt)
+    again = brain(learnt).synapses(0)
+    np.testing.assert_allclose(again.weight, learnt.weight, rtol=1e-5)
+    assert same(dataclasses.replace(again, weight=learnt.weight), learnt)
 
 
 def test_each_rule_is_written_as_the_model_file_has_it():
