@@ -86,7 +86,7 @@ void Recomputation::begin(Tick tick, const std::vector<Snapshot>& snapshots) {
     const ModuleId part = computed_[index];
     Stepper& stepper = *steppers_.at(part);
     if (snapshots.empty()) return stepper.load({.module = part, .tick = first}, parallel_);
-    stepper.load(*snapshots[index].checkpoint, parallel_);
+    stepper.load(*snapshots[index].checkpoint, snapshots[index].pages, parallel_);
     std::vector<BlockPtr> recent;
     for (const BlockPtr& logged : snapshots[index].blocks) {
       if (logged->from >= tick) break;

@@ -9,6 +9,7 @@ namespace myelin {
 namespace {
 
 constexpr double kSynapsesInPiece = 65'536;
+constexpr int kAttempts = 3;
 
 // Synapses that are alike in all three stay in the order in which they were drawn or listed.
 void sort_synapses(std::span<Synapse> synapses) {
@@ -67,11 +68,19 @@ void SavedSynapses::go_to(std::optional<Tick> tick, const Listener& listener) {
   if (!tick && learning_.empty()) return;
   StreamReader record = record_to(tick);
   if (learning_.empty()) return;
-  const Tick wanted = tick.value_or(record.progress().saved);
   if (!state_) state_.emplace(run_, learning_, pool_);
   try {
-    listener.recomputing(state_->seek(record, wanted), wanted);
-    state_->advance(record, wanted, listener.interrupted);
+    const auto wanted = [&] { return tick.value_or(record.progress().saved); };
+    Tick from = state_->seek(record, wanted());
+    // A running module may have replaced its checkpoint just then, and the next one serves as well.
+    for (int attempt = 0;
+         attempt < kAttempts && !tick && !record.progress().over() && wanted() - from > kChunkTicks;
+         ++attempt) {
+      record = record_to(tick);
+      from = state_->seek(record, wanted());
+    }
+    listener.recomputing(from, wanted());
+    state_->advance(record, wanted(), listener.interrupted);
   } catch (...) {
     state_.reset();
     throw;

@@ -49,7 +49,7 @@ class Search {
             asked[node].push_back(module);
         }
       }
-      ask(asked);
+      ask(asked, !parts.empty());
     }
     std::vector<Snapshot> wanted;
     for (ModuleId module = 0; module < found_.size(); ++module) {
@@ -61,7 +61,7 @@ class Search {
   }
 
  private:
-  void ask(const Asked& asked) {
+  void ask(const Asked& asked, bool copies_pages) {
     std::vector<std::future<std::vector<Snapshot>>> answers;
     for (const auto& [node, modules] : asked)
       answers.push_back(
@@ -71,11 +71,24 @@ class Search {
         const ModuleId module = module_of(snapshot);
         // A running node may remove other pages before they have been copied.
         const bool lasts = record_.progress.over() || is_kept(setup_.options, *snapshot.checkpoint);
-        if (!lasts || !is_whole(snapshot) || !is_saved(snapshot)) continue;
+        if (!(lasts || copies_pages) || !is_whole(snapshot) || !is_saved(snapshot)) continue;
         snapshot.pages = pages_on(node, snapshot.checkpoint);
-        found_[module] = std::move(snapshot);
+        if (lasts || copy_pages(snapshot)) found_[module] = std::move(snapshot);
       }
     }
+  }
+
+  // False if they are gone.
+  static bool copy_pages(Snapshot& snapshot) {
+    const auto files = std::make_shared<std::vector<Bytes>>();
+    try {
+      while (files->size() < snapshot.checkpoint->pages.size())
+        files->push_back(snapshot.pages(files->size()));
+    } catch (const RunError&) {
+      return false;
+    }
+    snapshot.pages = [files](std::size_t page) { return std::move(files->at(page)); };
+    return true;
   }
 
   PageSource pages_on(NodeId node, const CheckpointPtr& checkpoint) const {

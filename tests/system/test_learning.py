@@ -132,7 +132,7 @@ def test_a_live_run_and_its_resume(myelin, parent):
     early, late = weights(myelin, "live", 50), weights(myelin, "live", saved)
     assert weights(myelin, "live") != early
     myelin("stop", "live")
-    live.wait()
+    live.wait(status=1)
     myelin("resume", "live", "--ticks", myelin.status("live")["saved_ticks"] + 100)
     end = myelin.status("live")["saved_ticks"]
     myelin.run("model.toml", "unpaced", end)
@@ -168,3 +168,15 @@ def test_ticks_that_are_not_saved_and_other_tables_are_refused(myelin):
         refused = myelin("export", "run", *arguments, status=2)
         assert cause in refused.stderr and refused.stdout == ""
     assert weights(myelin, "run", 4096) != weights(myelin, "run", 4196)
+
+
+def test_weights_that_are_saved_in_pages(myelin):
+    model = myelin.workload("region", 2000, "--plastic")
+    myelin.run(model, "run", 5000, "--snapshot-at", 1000)
+    live = myelin.start("run", model, "--out", "live", "--ticks", 10**7, "--split", "cortex=2")
+    myelin.wait_for_saved("live", 5000)
+    for at in (1010, 5000):
+        assert weights(myelin, "run", at) == weights(myelin, "live", at)
+    myelin.wait_for_saved("live", 9000)
+    assert myelin("export", "live", "synapses").stderr == ""
+    assert live.process.poll() is None
