@@ -10,24 +10,30 @@ void Branches::heard(NodeId branch, const msg::Report& own) {
 }
 
 bool Branches::route(NodeId node, NodeId branch) {
-  return std::exchange(routes_.try_emplace(node, kNoNode).first->second, branch) != branch;
+  routes_.resize(context_.run->nodes.size(), kNoNode);
+  return std::exchange(routes_[node], branch) != branch;
 }
 
 void Branches::spread(msg::Bulletin bulletin) {
+  if (routes_.empty()) return;
   std::map<NodeId, std::vector<msg::Notice>> shares;
   for (msg::Notice& notice : bulletin.notices) {
-    const auto route = routes_.find(notice.node);
-    if (route != routes_.end()) shares[route->second].push_back(std::move(notice));
+    if (const NodeId branch = routes_[notice.node]; branch != kNoNode)
+      shares[branch].push_back(std::move(notice));
   }
   if (shares.empty()) return;
-  const std::optional<Placement> placement = std::exchange(bulletin.placement, std::nullopt);
+  const auto moves = std::exchange(bulletin.placement.moves, {});
   bulletin.notices.clear();
   // A reading is stale by the time that the messages before it take, so each branch is first in its turn.
   auto next = std::next(shares.begin(), static_cast<std::ptrdiff_t>(turns_++ % shares.size()));
   for (std::size_t left = shares.size(); left > 0; --left) {
     auto& [branch, notices] = *next;
     msg::Bulletin share = bulletin;
-    if (std::ranges::any_of(notices, &msg::Notice::needs_placement)) share.placement = placement;
+    std::int64_t& since = share.placement.since;
+    since = std::max(
+        since, std::ranges::min_element(notices, {}, &msg::Notice::placement_version)->placement_version);
+    std::ranges::copy_if(moves, std::back_inserter(share.placement.moves),
+                         [&](const auto& move) { return move.first > since; });
     share.notices = std::move(notices);
     share.reading = context_.clock.read(context_.now);
     share.echo.reset();

@@ -27,7 +27,7 @@ class Branches {
   };
 
   RunContext& context_;
-  std::map<NodeId, NodeId> routes_;
+  std::vector<NodeId> routes_;  // by node; empty in a leaf
   std::map<NodeId, Unanswered> unanswered_;
   std::size_t turns_ = 0;
 };

@@ -72,32 +72,58 @@ void BulletinSender::invite_missed() {
   }
 }
 
-msg::Notice BulletinSender::notice_for(NodeId node, std::vector<msg::Source> sources) const {
-  msg::Notice notice{.node = node, .needs_placement = true, .sources = std::move(sources)};
+msg::Notice BulletinSender::notice_for(NodeId node) const {
+  msg::Notice notice{.node = node};
+  if (!name_mirror(notice)) {
+    for (const ModuleId module : held_[node]) {
+      msg::Source& source = notice.sources.emplace_back(ledger_.digests_for(module, node));
+      source.node = best_source(context_, detector_, module, node);
+    }
+  }
   if (!detector_.up(node)) return notice;
   const msg::Report& report = *detector_.report(node);
   notice.incarnation = report.usage.incarnation;
   notice.serial = report.serial;
-  notice.needs_placement = report.placement_version < ledger_.placement().version;
+  notice.placement_version = report.placement_version;
   notice.relay = tree_.relay_of(node, [&](NodeId above) { return detector_.healthy(above); });
   return notice;
 }
 
-void BulletinSender::send_bulletin(const std::vector<bool>& to) {
+bool BulletinSender::name_mirror(msg::Notice& notice) const {
+  const NodeId node = notice.node;
+  const msg::Pair* pair = detector_.pair(node);
+  if (pair == nullptr || pair->modules != held_[node]) return false;
+  std::vector<Digest> digests;
+  digests.reserve(pair->modules.size());
+  for (const ModuleId module : pair->modules) {
+    const SavedDigest compared = ledger_.digests_for(module, node).compared;
+    if (compared.tick != ledger_.progress().saved) return false;
+    digests.push_back(compared.digest);
+  }
+  notice.mirror = node == pair->one.node ? pair->other.node : pair->one.node;
+  notice.modules = pair->modules;
+  notice.digests = std::move(digests);
+  return true;
+}
+
+void BulletinSender::list_held() {
   const Placement& placement = ledger_.placement();
-  std::vector<std::vector<msg::Source>> sources(to.size());
+  if (std::exchange(held_version_, placement.version) == placement.version) return;
+  held_.assign(waiting_.size(), {});
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
-    for (const Holder& holder : placement.holders[module]) {
-      if (!to[holder.node]) continue;
-      msg::Source& source = sources[holder.node].emplace_back(ledger_.digests_for(module, holder.node));
-      source.node = best_source(context_, detector_, module, holder.node);
-    }
+    for (const Holder& holder : placement.holders[module]) held_[holder.node].push_back(module);
   }
+}
+
+void BulletinSender::send_bulletin(const std::vector<bool>& to) {
+  list_held();
   msg::Bulletin bulletin{.leader = context_.self, .progress = ledger_.progress(), .members = log_.members()};
+  std::int64_t oldest = ledger_.placement().version;
   for (NodeId node = 0; node < to.size(); ++node) {
-    if (to[node]) bulletin.notices.push_back(notice_for(node, std::move(sources[node])));
+    if (to[node])
+      oldest = std::min(oldest, bulletin.notices.emplace_back(notice_for(node)).placement_version);
   }
-  if (std::ranges::any_of(bulletin.notices, &msg::Notice::needs_placement)) bulletin.placement = placement;
+  bulletin.placement = ledger_.placement_since(oldest);
   branches_.spread(std::move(bulletin));
 }
 

@@ -24,7 +24,9 @@ class BulletinSender {
  private:
   bool needs_inviting(NodeId node) const;
   void invite_missed();
-  msg::Notice notice_for(NodeId node, std::vector<msg::Source> sources) const;
+  void list_held();
+  bool name_mirror(msg::Notice& notice) const;
+  msg::Notice notice_for(NodeId node) const;
   void send_bulletin(const std::vector<bool>& to);
 
   RunContext& context_;
@@ -34,6 +36,8 @@ class BulletinSender {
   const RelayTree tree_;
   Branches branches_;
 
+  std::vector<std::vector<ModuleId>> held_;  // by node
+  std::int64_t held_version_ = -1;
   std::vector<bool> waiting_;  // by node: it should not have to wait for the next news
   bool any_waiting_ = false;
   std::vector<Nanos> invite_at_;

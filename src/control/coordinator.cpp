@@ -15,6 +15,7 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kUsageGap = kSecond;
+constexpr std::size_t kUsagesInASave = 48;
 // Time for every node to report to a leader that was missing, or was itself paused.
 constexpr Nanos kSettleTime = 300 * kMillisecond;
 // Time for nodes and clients to hear of the start before the first tick.
@@ -47,6 +48,14 @@ void Coordinator::receive(NodeId from, msg::Reports& reports) {
   for (msg::Report& report : reports.reports) {
     const NodeId node = report.usage.node;
     if (detector_.receive(node, std::move(report), node != from)) bulletins_.reported(node, from);
+  }
+  for (msg::Pair& received : reports.pairs) {
+    std::vector<msg::Report> both = std::move(received.reports);
+    const auto pair = std::make_shared<const msg::Pair>(std::move(received));
+    for (std::size_t side = 0; const msg::Sign* sign : {&pair->one, &pair->other}) {
+      if (detector_.receive(pair, *sign, both.empty() ? nullptr : &both[side++]))
+        bulletins_.reported(sign->node, from);
+    }
   }
   reported_ = true;
 }
@@ -95,6 +104,7 @@ void Coordinator::applied(const Entry& entry) {
 }
 
 void Coordinator::saved(const entry::Save& save) {
+  saved_at_ = context_.now;
   tracer_.inherit(save);
   if (!leads() || !context_.has_clock()) return;
   Nanos transit = 0;
@@ -193,13 +203,23 @@ Entry Coordinator::next_saved_mark() {
   if (progress.over()) return {};
   Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
-  if (save != nullptr && (save->to == progress.end || context_.now >= usage_at_)) {
-    usage_at_ = context_.now + kUsageGap;
-    for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
-      if (detector_.up(node)) save->usage.push_back(detector_.report(node)->usage);
-    }
-  }
+  if (save != nullptr) add_usage(*save);
   return entry;
+}
+
+// A round of all nodes begins every so often, and may take several entries.
+void Coordinator::add_usage(entry::Save& save) {
+  const NodeId nodes = context_.run->nodes.size();
+  const bool last = save.to == ledger_.progress().end;
+  if (last || (usage_next_ >= nodes && context_.now >= usage_at_)) {
+    usage_at_ = context_.now + kUsageGap;
+    usage_next_ = 0;
+  }
+  for (; usage_next_ < nodes && (last || save.usage.size() < kUsagesInASave); ++usage_next_) {
+    // A new member may have had only signs of a node.
+    if (detector_.up(usage_next_) && detector_.report(usage_next_)->sent != 0)
+      save.usage.push_back(detector_.report(usage_next_)->usage);
+  }
 }
 
 void Coordinator::review() {
@@ -210,7 +230,9 @@ void Coordinator::review() {
       note(std::move(next));
   }
   // What the holders of a finished run lack, the archive may have on other disks.
-  const std::string loss = ledger_.progress().over() ? "" : find_loss(context_, detector_);
+  // Nor is anything lost while the mark moves.
+  const bool saving = context_.now < saved_at_ + kSuspicionTime;
+  const std::string loss = ledger_.progress().over() || saving ? "" : find_loss(context_, detector_);
   loss_since_ = loss.empty() ? kNever : std::min(loss_since_, context_.now);
   if (context_.now - kLossTime > loss_since_) return decide(entry::Fail{loss});
   if (detector_.swamped()) return;

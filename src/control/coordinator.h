@@ -35,6 +35,7 @@ class Coordinator {
   void decide(const Entry& entry);
   Entry next_phase();
   Entry next_saved_mark();
+  void add_usage(entry::Save& save);
   void review();
   void note(entry::Note note);
 
@@ -59,7 +60,9 @@ class Coordinator {
   std::uint64_t stop_clock_ = 0;  // under which the run has been told to stop
   std::uint64_t proposed_clock_ = 0;
   Nanos review_at_ = 0;
+  Nanos saved_at_ = -kMaxTime;
   Nanos usage_at_ = 0;
+  NodeId usage_next_ = kNoNode;
   Nanos loss_since_ = kNever;
   std::size_t notes_under_way_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/pairing.h"
 #include "control/time_outs.h"
 
 namespace myelin {
@@ -23,24 +24,57 @@ FailureDetector::FailureDetector(RunContext& context)
       nodes_(context.run->nodes.size(),
              {.heard = context.now, .slowness = Slowness(context.run->options), .since = context.now}) {}
 
-bool FailureDetector::receive(NodeId node, msg::Report report, bool relayed) {
-  Entry& entry = nodes_[node];
-  if (entry.report) {
-    const bool same_process = entry.report->usage.incarnation == report.usage.incarnation;
-    if (same_process && report.serial < entry.report->serial) return false;
-    // A relay that was paused may pass on the last words of a node that has since died, or lost its disk.
-    if (relayed && !(same_process && up(node))) return false;
-  }
-  // While more nodes keep appearing, the setup is still on its way to the others.
-  if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
-  report.usage.node = node;
-  entry.report = std::move(report);
+bool FailureDetector::is_outdated(NodeId node, std::uint64_t incarnation, std::int64_t serial,
+                                  bool relayed) const {
+  const msg::Report* known = report(node);
+  if (known == nullptr) return false;
+  const bool same_process = known->usage.incarnation == incarnation;
+  // A relay that was paused may pass on the last words of a node that has since died, or lost its disk.
+  return (same_process && serial < known->serial) || (relayed && !(same_process && up(node)));
+}
+
+void FailureDetector::hear(Entry& entry) const {
   if (entry.suspected && context_.now < entry.heard + kFailureTimeOut)
     entry.trusted_until = context_.now + kSlowTime;
   entry.overdue = entry.suspected = false;
   entry.heard = context_.now;
+}
+
+bool FailureDetector::receive(NodeId node, msg::Report report, bool relayed) {
+  if (is_outdated(node, report.usage.incarnation, report.serial, relayed)) return false;
+  Entry& entry = nodes_[node];
+  // While more nodes keep appearing, the setup is still on its way to the others.
+  if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
+  report.usage.node = node;
+  entry.report = std::move(report);
+  entry.pair.reset();
+  hear(entry);
   if (const auto due = due_tick()) watch(node, *entry.report, *due);
   return true;
+}
+
+bool FailureDetector::receive(const std::shared_ptr<const msg::Pair>& pair, const msg::Sign& sign,
+                              msg::Report* report) {
+  if (is_outdated(sign.node, sign.incarnation, sign.serial, true)) return false;
+  Entry& entry = nodes_[sign.node];
+  // A relay pairs a node's last report with each new one of its mirror. That is no sign of life.
+  const bool is_new = !entry.report || entry.report->serial < sign.serial;
+  if (is_new && report != nullptr) {
+    receive(sign.node, std::move(*report), true);
+  } else if (is_new) {
+    follow_sign(sign, pair->modules, context_.progress.saved,
+                entry.report ? *entry.report : entry.report.emplace());
+    hear(entry);
+    if (const auto due = due_tick()) entry.due = due_at(sign.reading, *due);
+  }
+  entry.pair = pair;
+  return is_new;
+}
+
+const msg::Pair* FailureDetector::pair(NodeId node) const {
+  const msg::Pair* pair = nodes_[node].pair.get();
+  const auto stands = [&](NodeId side) { return nodes_[side].pair.get() == pair && up(side); };
+  return pair != nullptr && stands(pair->one.node) && stands(pair->other.node) ? pair : nullptr;
 }
 
 const msg::CopyReport* FailureDetector::copy(ModuleId module, NodeId node) const {
@@ -76,6 +110,11 @@ std::optional<Tick> FailureDetector::due_tick() const {
   return std::min((context_.run_time() - context_.progress.origin) / kTickLength, context_.progress.end);
 }
 
+Tick FailureDetector::due_at(msg::ClockReading reading, Tick due) const {
+  const bool timed = reading.clock == context_.progress.clock;
+  return timed ? std::min((reading.time - context_.progress.origin) / kTickLength, due) : due;
+}
+
 bool FailureDetector::silent(NodeId node) const {
   const Entry& entry = nodes_[node];
   if (!entry.report) return context_.now >= patient_until_;
@@ -86,8 +125,7 @@ bool FailureDetector::silent(NodeId node) const {
 
 void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
   Entry& entry = nodes_[node];
-  const bool timed = report.reading.clock == context_.progress.clock;
-  entry.due = timed ? std::min((report.reading.time - context_.progress.origin) / kTickLength, due) : due;
+  entry.due = due_at(report.reading, due);
   entry.meter.see(report, context_.now);
   Slowness::Evidence evidence{.due = due, .usual_service_ms = usual_service_ms_};
   for (const auto& [own, blocks] : report.copies) {

@@ -15,6 +15,8 @@ class FailureDetector {
 
   // Returns whether it is now that node's newest.
   bool receive(NodeId node, msg::Report report, bool relayed = false);
+  // The same for one of a pair's nodes, with its report if the pair had those.
+  bool receive(const std::shared_ptr<const msg::Pair>& pair, const msg::Sign& sign, msg::Report* report);
   // Looks for nodes that have fallen silent or behind.
   void review();
   // The same for a member that does not lead. It takes the leader's word on who is too slow, or each
@@ -25,6 +27,8 @@ class FailureDetector {
   const msg::Report* report(NodeId node) const {
     return nodes_[node].report ? &*nodes_[node].report : nullptr;
   }
+  // The node's, if that is the newest word of both its nodes, and both are up.
+  const msg::Pair* pair(NodeId node) const;
   const msg::CopyReport* copy(ModuleId module, NodeId node) const;
   // That copy's status, if the node is up.
   const CopyStatus* status(ModuleId module, NodeId node) const;
@@ -64,6 +68,7 @@ class FailureDetector {
  private:
   struct Entry {
     std::optional<msg::Report> report;
+    std::shared_ptr<const msg::Pair> pair;  // which that report is part of
     Nanos heard = 0;
     bool overdue = false;
     bool suspected = false;
@@ -83,6 +88,9 @@ class FailureDetector {
 
   bool preparing() const { return context_.progress.phase == Phase::kPreparing; }
   std::optional<Tick> due_tick() const;
+  Tick due_at(msg::ClockReading reading, Tick due) const;
+  bool is_outdated(NodeId node, std::uint64_t incarnation, std::int64_t serial, bool relayed) const;
+  void hear(Entry& entry) const;
   bool silent(NodeId node) const;
   void watch(NodeId node, const msg::Report& report, Tick due);
   Sighting sighting(ModuleId module, NodeId node) const;

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "protocol/checks.h"
+#include "protocol/moves.h"
 
 namespace myelin {
 namespace {
@@ -254,13 +255,20 @@ void Ledger::take(const entry::Save& save) {
 }
 
 void Ledger::take(const entry::Place& place) {
-  for (const entry::Move& move : place.moves) {
-    placement_.holders[move.module] = move.holders;
-    if (!move.homes.empty()) placement_.new_homes[move.module] = move.homes;
-    if (move.reserve) placement_.reserves[move.module] = *move.reserve;
-    if (move.reserve == kNoNode) placement_.reserves.erase(move.module);
-  }
   placement_.version = progress_.entries;
+  for (const entry::Move& move : place.moves) {
+    apply_move(move, placement_);
+    moved_[move.module] = placement_.version;
+  }
+}
+
+msg::PlacementChanges Ledger::placement_since(std::int64_t version) const {
+  msg::PlacementChanges changes{version, placement_.version};
+  if (version >= placement_.version) return changes;
+  for (const auto& [module, last] : moved_) {
+    if (last > version) changes.moves.emplace_back(last, move_into(placement_, module));
+  }
+  return changes;
 }
 
 void Ledger::take(const entry::Stop& /*stop*/) {
@@ -302,6 +310,8 @@ void Ledger::restore(ByteView bytes) {
   }
   progress_ = std::move(snapshot.progress);
   placement_ = std::move(snapshot.placement);
+  for (ModuleId module = 0; placement_.version > 0 && module < placement_.holders.size(); ++module)
+    moved_[module] = placement_.version;
   backlogs_ = std::move(snapshot.backlogs);
   outcomes_ = std::move(snapshot.outcomes);
   old_outcomes_ = std::move(snapshot.old_outcomes);

@@ -32,6 +32,7 @@ class Ledger {
 
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }
+  msg::PlacementChanges placement_since(std::int64_t version) const;
   // The sealed ticks around the saved mark. They end before the seal if the sensor has a backlog.
   const SampleWindow& samples(std::uint32_t sensor) const { return samples_[sensor]; }
   // The first tick whose outcome, or whose interventions', is still known.
@@ -91,6 +92,7 @@ class Ledger {
   const Setup& setup_;
   Progress progress_;
   Placement placement_;
+  std::map<ModuleId, std::int64_t> moved_;  // no later than in that version
   std::vector<SampleWindow> samples_;
   std::map<std::uint32_t, Backlog> backlogs_;  // by sensor
   std::int64_t rereads_ = 0;

@@ -12,20 +12,25 @@ using Kind = OverrunCause::Kind;
 
 }  // namespace
 
-OverrunTracer::OverrunTracer(const Blueprint& run) : run_(run) {
+OverrunTracer::OverrunTracer(const Blueprint& run)
+    : run_(run), calm_{.lateness_us = notable_lateness_us(run.options)} {
   for (const Link& link : run.wiring.links) depth_ = std::max(depth_, link.reach);
   depth_ += kBlockTicks + 1;
 }
 
-void OverrunTracer::examine(const FirstCopies& copies, entry::Save& save) {
-  steps_.resize(copies.size() * depth_);
+void OverrunTracer::examine(const std::vector<Timing>& timings, entry::Save& save) {
+  if (save.from < known_from_ || save.from > known_to_) known_from_ = save.from;
+  known_to_ = save.to;
+  if (timings.empty()) return;
+  steps_.resize(run_.model.part_count());
+  for (const Timing& timing : timings) steps_[timing.module].resize(depth_);
   std::map<OverrunCause, std::uint32_t> blamed;
   std::optional<std::pair<ModuleId, Tick>> last_late;
   ModuleId latest = 0;
   for (Tick tick = save.from; tick < save.to; ++tick) {
-    latest = 0;
-    for (ModuleId module = 0; module < copies.size(); ++module) {
-      slot(module, tick) = trace(copies, module, tick, tick - save.from);
+    latest = timings.front().module;
+    for (const auto& [module, from, ticks] : timings) {
+      slot(module, tick) = trace(module, tick, ticks[tick - from]);
       if (slot(module, tick).lateness_us > slot(latest, tick).lateness_us) latest = module;
     }
     if (slot(latest, tick).lateness_us <= 0) continue;
@@ -46,26 +51,24 @@ void OverrunTracer::inherit(const entry::Save& save) {
 }
 
 const OverrunTracer::Step* OverrunTracer::find(ModuleId module, Tick tick) {
-  return tick >= 0 && slot(module, tick).tick == tick ? &slot(module, tick) : nullptr;
+  if (tick >= 0 && !steps_[module].empty() && slot(module, tick).tick == tick) return &slot(module, tick);
+  if (tick < known_from_ || tick >= known_to_) return nullptr;
+  calm_.tick = tick;
+  return &calm_;
 }
 
-OverrunTracer::Step OverrunTracer::trace(const FirstCopies& copies, ModuleId module, Tick tick,
-                                         std::size_t index) {
-  const BlockSummary& block = *copies[module][index];
-  // Where a copy was overtaken, the time was lost by whatever held that one up.
-  const BlockSummary& before = *copies[module][index == 0 ? 0 : index - 1];
-  const Holdups& holdups = before.holdups.empty() ? block.holdups : before.holdups;
-  Step step{tick, block.lateness_us[index]};
-  if (holdups.empty() || step.lateness_us <= notable_lateness_us(run_.options)) return step;
+OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickTiming& timing) {
+  Step step{tick, timing.lateness_us};
+  if (timing.node == kNoNode || step.lateness_us <= notable_lateness_us(run_.options)) return step;
 
-  const FeedId feed = holdups.waited_for[index];
+  const FeedId feed = timing.waited_for;
   const Step* parent = find(module, tick - 1);
   if (parent == nullptr && tick > run_.options.first_tick && inherited_.tick == tick - 1)
     parent = &inherited_;
   if (feed != kNoFeed && run_.feeds[feed].kind == Feed::Kind::kLink) {
-    const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - holdups.compute_us[index]);
+    const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - timing.compute_us);
     // A frame that lay unread while this node was stalled was not held up by its link.
-    const OverrunCause stall{Kind::kStall, 0, holdups.node};
+    const OverrunCause stall{Kind::kStall, 0, timing.node};
     const bool lay_unread = sent != nullptr && parent != nullptr && parent->lateness_us > sent->lateness_us &&
                             parent->losses.front().cause == stall && sent->losses.front().cause != stall;
     if (sent != nullptr && !lay_unread) {
@@ -93,12 +96,12 @@ OverrunTracer::Step OverrunTracer::trace(const FirstCopies& copies, ModuleId mod
     add_loss(step.losses, cause, us);
     lost_us -= us;
   };
-  const std::int64_t compute_us = std::int64_t{holdups.compute_us[index]} - holdups.stalled_us[index];
-  charge({Kind::kStall, 0, holdups.node}, holdups.stalled_us[index]);
-  charge({Kind::kCompute, module, holdups.node}, compute_us - kTickUs);
+  const std::int64_t compute_us = std::int64_t{timing.compute_us} - timing.stalled_us;
+  charge({Kind::kStall, 0, timing.node}, timing.stalled_us);
+  charge({Kind::kCompute, module, timing.node}, compute_us - kTickUs);
   if (feed != kNoFeed) charge({Kind::kFeed, feed}, lost_us);
   charge(lost_us > kTickUs ? OverrunCause{Kind::kGap, module}
-                           : OverrunCause{Kind::kCompute, module, holdups.node},
+                           : OverrunCause{Kind::kCompute, module, timing.node},
          lost_us);
   return step;
 }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "protocol/run_context.h"
+#include "protocol/timings.h"
 
 namespace myelin {
 
@@ -13,14 +14,11 @@ namespace myelin {
 // still to blame while the run catches up, and those who waited for it never are.
 class OverrunTracer {
  public:
-  // By module, then tick: the copy that finished it first.
-  using FirstCopies = std::vector<std::vector<const BlockSummary*>>;
-
   explicit OverrunTracer(const Blueprint& run);
 
-  // Fills in the blames, loops and losses of one block's `save`. Blocks must come in order, but the last may
-  // come again.
-  void examine(const FirstCopies& copies, entry::Save& save);
+  // Fills in the blames, loops and losses of one block's `save`, from the modules that had a notable tick in
+  // it. Blocks must come in order, but the last may come again.
+  void examine(const std::vector<Timing>& timings, entry::Save& save);
   // Takes over the losses of a committed one, which another leader may have traced.
   void inherit(const entry::Save& save);
 
@@ -39,16 +37,20 @@ class OverrunTracer {
   static void add_loss(TimeLosses& losses, const OverrunCause& cause, std::int64_t us);
   static void win_back(TimeLosses& losses, std::int64_t us);
 
-  Step& slot(ModuleId module, Tick tick) { return steps_[module * depth_ + tick % depth_]; }
+  Step& slot(ModuleId module, Tick tick) { return steps_[module][tick % depth_]; }
   const Step* find(ModuleId module, Tick tick);
-  Step trace(const FirstCopies& copies, ModuleId module, Tick tick, std::size_t index);
+  Step trace(ModuleId module, Tick tick, const TickTiming& timing);
   const Step* last_sent(const Feed& link, Tick tick, std::int64_t began_us);
   void find_loops(ModuleId module, Tick tick, entry::Save& save);
 
   const Blueprint& run_;
-  Tick depth_ = 0;           // the ticks that are remembered
-  std::vector<Step> steps_;  // by module, then tick; empty until this member has led
-  Step inherited_;           // stands for every module in the last saved tick
+  Tick depth_ = 0;                        // the ticks that are remembered
+  std::vector<std::vector<Step>> steps_;  // by module, then tick; empty until it has had a notable one
+  // This member has examined these ticks. Those of them without a step were not notable.
+  Tick known_from_ = 0;
+  Tick known_to_ = 0;
+  Step calm_;       // stands for the last of those that was asked for
+  Step inherited_;  // stands for every module in the last saved tick
 };
 
 }  // namespace myelin

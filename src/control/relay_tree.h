@@ -9,7 +9,7 @@ namespace myelin {
 // Who passes on whose reports, so that no node talks to more than a few others however large the cluster is.
 // The input log's first members and `fan_out` other nodes report to the members. Each of those relays for
 // `fan_out` more, and so on, with the nodes that have least work nearest the top. Those that would double
-// a hop's delay come last.
+// a hop's delay come last, and mirror nodes are neighbours.
 class RelayTree {
  public:
   explicit RelayTree(const Setup& setup);

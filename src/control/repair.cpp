@@ -194,10 +194,22 @@ class PlacementRepair {
 }  // namespace
 
 entry::Place repair_placement(const RunContext& context, const FailureDetector& detector) {
-  PlacementRepair repair(context, detector);
+  std::vector<bool> doubted(context.run->nodes.size());
+  for (NodeId node = 0; node < context.run->nodes.size(); ++node)
+    doubted[node] = !detector.trouble(node).empty() || detector.suspected(node);
+  const auto is_settled = [&](ModuleId module) {
+    const std::vector<Holder>& holders = context.placement.holders[module];
+    const Homes& homes = context.placement.homes(context.run->plan, module);
+    return holders.size() == 2 && holders[0] == Holder{homes[0], true} &&
+           holders[1] == Holder{homes[1], context.run->options.copies == 2} && !doubted[homes[0]] &&
+           !doubted[homes[1]];
+  };
+  std::optional<PlacementRepair> repair;
   entry::Place place;
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
-    std::vector<Holder> holders = repair.mend(module);
+    if (is_settled(module)) continue;
+    if (!repair) repair.emplace(context, detector);
+    std::vector<Holder> holders = repair->mend(module);
     if (holders != context.placement.holders[module]) place.moves.push_back({module, std::move(holders)});
   }
   return place;

@@ -4,79 +4,112 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
+#include "control/tally.h"
+#include "protocol/checks.h"
+
 namespace myelin {
 namespace {
 
-struct Witness {
-  NodeId node;
-  const BlockSummary* block;
-};
-
-const BlockSummary* find_block(const msg::CopyReport& copy, Tick from, Tick to) {
-  const auto found = std::ranges::lower_bound(copy.blocks, from, {}, &BlockSummary::from);
-  return found != copy.blocks.end() && found->from == from && found->to == to ? &*found : nullptr;
+const BlockTally* find_tally(const msg::Pair& pair, Tick from, Tick to) {
+  const auto found = std::ranges::lower_bound(pair.blocks, from, {}, &BlockTally::from);
+  return found != pair.blocks.end() && found->from == from && found->to == to ? &*found : nullptr;
 }
 
-// Adds one module's part of a block to `save`, from whichever copy finished each tick first, and returns
-// those.
-std::vector<const BlockSummary*> add_module(ModuleId module, const std::vector<Witness>& witnesses,
-                                            entry::Save& save) {
-  const BlockSummary& first = *witnesses.front().block;
-  save.activity += first.activity;
-  save.digests.push_back(first.digest);
-  Nanos finished = kNever;
-  for (const Witness& witness : witnesses) finished = std::min(finished, witness.block->finished);
-  save.finished = std::max(save.finished, finished);
-  const auto is_copy = [&](const Witness& witness) { return witness.block->finished == finished; };
-  if (finished != 0 && std::ranges::all_of(witnesses, is_copy)) save.computed_once += first.to - first.from;
+// Collects the evidence for one block.
+class BlockSaving {
+ public:
+  BlockSaving(const RunContext& context, const FailureDetector& detector, Tick from, Tick to)
+      : context_(context), run_(*context.run), detector_(detector), save_{.from = from, .to = to} {}
 
-  save.lateness_us.resize(first.lateness_us.size(), kUntimed);
-  std::vector<const BlockSummary*> soonest(first.lateness_us.size());
-  for (std::size_t index = 0; index < soonest.size(); ++index) {
-    soonest[index] = std::ranges::min(witnesses, {}, [&](const Witness& witness) {
-                       return witness.block->lateness_us[index];
-                     }).block;
-    const std::int32_t lateness = soonest[index]->lateness_us[index];
-    save.lateness_us[index] = std::max(save.lateness_us[index], lateness);
-    if (lateness > 0) save.overruns.push_back({first.from + static_cast<Tick>(index), module, lateness});
+  Entry decide(OverrunTracer& tracer) {
+    if (!add_pairs()) return {};
+    for (ModuleId module = 0; module < paired_.size(); ++module) {
+      if (!paired_[module] && !add_unpaired(module)) return std::move(refusal_);
+    }
+    save_.activity = tally_.activity;
+    save_.lateness_us = std::move(tally_.lateness_us);
+    save_.finished = tally_.finished;
+    save_.computed_once = tally_.computed_once;
+    if (!run_.options.paced) return std::move(save_);
+    std::vector<Timing> timings = unpack_timings(tally_.timings);
+    for (const Timing& timing : timings) check_timing(run_, timing, save_.from, save_.to);
+    std::ranges::sort(timings, {}, &Timing::module);
+    tracer.examine(timings, save_);
+    for (const Timing& timing : timings) pack_overruns(timing, save_.packed_overruns);
+    return std::move(save_);
   }
-  return soonest;
-}
+
+ private:
+  bool apart(NodeId one, NodeId other) const { return run_.nodes[one].machine != run_.nodes[other].machine; }
+
+  bool add_pairs() {
+    std::vector<std::pair<const msg::Pair*, const BlockTally*>> pairs;
+    for (NodeId node = 0; node < run_.nodes.size(); ++node) {
+      const msg::Pair* pair = detector_.pair(node);
+      if (pair == nullptr || pair->one.node != node) continue;
+      if (pairs.emplace_back(pair, find_tally(*pair, save_.from, save_.to)).second == nullptr) return false;
+    }
+    paired_.resize(context_.placement.holders.size());
+    save_.digests.resize(paired_.size());
+    for (const auto& [pair, tally] : pairs) {
+      // A relay that goes by an older placement passes the two on as they are once it has the new one.
+      if (!apart(pair->one.node, pair->other.node)) return false;
+      for (std::size_t index = 0; const ModuleId module : pair->modules) {
+        if (!context_.placement.held_only_by(module, pair->one.node, pair->other.node)) return false;
+        paired_[module] = true;
+        save_.digests[module] = tally->digests[index++];
+      }
+      add_tally(*tally, tally_);
+    }
+    return true;
+  }
+
+  bool add_unpaired(ModuleId module) {
+    copies_.clear();
+    NodeId first = kNoNode;
+    bool two_machines = false;
+    for (const Holder& holder : context_.placement.holders[module]) {
+      // The last report of a node that has fallen silent may be of a disk that is gone.
+      const msg::CopyReport* copy = detector_.up(holder.node) ? detector_.copy(module, holder.node) : nullptr;
+      const BlockSummary* block = copy != nullptr ? find_block(*copy, save_.from, save_.to) : nullptr;
+      if (block == nullptr) {
+        save_.absent.push_back({module, holder.node});
+        continue;
+      }
+      if (copies_.empty()) first = holder.node;
+      copies_.push_back(block);
+      two_machines |= apart(first, holder.node);
+      if (block->digest == copies_.front()->digest) continue;
+      refusal_ = entry::Fail{fmt::format("the copies of module {} on {} and {} differ in ticks {} to {}",
+                                         run_.model.part_name(module), run_.nodes[first].name,
+                                         run_.nodes[holder.node].name, save_.from, save_.to - 1)};
+      return false;
+    }
+    if (!two_machines) return false;
+    add_module(run_.options, module, copies_, tally_);
+    save_.digests[module] = copies_.front()->digest;
+    return true;
+  }
+
+  const RunContext& context_;
+  const Blueprint& run_;
+  const FailureDetector& detector_;
+  entry::Save save_;
+  Entry refusal_;
+  BlockTally tally_;
+  std::vector<bool> paired_;  // by module
+  std::vector<const BlockSummary*> copies_;
+};
 
 Entry save_block(const RunContext& context, const FailureDetector& detector, OverrunTracer& tracer, Tick from,
                  Tick to) {
-  const std::vector<NodeSpec>& nodes = context.run->nodes;
-  entry::Save save{.from = from, .to = to};
-  std::vector<Witness> witnesses;
-  OverrunTracer::FirstCopies first_copies;
-  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
-    witnesses.clear();
-    for (const Holder& holder : context.placement.holders[module]) {
-      // The last report of a node that has fallen silent may be of a disk that is gone.
-      const msg::CopyReport* copy = detector.up(holder.node) ? detector.copy(module, holder.node) : nullptr;
-      const BlockSummary* block =
-          copy != nullptr && copy->status.base <= from ? find_block(*copy, from, to) : nullptr;
-      if (block == nullptr) {
-        save.absent.push_back({module, holder.node});
-      } else {
-        witnesses.push_back({holder.node, block});
-      }
-    }
-    bool two_machines = false;
-    for (const Witness& witness : witnesses) {
-      const Witness& first = witnesses.front();
-      two_machines |= nodes[witness.node].machine != nodes[first.node].machine;
-      if (witness.block->digest == first.block->digest) continue;
-      return entry::Fail{fmt::format("the copies of module {} on {} and {} differ in ticks {} to {}",
-                                     context.run->model.part_name(module), nodes[first.node].name,
-                                     nodes[witness.node].name, from, to - 1)};
-    }
-    if (!two_machines) return {};
-    first_copies.push_back(add_module(module, witnesses, save));
+  try {
+    return BlockSaving(context, detector, from, to).decide(tracer);
+  } catch (const DecodeError& error) {
+    return entry::Fail{
+        fmt::format("a relay's timings of ticks {} to {} are unreadable: {}", from, to - 1, error.what())};
   }
-  if (context.run->options.paced) tracer.examine(first_copies, save);
-  std::ranges::stable_sort(save.overruns, {}, &Overrun::tick);
-  return save;
 }
 
 }  // namespace
@@ -99,7 +132,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     all.losses = block->losses;
     all.finished = block->finished;
     all.lateness_us.insert(all.lateness_us.end(), block->lateness_us.begin(), block->lateness_us.end());
-    all.overruns.insert(all.overruns.end(), block->overruns.begin(), block->overruns.end());
+    append(all.packed_overruns, block->packed_overruns);
     all.blames.insert(all.blames.end(), block->blames.begin(), block->blames.end());
     all.loops.insert(all.loops.end(), block->loops.begin(), block->loops.end());
     // A fork from there takes over whole entries.

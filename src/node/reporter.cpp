@@ -49,12 +49,17 @@ std::optional<msg::Notice> Reporter::receive(NodeId from, msg::Bulletin& bulleti
   std::optional<msg::Notice> own;
   const auto found = std::ranges::find(bulletin.notices, context_.self, &msg::Notice::node);
   if (found != bulletin.notices.end()) own = std::move(*found);
+  for (std::size_t index = 0; own && index < own->modules.size(); ++index) {
+    const SavedDigest saved{bulletin.progress.saved, own->digests[index]};
+    own->sources.push_back({own->modules[index], own->mirror, saved, saved});
+  }
   if (!stale) {
     newest_entries_ = bulletin.progress.entries;
     heard_ = context_.now;
     leader_ = bulletin.leader;
     context_.hear_leader(bulletin.members);
-    context_.adopt(bulletin.progress, bulletin.placement ? &*bulletin.placement : nullptr);
+    context_.adopt(bulletin.placement);
+    context_.adopt(bulletin.progress, nullptr);
     set_clock(from, bulletin);
     if (own) take(*own);
   }
@@ -87,7 +92,13 @@ void Reporter::relay(NodeId from, msg::Reports& reports) {
     const NodeId node = report.usage.node;
     if (node == context_.self) continue;
     branches_.route(node, from);
-    gathered_[node] = std::move(report);
+    gathering_.add(std::move(report));
+  }
+  for (msg::Pair& pair : reports.pairs) {
+    if (pair.one.node == context_.self || pair.other.node == context_.self) continue;
+    branches_.route(pair.one.node, from);
+    branches_.route(pair.other.node, from);
+    gathering_.add(std::move(pair));
   }
 }
 
@@ -178,7 +189,7 @@ void Reporter::send(msg::Report report) {
   for (const NodeId member : std::exchange(inviters_, {})) {
     if (relay != kNoNode || std::ranges::count(context_.members, member) == 0) context_.send(member, reports);
   }
-  for (auto& [node, gathered] : std::exchange(gathered_, {})) reports.reports.push_back(std::move(gathered));
+  gathering_.move_to(reports);
   reports.to_relay = relay != kNoNode;
   std::vector<NodeId> receivers = reports.to_relay ? std::vector{relay} : context_.members;
   // The next report says it all again. In a queue this one would only grow old, and hold up the input log.

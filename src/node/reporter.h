@@ -5,6 +5,7 @@
 
 #include "control/branches.h"
 #include "control/relay_tree.h"
+#include "node/gathering.h"
 #include "node/tick_port.h"
 
 namespace myelin {
@@ -71,7 +72,7 @@ class Reporter {
 
   Branches branches_;
   std::map<NodeId, Child> children_;
-  std::map<NodeId, msg::Report> gathered_;
+  Gathering gathering_{context_};
 
   NodeUsage usage_;
   bool counting_ = false;

@@ -68,13 +68,15 @@ void check(const Setup& setup, const entry::Save& save) {
   for (const TimeLoss& loss : save.losses) MYELIN_WELL_FORMED(is_time(loss.us));
 }
 
+void check(const Setup& setup, const entry::Move& move) {
+  MYELIN_WELL_FORMED(is_module(setup, move.module));
+  check_holders(setup, move.holders);
+  if (!move.homes.empty()) check_homes(setup, move.homes);
+  MYELIN_WELL_FORMED(move.reserve.value_or(kNoNode) == kNoNode || is_node(setup, *move.reserve));
+}
+
 void check(const Setup& setup, const entry::Place& place) {
-  for (const entry::Move& move : place.moves) {
-    MYELIN_WELL_FORMED(is_module(setup, move.module));
-    check_holders(setup, move.holders);
-    if (!move.homes.empty()) check_homes(setup, move.homes);
-    MYELIN_WELL_FORMED(move.reserve.value_or(kNoNode) == kNoNode || is_node(setup, *move.reserve));
-  }
+  for (const entry::Move& move : place.moves) check(setup, move);
 }
 
 void check(const Setup& setup, const entry::Note& note) {
@@ -131,6 +133,17 @@ void check(const Blueprint& /*run*/, const msg::ClockProbe& probe) {
   MYELIN_WELL_FORMED(is_time(probe.sent) && (!probe.reading || is_time(probe.reading->time)));
 }
 
+void check_awaited(const Blueprint& run, FeedId feed) {
+  MYELIN_WELL_FORMED(feed == kNoFeed ||
+                     (feed < run.feeds.size() && run.feeds[feed].kind != Feed::Kind::kActuator));
+}
+
+void check_block(const Blueprint& run, const auto& block) {
+  MYELIN_WELL_FORMED(is_tick(block.from) && block.from < block.to && block.to - block.from <= kBlockTicks);
+  MYELIN_WELL_FORMED(is_time(block.finished));
+  MYELIN_WELL_FORMED(std::ssize(block.lateness_us) == (run.options.paced ? block.to - block.from : 0));
+}
+
 void check(const Blueprint& run, const msg::CopyReport& copy) {
   const CopyStatus& status = copy.status;
   MYELIN_WELL_FORMED(is_module(run, status.module) && (status.computed == -1 || is_tick(status.computed)));
@@ -139,13 +152,9 @@ void check(const Blueprint& run, const msg::CopyReport& copy) {
   for (const Tick tick : {status.base, status.durable, status.gap_from, status.gap_to, status.held})
     MYELIN_WELL_FORMED(is_tick(tick));
   for (const BlockSummary& block : copy.blocks) {
-    MYELIN_WELL_FORMED(is_tick(block.from) && block.from < block.to && block.to - block.from <= kBlockTicks);
-    MYELIN_WELL_FORMED(is_time(block.finished));
-    MYELIN_WELL_FORMED(std::ssize(block.lateness_us) == (run.options.paced ? block.to - block.from : 0));
+    check_block(run, block);
     MYELIN_WELL_FORMED(block.holdups.fits(block.lateness_us.size()) && is_node(run, block.holdups.node));
-    for (const FeedId feed : block.holdups.waited_for)
-      MYELIN_WELL_FORMED(feed == kNoFeed ||
-                         (feed < run.feeds.size() && run.feeds[feed].kind != Feed::Kind::kActuator));
+    for (const FeedId feed : block.holdups.waited_for) check_awaited(run, feed);
   }
 }
 
@@ -160,7 +169,32 @@ void check(const Blueprint& run, const msg::Report& report) {
   }
 }
 
+void check_modules(const Blueprint& run, const std::vector<ModuleId>& modules) {
+  MYELIN_WELL_FORMED(std::ranges::adjacent_find(modules, std::greater_equal()) == modules.end());
+  MYELIN_WELL_FORMED(modules.empty() || is_module(run, modules.back()));
+}
+
+void check(const Blueprint& run, const msg::Pair& pair) {
+  MYELIN_WELL_FORMED(pair.one.node < pair.other.node && is_node(run, pair.other.node));
+  MYELIN_WELL_FORMED(pair.reports.size() == 2 || (pair.reports.empty() && pair.quiet));
+  for (std::size_t side = 0; const msg::Sign* sign : {&pair.one, &pair.other}) {
+    MYELIN_WELL_FORMED(is_time(sign->reading.time) && is_tick(sign->durable));
+    MYELIN_WELL_FORMED(sign->computed == -1 || is_tick(sign->computed));
+    if (pair.reports.empty()) continue;
+    const msg::Report& report = pair.reports[side++];
+    MYELIN_WELL_FORMED(report.usage.node == sign->node && report.usage.incarnation == sign->incarnation &&
+                       report.serial == sign->serial);
+    check(run, report);
+  }
+  check_modules(run, pair.modules);
+  for (const BlockTally& block : pair.blocks) {
+    check_block(run, block);
+    MYELIN_WELL_FORMED(block.digests.size() == pair.modules.size());
+  }
+}
+
 void check(const Blueprint& run, const msg::Reports& reports) {
+  for (const msg::Pair& pair : reports.pairs) check(run, pair);
   MYELIN_WELL_FORMED(!reports.reports.empty());
   for (const msg::Report& report : reports.reports) check(run, report);
 }
@@ -168,6 +202,8 @@ void check(const Blueprint& run, const msg::Reports& reports) {
 void check(const Blueprint& run, const msg::Notice& notice) {
   MYELIN_WELL_FORMED(is_node(run, notice.node) && notice.relay != notice.node);
   MYELIN_WELL_FORMED(notice.relay == kNoNode || is_node(run, notice.relay));
+  MYELIN_WELL_FORMED(notice.modules.empty() || is_node(run, notice.mirror));
+  MYELIN_WELL_FORMED(notice.digests.size() == notice.modules.size());
   for (const msg::Source& source : notice.sources) {
     MYELIN_WELL_FORMED(source.node == kNoNode || is_node(run, source.node));
     MYELIN_WELL_FORMED(is_tick(source.newest.tick) && is_tick(source.compared.tick));
@@ -180,7 +216,7 @@ void check(const Blueprint& run, const msg::Bulletin& bulletin) {
   MYELIN_WELL_FORMED(!bulletin.echo || (is_time(bulletin.echo->sent) && is_time(bulletin.echo->held)));
   check_progress(run, bulletin.progress);
   check_members(run, bulletin.members);
-  if (bulletin.placement) check_placement(run, *bulletin.placement);
+  for (const auto& [version, move] : bulletin.placement.moves) check(run, move);
   for (const msg::Notice& notice : bulletin.notices) check(run, notice);
 }
 
@@ -205,6 +241,15 @@ void check_feeds(const Blueprint& run, const Message& message, bool from_client)
   for (const Frame& frame : frames->frames) {
     MYELIN_WELL_FORMED(frame.feed < run.feeds.size() && frame.from >= 0 && frame.from < frame.to &&
                        frame.to - frame.from <= kMaxFrameTicks);
+  }
+}
+
+void check_timing(const Blueprint& run, const Timing& timing, Tick from, Tick to) {
+  MYELIN_WELL_FORMED(is_module(run, timing.module) && timing.from == from &&
+                     std::ssize(timing.ticks) == to - from);
+  for (const TickTiming& tick : timing.ticks) {
+    MYELIN_WELL_FORMED(tick.node == kNoNode || is_node(run, tick.node));
+    check_awaited(run, tick.waited_for);
   }
 }
 

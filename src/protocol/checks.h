@@ -4,12 +4,15 @@
 
 #include "protocol/messages.h"
 #include "protocol/run_context.h"
+#include "protocol/timings.h"
 
 namespace myelin {
 
 void check_message(const Blueprint& run, const Message& message);
 // A message that the tick path takes: Frames from a node, or Subscribe.
 void check_feeds(const Blueprint& run, const Message& message, bool from_client);
+// Of ticks [from, to).
+void check_timing(const Blueprint& run, const Timing& timing, Tick from, Tick to);
 void check_entry(const Setup& setup, const Entry& entry);
 void check_progress(const Setup& setup, const Progress& progress);
 void check_placement(const Setup& setup, const Placement& placement);

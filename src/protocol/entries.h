@@ -94,7 +94,7 @@ struct Save {
   Tick to = 0;
   Activity activity;
   std::vector<std::int32_t> lateness_us;  // for each tick; empty in an unpaced run
-  std::vector<Overrun> overruns;          // by tick, then module
+  std::vector<Overrun> overruns;          // by tick, then module; only in older runs
   Nanos finished = 0;                     // when the last of them was; 0 if under an earlier clock
   std::vector<NodeUsage> usage;           // now and then, and at the end
   std::vector<Digest> digests;            // by module, of the last block
@@ -104,8 +104,9 @@ struct Save {
   std::vector<TimeLoss> losses;  // of its last tick, for the next leader to go on from
   // The ticks of all modules that one holder had computed and the others had only copied.
   std::uint64_t computed_once = 0;
+  Bytes packed_overruns;  // see protocol/timings.h. Only readers unpack them
   MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent, blames, loops,
-                losses, computed_once)
+                losses, computed_once, packed_overruns)
 };
 
 // Readers could have the ticks before `to` at that time.

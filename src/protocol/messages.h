@@ -27,6 +27,20 @@ struct BlockSummary {
   MYELIN_FIELDS(from, to, digest, activity, lateness_us, finished, holdups)
 };
 
+// One block of several modules, each of which two holders have synced with equal digests.
+struct BlockTally {
+  Tick from = 0;
+  Tick to = 0;
+  std::vector<Digest> digests;
+  // As in entry::Save.
+  Activity activity;
+  std::vector<std::int32_t> lateness_us;
+  Nanos finished = 0;
+  std::uint64_t computed_once = 0;
+  Bytes timings;  // packed, of the modules that had a tick later than notable_lateness_us()
+  MYELIN_FIELDS(from, to, digests, activity, lateness_us, finished, computed_once, timings)
+};
+
 // How one holder stands with one module.
 struct CopyStatus {
   ModuleId module = 0;
@@ -230,12 +244,38 @@ struct Report {
                 log_gap, serial, transit, memory)
 };
 
+// Stands for a report.
+struct Sign {
+  NodeId node = 0;
+  std::uint64_t incarnation = 0;
+  std::int64_t serial = 0;
+  std::int64_t placement_version = 0;
+  ClockReading reading;
+  // The least of its copies'.
+  Tick computed = 0;
+  Tick durable = 0;
+  MYELIN_FIELDS(node, incarnation, serial, placement_version, reading, computed, durable)
+};
+
+// What a relay makes of the reports of two nodes that hold the same modules.
+struct Pair {
+  Sign one;  // the lower node
+  Sign other;
+  std::vector<ModuleId> modules;
+  std::vector<BlockTally> blocks;
+  // Neither has any trouble, and all their copies are live, complete and level with their twins.
+  bool quiet = false;
+  std::vector<Report> reports;  // both, without blocks. A quiet pair may do without
+  MYELIN_FIELDS(one, other, modules, blocks, quiet, reports)
+};
+
 // Up the tree of control/relay_tree.h.
 struct Reports {
   std::vector<Report> reports;  // the sender's own, then those that it relays
   Tick synced = kMaxTick;       // as far as these nodes are concerned, the saved mark may move up to here
   bool to_relay = false;        // and not to a member
-  MYELIN_FIELDS(reports, synced, to_relay)
+  std::vector<Pair> pairs;      // of further nodes that it relays for
+  MYELIN_FIELDS(reports, synced, to_relay, pairs)
 };
 
 struct Source {
@@ -251,10 +291,23 @@ struct Notice {
   NodeId node = 0;
   std::uint64_t incarnation = 0;  // of the newest report that the leader has from it
   std::int64_t serial = 0;
-  bool needs_placement = false;
-  NodeId relay = kNoNode;       // for its reports; without one they go to the members
-  std::vector<Source> sources;  // for each module that it holds, the best other holder to fetch from
-  MYELIN_FIELDS(node, incarnation, serial, needs_placement, relay, sources)
+  std::int64_t placement_version = 0;  // likewise
+  NodeId relay = kNoNode;              // for its reports; without one they go to the members
+  std::vector<Source> sources;         // for each module that it holds, the best other holder to fetch from
+  // In place of those, if it was compared with this node for all its modules at the bulletin's saved mark.
+  NodeId mirror = kNoNode;
+  std::vector<ModuleId> modules;
+  std::vector<Digest> digests;
+  MYELIN_FIELDS(node, incarnation, serial, placement_version, relay, sources, mirror, modules, digests)
+};
+
+// What makes `version` of any placement from `since` on.
+struct PlacementChanges {
+  std::int64_t since = 0;
+  std::int64_t version = 0;
+  std::vector<std::pair<std::int64_t, entry::Move>>
+      moves;  // each module's last, with the version that made it
+  MYELIN_FIELDS(since, version, moves)
 };
 
 // The receiver's last report to the sender, for timing the round trip.
@@ -269,7 +322,7 @@ struct Echo {
 struct Bulletin {
   NodeId leader = 0;
   Progress progress;
-  std::optional<Placement> placement;  // if a notice needs it
+  PlacementChanges placement;  // since the oldest in a notice
   std::vector<NodeId> members;
   std::vector<Notice> notices;  // for the receiver, and the nodes that it relays for
   // The rest is about the sender, be it the leader or a relay.

@@ -1,5 +1,7 @@
 #include "protocol/run_context.h"
 
+#include "protocol/moves.h"
+
 namespace myelin {
 
 bool learns(const Blueprint& run, ModuleId module) {
@@ -58,6 +60,12 @@ void RunContext::adopt(const Progress& newer, const Placement* placed) {
   state_.progress = newer;
   state_.logged_saved = newer.saved;
   learn_saved(known);
+}
+
+void RunContext::adopt(const msg::PlacementChanges& changes) {
+  if (placement.version < changes.since || placement.version >= changes.version) return;
+  for (const auto& [version, move] : changes.moves) apply_move(move, state_.placement);
+  state_.placement.version = changes.version;
 }
 
 void RunContext::hear_leader(const std::vector<NodeId>& its_members) {

@@ -83,6 +83,7 @@ class RunContext {
   const Placement& placement = state_.placement;
   // Takes whichever of the two are newer than what it has.
   void adopt(const Progress& newer, const Placement* placed);
+  void adopt(const msg::PlacementChanges& changes);
   void learn_saved(Tick saved) { state_.progress.saved = std::max(progress.saved, saved); }
 
   // --- Who leads.

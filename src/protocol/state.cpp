@@ -25,6 +25,11 @@ NodeId Placement::reserve(ModuleId module) const {
   return found == reserves.end() ? kNoNode : found->second;
 }
 
+bool Placement::held_only_by(ModuleId module, NodeId one, NodeId other) const {
+  const std::vector<Holder>& all = holders[module];
+  return all.size() == 2 && std::minmax(all[0].node, all[1].node) == std::minmax(one, other);
+}
+
 const Homes& Placement::homes(const Plan& plan, ModuleId module) const {
   const auto found = new_homes.find(module);
   return found == new_homes.end() ? plan.homes[module] : found->second;

@@ -135,6 +135,7 @@ struct Placement {
   NodeId reserve(ModuleId module) const;  // or kNoNode
   // kNoNode unless the node stays.
   NodeId twin(ModuleId module, NodeId node) const;
+  bool held_only_by(ModuleId module, NodeId one, NodeId other) const;
 };
 
 Progress initial_progress(const Setup& setup);

@@ -70,6 +70,18 @@ population = [{{name = "p", size = 8, cell = "IF_curr_exp"}}]
                      random.one_of({4, 256}));
 }
 
+// So that relays pair reports, and let them take turns. With eight nodes, one pair is a member's.
+void mirror_under_relays(Setup& setup) {
+  setup.options.fan_out = std::min(setup.options.fan_out, 2U);
+  setup.plan.members = {0, 1, 2};
+  const NodeId first = setup.nodes.size() == 8 ? 2 : 5;
+  const NodeId pairs = (setup.nodes.size() - first) / 2;
+  for (ModuleId module = 0; Homes & homes : setup.plan.homes) {
+    const NodeId one = first + module++ % pairs * 2;
+    homes = {one, one + 1};
+  }
+}
+
 void crowd_two_nodes(Random& random, Setup& setup) {
   for (NodeId node = setup.nodes.size(); node < 5; ++node) {
     const std::string name = fmt::format("n{}", node);
@@ -116,16 +128,19 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
     std::ranges::fill(setup.options.sensor_modes, SensorMode::kLockstep);
   }
 
-  const auto nodes = static_cast<NodeId>(random.one_of({3, 3, 4, 4, 5, 5, 6, 7}));
+  const bool mirrored = seed / 8000 % 3 == 1 && mode != Mode::kDrift && mode != Mode::kLate;
+  const auto nodes = static_cast<NodeId>(random.one_of({3, 3, 4, 4, 5, 5, 6, 7}) + (mirrored ? 5 : 0));
   for (NodeId node = 0; node < nodes; ++node) {
     const std::string name = fmt::format("n{}", node);
     setup.nodes.push_back({.name = name, .host = name, .threads = 2, .machine = node});
   }
-  if (nodes > 3 && mode == Mode::kStorm && random.chance(0.1)) setup.nodes.back().machine = random.below(3);
+  if (nodes > 3 && !mirrored && mode == Mode::kStorm && random.chance(0.1))
+    setup.nodes.back().machine = random.below(3);
   setup.options.reserves = setup.options.paced && setup.options.copies == 2 && seed / 7 % 2 == 0;
   setup.options.fan_out = std::array{1, 1, 2, 6}[seed / 40 % 4];
   setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
                               setup.options.copies);
+  if (mirrored) mirror_under_relays(setup);
   if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
 

@@ -33,10 +33,12 @@ namespace {
 struct Options {
   NodeId nodes = 100;
   NodeId nodes_for_brain = 10;
+  unsigned clusters = 1;
   Tick ticks = 1024;
   std::uint64_t seed = 1;
   int task_us = 20;
   int delay_us = 600;
+  bool unlinked = false;
   std::string fail;
 };
 
@@ -60,8 +62,8 @@ struct Times {
 
 class Stopwatch {
  public:
-  explicit Stopwatch(std::size_t machines) : times_(machines) {
-    Machine::on_switch = [this](const Machine* next, bool own_thread) {
+  explicit Stopwatch(World& world) : times_(world.size()) {
+    Machine::on_switch = [this, &world](const Machine* next, bool own_thread) {
       const Nanos now = thread_time();
       const Nanos spent = now - std::exchange(since_, now);
       if (running_ != nullptr) running_->all += spent;
@@ -69,7 +71,7 @@ class Stopwatch {
         running_->own_thread += spent;
         running_->longest_turn = std::max(running_->longest_turn, spent);
       }
-      running_ = next != nullptr ? &times_[next->id()] : nullptr;
+      running_ = next != nullptr && next == &world[next->id()] ? &times_[next->id()] : nullptr;
       own_thread_ = own_thread;
     };
   }
@@ -132,24 +134,36 @@ void print_nodes(Brains& brains, const std::vector<Times>& times, Tick ticks) {
 }
 
 void measure(const Options& options) {
-  const Bytes file =
-      setup_file(brains_setup(options.nodes / options.nodes_for_brain, options.nodes_for_brain));
+  const Bytes file = [&] {
+    Setup setup = brains_setup(options.nodes / options.nodes_for_brain, options.nodes_for_brain);
+    if (options.unlinked) setup.model.projections.clear();
+    return setup_file(setup);
+  }();
   const double heap_before = heap_mb();
   shared_run = std::make_shared<const Blueprint>(read_setup_file(file));
   fmt::print("{} nodes, {} modules. Each node has the setup too: {:.1f} MB\n", shared_run->nodes.size(),
              shared_run->model.part_count(), heap_mb() - heap_before);
 
-  Brains brains(shared_run, {.compute = options.task_us * kMicrosecond, .compute_threads = 3}, options.seed);
-  brains.world.network().wires.delay = options.delay_us * kMicrosecond;
-  MYELIN_CHECK(brains.world.run_until([&] { return brains.saved() >= 4 * kBlockTicks; }, 20 * kSecond));
+  std::deque<Brains> clusters;
+  while (clusters.size() < options.clusters) {
+    Brains& next = clusters.emplace_back(
+        shared_run, Speed{.compute = options.task_us * kMicrosecond, .compute_threads = 3},
+        options.seed + clusters.size());
+    next.world.network().wires.delay = options.delay_us * kMicrosecond;
+    MYELIN_CHECK(next.world.run_until([&] { return next.saved() >= 2 * kBlockTicks; }, 20 * kSecond));
+  }
+  Brains& brains = clusters.front();
   const Progress before = brains.view().progress();
   if (!options.fail.empty()) brains.world[victim_of(options.fail, brains)].lose_power();
 
   std::ranges::fill(brains.traffic, Traffic());
-  const Stopwatch stopwatch(brains.world.size());
+  const Stopwatch stopwatch(brains.world);
   Tick unsaved = 0;
   for (Tick tick = 0; tick < options.ticks; ++tick) {
-    brains.world.run_for(kTickLength);
+    constexpr Nanos kTurn = 10 * kMicrosecond;
+    for (Nanos time = 0; time < kTickLength; time += kTurn) {
+      for (Brains& cluster : clusters) cluster.world.run_for(kTurn);
+    }
     unsaved = std::max(unsaved, brains.unsaved_ticks());
   }
   const Progress& after = brains.view().progress();
@@ -169,13 +183,19 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", options.nodes)->check(CLI::Range(20, 2000));
   app.add_option("--nodes-for-brain", options.nodes_for_brain, "for each 40 modules")
       ->check(CLI::IsMember({2, 4, 10, 20}));
+  app.add_option("--clusters", options.clusters,
+                 "run so many side by side, so that caches are as cold as in a larger one")
+      ->check(CLI::Range(1, 100));
   app.add_option("--ticks", options.ticks)->check(CLI::PositiveNumber);
   app.add_option("--seed", options.seed);
   app.add_option("--task-us", options.task_us, "the simulated time of a module's step");
   app.add_option("--delay-us", options.delay_us, "one way");
+  app.add_flag("--unlinked", options.unlinked, "no frames, so that a profile shows the steering");
   app.add_option("--fail", options.fail, "the machine that loses its power")
       ->check(CLI::IsMember({"leader", "relay", "leaf"}));
   CLI11_PARSE(app, argc, argv);
+  // Or one node would pay for sorting out what hundreds of others have freed.
+  mallopt(M_MXFAST, 0);
   spdlog::set_level(spdlog::level::warn);
   myelin::sim::measure(options);
 }

@@ -46,6 +46,7 @@ TEST(Growth, TheBusiestNodeOfTenBrainsHasUnderTwiceTheMessagesOfOne) {
   const Traffic ten = StartedBrains(10).busiest();
   EXPECT_LT(ten.messages, 2 * one.messages);
   EXPECT_LT(ten.steering, 2 * one.steering);
+  EXPECT_LT(ten.steering_bytes, 5 * one.steering_bytes);
 }
 
 TEST(Growth, WithoutRelaysTheLeadersMessagesGrowWithTheCluster) {
@@ -60,7 +61,7 @@ TEST(Growth, TheInputLogOfARunThatStaysLateIsCutIntoSmallChunks) {
   std::string model;
   for (ModuleId module = 0; module < 200; ++module) model += module_text(module);
   myelin::Setup setup{.id = 1, .numerics = kNumericsVersion, .model = parse_model(model)};
-  setup.options = {.end = 6000, .copies = 1};
+  setup.options = {.end = 16'000, .copies = 1};
   for (NodeId node = 0; node < kNodes; ++node)
     setup.nodes.push_back({.name = fmt::format("n{}", node), .threads = 1, .machine = node});
   for (ModuleId module = 0; module < setup.model.part_count(); ++module)
@@ -70,14 +71,14 @@ TEST(Growth, TheInputLogOfARunThatStaysLateIsCutIntoSmallChunks) {
 
   StartedBrains late(std::move(setup), {.compute = 600 * kMicrosecond, .compute_threads = 1});
   std::size_t largest = 0;
-  for (int look = 0; look < 600 && !late.view().progress().over(); ++look) {
+  for (int look = 0; look < 1600 && !late.view().progress().over(); ++look) {
     late.world.run_for(100 * kMillisecond);
     for (const auto& [path, bytes] : late.world[0].files().sizes()) {
       if (path.find("input") != std::string::npos) largest = std::max(largest, bytes);
     }
   }
-  ASSERT_EQ(late.saved(), 6000);
-  EXPECT_GT(late.view().progress().totals.overrun_ticks, 5900);
+  ASSERT_EQ(late.saved(), 16'000);
+  EXPECT_GT(late.view().progress().totals.overrun_ticks, 15'900);
   EXPECT_GT(largest, kLargestFile / 2);
   EXPECT_LT(largest, kLargestFile);
 }

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/errors.h"
-#include "unit/protocol/example.h"
+#include "unit/protocol/lone_node.h"
 
 namespace myelin {
 namespace {
@@ -34,6 +34,28 @@ TEST_F(LedgerTest, ALateSampleIsMarkedAndNeverFed) {
   EXPECT_EQ(ledger.samples(0).since(0).floats_at(1), values);
   EXPECT_TRUE(ledger.samples(0).since(0).at(2).empty());
   EXPECT_EQ(std::tuple(progress.totals.inputs_accepted, progress.totals.inputs_late), std::tuple(1, 1));
+}
+
+TEST_F(LedgerTest, ChangesBringAnyPlacementThatIsNewEnoughUpToDate) {
+  testing::LoneNode behind;
+  const Placement& placement = behind.context.placement;
+  const std::vector<Holder> original = ledger.placement().holders[0];
+  apply({entry::Place{{{0, {{3, true}, {1, true}}}}}});
+  const std::int64_t first = ledger.placement().version;
+  const msg::PlacementChanges to_first = ledger.placement_since(0);
+  apply({entry::Place{{{1, {{3, true}, {2, true}}, {3, 2}}}}});
+  EXPECT_EQ(ledger.placement_since(first).moves.size(), 1);
+  behind.context.adopt(ledger.placement_since(first));
+  EXPECT_EQ(placement.version, 0);
+  behind.context.adopt(to_first);
+
+  // A snapshot does not say that the module has been away.
+  apply({entry::Place{{{0, original}}}});
+  Ledger restored(setup);
+  restored.restore(ledger.snapshot());
+  behind.context.adopt(restored.placement_since(first));
+  behind.context.adopt(to_first);
+  EXPECT_EQ(placement.fields(), ledger.placement().fields());
 }
 
 TEST_F(LedgerTest, RefusesAnEntryThatContradictsTheOnesBefore) {

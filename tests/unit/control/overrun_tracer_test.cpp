@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/tally.h"
 #include "unit/protocol/example.h"
 
 namespace myelin {
@@ -21,6 +22,7 @@ class OverrunTracerTest : public ::testing::Test {
     std::array<std::vector<std::int64_t>, 2> finished;
     for (Tick from = 0; from < kTicks; from += kBlockTicks) {
       std::array<BlockSummary, 2> blocks;
+      blocks.fill({.from = from, .to = from + kBlockTicks});
       for (Tick tick = from; tick < from + kBlockTicks; ++tick) {
         std::int64_t last = 0;
         for (const ModuleId module : {0, 1}) {
@@ -48,7 +50,9 @@ class OverrunTracerTest : public ::testing::Test {
     if (from < first_examined) return;
     entry::Save save{.from = from, .to = from + kBlockTicks};
     if (leaders_change) tracer.emplace(run).inherit(last_save);
-    tracer->examine({{kBlockTicks, blocks.data()}, {kBlockTicks, &blocks[1]}}, save);
+    BlockTally tally;
+    for (const ModuleId module : {0, 1}) add_module(run.options, module, std::array{&blocks[module]}, tally);
+    tracer->examine(unpack_timings(tally.timings), save);
     save.lateness_us = {std::max(blocks[0].lateness_us.back(), blocks[1].lateness_us.back())};
     last_save = save;
     for (const Blame& blame : save.blames) blamed[blame.cause] += blame.ticks;

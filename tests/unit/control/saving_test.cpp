@@ -91,8 +91,9 @@ TEST_F(SavingTest, ATickIsAsLateAsTheFirstCopyOfItsLastModule) {
   const auto save = std::get<entry::Save>(next());
   EXPECT_EQ(save.lateness_us.at(3), -100);
   EXPECT_EQ(save.lateness_us.at(36), 500);
-  ASSERT_EQ(save.overruns.size(), 1);
-  EXPECT_EQ(save.overruns[0].fields(), std::tuple(36, 0, 500));
+  Timing late{0, 32, std::vector<TickTiming>(kBlockTicks)};
+  late.ticks[4].lateness_us = 500;
+  EXPECT_THAT(unpack_timings(save.packed_overruns), ::testing::ElementsAre(late));
 }
 
 }  // namespace

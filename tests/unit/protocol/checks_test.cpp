@@ -50,6 +50,8 @@ TEST(Checks, RefuseMessagesThatNameWhatTheRunLacks) {
   const Blueprint run(example_setup());
   const msg::Bulletin good{.progress = initial_progress(run), .members = {3, 1, 2}};
   EXPECT_NO_THROW(check_message(run, good));
+  const auto pair = [](const msg::Pair& paired) { return msg::Reports{.reports = {{}}, .pairs = {paired}}; };
+  check_message(run, pair({.other = {1}, .modules = {1}, .quiet = true}));
   const auto bulletin = [&](void (*change)(msg::Bulletin&)) {
     msg::Bulletin changed = good;
     change(changed);
@@ -72,7 +74,14 @@ TEST(Checks, RefuseMessagesThatNameWhatTheRunLacks) {
       bulletin([](msg::Bulletin& changed) { changed.members[0] = 4; }),
       bulletin([](msg::Bulletin& changed) { changed.progress.saved = INT64_MAX; }),
       bulletin([](msg::Bulletin& changed) { changed.progress.origin = INT64_MIN; }),
-      bulletin([](msg::Bulletin& changed) { changed.placement = Placement{1, {{}, {}}}; })};
+      bulletin([](msg::Bulletin& changed) { changed.placement.moves = {{1, {.module = 1}}}; }),
+      bulletin([](msg::Bulletin& changed) { changed.notices = {{.mirror = 1, .modules = {0}}}; }),
+      pair({.one = {1}, .other = {1}, .quiet = true}),
+      pair({.other = {4}, .quiet = true}),
+      pair({.other = {1}}),
+      pair({.other = {1}, .reports = {{}, {}}}),
+      pair({.other = {1}, .modules = {2}, .quiet = true}),
+      pair({.other = {1}, .modules = {0}, .blocks = {{.to = 1, .lateness_us = {0}}}, .quiet = true})};
   for (std::size_t index = 0; index < bad.size(); ++index)
     EXPECT_THROW(check_message(run, bad[index]), DecodeError) << index;
 }

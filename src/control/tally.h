@@ -1,0 +1,17 @@
+// Sums up the copies of a block that agree: at a relay for two mirror nodes, and at the leader for the rest.
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace myelin {
+
+// Null unless its holder can rebuild exactly those ticks from its disk.
+const BlockSummary* find_block(const msg::CopyReport& copy, Tick from, Tick to);
+
+// Adds a module, each tick from whichever of its copies finished that first. Their digests must be equal.
+void add_module(const RunOptions& options, ModuleId module, std::span<const BlockSummary* const> copies,
+                BlockTally& tally);
+// Adds other modules of the same block, but not their digests.
+void add_tally(const BlockTally& more, BlockTally& tally);
+
+}  // namespace myelin
