@@ -72,8 +72,12 @@ void Reporter::set_clock(NodeId from, const msg::Bulletin& bulletin) {
   if (from == context_.self) transit_ = 0;
   // Before a reboot this machine had another clock.
   if (from == context_.self || !bulletin.echo || bulletin.echo->incarnation != usage_.incarnation) return;
-  if (!context_.follow_clock(bulletin.reading, bulletin.echo->sent + bulletin.echo->held)) return;
-  transit_ = std::min(bulletin.transit + context_.clock.round_trip() / 2, kMaxTime);
+  // The reading counts as the leader's, with the whole way there and back. A relay whose own first answer was
+  // held up has a poor clock, and a long transit to say so.
+  const msg::ClockReading leaders{bulletin.reading.clock, bulletin.reading.time - bulletin.transit};
+  if (!context_.follow_clock(leaders, bulletin.echo->sent + bulletin.echo->held - 2 * bulletin.transit))
+    return;
+  transit_ = std::min(context_.clock.round_trip() / 2, kMaxTime);
 }
 
 void Reporter::take(const msg::Notice& notice) {

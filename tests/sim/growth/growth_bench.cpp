@@ -171,6 +171,12 @@ void measure(const Options& options) {
       "{} ticks saved in {} ms, {} of them late, with {} entries. The mark was at most {} ticks back\n",
       after.saved - before.saved, options.ticks, after.totals.overrun_ticks - before.totals.overrun_ticks,
       after.entries - before.entries, unsaved);
+  const auto has_two_running = [&](ModuleId module) {
+    return std::ranges::all_of(brains.view().placement().staying(module),
+                               [&](NodeId node) { return brains.world[node].running(); });
+  };
+  const auto modules = std::views::iota(ModuleId{0}, shared_run->model.part_count());
+  fmt::print("{} modules have two running holders\n", std::ranges::count_if(modules, has_two_running));
   print_nodes(brains, std::vector(stopwatch.times()), options.ticks);
 }
 

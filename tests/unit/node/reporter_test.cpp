@@ -94,6 +94,24 @@ TEST_F(Relayed, LeavesItsRelayAndReportsAtOnceWhenTheLeaderMissesIt) {
   EXPECT_NE(report(0), kRelay);
 }
 
+TEST_F(Relayed, DoesNotFollowARelayWhoseOwnClockIsInDoubt) {
+  context.progress.clock = 1;
+  const auto answer = [&](Nanos error, Nanos transit) {
+    reporter.send({});
+    const msg::Report& own = std::get<msg::Reports>(sent.back().second).reports.front();
+    run_for(2 * kMillisecond, [] {});
+    msg::Bulletin bulletin{
+        .leader = 1, .progress = context.progress, .members = {1, 2, 3}, .transit = transit};
+    bulletin.reading = {1, context.now - kMillisecond + error};
+    bulletin.echo = {own.usage.incarnation, own.sent};
+    reporter.receive(kRelay, bulletin);
+    return context.run_time() - context.now;
+  };
+  EXPECT_EQ(answer(0, kMillisecond), 0);
+  EXPECT_EQ(answer(-40 * kMillisecond, 41 * kMillisecond), 0);
+  EXPECT_EQ(answer(-40 * kMillisecond, kMillisecond), -40 * kMillisecond);
+}
+
 TEST(RelayTree, AnIdleNodeWithAPoorNetworkRelaysForNobody) {
   myelin::Setup setup = testing::example_setup();
   setup.nodes.resize(6);
