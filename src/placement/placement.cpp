@@ -36,6 +36,7 @@ constexpr double kBadHopMs = 0.25;
 constexpr double kRarePeakLoad = 0.6;
 constexpr double kMemberWaitMs = 2;  // for a sample, on a machine whose threads are all busy
 constexpr double kAsQuick = 1.05;    // a run that is behind sends more messages than are counted
+constexpr double kAsLate = 1.25;     // but one that is so only in its peaks needs its nodes for them
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -135,7 +136,9 @@ class Planner {
           best.messages > (usual_conditions(problem_.nodes) ? 1 : problem_.copies) * kMessageBudget;
       if (!chatty && best.strain <= kHighStrain) break;
       Draft fuller = future.get();
-      const double allowed = least_strain > 1 ? kAsQuick * least_strain : std::max(least_strain, kHighStrain);
+      const double allowed = least_strain > 1
+                                 ? std::min(kAsQuick * least_strain, 1 + kAsLate * (least_strain - 1))
+                                 : std::max(least_strain, kHighStrain);
       if (!fuller.fits || fuller.strain > allowed) continue;
       least_strain = std::min(least_strain, fuller.strain);
       best = std::move(fuller);

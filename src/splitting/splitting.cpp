@@ -19,8 +19,14 @@ namespace {
 
 // Parts wait for each other whenever one is held up, so more of them must bring the time down to this share.
 constexpr double kWorthwhile = 0.9;
-constexpr double kWorthwhileInTime = 0.96;  // where real time is at stake
+// Where real time is at stake, less will do: this share of the time, or of what a run falls behind.
+constexpr double kWorthwhileInTime = 0.96;
+constexpr double kWorthwhileLateness = 0.6;
 constexpr std::size_t kFruitlessParts = 2;  // in a row, after which more would not help either
+// Parts whose loop needs over half of its reach are late whenever the network is, which their pace does not
+// show.
+constexpr double kTightLoop = 0.5;
+constexpr double kLoopRisk = 1.07;
 // Threads are never all busy, so parts are not made for the sake of filling them further.
 constexpr double kFullest = 0.82;
 constexpr int kAims = 6;  // each may take a placement
@@ -71,8 +77,9 @@ class Splitter {
   };
 
   bool is_worthwhile(double finer_ms, double ms) const {
-    return finer_ms <
-           ms * (conditions_.paced && finer_ms < 1 && ms > kFeasibleShare ? kWorthwhileInTime : kWorthwhile);
+    if (finer_ms < kWorthwhile * ms) return true;
+    if (!conditions_.paced || ms <= kFeasibleShare) return false;
+    return ms > 1 ? finer_ms - 1 < kWorthwhileLateness * (ms - 1) : finer_ms < kWorthwhileInTime * ms;
   }
 
   // A tick, with that work of one copy spread evenly.
@@ -206,7 +213,9 @@ class Splitter {
     const bool fits = std::ranges::equal(bytes, nodes, [](double needed, const NodeSpec& node) {
       return node.memory == 0 || needed <= node.memory;
     });
-    return {choice, std::move(splitting), fits ? judged_ms(paces) : INFINITY};
+    const bool looped = std::ranges::any_of(
+        choice, [](const Cutting* cutting) { return cutting->loop.ratio() > kTightLoop; });
+    return {choice, std::move(splitting), fits ? judged_ms(paces) * (looped ? kLoopRisk : 1) : INFINITY};
   }
 
   void add_verdicts(Outcome& outcome) const {
