@@ -20,7 +20,8 @@ Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
 
 // With more pieces than threads, a slow core or a wrong estimate holds the stage up less.
 std::size_t pieces_for(Cost cost, Cost least, unsigned threads) {
-  return cost >= 4 * threads * least ? 2 * threads : std::clamp<Cost>(cost / least, 1, threads);
+  const Cost rounds = std::clamp<Cost>(cost / (2 * least * threads), 1, 4);
+  return std::clamp<Cost>(cost / least, 1, rounds * threads);
 }
 
 }  // namespace

@@ -29,7 +29,9 @@ NeuronRange SlotLayout::own_bands() const {
 
 std::vector<NeuronRange> SlotLayout::cut(unsigned slices) const {
   const NeuronRange own = own_bands();
-  const std::uint32_t step = std::bit_floor(std::max(own.size() / slices, 1U));
+  std::uint32_t step = std::bit_floor(std::max(own.size() / slices, 1U));
+  // Long slices leave threads idle at the end of a tick, and four bands hold most strips.
+  if (step > 4 && slices >= 16) step /= 2;
   std::vector<NeuronRange> runs;
   for (std::uint32_t band = round_down(own.first, step); band < own.last; band += step) {
     const NeuronRange slots = own_among(slots_of_bands(band, band + step));

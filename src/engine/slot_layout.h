@@ -51,7 +51,8 @@ class SlotLayout {
   NeuronRange own_slots() const { return own_slots_; }
   // At least one, even if there are no own slots.
   NeuronRange own_bands() const;
-  // The own slots in about so many runs of bands, or fewer if bands are few. They are aligned as strips are.
+  // The own slots in about so many runs of bands: fewer if bands are few, and more if they are very many.
+  // They are aligned as strips are.
   std::vector<NeuronRange> cut(unsigned slices) const;
   // Never inside out.
   NeuronRange own_among(NeuronRange slots) const {

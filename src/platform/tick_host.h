@@ -25,6 +25,8 @@ class TickWorker {
   virtual ~TickWorker() = default;
   // False if there is no task. The thread then sleeps until it is woken.
   virtual bool take() = 0;
+  // Whether that is likely to be sooner than it could fall asleep and wake.
+  virtual bool expects_task() const { return false; }
   virtual void work() = 0;
   // Lets other threads see what the task has given.
   virtual void finish() = 0;

@@ -11,6 +11,11 @@ using Kind = Task::Kind;
 constexpr std::int64_t kSendersLead = 2;
 // A thread would rather go on with neurons that it has in cache, unless others are far behind.
 constexpr std::int64_t kLoyalty = 3;
+// A module that is most of its node's work has to keep the threads busy by itself. So its tick opens before
+// the last one's slices, and threads stay awake between its stages. Among equal modules that was slower: see
+// journal/stages-of-a-large-module.md.
+constexpr double kDominantShare = 0.6;
+constexpr std::int64_t kOpeningLead = 3;
 
 }  // namespace
 
@@ -22,6 +27,7 @@ Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Steppe
       stepper_(std::move(stepper)),
       output_(std::move(output)),
       has_helpers_(context.run->nodes[context.self].threads > 1),
+      dominates_(has_helpers_ && stepper_->share() >= kDominantShare),
       slices_(stepper_->engine().slices()),
       block_end_(stepper_->tick() + kBlockTicks) {
   for (Stage* stage : {&front_, &sending_, &closing_}) stage->release(stepper_->tick());
@@ -78,10 +84,11 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
 }
 
 void Pipeline::offer(Choice& choice) {
+  const bool hurries = dominates_ && tick_cost() > 2 * kShortTask;
   const auto offer = [&](const Task& task, bool sends, bool in_cache, std::size_t count = 1) {
+    const Tick lead = (sends ? kSendersLead : 0) + (hurries && task.kind != Kind::kSlice ? kOpeningLead : 0);
     const Tick gives_way = task.tick < needed_from ? 2 * kMaxTick : 0;
-    choice.offer(task, 2 * task.tick - (sends ? kSendersLead : 0) + (in_cache ? 0 : kLoyalty) + gives_way,
-                 count);
+    choice.offer(task, 2 * task.tick - lead + (in_cache ? 0 : kLoyalty) + gives_way, count);
   };
   const Tick opened = front_.tick();
   if (closing_.tick() < opened) {
@@ -93,9 +100,16 @@ void Pipeline::offer(Choice& choice) {
     }
   }
   if (const std::uint32_t pieces = untaken_pieces_) offer({this, Kind::kPiece, opened}, sends_, true, pieces);
-  if (front_.free_at() != opened) return;
-  if (const auto task = task_at_front(opened, choice.now))
-    offer(*task, sends_, task->kind != Kind::kWhole || thread_ == choice.thread);
+  const bool front_is_free = front_.free_at() == opened;
+  if (const auto task = front_is_free ? task_at_front(opened, choice.now) : std::nullopt) {
+    // After a wait, the others wake while one thread opens the tick.
+    const bool rouses = hurries && task->kind == Kind::kOpen && closing_.tick() == opened;
+    offer(*task, sends_, task->kind != Kind::kWhole || thread_ == choice.thread,
+          rouses ? std::max<Nanos>(tick_cost() / (2 * kShortTask), 1) : 1);
+  } else if (hurries && !halted_) {
+    choice.more_soon |=
+        !front_is_free || (closing_.tick() < opened && opened < std::min(limit.load(), input_until_.load()));
+  }
 }
 
 bool Pipeline::take(Task& task, unsigned thread) {

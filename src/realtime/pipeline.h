@@ -44,6 +44,7 @@ struct Choice {
   Task best;
   std::int64_t rank = INT64_MAX;
   Nanos work = 0;
+  bool more_soon = false;  // as soon as those under way have ended
 };
 
 class Pipeline {
@@ -118,6 +119,7 @@ class Pipeline {
   std::shared_ptr<Stepper> stepper_;
   const std::shared_ptr<RunnerOutput> output_;
   const bool has_helpers_;
+  const bool dominates_;  // its node
   bool sends_ = false;
   std::vector<Slice> slices_;
   const std::shared_ptr<Mailbox<Bytes>> checkpoint_rooms_ = std::make_shared<Mailbox<Bytes>>();

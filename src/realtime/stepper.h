@@ -22,6 +22,7 @@ class Stepper {
   void load(const Checkpoint& checkpoint, const PageSource& pages, Parallel& parallel);
   Tick tick() const { return engine_->tick(); }
 
+  double share() const { return share_; }
   Engine& engine() { return *engine_; }
   // Runs `work`, and says why the module cannot go on, if it cannot.
   static std::string failure_of(const std::function<void()>& work);

@@ -21,6 +21,7 @@ bool Worker::take() {
       continue;
     }
     task_ = choice.best;
+    expects_task_ = choice.more_soon;
     if (task_.pipeline == nullptr) return false;
     if (!task_.pipeline->take(task_, thread_)) continue;
     if (choice.threads_wanted() > 1) host.wake(choice.threads_wanted() - 1);

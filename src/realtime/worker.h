@@ -13,6 +13,7 @@ class Worker final : public TickWorker {
       : context_(std::move(context)), thread_(thread) {}
 
   bool take() override;
+  bool expects_task() const override { return expects_task_; }
   void work() override { task_.pipeline->work(task_, agenda_.view); }
   void finish() override;
 
@@ -22,6 +23,7 @@ class Worker final : public TickWorker {
   Agenda agenda_;
   std::uint64_t version_ = 0;
   Task task_;
+  bool expects_task_ = false;
   FrameSender sender_{*context_};
 };
 

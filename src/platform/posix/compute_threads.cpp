@@ -1,8 +1,11 @@
 #include "platform/posix/compute_threads.h"
 
+#include <immintrin.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+#include <chrono>
 
 namespace myelin::posix {
 
@@ -34,7 +37,7 @@ void ComputeThreads::serve(Member& self) {
     if (worker && worker->take()) {
       worker->work();
       worker->finish();
-    } else {
+    } else if (!worker || !worker->expects_task() || !spin(seen)) {
       sleep(seen);
     }
   }
@@ -44,6 +47,13 @@ void ComputeThreads::serve(Member& self) {
 void ComputeThreads::wake(unsigned threads) {
   ++rings_;
   if (sleepers_ > 0) ::syscall(SYS_futex, &rings_, FUTEX_WAKE_PRIVATE, threads);
+}
+
+bool ComputeThreads::spin(std::uint32_t rings_seen) const {
+  constexpr std::chrono::microseconds kLongest{200};
+  const auto until = std::chrono::steady_clock::now() + kLongest;
+  while (rings_ == rings_seen && std::chrono::steady_clock::now() < until) _mm_pause();
+  return rings_ != rings_seen;
 }
 
 void ComputeThreads::sleep(std::uint32_t rings_seen) {

@@ -8,8 +8,8 @@
 
 namespace myelin::posix {
 
-// The threads that compute ticks. They sleep when they find no task: even a short spin added to a run's
-// cores, and gained nothing.
+// The threads that compute ticks. They sleep when they find no task and expect none: even a short spin after
+// every task added to a run's cores, and gained nothing.
 class ComputeThreads {
  public:
   // `cores` has one for each thread to be pinned to, or none.
@@ -29,6 +29,8 @@ class ComputeThreads {
   };
 
   void serve(Member& self);
+  // Says whether it was woken meanwhile.
+  bool spin(std::uint32_t rings_seen) const;
   void sleep(std::uint32_t rings_seen);
 
   std::deque<Member> members_;
