@@ -130,7 +130,7 @@ void Arrangement::count_work(ModuleId module, int sign) {
 
 void Arrangement::count_link(LinkId id, int sign) {
   const Link& link = problem_.wiring.links[id];
-  const Tick batch = batch_ticks(link, problem_.options.one_way_ms);
+  const Tick batch = problem_.batch_of(link);
   const double price = sign * prices_.by_link[id] * (problem_.copies == 1 ? 1 : 0.5);
   for (unsigned copy = 0; copy < problem_.copies; ++copy) {
     const NodeId from = homes_[link.source][heard_copy(link, copy)];

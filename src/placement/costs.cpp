@@ -6,9 +6,19 @@
 namespace myelin {
 
 unsigned ModuleCost::threads_for(double ms) const {
-  const double share = ms / peak();
-  if (share <= std::max(serial, kUnshared)) return 0;
-  return static_cast<unsigned>(std::ceil((1 - kUnshared) / (share - kUnshared)));
+  constexpr unsigned kMost = 1024;
+  for (unsigned threads = 1; threads <= kMost; ++threads) {
+    if (tick_ms(threads) <= ms) return threads;
+  }
+  return 0;
+}
+
+ModuleCost ModuleCost::part(double share, double memory_share) const {
+  ModuleCost cost = *this;
+  cost.scale(share);
+  cost.bytes *= memory_share;
+  cost.staged = 1;
+  return cost;
 }
 
 double ModuleCost::peak() const { return std::ranges::max(by_phase); }
@@ -56,7 +66,7 @@ double Costs::mean_of(const std::vector<double>& by_phase) const {
 Costs Costs::during(std::size_t phase) const {
   Costs steady{.phases = {{}}};
   for (const ModuleCost& module : modules)
-    steady.modules.push_back({module.by_phase[phase], {module.by_phase[phase]}, module.serial});
+    steady.modules.emplace_back(module).by_phase = {module.by_phase[phase]};
   return steady;
 }
 

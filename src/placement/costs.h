@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/types.h"
 
@@ -15,22 +16,23 @@ struct LoadPhase {
 };
 
 struct ModuleCost {
-  // Of a tick: what threads lose by waiting for each other between its stages. Seven are six times as fast as
-  // one.
-  static constexpr double kUnshared = 0.03;
-
   double cores = 0;             // that one copy takes in real time, on average
   std::vector<float> by_phase;  // and at most in each phase
   double serial = 0;            // the largest share of that work which only one thread can do
   double bytes = 0;             // of a computing copy
-  MYELIN_FIELDS(cores, by_phase, serial, bytes)
+  double staged = 0;  // the share of its work that is in pieces, which all end before the tick goes on
+  MYELIN_FIELDS(cores, by_phase, serial, bytes, staged)
 
   double peak() const;
+  // One part of it. Its windows are cut, and it is in loops where its ticks cannot overlap.
+  ModuleCost part(double share, double memory_share) const;
   // Of its time.
   void scale(double factor);
-  // Of its time on one thread, with that many to itself.
+  // Of its time on one thread, with that many to itself. Seven are from 4.7 to 6 times as fast: see
+  // journal/stages-of-a-large-module.md.
   double share_on(double threads) const {
-    return std::max({serial, 1 / threads, kUnshared + (1 - kUnshared) / threads});
+    const double waiting = (0.1 + 0.2 * staged) * (std::sqrt(std::max(threads, 1.0)) - 1);
+    return std::max(serial, (1 + waiting) / threads);
   }
   // Its longest tick on them.
   double tick_ms(double threads) const { return peak() * share_on(threads); }
@@ -61,7 +63,7 @@ struct Costs {
   std::vector<double> work() const;
   // Of a figure by phase, over the run.
   double mean_of(const std::vector<double>& by_phase) const;
-  // The modules' time, as if that phase were the only one.
+  // With that phase as the only one. The modules keep their mean `cores`.
   Costs during(std::size_t phase) const;
 
   // Moves toward the mean each phase whose total is over `cores`, unless the run is at least that heavy for

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "placement/placement.h"
+#include "protocol/batch.h"
 
 namespace myelin {
 
@@ -26,6 +27,11 @@ struct Problem {
   const Costs& costs;
   unsigned copies = 2;
   PlanOptions options;
+
+  Tick batch_of(const Link& link) const {
+    return batch_ticks(link, options.one_way_ms,
+                       std::max(costs.modules[link.source].cores, costs.modules[link.target].cores));
+  }
 };
 
 }  // namespace myelin

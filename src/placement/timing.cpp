@@ -15,12 +15,21 @@ double crowding_ms(double load) {
 Timing::Timing(const Arrangement& arrangement, double one_way_ms)
     : arrangement_(arrangement), copies_(arrangement.problem().copies), one_way_ms_(one_way_ms) {
   for (const ModuleCost& module : problem().costs.modules) peaks_.push_back(module.peak());
+  for (ModuleId part = 0; part < peaks_.size(); ++part)
+    is_part_.push_back(problem().model.part(part).neurons.size() < problem().model.module_of(part).size());
 }
 
 double Timing::alone_ms(std::uint32_t vertex) const {
   const NodeSpec& node = problem().nodes[node_of(vertex)];
   const ModuleId module = module_of(vertex);
-  return peaks_[module] * problem().costs.modules[module].share_on(node.threads) / node.speed;
+  double cores = peaks_[module];
+  // Parts of one module need their node's threads at the same moments.
+  if (is_part_[module]) {
+    const std::vector<Part>& parts = problem().model.parts;
+    for (const ModuleId other : arrangement_.residents(node_of(vertex)))
+      cores += other != module && parts[other].module == parts[module].module ? peaks_[other] : 0;
+  }
+  return cores * problem().costs.modules[module].share_on(node.threads) / node.speed;
 }
 
 double Timing::step_ms(std::uint32_t vertex) const {
@@ -33,7 +42,10 @@ Edge Timing::hop(const Link& link, unsigned copy) const {
   const NodeId sender = node_of(from);
   const NodeId receiver = node_of(to);
   const auto reach = static_cast<double>(link.reach);
-  const double computing_ms = std::max(kStepInHop * step_ms(from), alone_ms(from));
+  // A part fills its node's threads, so it also waits for the tasks that other modules have begun.
+  const double others = arrangement_.load(sender) - peaks_[link.source] / problem().nodes[sender].power();
+  const double own_ms = alone_ms(from) + (is_part_[link.source] ? kStepInHop * others : 0);
+  const double computing_ms = std::max(kStepInHop * step_ms(from), own_ms);
   if (sender == receiver) return {from, to, computing_ms, reach};
   Edge edge{from, to, computing_ms + mean_wait(link) * step_ms(from), reach - mean_wait(link)};
   edge.cost += std::max(kWakeMs, transit_ms() + arrangement_.extra_ms(sender, receiver)) +

@@ -22,7 +22,7 @@ class Timing {
     return arrangement_.homes()[module_of(vertex)][vertex % copies_];
   }
 
-  // A tick of a module that had its node to itself.
+  // A tick of a module that had its node to itself, but for its other parts.
   double alone_ms(std::uint32_t vertex) const;
   // And of one that shares it: a node's modules compute the same tick at about the same time.
   double step_ms(std::uint32_t vertex) const;
@@ -30,9 +30,7 @@ class Timing {
   double transit_ms() const { return one_way_ms_ + kWakeMs; }
 
   // The ticks that a link's spikes wait for their batch to fill, if they cross the network.
-  double mean_wait(const Link& link) const {
-    return static_cast<double>(batch_ticks(link, one_way_ms_) - 1) / 2;
-  }
+  double mean_wait(const Link& link) const { return static_cast<double>(problem().batch_of(link) - 1) / 2; }
   // The steps of its source that such a hop has to wait for.
   double steps_in_hop(const Link& link) const { return kStepInHop + mean_wait(link); }
   // Its allowance is the link's reach, less the mean wait for a batch to fill.
@@ -45,6 +43,7 @@ class Timing {
   unsigned copies_;
   double one_way_ms_;
   std::vector<double> peaks_;  // by module
+  std::vector<bool> is_part_;
 };
 
 }  // namespace myelin

@@ -15,7 +15,10 @@ inline constexpr Tick kLongestBatch = 16;
 constexpr Tick batch_ticks(Tick reach) { return std::clamp<Tick>(2 * reach / 3, 1, kLongestBatch); }
 
 // Or fewer, if it forms a loop with the link back that could not afford the wait on a network so slow.
-inline Tick batch_ticks(const Link& link, double one_way_ms) {
+// `cores` is the work of its heavier end, whose tick may leave a short link no time to wait.
+inline Tick batch_ticks(const Link& link, double one_way_ms, double cores = 0) {
+  constexpr double kHeavyCores = 2;
+  if (cores >= kHeavyCores && link.reach <= 3) return 1;
   constexpr double kStepMs = 0.5;  // with its waking
   const double spare_ms = static_cast<double>(link.reach + link.reach_back) / 2 - one_way_ms - kStepMs;
   const Tick most = batch_ticks(link.reach);

@@ -40,8 +40,8 @@ Feed feed_of(const Sensor& sensor);
 
 class Feeds {
  public:
-  // `one_way_ms` is as in Plan.
-  Feeds(const Model& model, const Wiring& wiring, double one_way_ms = 0);
+  // `one_way_ms` and `work` are as in Plan.
+  Feeds(const Model& model, const Wiring& wiring, double one_way_ms = 0, std::span<const double> work = {});
 
   std::size_t size() const { return feeds_.size(); }
   const Feed& operator[](FeedId feed) const { return feeds_[feed]; }

@@ -11,7 +11,7 @@ namespace myelin {
 // A setup with what follows from it. It never changes, so jobs on other threads share it.
 struct Blueprint : Setup {
   explicit Blueprint(Setup setup)
-      : Setup(std::move(setup)), wiring(model), feeds(model, wiring, plan.one_way_ms) {}
+      : Setup(std::move(setup)), wiring(model), feeds(model, wiring, plan.one_way_ms, plan.work) {}
   Wiring wiring;
   Feeds feeds;
 };

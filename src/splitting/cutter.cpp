@@ -90,7 +90,7 @@ Cutting Cutter::weighed(ModuleId module, const LoadProfile& profile, Cutting cut
     cutting.shares.push_back(profile.share(part));
     cutting.memory_shares.push_back(profile.memory_share(part));
   }
-  const double whole_ms = costs_.modules[module].tick_ms(power_for(cutting.parts.size()));
+  const double whole_ms = costs_.modules[module].part(1, 1).tick_ms(power_for(cutting.parts.size()));
   cutting.step_ms = whole_ms * std::ranges::max(cutting.shares);
   const auto links = reaches(module, cutting.parts);
   std::vector<double> messages(cutting.parts.size());

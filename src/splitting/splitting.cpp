@@ -34,13 +34,6 @@ constexpr int kAims = 6;  // each may take a placement
 // A cutting for each module.
 using Choice = std::vector<const Cutting*>;
 
-ModuleCost share_of(ModuleCost cost, double share, double memory_share) {
-  cost.cores *= share;
-  cost.bytes *= memory_share;
-  for (float& cores : cost.by_phase) cores *= static_cast<float>(share);
-  return cost;
-}
-
 class Splitter {
  public:
   Splitter(const Model& model, const Costs& costs, const SplitConditions& conditions,
@@ -62,7 +55,10 @@ class Splitter {
       others.push_back(std::async(std::launch::async, [&] { return outcome_of(choice); }));
     Outcome best = outcome_of(choices.front());
     for (std::future<Outcome>& other : others) {
-      if (Outcome finer = other.get(); is_worthwhile(finer.ms, best.ms)) best = std::move(finer);
+      Outcome finer = other.get();
+      const bool costly = finer.splitting.costs.total() * kWorthwhile > best.splitting.costs.total();
+      if (costly ? finer.ms < kWorthwhile * best.ms : is_worthwhile(finer.ms, best.ms))
+        best = std::move(finer);
     }
     add_verdicts(best);
     best.splitting.floor_s = std::max(1.0, paced_ms(costs_, least_paces(choice_for(0))));
@@ -102,7 +98,7 @@ class Splitter {
       if (parts > steps.back().parts.size() + kFruitlessParts && next.loop.ratio() > steps.back().tick_ms())
         break;
       // Parts that are made for a burst also wait for each other in the calm between bursts.
-      if (is_worthwhile(next.tick_ms(), steps.back().tick_ms()) &&
+      if (next.tick_ms() < kWorthwhile * steps.back().tick_ms() &&
           mean_ms(module, next) < mean_ms(module, steps.back()))
         steps.push_back(std::move(next));
     }
@@ -195,7 +191,9 @@ class Splitter {
       for (std::size_t part = 0; part < cutting->parts.size(); ++part) {
         splitting.parts.push_back({module, cutting->parts[part]});
         costs.modules.push_back(
-            share_of(costs_.modules[module], cutting->shares[part], cutting->memory_shares[part]));
+            cutting->parts.size() == 1
+                ? costs_.modules[module]
+                : costs_.modules[module].part(cutting->shares[part], cutting->memory_shares[part]));
       }
       ++module;
     }

@@ -121,7 +121,7 @@ class Bench {
   }
 
   // The stages of a tick overlap with those of the next, so the longest one sets the pace.
-  double serial_share(const Stretch& stretch) {
+  void time_stages(const Stretch& stretch, Timings& timings) {
     take_in(stretch);
     const Nanos began = thread_time();
     Nanos last = began;
@@ -130,10 +130,11 @@ class Bench {
       return last - before;
     };
     Nanos opening = 0;
+    Nanos staged = 0;
     for (std::size_t pieces = engine_->open(intake_); pieces > 0; pieces = engine_->proceed()) {
       opening += lap();
       for (std::size_t piece = 0; piece < pieces; ++piece) engine_->work(piece);
-      lap();
+      staged += lap();
     }
     opening += lap();
     Nanos slice = 0;
@@ -146,7 +147,9 @@ class Bench {
     const Nanos all = std::max<Nanos>(1, last - began);
     // A node with more threads cuts finer slices, unless they could not be cut evenly even for these.
     if (slice * kUsualThreads < all) slice = 0;
-    return static_cast<double>(std::max({opening, slice, closing})) / static_cast<double>(all);
+    const auto share = [&](Nanos time) { return static_cast<double>(time) / static_cast<double>(all); };
+    timings.serial = std::min(timings.serial, share(std::max({opening, slice, closing})));
+    timings.staged = std::min(timings.staged, share(staged));
   }
 
  private:
@@ -263,8 +266,7 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
     end += each;
   }
   // The first such ticks allocate, and an interrupt only ever adds to a stage.
-  for (Tick tick = 0; tick < kTimedTicksOfMany; ++tick)
-    timings.serial = std::min(timings.serial, bench.serial_share(*stretches.back()));
+  for (Tick tick = 0; tick < kTimedTicksOfMany; ++tick) bench.time_stages(*stretches.back(), timings);
   const double bytes = resident_bytes() - bytes_before;
   timings.bytes =
       std::max(least, (bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes())) / scales[0]);

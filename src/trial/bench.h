@@ -10,6 +10,7 @@ namespace myelin::trial {
 struct Timings {
   std::vector<double> cores;  // in real time, for each of the stretches
   double serial = 1;          // as in ModuleCost, for the last
+  double staged = 1;          // likewise
   double bytes = 0;
 };
 

@@ -153,7 +153,10 @@ class Trial {
       cores += stretches[index].share * curve(busy[index]);
       weighed += stretches[index].share * busy[index];
     }
-    return {.cores = cores * curve(mean) / curve(weighed), .serial = timings.serial, .bytes = timings.bytes};
+    return {.cores = cores * curve(mean) / curve(weighed),
+            .serial = timings.serial,
+            .bytes = timings.bytes,
+            .staged = timings.staged};
   }
 
   MeanActivity activity() const {

@@ -63,6 +63,9 @@ TEST(BatchTicks, AreFewerInALoopThatCannotAffordThem) {
   EXPECT_EQ(batch_ticks(in_loop, 50), 1);
   EXPECT_EQ(batch_ticks(Link{.reach = 3, .reach_back = 12}, 2), 2);
   EXPECT_EQ(batch_ticks(Link{.reach = 3}, 50), 2);
+  // A module of three cores takes most of a tick.
+  EXPECT_EQ(batch_ticks(Link{.reach = 3}, 1, 3), 1);
+  EXPECT_EQ(batch_ticks(Link{.reach = 6}, 1, 3), 4);
 }
 
 TEST(Placement, NeedsThreeMachines) {

@@ -80,13 +80,13 @@ TEST(Splitting, LeavesWholeWhatOneMachineCanDo) {
 }
 
 TEST(Splitting, TakesTheFewestPartsThatLeaveTimeToSpare) {
-  const Splitting splitting = split(area("a") + area("b"), {1, 20});
+  const Splitting splitting = split(area("a") + area("b", "IF_curr_exp", 3), {1, 14});
   ASSERT_EQ(splitting.verdicts.size(), 1);
   EXPECT_EQ(splitting.verdicts[0].module, 1);
   EXPECT_EQ(splitting.verdicts[0].parts, 4);
   EXPECT_EQ(splitting.verdicts[0].limit, Limit::kNone);
   // A quarter, and the spikes that each part has to look up.
-  EXPECT_NEAR(splitting.costs.modules[2].cores, 5.3, 0.1);
+  EXPECT_NEAR(splitting.costs.modules[2].cores, 3.7, 0.1);
 }
 
 TEST(Splitting, KeepsAModuleWholeIfItsPartsWouldWaitLongerThanItComputes) {
@@ -98,7 +98,8 @@ TEST(Splitting, KeepsAModuleWholeIfItsPartsWouldWaitLongerThanItComputes) {
   EXPECT_GT(splitting.verdicts[0].hop_ms, 1);
   // Either cure works.
   EXPECT_EQ(split(area("a", "Izhikevich", 2), {9}).parts.size(), 2);
-  EXPECT_EQ(split(area("a", "Izhikevich"), {9}, {.one_way_ms = 0.1}).parts.size(), 2);
+  EXPECT_TRUE(split(area("a", "Izhikevich"), {12}).parts.empty());
+  EXPECT_GT(split(area("a", "Izhikevich"), {12}, {.one_way_ms = 0}).parts.size(), 1);
 }
 
 TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
@@ -106,9 +107,9 @@ TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
   ASSERT_EQ(splitting.verdicts.size(), 1);
   EXPECT_GT(splitting.verdicts[0].parts, 3);
   // A hop of 1 ms has to hold a part's whole step, the way between machines, and the other parts' messages.
-  const auto parts = static_cast<double>(splitting.verdicts[0].parts);
-  EXPECT_NEAR(splitting.verdicts[0].tick_ms,
-              splitting.costs.modules[0].tick_ms(8) + 0.8 + 0.1 + 0.045 * 2 * (parts - 1), 0.15);
+  const auto others = static_cast<double>(splitting.verdicts[0].parts - 1);
+  EXPECT_NEAR(splitting.verdicts[0].tick_ms, splitting.costs.modules[0].tick_ms(8) + 0.9 + 0.09 * others,
+              0.15);
 }
 
 TEST(Splitting, CutsBetweenLayersRatherThanThroughALoop) {
@@ -138,15 +139,15 @@ TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
 }
 
 TEST(Splitting, IsNotPutOffByABurstInOtherModules) {
-  const Model model = seeded(area("steady") + area("bursting"));
-  Costs costs = costs_of(model, {20, 1});
+  const Model model = seeded(area("steady", "IF_curr_exp", 3) + area("bursting"));
+  Costs costs = costs_of(model, {16, 1});
   costs.phases = {{0, 0.99}, {100, 0.01}};
-  costs.modules[0].by_phase.push_back(20);
+  costs.modules[0].by_phase.push_back(16);
   costs.modules[1].by_phase.push_back(2000);
   const std::vector<NodeSpec> nodes = equal_nodes(40, 8);
   const std::vector<Verdict> verdicts = choose_parts(model, costs, {nodes}, {}).verdicts;
   ASSERT_EQ(verdicts.size(), 2);
-  EXPECT_EQ(verdicts[0].parts, 4);
+  EXPECT_GE(verdicts[0].parts, split(area("steady", "IF_curr_exp", 3), {16}).verdicts.at(0).parts);
   // More would shorten the burst, and leave no time to spare between bursts.
   EXPECT_LT(verdicts[1].parts, 12);
 }
@@ -186,8 +187,8 @@ TEST(Splitting, LeavesWholeAModuleThatIsNotWhatHoldsTheRunBack) {
   const std::string apart = area("b", "Izhikevich").insert(module("b").size(), "nodes = ['n0', 'n1']\n") +
                             area("c", "Izhikevich").insert(module("c").size(), "nodes = ['n2', 'n3']\n");
   const Cluster far{.one_way_ms = 1.5};
-  EXPECT_EQ(split(area("a", "IF_curr_exp", 3) + apart, {10, 1, 1}, far).parts.size(), 2 + 2);
-  EXPECT_TRUE(split(area("a", "IF_curr_exp", 3) + apart + loop, {10, 1, 1}, far).parts.empty());
+  EXPECT_EQ(split(area("a", "IF_curr_exp", 3) + apart, {7, 1, 1}, far).parts.size(), 2 + 2);
+  EXPECT_TRUE(split(area("a", "IF_curr_exp", 3) + apart + loop, {7, 1, 1}, far).parts.empty());
 }
 
 TEST(Splitting, CutsForARareBurstOnlyIfTheRunIsPaced) {
@@ -195,7 +196,7 @@ TEST(Splitting, CutsForARareBurstOnlyIfTheRunIsPaced) {
   Costs costs = costs_of(model, {2, 2, 2});
   costs.phases = {{0, 0.98}, {100, 0.02}};
   for (ModuleCost& module : costs.modules) module.by_phase.push_back(2);
-  costs.modules[0].by_phase[1] = 10;
+  costs.modules[0].by_phase[1] = 7.5;
   const std::vector<NodeSpec> nodes = equal_nodes(6, 8);
   EXPECT_EQ(choose_parts(model, costs, {nodes, 2, {.one_way_ms = 0}, true}, {}).parts.size(), 4);
   EXPECT_TRUE(choose_parts(model, costs, {nodes, 2, {.one_way_ms = 0}, false}, {}).parts.empty());
@@ -206,7 +207,7 @@ TEST(Splitting, NeverDividesAnActuatorOrMovesAPinnedModule) {
   const Splitting read = split(area("a") + actuator, {20});
   EXPECT_TRUE(read.parts.empty());
   EXPECT_EQ(read.verdicts.at(0).limit, Limit::kCuts);
-  std::string pinned = area("a");
+  std::string pinned = area("a", "IF_curr_exp", 3);
   pinned.insert(module("a").size(), "nodes = ['n1']\n");
   EXPECT_EQ(split(pinned, {20}).verdicts.at(0).limit, Limit::kMachines);
 }
