@@ -92,7 +92,7 @@ Tick supplied(const OpenConnection& link) {
   if (!connection->folder().manifest().options.contains(kRoverOption)) return progress.stepped();
   Tick least = progress.end;
   for (std::size_t index = 0; const Sensor& sensor : connection->setup().model.sensors) {
-    if (sensor.name != kRangeSensor && !sensor.takes_interventions())
+    if (sensor.name != kRangeSensor && !is_bumper(sensor) && !sensor.takes_interventions())
       least = std::min(least, progress.sealed[index]);
     ++index;
   }

@@ -50,8 +50,10 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                     model.modules[sensor.to.module].name));
   }
   if (options.rover) {
-    const auto range = rover_sensor(model);
-    if (!run.paced) run.sensor_modes[range] = SensorMode::kLockstep;
+    for (const std::optional<std::uint32_t> sensor :
+         {std::optional(rover_sensor(model)), rover_bumper(model)}) {
+      if (sensor && !run.paced) run.sensor_modes[*sensor] = SensorMode::kLockstep;
+    }
   }
   return run;
 }

@@ -33,6 +33,11 @@ std::vector<float> Body::sense(std::size_t rays) const {
   return values;
 }
 
+std::vector<float> Body::bumper() const {
+  if (blocked_ticks_ == 0 || blocked_ticks_ >= kPatienceTicks) return {0, 0};
+  return escape_side_ > 0 ? std::vector{kPunishment, kReward} : std::vector{kReward, kPunishment};
+}
+
 void Body::step(WheelRates rates) {
   if (blocked_ticks_ < kPatienceTicks) {
     drive(rates);

@@ -10,6 +10,9 @@ inline constexpr double kBodyRadius = 0.15;  // the wheels are at its sides
 inline constexpr double kSpeedPerHz = 0.05;  // m/s
 inline constexpr double kTopSpeed = 2;       // m/s
 inline constexpr double kSensorReach = 1.5;  // from the body's edge
+// Unequal, or the two walls of a corner would undo each other's lessons.
+inline constexpr float kReward = 0.25;
+inline constexpr float kPunishment = -1;
 
 struct WheelRates {
   float left = 0;  // Hz
@@ -33,6 +36,10 @@ class Body {
   // Rays spread evenly over the half circle ahead, from left to right: 0 for nothing in reach, 1 for
   // touching.
   std::vector<float> sense(std::size_t rays) const;
+
+  // While it pushes against a surface: a reward for the wheel on that side, and a punishment for the other,
+  // which drove it there. Otherwise both are 0.
+  std::vector<float> bumper() const;
 
   // A surface stops the body. Wheels cannot reverse, so after pushing for a while it turns away by reflex.
   void step(WheelRates rates);

@@ -26,6 +26,7 @@ class Stint {
  public:
   Stint(const RunFolder& folder, const std::function<bool()>& interrupted)
       : sensor_(rover_sensor(folder.setup()->model)),
+        bumper_(rover_bumper(folder.setup()->model)),
         lockstep_(folder.setup()->options.sensor_modes[sensor_] == SensorMode::kLockstep),
         interrupted_(interrupted),
         rover_(folder, lockstep_ ? std::nullopt : read_figures(folder.path())),
@@ -65,6 +66,7 @@ class Stint {
     connection_.on_tick(from, [this](Tick tick) {
       if (interrupted_() || rover_.collect_answers() >= kMostUnanswered) return false;
       rover_.send_sample(connection_, tick);
+      if (bumper_) rover_.send_bumper(connection_, tick);
       rover_.move(tick);
       return true;
     });
@@ -74,20 +76,25 @@ class Stint {
   // Always from the run's first tick, so that a restarted rover comes to be exactly where the last one was.
   void drive_in_lockstep() {
     const Tick first = connection_.setup().options.first_tick;
-    const Tick unsealed = progress_.sealed[sensor_];
+    const std::vector<Tick> unsealed = progress_.sealed;
     ActuatorReader wheels = connection_.actuator(kWheelsActuator, first);
-    const Sensor& sensor = connection_.setup().model.sensors[sensor_];
-    for (Tick tick = first;
-         carry_on() && tick < inputs_end(connection_.setup().options, sensor, progress_.end);) {
+    for (Tick tick = first; carry_on() && (takes(sensor_, tick) || takes(bumper_, tick));) {
       if (tick >= first + kLockstepLag) {
         const std::optional<ActuatorValue> value = wheels.next(kLookInterval);
         if (!value && wheels.finished()) return;
         if (!value) continue;
         rover_.take(*value);
       }
-      tick < unsealed ? rover_.count_as_accepted(tick) : rover_.send_sample(connection_, tick);
+      if (takes(sensor_, tick))
+        tick < unsealed[sensor_] ? rover_.count_as_accepted(tick) : rover_.send_sample(connection_, tick);
+      if (takes(bumper_, tick) && tick >= unsealed[bumper_.value()]) rover_.send_bumper(connection_, tick);
       rover_.move(tick++);
     }
+  }
+
+  bool takes(std::optional<std::uint32_t> sensor, Tick tick) const {
+    const Setup& setup = connection_.setup();
+    return sensor && tick < inputs_end(setup.options, setup.model.sensors[*sensor], progress_.end);
   }
 
   static void rest(Nanos duration) {
@@ -128,6 +135,7 @@ class Stint {
   }
 
   std::uint32_t sensor_;
+  std::optional<std::uint32_t> bumper_;
   bool lockstep_;
   const std::function<bool()>& interrupted_;
   Rover rover_;

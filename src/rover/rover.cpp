@@ -23,6 +23,13 @@ std::uint32_t rover_sensor(const Model& model) {
   return sensor - model.sensors.begin();
 }
 
+std::optional<std::uint32_t> rover_bumper(const Model& model) {
+  const auto bumper = std::ranges::find_if(model.sensors, is_bumper);
+  if (bumper == model.sensors.end()) return std::nullopt;
+  if (bumper->channels != 2) throw InputError("the rover's sensor \"bumper\" needs 2 channels");
+  return bumper - model.sensors.begin();
+}
+
 Rover::Rover(const RunFolder& folder, const std::optional<RoverFigures>& earlier)
     : folder_(folder.path()),
       rays_(folder.setup()->model.sensors[rover_sensor(folder.setup()->model)].channels),
@@ -46,6 +53,13 @@ void Rover::send_sample(Connection& connection, Tick tick) {
   lock.lock();
   unanswered_.push_back({tick, std::move(receipt)});
   ++figures_.samples.sent;
+}
+
+void Rover::send_bumper(Connection& connection, Tick tick) {
+  std::unique_lock lock(mutex_);
+  std::vector<float> levels = body_.bumper();
+  lock.unlock();
+  connection.send(kBumperSensor, tick, std::move(levels));
 }
 
 void Rover::count_as_accepted(Tick tick) {

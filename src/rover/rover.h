@@ -11,10 +11,17 @@
 namespace myelin {
 
 inline constexpr const char* kRangeSensor = "range";
+inline constexpr const char* kBumperSensor = "bumper";
 inline constexpr const char* kWheelsActuator = "wheels";
 
-// The index of the sensor that the rover feeds. Throws InputError unless the model has it, and the wheels.
+inline bool is_bumper(const Sensor& sensor) {
+  return sensor.name == kBumperSensor && sensor.kind == Sensor::Kind::kLevel;
+}
+
+// The index of the range sensor. Throws InputError unless the model has it, and the wheels.
 std::uint32_t rover_sensor(const Model& model);
+// The same for the bumper, which only a model that learns from it has.
+std::optional<std::uint32_t> rover_bumper(const Model& model);
 
 class Rover {
  public:
@@ -24,6 +31,8 @@ class Rover {
   void take(const ActuatorValue& wheels);
 
   void send_sample(Connection& connection, Tick tick);
+  // Its answers are not counted.
+  void send_bumper(Connection& connection, Tick tick);
   // For a tick whose sample the run already has from an earlier rover that drove the same way.
   void count_as_accepted(Tick tick);
   // Moves for one tick at the newest wheel rates.

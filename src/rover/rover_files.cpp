@@ -103,6 +103,19 @@ std::vector<Waypoint> read_path_between(const std::filesystem::path& run, Tick f
   return path;
 }
 
+std::vector<std::int64_t> collisions_by_period(const std::filesystem::path& run, Tick from, Tick to,
+                                               Tick period) {
+  constexpr Tick kLongestLag = 3000;  // of the path behind a run that is still going
+  std::vector<std::int64_t> counts;
+  for (std::int64_t before = 0; from < to; from += period) {
+    const Tick end = std::min(from + period, to);
+    const std::vector<Waypoint> last = read_path_between(run, end - kLongestLag, end);
+    counts.push_back(last.empty() ? 0 : last.back().collisions - before);
+    before += counts.back();
+  }
+  return counts;
+}
+
 void begin_path(const std::filesystem::path& run) {
   open_files(run)->replace(run_file::kRoverPath, bytes_of("tick,x_m,y_m,heading_rad,collisions\n"));
 }

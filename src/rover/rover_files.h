@@ -34,6 +34,9 @@ void write_figures(const std::filesystem::path& run, const RoverFigures& figures
 std::vector<Waypoint> read_path(const std::filesystem::path& run);
 // Both ends included, without reading the rest. Empty if there is no path.
 std::vector<Waypoint> read_path_between(const std::filesystem::path& run, Tick from, Tick to);
+// How many there were in each `period` from `from` on. The last may be cut short by `to`.
+std::vector<std::int64_t> collisions_by_period(const std::filesystem::path& run, Tick from, Tick to,
+                                               Tick period);
 void begin_path(const std::filesystem::path& run);
 void extend_path(const std::filesystem::path& run, std::span<const Waypoint> waypoints);
 

@@ -1,7 +1,7 @@
 #include "view/answers.h"
 
 #include "base/errors.h"
-#include "rover/rover_files.h"
+#include "rover/rover.h"
 #include "view/metrics.h"
 
 namespace myelin {
@@ -17,6 +17,17 @@ Json describe_arena(const Arena& arena) {
     pillars.push_back({pillar.centre.real(), pillar.centre.imag(), pillar.radius});
   }
   return {{"width", arena.width}, {"height", arena.height}, {"pillars", std::move(pillars)}};
+}
+
+// Of a rover that learns. Its periods are long enough to have several collisions each.
+Json describe_learning(const RunFolder& folder, Tick saved) {
+  constexpr Tick kMostPeriods = 24;
+  if (std::ranges::none_of(folder.setup()->model.sensors, is_bumper)) return {};
+  const Tick first = folder.setup()->options.first_tick;
+  Tick period = 30'000;
+  while (saved - first > kMostPeriods * period) period *= 2;
+  return {{"period_ticks", period},
+          {"collisions", collisions_by_period(folder.path(), first, saved, period)}};
 }
 
 // `label` is what a status calls the link when a module waits for it.
@@ -57,9 +68,11 @@ Json Answers::model() const {
 
 Json Answers::state() const {
   const auto snapshot = watcher_.latest();
-  const Totals totals = snapshot->progress.value_or(Progress()).totals;
+  const Progress progress = snapshot->progress.value_or(Progress());
+  const Totals& totals = progress.totals;
   return {{"status", snapshot->status},
           {"history", snapshot->history},
+          {"learning", describe_learning(folder_, progress.saved)},
           {"inputs_accepted", totals.inputs_accepted},
           {"inputs_late", totals.inputs_late},
           {"error", snapshot->error}};

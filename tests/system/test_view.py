@@ -1,6 +1,7 @@
 """The view: what its server answers, and what Chromium makes of it."""
 
 import collections
+import csv
 import http.client
 import json
 import os
@@ -170,6 +171,7 @@ def test_page_follows_a_live_run_through_a_failure(myelin, page):
     page.wait_for("#collisions", "collision")
     assert page.find("#rover").is_displayed()
     assert len(page.texts("#arena .body")) == 1
+    assert not page.find("#learning").is_displayed()
     assert page.texts("#graph text") == ["eye", "relay", "cortex", "motor"]
     for selector in ["#saved", "#position"]:
         before = page.text(selector)
@@ -187,6 +189,19 @@ def test_page_follows_a_live_run_through_a_failure(myelin, page):
     command.signal(signal.SIGINT)
     command.wait(status=1)
     page.wait_for("#alert", "myelin view RUN")
+
+
+def test_page_shows_the_learning_curve(myelin, page):
+    myelin("demo", "--learn", "--pace", "off", "--out", "run", "--ticks", 45_000)
+    with (myelin.folder / "run/rover_path.csv").open() as file:
+        totals = {int(row["tick"]): int(row["collisions"]) for row in csv.DictReader(file)}
+    view = View(myelin, "run")
+    expected = {"period_ticks": 30_000, "collisions": [totals[30_000], totals[45_000] - totals[30_000]]}
+    wait_until(lambda: view.api("state")["learning"] == expected, "the view has the whole run")
+    page.open(view.url).wait_for("#period", "collisions in each 30 s")
+    assert page.find("#learning").is_displayed()
+    assert totals[30_000] > 0 and page.bright_pixels("#curve") > 2000
+    assert page.errors() == []
 
 
 def test_page_marks_the_link_that_holds_things_up(myelin, page):

@@ -2,6 +2,7 @@
 import { byId, show, whole } from "./draw.js";
 import { Graph } from "./graph.js";
 import { showEvents, showFigures, showNodes } from "./health.js";
+import { drawLearning } from "./learning.js";
 import { drawRaster } from "./raster.js";
 import { drawRover } from "./rover.js";
 import { drawTimeline } from "./timeline.js";
@@ -41,6 +42,7 @@ function drawTime() {
   show("play", moving ? "Pause" : "Play");
   Object.assign(byId("scrub"), { min: model.first_tick, max: saved(), value: position ?? saved() });
   drawTimeline(model, state.history, saved(), view);
+  if (state.learning) drawLearning(state.learning, saved() - model.first_tick);
 }
 
 function drawView() {

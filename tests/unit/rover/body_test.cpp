@@ -61,6 +61,21 @@ TEST(Body, OneBumpIsOneCollisionAndItGetsAway) {
   EXPECT_LT(body.state().position.real(), 9.5);
 }
 
+TEST(Body, TheBumperRewardsTheWheelOnTheSideOfAContactWhileItPushes) {
+  for (const float left : {1.0F, -1.0F}) {
+    Body body(kEmptyRoom, {.position = {9.5, 5}, .heading = -0.5 * left});
+    Tick pushing = 0;
+    for (Tick tick = 0; tick < 2000; ++tick) {
+      body.step({20, 20});
+      if (body.bumper() == std::vector<float>{0, 0}) continue;
+      EXPECT_THAT(body.bumper(), testing::ElementsAre(left > 0 ? 0.25 : -1, left > 0 ? -1 : 0.25));
+      ++pushing;
+    }
+    EXPECT_EQ(body.state().collisions, 1);
+    EXPECT_NEAR(pushing, 200, 1);
+  }
+}
+
 TEST(Body, GetsOutOfACorner) {
   for (double heading = 0.05; heading < pi / 2; heading += 0.05) {
     Body body(kEmptyRoom, {.position = Point(9.85, 9.85) - std::polar(0.1, heading), .heading = heading});
