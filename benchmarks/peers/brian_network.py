@@ -20,9 +20,9 @@ dexc/dt = -exc / tau_syn_E / ms : 1
 dinh/dt = -inh / tau_syn_I / ms : 1
 """
 # One trace for each neuron is Brian2's fastest STDP, though it leaves the delays out of the pairs.
-TRACE = "dtrace/dt = -trace / (20 * ms) : 1"
-DEPRESSION = "w = clip(w - {A_minus} * w * trace_post, 0, {w_max})\n"
-POTENTIATION = "w = clip(w + {A_plus} * ({w_max} - w) * trace_pre, 0, {w_max})"
+TRACE = "drecent/dt = -recent / (20 * ms) : 1"
+DEPRESSION = "w = clip(w - {A_minus} * w * recent_post, 0, {w_max})\n"
+POTENTIATION = "w = clip(w + {A_plus} * ({w_max} - w) * recent_pre, 0, {w_max})"
 POISSON_SOURCES = 1000  # Brian2 draws a binomial count
 
 
@@ -40,7 +40,7 @@ def create(model: ModelFile) -> Any:
         model.size,
         EQUATIONS + (TRACE if learns else ""),
         threshold="v >= v_thresh - v_rest",
-        reset="v = v_reset - v_rest" + ("; trace += 1" if learns else ""),
+        reset="v = v_reset - v_rest" + ("; recent += 1" if learns else ""),
         refractory=(math.ceil(params["tau_refrac"]) + 1) * b2.ms,  # Brian2 counts the spike's own tick
         method="exact",
         namespace=params | {"c_m": params["cm"]},  # to Brian2, cm is a length

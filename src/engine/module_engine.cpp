@@ -80,7 +80,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
     if (model.projections[projection].plasticity) {
       learning_.add(
           {model, wiring.modules[module], layout_, first_tick_, {&histories_.back(), 1}, origins_of},
-          projection, std::move(built[index++]), learnt_, parallel);
+          projection, std::exchange(built[index++], {}), learnt_, parallel);
       continue;
     }
     const std::vector<InputChannels::Origin> origins = origins_of(model.projections[projection].from);

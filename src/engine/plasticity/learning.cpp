@@ -7,21 +7,10 @@
 
 namespace myelin::engine {
 
-void Learning::add(const TargetPart& part, std::uint32_t projection, std::vector<Bundle> bundles,
+void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<const Bundle> bundles,
                    LearntState& learnt, Parallel& parallel) {
   if (bundles.empty() || is_empty(part.layout.own_among(bundles.front().targets))) return;
-  // Only a list under `tsodyks` has both signs. Any other has a band of the wrong one if all its weights are
-  // 0.
-  const Plasticity& plasticity = part.model.projections[projection].plasticity.value();
-  const auto is_inhibitory = [&](const Bundle& bundle) {
-    return plasticity.changes_weights() ? plasticity.w_max < 0 : bundle.weights.inhibitory;
-  };
-  for (Bundle& bundle : bundles) bundle.weights.inhibitory = is_inhibitory(bundle);
-  const auto others = std::ranges::stable_partition(bundles, is_inhibitory).begin();
-  for (const std::span<const Bundle> some :
-       {std::span(bundles.begin(), others), std::span(others, bundles.end())}) {
-    if (!some.empty()) projections_.emplace_back(part, projection, some, parallel).share_with(learnt);
-  }
+  projections_.emplace_back(part, projection, bundles, parallel).share_with(learnt);
   for (Stage& stage : stages_) stage.sums.resize(projections_.size());
 }
 
@@ -48,13 +37,18 @@ std::size_t Learning::begin(Pass pass) {
   now.count =
       now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, threads_ == 1 ? 1 : 2 * threads_);
   while (now.pieces.size() < now.count) now.pieces.emplace_back();
-  if (now.count > 1) return now.count;
-  if (now.count == 1) work(0);
+  if (now.count > 1) return now.count + (pass == Pass::kLearning ? 1 : 0);
+  if (now.count == 1) visit(0);
   return proceed();
 }
 
 void Learning::work(std::size_t piece) {
   const FloatMode mode;
+  if (piece < stage().count) return visit(piece);
+  for (PlasticProjection& projection : projections_) projection.plan(tick_);
+}
+
+void Learning::visit(std::size_t piece) {
   auto& [space, sums, tally] = stage().pieces[piece];
   space.begin();
   sums.clear();
@@ -111,13 +105,13 @@ std::uint64_t Learning::close(Tick tick) {
 
 void Learning::for_each_synapse(std::uint32_t projection, NeuronRange sources, Tick tick,
                                 const std::function<void(std::span<const Synapse>)>& visit) const {
-  visit_in_batches(sources, visit, [&](NeuronId source, std::vector<Synapse>& synapses) {
-    const FloatMode mode;
-    for (const PlasticProjection& some : projections_) {
-      if (some.index() == projection && source < some.synapses().shape.sources.size())
-        some.append_synapses(source, tick, synapses);
-    }
-  });
+  const auto found = std::ranges::find(projections_, projection, &PlasticProjection::index);
+  if (found == projections_.end()) return;
+  visit_in_batches(overlap(sources, {0, found->synapses().shape.sources.size()}), visit,
+                   [&](NeuronId source, std::vector<Synapse>& synapses) {
+                     const FloatMode mode;
+                     found->append_synapses(source, tick, synapses);
+                   });
 }
 
 Bytes Learning::save() const {

@@ -14,14 +14,14 @@ namespace myelin::engine {
 class Learning {
  public:
   // `bundles` are those that the projection would have if it were static.
-  void add(const TargetPart& part, std::uint32_t projection, std::vector<Bundle> bundles, LearntState& learnt,
-           Parallel& parallel);
+  void add(const TargetPart& part, std::uint32_t projection, std::span<const Bundle> bundles,
+           LearntState& learnt, Parallel& parallel);
   bool empty() const { return projections_.empty(); }
 
   // As in Engine, but every tick must be closed before the next is opened. Without `sending`, synapses learn
   // and no input is summed.
   std::size_t open(Tick tick, const Intake& intake, unsigned threads, bool sending);
-  void work(std::size_t piece);
+  void work(std::size_t piece);  // the last of several that learn plans for the next tick
   std::size_t proceed();
   // Then this adds the input that was taken in `lag` ticks ago to some slots of one band.
   void deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const;
@@ -53,6 +53,7 @@ class Learning {
 
   Stage& stage() { return stages_[static_cast<std::size_t>(pass_)]; }
   std::size_t begin(Pass pass);
+  void visit(std::size_t piece);
 
   std::deque<PlasticProjection> projections_;
   std::array<Stage, 2> stages_;  // by pass

@@ -7,8 +7,7 @@ namespace {
 
 constexpr Cost kSubrowCost = 12;
 constexpr double kSynapseCost = 3;
-constexpr double kPlainFactor = 10;
-constexpr std::size_t kLocatedAtOnce = 128;
+constexpr double kPlainSynapseCost = 100;
 constexpr std::uint32_t kFetchedAhead = 8;
 
 std::unique_ptr<PlasticityRule> rule_for(const RuleContext& context) {
@@ -63,41 +62,23 @@ std::uint32_t PlasticProjection::open(Tick tick, const Intake& intake) {
   return visits_.open(tick);
 }
 
+VisitPlan& PlasticProjection::plan(Tick tick) {
+  VisitPlan& made = plans_[tick & 1];
+  if (made.tick != tick) made.make(tick, visits_, synapses_);
+  return made;
+}
+
 void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
   const bool learns = pass == Pass::kLearning;
   stores_ = learns && spec_.changes_weights();
   sends_ = sending && (learns ? has_late_targets_ : needs_preview_);
   counts_ = learns == has_late_targets_;
-  due_.clear();
-  if (stores_ || sends_) visits_.list(learns ? tick - 1 : tick, true, due_);
-  spiking_ = due_.size();
-  sends_ &= spiking_ > 0;
-  if (stores_) visits_.list(tick - 1, false, due_);
-  if (due_.empty() || !rule_->has_kernel()) return;
-  terms_.rows.clear();
-  for (const auto& [row, stretch] : due_) terms_.rows.push_back({row, dither_seed(row, stretch.to)});
-  rule_->fill_in(due_, terms_);
-  locate();
-}
-
-// A row's entries would have left the cache from one strip to the next.
-void PlasticProjection::locate() {
-  const std::size_t strips = synapses_.shape.strips;
-  const std::size_t rows = due_.size();
-  places_.resize((strips + 1) * rows);
-  for (std::size_t first = 0; first < rows; first += kLocatedAtOnce) {
-    const std::span<const RowTerms> some =
-        std::span(terms_.rows).subspan(first, std::min(kLocatedAtOnce, rows - first));
-    Burst burst;
-    for (const RowTerms& terms : some) burst.add(&synapses_.starts[terms.row * strips], strips + 1);
-    burst.fetch();
-    for (std::size_t strip = 0; strip <= strips; ++strip) {
-      std::ranges::transform(some, &places_[strip * rows + first],
-                             [strips, starts = &synapses_.starts[strip]](const RowTerms& terms) {
-                               return starts[terms.row * strips];
-                             });
-    }
-  }
+  rows_ = 0;
+  if (!stores_ && !sends_) return;
+  plan_ = &plan(learns ? tick - 1 : tick);
+  rows_ = stores_ ? plan_->rows.size() : plan_->spiking;
+  sends_ &= plan_->spiking > 0;
+  if (rows_ > 0 && rule_->has_kernel()) rule_->fill_in(plan_->rows, plan_->terms);
 }
 
 double PlasticProjection::subrow_size(std::uint32_t strip) const {
@@ -106,21 +87,19 @@ double PlasticProjection::subrow_size(std::uint32_t strip) const {
 }
 
 Load PlasticProjection::load_of(std::uint32_t strip) const {
-  const double size = subrow_size(strip);
-  const auto rows = static_cast<std::uint32_t>(due_.size());
-  return {rows, rows * (kSubrowCost +
-                        static_cast<Cost>(size * kSynapseCost * (rule_->has_kernel() ? 1 : kPlainFactor)))};
+  const double synapses = subrow_size(strip) * (rule_->has_kernel() ? kSynapseCost : kPlainSynapseCost);
+  return {rows_, rows_ * (kSubrowCost + static_cast<Cost>(synapses))};
 }
 
 Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums) {
   // Records that are read in order come many times faster than those that synapses ask for.
   const NeuronRange slots = synapses_.shape.slots_of_strip(strip);
-  if (terms_.records != nullptr && 8 * subrow_size(strip) * rows.size() > slots.size())
-    prefetch(terms_.records + (slots.first - synapses_.slots.first), slots.size());
+  if (plan_->terms.records != nullptr && 8 * subrow_size(strip) * rows.size() > slots.size())
+    prefetch(plan_->terms.records + (slots.first - synapses_.slots.first), slots.size());
   Tally tally;
   for (const bool spiking : {true, false}) {
     const NeuronRange some =
-        overlap(rows, spiking ? NeuronRange{0, spiking_} : NeuronRange{spiking_, rows.last});
+        overlap(rows, spiking ? NeuronRange{0, plan_->spiking} : NeuronRange{plan_->spiking, rows.last});
     if (is_empty(some)) continue;
     const auto way =
         rule_->has_kernel() ? &PlasticProjection::visit_in_bulk : &PlasticProjection::visit_plainly;
@@ -134,16 +113,16 @@ Tally PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, co
                                        Scratch& scratch) {
   std::vector<Leftover>& leftovers = scratch.leftovers;
   leftovers.clear();
-  const std::uint32_t* firsts = &places_[strip * due_.size() + rows.first];
+  const std::uint32_t* firsts = plan_->places_in(strip) + rows.first;
   Tally tally = engine::visit_in_bulk(
-      {synapses_, strip, terms_, std::span(terms_.rows).subspan(rows.first, rows.size()), firsts,
-       firsts + due_.size(), rows.first < spiking_, stores_, sums, leftovers});
+      {synapses_, strip, plan_->terms, std::span(plan_->terms.rows).subspan(rows.first, rows.size()), firsts,
+       firsts + plan_->rows.size(), rows.first < plan_->spiking, stores_, sums, leftovers});
   for (std::size_t next = 0, fetched = 0; next < leftovers.size(); ++next) {
     for (; fetched < std::min(next + kFetchedAhead, leftovers.size()); ++fetched)
       rule_->prefetch(leftovers[fetched].slot);
     const auto [visit, index, slot] = leftovers[next];
     scratch.slots.assign(1, slot);
-    tally.checksum += update(due_[rows.first + visit], firsts[visit] + index, sums, scratch);
+    tally.checksum += update(plan_->rows[rows.first + visit], firsts[visit] + index, sums, scratch);
   }
   if (sums != nullptr) sum_events(scratch.events, *sums);
   scratch.events.clear();
@@ -154,12 +133,11 @@ Tally PlasticProjection::visit_plainly(std::uint32_t strip, NeuronRange rows, co
                                        Scratch& scratch) {
   Tally tally;
   for (std::uint32_t next = rows.first; next < rows.last; ++next) {
-    synapses_.prefetch(synapses_.subrow(due_[std::min(next + kFetchedAhead, rows.last - 1)].row, strip));
-    const Subrow subrow = synapses_.subrow(due_[next].row, strip);
+    const Subrow subrow = synapses_.subrow(plan_->rows[next].row, strip);
     if (subrow.size == 0) continue;
     synapses_.list_targets(subrow, scratch.slots);
     for (const std::uint32_t slot : scratch.slots) rule_->prefetch(slot);
-    tally.checksum += update(due_[next], subrow.first, sums, scratch);
+    tally.checksum += update(plan_->rows[next], subrow.first, sums, scratch);
     if (sums != nullptr) sum_events(scratch.events, *sums);
     tally.events += scratch.events.size();
     scratch.events.clear();
@@ -232,6 +210,7 @@ Bytes PlasticProjection::save() const {
 void PlasticProjection::load(ByteView saved, Tick tick) {
   auto [visits, rule] = decode<std::pair<Visits::State, Bytes>>(saved);
   visits_.load(std::move(visits), tick);
+  for (VisitPlan& stale : plans_) stale.tick.reset();
   rule_->load(rule, tick);
 }
 

@@ -1,4 +1,4 @@
-// The synapses of one plastic projection and one sign, with their rule.
+// The synapses of one plastic projection, with their rule.
 //
 // The spikes that are taken in during a tick change their synapses in the next, since a target's spike of the
 // same tick comes first. That suits the cells which add their input a tick later. For the others, and for
@@ -6,7 +6,7 @@
 #pragma once
 
 #include "engine/learnt_state.h"
-#include "engine/plasticity/visits.h"
+#include "engine/plasticity/visit_plan.h"
 
 namespace myelin::engine {
 
@@ -24,6 +24,9 @@ class PlasticProjection {
 
   // Returns what the tick adds to the digest.
   std::uint32_t open(Tick tick, const Intake& intake);
+  // Of the open tick or the one before. Making that of the open one while others visit() saves begin() the
+  // time.
+  VisitPlan& plan(Tick tick);
   // Finds the rows of a pass of the open tick. Without `sending`, no input is wanted.
   void begin(Pass pass, Tick tick, bool sending);
   Load load_of(std::uint32_t strip) const;
@@ -45,7 +48,6 @@ class PlasticProjection {
     return {part, part.model.projections[index_], spec_, synapses_};
   }
   double subrow_size(std::uint32_t strip) const;  // on average
-  void locate();
   Tally visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
   Tally visit_plainly(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
   // Of the synapses from `place` on, whose targets `scratch` has.
@@ -61,11 +63,11 @@ class PlasticProjection {
   bool has_late_targets_ = false;  // that add their input a tick later
   bool needs_preview_ = false;
 
+  std::array<VisitPlan, 2> plans_;  // by the tick's parity
+
   // Of the present pass.
-  std::vector<DueRow> due_;  // those with spikes first
-  std::uint32_t spiking_ = 0;
-  BulkTerms terms_;
-  std::vector<std::uint32_t> places_;  // of their subrows, by strip, and of their ends
+  VisitPlan* plan_ = nullptr;
+  std::uint32_t rows_ = 0;  // the first so many of that
   bool stores_ = false;
   bool sends_ = false;
   bool counts_ = false;

@@ -64,6 +64,10 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   const Plasticity& plasticity = projection.plasticity.value();
   const bool has_eligibilities = plasticity.rule == Plasticity::Rule::kDopamine;
   full = projection.synapses() >= kManySynapses && !has_eligibilities ? UINT16_MAX : 1U << kSummedWeightBits;
+  // A list's zeros alone make a band that is not inhibitory.
+  shape.weights.inhibitory =
+      plasticity.w_max < 0 ||
+      std::ranges::any_of(bundles, [](const Bundle& bundle) { return bundle.weights.inhibitory; });
   unit = largest_weight(plasticity, bundles) / full;
   least = std::min<double>(std::ceil(std::abs(plasticity.w_min) / unit), full);
 
@@ -91,18 +95,6 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
     if (!redrawn) targets[place] = slot - shape.slots_of_strip(subrow % shape.strips).first;
     set_weight(place, std::clamp<double>(weight / unit + 0.5, least, full));
   });
-}
-
-void PlasticSynapses::prefetch(const Subrow& subrow) const {
-  const auto fetch = [&](const auto& column) {
-    if (column.data() == nullptr) return;
-    for_each_line(&column[subrow.first], std::min(subrow.size, 64U),
-                  [](const void* line) { __builtin_prefetch(line); });
-  };
-  fetch(targets);
-  fetch(narrow_weights);
-  fetch(wide_weights);
-  fetch(eligibilities);
 }
 
 void PlasticSynapses::list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const {

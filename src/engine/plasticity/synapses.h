@@ -19,7 +19,7 @@ struct Subrow {
 // Synapses lie row by row, so that a spike reads and writes one run of memory. A weight is a size, in whole
 // numbers up to `full`.
 struct PlasticSynapses {
-  // `bundles` are the projection's static ones of one sign, which must reach some own slots.
+  // `bundles` are the projection's static ones, which must reach some own slots.
   PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles, const SlotLayout& layout,
                   Parallel& parallel);
 
@@ -51,7 +51,6 @@ struct PlasticSynapses {
   void set_weight(std::uint32_t place, std::uint32_t weight) {
     are_narrow() ? void(narrow_weights[place] = weight) : void(wide_weights[place] = weight);
   }
-  void prefetch(const Subrow& subrow) const;
   // Overwrites `listed` with the slots of the subrow's targets.
   void list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const;
 };

@@ -400,14 +400,15 @@ TEST(Learning, ShowsInTheDigestWhenAWeightDiffers) {
   EXPECT_NE(digests[0], digests[1]);
 }
 
-TEST(Tsodyks, KeepsEachSignOfAList) {
-  const Trace trace = simulate(module("a") + firing_at("in", "10, 30, 50") + integrator("t", 2) +
-                                   probe("a.t") + listed("a.in", "a.t", "[0, 0, 1, 3], [0, 1, -2, 3]") +
-                                   learns("rule = 'tsodyks', tau_rec = 800, tau_psc = 3"),
-                               60);
+TEST(Tsodyks, ScalesInhibitoryListedWeightsOfAnySize) {
+  const Trace trace =
+      simulate(module("a") + firing_at("in", "10, 30, 50") + integrator("t", 2) + probe("a.t") +
+                   listed("a.in", "a.t", "[0, 0, -0.001, 3], [0, 1, -2, 3], [0, 1, 0, 3]") +
+                   learns("rule = 'tsodyks', tau_rec = 800, tau_psc = 3"),
+               60);
   // NEST 3.10 sends these.
   for (const auto& [tick, sent] : {std::pair{13, 0.5}, {33, 0.255256}, {53, 0.136353}}) {
-    EXPECT_NEAR(trace.probed(tick, 0) - trace.probed(tick - 1, 0), sent, 1e-6);
+    EXPECT_NEAR(trace.probed(tick, 0) - trace.probed(tick - 1, 0), -0.001 * sent, 1e-7);
     EXPECT_NEAR(trace.probed(tick, 1) - trace.probed(tick - 1, 1), -2 * sent, 2e-6);
   }
 }
