@@ -59,7 +59,7 @@ void Trial::follow_drift() {
   stop_and_finish();
   cluster_.on_step = nullptr;
 
-  const Nanos lateness = stopwatch.worst_lateness(from, to);
+  const Nanos lateness = stopwatch.worst_lateness(from, to).first;
   cluster_.tally().times["drift of " + change + ": worst lateness"].push_back(lateness);
   cluster_.tally().counts["drift of " + change + ": copies moved"] += static_cast<std::int64_t>(moves);
   require(!cluster_.history().log().mentions("too slow"), "{}: a node that keeps time was called slow",

@@ -43,14 +43,27 @@ Tick longest_gap(const InputLog::Sensor& sensor, Tick from, Tick to) {
 
 }  // namespace
 
-void Trial::measure_failover() {
+void Trial::measure_failovers(int count) {
   Random& random = cluster_.random();
   Stopwatch stopwatch(cluster_);
   cluster_.on_step = [&](const Cluster::Step& step, TickOutput&) { stopwatch.see(step); };
   auto& reader = add_user<Reader>(all_streams());
   await_ticks(cluster_.progress().saved + random.between(300, kChunkTicks + 300));
   stopwatch.origin = cluster_.history().start_of(0, cluster_.progress().clock);
+  for (int done = 0; done < count; ++done) {
+    if (done > 0) {
+      operator_.doubt();
+      cluster_.await("the repair", kLongestWithOneCopy, [&] { return operator_.sees_redundancy(); });
+      world().run_for(random.spread(1, 3000) * kMillisecond);
+    }
+    measure_failover(stopwatch, reader);
+  }
+  stop_and_finish();
+  cluster_.on_step = nullptr;
+}
 
+void Trial::measure_failover(Stopwatch& stopwatch, Reader& reader) {
+  Random& random = cluster_.random();
   const NodeId node = random.chance(0.4) ? cluster_.leader() : random.below(cluster_.nodes());
   const std::string fault =
       random.one_of({"killed", "switched off", "paused", "cut off", "slowed", "sluggish"});
@@ -81,9 +94,7 @@ void Trial::measure_failover() {
   const Nanos gap_in_reading = reader.take_longest_wait();
 
   const Tick to = cluster_.progress().saved;
-  stop_and_finish();
-
-  const Nanos lateness = stopwatch.worst_lateness(from, to);
+  const auto [lateness, latest_tick] = stopwatch.worst_lateness(from, to);
   const Tick gap_in_samples = longest_gap(cluster_.history().log().sensors()[0], from, to);
   auto& times = cluster_.tally().times;
   times[title + ": worst lateness"].push_back(lateness);
@@ -96,7 +107,7 @@ void Trial::measure_failover() {
           title);
   require(fault == "slowed" || fault == "sluggish" || log.mentions(fmt::format("n{} failed", node)),
           "{}: the log does not say so", title);
-  require(lateness <= kLatestTick, "{}: a tick was {} us late", title, lateness / kMicrosecond);
+  require(lateness <= kLatestTick, "{}: tick {} was {} us late", title, latest_tick, lateness / kMicrosecond);
   require(gap_in_saving <= kLongestGapInSaving, "{}: nothing saved for {} ms", title,
           gap_in_saving / kMillisecond);
   require(gap_in_reading <= kLongestGapInSaving, "{}: a reader got nothing for {} ms", title,

@@ -12,7 +12,7 @@ namespace myelin::sim {
 namespace {
 
 Tick draw_length(Random& random, Mode mode) {
-  if (mode == Mode::kLate) return 1'000'000;
+  if (mode == Mode::kLate || mode == Mode::kSeries) return 1'000'000;
   if (is_timed(mode)) return 30'000;  // stopped once it has recovered
   if (mode == Mode::kRuin) return random.between(1000, 2 * kChunkTicks + 1000);
   const double share = random.unit();

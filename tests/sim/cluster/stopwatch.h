@@ -33,11 +33,12 @@ class Stopwatch {
     return std::ranges::min(copies) >= 2;
   }
 
-  Nanos worst_lateness(Tick from, Tick to) const {
-    Nanos worst = INT64_MIN;
+  // With the tick that had it.
+  std::pair<Nanos, Tick> worst_lateness(Tick from, Tick to) const {
+    std::pair<Nanos, Tick> worst{INT64_MIN, from};
     for (const std::vector<Nanos>& times : finished_) {
       for (Tick tick = from; tick < to; ++tick)
-        worst = std::max(worst, lateness(tick, times.at(tick - first())));
+        worst = std::max(worst, {lateness(tick, times.at(tick - first())), tick});
     }
     return worst;
   }

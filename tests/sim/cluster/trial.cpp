@@ -31,7 +31,8 @@ void Trial::run() {
   cluster_.start_all();
   add_users();
   if (mode_ == Mode::kStorm) weather_storms();
-  if (mode_ == Mode::kFailover) measure_failover();
+  if (mode_ == Mode::kFailover) measure_failovers(1);
+  if (mode_ == Mode::kSeries) measure_failovers(30);
   if (mode_ == Mode::kNoise) endure_noise();
   if (mode_ == Mode::kDrift) follow_drift();
   if (mode_ == Mode::kLate) fall_behind();

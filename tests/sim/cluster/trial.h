@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/cluster/nemesis.h"
+#include "sim/cluster/stopwatch.h"
 
 namespace myelin::sim {
 
@@ -18,7 +19,8 @@ class Trial {
 
  private:
   void weather_storms();
-  void measure_failover();
+  void measure_failovers(int count);
+  void measure_failover(Stopwatch& stopwatch, Reader& reader);
   void endure_noise();
   void follow_drift();
   void fall_behind();
