@@ -1,24 +1,30 @@
 #!/usr/bin/env python3
-"""Measures what it costs when one node is killed, paused or slowed, with one computing copy and with two.
+"""Measures what failures cost, one after another in a single run with the rover.
 
-Each row is a run of its own, with the rover, on nodes that this script starts on loopback addresses.
-Exit status: 0 if every record is right, 1 if one is wrong or a command failed, 2 for bad options.
+Each fault strikes each role in turn, lasts 5 s, and is followed by the next soon after it is mended.
+Relays exist from ten nodes on. Cutting a node off needs --wire.
+Exit status: 0 if the record is right, 1 if it is wrong or a command failed, 2 for bad options.
 """
 
 import argparse
+import csv
 import json
-import os
+import random
 import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise, product
+from contextlib import ExitStack
+from dataclasses import dataclass
+from itertools import cycle, pairwise, product
 from pathlib import Path
 from typing import Any
 
+from bare_host import BareHost
 from checks import check_record, logged_coverage
+from local_cluster import LocalCluster, enter_own_network
 from program import (
     BenchmarkError,
     Figures,
@@ -32,108 +38,138 @@ from program import (
     workload,
 )
 
-FAULT_S = 5
-FAULT_TICK = 5020  # within the first burst of `burst`
+FIRST_FAULT_TICK = 5020  # within the first burst of `burst`
 STATUS_GAP_S = 0.1
+LONGEST_REPAIR_S = 40
+LATEST_TICK_MS = 10
+WORKLOADS = ["lab", "tight", "burst"]
+ROLES = ["leader", "member", "relay", "holder"]
+FAULTS = ["pause", "kill", "cut", "slow"]
+
+Status = dict[str, Any]
 
 
-def kill(node: Process) -> None:
-    node.kill()
-
-
-def pause(node: Process, seconds: float = FAULT_S) -> None:
-    node.send_signal(signal.SIGSTOP)
-    time.sleep(seconds)
-    node.send_signal(signal.SIGCONT)
-
-
-def slow(node: Process) -> None:
-    """Lets it run for 2 ms in every 20."""
-    until = time.monotonic() + FAULT_S
-    while time.monotonic() < until:
-        pause(node, 0.018)
-        time.sleep(0.002)
-
-
-FAULTS: dict[str, Callable[[Process], None]] = {"kill": kill, "pause": pause, "slow": slow}
+@dataclass
+class Failure:
+    fault: str
+    role: str
+    tick: int
+    time: float
+    copies_back_s: float | str = "-"
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("workload", nargs="?", choices=["lab", "tight", "burst"], default="lab")
+    parser.add_argument("model", nargs="?", default="lab", help=f"{', '.join(WORKLOADS)}, or a model file")
     parser.add_argument("--neurons", type=count, default=2000, help="in each module (default %(default)s)")
     parser.add_argument("--seed", type=count, default=1)
-    parser.add_argument("--ticks", type=count, default=15_000, help=f"the fault comes at tick {FAULT_TICK}")
+    parser.add_argument("--stored", action="store_true", help="stores the synapses within modules")
+    parser.add_argument("--split", default="auto", help="as for `myelin run`")
     parser.add_argument("--nodes", type=count, default=6, help="default %(default)s")
     parser.add_argument("--threads", type=count, default=2, help="of each node (default %(default)s)")
+    parser.add_argument("--copies", type=int, choices=[1, 2], default=2)
     parser.add_argument("--link-delay", default="0", metavar="MS[+JITTER]")
-    parser.add_argument("--faults", nargs="+", choices=["none", *FAULTS], default=["none", *FAULTS])
-    parser.add_argument("--victims", nargs="+", choices=["leader", "other"], default=["leader", "other"])
-    parser.add_argument("--copies", nargs="+", type=int, choices=[1, 2], default=[1, 2])
-    parser.add_argument("--repeats", type=count, default=1)
+    parser.add_argument("--wire", type=count, metavar="MBIT", help="gives each node a link of that speed")
+    parser.add_argument("--failures", type=count, default=30, help="default %(default)s")
+    parser.add_argument(
+        "--faults", nargs="+", choices=FAULTS, help="default: pause, kill, and if possible cut"
+    )
+    parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
     add_program_option(parser)
     options = parser.parse_args()
-    if options.ticks < FAULT_TICK + 1000 or not 3 <= options.nodes <= 254:
-        parser.error(f"--ticks must be at least {FAULT_TICK + 1000}, and --nodes from 3 to 254")
+    options.faults = options.faults or FAULTS[: 3 if options.wire else 2]
+    if not 3 <= options.nodes <= 253:
+        parser.error("--nodes must be from 3 to 253")
+    if "cut" in options.faults and not options.wire:
+        parser.error("only a node with a --wire can be cut off")
+    if options.stored and options.model not in WORKLOADS:
+        parser.error("--stored cannot change a model file")
     return options
 
 
-def start_nodes(start: Start, cluster: Path, options: argparse.Namespace) -> list[Process]:
-    start("keygen", cluster.with_name("key")).wait()
-    network = f"127.{os.getpid() % 250 + 1}.0"
-    tables = (
-        f'[[node]]\nname = "n{index}"\naddress = "{network}.{index + 1}:7400"\nthreads = {options.threads}\n'
-        for index in range(options.nodes)
-    )
-    cluster.write_text('key_file = "key"\n' + "".join(tables))
-    names = [f"n{index}" for index in range(options.nodes)]
-    return [start("node", "--cluster", cluster, "--name", n, "--data", cluster.with_name(n)) for n in names]
+def model_file(options: argparse.Namespace, folder: Path) -> Path:
+    if options.model not in WORKLOADS:
+        return Path(options.model)
+    tables = workload(options.model, options.neurons, seed=options.seed).split("\n\n")
+    for index, table in enumerate(tables):
+        if options.stored and ".out[" not in table:
+            tables[index] = table.replace("fixed_outdegree = 1000", f"probability = {1000 / options.neurons}")
+    (folder / "model.toml").write_text("\n\n".join(tables))
+    return folder / "model.toml"
 
 
-def status(myelin: Program, run: Path) -> dict[str, Any]:
-    """From the input log's leader, unless the run is over."""
+def status(myelin: Program, run: Path) -> Status:
+    """From the input log's leader."""
     while True:
-        found: dict[str, Any] = json.loads(myelin.output("status", run, "--json"))
-        if found["phase"] in ("finished", "failed") or "input_leader" in str(found["nodes"]):
+        found: Status = json.loads(myelin.output("status", run, "--json"))
+        if found["phase"] in ("finished", "failed"):
+            raise BenchmarkError(f"the run has {found['phase']}: {found['failure']}")
+        if "input_leader" in str(found["nodes"]):
             return found
 
 
-def choose(nodes: list[dict[str, Any]], victim: str) -> int:
-    """The leader, or of the others the one that computes most."""
-    suitable = (
-        i for i, node in enumerate(nodes) if ("input_leader" in node["roles"]) == (victim == "leader")
-    )
-    return max(suitable, key=lambda index: len(nodes[index]["computes"]))
+def await_status(myelin: Program, run: Path, ready: Callable[[Status], bool], seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not ready(status(myelin, run)):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(STATUS_GAP_S)
+    return True
+
+
+def role_of(node: Status) -> str:
+    names = {"input_leader": "leader", "input_log": "member", "relay": "relay"}
+    return next((role for name, role in names.items() if name in node["roles"]), "holder")
+
+
+def strike(myelin: Program, run: Path, hurt: Callable[[int], None], node: int) -> float | str:
+    """Returns the seconds until no module lacks a computing copy, or counts on the node while it is hurt."""
+    began = time.monotonic()
+    with ThreadPoolExecutor() as pool:
+        hurting = pool.submit(hurt, node)
+
+        def mended(now: Status) -> bool:
+            relied_on = now["nodes"][node]["computes"] and not hurting.done()
+            return not relied_on and "computing copies" not in str(now["degraded"])
+
+        back = (
+            round(time.monotonic() - began, 2)
+            if await_status(myelin, run, mended, LONGEST_REPAIR_S)
+            else None
+        )
+        hurting.result()
+    return "never" if back is None else back
+
+
+def failures(options: argparse.Namespace, run: Path, cluster: LocalCluster) -> Iterator[Failure]:
+    """The first and the last are no faults: they begin and end the time that is measured."""
+    myelin, draw = options.myelin, random.Random(options.seed)
+    await_status(myelin, run, lambda now: now["phase"] == "running" and now["tick"] > 1000, float("inf"))
+    now = status(myelin, run)
+    yield Failure("none", "-", now["tick"], time.monotonic())
+    time.sleep(max(FIRST_FAULT_TICK - now["tick"], 0) / 1000)
+
+    cases = cycle(product(options.roles, options.faults))
+    for _ in range(options.failures):
+        now = status(myelin, run)
+        if not {role_of(node) for node in now["nodes"]} & set(options.roles):
+            raise BenchmarkError("no node has one of those roles")
+        suitable: list[int] = []
+        while not suitable:
+            role, fault = next(cases)
+            suitable = [index for index, node in enumerate(now["nodes"]) if role_of(node) == role]
+        busy = [index for index in suitable if now["nodes"][index]["computes"]]
+        failure = Failure(fault, role, now["tick"], time.monotonic())
+        failure.copies_back_s = strike(myelin, run, getattr(cluster, fault), draw.choice(busy or suitable))
+        yield failure
+        await_status(myelin, run, lambda now: not now["degraded"], LONGEST_REPAIR_S)
+        time.sleep(draw.uniform(1, 4))
+    yield Failure("none", "-", status(myelin, run)["tick"], time.monotonic())
 
 
 def arrival_times(reader: Process) -> list[float]:
     assert reader.stdout
     return [time.monotonic() for _ in reader.stdout]
-
-
-def until_copies_compute(myelin: Program, run: Path, victim: int, is_back: Callable[[], bool]) -> bool:
-    """Waits until no module lacks a computing copy, or counts on the victim while it is hurt."""
-    while (now := status(myelin, run))["phase"] == "running":
-        relied_on = now["nodes"][victim]["computes"] and not is_back()
-        if not relied_on and "computing copies" not in str(now["degraded"]):
-            return True
-        time.sleep(STATUS_GAP_S)
-    return False
-
-
-def inject(myelin: Program, run: Path, nodes: list[Process], fault: str, victim: str) -> float | None:
-    """Returns the seconds from the fault until all copies compute again, or None if they never do."""
-    while (before := status(myelin, run))["phase"] == "preparing" or before["tick"] < FAULT_TICK - 300:
-        if before["phase"] == "failed":
-            return None
-        time.sleep(STATUS_GAP_S)
-    time.sleep(max(FAULT_TICK - before["tick"], 0) / 1000)
-    index = choose(before["nodes"], victim)
-    began = time.monotonic()
-    with ThreadPoolExecutor() as pool:
-        hurting = pool.submit(FAULTS[fault], nodes[index])
-        mended = until_copies_compute(myelin, run, index, lambda: fault != "kill" and hurting.done())
-        return round(time.monotonic() - began, 2) if mended else None
 
 
 def await_repairs(start: Start, run: Path) -> None:
@@ -146,60 +182,96 @@ def await_repairs(start: Start, run: Path) -> None:
             return
 
 
-def trial(options: argparse.Namespace, folder: Path, fault: str, victim: str, copies: int) -> Figures:
-    myelin = options.myelin
-    model, run, cluster, log = (folder / name for name in ["model.toml", "run", "cluster.toml", "log"])
-    model.write_text(workload(options.workload, options.neurons, seed=options.seed))
-    with (
-        ThreadPoolExecutor() as pool,
-        log.open("w") as errors,
-        myelin.background(signal.SIGKILL, errors) as start,
-    ):
-        nodes = start_nodes(start, cluster, options)
-        flags = [f"--ticks={options.ticks}", f"--copies={copies}", f"--link-delay={options.link_delay}"]
-        runner = start("run", model, "--out", run, "--cluster", cluster, "--rover", *flags)
+def rows(
+    myelin: Program, run: Path, series: list[Failure], arrivals: list[float], host: BareHost
+) -> list[Figures]:
+    overruns = csv.DictReader(myelin.output("export", run, "overruns").splitlines())
+    lateness: dict[int, float] = {}
+    for row in overruns:
+        lateness[int(row["tick"])] = max(float(row["lateness_ms"]), lateness.get(int(row["tick"]), 0))
+    table: list[Figures] = []
+    for failure, following in pairwise(series):
+        late = [(ms, tick) for tick, ms in lateness.items() if failure.tick <= tick < following.tick]
+        worst_ms, worst_tick = max(late, default=(0, failure.tick))
+        waits = (
+            later - earlier for earlier, later in pairwise(arrivals) if failure.time <= later < following.time
+        )
+        timer_ms, sync_ms = host.worst_ms(failure.time, following.time)
+        table.append(
+            {
+                "fault": failure.fault,
+                "victim": failure.role,
+                "at_tick": failure.tick,
+                "worst_late_ms": round(worst_ms, 1),
+                "ticks_later": worst_tick - failure.tick,
+                "overruns": len(late),
+                "timer_late_ms": timer_ms,
+                "sync_ms": sync_ms,
+                "reader_wait_s": round(max(waits, default=following.time - failure.time), 2),
+                "copies_back_s": failure.copies_back_s,
+            }
+        )
+    return table
+
+
+def measure(options: argparse.Namespace, folder: Path) -> None:
+    myelin, run, log = options.myelin, folder / "run", folder / "log"
+    with ExitStack() as stack:
+        host = stack.enter_context(BareHost(folder))
+        pool = stack.enter_context(ThreadPoolExecutor())
+        errors = stack.enter_context(log.open("w"))
+        start = stack.enter_context(myelin.background(signal.SIGKILL, errors))
+        cluster = LocalCluster(myelin, folder, stack, errors)
+        cluster.start(options.nodes, options.threads, options.wire)
+        flags = [
+            f"--{name.replace('_', '-')}={getattr(options, name)}"
+            for name in ("copies", "split", "link_delay")
+        ]
+        model = model_file(options, folder)
+        runner = start(
+            "run", model, "--out", run, "--cluster", cluster.file, "--rover", f"--ticks={10**8}", *flags
+        )
         await_folder(runner, run)
+        if runner.poll() is not None:
+            raise BenchmarkError(f"myelin run exited with status {runner.returncode}\n{log.read_text()}")
         reader = start("digest", run, "--follow")
         arrivals = pool.submit(arrival_times, start("export", run, "actuators", "--follow"))
-        mended_s = None if fault == "none" or runner.poll() else inject(myelin, run, nodes, fault, victim)
-        if runner.wait() != 0:
-            raise BenchmarkError(f"myelin run exited with status {runner.returncode}\n{log.read_text()}")
-        # The first line is the header.
-        stall_s = max(later - earlier for earlier, later in pairwise(arrivals.result()[1:]))
-        report = json.loads(myelin.output("report", run, "--json"))
+        series = list(failures(options, run, cluster))
+        await_status(myelin, run, lambda now: now["saved_ticks"] >= series[-1].tick, float("inf"))
+        myelin.output("stop", run)
+
+        table = rows(myelin, run, series, arrivals.result(), host)
+        print(*table[0], sep="  ")
+        for figures in table:
+            print(*(f"{value!s:>{len(name)}}" for name, value in figures.items()), sep="  ")
+        too_late = sum(float(str(figures["worst_late_ms"])) > LATEST_TICK_MS for figures in table[1:])
+        covered = logged_coverage(myelin, run, series[-1].tick)
+        print(f"{too_late} of {options.failures} failures had a tick over {LATEST_TICK_MS} ms late")
+        print(
+            f"{covered.share:.2%} of ticks had a sample, with gaps of up to {covered.longest_gap_ticks}",
+            flush=True,
+        )
         await_repairs(start, run)
-        check_record(myelin, run, [reader.communicate()[0].strip()], ["--copies", 3 - copies])
-        covered = logged_coverage(myelin, run, options.ticks)
-    return {
-        "fault": fault,
-        "victim": victim,
-        "copies": copies,
-        "worst_late_ms": round(report["lateness_ms"]["max"], 1),
-        "rover_worst_ms": round(report["actuator_lateness_ms"]["max"], 1),
-        "overruns": report["overrun_ticks"],
-        "saving_stall_s": round(stall_s, 2),
-        "copies_back_s": "-" if fault == "none" else "never" if mended_s is None else mended_s,
-        "core_s_per_sim_s": round(report["cpu_s"] * 1000 / options.ticks, 2),
-        "messages_per_tick": round(report["messages"] / options.ticks, 1),
-        "accepted_percent": round(covered.share * 100, 2),
-        "longest_gap_ticks": covered.longest_gap_ticks,
-    }
+        check_record(myelin, run, [reader.communicate()[0].strip()], ["--copies", 1])
+        print("the record equals its reader's and its replay's")
 
 
 def main() -> None:
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    shown = ("neurons", "seed", "ticks", "nodes", "threads", "link_delay")
-    print(options.workload, *(f"{name}={getattr(options, name)}" for name in shown), "on", machine())
-    cases = [(fault, victim) for fault in options.faults for victim in options.victims if fault != "none"]
-    cases = [("none", "-")] * ("none" in options.faults) + cases
     try:
-        for row, ((fault, victim), copies) in enumerate(product(cases * options.repeats, options.copies)):
-            with tempfile.TemporaryDirectory(prefix="myelin-failover-") as folder:
-                figures = trial(options, Path(folder), fault, victim, copies)
-            if row == 0:
-                print(*figures, sep="  ")
-            print(*(f"{value!s:>{len(name)}}" for name, value in figures.items()), sep="  ", flush=True)
+        if options.wire:
+            enter_own_network()
+        shown = ("neurons", "seed", "stored", "split", "nodes", "threads", "copies", "link_delay", "wire")
+        print(
+            options.model,
+            *(f"{name}={getattr(options, name)}" for name in shown),
+            "on",
+            machine(),
+            flush=True,
+        )
+        with tempfile.TemporaryDirectory(prefix="myelin-failover-") as folder:
+            measure(options, Path(folder))
     except (BenchmarkError, OSError) as error:
         sys.exit(f"failover.py: {error}")
     except KeyboardInterrupt:

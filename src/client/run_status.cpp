@@ -1,4 +1,5 @@
 #include "client/run_status.h"
+#include "control/relay_tree.h"
 
 #include <fmt/format.h>
 
@@ -32,6 +33,20 @@ std::string phase_of(const ClusterView& cluster) {
   if (phase == Phase::kFailed) return "failed";
   if (cluster.stored() || cluster.shelved() || cluster.halted()) return "halted";
   return phase == Phase::kRunning ? "running" : "preparing";
+}
+
+std::set<NodeId> relays_of(const Setup& setup, const ClusterView& cluster) {
+  std::set<NodeId> relays;
+  if (cluster.ended() || cluster.health().size() != setup.nodes.size()) return relays;
+  const RelayTree tree(setup);
+  const auto healthy = [&](NodeId id) {
+    return cluster.health()[id].up && cluster.health()[id].trouble.empty();
+  };
+  for (NodeId id = 0; id < setup.nodes.size(); ++id) {
+    if (healthy(id) && std::ranges::count(cluster.members(), id) == 0)
+      relays.insert(tree.relay_of(id, healthy));
+  }
+  return relays;
 }
 
 Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId id, Nanos now) {
@@ -175,8 +190,10 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
                  {"degraded", Json::array()},
                  {"short_of_copies", Json::array()},
                  {"nodes", Json::array()}};
+  const std::set<NodeId> relays = relays_of(setup, cluster);
   for (NodeId id = 0; id < setup.nodes.size(); ++id) {
     Json node = describe_node(folder, cluster, id, now);
+    if (relays.contains(id)) node["roles"].push_back("relay");
     if (setup.nodes[id].retired && node["modules"].empty() && node["roles"].empty()) continue;
     if (node["trouble"].is_string()) {
       status["degraded"].push_back(

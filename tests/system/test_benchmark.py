@@ -9,12 +9,12 @@ from harness import PATIENCE_S, REPOSITORY
 SMALL = ["--neurons", "1000", "--ticks", "300"]
 
 
-def benchmark(myelin, *options, program=None, status=0):
+def benchmark(myelin, *options, program=None, status=0, script="run.py"):
     """Runs the benchmark, and checks that it leaves no file or process behind."""
     scratch = myelin.folder / "scratch"
     scratch.mkdir(exist_ok=True)
     result = subprocess.run(
-        [sys.executable, REPOSITORY / "benchmarks/run.py", "--myelin", program or myelin.program, *options],
+        [sys.executable, REPOSITORY / "benchmarks" / script, "--myelin", program or myelin.program, *options],
         env={**myelin.environment, "TMPDIR": str(scratch)},
         capture_output=True,
         text=True,
@@ -86,3 +86,14 @@ def test_bad_options_get_status_2(myelin, options):
 )
 def test_a_run_counts_only_with_nearly_every_sample(missing, counts):
     assert coverage((tick for tick in range(20_005) if tick not in missing), 20_000).counts == counts
+
+
+def test_failures_in_a_row_each_get_a_row(myelin):
+    options = ["--neurons", "1000", "--nodes", "3", "--threads", "1", "--failures", "2"]
+    lines = benchmark(myelin, *options, script="failover.py").stdout.splitlines()
+    assert [line.split()[:2] for line in lines[2:5]] == [
+        ["none", "-"],
+        ["pause", "leader"],
+        ["kill", "leader"],
+    ]
+    assert lines[-1] == "the record equals its reader's and its replay's"

@@ -1,0 +1,101 @@
+"""A cluster's nodes on this machine, and the faults that can strike them."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import IO
+
+from program import BenchmarkError, Process, Program
+
+FAULT_S = 5
+INSIDE = "MYELIN_BENCHMARK_HAS_OWN_NETWORK"
+
+
+def enter_own_network() -> None:
+    """Starts this script again in a network namespace, where it may make links without being root."""
+    if INSIDE not in os.environ:
+        command = ["unshare", "--net", *["--map-root-user"] * (os.getuid() != 0), sys.executable, *sys.argv]
+        os.execvpe(command[0], command, {**os.environ, INSIDE: "1"})
+
+
+def _configure(command: str, prefix: list[str] | None = None) -> None:
+    if subprocess.run([*(prefix or []), *command.split()], check=False).returncode != 0:
+        raise BenchmarkError(f"cannot set the network up: {command}")
+
+
+class LocalCluster:
+    """On loopback addresses, or with `wire_mbit` in namespaces of their own, after enter_own_network()."""
+
+    def __init__(self, myelin: Program, folder: Path, stack: ExitStack, errors: IO[str]) -> None:
+        self.file = folder / "cluster.toml"
+        self._myelin, self._stack, self._errors = myelin, stack, errors
+        self._prefixes: dict[int, list[str]] = {}
+        self._nodes: dict[int, Process] = {}
+
+    def start(self, nodes: int, threads: int, wire_mbit: int | None) -> None:
+        network = "10.0.0" if wire_mbit else f"127.{os.getpid() % 250 + 1}.0"
+        self._myelin.output("keygen", self.file.with_name("key"))
+        tables = (
+            f'[[node]]\nname = "n{index}"\naddress = "{network}.{index + 1}:7400"\nthreads = {threads}\n'
+            for index in range(nodes)
+        )
+        self.file.write_text('key_file = "key"\n' + "".join(tables))
+        if wire_mbit:
+            _configure("ip link add name switch up type bridge")
+            _configure(f"ip address add {network}.254/24 dev switch")
+            _configure("ip link set lo up")
+        for index in range(nodes):
+            if wire_mbit:
+                self._plug_in(index, f"{network}.{index + 1}", wire_mbit)
+            self._start_node(index)
+
+    def _spawn(self, command: list[str]) -> Process:
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=self._errors, text=True)
+        self._stack.enter_context(process)
+        self._stack.callback(process.kill)
+        return process
+
+    def _plug_in(self, index: int, address: str, mbit: int) -> None:
+        # The namespace outlives the node, as a machine does.
+        machine = self._spawn(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
+        assert machine.stdout
+        machine.stdout.readline()
+        inside = self._prefixes[index] = ["nsenter", "--net", f"--target={machine.pid}"]
+        _configure(f"ip link add name port{index} type veth peer name wire netns {machine.pid}")
+        _configure(f"ip link set port{index} master switch up")
+        _configure(f"ip address add {address}/24 dev wire", inside)
+        _configure("ip link set wire up", inside)
+        _configure(f"tc qdisc add dev wire root tbf rate {mbit}mbit burst 16k latency 100ms", inside)
+
+    def _start_node(self, index: int) -> None:
+        name = f"n{index}"
+        node = ["node", "--cluster", self.file, "--name", name, "--data", self.file.with_name(name)]
+        self._nodes[index] = self._spawn([*self._prefixes.get(index, []), *self._myelin.command(*node)])
+
+    # Each fault returns once it is over.
+
+    def kill(self, index: int) -> None:
+        self._nodes[index].kill()
+        time.sleep(FAULT_S)
+        self._start_node(index)
+
+    def pause(self, index: int, seconds: float = FAULT_S) -> None:
+        self._nodes[index].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self._nodes[index].send_signal(signal.SIGCONT)
+
+    def slow(self, index: int) -> None:
+        """Lets it run for 2 ms in every 20."""
+        until = time.monotonic() + FAULT_S
+        while time.monotonic() < until:
+            self.pause(index, 0.018)
+            time.sleep(0.002)
+
+    def cut(self, index: int) -> None:
+        _configure(f"ip link set port{index} nomaster")
+        time.sleep(FAULT_S)
+        _configure(f"ip link set port{index} master switch")
