@@ -65,7 +65,8 @@ void BulletinSender::invite_missed() {
     if (++invited > kInvitesAtOnce) return context_.wake_at(look_at_);
     invite_at_[node] = context_.now + kInviteGap;
     if (node != context_.self)
-      context_.send(node, msg::Invite{context_.has_clock() && !context_.progress.over()});
+      context_.send(node,
+                    msg::Invite{context_.has_clock() && !context_.progress.over(), log_.leadership() != 0});
     // It may be reporting to members that have been replaced.
     branches_.route(node, node);
     if (log_.leadership() != 0) waiting_[node] = any_waiting_ = true;

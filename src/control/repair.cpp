@@ -104,9 +104,10 @@ class PlacementRepair {
     const CopyStatus* status = detector_.status(module_, holder.node);
     const Tick saved = context_.progress.saved;
     const bool must_compute = holder.computes && !context_.progress.over();
-    return status != nullptr && sound(holder.node) && (status->live || !must_compute) &&
-           status->base <= std::min(saved, status->durable) && status->durable + allowance >= saved &&
-           status->gap_from >= status->gap_to && status->lists_lacking == 0;
+    return status != nullptr && sound(holder.node) && !detector_.overdue(holder.node) &&
+           (status->live || !must_compute) && status->base <= std::min(saved, status->durable) &&
+           status->durable + allowance >= saved && status->gap_from >= status->gap_to &&
+           status->lists_lacking == 0;
   }
 
   bool has_memory(NodeId node) { return memory_.fits(module_, node); }

@@ -69,7 +69,7 @@ void Participant::from_node(NodeId from, Message& message) {
                  },
                  [&](const msg::ClockProbe& probe) { member_.receive(from, probe); },
                  [&](const msg::StatePiece& piece) { to_tail(piece); },
-                 [&](const msg::Invite& /*invite*/) { reporter_.invited(from); },
+                 [&](const msg::Invite& invite) { reporter_.invited(from, invite); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
                  [&](msg::Shipment& shipment) { to_tail(shipment); },
                  [&](msg::Items& items) {

@@ -106,9 +106,9 @@ void Reporter::relay(NodeId from, msg::Reports& reports) {
   }
 }
 
-void Reporter::invited(NodeId member) {
+void Reporter::invited(NodeId member, const msg::Invite& invite) {
   inviters_.insert(member);
-  if (member == leader_ && context_.running()) shun_relay();
+  if (invite.from_leader && context_.running()) shun_relay();
 }
 
 void Reporter::shun_relay() {

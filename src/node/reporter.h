@@ -20,7 +20,7 @@ class Reporter {
   std::optional<msg::Notice> receive(NodeId from, msg::Bulletin& bulletin);
   void relay(NodeId from, msg::Reports& reports);
   // That member misses this node, and gets a report directly and at once.
-  void invited(NodeId member);
+  void invited(NodeId member, const msg::Invite& invite);
 
   // Whether a report is due. `synced` is as in msg::Reports, for this node alone.
   bool due(Tick synced);

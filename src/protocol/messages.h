@@ -348,7 +348,8 @@ struct Consensus {
 // From a member to a silent node, which may have lost its relay, or the run with its disk.
 struct Invite {
   bool running = false;
-  MYELIN_FIELDS(running)
+  bool from_leader = false;  // of which the node may not have heard
+  MYELIN_FIELDS(running, from_leader)
 };
 
 struct SetupRequest {

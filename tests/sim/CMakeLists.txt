@@ -53,6 +53,7 @@ add_test(NAME sim.forks_of_experiments_in_parts COMMAND myelin_sim --forks --see
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
 if(NOT MYELIN_SANITIZE)  # It simulates minutes.
+  add_test(NAME sim.series COMMAND myelin_sim --mode series --seed 1)
   add_test(NAME sim.late COMMAND myelin_sim --mode late --seed 0)
 endif()
 add_test(NAME sim.a_seed_repeats_itself COMMAND myelin_sim --seeds 400..419 --twice)

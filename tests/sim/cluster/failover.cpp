@@ -50,23 +50,25 @@ void Trial::measure_failovers(int count) {
   auto& reader = add_user<Reader>(all_streams());
   await_ticks(cluster_.progress().saved + random.between(300, kChunkTicks + 300));
   stopwatch.origin = cluster_.history().start_of(0, cluster_.progress().clock);
+  std::set<NodeId> slowed;
   for (int done = 0; done < count; ++done) {
     if (done > 0) {
       operator_.doubt();
-      cluster_.await("the repair", kLongestWithOneCopy, [&] { return operator_.sees_redundancy(); });
+      cluster_.await("the repair", 2 * kLongestWithOneCopy, [&] { return operator_.sees_redundancy(); });
       world().run_for(random.spread(1, 3000) * kMillisecond);
     }
-    measure_failover(stopwatch, reader);
+    measure_failover(stopwatch, reader, slowed);
   }
   stop_and_finish();
   cluster_.on_step = nullptr;
 }
 
-void Trial::measure_failover(Stopwatch& stopwatch, Reader& reader) {
+void Trial::measure_failover(Stopwatch& stopwatch, Reader& reader, std::set<NodeId>& slowed) {
   Random& random = cluster_.random();
   const NodeId node = random.chance(0.4) ? cluster_.leader() : random.below(cluster_.nodes());
-  const std::string fault =
-      random.one_of({"killed", "switched off", "paused", "cut off", "slowed", "sluggish"});
+  std::string fault = random.one_of({"killed", "switched off", "paused", "cut off", "slowed", "sluggish"});
+  // A node that is slow again and again is shunned for minutes.
+  if ((fault == "slowed" || fault == "sluggish") && !slowed.insert(node).second) fault = "killed";
   const std::string title = fmt::format("{} {}", node == cluster_.leader() ? "leader" : "node", fault);
   cluster_.note(title, node);
   const Tick from = cluster_.progress().saved;

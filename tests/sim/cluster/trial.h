@@ -20,7 +20,7 @@ class Trial {
  private:
   void weather_storms();
   void measure_failovers(int count);
-  void measure_failover(Stopwatch& stopwatch, Reader& reader);
+  void measure_failover(Stopwatch& stopwatch, Reader& reader, std::set<NodeId>& slowed);
   void endure_noise();
   void follow_drift();
   void fall_behind();

@@ -114,6 +114,13 @@ TEST_F(RepairTest, AReserveIsOnAThirdMachineAndIsReplacedOnlyIfItFails) {
   EXPECT_EQ(chosen(5 * kSecond), 0);
 }
 
+TEST_F(PacedRepairTest, AStandInStaysWhileOthersAreOverdueToo) {
+  up.erase(0);
+  EXPECT_EQ(repaired(kSuspicionTime), with_stand_in);
+  up = {1};
+  EXPECT_EQ(repaired(kOverdueTime + kReviewGap), with_stand_in);
+}
+
 TEST_F(PacedRepairTest, AStandInGoesOnceTheSuspectHasCaughtUpAndIsNotCalledAgainSoon) {
   up.erase(0);
   EXPECT_EQ(repaired(kSuspicionTime), with_stand_in);

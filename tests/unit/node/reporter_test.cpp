@@ -88,7 +88,7 @@ TEST_F(Relayed, LeavesItsRelayAndReportsAtOnceWhenTheLeaderMissesIt) {
   EXPECT_EQ(report(0), kRelay);
   reporter.send({});
   EXPECT_FALSE(reporter.due(kMaxTick));
-  reporter.invited(1);
+  reporter.invited(1, {.from_leader = true});
   EXPECT_TRUE(reporter.due(kMaxTick));
   report(0);
   EXPECT_NE(report(0), kRelay);
