@@ -110,7 +110,7 @@ The figures are in [the manual](../docs/performance.md#the-full-lab), whose sets
 
 **One lead is the verdict "too slow".** On set 4, 267 ticks were late in the first 275 s, which is under 0.1%. Then a trailing twin lost its modules, twice, and 708 were late in 25 s, and the record waited 1.4 s.
 The slow copy stops counting at once, its twin must send 20 MB while it alone computes, the three modules went to three machines, and all of it was undone after 10 s and done again. A hand-over that keeps the slow
-copy until one spare has all its modules should cost less. It is not built. On set 3 the evidence is mixed: two of five verdicts had long late spells after them, and the worst spell had none before it.
+copy until one spare has all its modules [costs less](slow-machines.md). On set 3 the evidence is mixed: two of five verdicts had long late spells after them, and the worst spell had none before it.
 A slow spell of the host could also cause both. On set 5 the record did not wait at any of three verdicts, and the eight worst spells began over 3 s from any of them, though three came soon after a move for a slow round trip.
 
 Another is the input log: a quarter of the late ticks of sets 4 and 5 waited for a sample's seal, and members often sit on full machines.

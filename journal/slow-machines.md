@@ -42,7 +42,7 @@ Eight busy loops on one computing machine, on 40 machines. One run each, so thes
 |---|---|---|
 | drop the slow copies at once, substitutes wherever there is room, back after 10 s (set 7, 32 s) | 21.9%; 207 | 659 |
 | the slow copies go on until one spare has caught up, and that is their new home; tails from the twin (set 7, 32 s; and 30 s) | 0.34%; 8. 2.9%; 25 | 120; 107 |
-| **the same, with tails from the machine that is leaving** | | |
+| **the same, with tails from the machine that is leaving** (set 9, 20 s) | none | 165 |
 
 The first run's verdict was for saving late, which still takes the old way. Without any load of mine, on set 6, one verdict of the old kind made the record wait 314 ms, against 85 to 105 in two runs in which verdicts were switched off.
 Switching them off for good would leave a module with one useful copy for minutes, so I did not.
