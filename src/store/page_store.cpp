@@ -21,7 +21,7 @@ constexpr Nanos kLoanTime = 3 * kSecond;
 
 PageStore::PageStore(RunContext& context, ModuleId module) : context_(context), module_(module) {}
 
-void PageStore::write(PageFilePtr page) {
+void PageStore::write(const PageFilePtr& page) {
   ++waiting_;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
@@ -109,7 +109,7 @@ void PageStore::receive(NodeId from, msg::FileCopy& answer) {
 
 void PageStore::poll(const Tail& tail, bool held, std::optional<Tick> computed) {
   if (!failed_.empty() && context_.reached(retry_at_)) {
-    for (PageFilePtr& page : std::exchange(failed_, {})) write(std::move(page));
+    for (const PageFilePtr& page : std::exchange(failed_, {})) write(page);
   }
   if (tail.checkpoints().back()->pages.empty()) return target_.reset();
   if (to_survey_.empty() && (doubted_ || !surveyed_)) {

@@ -17,7 +17,7 @@ class PageStore {
 
   PageStore(RunContext& context, ModuleId module);
 
-  void write(PageFilePtr page);
+  void write(const PageFilePtr& page);
   std::size_t waiting() const { return waiting_ + failed_.size(); }
   // Calls `done` with the file, or with none if it turns out damaged.
   void read(const FileId& id, std::function<void(Bytes)> done);

@@ -30,6 +30,50 @@ HIDDEN_DELAY, EXIT_DELAY = 2, 7
 TALLY = {"entry": (1, 255), "hidden": (4, 1), "exit": (16, 3)}
 RECORDED = ["entry", "exit"]
 
+# Two and a half million weights, which make ten pages. Few sources fire, so that it is cheap.
+LEARNING_MODULE = """
+[[module]]
+name = "pupil"
+[[module.population]]
+name = "inputs"
+size = 10000
+cell = "SpikeSourcePoisson"
+params = { rate = 0.2 }
+[[module.population]]
+name = "cells"
+size = 250
+cell = "IF_curr_exp"
+params = { i_offset = { uniform = [0.7, 0.8] } }
+
+[[projection]]
+from = "pupil.inputs"
+to = "pupil.cells"
+connect = { fixed_outdegree = 250 }
+weight = 0.002
+delay = { uniform = [1, 3] }
+plasticity = { rule = "stdp", delay_is = "axonal", w_max = 0.004, A_plus = 0.1, A_minus = 0.1 }
+
+[[probe]]
+of = "pupil.cells[0:1]"
+variable = "v"
+""" + "".join(
+    f"""
+[[projection]]
+from = "pupil.inputs[0:1000]"
+to = "pupil.cells"
+connect = {{ fixed_outdegree = 10 }}
+weight = 0.01
+delay = 2
+plasticity = {{ {rule} }}
+"""
+    for rule in [
+        'rule = "dopamine", delay_is = "axonal", w_max = 0.1, A_plus = 1e-4, A_minus = 1e-4, '
+        'modulator = { from = "exit", delay = 4 }',
+        'rule = "teacher", w_max = 0.1, teacher = { from = "exit", delay = 4, channels = 1 }',
+        'rule = "tsodyks"',
+    ]
+)
+
 # It never fires, so it costs little. But its checkpoints take over a megabyte, and its estimated work makes a
 # run of four nodes generous. It remembers the witness's spikes for seconds, and the tally waits for it.
 # A sanitized node keeps time with a fifth of it.

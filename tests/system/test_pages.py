@@ -1,0 +1,104 @@
+"""Checkpoints in pages, through the commands that read and copy them."""
+
+import shutil
+
+import pytest
+from models import cells, module, probe, table
+
+PAGES = 10
+SNAPSHOT = 4800
+END = 13_000
+MODEL = (
+    module(
+        "pupil",
+        cells("inputs", 10_000, "SpikeSourcePoisson", rate=0.2),
+        cells("cells", 250, "IF_curr_exp", i_offset={"uniform": [0.7, 0.8]}),
+    )
+    + table(
+        "projection",
+        {
+            "from": "pupil.inputs",
+            "to": "pupil.cells",
+            "connect": {"fixed_outdegree": 250},
+            "weight": 0.002,
+            "delay": {"uniform": [1, 3]},
+            "plasticity": {"rule": "stdp", "delay_is": "axonal", "w_max": 0.004, "A_plus": 0.1},
+        },
+    )
+    + probe("pupil.cells[0:4]")
+)
+
+
+@pytest.fixture
+def run(myelin):
+    return myelin.run(myelin.write(MODEL), "run", END, "--snapshot-at", SNAPSHOT, "--split", "off")
+
+
+def holders(myelin, run):
+    return sorted(path.parents[1] for path in myelin.folder.glob(f"{run}/nodes/*/*/pages"))
+
+
+def pages(holder, folder="pages"):
+    return sorted(holder.glob(f"*/{folder}/0/*"))
+
+
+def damage(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+def potentials(myelin, run):
+    """Of the last ticks. They follow from every weight that carried a spike."""
+    return myelin.export(run, "probes", "--from", END, "--to", END + 500)
+
+
+def test_only_the_newest_pages_and_those_of_the_snapshot_stay(myelin, run):
+    first, second = holders(myelin, run)
+    for folder, last in [("pages", 3 * 4096), ("kept-pages", 4096)]:
+        ticks = range(last - 32 * (PAGES - 1), last + 1, 32)
+        assert [int(path.name) for path in pages(first, folder)] == list(ticks)
+        for one, other in zip(pages(first, folder), pages(second, folder), strict=True):
+            assert one.read_bytes() == other.read_bytes()
+    assert "rebuilt from each holder's disk" in myelin("verify", run, "--rebuild").stdout
+
+
+def test_a_resume_a_fork_and_a_gathered_run_keep_the_weights(myelin, run):
+    whole = potentials(myelin, myelin.run("model.toml", "whole", END + 500))
+    myelin("gather", run, "--out", "gathered")
+    myelin("verify", "gathered")
+    for out, parent, at in [("a", run, END), ("b", run, SNAPSHOT), ("c", "gathered", SNAPSHOT), ("d", "a", END)]:
+        said = myelin("fork", parent, "--at", at, "--out", out, "--ticks", END + 500, "--pace", "off").stderr
+        assert "recomputing" not in said
+        assert potentials(myelin, out) == whole
+        myelin("verify", out, "--rebuild")
+    shutil.rmtree(holders(myelin, run)[0])
+    myelin("resume", run, "--ticks", END + 500)
+    assert potentials(myelin, run) == whole
+
+
+def test_pages_that_are_damaged_in_different_places_mend_each_other(myelin, run):
+    first, second = holders(myelin, run)
+    good = [path.read_bytes() for path in pages(first) + pages(first, "kept-pages")]
+    damage(pages(first)[2])
+    damage(pages(first, "kept-pages")[0])
+    pages(second)[7].unlink()
+    said = myelin("verify", run, status=1).stdout
+    assert f"module pupil, state at tick {END}: missing or damaged" in said
+    assert "a page of a snapshot of module pupil is damaged" in said
+    myelin("resume", run)
+    myelin("verify", run, "--rebuild")
+    for holder in first, second:
+        assert [path.read_bytes() for path in pages(holder) + pages(holder, "kept-pages")] == good
+
+
+def test_a_page_that_is_lost_everywhere_stops_a_resume_but_not_a_fork(myelin, run):
+    whole = potentials(myelin, myelin.run("model.toml", "whole", END + 500))
+    digest = myelin.digest(run)
+    for holder in holders(myelin, run):
+        damage(pages(holder)[4])
+    said = myelin("resume", run, "--ticks", END + 500, status=1).stderr
+    assert "no good copy is left of the state of module pupil" in said
+    assert myelin.digest(run) == digest
+    myelin("fork", run, "--at", END, "--out", "fork", "--ticks", END + 500, "--pace", "off")
+    assert potentials(myelin, "fork") == whole
