@@ -13,7 +13,7 @@ class PageLoader {
 
   const CheckpointPtr& checkpoint() const { return checkpoint_; }
   // Gives those that have been read since the last call.
-  std::vector<Bytes> poll();
+  std::vector<std::pair<FileId, Bytes>> poll();
   // The runner has finished with one.
   void absorbed() { ++absorbed_; }
   bool finished() const { return absorbed_ == checkpoint_->pages.size(); }
@@ -25,7 +25,7 @@ class PageLoader {
   std::size_t next_ = 0;
   std::size_t absorbed_ = 0;
   bool reading_ = false;
-  std::vector<Bytes> read_;
+  std::vector<std::pair<FileId, Bytes>> read_;
   Lifeline lifeline_;
 };
 

@@ -40,6 +40,7 @@ class RunHost final : public Host {
   Nanos cpu_used() override { return host_.cpu_used(); }
   std::int64_t peak_memory() override { return host_.peak_memory(); }
   std::int64_t memory_limit() override { return host_.memory_limit(); }
+  void expect_large_buffers() override { host_.expect_large_buffers(); }
   void impair_links(const LinkConditions& conditions) override { host_.impair_links(conditions); }
   std::uint64_t repeated_packets() override { return host_.repeated_packets(); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {

@@ -41,6 +41,8 @@ class Host {
   virtual std::int64_t peak_memory() { return 0; }
   // The bytes that it may use, or 0 if that is not known.
   virtual std::int64_t memory_limit() { return 0; }
+  // From now on buffers of a megabyte keep passing between threads, and must not pile up once they are freed.
+  virtual void expect_large_buffers() {}
 
   // Messages on one channel to one peer arrive whole, in order and at most once. Any may be lost: those to
   // an unreachable peer are dropped, not kept. A client has one connection, so its channel is ignored.

@@ -24,6 +24,7 @@ struct [[gnu::packed]] RecordHeader {
   std::uint32_t size_check = 0;  // without it, a damaged size would pass for a write that was cut short
   Digest checksum = 0;
 };
+static_assert(sizeof(RecordHeader) == kRecordHeaderBytes);
 
 template <class T>
 ByteView raw(const T& header) {

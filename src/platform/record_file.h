@@ -25,6 +25,7 @@ enum class FileKind : std::uint16_t {
 // `salt` seeds the checksums, so a file that was meant for another run or place reads as damaged.
 Bytes file_header(FileKind kind, Digest salt);
 // What goes before a record.
+inline constexpr std::size_t kRecordHeaderBytes = 16;
 void append_record_header(Bytes& file, ByteView record, Digest salt);
 void append_record(Bytes& file, ByteView record, Digest salt);
 

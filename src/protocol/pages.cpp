@@ -1,7 +1,5 @@
 #include "protocol/pages.h"
 
-#include <cstring>
-
 #include "base/codec.h"
 #include "base/hash.h"
 #include "platform/record_file.h"
@@ -10,21 +8,21 @@
 namespace myelin {
 namespace {
 
+constexpr std::size_t kRecords = 3;
+
 Digest salt_of(const FileId& id) { return hash(bytes_of(std::vector<std::int64_t>{id.module, id.number})); }
 
-// It has the hash of the rest.
-Bytes framing_of(ByteView content, Digest salt) {
-  Bytes framing = file_header(FileKind::kPage, salt);
-  append_record_header(framing, content, salt);
-  return framing;
-}
+// A record's header has its hash.
+Digest chain(ByteView record_header, Digest digest) { return hash(record_header, digest) | 1U; }
 
-std::size_t framing_bytes() {
-  static const std::size_t bytes = framing_of({}, 0).size();
-  return bytes;
+// None unless the file is whole, and has that digest.
+std::vector<ByteView> records_of(ByteView file, const FileId& id) {
+  const ScannedFile scanned = scan_records(file, FileKind::kPage, salt_of(id));
+  Digest digest = 0;
+  for (const ByteView record : scanned.records)
+    digest = chain({record.data() - kRecordHeaderBytes, kRecordHeaderBytes}, digest);
+  return scanned.whole && (id.digest == 0 || id.digest == digest) ? scanned.records : std::vector<ByteView>();
 }
-
-Digest digest_of(ByteView file) { return hash(file.first(framing_bytes())) | 1U; }
 
 }  // namespace
 
@@ -68,32 +66,26 @@ Tick sweep_start(const Checkpoint& checkpoint) {
   return checkpoint.tick - std::max<Tick>(std::ssize(checkpoint.pages) - 1, 0) * kBlockTicks;
 }
 
-void begin_page_file(const PageHead& head, Bytes& file) {
-  const Bytes encoded = encode(head);
-  file.assign(framing_bytes(), 0);
-  append(file, bytes_of(std::vector<std::uint64_t>{encoded.size()}));
-  append(file, encoded);
+PageFile::PageFile(const FileId& file, const PageHead& head, Bytes state, Bytes synapses)
+    : id{file.kind, file.module, file.number}, parts{file_header(FileKind::kPage, salt_of(id))} {
+  const auto add = [&](Bytes record) {
+    append_record_header(parts.emplace_back(), record, salt_of(id));
+    id.digest = chain(parts.back(), id.digest);
+    parts.push_back(std::move(record));
+  };
+  add(encode(head));
+  add(std::move(state));
+  add(std::move(synapses));
 }
 
-Digest seal_page_file(const FileId& id, Bytes& file) {
-  std::ranges::copy(framing_of(ByteView(file).subspan(framing_bytes()), salt_of(id)), file.begin());
-  return digest_of(file);
-}
+bool is_page_file(ByteView file, const FileId& id) { return records_of(file, id).size() == kRecords; }
 
-bool is_page_file(ByteView file, const FileId& id) {
-  return single_record(file, FileKind::kPage, salt_of(id)) &&
-         (id.digest == 0 || id.digest == digest_of(file));
-}
-
-std::pair<PageHead, ByteView> split_page_file(ByteView file) {
-  std::uint64_t length = 0;
-  MYELIN_WELL_FORMED(file.size() >= framing_bytes() + sizeof length);
-  std::memcpy(&length, file.data() + framing_bytes(), sizeof length);
-  const ByteView rest = file.subspan(framing_bytes() + sizeof length);
-  MYELIN_WELL_FORMED(length <= rest.size());
-  auto head = decode<PageHead>(rest.first(length));
-  MYELIN_WELL_FORMED(head.index < head.count && head.count <= Sweeps::kMostPages);
-  return {std::move(head), rest.subspan(length)};
+PageContent open_page_file(ByteView file, const FileId& id) {
+  const std::vector<ByteView> records = records_of(file, id);
+  MYELIN_WELL_FORMED(records.size() == kRecords);
+  PageContent content{decode<PageHead>(records[0]), records[1], records[2]};
+  MYELIN_WELL_FORMED(content.head.index < content.head.count && content.head.count <= Sweeps::kMostPages);
+  return content;
 }
 
 }  // namespace myelin

@@ -50,34 +50,37 @@ FileId page_of(const RunOptions& options, const Checkpoint& checkpoint, std::siz
 // The tick of its first page, or its own if it has none.
 Tick sweep_start(const Checkpoint& checkpoint);
 
-// What a page's file has before the synapses. The first brings the rest of the state, and each other one what
-// it takes to get there from the page before.
+// The first record of a page's file. For all but the first page, it has what it takes to get there from the
+// page before.
 struct PageHead {
   std::uint32_t index = 0;
   std::uint32_t count = 0;
-  Bytes state;
   Bytes recorded;
   Bytes unrecorded;
   std::vector<Bytes> intake;  // these three as in the block that ends there
-  MYELIN_FIELDS(index, count, state, recorded, unrecorded, intake)
+  MYELIN_FIELDS(index, count, recorded, unrecorded, intake)
 };
 
-// A page on its way to the disk.
+// A page on its way to the disk. It does not name the run, so a fork takes it as it is.
 struct PageFile {
+  // Sets the id's digest, and copies neither `state`, which only the first page has, nor `synapses`.
+  PageFile(const FileId& file, const PageHead& head, Bytes state, Bytes synapses);
+
   FileId id;
-  Bytes bytes;
+  std::vector<Bytes> parts;
 };
 using PageFilePtr = std::shared_ptr<const PageFile>;
 
+struct PageContent {
+  PageHead head;
+  ByteView state;
+  ByteView synapses;
+};
+bool is_page_file(ByteView file, const FileId& id);
+// It points into the file. Throws DecodeError unless that is this page.
+PageContent open_page_file(ByteView file, const FileId& id);
+
 // Gives the file of one of a checkpoint's pages. Throws RunError.
 using PageSource = std::function<Bytes(std::size_t page)>;
-
-// A file is begun, the synapses are appended, and it is sealed, which gives its digest. It does not name the
-// run, so a fork takes it as it is.
-void begin_page_file(const PageHead& head, Bytes& file);
-Digest seal_page_file(const FileId& id, Bytes& file);
-bool is_page_file(ByteView file, const FileId& id);
-// Of such a file. Throws DecodeError.
-std::pair<PageHead, ByteView> split_page_file(ByteView file);
 
 }  // namespace myelin

@@ -200,7 +200,7 @@ void Pipeline::compute(Task& task, const RunView& view) {
     case Kind::kSlice:
       return stepper_->engine().advance(task.tick, task.index);
     case Kind::kCloseBlock:
-      for (Bytes& room : checkpoint_rooms_->take()) stepper_->checkpoint_room = std::move(room);
+      for (Bytes& room : checkpoint_rooms_->take()) stepper_->rooms.push_back(std::move(room));
       return stepper_->close_block();
     case Kind::kCutStub:
       return stepper_->cut_stub();
@@ -292,7 +292,8 @@ void Pipeline::hand_back_block() {
   });
   // Touching fresh memory can take 20 times as long as copying the state into it, and both copies of a module
   // would stall at the same tick.
-  if (const std::size_t bytes = stepper_->upcoming_checkpoint_bytes(); bytes > 0 && !is_stub) {
+  if (is_stub) return;
+  for (const std::size_t bytes : stepper_->upcoming_rooms()) {
     context_.host->compute(
         kAside, [rooms = checkpoint_rooms_, bytes](Parallel&) { rooms->leave(Bytes(bytes)); }, [] {});
   }

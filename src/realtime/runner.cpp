@@ -44,7 +44,7 @@ void Runner::obey(RunnerOrders orders) {
     orders.recent = std::move(orders_.recent);
   }
   if (starts_over) pages_.clear();
-  for (Bytes& page : std::exchange(orders.pages, {})) pages_.push_back(std::move(page));
+  for (auto& page : std::exchange(orders.pages, {})) pages_.push_back(std::move(page));
   for (BlockPtr& block : std::exchange(orders.logged, {})) logged_.push_back(std::move(block));
   orders.wants_checkpoint |= orders_.wants_checkpoint;
   orders_ = std::move(orders);
@@ -111,7 +111,7 @@ void Runner::absorb_page() {
   submit(
       has_twin() && view_.phase == Phase::kRunning ? kAside : 0,
       [page = std::move(pages_.front())](Stepper& stepper, Parallel& parallel) {
-        stepper.absorb(page, parallel);
+        stepper.absorb(page.first, page.second, parallel);
       },
       [this] {
         context_.host->post_back([output = orders_.output] {

@@ -55,7 +55,7 @@ class Runner {
   bool halting_ = false;
 
   RunnerOrders orders_;  // whose pages and logged blocks move to the queues
-  std::deque<Bytes> pages_;
+  std::deque<std::pair<FileId, Bytes>> pages_;
   std::deque<BlockPtr> logged_;
   Tick fed_until_ = -1;  // the inlets have had their intake so far
   Tick listening_from_ = -1;

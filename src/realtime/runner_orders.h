@@ -29,7 +29,7 @@ struct RunnerOutput {
 struct RunnerOrders {
   std::shared_ptr<RunnerOutput> output;
   // The next of a checkpoint's, for a runner that has started over. It gets the checkpoint after the last.
-  std::vector<Bytes> pages;
+  std::vector<std::pair<FileId, Bytes>> pages;
   // To go on from, unless the runner has got there meanwhile; and the blocks before it that receivers may
   // still need.
   CheckpointPtr checkpoint;

@@ -77,11 +77,11 @@ void Stepper::build(Parallel& parallel) {
 
 // Pages that have not come yet hold anything meanwhile. That cannot reach the others, since the spikes are
 // known.
-void Stepper::absorb(ByteView page_file, Parallel& parallel) {
+void Stepper::absorb(const FileId& id, ByteView file, Parallel& parallel) {
   if (!engine_) build(parallel);
-  const auto [head, synapses] = split_page_file(page_file);
+  const auto [head, state, synapses] = open_page_file(file, id);
   if (head.index == 0) {
-    engine_->load(head.state);
+    engine_->load(state);
   } else {
     MYELIN_WELL_FORMED(head.index == absorbed_);
     take_logged(head.intake, tick() + kBlockTicks);
@@ -97,7 +97,8 @@ void Stepper::absorb(ByteView page_file, Parallel& parallel) {
 }
 
 void Stepper::load(const Checkpoint& from, const PageSource& pages, Parallel& parallel) {
-  for (std::size_t index = 0; index < from.pages.size(); ++index) absorb(pages(index), parallel);
+  for (std::size_t index = 0; index < from.pages.size(); ++index)
+    absorb(page_of(run_->options, from, index), pages(index), parallel);
   load(from, parallel);
 }
 
@@ -279,8 +280,9 @@ void Stepper::close_block() {
   open_.record = encode_record_block(record_);
   open_.record.shrink_to_fit();
   block = std::make_shared<Block>(std::move(open_));
-  if (makes_checkpoint_) make_checkpoint(engine_->save(std::move(checkpoint_room)), {});
-  if (pages_ > 0) cut_page();
+  if (makes_checkpoint_) make_checkpoint(engine_->save(take_room(checkpoint_bytes_)), {});
+  if (page_due(tick())) cut_page();
+  rooms.clear();
   open_block();
 }
 
@@ -294,30 +296,51 @@ void Stepper::make_checkpoint(Bytes state, std::vector<Digest> pages) {
       std::make_shared<Checkpoint>(Checkpoint{module_, tick(), digest_, std::move(state), std::move(pages)});
 }
 
-void Stepper::cut_page() {
-  const Sweeps sweeps(run_->options, module_, pages_);
-  // A sweep that began before the run did is left out.
-  if (sweeps.page_at(tick()) != swept_.size()) return;
-  PageHead head{static_cast<std::uint32_t>(swept_.size()), static_cast<std::uint32_t>(pages_)};
-  if (head.index == 0) {
-    head.state = engine_->save_unlearnt({});
-  } else {
-    std::tie(head.recorded, head.unrecorded, head.intake) =
-        std::tie(record_.spikes, block->unrecorded, block->intake);
-  }
-  PageFile file{sweeps.file(sweeps.end_from(tick()), head.index, 0), std::move(checkpoint_room)};
-  begin_page_file(head, file.bytes);
-  engine_->learnt().append_to(file.bytes, {head.index, pages_});
-  swept_.push_back(file.id.digest = seal_page_file(file.id, file.bytes));
-  page = std::make_shared<PageFile>(std::move(file));
-  if (swept_.size() == pages_) make_checkpoint(engine_->save_unlearnt({}), std::exchange(swept_, {}));
+// A sweep that began before the run did is left out.
+std::optional<std::size_t> Stepper::page_due(Tick tick) const {
+  const auto due = pages_ > 0 ? Sweeps(run_->options, module_, pages_).page_at(tick) : std::nullopt;
+  return due == swept_.size() ? due : std::nullopt;
 }
 
-std::size_t Stepper::upcoming_checkpoint_bytes() const {
-  std::size_t bytes = makes_checkpoint_ ? checkpoint_bytes_ : 0;
-  if (pages_ > 0 && Sweeps(run_->options, module_, pages_).page_at(open_.to()) == swept_.size())
-    bytes = engine_->learnt().bytes() / pages_ + (swept_.empty() ? checkpoint_bytes_ : 0);
-  return bytes + bytes / 8;
+void Stepper::cut_page() {
+  const Page share{swept_.size(), pages_};
+  PageHead head{static_cast<std::uint32_t>(share.index), static_cast<std::uint32_t>(pages_)};
+  Bytes state;
+  if (share.index == 0) {
+    state = engine_->save_unlearnt(take_room(checkpoint_bytes_));
+    checkpoint_bytes_ = state.size();
+  } else {
+    head.recorded = record_.spikes;
+    head.unrecorded = block->unrecorded;
+    head.intake = block->intake;
+  }
+  Bytes synapses = take_room(engine_->learnt().bytes(share));
+  engine_->learnt().append_to(synapses, share);
+  const Sweeps sweeps(run_->options, module_, pages_);
+  page = std::make_shared<PageFile>(sweeps.file(sweeps.end_from(tick()), share.index, 0), head,
+                                    std::move(state), std::move(synapses));
+  swept_.push_back(page->id.digest);
+  if (swept_.size() == pages_)
+    make_checkpoint(engine_->save_unlearnt(take_room(checkpoint_bytes_)), std::exchange(swept_, {}));
+}
+
+std::vector<std::size_t> Stepper::upcoming_rooms() const {
+  std::vector<std::size_t> sizes;
+  const std::optional<std::size_t> due = page_due(open_.to());
+  if (due) sizes.push_back(engine_->learnt().bytes({*due, pages_}));
+  if (makes_checkpoint_ || (due && (*due == 0 || *due + 1 == pages_)))
+    sizes.push_back(checkpoint_bytes_ + checkpoint_bytes_ / 8);
+  return sizes;
+}
+
+// The smallest that is large enough, emptied.
+Bytes Stepper::take_room(std::size_t bytes) {
+  std::ranges::sort(rooms, {}, &Bytes::capacity);
+  const auto found = std::ranges::lower_bound(rooms, bytes, {}, &Bytes::capacity);
+  Bytes room = found == rooms.end() ? Bytes() : std::exchange(*found, {});
+  room.clear();
+  room.reserve(bytes);
+  return room;
 }
 
 void Stepper::decode_fired(ByteView recorded, ByteView unrecorded, Tick from,

@@ -16,7 +16,7 @@ class Stepper {
 
   void build(Parallel& parallel);
   // A checkpoint's pages go first, in order. Both throw DecodeError.
-  void absorb(ByteView page_file, Parallel& parallel);
+  void absorb(const FileId& id, ByteView file, Parallel& parallel);
   void load(const Checkpoint& checkpoint, Parallel& parallel);
   // Both in one.
   void load(const Checkpoint& checkpoint, const PageSource& pages, Parallel& parallel);
@@ -48,9 +48,9 @@ class Stepper {
 
   // Makes the open block end with a checkpoint, whether or not one is due. One in pages cannot be hurried.
   void add_checkpoint() { makes_checkpoint_ = pages_ == 0; }
-  // If the open block ends with a checkpoint or a page, about how many bytes that will take. Otherwise 0.
-  std::size_t upcoming_checkpoint_bytes() const;
-  Bytes checkpoint_room;  // memory for it, if any has been made ready
+  // The memory that the open block will need at its end, for a state and for a page.
+  std::vector<std::size_t> upcoming_rooms() const;
+  std::vector<Bytes> rooms;  // those that have been made ready
 
   // What the last call gave.
   Raster projected;               // the spikes that may cross a link, packed as in dense_ticks.h
@@ -64,6 +64,8 @@ class Stepper {
   void take_logged(const std::vector<Bytes>& intake, Tick to);
   void prepare_intake(Tick tick);
   void record();
+  Bytes take_room(std::size_t bytes);
+  std::optional<std::size_t> page_due(Tick tick) const;
   void cut_page();
   void make_checkpoint(Bytes state, std::vector<Digest> pages);
   void decode_fired(ByteView recorded, ByteView unrecorded, Tick from,

@@ -19,14 +19,17 @@ constexpr Nanos kLoanTime = 3 * kSecond;
 
 }  // namespace
 
-PageStore::PageStore(RunContext& context, ModuleId module) : context_(context), module_(module) {}
+PageStore::PageStore(RunContext& context, ModuleId module) : context_(context), module_(module) {
+  if (learns(*context.run, module)) context.host.expect_large_buffers();
+}
 
 void PageStore::write(const PageFilePtr& page) {
   ++waiting_;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, page](Files& files) {
-        files.replace(path_of(run, page->id), page->bytes);
+        files.replace_with_parts(path_of(run, page->id),
+                                 std::vector<ByteView>(page->parts.begin(), page->parts.end()));
         return true;
       },
       [this, page](bool written, const std::string& error) {

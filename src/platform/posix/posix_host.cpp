@@ -1,6 +1,7 @@
 #include "platform/posix/posix_host.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <asio/executor_work_guard.hpp>
@@ -75,6 +76,11 @@ class AsioHost final : public PosixHost {
   std::uint64_t random() override { return random_(); }
   Nanos cpu_used() override { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
   std::int64_t memory_limit() override { return memory_limit_; }
+  // Otherwise each thread's arena keeps the most that it ever had: 40 to 160 MB in all, for a large module.
+  void expect_large_buffers() override {
+    mallopt(M_MMAP_THRESHOLD, 1'000'000);
+    mallopt(M_TRIM_THRESHOLD, 2'000'000);
+  }
   std::int64_t peak_memory() override {
     // Not getrusage, whose figure begins at that of the process which started this one.
     std::ifstream status("/proc/self/status");
