@@ -6,8 +6,7 @@ namespace myelin {
 
 bool learns(const Blueprint& run, ModuleId module) {
   return std::ranges::any_of(run.wiring.modules[module].projections, [&](std::uint32_t projection) {
-    const auto& plasticity = run.model.projections[projection].plasticity;
-    return plasticity && plasticity->changes_weights();
+    return run.model.projections[projection].learns();
   });
 }
 

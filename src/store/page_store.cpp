@@ -35,7 +35,7 @@ void PageStore::write(const PageFilePtr& page) {
       [this, page](bool written, const std::string& error) {
         --waiting_;
         if (written) {
-          held_.insert(page->id.number);
+          hold(page->id.number);
           if (failed_.empty()) error_.clear();
           return;
         }
@@ -59,10 +59,14 @@ void PageStore::read(const FileId& id, std::function<void(Bytes)> done) {
       });
 }
 
+void PageStore::hold(Tick page) {
+  if (!has(page)) held_.insert(std::ranges::lower_bound(held_, page), page);
+}
+
 std::size_t PageStore::lacking(const Checkpoint& checkpoint) const {
   if (checkpoint.pages.empty()) return 0;
-  return checkpoint.pages.size() -
-         std::distance(held_.lower_bound(sweep_start(checkpoint)), held_.upper_bound(checkpoint.tick));
+  return checkpoint.pages.size() - std::distance(std::ranges::lower_bound(held_, sweep_start(checkpoint)),
+                                                 std::ranges::upper_bound(held_, checkpoint.tick));
 }
 
 CheckpointPtr PageStore::whole_by(const Tail& tail, Tick tick) const {
@@ -80,7 +84,7 @@ bool PageStore::lost(const Tail& tail) const {
     if (checkpoint->tick > settled()) return true;
     const auto found = setbacks_.find(checkpoint->tick);
     return found != setbacks_.end() &&
-           std::ranges::any_of(found->second.denied, [&](Tick page) { return !held_.contains(page); });
+           std::ranges::any_of(found->second.denied, [&](Tick page) { return !has(page); });
   });
 }
 
@@ -90,7 +94,7 @@ const std::string& PageStore::error() const {
   return found == fetchers_.end() ? error_ : found->error();
 }
 
-void PageStore::doubt(const FileId& id) { held_.erase(id.number); }
+void PageStore::doubt(const FileId& id) { std::erase(held_, id.number); }
 
 void PageStore::lend(NodeId to, const FileId& id) {
   lent_[to] = {id.number - kFetchesAtOnce * kBlockTicks, context_.now + kLoanTime};
@@ -136,7 +140,7 @@ void PageStore::poll(const Tail& tail, bool held, std::optional<Tick> computed) 
 void PageStore::survey() {
   if (to_survey_.empty()) return;
   read(to_survey_.front(), [this](const Bytes& file) {
-    if (!file.empty()) held_.insert(to_survey_.front().number);
+    if (!file.empty()) hold(to_survey_.front().number);
     to_survey_.pop_front();
     survey();
   });
@@ -166,8 +170,7 @@ void PageStore::fetch() {
         .fetch_from(source_);
   for (FileFetcher& fetcher : fetchers_) {
     const Tick page = fetcher.wanted().value_or(FileId{}).number;
-    if (!target_ || page < sweep_start(*target_) || page > target_->tick || held_.contains(page))
-      fetcher.give_up();
+    if (!target_ || page < sweep_start(*target_) || page > target_->tick || has(page)) fetcher.give_up();
   }
   std::size_t page = 0;
   for (FileFetcher& fetcher : fetchers_) {
@@ -181,7 +184,7 @@ void PageStore::fetch() {
 }
 
 void PageStore::hear(const FileFetcher::Attempt& attempt) {
-  if (attempt.found) held_.insert(attempt.id.number);
+  if (attempt.found) hold(attempt.id.number);
   if (!target_ || !(attempt.found || attempt.asked_all)) return;
   Setbacks& setbacks = setbacks_[target_->tick];
   setbacks.rounds = attempt.found ? 0 : setbacks.rounds + 1;
@@ -204,7 +207,7 @@ void PageStore::remove_old(const Tail& tail) {
 
 void PageStore::remove_before(Tick tick) {
   removed_before_ = tick;
-  held_.erase(held_.begin(), held_.lower_bound(tick));
+  held_.erase(held_.begin(), std::ranges::lower_bound(held_, tick));
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, module = module_, tick](Files& files) {
@@ -213,7 +216,7 @@ void PageStore::remove_before(Tick tick) {
       },
       // What is left goes with the next.
       [this, tick](bool /*removed*/, const std::string& /*error*/) {
-        held_.erase(held_.begin(), held_.lower_bound(tick));
+        held_.erase(held_.begin(), std::ranges::lower_bound(held_, tick));
       });
 }
 

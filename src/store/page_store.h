@@ -23,7 +23,7 @@ class PageStore {
   void read(const FileId& id, std::function<void(Bytes)> done);
 
   std::size_t lacking(const Checkpoint& checkpoint) const;
-  bool has(const FileId& id) const { return held_.contains(id.number); }
+  bool has(const FileId& id) const { return has(id.number); }
   // The newest whole one at or before `tick`, or null.
   CheckpointPtr whole_by(const Tail& tail, Tick tick) const;
   // The one whose pages it is fetching, or null.
@@ -53,6 +53,8 @@ class PageStore {
     std::set<Tick> denied;
   };
 
+  bool has(Tick page) const { return std::ranges::binary_search(held_, page); }
+  void hold(Tick page);
   Tick settled() const;
   void survey();
   void choose_target(const Tail& tail, std::optional<Tick> computed);
@@ -63,7 +65,7 @@ class PageStore {
 
   RunContext& context_;
   const ModuleId module_;
-  std::set<Tick> held_;  // the pages that are known to be on disk
+  std::vector<Tick> held_;  // the pages that are known to be on disk, in order
   bool surveyed_ = false;
   bool doubted_ = false;
   std::deque<FileId> to_survey_;  // the first is being read

@@ -67,7 +67,12 @@ def test_a_resume_a_fork_and_a_gathered_run_keep_the_weights(myelin, run):
     whole = potentials(myelin, myelin.run("model.toml", "whole", END + 500))
     myelin("gather", run, "--out", "gathered")
     myelin("verify", "gathered")
-    for out, parent, at in [("a", run, END), ("b", run, SNAPSHOT), ("c", "gathered", SNAPSHOT), ("d", "a", END)]:
+    for out, parent, at in [
+        ("a", run, END),
+        ("b", run, SNAPSHOT),
+        ("c", "gathered", SNAPSHOT),
+        ("d", "a", END),
+    ]:
         said = myelin("fork", parent, "--at", at, "--out", out, "--ticks", END + 500, "--pace", "off").stderr
         assert "recomputing" not in said
         assert potentials(myelin, out) == whole
