@@ -42,6 +42,7 @@ Arrangement::Arrangement(const Problem& problem, std::vector<Pair> homes, const 
       traffic_(problem.nodes.size()),
       work_(problem.nodes.size()),
       bytes_(problem.nodes.size(), model_bytes(problem.model)),
+      bulk_ms_(problem.nodes.size()),
       extra_ms_(extra_delays(problem.nodes)),
       phase_work_(problem.nodes.size() * problem.costs.phases.size()),
       prices_{std::vector<double>(problem.wiring.links.size()), std::vector<double>(homes_.size())},
@@ -136,6 +137,7 @@ void Arrangement::count_link(LinkId id, int sign) {
     const NodeId from = homes_[link.source][heard_copy(link, copy)];
     const NodeId to = homes_[link.target][copy];
     if (from == to) continue;
+    if (!problem_.costs.bulk_ms.empty()) bulk_ms_[from] += sign * double{problem_.costs.bulk_ms[id]};
     // As in Timing::hop.
     const double queue_price = price * (kQueueMs / 2);
     cost_ += price * (problem_.options.one_way_ms + kWakeMs + extra_ms(from, to)) +

@@ -35,6 +35,8 @@ class Arrangement {
   double overfill(NodeId node) const;
   // Messages a tick, in and out, of those copies. A twin's double them, but the earlier of the two counts.
   double traffic(NodeId node) const { return static_cast<double>(traffic_[node]) * (1.0 / kPeriod); }
+  // The ms of a tick in which its network is busy with many spikes, to both copies of their targets.
+  double bulk_ms(NodeId node) const { return bulk_ms_[node]; }
   // What a hop between two nodes takes beyond the usual transit, without the wait behind other messages.
   double extra_ms(NodeId from, NodeId to) const { return extra_ms_[from] + extra_ms_[to]; }
   // To both copies of its targets.
@@ -74,6 +76,7 @@ class Arrangement {
   std::vector<std::int64_t> traffic_;                // by node: the rate of messages in and out
   std::vector<double> work_;
   std::vector<double> bytes_;
+  std::vector<double> bulk_ms_;
   std::vector<double> extra_ms_;
   std::vector<double> phase_work_;  // by node, then phase
   DelayPrices prices_;

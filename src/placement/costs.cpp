@@ -64,7 +64,7 @@ double Costs::mean_of(const std::vector<double>& by_phase) const {
 }
 
 Costs Costs::during(std::size_t phase) const {
-  Costs steady{.phases = {{}}};
+  Costs steady{.phases = {{}}, .bulk_ms = bulk_ms};
   for (const ModuleCost& module : modules)
     steady.modules.emplace_back(module).by_phase = {module.by_phase[phase]};
   return steady;

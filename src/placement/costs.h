@@ -54,6 +54,9 @@ struct Costs {
   MeanActivity activity;
   float speed = 0;  // the yardstick's steps in a second, on the thread that these costs are for
   MYELIN_FIELDS(phases, modules, activity, speed)
+  // By link between parts, once those are chosen: the ms for which a tick's spikes fill a machine's network,
+  // for each receiver. Empty if that is negligible.
+  std::vector<float> bulk_ms;
 
   // The cores of all modules together.
   double total() const;

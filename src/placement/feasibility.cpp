@@ -36,7 +36,8 @@ Limit busiest_node(const Arrangement& arrangement) {
   Limit busiest;
   for (NodeId node = 0; const NodeSpec& spec : arrangement.problem().nodes) {
     const double messages = 2 * arrangement.sent_per_tick(node) * kMessageCores;
-    const double needed_ms = arrangement.load(node) + messages / spec.power();
+    const double needed_ms =
+        std::max(arrangement.load(node) + messages / spec.power(), arrangement.bulk_ms(node));
     if (needed_ms > busiest.needed_ms) busiest = {Limit::Kind::kNode, {node}, needed_ms};
     ++node;
   }

@@ -357,7 +357,7 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const Costs& costs
   }
   double power = 0;
   for (const NodeSpec& node : nodes) power += node.power();
-  Costs limited{costs.phases, costs.modules};
+  Costs limited{.phases = costs.phases, .modules = costs.modules, .bulk_ms = costs.bulk_ms};
   limited.limit_rare_phases(kRarePeakLoad * power / copies);
   const std::vector<double> work = limited.work();
   const Problem problem{model, wiring, nodes, work, limited, copies, options};

@@ -19,21 +19,33 @@ Timing::Timing(const Arrangement& arrangement, double one_way_ms)
     is_part_.push_back(problem().model.part(part).neurons.size() < problem().model.module_of(part).size());
 }
 
+// Parts of one module need their node's threads at the same moments.
+double Timing::cores_at(std::uint32_t vertex) const {
+  const ModuleId module = module_of(vertex);
+  if (!is_part_[module]) return peaks_[module];
+  const std::vector<Part>& parts = problem().model.parts;
+  double cores = 0;
+  for (const ModuleId other : arrangement_.residents(node_of(vertex)))
+    cores += parts[other].module == parts[module].module ? peaks_[other] : 0;
+  return cores;
+}
+
 double Timing::alone_ms(std::uint32_t vertex) const {
   const NodeSpec& node = problem().nodes[node_of(vertex)];
-  const ModuleId module = module_of(vertex);
-  double cores = peaks_[module];
-  // Parts of one module need their node's threads at the same moments.
-  if (is_part_[module]) {
-    const std::vector<Part>& parts = problem().model.parts;
-    for (const ModuleId other : arrangement_.residents(node_of(vertex)))
-      cores += other != module && parts[other].module == parts[module].module ? peaks_[other] : 0;
-  }
-  return cores * problem().costs.modules[module].share_on(node.threads) / node.speed;
+  return cores_at(vertex) * problem().costs.modules[module_of(vertex)].share_on(node.threads) / node.speed;
+}
+
+double Timing::beside_ms(std::uint32_t vertex) const {
+  const NodeId node = node_of(vertex);
+  if (!is_part_[module_of(vertex)]) return 0;
+  return (arrangement_.work(node) - cores_at(vertex) + arrangement_.bulk_ms(node)) /
+         problem().nodes[node].power();
 }
 
 double Timing::step_ms(std::uint32_t vertex) const {
-  return std::max(alone_ms(vertex), arrangement_.load(node_of(vertex)));
+  const NodeId node = node_of(vertex);
+  return std::max(
+      {alone_ms(vertex) + beside_ms(vertex), arrangement_.load(node), arrangement_.bulk_ms(node)});
 }
 
 Edge Timing::hop(const Link& link, unsigned copy) const {
@@ -42,15 +54,14 @@ Edge Timing::hop(const Link& link, unsigned copy) const {
   const NodeId sender = node_of(from);
   const NodeId receiver = node_of(to);
   const auto reach = static_cast<double>(link.reach);
-  // A part fills its node's threads, so it also waits for the tasks that other modules have begun.
-  const double others = arrangement_.load(sender) - peaks_[link.source] / problem().nodes[sender].power();
-  const double own_ms = alone_ms(from) + (is_part_[link.source] ? kStepInHop * others : 0);
+  const double own_ms = alone_ms(from) + kStepInHop * beside_ms(from);
   const double computing_ms = std::max(kStepInHop * step_ms(from), own_ms);
   if (sender == receiver) return {from, to, computing_ms, reach};
   Edge edge{from, to, computing_ms + mean_wait(link) * step_ms(from), reach - mean_wait(link)};
   edge.cost += std::max(kWakeMs, transit_ms() + arrangement_.extra_ms(sender, receiver)) +
                (arrangement_.traffic(sender) + arrangement_.traffic(receiver)) / 2 * kQueueMs +
-               crowding_ms(arrangement_.load(sender)) + crowding_ms(arrangement_.load(receiver));
+               arrangement_.bulk_ms(sender) / 2 + crowding_ms(arrangement_.load(sender)) +
+               crowding_ms(arrangement_.load(receiver));
   return edge;
 }
 

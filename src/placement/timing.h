@@ -39,6 +39,10 @@ class Timing {
   std::vector<Edge> hops() const;
 
  private:
+  double cores_at(std::uint32_t vertex) const;
+  // A part's stages each wait for all its node's threads, so it is held up by whatever else they do.
+  double beside_ms(std::uint32_t vertex) const;
+
   const Arrangement& arrangement_;
   unsigned copies_;
   double one_way_ms_;

@@ -11,6 +11,8 @@ inline constexpr double kNodeCores = 0.2;      // to wake, to report, to keep ti
 inline constexpr double kMessageCores =
     0.015;  // for one a tick, at either end, with the thread that it wakes
 inline constexpr double kLoggedByteCores = 4.5e-6;  // for one a tick: to hash, copy and save it
+// On machines with packets of 1,500 bytes, which send about 350 Mbit/s. A spike takes 9 bits or so.
+inline constexpr double kSentSpikeMs = 25e-6;
 // Over the engine's time alone: threads are woken, and modules share the last cache.
 inline constexpr double kSharingFactor = 1.2;
 

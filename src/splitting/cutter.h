@@ -1,6 +1,8 @@
 // Ways to cut a module, and how long a tick of each would take.
 #pragma once
 
+#include <numeric>
+
 #include "placement/loops.h"
 #include "splitting/load_profile.h"
 #include "splitting/splitting.h"
@@ -15,6 +17,7 @@ struct Cutting {
   Cycle loop;                // the tightest among them
   double loop_steps_ms = 0;  // what computing adds to its cost
 
+  double work() const { return std::reduce(shares.begin(), shares.end()); }  // over the whole module's
   double tick_ms(double share_of_peak = 1) const {
     return std::max(
         share_of_peak * step_ms,

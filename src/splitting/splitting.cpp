@@ -8,10 +8,12 @@
 
 #include "base/errors.h"
 #include "model/limits.h"
+#include "model/parts.h"
 #include "placement/feasibility.h"
 #include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/pairing.h"
+#include "placement/upkeep.h"
 #include "splitting/cutter.h"
 
 namespace myelin {
@@ -97,8 +99,9 @@ class Splitter {
       Cutting next = cutter_.into(module, profile, parts);
       if (parts > steps.back().parts.size() + kFruitlessParts && next.loop.ratio() > steps.back().tick_ms())
         break;
+      const bool cheap = conditions_.paced && next.work() * kWorthwhileInTime < steps.back().work();
       // Parts that are made for a burst also wait for each other in the calm between bursts.
-      if (next.tick_ms() < kWorthwhile * steps.back().tick_ms() &&
+      if (next.tick_ms() < (cheap ? kWorthwhileInTime : kWorthwhile) * steps.back().tick_ms() &&
           mean_ms(module, next) < mean_ms(module, steps.back()))
         steps.push_back(std::move(next));
     }
@@ -164,13 +167,22 @@ class Splitter {
     for (std::size_t phase = 0; phase < paces.size(); ++phase) {
       double cores = 0;
       for (ModuleId module = 0; const Cutting* cutting : choice) {
-        cores += costs_.modules[module].by_phase[phase] *
-                 std::reduce(cutting->shares.begin(), cutting->shares.end());
+        cores += costs_.modules[module].by_phase[phase] * cutting->work();
         paces[phase] = std::max(paces[phase], tick_ms(module++, *cutting, phase));
       }
       paces[phase] = std::max(paces[phase], even_ms(cores));
     }
     return paces;
+  }
+
+  double spikes_in_tick(const Model& model, const Link& link) const {
+    const ModuleId module = model.part(link.source).module;
+    double spikes = 0;
+    for (std::size_t index = 0; const Population& population : model.modules[module].populations) {
+      const double crossing = clipped({module, link.senders}, population.neurons).size();
+      spikes += costs_.activity.spikes[module][index++] * crossing / population.neurons.size();
+    }
+    return spikes * kTickLength / kSecond;
   }
 
   // The tick of the first side's busiest node.
@@ -202,6 +214,10 @@ class Splitter {
     model.parts = splitting.parts;
     const Wiring wiring(model);
     const auto& [nodes, copies, options, paced, shared_cores] = conditions_;
+    if (shared_cores == 0 && !costs.activity.spikes.empty()) {
+      for (const Link& link : wiring.links)
+        costs.bulk_ms.push_back(static_cast<float>(spikes_in_tick(model, link) * copies * kSentSpikeMs));
+    }
     splitting.plan = plan_placement(model, wiring, costs, nodes, copies, options);
     std::vector<double> paces = pace_by_phase(
         {model, wiring, nodes, splitting.plan.work, costs, copies, options}, pairs_of(splitting.plan));

@@ -134,6 +134,21 @@ TEST(Splitting, GivesTheFloorThatALoopOrTheWorkSets) {
   EXPECT_NEAR(split(many, std::vector(6, 10.0F), {.machines = 4}).floor_s, 3.75 / 0.82, 0.01);
 }
 
+TEST(Splitting, KeepsSpikesOffTheNetworkIfTheyAreTooManyForIt) {
+  const Model model =
+      seeded(module("m") + population("a", 131'072, "IF_curr_exp") + population("b", 131'072, "IF_curr_exp") +
+             projection("m.a", "m.a", "{fixed_outdegree = 1000}", 0.01, 1) +
+             projection("m.a", "m.b", "{fixed_outdegree = 1000}", 0.01, 1));
+  const std::vector<NodeSpec> nodes = equal_nodes(40, 8);
+  const auto parts_at = [&](float spikes_in_second) {
+    Costs costs = costs_of(model, {8});
+    costs.activity.spikes = {{spikes_in_second, 0}};
+    return choose_parts(model, costs, {nodes}, {}).parts.size();
+  };
+  EXPECT_EQ(parts_at(1e6), 2);
+  EXPECT_EQ(parts_at(3e7), 0);
+}
+
 TEST(Splitting, GainsNothingWhenAllMachinesAreFullAnyway) {
   EXPECT_TRUE(split(area("a") + area("b"), {20, 20}, {.machines = 4}).parts.empty());
 }
