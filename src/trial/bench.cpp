@@ -101,7 +101,8 @@ class Bench {
   }
 
   Tick tick() const { return engine_->tick(); }
-  std::size_t state_bytes() const { return engine_->save({}).size(); }
+  // Learnt weights, unless they are few, are saved in pages that no holder keeps in memory.
+  std::size_t state_bytes() const { return engine_->save_unlearnt({}).size(); }
 
   void run_to(Tick end, const Stretch& stretch) {
     while (tick() < end) step(stretch);
