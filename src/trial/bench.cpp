@@ -27,6 +27,8 @@ constexpr std::size_t kCacheLine = 64;
 constexpr Nanos kLongEnough = 100 * kMillisecond;
 // Modules are sliced as for a node of this many threads.
 constexpr unsigned kUsualThreads = 8;
+// A spike's work grows with the time since the last at its synapses, and at first none has had a last.
+constexpr Tick kLearningLeadIn = 640;
 // A holder has the newest checkpoint, the one before, and room for the next.
 constexpr double kCheckpointsHeld = 3;
 
@@ -106,6 +108,13 @@ class Bench {
 
   void run_to(Tick end, const Stretch& stretch) {
     while (tick() < end) step(stretch);
+  }
+
+  void warm_up(Tick end, const Stretch& stretch) {
+    while (tick() < end) {
+      take_in(stretch);
+      engine_->step(intake_, output_, setting_.parallel);
+    }
   }
 
   // The median tick's processor time, and a tick's part of what is done once in a block.
@@ -239,6 +248,8 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
     settling = std::max(settling, projection.max_delay - least_delays[projection.from.module]);
   }
   const Tick each = settling + 2 + kTimedTicks;
+  const auto ticks = static_cast<double>(lead_in + each * std::ssize(stretches));
+  if (std::ranges::any_of(rig.model.projections, &Projection::learns)) lead_in += kLearningLeadIn;
   for (Tick start = 0, stop = lead_in + each; const Stretch* stretch : stretches) {
     for (const Stimulus* stimulus : stimuli) {
       if (!stimulus->is_on(stretch->middle)) continue;
@@ -253,13 +264,13 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
 
   const double least = least_bytes(setting.model, setting.wiring, module);
   std::vector<double> scales(rig.model.modules.size(), 1);
-  const auto ticks = static_cast<double>(lead_in + each * std::ssize(stretches));
   scales[0] = std::min({1.0, setting.most_bytes / least, setting.most_ticks / ticks});
   if (scales[0] < 1) rig.model = shrink(rig.model, Segments(rig.model), scales).model;
 
   clear_cache();  // whose memory is not the module's
   const double bytes_before = resident_bytes();
   Bench bench(setting, rig);
+  bench.warm_up(lead_in, *stretches.front());
   Timings timings;
   for (Tick end = lead_in + each; const Stretch* stretch : stretches) {
     bench.run_to(end - kTimedTicks, *stretch);
