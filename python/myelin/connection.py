@@ -280,6 +280,8 @@ class Connection:
         module = self.info.projections[projection].target_module
         tick = None if at is None else _arrays.tick(at)
         self._await_steps()
+        if tick is None and self.info.lockstep:
+            tick = self.saved()  # which is quicker to ask here
         with self._recomputing:
             state = self._while_open(self._states).pop(module, None) or self._keep(
                 lambda: _core.SavedSynapses(self._folder, module, len(os.sched_getaffinity(0)))

@@ -23,6 +23,20 @@ StreamReader::StreamReader(const RunFolder& folder, bool follow, Tick to)
       follow_(follow),
       progress_(certain_progress(*session_, follow || RunClaim::stands(folder.path()), to)) {}
 
+bool StreamReader::catch_up(Tick to) {
+  try {
+    if (session_->outdated()) return false;
+    if (progress_.saved >= to) return true;
+    const Nanos asked = session_->look([](Client&, Nanos now) { return now; });
+    session_->change([](Client& client) { client.cluster().refresh_all(); });
+    session_->wait([&](Client& client) { return client.cluster().current_as_of(asked); }, kSecond);
+    progress_ = session_->look([](Client& client, Nanos) { return client.cluster().progress(); });
+    return progress_.saved >= to;
+  } catch (const RunError&) {
+    return false;
+  }
+}
+
 StreamReader::Handle StreamReader::open(RecordStream::Request request) {
   request.waits_with_run = follow_;
   return session_->change([&](Client& client) { return client.read(request); });

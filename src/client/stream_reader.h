@@ -25,8 +25,10 @@ class StreamReader {
   // the ticks before `to`.
   explicit StreamReader(const RunFolder& folder, bool follow = false, Tick to = kNoEnd);
 
-  // As it was when the reader was made.
+  // As it was when the reader was made, or last caught up.
   const Progress& progress() const { return progress_; }
+  // Whether it now knows the ticks before `to` to be saved. If not, a new reader may know more.
+  bool catch_up(Tick to);
 
   using Handle = std::shared_ptr<RecordStream>;
   Handle open(RecordStream::Request request);

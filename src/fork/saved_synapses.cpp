@@ -55,8 +55,10 @@ SavedSynapses::SavedSynapses(RunFolder run, std::span<const ModuleId> modules, u
   learning_.assign(parts.begin(), parts.end());
 }
 
-StreamReader SavedSynapses::record_to(std::optional<Tick> tick) const {
-  StreamReader record(run_, false, tick.value_or(kNoEnd));
+StreamReader SavedSynapses::record_to(std::optional<Tick> tick) {
+  // Connecting takes far longer than a few ticks of a small module.
+  if (!record_ || !tick || !record_->catch_up(*tick)) record_.emplace(run_, false, tick.value_or(kNoEnd));
+  const StreamReader& record = *record_;
   const Tick first = run_.setup()->options.first_tick;
   const Tick saved = record.progress().saved;
   if (!tick || (*tick >= first && *tick <= saved)) return record;

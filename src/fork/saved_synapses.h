@@ -24,17 +24,18 @@ class SavedSynapses {
   // To the start of that tick, or to the end of those saved. Going forward costs only the ticks between.
   // Throws InputError for a tick that is not saved, and RunError.
   void go_to(std::optional<Tick> tick, const Listener& listener);
-  void check_saved(Tick tick) const { record_to(tick); }
+  void check_saved(Tick tick) { record_to(tick); }
   // Synapses that learn come by source, target and delay, however the run was split.
   void for_each(std::uint32_t projection, const VisitSynapses& visit);
   Parallel& parallel() { return pool_; }
 
  private:
-  StreamReader record_to(std::optional<Tick> tick) const;
+  StreamReader record_to(std::optional<Tick> tick);
 
   const RunFolder run_;
   std::vector<ModuleId> learning_;  // parts
   posix::ComputePool pool_;
+  std::optional<StreamReader> record_;
   std::optional<Recomputation> state_;
 };
 
