@@ -130,7 +130,8 @@ class Bench {
     return times[times.size() / 2] + (digested - began) / kBlockTicks + coding;
   }
 
-  // The stages of a tick overlap with those of the next, so the longest one sets the pace.
+  // The stages of a tick overlap with those of the next, so the longest one sets the pace. With plasticity
+  // they do not.
   void time_stages(const Stretch& stretch, Timings& timings) {
     take_in(stretch);
     const Nanos began = thread_time();
@@ -158,7 +159,11 @@ class Bench {
     // A node with more threads cuts finer slices, unless they could not be cut evenly even for these.
     if (slice * kUsualThreads < all) slice = 0;
     const auto share = [&](Nanos time) { return static_cast<double>(time) / static_cast<double>(all); };
-    timings.serial = std::min(timings.serial, share(std::max({opening, slice, closing})));
+    const bool overlaps = std::ranges::none_of(rig_.model.projections, [](const Projection& projection) {
+      return projection.plasticity.has_value();
+    });
+    const Nanos serial = overlaps ? std::max({opening, slice, closing}) : opening + slice + closing;
+    timings.serial = std::min(timings.serial, share(serial));
     timings.staged = std::min(timings.staged, share(staged));
   }
 

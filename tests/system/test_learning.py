@@ -1,9 +1,11 @@
 """Learnt weights through the real commands: they depend on the model, the seed and the input log alone."""
 
+import json
 import shutil
 
 import pytest
 from cluster import Cluster
+from harness import SLOWDOWN
 
 # All four rules. `cortex` hears a module that is recorded and one that is not, which hears it in turn.
 MODEL = """
@@ -180,3 +182,20 @@ def test_weights_that_are_saved_in_pages(myelin):
     myelin.wait_for_saved("live", 9000)
     assert myelin("export", "live", "synapses").stderr == ""
     assert live.process.poll() is None
+
+
+@pytest.mark.skipif(SLOWDOWN > 1, reason="a sanitizer multiplies memory")
+def test_check_counts_the_weights_once(myelin):
+    def memory(*options):
+        model = myelin.workload("region", 10_000, *options)
+        checked = json.loads(myelin("check", model, "--json", "--split", "off", status=None).stdout)
+        return checked["modules"]["cortex"]["memory_bytes"]
+
+    assert 2 <= (memory("--plastic") - memory()) / 6_500_000 < 4
+
+
+def test_a_model_too_large_for_the_trial_is_shrunk_with_its_modulators(myelin):
+    level = '[[sensor]]\nname = "reward"\nchannels = 8\ndeadline = 5\ndelay = 20\n'
+    large = MODEL.replace("size = 64", "size = 64_000").replace('"all_to_all"', "{ fixed_indegree = 64 }")
+    for text in (large, large.replace('{ from = "olive", delay = 2 }', '{ sensor = "reward" }') + level):
+        assert "plastic) in 4 projections" in myelin("check", myelin.write(text), status=None).stdout
