@@ -27,13 +27,18 @@ bool MemoryBudget::reserved(ModuleId module, NodeId node) const {
 }
 
 double& MemoryBudget::used(NodeId node) {
-  const auto [used, is_new] = used_.try_emplace(node);
-  if (!is_new) return used->second;
-  used->second = model_bytes(context_.run->model);
+  if (!used_.empty()) return used_[node];
+  used_.assign(context_.run->nodes.size(), model_bytes(context_.run->model));
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
-    if (reserved(module, node)) used->second += bytes_of(module);
+    const auto count = [&](NodeId concerned) {
+      if (reserved(module, concerned)) used_[concerned] += bytes_of(module);
+    };
+    for (const Holder& holder : context_.placement.holders[module]) count(holder.node);
+    for (const NodeId home : context_.placement.homes(context_.run->plan, module)) {
+      if (context_.placement.find(module, home) == nullptr) count(home);
+    }
   }
-  return used->second;
+  return used_[node];
 }
 
 }  // namespace myelin

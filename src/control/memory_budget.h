@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "control/failure_detector.h"
 
 namespace myelin {
@@ -24,7 +22,7 @@ class MemoryBudget {
 
   const RunContext& context_;
   const FailureDetector& detector_;
-  std::map<NodeId, double> used_;
+  std::vector<double> used_;  // by node, once it is asked for
 };
 
 }  // namespace myelin

@@ -91,7 +91,9 @@ double Outlook::load_with(ModuleId module, std::size_t slot, NodeId node) const 
   return load_of(work_[node] + (node_of(module, slot) == node ? 0 : measured_.work[module]), node);
 }
 
-double Outlook::loop_with(ModuleId module, std::size_t slot, NodeId node) const {
+const std::vector<std::pair<ModuleId, Tick>>& Outlook::loops_of(ModuleId module) const {
+  const auto [loops, is_new] = loops_.try_emplace(module);
+  if (!is_new) return loops->second;
   const Wiring& wiring = run_.wiring;
   // By neighbour: the reaches there and back. Where one way has no link, there is the lead to spare.
   const Tick open = std::max(run_.options.lead, kDefaultLead) / kTickLength;
@@ -103,12 +105,17 @@ double Outlook::loop_with(ModuleId module, std::size_t slot, NodeId node) const 
     with(wiring.links[id].source)[0] = wiring.links[id].reach;
   for (const LinkId id : wiring.modules[module].outgoing)
     with(wiring.links[id].target)[1] = wiring.links[id].reach;
+  for (const auto& [other, reach] : reaches) loops->second.emplace_back(other, reach[0] + reach[1]);
+  return loops->second;
+}
+
+double Outlook::loop_with(ModuleId module, std::size_t slot, NodeId node) const {
   double tightest = 0;
-  for (const auto& [other, reach] : reaches) {
+  for (const auto& [other, reach] : loops_of(module)) {
     const NodeId peer = node_of(other, slot);
     if (peer == node) continue;
     const double round_trip = (measured_.round_trip_ms[node] + measured_.round_trip_ms[peer]) / 2;
-    tightest = std::max(tightest, round_trip / static_cast<double>(reach[0] + reach[1]));
+    tightest = std::max(tightest, round_trip / static_cast<double>(reach));
   }
   return tightest;
 }

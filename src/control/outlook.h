@@ -36,11 +36,15 @@ class Outlook {
 
  private:
   double load_of(double work, NodeId node) const;
+  // Each neighbour, and the reach there and back.
+  const std::vector<std::pair<ModuleId, Tick>>& loops_of(ModuleId module) const;
 
   const Blueprint& run_;
   Measurements measured_;
   std::vector<std::array<NodeId, 2>> nodes_;  // by module
   std::vector<double> work_;                  // by node
+  // A module is tried on every node in turn.
+  mutable std::map<ModuleId, std::vector<std::pair<ModuleId, Tick>>> loops_;
 };
 
 }  // namespace myelin

@@ -56,6 +56,7 @@ Setup brains_setup(std::uint32_t brains, NodeId nodes_for_brain, std::uint32_t f
   for (ModuleId module = 0; module < setup.model.part_count(); ++module)
     setup.plan.homes.push_back({module / on_a_node * 2, module / on_a_node * 2 + 1});
   setup.plan.work.assign(setup.model.part_count(), 0.1);
+  setup.plan.bytes.assign(setup.model.part_count(), 3e6);
   setup.plan.members = {0, 3, 4};
   return setup;
 }
@@ -77,6 +78,7 @@ Brains::Brains(std::shared_ptr<const Setup> planned, const Speed& speed, std::ui
   for (const NodeSpec& spec : setup->nodes) identity.names.push_back(spec.name);
   for (identity.id = 0; identity.id < traffic.size(); ++identity.id) {
     world[identity.id].speed = speed;
+    world[identity.id].memory = std::int64_t{16} << 30;
     world[identity.id].start([&](Host& host) { return Node::open(host, identity); });
   }
   Machine& command = world.add_client();

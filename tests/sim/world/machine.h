@@ -36,6 +36,7 @@ class Machine final : public Host {
 
   std::uint32_t id() const { return id_; }
   Speed speed;
+  std::int64_t memory = 0;  // as Host::memory_limit has it
   Clock& clock() { return clock_; }
   Disk& files() { return disk_; }  // assign to it to swap the disk
 
@@ -73,6 +74,7 @@ class Machine final : public Host {
   Nanos now() override { return clock_.now(); }
   std::uint64_t random() override { return timeline_.random().next(); }
   Nanos cpu_used() override { return cpu_; }
+  std::int64_t memory_limit() override { return memory; }
   void send(Peer to, Channel channel, Bytes message) override;
   std::size_t backlog(Peer to, Channel channel) override;
   void impair_links(const LinkConditions& conditions) override;
