@@ -25,7 +25,7 @@ lag, and the simulation does not charge for the leader's bursts at all.
 
 ## How the tree works, and why
 
-- **It only carries.** Relays concatenate reports and add nothing up, so the rule for the saved mark is unchanged and a relay needs no
+- **It only carries** (until [pairs](pairs-in-the-tree.md)). Relays concatenate reports and add nothing up, so the rule for the saved mark is unchanged and a relay needs no
   trust or state. The price is that the bytes at a member still grow with the modules.
 - **A relay sends when the least synced tick of its subtree moves.** Nothing could be saved sooner, so a level adds a hop and no timer.
 - **Bulletins retrace the reports**, so nobody has to agree on the tree. A node that goes unacknowledged turns to the members, and
