@@ -152,12 +152,17 @@ void limit_elements(ByteView bytes, std::size_t most);
 }  // namespace codec
 
 template <class T>
-Bytes encode(const T& value) {
-  Bytes bytes;
-  bytes.reserve(256);
+void append_encoded(Bytes& bytes, const T& value) {
   codec::Sink sink{bytes};
   msgpack::packer<codec::Sink> out(sink);
   codec::write(out, value);
+}
+
+template <class T>
+Bytes encode(const T& value) {
+  Bytes bytes;
+  bytes.reserve(256);
+  append_encoded(bytes, value);
   return bytes;
 }
 

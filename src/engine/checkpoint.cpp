@@ -28,19 +28,25 @@ struct Header {
   std::vector<std::vector<std::vector<NeuronId>>> histories;
   std::vector<float> sensor_rates;
   Bytes interventions;
-  Bytes learning;
-  bool omits_last_field() const { return learning.empty(); }
+  Learning::State learning;
   MYELIN_FIELDS(numerics_version, tick, first_tick, sensor_currents, actuator_rates, histories, sensor_rates,
                 interventions, learning)
 };
 
 // A module that has no sensors' rates, interventions or learning leaves those out, so that its checkpoints
 // are the same bytes in every release with these numerics.
-Bytes encode_header(const Header& header) {
-  if (!header.sensor_rates.empty() || !header.interventions.empty() || !header.learning.empty())
-    return encode(header);
-  return encode(std::tie(header.numerics_version, header.tick, header.first_tick, header.sensor_currents,
-                         header.actuator_rates, header.histories));
+void append_header(Bytes& bytes, const Header& header, const Learning& learning) {
+  const auto basics = std::tie(header.numerics_version, header.tick, header.first_tick,
+                               header.sensor_currents, header.actuator_rates, header.histories);
+  const auto with_inputs = std::tuple_cat(basics, std::tie(header.sensor_rates, header.interventions));
+  if (!learning.empty()) {
+    // Not by way of the header: this is on the tick path, and each copy would take fresh memory.
+    append_encoded(bytes, std::tuple_cat(with_inputs, std::make_tuple(learning.save())));
+  } else if (!header.sensor_rates.empty() || !header.interventions.empty()) {
+    append_encoded(bytes, with_inputs);
+  } else {
+    append_encoded(bytes, basics);
+  }
 }
 
 ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) {
@@ -55,15 +61,13 @@ Bytes ModuleEngine::save_unlearnt(Bytes room) const {
   for (const History& history : histories_) header.histories.push_back(history.ticks());
   header.sensor_rates = source_sensors_.held();
   header.interventions = interventions_.save();
-  header.learning = learning_.save();
-  const Bytes encoded = encode_header(header);
-  const std::vector<std::uint64_t> length = {encoded.size()};
+  std::uint64_t length = 0;
   Bytes bytes = std::move(room);
-  bytes.clear();
-  bytes.reserve(sizeof length[0] + encoded.size() +
-                state_.arrays() * layout_.own_slots().size() * sizeof(float));
-  append(bytes, bytes_of(length));
-  append(bytes, encoded);
+  bytes.assign(sizeof length, 0);
+  append_header(bytes, header, learning_);
+  length = bytes.size() - sizeof length;
+  std::memcpy(bytes.data(), &length, sizeof length);
+  bytes.reserve(bytes.size() + state_.arrays() * layout_.own_slots().size() * sizeof(float));
   for (std::size_t array = 0; array < state_.arrays(); ++array) {
     append(bytes, bytes_at(state_, array, layout_.own_slots()));
   }
@@ -107,7 +111,7 @@ void ModuleEngine::load(ByteView state) {
                 state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
   if (!learnt.empty()) learnt_.load(learnt);
-  learning_.load(header.learning, tick_);
+  learning_.load(std::move(header.learning), tick_);
   delivery_.restore(tick_);
   if (fresh_input_) fresh_input_->restore(tick_);
 }

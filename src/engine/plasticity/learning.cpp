@@ -114,21 +114,19 @@ void Learning::for_each_synapse(std::uint32_t projection, NeuronRange sources, T
                    });
 }
 
-Bytes Learning::save() const {
-  if (empty()) return {};
-  std::vector<Bytes> states;
+std::pair<Digest, std::vector<PlasticProjection::StateView>> Learning::save() const {
+  std::vector<PlasticProjection::StateView> states;
   states.reserve(projections_.size());
   for (const PlasticProjection& projection : projections_) states.push_back(projection.save());
-  return encode(std::tie(written_, states));
+  return {written_, std::move(states)};
 }
 
-void Learning::load(ByteView saved, Tick tick) {
-  MYELIN_WELL_FORMED(saved.empty() == empty());
-  if (empty()) return;
-  const auto [written, states] = decode<std::pair<Digest, std::vector<Bytes>>>(saved);
+void Learning::load(State saved, Tick tick) {
+  auto& [written, states] = saved;
   MYELIN_WELL_FORMED(states.size() == projections_.size());
   written_ = written;
-  for (std::size_t index = 0; index < states.size(); ++index) projections_[index].load(states[index], tick);
+  for (std::size_t index = 0; index < states.size(); ++index)
+    projections_[index].load(std::move(states[index]), tick);
 }
 
 Digest Learning::digest(Digest before) const {

@@ -32,9 +32,10 @@ class Learning {
   void for_each_synapse(std::uint32_t projection, NeuronRange sources, Tick tick,
                         const std::function<void(std::span<const Synapse>)>& visit) const;
   // Without what LearntState has. Empty if nothing learns.
-  Bytes save() const;
+  using State = std::pair<Digest, std::vector<PlasticProjection::State>>;
+  std::pair<Digest, std::vector<PlasticProjection::StateView>> save() const;
   // Once the histories are loaded. Throws DecodeError.
-  void load(ByteView saved, Tick tick);
+  void load(State saved, Tick tick);
   Digest digest(Digest before) const;
 
  private:

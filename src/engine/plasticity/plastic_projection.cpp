@@ -202,13 +202,8 @@ void PlasticProjection::append_synapses(NeuronId source, Tick tick, std::vector<
   }
 }
 
-Bytes PlasticProjection::save() const {
-  const Bytes rule = rule_->save();
-  return encode(std::tie(visits_.save(), rule));
-}
-
-void PlasticProjection::load(ByteView saved, Tick tick) {
-  auto [visits, rule] = decode<std::pair<Visits::State, Bytes>>(saved);
+void PlasticProjection::load(State saved, Tick tick) {
+  auto& [visits, rule] = saved;
   visits_.load(std::move(visits), tick);
   for (VisitPlan& stale : plans_) stale.tick.reset();
   rule_->load(rule, tick);

@@ -37,9 +37,12 @@ class PlasticProjection {
 
   // Between ticks.
   void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const;
-  Bytes save() const;
+  // Its visits and its rule. The first are megabytes, so a view of them is saved.
+  using State = std::pair<Visits::State, Bytes>;
+  using StateView = std::pair<const Visits::State&, Bytes>;
+  StateView save() const { return {visits_.save(), rule_->save()}; }
   // Once the histories are loaded. Throws DecodeError.
-  void load(ByteView saved, Tick tick);
+  void load(State saved, Tick tick);
 
  private:
   struct Scratch;
