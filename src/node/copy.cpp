@@ -134,7 +134,7 @@ void Copy::watch_pace(Tick paced_limit) {
 void Copy::prune() {
   Tick settled = std::min(context_.progress.saved - kLongestReach, snapshots_.poll(tail(), confirmed().tick));
   // Older pages go at once, and not with a write of the log. So the new base must be on disk, all of it.
-  if (!tail().checkpoints().back()->pages.empty()) {
+  if (has_pages()) {
     const CheckpointPtr base = pages_.whole_by(tail(), std::min(settled, log_.durable_checkpoint(module_)));
     settled = base ? base->tick : -1;
   }

@@ -78,8 +78,11 @@ class NodeActor final : public Node {
 
   void repair(RunId run, const msg::Inspection& found) {
     const archive::Inventory inventory = archive::decode_inventory(found.inventory);
-    if (Participant* participant = current_.in(run); participant != nullptr && !current_.joining())
+    if (Participant* participant = current_.in(run); participant != nullptr && !current_.joining()) {
       participant->repair(found, inventory);
+      // Where pages are damaged, `verify` counts on an older checkpoint that only the disk may still have.
+      if (participant->informed() && participant->has_pages()) current_.note_repair(run);
+    }
     archive_.hear(run, found.request, inventory);
     if (found.problems.empty()) return;
     lifeline_.on_disk(

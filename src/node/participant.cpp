@@ -276,6 +276,10 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
       [](bool /*written*/, const std::string& /*error*/) {});
 }
 
+bool Participant::has_pages() const {
+  return std::ranges::any_of(copies_, [](const auto& copy) { return copy.second.has_pages(); });
+}
+
 bool Participant::settled() const {
   return progress().over() && stored_outcome_ == outcome_version() && outcome_writes_ == 0 && log_.idle() &&
          member_.settled() &&

@@ -32,6 +32,7 @@ class Participant {
   // Or at any time.
   bool informed() const { return reporter_.informed(); }
   bool settled() const;
+  bool has_pages() const;
 
  private:
   // The entries, and a sum of how far the copies are confirmed.

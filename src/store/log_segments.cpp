@@ -222,7 +222,8 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
   for (auto& [module, pieces] : found) {
     const auto chain_in = [&, id = module](const Found& records) {
       std::optional<Tail> chain = best_chain(records);
-      if (chain) chain->prune(record_only_limit(setup.options), chain->start());
+      // A later checkpoint's pages may not be here yet.
+      if (chain && !chain->has_pages()) chain->prune(record_only_limit(setup.options), chain->start());
       if (chain && with_record_only.contains(id)) chain->disown_first_state();
       return chain;
     };

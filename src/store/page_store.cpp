@@ -118,7 +118,7 @@ void PageStore::poll(const Tail& tail, bool held, std::optional<Tick> computed) 
   if (!failed_.empty() && context_.reached(retry_at_)) {
     for (const PageFilePtr& page : std::exchange(failed_, {})) write(page);
   }
-  if (tail.checkpoints().back()->pages.empty()) return target_.reset();
+  if (!tail.has_pages()) return target_.reset();
   if (to_survey_.empty() && (doubted_ || !surveyed_)) {
     for (const CheckpointPtr& checkpoint : std::views::reverse(tail.checkpoints())) {
       for (std::size_t page = 0; page < checkpoint->pages.size(); ++page) {

@@ -32,6 +32,8 @@ class Tail {
   Tick base() const { return stateless_ ? kMaxTick : checkpoints_.front()->tick; }
   // It has neither a state nor a block.
   bool blank() const { return stateless_ && reach() == start_; }
+  // Its checkpoints count only with files of their own. See page_store.h.
+  bool has_pages() const { return !checkpoints_.back()->pages.empty(); }
   std::size_t bytes() const;
 
   const BlockPtr& block_at(Tick tick) const;
