@@ -54,6 +54,8 @@ So up to 4 ms of a loss go uncharged, where a hold-up begins with a block or in 
 In a late run they now take about 2 bytes for each late module and tick, and members do not unpack them. What is left of that turn is not the log but, by reading, the tracer, which visits every notable tick of every module.
 A stream would need its own replication, repair, `verify` and `gather`. The next step is rather to trace only backwards from each late tick's latest module.
 
+After a stall, one `Save` took all the blocks that had gathered, and traced them in one turn. It now ends after 16 KiB of overruns. With a failure in that late run, the longest turn was 7.7 and 11 ms in two runs, against 19 and 14.
+
 ## Scans and placements
 
 - Repair skips modules that are at home on sound nodes, and the search for lost state waits until saving has stalled. These were not measured apart from the rest.
@@ -65,6 +67,8 @@ A stream would need its own replication, repair, `verify` and `gather`. The next
 - **Memory.** Every node has the whole model and wiring, 0.9 kB for each link, and 0.14 kB more for each feed that it might take. That is 8 MB at 100 nodes and 66 at 1,000. Any node may have to build any module, and a
   projection's draws are seeded by its index. So a node would need a sparse model, and a substitute would first read the rest from disk. Not built.
 - A run in which every module is late or nearly so: 39 kB and 1.8 ms a tick at the leader of 4,000 modules.
+- Reports repeat up to 16 unsaved blocks. Once a late run's mark trails, that multiplies their bytes. On 200 real machines, before the limit on a `Save`, the record trailed by 2.3 s at the median and the leader changed often.
+  These two are the suspects, but that was not traced. Reports that leave out what has been acknowledged would be the cure for the first.
 - Nodes without a mirror, and a failed relay's subtree for three seconds.
 
 ## Found on the way

@@ -11,6 +11,9 @@
 namespace myelin {
 namespace {
 
+// Of some 7,000 late ticks of modules. Tracing many more at once would keep the leader from sealing samples.
+constexpr std::size_t kMostOverrunBytes = 16 << 10;
+
 const BlockTally* find_tally(const msg::Pair& pair, Tick from, Tick to) {
   const auto found = std::ranges::lower_bound(pair.blocks, from, {}, &BlockTally::from);
   return found != pair.blocks.end() && found->from == from && found->to == to ? &*found : nullptr;
@@ -135,6 +138,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     append(all.packed_overruns, block->packed_overruns);
     all.blames.insert(all.blames.end(), block->blames.begin(), block->blames.end());
     all.loops.insert(all.loops.end(), block->loops.begin(), block->loops.end());
+    if (all.packed_overruns.size() > kMostOverrunBytes) break;
     // A fork from there takes over whole entries.
     if (std::ranges::binary_search(context.run->options.snapshots, to)) break;
   }

@@ -84,6 +84,18 @@ TEST_F(SavingTest, TheLastBlockIsSavedUpToTheEndOfTheRun) {
   EXPECT_EQ(mark(), 40);
 }
 
+TEST_F(SavingTest, ABacklogOfLateTicksIsSavedInSeveralEntries) {
+  constexpr Tick kBacklog = 400 * kBlockTicks;
+  for (const auto& [module, node] : {std::pair{0, 0}, {0, 1}, {1, 1}, {1, 2}}) {
+    for (BlockSummary& block : synced(module, node, kBacklog).blocks)
+      block.lateness_us.assign(kBlockTicks, 50);
+  }
+  context.progress.saved = mark();
+  EXPECT_GT(context.progress.saved, 0);
+  EXPECT_LT(context.progress.saved, kBacklog);
+  EXPECT_EQ(mark(), kBacklog);
+}
+
 TEST_F(SavingTest, ATickIsAsLateAsTheFirstCopyOfItsLastModule) {
   copies[0][0].blocks[0].lateness_us[3] = 9000;
   copies[0][0].blocks[1].lateness_us[4] = 700;
