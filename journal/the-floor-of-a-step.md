@@ -29,7 +29,8 @@ A step that returns with its own samples logged has one step in the loop, and a 
 I had expected the saving's syncs to be what a step waits behind, since there are three of them for each of the step's own. Without them a step gained 15% at most, which was within the noise, and a robot that reads the
 record would have needed a way to hurry the saving. `Publish` alone won four of six further pairs at a load of 45. Neither was kept.
 
-The last row is at the floor, and brings the wide model to 1.2 times its replay. It is `confirm=False`, and not the default, because programs rely on two things that it gives up: that a step which has
+The last row is at the floor, and would be 1.2 times the wide model's replay, which was timed in another run. Each against its own replay at a load of 60, three times in turn, the wide model
+took 1.8 to 2.4 where it took 2.2 to 3.5, and 40,000 neurons 1.1 to 1.6 where they took 1.5 to 1.7. It is `confirm=False`, and not the default, because programs rely on two things that it gives up: that a step which has
 returned survives any crash, and that it comes before another connection's next call. Losses are still reported, one call later. A `send` for a tick that such a step has closed waits for the step's answers, or it
 could displace the word that there is no sample.
 
@@ -38,6 +39,21 @@ Not built:
 - Writing the input log over zeros that are already on the disk. A sync then needs no journal: 0.10 ms against 0.15 to 0.22, and 0.14 against 0.33 for 64 KiB. But `verify` reads the file while it is written,
   and tells damage from a torn end by what follows it.
 - A lease in place of the question. It would save a round trip of three, but another connection's receipts would have to wait for the lease, also under a new leader.
+
+## On separate machines
+
+Four nodes and a client, each on a virtual machine of its own, with one node's power cut in each run. Every record equalled its replay's.
+
+| | |
+|---|---|
+| confirmed steps of 20 ticks, 40,000 neurons | 6.4 ms, which is 2.5 times the replay. The longest took 13 ms |
+| PyNN sets a rate, runs 20 ms and counts spikes | 20 ms. One turn took 0.9 s, since it reads the record, and saving waited for the lost holder |
+| a camera at a million events a second, for the last 9 of 12 s | 11 of its 8,950 samples were late, and 12 of a small sensor's 11,950. All but one came in the last second, just after the failure |
+
+There round trips count, and not threads. A confirmed step has three, and a PyNN turn had six and a half: two for the intervention, which the client waited for before it closed the step's ticks.
+Without sensors, a module's ticks are closed by offers of the same stream as its interventions. So these now go again in each message that closes their ticks, and nothing waits.
+With 5 ms added between nodes, a turn took 55, 55 and 51 ms before and 44, 41 and 41 after, in turn at a load of 60; with none added, 24, 26 and 23 against 25, 23 and 17.
+A model with sensors still waits, since another stream closes its ticks.
 
 ## The 40 ms after a kill
 

@@ -69,10 +69,12 @@ void Client::receive(Peer from, ByteView message) {
 // Where offers move the run on, none may overtake an intervention, or chance would decide whether it is late.
 void Client::poll_sensors(Outbox& out) {
   const std::vector<Sensor>& specs = setup_->model.sensors;
+  // Without sensors, only a module's own offers close its ticks.
+  const bool ride = setup_->options.lockstep && !specs.empty() && specs[0].takes_interventions();
   Tick held_from = kMaxTick;
   for (std::size_t sensor = 0; sensor < specs.size() && !setup_->options.paced; ++sensor) {
     if (specs[sensor].takes_interventions())
-      held_from = std::min(held_from, sensors_[sensor].earliest_unanswered());
+      held_from = std::min(held_from, sensors_[sensor].earliest_unanswered(ride));
   }
   for (SensorSender& sensor : sensors_) sensor.poll(out, held_from);
 }

@@ -3,10 +3,14 @@
 namespace myelin {
 namespace {
 
+using Kind = msg::Offer::Kind;
+
 constexpr Nanos kResendPeriod = 25 * kMillisecond;
 // Samples for ticks far ahead are unanswered for long, and it is the oldest that the run needs.
 constexpr std::size_t kResendBytes = std::size_t{32} << 10;
 constexpr std::size_t kMessageBytes = std::size_t{256} << 10;
+// Of interventions that are sent again with the offers that close their ticks.
+constexpr std::size_t kRidingBytes = std::size_t{32} << 10;
 constexpr Nanos kGraceAfterEnd = 250 * kMillisecond;
 
 std::size_t bytes_on_wire(const msg::Offer& offer) { return 16 + bytes_of(offer.sample.values).size(); }
@@ -50,7 +54,22 @@ void SensorSender::send(const std::vector<Pending*>& batch, std::span<const Node
       message.offers.push_back((*next)->offer);
       bytes += bytes_on_wire((*next)->offer);
     }
+    if (intervenes_) add_interventions(message);
     out.send(members, std::move(message));
+  }
+}
+
+// A message arrives whole or not at all, so no member can seal a tick without its interventions.
+void SensorSender::add_interventions(msg::Offers& message) const {
+  Tick closed = -1;
+  for (const msg::Offer& offer : message.offers) {
+    if (offer.kind == Kind::kNothing) closed = std::max(closed, offer.sample.tick);
+  }
+  std::erase_if(message.offers, [&](const msg::Offer& offer) {
+    return offer.kind == Kind::kSample && offer.sample.tick <= closed;
+  });
+  for (auto next = pending_.begin(); next != pending_.end() && next->first <= closed; ++next) {
+    if (next->second.offer.kind == Kind::kSample) message.offers.push_back(next->second.offer);
   }
 }
 
@@ -73,10 +92,14 @@ void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
   send(batch, members, out);
 }
 
-Tick SensorSender::earliest_unanswered() const {
-  const auto found = std::ranges::find(pending_, msg::Offer::Kind::kSample,
-                                       [](const auto& entry) { return entry.second.offer.kind; });
-  return found == pending_.end() ? kMaxTick : found->first;
+Tick SensorSender::earliest_unanswered(bool ride) const {
+  std::size_t bytes = 0;
+  for (const auto& [tick, pending] : pending_) {
+    if (pending.offer.kind != Kind::kSample) continue;
+    bytes += bytes_on_wire(pending.offer);
+    if (!ride || bytes > kRidingBytes) return tick;
+  }
+  return kMaxTick;
 }
 
 void SensorSender::poll(Outbox& out, Tick held_from) {
@@ -84,7 +107,7 @@ void SensorSender::poll(Outbox& out, Tick held_from) {
   for (const Tick tick : std::exchange(fresh_, {})) {
     for (auto [at, end] = pending_.equal_range(tick); at != end; ++at) {
       if (at->second.sent != kNever) continue;
-      if (tick >= held_from && !(intervenes_ && at->second.offer.kind != msg::Offer::Kind::kNothing)) {
+      if (tick >= held_from && !(intervenes_ && at->second.offer.kind != Kind::kNothing)) {
         if (fresh_.empty() || fresh_.back() != tick) fresh_.push_back(tick);
         continue;
       }

@@ -23,8 +23,9 @@ class SensorSender {
   void receive(const msg::Answers& answers);
   // Offers that would let `held_from` or a later tick be sealed stay behind.
   void poll(Outbox& out, Tick held_from = kMaxTick);
-  // Of the offers that have a sample and no answer. kMaxTick if there are none.
-  Tick earliest_unanswered() const;
+  // Of the offers that have a sample and no answer, but for those that can `ride` along with every offer that
+  // closes their tick. kMaxTick if there are none.
+  Tick earliest_unanswered(bool ride) const;
 
  private:
   struct Pending {
@@ -36,6 +37,7 @@ class SensorSender {
   };
 
   void send(const std::vector<Pending*>& batch, std::span<const NodeId> members, Outbox& out);
+  void add_interventions(msg::Offers& message) const;
   void resend_oldest(Outbox& out, Nanos sent_by);
 
   const ClusterView& cluster_;

@@ -95,5 +95,33 @@ TEST_F(Sending, AnAnswerMayFollowTheEndButNoSampleWaitsForEver) {
   EXPECT_THAT(told, ElementsAre(Told{1, Outcome::kAccepted}, Told{2, std::nullopt}));
 }
 
+TEST_F(Sending, NoMessageClosesATickWithoutItsUnansweredInterventions) {
+  using Kind = msg::Offer::Kind;
+  SensorSender sender(client.cluster(), 0, true);
+  const auto ignore = [](const std::optional<msg::Answer>&) {};
+  const auto ticks_of_samples_sent = [&] {
+    Outbox out{host, setup->id, host.time};
+    sender.poll(out, sender.earliest_unanswered(true));
+    std::vector<Tick> ticks;
+    for (const auto sent = take_sent<msg::Offers>(); const msg::Offer& offer : sent.at(0).second.offers) {
+      if (offer.kind == Kind::kSample) ticks.push_back(offer.sample.tick);
+    }
+    return ticks;
+  };
+  sender.offer({{1, {1}}}, ignore);
+  sender.offer({{3, {1}}}, ignore);
+  EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(1, 3));
+  for (const Tick tick : {0, 1, 2}) sender.offer({{tick}, Kind::kNothing}, ignore);
+  EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(1));
+  sender.receive({0, {{1, Outcome::kAccepted, fingerprint({1})}}});
+  sender.offer({{3}, Kind::kNothing}, ignore);
+  EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(3));
+
+  // A large one is waited for instead.
+  sender.offer({{4, std::vector<float>(10'000)}}, ignore);
+  EXPECT_EQ(sender.earliest_unanswered(true), 4);
+  EXPECT_EQ(sender.earliest_unanswered(false), 3);
+}
+
 }  // namespace
 }  // namespace myelin::testing
