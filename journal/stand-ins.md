@@ -27,8 +27,7 @@ substitute needed anyway. If readers must have 300 ms at full size, the standing
 On real processes (`failover.py lab --neurons 1000 --nodes 5 --threads 1 --ticks 7500 --copies 2`, kills and pauses, six runs each in turn) saving stalled for 0.19 to 0.33 s, against 0.81 to 1.05.
 The machine had a load of 18 to 44 on 32 cores, so the ticks' lateness in those runs says nothing.
 
-On 40 machines with the full `lab`, the record waited 2.0 s for a machine that lost its power before stand-ins, and 1.8 and 2.0 s with them. So at that size they gain nothing, and the arithmetic
-below is too hopeful by half. Why was not traced; the smaller send buffer is sized by an idle round trip, which is half the loaded one.
+At full size stand-ins alone gained nothing: the record still waited 2 s. [Reserves](reserves.md) cured that.
 
 ## The floor
 

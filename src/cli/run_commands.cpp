@@ -83,6 +83,7 @@ void replay(Arguments& arguments) {
   }
   const Progress progress = Connection(source).certain_progress();
   options.paced = false;
+  if (options.machines.copies == 0) options.machines.copies = setup.options.copies;
   options.first_tick = setup.options.first_tick;
   options.ticks = options.ticks.value_or(progress.saved - options.first_tick);
   if (options.ticks == 0) throw InputError(arguments.subject.string() + " has no saved ticks to replay");
@@ -166,8 +167,12 @@ void add_run_command(CLI::App& app) {
 }
 
 void add_replay_command(CLI::App& app) {
-  add_command(app, "replay", "RUN", "Run the same model on the logged inputs, unpaced", add_launch_options,
-              replay)
+  const auto add_options = [](CLI::App& command, LaunchOptions& options) {
+    add_launch_options(command, options);
+    options.machines.copies = 0;
+    command.get_option("--copies")->description("Computing copies of each module (default: as in the run)");
+  };
+  add_command(app, "replay", "RUN", "Run the same model on the logged inputs, unpaced", add_options, replay)
       .get_option("--out")
       ->required();
 }
