@@ -35,8 +35,7 @@ class Divider {
   std::uint64_t inverse_;
 };
 
-// Synapses whose rule does not let them be redrawn, by row and strip. Weights that learn would be one more
-// column here, and part of the engine's state.
+// Synapses whose rule does not let them be redrawn, by row and strip.
 struct StoredSynapses {
   // Of each run of sources, which are as many as the table's entries can span. Empty if synapses are redrawn.
   std::vector<std::uint64_t> first;
