@@ -51,7 +51,7 @@ One machine of 32 cores under a load of 45 to 80; `docs/pages.md` has the method
 - That only the queue of pages would take memory. Buffers of a megabyte raise glibc's threshold, and each of twenty threads' arenas then keeps the most that it ever had.
 - That the pages would be the cost on the tick path. The small state was, by its copies into fresh memory.
 - That a checkpoint's presence in the log makes older ones needless. Recovery cut a fork's log to its newest inherited checkpoint, which a standby had only as a list of hashes.
-  And `verify` passed on an older checkpoint that a node had dropped from memory, so a resume failed. The simulation found both, in about one seed of a thousand.
+  And `verify` passed on an older checkpoint that a node had dropped from memory, so a resume failed. The simulation found both: the first in 3 of 200 forked seeds with parts and experiments, after 380 others had passed.
 
 With `relearn` replaced by a plain step, 9 of 40 learning seeds fail, so the simulation does see wrong weights.
 
