@@ -89,7 +89,15 @@ def test_a_run_counts_only_with_nearly_every_sample(missing, counts):
 
 
 def test_failures_in_a_row_each_get_a_row(myelin):
-    options = ["--neurons", "1000", "--nodes", "3", "--threads", "1", "--failures", "2"]
+    model = myelin.folder / "small.toml"
+    model.write_text(
+        """
+        module = [{name = "m", population = [{name = "p", size = 64, cell = "IF_curr_exp"}]}]
+        sensor = [{name = "range", to = "m", channels = 32, gain = 2, deadline = 5, delay = 20}]
+        actuator = [{name = "wheels", from = "m", channels = 2, tau = 30.0}]
+        """
+    )
+    options = [model, "--nodes", "3", "--threads", "1", "--failures", "2"]
     lines = benchmark(myelin, *options, script="failover.py").stdout.splitlines()
     assert [line.split()[:2] for line in lines[2:5]] == [
         ["none", "-"],
