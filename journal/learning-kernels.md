@@ -55,7 +55,8 @@ Kernels for the other rules, on the busy Zen 5: `dopamine` from 62 to 8, exponen
 Slices under a wide window each produce all of its synapses, which cannot be done where producing one changes it. So learning is a stage of pieces of its own, and static delivery is untouched.
 Listing and locating a tick's rows needs no target's spike, so it runs beside the tick before: on 7 threads of an idle Zen 3, 1.31 to 1.45 became 1.23 to 1.28. With 1 and 4 threads the ranges overlap.
 
-Seven threads still use about twice the processor time of one. The likely cause is that neighbouring strips' weights share cache lines, since they lie row by row. Laying them strip by strip has not been tried.
+Seven threads still use about twice the processor time of one. One guess is that neighbouring strips' weights share cache lines, since they lie row by row.
+Laying them strip by strip changed nothing on a Zen 5 with a load of 100 (14.1 to 17.1 processor seconds on 7 threads, against 15.2 to 16.9), and was dropped. It has not been timed on an idle machine.
 
 ## Bits of a weight
 
