@@ -68,6 +68,7 @@ Laying them strip by strip changed nothing on a Zen 5 with a load of 100 (14.1 t
 | multiplicative | 1.4e-4 | 1.7e-4 |
 
 Additive weights would pass 1e-3 in a long run, and 24 bits for all would leave little of the 4 bytes for tables and saving. Memory matters only in large projections, so those under 2²² synapses have 26 bits.
+Large additive ones had 16 at first, with the drift as a stated limit. They now have 26 too, at 4 bytes and not 2: only rules that forget their errors keep 16.
 Codes are exact to 2.4e-4 of a pair's share. They took the worst difference from NEST from 1.2e-6 to 7.1e-5.
 
 ## Coincidences

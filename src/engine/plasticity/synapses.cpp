@@ -27,6 +27,14 @@ Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
   return shape;
 }
 
+// Otherwise the errors of 16 bits add up, and pass a thousandth of w_max after a few thousand inputs.
+bool forgets_rounding(const Plasticity& plasticity) {
+  constexpr double kLeastStep = 0.005;
+  return !plasticity.changes_weights() ||
+         (plasticity.rule == Plasticity::Rule::kStdp && plasticity.mu_plus == 1 && plasticity.mu_minus == 1 &&
+          std::min(plasticity.a_plus, plasticity.a_minus) >= kLeastStep);
+}
+
 double largest_weight(const Plasticity& plasticity, std::span<const Bundle> bundles) {
   if (plasticity.changes_weights()) return std::abs(plasticity.w_max);
   double largest = limits::kLeastWeightBound;
@@ -63,7 +71,8 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
       starts(std::size_t{shape.rows()} * shape.strips + 1) {
   const Plasticity& plasticity = projection.plasticity.value();
   const bool has_eligibilities = plasticity.rule == Plasticity::Rule::kDopamine;
-  full = projection.synapses() >= kManySynapses && !has_eligibilities ? UINT16_MAX : 1U << kSummedWeightBits;
+  full = projection.synapses() >= kManySynapses && forgets_rounding(plasticity) ? UINT16_MAX
+                                                                                : 1U << kSummedWeightBits;
   // A list's zeros alone make a band that is not inhibitory.
   shape.weights.inhibitory =
       plasticity.w_max < 0 ||

@@ -5,7 +5,7 @@
 
 namespace myelin::engine {
 
-// From so many synapses in a projection on, a weight has 16 bits.
+// From so many synapses in a projection on, a weight has 16 bits if its rule allows.
 inline constexpr double kManySynapses = 1 << 22;
 
 // Those of one row in one strip.

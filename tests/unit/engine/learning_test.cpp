@@ -347,7 +347,7 @@ TEST_P(EachRule, IsRelearntFromKnownSpikes) {
 INSTANTIATE_TEST_SUITE_P(Learning, EachRule, testing::ValuesIn(kRules),
                          [](const auto& test) { return test.param.first; });
 
-// So many synapses that their weights have 16 bits.
+// So many synapses that their weights have 16 bits, if the rule allows it.
 Model dense_network(const std::string& rule, double weight) {
   return seeded(module("a") + population("in", 4200, "SpikeSourcePoisson", "rate = 10") + module("b") +
                 population("t", 2000, "IF_curr_exp", "i_offset = {uniform = [0.7, 1]}") +
@@ -356,8 +356,8 @@ Model dense_network(const std::string& rule, double weight) {
 }
 
 TEST(NarrowWeights, FollowTheReferenceWhenInhibitoryToo) {
-  const Model model =
-      dense_network("rule = 'stdp', w_max = -2e-4, w_min = -1e-5, mu_minus = 1, delay_is = 'axonal'", -1e-4);
+  const Model model = dense_network(
+      "rule = 'stdp', w_max = -2e-4, w_min = -1e-5, mu_plus = 1, mu_minus = 1, delay_is = 'axonal'", -1e-4);
   expect_the_same_bits(model, 0, 60, 30);
   Recording recording(model);
   while (recording.run.tick() < 1500) recording.step();
@@ -365,7 +365,7 @@ TEST(NarrowWeights, FollowTheReferenceWhenInhibitoryToo) {
   EXPECT_GT(recording.moved, 500U);
 }
 
-TEST(NarrowWeights, LoseNoChangeThatIsSmallerThanTheirUnit) {
+TEST(ManyAdditiveWeights, DoNotDriftAndLoseNoSmallChange) {
   const Model model =
       dense_network("rule = 'stdp', w_max = 2e-6, A_plus = 2e-6, A_minus = 0, delay_is = 'axonal'", 1e-6);
   Recording recording(model);
@@ -380,6 +380,7 @@ TEST(NarrowWeights, LoseNoChangeThatIsSmallerThanTheirUnit) {
   }
   EXPECT_GT(expected, 0);
   EXPECT_NEAR(gained / expected, 1, 0.04);
+  EXPECT_LT(recording.worst_error(4001), 1e-6) << "a unit of 16 bits is 1.5e-5";
 }
 
 TEST(Learning, ShowsInTheDigestWhenAWeightDiffers) {
