@@ -59,11 +59,14 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
 }
 
 // Without them, the tails of so many neurons take over 50 ms to reach a stand-in. Loopback takes no time.
+// Each costs a message a block, and 400 of them made ticks late.
 bool needs_reserves(const Setup& setup) {
   constexpr std::size_t kFewNeurons = 25'000;
+  constexpr std::size_t kMostModules = 100;
   const auto is_local = [](const NodeSpec& node) { return node.host == kLoopback; };
   if (!setup.options.paced || setup.options.copies == 1 || std::ranges::all_of(setup.nodes, is_local))
     return false;
+  if (setup.model.part_count() > kMostModules) return false;
   std::vector<std::size_t> neurons(setup.nodes.size());
   for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
     for (const NodeId home : setup.plan.homes[module])
