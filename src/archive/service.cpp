@@ -74,14 +74,17 @@ void Service::hear(RunId run, const msg::Inspect& request, const Inventory& foun
   }
   // A live run mends all but these, which are copied again once it is over.
   std::vector<RepairUnit> snapshots = found.damaged;
-  std::erase_if(snapshots, [](const RepairUnit& unit) { return unit.kind != RepairUnit::Kind::kSnapshot; });
+  std::erase_if(snapshots, [](const RepairUnit& unit) {
+    return unit.kind != RepairUnit::Kind::kSnapshot && unit.kind != RepairUnit::Kind::kKeptPage;
+  });
   if (snapshots.empty()) return;
+  // In the lane of a copy that still needs such a page, so that one which it has just mended stays.
   context_.on_disk(
       [run, snapshots](Files& files) {
         drop_damaged(files, run, snapshots);
         return true;
       },
-      [](bool /*dropped*/, const std::string& /*error*/) {});
+      [](bool /*dropped*/, const std::string& /*error*/) {}, DiskLane::kArchive);
 }
 
 Nanos Service::poll(OpenRun open, Stage stage) {

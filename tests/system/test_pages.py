@@ -3,6 +3,8 @@
 import shutil
 
 import pytest
+from cluster import Cluster
+from harness import wait_until
 from models import cells, module, probe, table
 
 PAGES = 10
@@ -107,3 +109,18 @@ def test_a_page_that_is_lost_everywhere_stops_a_resume_but_not_a_fork(myelin, ru
     assert myelin.digest(run) == digest
     myelin("fork", run, "--at", END, "--out", "fork", "--ticks", END + 500, "--pace", "off")
     assert potentials(myelin, "fork") == whole
+
+
+def test_a_snapshots_page_that_decays_in_a_live_run_does_not_fail_verify_for_good(myelin):
+    cluster = Cluster(myelin).start()
+    options = ["--snapshot-at", SNAPSHOT, "--split", "off", "--cluster", cluster.file]
+    myelin.start("run", myelin.write(MODEL), "--out", "run", "--ticks", 10**7, *options)
+    # By then no holder needs the snapshot's pages itself.
+    myelin.wait_for_saved("run", END)
+    page = min(myelin.folder.glob("data*/*/kept-pages/0/0*"))
+    good = page.read_bytes()
+    damage(page)
+    assert "a page of a snapshot of module pupil is damaged" in myelin("verify", "run", status=1).stdout
+    wait_until(lambda: myelin("verify", "run", status=None).returncode == 0, "verify passes again")
+    myelin("stop", "run")
+    wait_until(lambda: page.exists() and page.read_bytes() == good, "the page is copied again")
