@@ -104,3 +104,8 @@ By the model `cerebellar` now gets two parts and 1.3. Hearing such a link from o
 
 Choosing subrows in vector code, counting degrees in bytes, and taking the gaps of `probability` as whole numbers took the largest area's build from 6.6 to 5.0 s of user time, and a zone's from 3.7 to 3.0.
 The kernel's first touch of the memory takes another 2 s. A miniature that must be followed for 8 s is now 2.8 times smaller: `sleep`'s trial takes 27 s of user time for 46, and its events differ by 0.2%.
+
+## A regression that this brought
+
+A slice counted as too long beside the tick over *all* of the node's threads. So a region that was a thirteenth of its node, in two slices, shared every window, and the full `lab` on one machine took 3.36 s a second
+against 0.1.0's 2.64. It is now measured against the threads that the module can count on. In turn on a loaded machine, 500 ticks took 22 and 24 core-seconds, against 34 and 40 before, and 26 and 27 without any of this page's changes.

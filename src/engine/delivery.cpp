@@ -26,11 +26,13 @@ std::size_t pieces_for(Cost cost, Cost least, unsigned threads) {
 
 }  // namespace
 
-Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices)
+Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices,
+                   unsigned own_threads)
     : channels_(std::move(channels)),
       band_width_(layout.band_width()),
       windows_over_(layout.bands()),
-      slices_(slices.begin(), slices.end()) {
+      slices_(slices.begin(), slices.end()),
+      own_threads_(own_threads) {
   for (std::uint32_t index = 0; InputChannel & channel : channels_.channels()) {
     for (Route& route : channel.routes) {
       inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()),
@@ -218,7 +220,7 @@ void Delivery::choose_shared(Pass& pass) {
                                  : repeats * cost_of_repeating(cost) > cost_of_sharing(window.targets.size());
     for (Cost& slice : slices_under(window)) slice += shared ? 0 : cost / window.slices.size();
   }
-  const Cost longest = std::max(total / threads_, 4 * kWorthAPiece);
+  const Cost longest = std::max(total / std::min(threads_, own_threads_), 4 * kWorthAPiece);
   for (const Window& window : windows_) {
     auto& [first, shared, cost] = pass.windows[window.index];
     shared |= !is_settled(window) && cost > 2 * cost_of_sharing(window.targets.size()) &&

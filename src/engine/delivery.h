@@ -24,8 +24,10 @@ class Delivery {
     std::vector<const PartialSums*> parts;  // of one band, by channel
   };
 
-  // `slices` are ascending runs of whole bands, which together are the own slots.
-  Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices);
+  // `slices` are ascending runs of whole bands, which together are the own slots. Beside the node's other
+  // modules, this one can count on about `own_threads`.
+  Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices,
+           unsigned own_threads);
 
   // As in Engine. For one thread there are no pieces, no window is shared, and that thread must deliver to
   // all bands before the next tick is opened. If the tick `overlaps`, slices may still be at the last.
@@ -107,6 +109,7 @@ class Delivery {
   std::deque<Window> windows_;
   std::vector<std::vector<Window*>> windows_over_;  // each band, the widest first
   std::vector<NeuronRange> slices_;
+  unsigned own_threads_;
   std::vector<Cost> slice_costs_;  // scratch
   std::array<Pass, 2> passes_;
   std::array<std::uint8_t, 2> pass_index_{};  // by the tick's parity

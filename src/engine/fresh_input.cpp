@@ -42,7 +42,7 @@ void FreshInput::add(const Bundle& bundle, std::span<const InputChannels::Origin
 
 void FreshInput::plan_channels() {
   channels_.plan_channels();
-  delivery_.emplace(std::move(channels_), layout_, layout_.cut(1));
+  delivery_.emplace(std::move(channels_), layout_, layout_.cut(1), 1);
 }
 
 void FreshInput::sum(Tick tick) {

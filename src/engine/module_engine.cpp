@@ -54,7 +54,8 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
       fresh_input_(FreshInput::of(model, model.part(module), stimuli_)),
       readout_(model, wiring.modules[module], layout_, groups_, fresh_input_.get()),
-      delivery_(connect(model, wiring, module, options, parallel), layout_, slots_of_slices_),
+      delivery_(connect(model, wiring, module, options, parallel), layout_, slots_of_slices_,
+                std::max(slices_for(options) / 2, 1U)),
       band_digests_(layout_.bands()) {
   MYELIN_CHECK(tick_ >= 0);
   lay_slices(wiring, module, slices_for(options));
