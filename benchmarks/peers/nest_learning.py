@@ -119,7 +119,7 @@ def main() -> None:
             [{}] if base["rule"] == "tsodyks" else [{"delay_is": kind} for kind in ("axonal", "dendritic")]
         )
         for rule in (base | kind for kind in kinds):
-            weight = rule.get("w_max", 100) / 2
+            weight = float(rule.get("w_max", 100)) / 2
             keys = [f"{key} = {value!r}" for key, value in rule.items()]
             if rule["rule"] == "dopamine":
                 keys.append(f"modulator = {{from = 'a.dopamine', delay = {DOPAMINE_DELAY}}}")
