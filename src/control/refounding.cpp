@@ -144,7 +144,9 @@ class Planner {
       run_.nodes = roster_of(generation).nodes;
       const Progress progress = replay(*log, log->position.end).progress();
       const std::pair reached(progress.saved, std::reduce(progress.sealed.begin(), progress.sealed.end()));
-      if (reached < furthest) continue;
+      // A founding that was cut short can leave a log without its list of nodes. It then adds nothing.
+      const bool has_roster = roster_of(generation).generation == generation;
+      if (reached < furthest || (reached == furthest && best != nullptr && !has_roster)) continue;
       furthest = reached;
       best = log;
     }
