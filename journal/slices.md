@@ -106,7 +106,7 @@ Two longer runs on 28 of set 3 had 0.12% and 11.4%, the second mostly in that cu
 
 ### Five minutes
 
-The figures are in [the manual](../docs/performance.md#the-full-lab), whose sets A, B and C are 3, 4 and 5. Set 4 had a ping of 1.6 ms (p90 2.7), and set 5 of 1.6 (3.0).
+Sets 3, 4 and 5 had 3.1, 0.33 and 1.6% of their ticks late, by at most 68, 12 and 16 ms, on 107, 105 and 107 cores, with 99.63, 99.97 and 99.66% of their samples accepted. Set 4 had a ping of 1.6 ms (p90 2.7), and set 5 of 1.6 (3.0).
 
 **One lead is the verdict "too slow".** On set 4, 267 ticks were late in the first 275 s, which is under 0.1%. Then a trailing twin lost its modules, twice, and 708 were late in 25 s, and the record waited 1.4 s.
 The slow copy stops counting at once, its twin must send 20 MB while it alone computes, the three modules went to three machines, and all of it was undone after 10 s and done again. A hand-over that keeps the slow

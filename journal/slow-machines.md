@@ -32,7 +32,8 @@ A trial build logged each copy's lateness, thread time, round trip and stalls fo
 - A machine that lost its modules as too slow got them back after 10 s, and was as slow as before.
 - While one copy trails, its twin is the only one on time. The late spells began when that twin had to send its tails to the substitutes: its round trip rose by 1 to 3 ms, which a loop of reach 9 through it could not afford.
 
-I had blamed the input log's members for sitting on full machines. On set 6 they sat on idle ones with the old rule too, and no late tick was theirs, so that was left alone.
+I had blamed the input log's members for sitting on full machines. On set 6 they sat on idle ones with the old rule too, and no late tick was theirs. On set 11 half of them were, so I
+forced members onto idle machines there. In turn, 25 s each: 27, 10 and 31% late, against 3.0, 0.06 and 5.4%. The two builds had separate trials, so their placements differed too, but there was no gain to keep.
 
 ## Options
 
@@ -48,3 +49,25 @@ The first run's verdict was for saving late, which still takes the old way. With
 Switching them off for good would leave a module with one useful copy for minutes, so I did not.
 
 Not built: replacing a machine for its stalls alone, before it trails. The spares are those that the survey liked least, and an idle machine does not show its stalls.
+
+## Every set
+
+Forty machines of 8 cores, MTU 1,500. Sets 1 to 5 are in [slices](slices.md).
+
+| set | ping, p90, ms | bare run: late | the full `lab`: late; worst, ms |
+|---|---|---|---|
+| 6 | 1.4, 1.8 | 0.05% | 80 s: 0.005%; 1. With verdicts switched off, 80 s: none; 150 s: 0.015%; 5 |
+| 7 | not measured | | 30 s: 0.23%; 8. The others had a slowed machine, above |
+| 8 | 1.6, 2.6 | 0.18% | 20 s each, with reserves: 0.10%; 3, and 0.05%; 2, which had only 99.25% of its samples. Without: 1.6%; 7, and 0.05%; 4 |
+| 9 | 1.7, 3.0 | 0.02% | only the run with a slowed machine |
+| 10 | 1.8, 3.2 | 0.83% | 300 s: 0.75%; 41. Readers and replay equal |
+| 11 | 1.7, 2.5 | 0.55%, with one side 188 ms late | 300 s: 13%; 115, with 80 changes of leader and 98.3% of its samples, so it does not count. I stopped its replay |
+
+Set 11 is the worst so far. I cannot tell how much of that is its hosts, and how much reserves or the pairs in the tree: no older commit ran on it.
+
+The floor is the bare run's. It has no input log and saves nothing, and is itself over 0.1% late within 6 s on three of these five sets.
+
+On set 10, 400 modules had 30% of their ticks late with reserves and 2.4% without, in one run each, and on set 8 13% with. So runs of over 100 modules have none. On two sets of 200 machines of 4 cores they took 1.106 and 1.086 s a second
+by default, which fills 100 machines, 1.54 on 60, and 1.10 and 1.12 on all 200, the last without reserves. The first of those accepted only 72% of its samples. Version 0.1.0 had 3.7% late on other such machines, and was not run on these.
+
+First runs of a model still refuse 1 to 5% of their samples, in gaps of up to 120 ticks. I had blamed the rover's machine, which has just run the trial, but a bare timer there saw no stall of 15 ms during such a run.
