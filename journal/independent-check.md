@@ -443,3 +443,37 @@ Not tried: separate machines, full sizes, sanitizers, and the whole of `tests/fa
 | The rare burst in `splitting_test` has 1% of the ticks | Yes: its assertions are unchanged |
 | The list of promises may name tests from other folders | Yes: it must still name every check and fault test, and any other `test_` name must exist |
 | Failover's gap in saving, 300 ms for 2 s and now for readers too; the wire's fuzzer | Stricter |
+
+## Learning, reserves and pairs
+
+Another model that wrote none of the system checked the changes since 845741c, with clients and scripts of its own, at a load of 20 to 130 on 32 cores.
+It found no wrong answer, no lost data and no hang. Timings were not judged.
+
+In 66 runs on a loopback cluster, a sensor, an actuator client and a reader wrote down what they sent and got. Nodes were killed, paused, slowed, or restarted with old, empty or damaged disks,
+alone, as both holders, or all at once. Six runs ended at the first finding below. Each other record was held against its replay, its gathered copy and the input log, and each module was rebuilt from each holder's disk.
+
+| promise | tried with |
+|---|---|
+| Nothing learnt is lost | all four rules in one module with 16 or 20 pages, whole or in parts; one or two copies; paced, unpaced or in lock-step. The weights equal those of the replay, a gathered copy and two forks |
+| Either disk is enough | 6 crashes of everything with dozens of pages, most in mid-sweep. A resume from each disk alone, or with damaged or swapped pages, gives a calm run's weights |
+| A reserve that is called is a whole copy | a module of 30,000 neurons. `export events` shows its reserve standing in and becoming the substitute. Then its twin or everything is killed |
+| A pair saves only equal digests on two machines | mirrors on 12 to 16 nodes, and 400 seeds of `diverge`. By reading: a relay pairs only blocks that both have reported with equal digests, and the leader checks machines, holders and processes again |
+| Weights follow the equations | 49 random models against a NumPy reference that steps every synapse in every tick. All but one are within 5 × 10⁻⁴ `w_max`. Under `dopamine`, cells at 200 to 300 Hz were 1.7 × 10⁻³ off; the cause was not traced |
+| Static models keep their bits | six models, whole and in parts, against 01a7080 and c06a77d |
+| Earlier runs go on | a finished and a crashed run each of those two and of 845741c: read, verified, forked, resumed and replayed |
+| The simulation | 3,890 fresh seeds, in every mode. None failed |
+
+| finding | outcome |
+|---|---|
+| A snapshot's damaged page failed `verify` for as long as its run was live, since only the snapshot's own file was dropped. Six runs met it | c511084 drops the page too, and it is copied again after the run. Until then that snapshot has one whole copy |
+| One node ended with status 0 while it was being paused and woken | Only a signal ends a node that way, and the sender was not found. The run lost nothing, and 2,669 more pauses did not repeat it |
+
+| changed test | as strict? |
+|---|---|
+| `splitting_test`: five cases have lighter modules or longer delays, and one bound follows the parts' cost | They follow dearer prices. Two are weaker: the faster network that cures a tight loop now takes no time at all, and the steady module has at least as many parts as alone, not exactly 4 |
+| The late run in `growth_test` has 16,000 ticks, not 6,000 | Yes: the limits stand, and its entries are packed now |
+| `NarrowWeights`: small changes are now tested with 26 bits | Stricter for those. No test holds 16-bit weights to keeping changes under their unit |
+| `rebalancer_test` expects another spare | Yes: still exact |
+
+Not tried: separate machines, full sizes, full disks, partitions on real sockets, sanitizers, and `tests/faults`.
+Every script was repeated at 5d4b688, with 7 cluster runs and 680 seeds. After the last change, 8d5e462, 3 more runs and 130 seeds passed.
