@@ -67,6 +67,11 @@ OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickT
     parent = &inherited_;
   if (feed != kNoFeed && run_.feeds[feed].kind == Feed::Kind::kLink) {
     const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - timing.compute_us);
+    // A node that stalls between finishing a tick and sending its frame shows that only in its next tick.
+    if (const Step* next = sent != nullptr ? find(run_.feeds[feed].source, sent->tick + 1) : nullptr;
+        next != nullptr && next->lateness_us > sent->lateness_us + kTickUs &&
+        next->losses.front().cause.kind == Kind::kStall)
+      sent = next;
     // A frame that lay unread while this node was stalled was not held up by its link.
     const OverrunCause stall{Kind::kStall, 0, timing.node};
     const bool lay_unread = sent != nullptr && parent != nullptr && parent->lateness_us > sent->lateness_us &&

@@ -102,6 +102,15 @@ TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotRead) 
   EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
 }
 
+TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotSent) {
+  const Feed& link = run.feeds[run.feeds.into(0).front()];
+  stall = during(1, 100 + link.batch, 101 + link.batch, 200'000, 0);
+  transit = during(0, 100 + link.reach, 101 + link.reach,
+                   201'000 + 1000 * static_cast<std::int32_t>(link.reach), 1000);
+  play();
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
+}
+
 TEST_F(OverrunTracerTest, ASlowModuleIsToBlameEvenWhereItsReceiverIsLater) {
   compute = during(0, 100, 300, 1500, 300);
   transit = during(1, 0, kTicks, 5500, 100);
