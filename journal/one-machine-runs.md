@@ -66,3 +66,5 @@ Whether repairs were slow or something hung is not known.
 | `mammal` | | | 0.610, 0.615, 0.570 | 14.5, 14.3, 13.4 |
 | `cerebellar` | | | 0.571, 0.601, 0.557 | 13.4, 13.9, 13.4 |
 | `sleep` | | | 1.010, 1.092, 1.093 | 19.1, 20.3, 20.4 |
+
+The series of 30 without `--wire` took 289 s with its replay, and none of its failures had a tick over 10 ms late. So the one with `--wire` may only have needed more time; it was not repeated.
