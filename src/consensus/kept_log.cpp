@@ -1,7 +1,5 @@
 #include "consensus/kept_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/errors.h"
 
 namespace myelin {
@@ -49,12 +47,7 @@ void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std:
 
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {
   const LogFile log(folder, salt);
-  consensus::LoadedLog loaded{.damaged = true};
-  try {
-    loaded = log.load(files);
-  } catch (const DiskError& error) {
-    spdlog::warn("{}", error.what());
-  }
+  const consensus::LoadedLog loaded = log.load(files);
   if (!loaded.damaged && !loaded.spoiled) return;
   loaded.state ? log.replace(files, as_copy(*loaded.state)) : files.remove(log.path());
   files.remove(log.kept_path());

@@ -16,7 +16,7 @@ void keep_log(Files& files, const std::string& folder, Digest salt, ByteView fil
 
 // For entries that the disk has, and that the caller knows to be committed.
 void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std::int64_t entries);
-// Leaves of a damaged log what can be read. No member may have it open.
+// Leaves of a damaged log what is intact. No member may have it open. A read that fails changes nothing.
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
 // For a member that has just stored `state` whole. Otherwise every restart would find damage, and nobody
 // could vouch for it.
