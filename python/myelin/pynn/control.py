@@ -15,6 +15,7 @@ from .blocks import Selection, block_of, write
 from .electrodes import CurrentSource
 from .history import History
 from .models import StaticSynapse
+from .poisson import is_too_fast_for_spikes
 from .populations import Population
 from .projections import Projection
 from .segment import Segment
@@ -119,9 +120,17 @@ def to_model() -> Model:
     for source in state.all(CurrentSource):
         if source.targets and not isinstance(source.waveform(), Steps):
             raise NotImplementedError(f"a model has no {type(source).__name__}: use a sensor in its place")
-    history = History()
+    history = History(may_be_drive=is_too_fast_for_spikes)
     history.note_present()
-    return translate(history, 0, recorded)[0]
+    # A drive leaves cells that are silent and reach nothing. Renamed, they cannot be given a sensor by mistake.
+    names = {source: source.name for source in history.epochs[0].drives}
+    try:
+        for source in names:
+            source.name = source.name[-88:] + "_as_stimulus"  # within 100 characters
+        return translate(history, 0, [each for each in recorded if each not in names])[0]
+    finally:
+        for source, name in names.items():
+            source.name = name
 
 
 run, run_until = common.build_run(SimpleNamespace(state=_clock))

@@ -4,6 +4,7 @@ The changes reach the run as interventions. They are kept because a run that is 
 anew, to the same bits.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -35,7 +36,8 @@ class Epoch:
 
 
 class History:
-    def __init__(self) -> None:
+    def __init__(self, may_be_drive: Callable[[Population], bool] = lambda _: True) -> None:
+        self._may_be_drive = may_be_drive
         self.epochs: list[Epoch] = []
         self.initial: dict[Population, dict[str, Floats]] = {}
         self.drive_projections: dict[Population, Projection] = {}
@@ -47,7 +49,9 @@ class History:
             self.epochs.pop()
         last = self.epochs[-1] if self.epochs else None
         if last is None:
-            self.drive_projections = poisson_drives()
+            self.drive_projections = {
+                source: each for source, each in poisson_drives().items() if self._may_be_drive(source)
+            }
             self.initial = {
                 each: {name: each.initial(name) for name in VARIABLES if name in each.initial_values}
                 for each in populations

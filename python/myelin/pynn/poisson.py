@@ -45,6 +45,10 @@ def poisson_drives() -> dict[Population, Projection]:
     }
 
 
+def is_too_fast_for_spikes(source: Population) -> bool:
+    return bool(source.parameters["rate"].max() > _NEARLY_POISSON_HZ)
+
+
 def drives_now(
     sources: Iterable[Population], before: dict[Population, Drive] | None
 ) -> dict[Population, Drive]:
