@@ -14,7 +14,7 @@ HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
 HWY_NOINLINE void fill(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count) {
-  Generator(key, counter).fill(0, 0, words, count);
+  if (count > 0) Generator(key, counter).fill(0, 0, words, count);  // which writes at least a vector
 }
 
 inline Quad counter_of(std::uint32_t index, std::uint32_t draw, Tick tick) {

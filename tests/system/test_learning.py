@@ -199,3 +199,26 @@ def test_a_model_too_large_for_the_trial_is_shrunk_with_its_modulators(myelin):
     large = MODEL.replace("size = 64", "size = 64_000").replace('"all_to_all"', "{ fixed_indegree = 64 }")
     for text in (large, large.replace('{ from = "olive", delay = 2 }', '{ sensor = "reward" }') + level):
         assert "plastic) in 4 projections" in myelin("check", myelin.write(text), status=None).stdout
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_sparse_weights_onto_a_wide_population_can_be_read(myelin, seed):
+    """Most sources have no synapse in some of the strips."""
+    model = f"""
+        seed = {seed}
+        [[module]]
+        name = "eye"
+        population = [{{ name = "on", size = 1000, cell = "SpikeSourcePoisson", params = {{ rate = 20 }} }}]
+        [[module]]
+        name = "cortex"
+        population = [{{ name = "exc", size = 200000, cell = "IF_curr_exp" }}]
+        [[projection]]
+        from = "eye"
+        to = "cortex"
+        connect = {{ fixed_outdegree = 3 }}
+        weight = 0.1
+        delay = 2
+        plasticity = {{ rule = "stdp", w_max = 0.2, delay_is = "axonal" }}
+    """
+    myelin.run(myelin.write(model), "run", 64, "--threads", 1, "--copies", 1)
+    assert len(myelin.rows("run", "synapses")) == 3000
