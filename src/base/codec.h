@@ -1,8 +1,9 @@
 // MessagePack for structs that list their members with MYELIN_FIELDS. Slow to compile: keep it out of
 // headers.
 //
-// A struct is an array of its members; members missing from the end keep their defaults. A variant is
-// [index, value], an enum its number, and a vector of numbers their little-endian bytes.
+// A struct is an array of its members; members missing from the end keep their defaults, and unknown ones
+// are refused. A variant is [index, value], an enum its number, and a vector of numbers their little-endian
+// bytes.
 #pragma once
 
 #include <array>
@@ -100,6 +101,8 @@ void read(const msgpack::object& in, T& value) {
     read(in, members);
   } else if constexpr (kIs<T, std::tuple> || kIs<T, std::pair>) {
     const auto given = elements(in);
+    // Without them the rest could mean something else, as a projection does without its plasticity.
+    if (given.size() > std::tuple_size_v<T>) throw DecodeError("the data has fields of a later release");
     [[maybe_unused]] std::size_t next = 0;
     std::apply(
         [&](auto&... members) { ((next < given.size() ? read(given[next++], members) : void()), ...); },

@@ -11,6 +11,7 @@
 #include "client/key_file.h"
 #include "client/present_cluster.h"
 #include "platform/posix/posix_files.h"
+#include "platform/record_file.h"
 
 namespace myelin {
 namespace {
@@ -125,7 +126,9 @@ std::vector<std::string> RunFolder::damaged_setups() const {
 }
 
 void RunFolder::mend_setups() const {
-  if (!damaged_setups().empty()) write_setups(path_, *setup_);
+  const Bytes header = file_header(FileKind::kSetup, 0);
+  if (!damaged_setups().empty() || open_files(path_)->read_part(run_file::kSetup, 0, header.size()) != header)
+    write_setups(path_, *setup_);
 }
 
 void RunFolder::write_manifest(RunManifest manifest) {

@@ -68,7 +68,8 @@ class RunFolder {
   bool gathered() const { return manifest_.options.contains(kGatheredOption); }
   // A line for each of the folder's two copies of the setup that cannot be read.
   std::vector<std::string> damaged_setups() const;
-  // Writes both again, if either is damaged.
+  // Writes both again if either is damaged, or in an earlier format: the release that wrote them must then
+  // refuse the run, which is about to get files that it cannot read.
   void mend_setups() const;
   void write_manifest(RunManifest manifest);
   void reread_manifest();

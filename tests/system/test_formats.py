@@ -6,11 +6,11 @@ import tarfile
 
 import pytest
 from harness import REPOSITORY
-from make_stored_run import TICKS, reading
+from make_stored_run import SNAPSHOT, TICKS, reading
 
 FIXTURES = REPOSITORY / "tests" / "fixtures"
-EVERY_FORMAT = ["format-1", "format-2"]  # the second has a module in parts
-PRESENT_NUMERICS = ["format-1", "format-2"]
+# The second has a module in parts. The third has pages, packed samples, interventions and a snapshot.
+EVERY_FORMAT = ["format-1", "format-2", "format-2-learning"]
 
 
 def unpack(name, folder):
@@ -33,7 +33,7 @@ def test_a_stored_run_opens_whole(myelin, program, tmp_path, name):
     assert f"ok: {TICKS} saved ticks" in myelin("verify", "run").stdout
 
 
-@pytest.mark.parametrize("name", PRESENT_NUMERICS)
+@pytest.mark.parametrize("name", EVERY_FORMAT)
 def test_a_stored_run_is_computed_the_same_and_goes_on(myelin, tmp_path, name):
     expected = unpack(name, tmp_path)
     assert "rebuilt" in myelin("verify", "run", "--rebuild").stdout
@@ -44,6 +44,30 @@ def test_a_stored_run_is_computed_the_same_and_goes_on(myelin, tmp_path, name):
     myelin("replay", "run", "--out", "again")
     assert myelin.digest("again") == myelin.digest("run")
     assert myelin.export("again", "probes") == myelin.export("run", "probes")
+    assert myelin.export("again", "synapses") == myelin.export("run", "synapses")
+
+
+@pytest.mark.parametrize("name", EVERY_FORMAT)
+def test_a_stored_run_is_forked_to_its_own_bits(myelin, tmp_path, name):
+    unpack(name, tmp_path)
+    at = SNAPSHOT + 40
+    myelin("fork", "run", "--out", "fork", "--at", at, "--ticks", at + 64, "--pace", "off")
+    assert myelin("digest", "fork", "--to", at).stdout == myelin("digest", "run", "--to", at).stdout
+    assert myelin.export("fork", "synapses", "--at", at) == myelin.export("run", "synapses", "--at", at)
+    myelin("verify", "fork", "--rebuild")
+
+
+def formats_of(*files):
+    return {int.from_bytes(file.read_bytes()[4:6], "little") for file in files}
+
+
+def test_a_new_or_resumed_run_is_in_a_format_that_earlier_programs_refuse(myelin, tmp_path):
+    """They read formats 1 and 2, and the oldest of them take a run that learns for a static one."""
+    unpack("format-2-learning", tmp_path)
+    myelin("keygen", "run/key")
+    myelin("resume", "run", "--ticks", TICKS + 100)
+    myelin.run("run/model.toml", "new", 64)
+    assert formats_of(*tmp_path.glob("*/setup*"), *tmp_path.glob("new/nodes/*/*/setup")) == {3}
 
 
 @pytest.mark.parametrize("node", range(3))

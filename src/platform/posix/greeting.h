@@ -7,10 +7,11 @@
 
 namespace myelin::posix {
 
-inline constexpr std::uint32_t kTransportVersion = 2;
+inline constexpr std::uint32_t kTransportVersion = 3;
 inline constexpr std::size_t kMaxGreetingBytes = 256;
 
 // Each side numbers the nodes by its own cluster file, so only the names say who is who.
+// Every release must be able to read this, so it takes no more fields.
 struct Greeting {
   std::uint32_t version = kTransportVersion;
   NodeId from = kNoNode;  // kNoNode is a client
@@ -20,7 +21,10 @@ struct Greeting {
   std::uint64_t serial = 0;       // rises with each greeting of an incarnation
   std::string from_name;
   std::string to_name;
-  MYELIN_FIELDS(version, from, to, channel, incarnation, serial, from_name, to_name)
+  std::string release = MYELIN_VERSION;
+  MYELIN_FIELDS(version, from, to, channel, incarnation, serial, from_name, to_name, release)
+
+  bool is_of_this_release() const { return version == kTransportVersion && release == MYELIN_VERSION; }
 };
 
 }  // namespace myelin::posix

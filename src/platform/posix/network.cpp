@@ -113,7 +113,7 @@ void Network::impair_links(const LinkConditions& conditions) {
 void Network::answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting) {
   const bool from_client = greeting.from == kNoNode;
   const auto caller = std::ranges::find(addresses_, greeting.from_name, &Address::name);
-  if (greeting.version != kTransportVersion || greeting.to_name != station_.name ||
+  if (!greeting.is_of_this_release() || greeting.to_name != station_.name ||
       (!from_client && caller == addresses_.end())) {
     // The caller explains the mismatch.
     connection->greet(station_.greeting(kNoNode, {}, greeting.channel));

@@ -65,9 +65,9 @@ TEST(Codec, WritesTheDocumentedBytes) {
   EXPECT_EQ(encode(value), (Bytes{0x93, 0x92, 1, 7, 1, 0xc4, 2, 2, 1}));
 }
 
-TEST(Codec, MissingMembersKeepTheirDefaultsAndNewOnesAreIgnored) {
+TEST(Codec, MissingMembersKeepTheirDefaultsAndUnknownOnesAreRefused) {
   EXPECT_EQ(decode<Inner>(encode(std::tuple(std::string("old")))), (Inner{"old", 0.5}));
-  EXPECT_EQ(decode<Inner>(encode(std::tuple(std::string("new"), 2.5, true))), (Inner{"new", 2.5}));
+  EXPECT_THROW(decode<Inner>(encode(std::tuple(std::string("new"), 2.5, true))), DecodeError);
 }
 
 TEST(Codec, RefusesWrongTypesAndRanges) {

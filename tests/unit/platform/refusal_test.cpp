@@ -116,7 +116,10 @@ TEST_F(Refusal, IdleSocketsDoNotLockOutACallerWithTheKey) {
 TEST_F(Refusal, BadGreetings) {
   for (const Bytes& greeting :
        {text("hello"), Bytes(posix::kMaxGreetingBytes + 1),
-        encode(Greeting{.version = 3, .from = 1, .from_name = "1", .to_name = "0"}),
+        encode(
+            Greeting{.version = posix::kTransportVersion + 1, .from = 1, .from_name = "1", .to_name = "0"}),
+        encode(Greeting{.from = 1, .from_name = "1", .to_name = "0", .release = "9.9.9"}),
+        encode(std::tuple(2, 1, 0, 0, 0, 0, std::string("1"), std::string("0"))),  // as 0.1.0 greets
         encode(Greeting{.from = 0, .from_name = "0", .to_name = "0"}),
         encode(Greeting{.from = 1, .from_name = "3", .to_name = "0"}),
         encode(Greeting{.from = 1, .channel = Channel{3}, .from_name = "1", .to_name = "0"})}) {
