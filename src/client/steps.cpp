@@ -22,7 +22,25 @@ bool is_awaited(const Setup& setup, std::uint32_t sensor) {
   return !setup.model.sensors[sensor].takes_interventions() || setup.model.sensors[0].takes_interventions();
 }
 
+bool is_logged(const std::optional<msg::Answer>& answer) {
+  return answer && (answer->outcome == Outcome::kAccepted || answer->outcome == Outcome::kLate);
+}
+
+// It may be in the input log, or not.
+bool is_in_doubt(const std::optional<msg::Answer>& answer) {
+  return !answer || (!is_logged(answer) && answer->outcome != Outcome::kError);
+}
+
 bool has_samples(const Steps::Supply& supply) { return supply.same || !supply.each.empty(); }
+
+// Empty if there is none.
+std::string loss_of(const Sensor& sensor, Tick tick, const std::optional<msg::Answer>& answer) {
+  if (answer && answer->outcome == Outcome::kAccepted) return {};
+  std::string cause = answer ? answer->error : "the run ended before the input log answered";
+  if (cause.empty()) cause = "another connection stepped at the same time";
+  return fmt::format("the step {} its sample for tick {} of sensor {}: {}",
+                     is_in_doubt(answer) ? "may have lost" : "lost", tick, sensor.name, cause);
+}
 
 }  // namespace
 
@@ -179,9 +197,10 @@ void Steps::send(Offer call) {
   const bool seals = !setup_.model.sensors[sensor].takes_interventions() || call.offer.kind == Kind::kNothing;
   const auto answered = [this, sensor, seals, place = unanswered_.insert(call.offer.sample.tick),
                          done = std::move(call.done)](const std::optional<msg::Answer>& answer) {
+    const Tick tick = *place;
     unanswered_.erase(place);
-    if (seals && answer && answer->outcome != Outcome::kError)
-      inputs_[sensor].sealed = std::max(inputs_[sensor].sealed, answer->tick + 1);
+    if (seals && is_logged(answer)) inputs_[sensor].sealed = std::max(inputs_[sensor].sealed, tick + 1);
+    if (is_in_doubt(answer) && tick >= begin_) in_doubt_ = std::min(in_doubt_, tick);
     done(answer);
   };
   client_.sensor(sensor).offer(std::move(call.offer), answered);
@@ -222,13 +241,10 @@ void Steps::offer_more() {
       if (!is_awaited(setup_, sensor) || input.supply.elsewhere || input.has(offered_)) continue;
       msg::Offer offer = next_offer(sensor);
       const std::size_t values = offer.sample.values.size();
-      const auto answered = [this, sensor, values](const std::optional<msg::Answer>& answer) {
+      const auto answered = [this, sensor, values,
+                             tick = offered_](const std::optional<msg::Answer>& answer) {
         values_under_way_ -= values;
-        if (!answer || answer->outcome == Outcome::kAccepted || !loss_.empty()) return;
-        loss_ = fmt::format(
-            "the step lost its sample for tick {} of sensor {}: {}", answer->tick,
-            setup_.model.sensors[sensor].name,
-            answer->error.empty() ? "another connection stepped at the same time" : answer->error);
+        if (loss_.empty()) loss_ = loss_of(setup_.model.sensors[sensor], tick, answer);
       };
       values_under_way_ += values;
       input.add(offered_);
@@ -272,6 +288,7 @@ Nanos Steps::advance(Nanos now) {
       loss_ = "the run was stopped during the step";
     placed_ = false;
     stepped_.reset();
+    in_doubt_ = kNoEnd;
     offered_ = end_;
   }
   do {
@@ -288,25 +305,35 @@ void Steps::watch_saving() {
 }
 
 bool Steps::saved() const {
-  const bool answered = under_way_ || unconfirmed_end_ < end_ || supplied();
-  return (saved_ >= stepped_.value_or(0) && answered) || client_.cluster().ended();
+  if (!under_way_ && !answered_before(unconfirmed_end_)) return false;
+  return saved_ >= stepped_.value_or(0) || client_.cluster().ended();
 }
 
 void Steps::report_loss() {
   if (!under_way_ && unconfirmed_end_ > 0 && !loss_.empty()) throw RunError(std::exchange(loss_, {}));
 }
 
+bool Steps::answered_before(Tick tick) const { return unanswered_.empty() || *unanswered_.begin() >= tick; }
+
 bool Steps::supplied() const {
   const auto waits = [&](const Input& input) {
     return !input.early.empty() && input.early.begin()->first < end_;
   };
-  return offered_ == end_ && (unanswered_.empty() || *unanswered_.begin() >= end_) &&
-         std::ranges::none_of(inputs_, waits);
+  return offered_ == end_ && answered_before(end_) && std::ranges::none_of(inputs_, waits);
+}
+
+// Actuator values prove nothing, since the brain computes a sensor's delay ahead of its input.
+bool Steps::sealed() const {
+  for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor) {
+    const Input& input = inputs_[sensor];
+    if (is_awaited(setup_, sensor) && !input.supply.elsewhere && input.sealed < end_) return false;
+  }
+  return true;
 }
 
 bool Steps::complete() const {
   const auto at_end = [&](const ActuatorValue& value) { return value.tick + 1 == end_; };
-  return (confirm_ ? supplied() : offered_ == end_) &&
+  return (confirm_ ? supplied() && sealed() : offered_ == end_) &&
          (actuators_.empty() ? saved_ >= end_ : std::ranges::all_of(newest_, at_end));
 }
 
@@ -327,6 +354,10 @@ Steps::Values Steps::take() {
                        : progress.failure);
   }
   if (!loss.empty()) throw RunError(loss);
+  if (in_doubt_ < end_) {
+    throw RunError(fmt::format("the input log may lack what was sent for tick {}: it has not answered",
+                               std::exchange(in_doubt_, kNoEnd)));
+  }
   Values values;
   for (const ActuatorValue& value : newest_) values.push_back(value.values);
   return values;

@@ -83,7 +83,9 @@ class Steps {
   void offer_more();
   void collect();
   Nanos watch_leader(Nanos now);
+  bool answered_before(Tick tick) const;
   bool supplied() const;
+  bool sealed() const;
   bool complete() const;
 
   const Setup& setup_;
@@ -103,6 +105,7 @@ class Steps {
   Tick offered_ = 0;
   Tick end_ = 0;
   Tick unconfirmed_end_ = 0;  // of the last step that did not wait for its answers
+  Tick in_doubt_ = kNoEnd;    // the first for which the log may or may not have an input
   std::optional<Tick> stepped_;
 
   bool under_way_ = false;
