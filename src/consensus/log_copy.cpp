@@ -1,5 +1,8 @@
 #include "consensus/log_copy.h"
 
+#include <fmt/core.h>
+
+#include "base/hash.h"
 #include "consensus/log_file.h"
 
 namespace myelin {
@@ -11,6 +14,14 @@ constexpr unsigned kEpochBits = 32;
 void remove_all_but(Files& files, const std::string& folder, const std::string& kept) {
   for (const std::string& name : files.list(folder)) {
     if (const std::string path = (folder + "/").append(name); path != kept) files.remove(path);
+  }
+}
+
+// Under names that differ for different content, so that nothing is ever replaced there.
+void copy_aside(Files& files, const std::string& folder) {
+  for (const std::string& name : files.list(folder)) {
+    const Bytes file = files.read((folder + "/").append(name));
+    files.replace(fmt::format("{}-earlier/{:016x}-{}", folder, hash(file, 0), name), file);
   }
 }
 
@@ -39,10 +50,14 @@ void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log)
                                .standing = consensus::Standing::kVoter,
                                .commit = whole.end()};
   const consensus::LogFile file(folder, salt);
+  copy_aside(files, folder);
   file.replace(files, {marks, std::move(whole)});
   remove_all_but(files, folder, file.path());
 }
 
-void discard_log(Files& files, const std::string& folder) { remove_all_but(files, folder, {}); }
+void set_log_aside(Files& files, const std::string& folder) {
+  copy_aside(files, folder);
+  remove_all_but(files, folder, {});
+}
 
 }  // namespace myelin

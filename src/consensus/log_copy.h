@@ -19,8 +19,9 @@ struct LogCopy {
 
 // These throw DiskError. Nothing if the disk has no log.
 std::optional<LogCopy> read_log_copy(Files& files, const std::string& folder, Digest salt);
-// Makes this the disk's log, with every entry committed.
+// Makes this the disk's log, with every entry committed. The one that it had is set aside.
 void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log);
-void discard_log(Files& files, const std::string& folder);
+// Moves its files to the folder `FOLDER-earlier`, where they stay until the run is deleted.
+void set_log_aside(Files& files, const std::string& folder);
 
 }  // namespace myelin

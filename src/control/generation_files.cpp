@@ -71,7 +71,7 @@ void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
   const auto log = log_of(files, run);
   if (log) check_not_superseded(log->generation, roster.generation);
   store_roster(files, run, roster);
-  if (log && log->generation < roster.generation) discard_log(files, layout::input_log(run));
+  if (log && log->generation < roster.generation) set_log_aside(files, layout::input_log(run));
 }
 
 bool has_other_generation(Files& files, const Setup& setup) {

@@ -11,7 +11,7 @@ msg::Holdings read_holdings(Files& files, RunId run);
 
 // The rest throw RunError. This one changes nothing if the disk has that generation already.
 void seed_member(Files& files, RunId run, const msg::Refound& order);
-// For a generation whose members all have its log: drops what the disk has of earlier ones.
+// For a generation whose members all have its log: sets aside what the disk has of earlier ones.
 void enter_generation(Files& files, RunId run, const msg::Roster& roster);
 // Whether the disk's log is not of this setup's generation. It must then not vote.
 bool has_other_generation(Files& files, const Setup& setup);
