@@ -65,7 +65,7 @@ void Refounder::receive(Peer from, ByteView message) {
 }
 
 void Refounder::seed() {
-  const auto name_of = [&](NodeId member) { return plan_->roster.nodes[member].name; };
+  const auto name_of = [&](NodeId member) { return plan_->order->roster.nodes[member].name; };
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < holdings_.size(); ++node) {
     if (holdings_[node] && std::ranges::count(plan_->end.members, setup_.nodes[node].name, name_of) > 0)
@@ -87,7 +87,11 @@ void Refounder::decide() {
   const Step finished = std::exchange(step_, Step::kDone);
   const auto running = [](const auto& holdings) { return holdings && holdings->running; };
   if (finished == Step::kDismiss || !failure_.empty()) return;
-  if (finished == Step::kSeed) return intent_ == Intent::kStop ? dismiss() : void();
+  if (finished == Step::kSeed) {
+    plan_->roster = plan_->order->roster;
+    return intent_ == Intent::kStop ? dismiss() : void();
+  }
+  plan_.reset();
   if (std::ranges::any_of(holdings_, running))
     return intent_ == Intent::kStop ? ask_all(Step::kLeave) : void();
   plan_ = plan_refounding(setup_, holdings_, intent_, host_.random());

@@ -140,7 +140,7 @@ void RunFolder::write_manifest(RunManifest manifest) {
 }
 
 void RunFolder::adopt(const msg::Roster& roster) {
-  if (roster.generation == setup_->generation) return;
+  if (roster.generation <= setup_->generation) return;
   Setup setup = *setup_;
   setup.generation = roster.generation;
   setup.nodes = roster.nodes;

@@ -75,7 +75,7 @@ class RunFolder {
   void reread_manifest();
   // With the ports, processes and end of the run's latest start, unless the folder is gone.
   RunFolder as_it_is_now() const;
-  // Stores the nodes that the run has now, if they are of another generation, and opens the folder again.
+  // Stores the nodes that the run has now, if they are of a later generation, and opens the folder again.
   void adopt(const msg::Roster& roster);
 
   // Whether writing that file would harm the run.

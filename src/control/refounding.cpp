@@ -73,9 +73,8 @@ class Planner {
     if (!place.moves.empty()) append(place);
     if (intent == Intent::kStop && !ledger.progress().over()) append(entry::Stop{});
     log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
-    plan.roster = {log.generation, run_.nodes};
-    plan.order = {plan.roster, encode(log)};
-    plan.end = {ledger.progress(), ledger.placement(), log.members, plan.roster};
+    plan.order = {{log.generation, run_.nodes}, encode(log)};
+    plan.end = {ledger.progress(), ledger.placement(), log.members, plan.order->roster};
     return plan;
   }
 

@@ -9,7 +9,7 @@ namespace myelin {
 enum class Intent : std::uint8_t { kResume, kStop };
 
 struct Refounding {
-  msg::Roster roster;                 // to go on with, also if nothing is founded
+  msg::Roster roster;                 // that the nodes have, which is the order's only once it is carried out
   std::optional<msg::Refound> order;  // for each of end.members that answers
   // For a stop: how the run ends. Without an order the log stays as it is, since silent members may have
   // more.

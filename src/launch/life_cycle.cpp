@@ -91,7 +91,7 @@ Stopped stop_on_disks(RunFolder& folder) {
   if (plan.order) {
     for (const NodeId member : plan.end.members) seed_member(*disks[member], run, *plan.order);
   }
-  folder.adopt(plan.roster);
+  if (plan.order) folder.adopt(plan.order->roster);
   for (const auto& disk : disks) dismiss(*disk, run, plan.end);
   return stopped_as(plan);
 }
