@@ -40,11 +40,14 @@ class Cluster:
             text += f'\n[[node]]\nname = "n{index}"\naddress = "{host}:{port}"\nthreads = 1\n'
         return self.myelin.write(text, file)
 
+    def launch(self, index, myelin):
+        arguments = ["--cluster", self.file, "--name", f"n{index}", "--data", f"data{index}"]
+        self.nodes[index] = myelin.start("node", *arguments)
+
     def start(self, *indices):
         """Starts these nodes, or all, and waits until they listen."""
         for index in indices or self.listed:
-            arguments = ["--cluster", self.file, "--name", f"n{index}", "--data", f"data{index}"]
-            self.nodes[index] = self.myelin.start("node", *arguments)
+            self.launch(index, self.myelin)
         for node in self.nodes.values():
             node.wait_for("listens")
         return self

@@ -1,0 +1,64 @@
+"""A cluster, with what happens to one over the years."""
+
+import shutil
+import signal
+
+from cluster import Cluster
+from commands import status_if_any
+from harness import PATIENCE_S, wait_until
+
+ON_CLUSTER = ("--cluster", "cluster.toml")
+
+
+def index_of(node):
+    """Of an entry in a status's "nodes"."""
+    return int(node["name"].removeprefix("n"))
+
+
+class Lab(Cluster):
+    def data(self, index):
+        return self.myelin.folder / f"data{index}"
+
+    def input_log(self, index):
+        (file,) = self.data(index).glob("*/input-log/input.log")
+        return file
+
+    def relist(self, *indices):
+        self.listed = list(indices)
+        self.write(self.file, "cluster.key")
+
+    def others(self, *indices):
+        return [index for index in self.listed if index not in indices]
+
+    def signal(self, number, *indices):
+        for index in indices or self.nodes:
+            self.nodes[index].signal(number)
+
+    def shut_down(self):
+        self.signal(signal.SIGTERM)
+        while self.nodes:
+            self.nodes.popitem()[1].process.wait(PATIENCE_S)
+
+    def cut_power(self):
+        """Of the nodes and of every command."""
+        self.myelin.end_all()
+        self.nodes.clear()
+
+    def lose_disk(self, index):
+        shutil.rmtree(self.data(index))
+
+    def replace_disk(self, index):
+        self.kill(index)
+        self.lose_disk(index)
+        self.start(index)
+
+    def with_role(self, run, role):
+        nodes = status_if_any(self.myelin, run).get("nodes", [])
+        return [index_of(node) for node in nodes if role in node["roles"]]
+
+    def leader(self, run):
+        return wait_until(lambda: self.with_role(run, "input_leader"), "the input log has a leader")[0]
+
+    def holders(self, run):
+        nodes = status_if_any(self.myelin, run).get("nodes", [])
+        return sorted(index_of(node) for node in nodes if node["modules"])
