@@ -4,6 +4,7 @@ import copy
 import json
 import shlex
 import subprocess
+import sys
 import threading
 import time
 import uuid
@@ -12,6 +13,7 @@ from concurrent.futures import Future
 from harness import PATIENCE_S, SLOWDOWN, wait_until
 
 QUICK = ("--pace", "off", "--threads", 1)
+WHOLE = ("--split", "off")
 ENDLESS = 10**8  # ticks
 
 
@@ -108,3 +110,13 @@ def in_background(function, *arguments):
 
     threading.Thread(target=call, daemon=True).start()
     return future
+
+
+def status_and_peak_mb(cli, *arguments):
+    """A small process stands between, since a child's peak includes that of the process that forked it."""
+    measure = (
+        "import resource, subprocess, sys;"
+        "status = subprocess.call(sys.argv[1:], stdout=subprocess.DEVNULL);"
+        "print(status, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1000)"
+    )
+    return tuple(map(int, under(cli, sys.executable, "-c", measure)(*arguments).stdout.split()))

@@ -35,7 +35,6 @@ from stale_nodes import (
 from verdict import BrokenPromise, promise
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="`stop` writes a generation that no node has")
 def test_stop_of_an_ended_run_does_not_spoil_a_later_resume(cli):
     lab = Lab(cli).start()
     for run in ("first", "second"):
@@ -56,7 +55,6 @@ def test_stop_of_an_ended_run_does_not_spoil_a_later_resume(cli):
         assert after == before
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="`stop` writes a generation that no node has")
 def test_resume_through_a_stopped_copy_keeps_a_live_runs_log(cli):
     Lab(cli).start()
     for run in ("first", "later"):

@@ -185,9 +185,6 @@ def test_a_gather_through_a_copied_folder_can_be_read(cli):
     expect_gathered_or_refused(cli, "second")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="`stop` writes an old list of nodes into the folder"
-)
 def test_a_stop_that_reaches_only_a_stale_node_does_not_spoil_gather(cli):
     lab = Lab(cli, 4)
     lab.relist(0, 1, 2)
