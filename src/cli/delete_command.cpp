@@ -78,7 +78,7 @@ void delete_by_folder(const Arguments& arguments) {
       if (folder.any_node_running()) refuse_in_progress(arguments);
       confirm(arguments, " and its record");
     }
-    for (const fs::path& link : remove_own_files(folder))
+    for (const fs::path& link : OwnFiles(setup, folder.manifest()).remove_from(folder.path()))
       fmt::print(stderr, "{} is a link, so it stays with what it leads to\n", link.string());
   }
   fs::remove(folder.path() / kLockFile);

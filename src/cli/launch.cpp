@@ -3,20 +3,24 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <iostream>
 #include <random>
 #include <set>
 
 #include "base/errors.h"
 #include "base/text.h"
+#include "cli/own_files.h"
 #include "cli/planning.h"
 #include "client/archive_survey.h"
 #include "client/fork_facts.h"
+#include "client/roll_call.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
+#include "launch/known_clusters.h"
+#include "launch/received_folder.h"
 #include "launch/remote_nodes.h"
 #include "launch/supervisor.h"
-#include "model/toml_field.h"
 #include "model/wording.h"
 #include "platform/posix/posix_files.h"
 #include "rover/rover.h"
@@ -114,13 +118,19 @@ RunManifest manifest_for(const Setup& setup, const LaunchOptions& options, const
 // Takes away a run that never started, so that the same command can be tried again.
 class Undo {
  public:
-  Undo(fs::path folder, bool existed) : folder_(std::move(folder)), existed_(existed) {}
+  Undo(fs::path folder, bool existed, OwnFiles files)
+      : folder_(std::move(folder)), existed_(existed), files_(std::move(files)) {}
   Undo(const Undo&) = delete;
   ~Undo() {
     if (keep) return;
-    if (on_nodes) on_nodes();
+    try {
+      if (on_nodes) on_nodes();
+      files_.remove_from(folder_);
+    } catch (const std::exception& error) {
+      std::cerr << "some of the run's files stay: " << error.what() << '\n';
+    }
     std::error_code ignored;
-    for (const auto& entry : fs::directory_iterator(folder_, ignored)) fs::remove_all(entry, ignored);
+    fs::remove(folder_ / kLockFile, ignored);
     if (!existed_) fs::remove(folder_, ignored);
   }
 
@@ -130,6 +140,7 @@ class Undo {
  private:
   fs::path folder_;
   bool existed_;
+  OwnFiles files_;
 };
 
 }  // namespace
@@ -151,8 +162,8 @@ void check_numerics(const RunFolder& folder) {
 }
 
 std::string model_text_of(const RunFolder& folder) {
-  const fs::path copy = folder.path() / run_file::kModel;
-  return exists(copy) ? read_toml_text(copy) : "";
+  const Bytes text = read_to_pass_on(folder, run_file::kModel).value_or(Bytes());
+  return {text.begin(), text.end()};
 }
 
 Tick end_after(Tick first_tick, Tick ticks) {
@@ -176,6 +187,20 @@ std::vector<Tick> snapshot_blocks(const LaunchOptions& options, Tick least) {
 void start_absent_nodes(const ClusterFile& cluster) {
   for (const std::string& failure : start_nodes(cluster)) fmt::print(stderr, "{}\n", failure);
   if (interrupted()) throw RunError("stopped before the run began");
+}
+
+// A cluster file that has moved does not keep the run from nodes that are up.
+void start_nodes_again(const RunFolder& folder) {
+  const fs::path file = folder.manifest().cluster_file();
+  if (folder.manifest().local || !exists(file)) return;
+  const ClusterFile cluster = read_cluster_file(file);
+  if (!cluster.can_launch()) return;
+  if (is_known_cluster(cluster)) return start_absent_nodes(cluster);
+  if (!cluster.key.empty() && std::ranges::all_of(call_roll(cluster), &Presence::up)) return;
+  fmt::print(stderr,
+             "no node is started, since only the run's folder names the launch template in {}. If you trust "
+             "that file, give it to `myelin cluster up` once\n",
+             file.string());
 }
 
 bool launch(Model model, std::string_view model_text, const LaunchOptions& options, const Lineage& lineage) {
@@ -210,7 +235,10 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   const RunClaim claim(options.out);
   // Another command may have made a whole run here while this one was planning.
   if (RunFolder::holds_run(options.out)) check_folder(options.out);
-  Undo undo(options.out, existed);
+  const OwnFiles own_files(setup, manifest);
+  own_files.check_absent_from(options.out);
+  Undo undo(options.out, existed, own_files);
+  open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   if (forks_on_cluster) {
     undo.on_nodes = [&cluster, id = setup.id] { ArchiveSurvey(cluster.nodes, cluster.key).erase(id); };
     lineage.inherit(setup, remote_disks(addresses_of(cluster.nodes), cluster.key));
@@ -225,7 +253,6 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
       plan();
     }
   }
-  open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   const Tick end = setup.options.end;
   Supervisor supervisor(RunFolder::create(options.out, std::move(setup), manifest), Supervisor::Mode::kFound,
                         end);

@@ -16,6 +16,8 @@ std::vector<Tick> snapshot_blocks(const LaunchOptions& options, Tick least);
 
 // Only warns of those that fail: a run needs no more than two members of its input log.
 void start_absent_nodes(const ClusterFile& cluster);
+// The same for the cluster file that a run's folder names, if the user has had its template run before.
+void start_nodes_again(const RunFolder& folder);
 
 // What a run takes from others.
 struct Lineage {

@@ -148,7 +148,8 @@ ClusterFile choose_nodes(const MachineOptions& options) {
   }
   if (machines.size() < 3) {
     throw InputError(fmt::format(
-        "{}: a cluster needs three machines, and this has {}. Nodes with the same host count as one",
+        "{}: a cluster needs three machines, and this has {}. Nodes whose hosts share a name or an "
+        "address count as one",
         options.cluster.string(), machines.size()));
   }
   return cluster;

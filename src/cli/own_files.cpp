@@ -1,5 +1,6 @@
 #include "cli/own_files.h"
 
+#include "base/errors.h"
 #include "launch/local_processes.h"
 #include "rover/rover.h"
 #include "store/layout.h"
@@ -11,48 +12,24 @@ namespace fs = std::filesystem;
 
 class Remover {
  public:
-  explicit Remover(const RunFolder& folder) : folder_(folder), setup_(*folder.setup()) {}
+  std::vector<fs::path> links;
 
-  std::vector<fs::path> remove() && {
-    const RunManifest& manifest = folder_.manifest();
-    const bool has_nodes = manifest.local && !folder_.gathered();
-    if (manifest.local)
-      clear(folder_.path() / run_file::kNodes, std::bind_front(&Remover::remove_node_data, this));
-    clear(folder_.path() / run_file::kProcessLogs, [&](const fs::path& logs) {
-      for (const std::string& client : LocalProcesses::clients_of(folder_))
-        remove_file(logs / (client + ".log"));
-      for (NodeId node = 0; has_nodes && node < setup_.nodes.size(); ++node)
-        remove_file(logs / (setup_.nodes[node].name + ".log"));
-    });
-    std::vector<std::string> names{run_file::kModel, run_file::kLog, run_file::kStartup,
-                                   run_file::kRoverLock};
-    if (std::ranges::count(setup_.model.sensors, kRangeSensor, &Sensor::name) > 0)
-      names.insert(names.end(), {run_file::kRoverFigures, run_file::kRoverLateness, run_file::kRoverPath});
-    // A cluster's key and file are the user's, wherever they are.
-    if (has_nodes) names.insert(names.end(), {RunManifest().key_file, run_file::kCluster});
-    names.insert(names.end(), {run_file::kManifest, run_file::kSetup, run_file::kSpareSetup});
-    for (const std::string& name : names) remove_file(folder_.path() / name);
-    return std::move(links_);
-  }
-
- private:
   static void remove_file(const fs::path& file) {
     if (!fs::is_directory(file)) fs::remove(file);
   }
 
   void clear(const fs::path& folder, const std::function<void(const fs::path&)>& remove_contents) {
-    if (fs::is_symlink(folder)) return links_.push_back(folder);
+    if (fs::is_symlink(folder)) return links.push_back(folder);
     if (!fs::is_directory(folder) || RunFolder::holds_run(folder)) return;
     remove_contents(folder);
     if (fs::is_empty(folder)) fs::remove(folder);
   }
 
   // A gathered run may also have folders for nodes that are not in its setup.
-  void remove_node_data(const fs::path& nodes) {
-    const std::string id = layout::run_folder(setup_.id);
+  void remove_node_data(const fs::path& nodes, RunId run, const std::vector<std::string>& names) {
+    const std::string id = layout::run_folder(run);
     for (const fs::path& data : std::vector<fs::path>(fs::directory_iterator(nodes), {})) {
-      const bool ran = !folder_.gathered() &&
-                       std::ranges::count(setup_.nodes, data.filename().string(), &NodeSpec::name) > 0;
+      const bool ran = std::ranges::count(names, data.filename().string()) > 0;
       if (std::error_code unreadable; !ran && !fs::exists(data / id, unreadable)) continue;
       clear(data, [&](const fs::path& /*data*/) {
         clear(data / id, std::bind_front(&Remover::remove_all_in, this));
@@ -63,6 +40,7 @@ class Remover {
     }
   }
 
+ private:
   // All that lies under the run's id is its own, unless it is another run.
   void remove_all_in(const fs::path& folder) {
     for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
@@ -70,14 +48,45 @@ class Remover {
       clear(entry, std::bind_front(&Remover::remove_all_in, this));
     }
   }
-
-  const RunFolder& folder_;
-  const Setup& setup_;
-  std::vector<fs::path> links_;
 };
 
 }  // namespace
 
-std::vector<fs::path> remove_own_files(const RunFolder& folder) { return Remover(folder).remove(); }
+OwnFiles::OwnFiles(const Setup& setup, const RunManifest& manifest)
+    : run_(setup.id),
+      local_(manifest.local),
+      logs_(LocalProcesses::log_names(setup, manifest)),
+      names_{run_file::kModel, run_file::kLog, run_file::kStartup, run_file::kRoverLock} {
+  if (std::ranges::count(setup.model.sensors, kRangeSensor, &Sensor::name) > 0)
+    names_.insert(names_.end(), {run_file::kRoverFigures, run_file::kRoverLateness, run_file::kRoverPath});
+  // A cluster's key and file are the user's, wherever they are.
+  if (manifest.has_own_nodes()) {
+    for (const NodeSpec& node : setup.nodes) nodes_.push_back(node.name);
+    names_.insert(names_.end(), {RunManifest().key_file, run_file::kCluster});
+  }
+  names_.insert(names_.end(), {run_file::kManifest, run_file::kSetup, run_file::kSpareSetup});
+}
+
+void OwnFiles::check_absent_from(const fs::path& folder) const {
+  const auto check = [](const fs::path& file) {
+    if (exists(fs::symlink_status(file))) throw InputError(file.string() + " is in the way of the run's own");
+  };
+  for (const std::string& name : names_) check(folder / name);
+  for (const std::string& log : logs_) check(folder / run_file::kProcessLogs / log);
+  for (const std::string& node : nodes_) check(folder / run_file::kNodes / node);
+}
+
+std::vector<fs::path> OwnFiles::remove_from(const fs::path& folder) const {
+  Remover remover;
+  if (local_) {
+    remover.clear(folder / run_file::kNodes,
+                  [&](const fs::path& nodes) { remover.remove_node_data(nodes, run_, nodes_); });
+  }
+  remover.clear(folder / run_file::kProcessLogs, [&](const fs::path& logs) {
+    for (const std::string& log : logs_) Remover::remove_file(logs / log);
+  });
+  for (const std::string& name : names_) Remover::remove_file(folder / name);
+  return std::move(remover.links);
+}
 
 }  // namespace myelin

@@ -4,9 +4,23 @@
 
 namespace myelin {
 
-// Removes from the folder only the files that this kind of run makes, and the folders that are then empty.
-// Until the manifest has gone, it can be done again. Gives the links to folders, which it does not follow:
-// what they lead to may be another copy's record.
-std::vector<std::filesystem::path> remove_own_files(const RunFolder& folder);
+// The files that a run of this kind makes in its folder. All else there is the user's.
+class OwnFiles {
+ public:
+  OwnFiles(const Setup& setup, const RunManifest& manifest);
+
+  // Throws InputError if a file has one of their names.
+  void check_absent_from(const std::filesystem::path& folder) const;
+  // Also removes the folders in it that are then empty. Until the manifest has gone, it can be done again.
+  // Gives the links to folders, which it does not follow: what they lead to may be another copy's record.
+  std::vector<std::filesystem::path> remove_from(const std::filesystem::path& folder) const;
+
+ private:
+  RunId run_;
+  bool local_;
+  std::vector<std::string> nodes_;  // that run in the folder
+  std::vector<std::string> logs_;
+  std::vector<std::string> names_;  // at the top, in the order of their removal
+};
 
 }  // namespace myelin

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "launch/interrupts.h"
+#include "launch/received_folder.h"
 #include "rover/drive.h"
 
 namespace myelin {
@@ -12,6 +13,7 @@ void add_rover_command(CLI::App& app) {
   const auto run = std::make_shared<std::filesystem::path>();
   command->add_option("RUN", *run, "The run's folder")->required();
   command->callback([run] {
+    check_plain(*run / run_file::kRoverPath);
     catch_interrupts();
     drive_rover(*run, interrupted);
   });

@@ -17,6 +17,7 @@
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
 #include "launch/life_cycle.h"
+#include "launch/received_folder.h"
 #include "launch/supervisor.h"
 #include "model/load.h"
 #include "model/toml_field.h"
@@ -94,13 +95,6 @@ void replay(Arguments& arguments) {
   exit_unless(launch(std::move(model), model_text_of(source), options, {.replayed = &source}));
 }
 
-// A cluster file that has moved does not keep the run from nodes that are up.
-void start_nodes_again(const RunFolder& folder) {
-  const std::filesystem::path file = folder.manifest().cluster_file();
-  if (!exists(file)) return;
-  if (const ClusterFile cluster = read_cluster_file(file); cluster.can_launch()) start_absent_nodes(cluster);
-}
-
 void resume(Arguments& arguments) {
   RunFolder folder = RunFolder::open(arguments.subject);
   if (folder.gathered()) {
@@ -108,6 +102,7 @@ void resume(Arguments& arguments) {
                      " was gathered and has no checkpoints: resume the original, or replay this");
   }
   check_numerics(folder);
+  check_stays_inside(folder);
   if (RunClaim::stands(folder.path())) {
     throw InputError(arguments.subject.string() +
                      " is still running under another command; `myelin stop` ends it");
@@ -141,7 +136,9 @@ void resume(Arguments& arguments) {
 }
 
 void stop(Arguments& arguments) {
-  const Stopped stopped = stop_run(RunFolder::open(arguments.subject));
+  const RunFolder folder = RunFolder::open(arguments.subject);
+  check_stays_inside(folder);
+  const Stopped stopped = stop_run(folder);
   std::cerr << "stopped at saved tick " << stopped.saved << '\n';
   if (!stopped.caveat.empty()) std::cerr << stopped.caveat << '\n';
 }

@@ -11,16 +11,20 @@
 #include "client/key_file.h"
 #include "model/toml_field.h"
 #include "model/wording.h"
+#include "platform/posix/machines.h"
 
 namespace myelin {
 namespace {
 
 void read_address(const Field& field, NodeSpec& node) {
   const std::optional<Address> address = parse_address(field.text());
-  if (!address) field.must_be(R"("host:port" or "[IPv6]:port", with a port from 1 to 65535)");
+  if (!address) {
+    field.must_be(R"("host:port" or "[IPv6]:port", with a port from 1 to 65535, and in an IPv4 address four )"
+                  "numbers without leading zeros");
+  }
   node.host = address->host == "localhost" ? "127.0.0.1" : address->host;
   node.port = address->port;
-  if (node.host == "0.0.0.0" || node.host == "::") field.must_be("one at which the other nodes reach it");
+  if (is_wildcard_address(node.host)) field.must_be("one at which the other nodes reach it");
 }
 
 // Names and hosts hold nothing that a shell would interpret, so they are safe even behind ssh.
@@ -69,14 +73,18 @@ NodeSpec read_node(const Field& table, const std::vector<NodeSpec>& earlier) {
   if (const auto threads = table.find("threads")) node.threads = threads->whole(1, kMaxThreads);
   if (const auto zone = table.find("zone")) node.zone = zone->text();
 
-  node.machine = earlier.size();
   for (const NodeSpec& other : earlier) {
     if (other.name == node.name) table.at("name").fail("there is already a node " + in_quotes(node.name));
-    if (other.host != node.host) continue;
-    if (other.port == node.port) table.at("address").fail("this is also the address of " + other.name);
-    node.machine = other.machine;
+    if (other.host == node.host && other.port == node.port)
+      table.at("address").fail("this is also the address of " + other.name);
   }
   return node;
+}
+
+void number_machines(std::vector<NodeSpec>& nodes) {
+  std::vector<std::string> hosts(nodes.size());
+  std::ranges::transform(nodes, hosts.begin(), &NodeSpec::host);
+  for (NodeId node = 0; const std::uint32_t machine : machines_of(hosts)) nodes[node++].machine = machine;
 }
 
 }  // namespace
@@ -94,8 +102,10 @@ std::optional<Address> parse_address(const std::string& text) {
   const auto allowed = [&](unsigned char c) {
     return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_' || (bracketed && (c == ':' || c == '%'));
   };
-  if (host.empty() || !std::ranges::all_of(host, allowed)) return {};
-  std::ranges::transform(host, host.begin(), [](unsigned char c) { return std::tolower(c); });
+  if (host.empty() || !std::ranges::all_of(host, allowed) || is_ambiguous_address(host)) return {};
+  // What follows a % names an interface, and keeps its case.
+  std::transform(host.begin(), std::ranges::find(host, '%'), host.begin(),
+                 [](unsigned char c) { return std::tolower(c); });
   return address;
 }
 
@@ -122,6 +132,7 @@ ClusterFile read_cluster_file(const std::filesystem::path& file) {
     cluster.nodes.push_back(read_node(table, cluster.nodes));
     cluster.launches.push_back(read_launch(root, table, cluster.nodes.back()));
   }
+  number_machines(cluster.nodes);
   const Field key_file = root.at("key_file");
   cluster.key_file = cluster.file.parent_path() / key_file.text();
   if (cluster.can_launch() && !exists(cluster.key_file)) return cluster;

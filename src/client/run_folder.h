@@ -27,6 +27,7 @@ struct RunManifest {
   std::vector<std::int64_t> pids;              // by node, as last started; may be empty
   std::map<std::string, std::string> options;  // of the command that started the run, for a resume
 
+  bool has_own_nodes() const { return local && !options.contains(kGatheredOption); }
   std::filesystem::path cluster_file() const;  // empty if none is known
   Tick ordered_end() const;                    // kMaxTick if none is known
 };

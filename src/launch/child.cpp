@@ -94,10 +94,10 @@ void Child::end(std::span<Child> children, Nanos grace) {
   end_all(survivors);
 }
 
-void end_orphans(const std::filesystem::path& logs) {
+void end_orphans(const std::vector<std::filesystem::path>& logs) {
   end_all([&] {
     std::vector<pid_t> living;
-    for (const auto& log : std::filesystem::directory_iterator(logs)) {
+    for (const std::filesystem::path& log : logs) {
       if (const std::optional<pid_t> writer = writer_of(log)) living.push_back(*writer);
     }
     return living;

@@ -37,7 +37,7 @@ class Child {
   int fruitless_deaths_ = 0;
 };
 
-// Ends the processes that a command which has died left writing to logs in this folder.
-void end_orphans(const std::filesystem::path& logs);
+// Ends the processes that a command which has died left writing to these logs.
+void end_orphans(const std::vector<std::filesystem::path>& logs);
 
 }  // namespace myelin

@@ -62,10 +62,16 @@ void write_output_to(const std::filesystem::path& log) {
 }
 
 std::optional<pid_t> writer_of(const std::filesystem::path& log) {
-  const UniqueFd file(open(log.c_str(), O_RDONLY | O_CLOEXEC));
+  const UniqueFd file(open(log.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct flock lock = {.l_type = F_RDLCK};
   // The id is 0 for a process that this one cannot see.
   if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK || lock.l_pid <= 0) return {};
+  // Anyone may have a lock, and a linked copy of the folder shares its files with the original's processes.
+  std::error_code unknown;
+  const auto output =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", lock.l_pid, STDERR_FILENO), unknown);
+  if (output.filename() != log.filename() || !equivalent(output.parent_path(), log.parent_path(), unknown))
+    return {};
   return lock.l_pid;
 }
 

@@ -1,7 +1,6 @@
 #include "launch/gathered_run.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <future>
 
@@ -10,6 +9,8 @@
 #include "client/connection.h"
 #include "fork/snapshot_search.h"
 #include "launch/interrupts.h"
+#include "launch/partial_folder.h"
+#include "launch/received_folder.h"
 #include "platform/posix/posix_files.h"
 #include "store/chunks.h"
 #include "store/layout.h"
@@ -58,22 +59,6 @@ Setup with_last_snapshot(Setup setup, Tick saved) {
   if (last > setup.options.first_tick) setup.options.snapshots.push_back(last);
   return setup;
 }
-
-// Where the folder is built. Unless it was renamed, it goes with this.
-struct PartialFolder {
-  explicit PartialFolder(const fs::path& out) : path(fmt::format("{}.partial-{}", out.string(), getpid())) {
-    std::error_code unreadable;
-    if (fs::exists(path, unreadable)) throw InputError("cannot create " + path.string() + ": it exists");
-    make_output_folder(path);
-  }
-  PartialFolder(const PartialFolder&) = delete;
-  ~PartialFolder() {
-    std::error_code ignored;
-    fs::remove_all(path, ignored);
-  }
-
-  fs::path path;
-};
 
 class Copier {
  public:
@@ -124,11 +109,9 @@ class Copier {
 };
 
 // By name, so that a key which a user keeps in the folder is not passed on.
-void copy_descriptive_files(const fs::path& from, const fs::path& to) {
+void copy_descriptive_files(const RunFolder& from, const fs::path& to) {
   for (const char* name : run_file::kDescriptive) {
-    if (!fs::exists(from / name)) continue;
-    fs::copy_file(from / name, to / name);
-    open_files(to)->sync(name);
+    if (const auto bytes = read_to_pass_on(from, name)) open_files(to)->replace(name, *bytes);
   }
 }
 
@@ -167,15 +150,14 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   if (run.owns(out)) throw InputError(out.string() + " is among the run's own files");
   const Setup& setup = *run.setup();
   const Outcome outcome = outcome_of(run);
-  const fs::path whole = (fs::weakly_canonical(fs::absolute(out)) / "").parent_path();
-  const PartialFolder partial(whole);
+  PartialFolder partial(out);
   RunManifest manifest{
       .options = {{kGatheredOption, "yes"}, {kEndOption, std::to_string(outcome.progress.saved)}}};
   const auto& options = run.manifest().options;
   if (const auto started = options.find(kStartedOption); started != options.end())
     manifest.options.insert(*started);
   const RunFolder copy =
-      RunFolder::create(partial.path, with_last_snapshot(setup, outcome.progress.saved), manifest);
+      RunFolder::create(partial.path(), with_last_snapshot(setup, outcome.progress.saved), manifest);
   fs::remove(copy.key_file());  // no node will ever serve this folder
 
   Copier copier(run, copy);
@@ -185,10 +167,9 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   for (const Extent& extent : extents(setup, outcome)) copier.copy(extent);
   copier.copy_snapshots(run);
   copier.await_writes(0);
-  copy_descriptive_files(run.path(), partial.path);
+  copy_descriptive_files(run, partial.path());
 
-  fs::rename(partial.path, whole);
-  sync_into_parent(whole);
+  partial.publish();
   return {outcome.progress.saved - setup.options.first_tick, copier.bytes()};
 }
 

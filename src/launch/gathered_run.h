@@ -15,7 +15,7 @@ struct Gathered {
 // Throws InputError unless `out` is missing or an empty folder, and not among another run's own files.
 void check_new_folder(const std::filesystem::path& out);
 
-// `out` gets its name only once it is whole and synced. Throws InputError and RunError.
+// `out` holds a run only once that is whole and synced. Throws InputError and RunError.
 Gathered gather(const RunFolder& run, const std::filesystem::path& out);
 
 // Reads every file that gather() wrote for the record and the input log.

@@ -38,12 +38,12 @@ Bytes encode_order(const LaunchOrder& order) {
 
 void obey_order() {
   const LaunchOrder order = read_order();
-  const std::filesystem::path logs = std::filesystem::path(order.data) / "logs";
-  if (order.kind == LaunchOrder::Kind::kStop) return exists(logs) ? end_orphans(logs) : void();
+  const std::filesystem::path log = std::filesystem::path(order.data) / "logs/node.log";
+  if (order.kind == LaunchOrder::Kind::kStop) return end_orphans({log});
   // Until it listens, errors go to whoever launched it. From then on it does not need that connection.
   serve_node({.nodes = order.nodes, .key = order.key}, {.name = order.name, .data = order.data}, [&] {
-    create_directories(logs);
-    write_output_to(logs / "node.log");
+    create_directories(log.parent_path());
+    write_output_to(log);
   });
 }
 

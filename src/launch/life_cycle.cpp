@@ -11,6 +11,7 @@
 #include "client/refounder.h"
 #include "control/generation_files.h"
 #include "launch/child.h"
+#include "launch/local_processes.h"
 #include "launch/settling.h"
 
 namespace myelin {
@@ -79,7 +80,7 @@ Stopped stopped_as(const Refounding& plan) {
 
 Stopped stop_on_disks(RunFolder& folder) {
   const RunClaim claim(folder.path());
-  if (const auto logs = folder.path() / run_file::kProcessLogs; exists(logs)) end_orphans(logs);
+  end_orphans(LocalProcesses::logs_of(folder));
   if (folder.any_node_running()) throw RunError("a node of the run is still running, but does not answer");
   const RunId run = folder.setup()->id;
   std::vector<std::unique_ptr<Files>> disks;

@@ -8,24 +8,42 @@
 #include "platform/posix/posix_files.h"
 
 namespace myelin {
+namespace {
+
+// The commands that run beside the nodes. Each logs under its own name, as a node does.
+std::vector<std::string> clients_of(const Setup& setup, const RunManifest& manifest) {
+  std::vector<std::string> commands;
+  if (manifest.options.contains(kRoverOption)) commands.emplace_back("rover");
+  if (!manifest.source.empty() && !setup.model.sensors.empty()) commands.emplace_back("feeder");
+  return commands;
+}
+
+}  // namespace
 
 LocalProcesses::LocalProcesses(RunFolder& folder)
     : folder_(folder), logs_(folder.path() / run_file::kProcessLogs) {
   std::filesystem::create_directories(logs_);
-  end_orphans(logs_);
+  end_orphans(logs_of(folder));
   if (folder.manifest().local) add_nodes();
-  for (const std::string& command : clients_of(folder)) {
+  for (const std::string& command : clients_of(*folder.setup(), folder.manifest())) {
     clients_.emplace_back("the " + command, std::vector{command, folder.path().string()},
                           logs_ / (command + ".log"), true);
   }
 }
 
-std::vector<std::string> LocalProcesses::clients_of(const RunFolder& folder) {
-  std::vector<std::string> commands;
-  if (folder.manifest().options.contains(kRoverOption)) commands.emplace_back("rover");
-  if (!folder.manifest().source.empty() && !folder.setup()->model.sensors.empty())
-    commands.emplace_back("feeder");
-  return commands;
+std::vector<std::string> LocalProcesses::log_names(const Setup& setup, const RunManifest& manifest) {
+  std::vector<std::string> names = clients_of(setup, manifest);
+  for (NodeId node = 0; manifest.has_own_nodes() && node < setup.nodes.size(); ++node)
+    names.push_back(setup.nodes[node].name);
+  for (std::string& name : names) name += ".log";
+  return names;
+}
+
+std::vector<std::filesystem::path> LocalProcesses::logs_of(const RunFolder& folder) {
+  std::vector<std::filesystem::path> logs;
+  for (const std::string& name : log_names(*folder.setup(), folder.manifest()))
+    logs.push_back(folder.path() / run_file::kProcessLogs / name);
+  return logs;
 }
 
 // Ports are new at each start, so that a resumed copy of the folder, with its key, never meets these nodes.

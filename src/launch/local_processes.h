@@ -22,8 +22,9 @@ class LocalProcesses {
   std::vector<std::string> tend(Tick saved, bool with_clients);
   // The clients get `grace` to finish their work first.
   void end(Nanos grace);
-  // The commands that run beside the nodes. Each logs under its own name, as a node does.
-  static std::vector<std::string> clients_of(const RunFolder& folder);
+  // Of the processes that such a run has.
+  static std::vector<std::string> log_names(const Setup& setup, const RunManifest& manifest);
+  static std::vector<std::filesystem::path> logs_of(const RunFolder& folder);
 
  private:
   void add_nodes();

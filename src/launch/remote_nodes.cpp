@@ -9,6 +9,7 @@
 #include "client/key_file.h"
 #include "client/roll_call.h"
 #include "launch/interrupts.h"
+#include "launch/known_clusters.h"
 #include "launch/launch_command.h"
 #include "launch/this_machine.h"
 
@@ -56,6 +57,7 @@ Failures launch(const ClusterFile& cluster, const std::vector<NodeId>& nodes, Ki
 }  // namespace
 
 std::vector<std::string> start_nodes(const ClusterFile& cluster) {
+  remember_cluster(cluster);
   if (!exists(cluster.key_file)) {
     write_new_key(cluster.key_file);
     fmt::print(stderr, "made the key {}\n", cluster.key_file.string());

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "engine/engine.h"
 #include "platform/posix/posix_files.h"
+#include "platform/posix/user_folder.h"
 
 namespace myelin {
 namespace {
@@ -61,13 +62,8 @@ void forget_oldest(const fs::path& folder) {
 }  // namespace
 
 fs::path user_cache_folder() {
-  const auto absolute = [](const char* variable) {
-    const char* value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): nothing sets any
-    return value != nullptr && *value == '/' ? fs::path(value) : fs::path();
-  };
-  if (const fs::path cache = absolute("XDG_CACHE_HOME"); !cache.empty()) return cache / "myelin/costs";
-  const fs::path home = absolute("HOME");
-  return home.empty() ? home : home / ".cache/myelin/costs";
+  const fs::path cache = user_folder("XDG_CACHE_HOME", ".cache");
+  return cache.empty() ? cache : cache / "costs";
 }
 
 CostCache::CostCache(fs::path folder, const Model& model, const TrialMeans& means)

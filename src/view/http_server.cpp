@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/strand.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <thread>
+
+#include "platform/posix/descriptor_budget.h"
 
 namespace myelin {
 namespace {
@@ -19,13 +23,18 @@ using net::ip::tcp;
 
 constexpr std::size_t kThreads = 32;  // a handler may wait for the run's nodes
 constexpr auto kPatience = std::chrono::seconds(5);
-constexpr auto kPauseAfterFailure = std::chrono::milliseconds(10);
+constexpr auto kPause = std::chrono::milliseconds(10);
+constexpr std::size_t kMostConnections = 1024;
 
 // One connection's requests, in turn. It lives for as long as it waits for something.
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(tcp::socket socket, const HttpServer::Handler& handle)
-      : stream_(std::move(socket)), handle_(handle) {}
+  Exchange(tcp::socket socket, const HttpServer::Handler& handle, std::atomic<std::size_t>& open)
+      : stream_(std::move(socket)), handle_(handle), open_(open) {
+    ++open_;
+  }
+  Exchange(const Exchange&) = delete;
+  ~Exchange() { --open_; }
 
   void read() {
     request_ = {};
@@ -56,6 +65,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   boost::beast::tcp_stream stream_;
   const HttpServer::Handler& handle_;
+  std::atomic<std::size_t>& open_;
   boost::beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
   http::response<http::string_body> response_;
@@ -65,18 +75,24 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 struct HttpServer::Sockets {
   void accept(const Handler& handle) {
+    // Anyone may connect, and the process may also be running the nodes. Further callers wait in the kernel.
+    if (connections >= posix::descriptor_budget(kMostConnections, 4)) return accept_later(handle);
     acceptor.async_accept(net::make_strand(io), [this, &handle](error_code error, tcp::socket socket) {
-      if (error) {
-        std::this_thread::sleep_for(kPauseAfterFailure);
-      } else {
-        socket.set_option(tcp::no_delay(true), error);
-        std::make_shared<Exchange>(std::move(socket), handle)->read();
-      }
+      if (error) return accept_later(handle);
+      socket.set_option(tcp::no_delay(true), error);
+      std::make_shared<Exchange>(std::move(socket), handle, connections)->read();
       accept(handle);
     });
   }
 
+  void accept_later(const Handler& handle) {
+    pause.expires_after(kPause);
+    pause.async_wait([this, &handle](error_code /*error*/) { accept(handle); });
+  }
+
+  std::atomic<std::size_t> connections = 0;  // outlives those that end with `io`
   net::io_context io;
+  net::steady_timer pause{io};
   tcp::acceptor acceptor{io};
 };
 

@@ -61,6 +61,7 @@ class Myelin:
         # Every descendant inherits the mark, which is how processes() finds orphans too.
         self.mark = uuid.uuid4().hex
         self.environment = {**os.environ, "MYELIN_TEST_MARK": self.mark}
+        self.environment["XDG_STATE_HOME"] = str(Path(folder).parent / f"state-{self.mark}")
 
     def __call__(self, *arguments, status=0):
         """Runs a command to its end, and checks its exit status unless that is None."""

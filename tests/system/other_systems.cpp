@@ -15,10 +15,12 @@
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
-// "silent.test" never gets an answer. Other names are this machine, and no name server is asked.
+// "silent.test" never gets an answer. "two.test" is 127.0.0.2, other names are 127.0.0.1, and no name server
+// is asked.
 int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** found) {
   while (std::string_view(name) == "silent.test") pause();
-  return REAL(getaddrinfo)("127.0.0.1", service, hints, found);
+  return REAL(getaddrinfo)(std::string_view(name) == "two.test" ? "127.0.0.2" : "127.0.0.1", service, hints,
+                           found);
 }
 
 int setsockopt(int socket, int level, int name, const void* value, socklen_t size) {

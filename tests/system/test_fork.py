@@ -9,7 +9,7 @@ from cluster import Cluster
 from harness import wait_until
 from make_stored_run import TICKS
 from models import cells, listed, module, noisy_ring, probe, projection
-from test_formats import PRESENT_NUMERICS, unpack
+from test_formats import EVERY_FORMAT, unpack
 
 SNAPSHOT = 4200
 END = 14_010
@@ -131,7 +131,7 @@ def test_parts_stay_unless_others_are_asked_for(myelin):
         assert record(myelin, out, 0, 1000) == record(myelin, "parent", 0, 1000)
 
 
-@pytest.mark.parametrize("name", PRESENT_NUMERICS)
+@pytest.mark.parametrize("name", EVERY_FORMAT)
 def test_a_run_of_an_earlier_release_forks(myelin, tmp_path, name):
     expected = unpack(name, tmp_path)
     assert not fork(myelin, "run", "fork", TICKS, TICKS + 100)

@@ -41,3 +41,12 @@ def test_new_names_are_synced_into_their_folders(myelin):
     synced = (myelin.folder / "synced.txt").read_text().splitlines()
     for folder in ("", "runs", "runs/today", "results", "results/today", "keys", "tables"):
         assert str(myelin.folder / folder) in synced
+
+
+def test_a_name_for_another_nodes_address_is_not_another_machine(myelin):
+    addresses = [("one.test", 7400), ("127.0.0.1", 7401), ("127.0.0.3", 7402)]
+    file = write_cluster(myelin, addresses, [str(myelin.program)])
+    result = myelin(
+        "run", myelin.write(noisy_ring()), "--out", "run", "--ticks", 1, "--cluster", file, status=2
+    )
+    assert "needs three machines, and this has 2" in result.stderr

@@ -122,7 +122,7 @@ def to_model() -> Model:
             raise NotImplementedError(f"a model has no {type(source).__name__}: use a sensor in its place")
     history = History(may_be_drive=is_too_fast_for_spikes)
     history.note_present()
-    # A drive leaves cells that are silent and reach nothing. Renamed, they cannot be given a sensor by mistake.
+    # A drive leaves cells that are silent and reach nothing. Renamed, they cannot be used by mistake.
     names = {source: source.name for source in history.epochs[0].drives}
     try:
         for source in names:

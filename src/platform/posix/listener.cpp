@@ -6,6 +6,7 @@
 #include <asio/ip/v6_only.hpp>
 
 #include "base/errors.h"
+#include "platform/posix/descriptor_budget.h"
 
 namespace myelin::posix {
 namespace {
@@ -56,7 +57,8 @@ void Listener::accept() {
 
 void Listener::admit(Socket socket) {
   // The oldest gives way, so that idle sockets cannot lock out a caller that has the key.
-  if (strangers_.size() == kMaxStrangers) strangers_.front()->close("too many handshakes at once");
+  if (strangers_.size() >= descriptor_budget(kMaxStrangers, 8))
+    strangers_.front()->close("too many handshakes at once");
   close_on_exec(socket.native_handle());
   const auto place = strangers_.insert(
       strangers_.end(), std::make_shared<Connection>(std::move(socket), tls_, handshakes_, Side::kCallee));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "platform/posix/descriptor_budget.h"
 #include "platform/posix/thread.h"
 
 namespace myelin::posix {
@@ -129,7 +130,8 @@ void Network::answer(const std::shared_ptr<Connection>& connection, const Greeti
 }
 
 void Network::admit_client(const std::shared_ptr<Connection>& connection) {
-  if (clients_.size() == kMaxClients || next_client_ == kNoNode) throw DecodeError("too many clients");
+  if (clients_.size() >= descriptor_budget(kMaxClients, 2) || next_client_ == kNoNode)
+    throw DecodeError("too many clients");
   const Peer peer = next_client_++;
   clients_.emplace(peer, connection);
   connection->greet(station_.greeting(kNoNode, {}, Channel::kUrgent));

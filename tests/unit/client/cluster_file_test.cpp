@@ -49,6 +49,22 @@ TEST_F(ClusterFileTest, NodesWithOneHostAreOneMachine) {
   EXPECT_EQ(std::set({nodes[0].machine, nodes[1].machine, nodes[4].machine}).size(), 3);
 }
 
+TEST_F(ClusterFileTest, AnAddressIsOneMachineHoweverItIsWritten) {
+  const auto nodes =
+      read(key_ + node("a", "[fd00::1]:1") + node("b", "[FD00:0::01]:2") + node("c", "127.0.0.9:1") +
+           node("d", "[::ffff:127.0.0.9]:2") + node("e", "[::1]:1") + node("f", "127.0.0.1:2"))
+          .nodes;
+  const auto on = [](std::uint32_t machine) { return testing::Field(&NodeSpec::machine, machine); };
+  EXPECT_THAT(nodes, testing::ElementsAre(on(0), on(0), on(2), on(2), on(4), on(4)));
+}
+
+TEST_F(ClusterFileTest, RefusesNumbersThatCouldBeAnotherAddressOrEveryOne) {
+  for (const char* address : {"127.0.0.010:1", "127.0.0.089:1", "127.1:1", "0:1", "0x7f.0.0.1:1",
+                              "2130706433:1", "[::0]:1", "[::ffff:0.0.0.0]:1"}) {
+    expect_refusal(key_ + node("a", address), "cluster.toml:4: ");
+  }
+}
+
 TEST_F(ClusterFileTest, ReadsWhatItWrites) {
   const std::vector<NodeSpec> nodes{{"a", "fd00::1", 65535, 4, "hall \"B\"", 0},
                                     {"b", "rack2", 7400, 0, "", 1}};
