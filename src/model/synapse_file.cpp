@@ -11,11 +11,13 @@
 #include <deque>
 #include <exception>
 #include <future>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
 #include "model/limits.h"
 #include "model/synapse_header.h"
+#include "model/synapse_lines.h"
 #include "model/whole_ticks.h"
 #include "model/wording.h"
 
@@ -48,6 +50,13 @@ double number_in(std::string_view text) {
   return result.ec == std::errc() && result.ptr == text.end() ? value : NAN;
 }
 
+// Something that may be read in two ways. It is refused if the file is not all alike in that respect.
+struct Doubt {
+  const char* cause;
+  std::optional<std::size_t> line;  // where it first stands
+  bool uneven = false;
+};
+
 // Turns fields and line ends into synapses.
 class Rows {
  public:
@@ -61,18 +70,20 @@ class Rows {
   }
 
   void adopt(const Dialect& dialect) {
-    spaced_ = dialect.delimiter == ' ';
+    delimiter_ = dialect.delimiter;
     named_ = dialect.has_header;
+    if (dialect.may_number_columns)
+      fail("the row 0 1 2 3 may be a header or a synapse: begin the file with source target weight delay");
     if (named_) return;
     columns_ = {kSource, kTarget, kWeight, kDelay};
     header_read_ = true;
   }
 
   void field(std::string_view text) {
-    // Not "#N/A", nor a label in a column that is ignored.
+    // One that a spreadsheet has put in quotation marks. In a column that is ignored, it is a label.
     comment_ |=
         header_read_ && fields_ == 0 && columns_[0] != kOther && (text == "#" || text.starts_with("# "));
-    if (comment_ || (spaced_ && text.empty())) return;
+    if (comment_ || (delimiter_ == ' ' && text.empty())) return;
     const std::size_t position = fields_++;
     if (position == kMostColumns) fail(past_limit(kMostColumns, "columns"));
     if (text.empty()) return;
@@ -82,6 +93,10 @@ class Rows {
       fail(fmt::format("the row has more fields than the header's {}{}", columns_.size(),
                        named_ ? "" : "; without a header they are source, target, weight and delay"));
     if (columns_[position] != kOther) return set(columns_[position], text);
+    if (position == 0) labelled_with_hash_ = text.starts_with('#');
+    // A comma in the weight would have pushed a number into the next column that is ignored.
+    if (std::exchange(whole_weight_, false) && delimiter_ == ',' && !std::isnan(number_in(text)))
+      note(kDecimalComma);
     line_ += std::ranges::count(text, '\n');
   }
 
@@ -94,7 +109,15 @@ class Rows {
     fields_ = 0;
     given_ = {};
     blank_ = true;
-    comment_ = false;
+    comment_ = whole_weight_ = labelled_with_hash_ = false;
+  }
+
+  void check_doubts() {
+    for (const Doubt& doubt : doubts_) {
+      if (!doubt.line || !doubt.uneven) continue;
+      line_ = *doubt.line;
+      fail(doubt.cause);
+    }
   }
 
   bool header_read() const { return header_read_; }
@@ -108,17 +131,25 @@ class Rows {
     Rows later = *this;
     later.line_ = 0;
     later.last_terminator_ = 0;
+    for (Doubt& doubt : later.doubts_) doubt.line.reset();
     return later;
   }
   // Goes on from where a fork ended, unless it has too many rows.
   bool join(Rows& later) {
     if (later.rows_.size() > rows_left_) return false;
+    for (std::size_t kind = 0; const Doubt& found : later.doubts_) {
+      Doubt& doubt = doubts_[kind++];
+      if (found.line && !doubt.line) doubt.line = line_ + *found.line;
+      doubt.uneven |= found.uneven;
+    }
     line_ += later.line_;
     rows_ = std::move(later.rows_);
     return true;
   }
 
  private:
+  void note(std::size_t kind) { doubts_[kind].line = doubts_[kind].line.value_or(line_); }
+
   void name_column(std::size_t position, std::string_view text) {
     std::string name(trimmed(text, '#'));  // NumPy puts "# " before a header
     std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
@@ -136,6 +167,7 @@ class Rows {
           "separated by commas, semicolons, tabs or spaces",
           missing));
     }
+    header_fields_ = fields_;
     header_read_ = true;
   }
 
@@ -148,6 +180,12 @@ class Rows {
                        column == kWeight ? "" : "whole ", bounds.least, bounds.most, in_quotes(text),
                        comma ? "; write numbers with a decimal point and no commas" : ""));
     }
+    const bool has_point = text.find('.') != std::string_view::npos;
+    if (column == kWeight) whole_weight_ = !has_point;
+    if (column <= kTarget && (delimiter_ == ';' || delimiter_ == '\t')) {
+      if (text.ends_with(".000") && value > 0) note(kThousands);
+      doubts_[kThousands].uneven |= !has_point;
+    }
     values_[column] = value;
     given_[column] = true;
   }
@@ -156,8 +194,10 @@ class Rows {
     if (const auto missing = first_missing(); !missing.empty())
       fail(fmt::format("the row has no {}", missing));
     // Spaces do not show which one is missing.
-    if (spaced_ && fields_ < columns_.size())
+    if (delimiter_ == ' ' && fields_ < columns_.size())
       fail(fmt::format("the row has {} fields, and the header {}", fields_, columns_.size()));
+    doubts_[kDecimalComma].uneven |= fields_ != header_fields_;
+    labelled_with_hash_ ? note(kHash) : void(doubts_[kHash].uneven = true);
     if (rows_.size() == rows_left_) fail(past_limit(limits::kListedSynapses, "listed synapses in a model"));
     rows_.push_back({static_cast<NeuronId>(values_[kSource]),
                      {.target = static_cast<NeuronId>(values_[kTarget]),
@@ -176,7 +216,14 @@ class Rows {
   std::vector<Column> columns_;
   bool header_read_ = false;
   bool named_ = true;
-  bool spaced_ = false;
+  char delimiter_ = ',';
+  std::size_t header_fields_ = 0;
+  enum : std::uint8_t { kDecimalComma, kThousands, kHash };
+  std::array<Doubt, 3> doubts_{
+      {{"the weight may have a decimal comma: write a decimal point, or give every row as many fields as the "
+        "header"},
+       {"an index may have a point between its thousands: write it without"},
+       {"the row may be a comment: write those with a space after the #, and other rows without a #"}}};
   std::size_t line_ = 1;
   int last_terminator_ = 0;
   std::vector<ListedRow> rows_;
@@ -185,6 +232,8 @@ class Rows {
   std::size_t fields_ = 0;
   bool blank_ = true;
   bool comment_ = false;
+  bool whole_weight_ = false;
+  bool labelled_with_hash_ = false;
   std::array<bool, 4> given_{};
   std::array<double, 4> values_{};
 };
@@ -246,17 +295,6 @@ struct RowText {
   bool cut_short = false;
 };
 
-// Just after the last line end that is outside quotation marks and not half of a CRLF, or 0.
-std::size_t last_row_end(std::string_view text) {
-  bool quoted = text.find('"') != std::string_view::npos && std::ranges::count(text, '"') % 2 != 0;
-  for (std::size_t end = text.size(); end > 0; --end) {
-    const char last = text[end - 1];
-    if (!quoted && (last == '\n' || (last == '\r' && end < text.size()))) return end;
-    quoted ^= last == '"';
-  }
-  return 0;
-}
-
 // `rest` carries the start of a row from one piece to the next.
 RowText next_piece(std::istream& in, std::string& rest) {
   std::string text = std::exchange(rest, {});
@@ -272,6 +310,7 @@ RowText next_piece(std::istream& in, std::string& rest) {
 
 void parse(RowText piece, char delimiter, Rows& rows) {
   if (delimiter == ' ') std::ranges::replace(piece.text, '\t', ' ');
+  blank_comments(piece.text);
   Splitter splitter(rows, delimiter);
   splitter.feed(piece.text);
   piece.cut_short ? rows.fail(past_limit(kPieceBytes >> 20U, "MiB in a row")) : splitter.finish();
@@ -330,6 +369,7 @@ SynapseList read_synapse_file(std::istream& in, const std::string& name, const L
   if (in.bad()) rows.fail("the file cannot be read");
   if (!rows.header_read())
     throw InputError(name + ":1: the file is empty; it needs the header source,target,weight,delay");
+  rows.check_doubts();
   return sort_by_source(std::move(pieces));
 }
 

@@ -52,6 +52,15 @@ std::vector<std::string> pynn_columns(std::string_view line) {
   return names;
 }
 
+// Prose may name the columns too, so the last with a word for each field, or else just the last.
+std::string_view likeliest(const std::vector<std::string_view>& headers, std::string_view row) {
+  const auto fits = [&](std::string_view header) {
+    return (is_pynn_header(header) ? pynn_columns(header) : words_in(header)).size() == words_in(row).size();
+  };
+  const auto found = std::find_if(headers.rbegin(), headers.rend(), fits);
+  return found != headers.rend() ? *found : headers.back();
+}
+
 char first_delimiter(std::string_view line, std::string_view delimiters) {
   const std::size_t at = line.substr(0, line.find_last_not_of(kSpace) + 1).find_first_of(delimiters);
   return at == kNone ? ' ' : line[at];
@@ -62,20 +71,23 @@ char first_delimiter(std::string_view line, std::string_view delimiters) {
 Dialect normalize_header(std::string& text) {
   const auto offset_of = [&](std::string_view line) -> std::size_t { return line.data() - text.data(); };
   std::string_view last_comment;
-  std::string_view header;
+  std::vector<std::string_view> candidates;
   std::string_view row = next_line(text, 0);
   // Excel may begin with the line sep=;
   for (; row.starts_with('#') || (row.starts_with("sep=") && row.size() <= 5);
        row = next_line(text, offset_of(row) + row.size())) {
     last_comment = row;
-    if (is_pynn_header(row) || names_all_columns(row)) header = row;
+    if (is_pynn_header(row) || names_all_columns(row)) candidates.push_back(row);
   }
   // Only PyNN gives a meaning to columns without names. A comment may name them in other words and order.
   if (last_comment.empty() && !row.empty() && row.find_first_not_of("0123456789.eE+- \t") == kNone)
-    return {.delimiter = ' ', .has_header = false};
+    return {.delimiter = ' ',
+            .has_header = false,
+            .may_number_columns = words_in(row) == std::vector<std::string>{"0", "1", "2", "3"}};
   const bool commented = !last_comment.empty() && !names_all_columns(row);
-  if (!commented) header = row;
-  if (header.empty()) header = last_comment;
+  const std::string_view header = !commented           ? row
+                                  : candidates.empty() ? last_comment
+                                                       : likeliest(candidates, row);
 
   const std::size_t start = offset_of(header);
   // The names hold none of these, so whichever comes first separates them.
@@ -88,6 +100,11 @@ Dialect normalize_header(std::string& text) {
     delimiter = first_delimiter(row, ",;\t");
     if (delimiter == '\t') delimiter = ' ';
     text.replace(start, header.size(), fmt::to_string(fmt::join(names, std::string_view(&delimiter, 1))));
+  } else if (commented) {
+    text[start] = ' ';  // or it would be taken for a comment
+  } else if (delimiter == ' ' && start > 0 && text[start - 1] == ' ' &&
+             words_in(next_line(text, start + header.size())).size() == words_in(header).size() + 1) {
+    text.insert(start, "index ");  // pandas gives that column no name
   }
   const std::size_t comments = text.find_last_of(kLineEnds, start) + 1;
   std::replace_if(

@@ -11,6 +11,7 @@ inline constexpr std::array<std::string_view, 4> kColumnNames = {"source", "targ
 struct Dialect {
   char delimiter = ',';  // a space stands for any run of spaces and tabs
   bool has_header = true;
+  bool may_number_columns = false;  // its first row is 0 1 2 3, as pandas heads columns without names
 };
 
 // Takes the start of a file, and leaves its header as the first row, with the delimiter of the other rows.

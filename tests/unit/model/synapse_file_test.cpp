@@ -54,7 +54,16 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            ("  source  target  weight  delay \n       0      19    0.50      2\n       9       0   -1.25    "
             "255 \n"),
            "sep=;\r\nsource;target;weight;delay\r\n0;19;0.5;2\r\n9;0;-1.25;255\r\n",
-           "# id,source,target,weight,delay\n# 1,0,19,0.5,2\n#2,9,0,-1.25,255\n",
+           "# id,source,target,weight,delay\n#1,0,19,0.5,2\n#2,9,0,-1.25,255\n",
+           ",source,target,weight,delay\n0,0,19,0.5,2\n# 1,3,3,1,1\n# a note\n2,9,0,-1.25,255\n",
+           "id\tsource\ttarget\tweight\tdelay\n0\t0\t19\t0.5\t2\n#\t1\t3\t3\t1\t1\n2\t9\t0\t-1.25\t255",
+           "source,target,weight,delay\n0,19,0.5,2\n# 5\" long\n9,0,-1.25,255\n# from \"model A\"\n",
+           "source,target,weight,delay\n0,19,0.5,2\n\"# a, b\",,,\n9,0,-1.25,255\n",
+           "source,target,weight,delay,note\n0,19,0.5,2,\"a\n# b\"\n9,0,-1.25,255\n",
+           " source target weight delay\n0 0 19 0.5 2\n1 9 0 -1.25 255\n",
+           "# source target weight delay\n# the delay and weight from source to target\n0 19 0.5 2\n9 0 "
+           "-1.25 255",
+           "source;target;weight;delay\n0.000;19.000;0.500;2.000\n9.000;0.000;-1.250;255.000\n",
        }) {
     EXPECT_THAT(rows_of(read(text)), ElementsAre(Row(0, 19, 0.5, 2), Row(9, 0, -1.25, 255))) << text;
   }
@@ -135,6 +144,29 @@ TEST(SynapseFile, GuessesNoColumnAndSkipsNoRow) {
         refusal(fmt::format("# a{0}# source target weight delay{0}# b{0}0 1 2 3 {0} {0}0 1 2 0.1{0}", end)),
         StartsWith("s.csv:6: delay must be"));
   }
+}
+
+TEST(SynapseFile, RefusesARowThatMayMeanTwoThings) {
+  EXPECT_THAT(refusal("0\t1\t2\t3\n5\t1\t0.04\t2\n"), StartsWith("s.csv:1: the row 0 1 2 3 may be a header"));
+  const std::string head = "source,target,weight,delay,note\n";
+  EXPECT_THAT(refusal(head + "0,0,0.5,2\n0,1,0,25,2\n"),
+              StartsWith("s.csv:3: the weight may have a decimal comma"));
+  EXPECT_THAT(refusal(head + "0,1,0,25,2,\n"), StartsWith("s.csv:2: the weight may"));
+  EXPECT_THAT(refusal("source,target,delay,weight,note\n0,1,2,0,25\n0,0,2,1\n"),
+              StartsWith("s.csv:2: the weight may"));
+  EXPECT_EQ(rows_of(read(head + "0,0,1,2\n0,1,3,25,strong\n0,1,0.5,25,7\n")).size(), 3);
+  EXPECT_EQ(rows_of(read(head + "0,0,1,2,\n0,1,3,25,7\n")).size(), 2);
+  EXPECT_THAT(refusal("source;target;weight;delay\n9;0;1;1\n1.000;0;1;1\n"),
+              StartsWith("s.csv:3: an index may"));
+  EXPECT_THAT(refusal("id,source,target,weight,delay\n0,0,0,1,1\n#1,0,0,1,1\n"),
+              StartsWith("s.csv:3: the row may be a comment"));
+}
+
+TEST(SynapseFile, CommentsAndDoubtsSurviveTheCuts) {
+  std::string text = "# a \"title\nsource,target,weight,delay,note\n";
+  for (int row = 0; row < 200'000; ++row) text += "0,0,0.5,2\n# 1,1,\"1,1\n";
+  EXPECT_EQ(rows_of(read(text)).size(), 200'000);
+  EXPECT_THAT(refusal(text + "0,1,0,25,2\n"), StartsWith("s.csv:400003: the weight may"));
 }
 
 TEST(SynapseFile, StopsAtTheRowsThatAreLeft) {
