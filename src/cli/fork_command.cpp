@@ -150,10 +150,7 @@ void recompute(Parent& parent, const Model& model, const Arguments& arguments, c
 void fork_run(Arguments& arguments) {
   LaunchOptions& options = arguments.options;
   check_folder(options.out);
-  if (!options.machines.cluster.empty()) {
-    if (const ClusterFile cluster = read_cluster_file(options.machines.cluster); cluster.can_launch())
-      start_absent_nodes(cluster);
-  }
+  start_nodes_for(RunFolder::open(arguments.parent), options.machines);
   std::optional<ScratchRun> scratch;
   std::optional<Parent> parent(arguments.parent);
   check_numerics(parent->run());

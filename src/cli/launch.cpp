@@ -189,6 +189,15 @@ void start_absent_nodes(const ClusterFile& cluster) {
   if (interrupted()) throw RunError("stopped before the run began");
 }
 
+void start_nodes_for(const RunFolder& source, const MachineOptions& machines) {
+  if (!machines.cluster.empty()) {
+    if (const ClusterFile cluster = read_cluster_file(machines.cluster); cluster.can_launch())
+      start_absent_nodes(cluster);
+  }
+  std::error_code unknown;
+  if (!fs::equivalent(source.manifest().cluster_file(), machines.cluster, unknown)) start_nodes_again(source);
+}
+
 // A cluster file that has moved does not keep the run from nodes that are up.
 void start_nodes_again(const RunFolder& folder) {
   const fs::path file = folder.manifest().cluster_file();

@@ -18,6 +18,8 @@ std::vector<Tick> snapshot_blocks(const LaunchOptions& options, Tick least);
 void start_absent_nodes(const ClusterFile& cluster);
 // The same for the cluster file that a run's folder names, if the user has had its template run before.
 void start_nodes_again(const RunFolder& folder);
+// For a new run that reads another: the nodes of both.
+void start_nodes_for(const RunFolder& source, const MachineOptions& machines);
 
 // What a run takes from others.
 struct Lineage {

@@ -1,7 +1,10 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <iostream>
 
 #include "base/errors.h"
@@ -20,6 +23,7 @@
 #include "cli/verify_command.h"
 #include "cli/view_command.h"
 #include "launch/interrupts.h"
+#include "platform/posix/descriptor_budget.h"
 
 namespace {
 
@@ -31,10 +35,21 @@ int complain(const std::string& message, int status) {
   return status;
 }
 
+// Whoever started this process may have left it in a state that would spoil its results.
+void undo_inherited_state() {
+  std::signal(SIGCHLD, SIG_DFL);  // or no child's status can be had
+  // A file would get the number of a closed one, and with it the messages. Results still fail to be written.
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(standard, F_GETFD) < 0) ::open("/dev/null", standard == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+  myelin::posix::raise_descriptor_limit();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   using namespace myelin;
+  undo_inherited_state();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("myelin"));
   spdlog::set_level(spdlog::level::err);
 

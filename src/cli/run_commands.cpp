@@ -82,6 +82,8 @@ void replay(Arguments& arguments) {
   if (options.first_tick != 0 && options.first_tick != setup.options.first_tick) {
     throw InputError(fmt::format("a replay keeps the run's first tick, {}", setup.options.first_tick));
   }
+  check_folder(options.out);
+  start_nodes_for(source, options.machines);
   const Progress progress = Connection(source).certain_progress();
   options.paced = false;
   if (options.machines.copies == 0) options.machines.copies = setup.options.copies;
@@ -124,6 +126,7 @@ void resume(Arguments& arguments) {
     }
   }
   if (!folder.manifest().source.empty() && !setup.model.sensors.empty()) {
+    start_nodes_again(source_of(folder));
     check_inputs_reach(setup, Connection(source_of(folder)).certain_progress(), end);
   }
   catch_interrupts();

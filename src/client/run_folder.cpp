@@ -23,6 +23,17 @@ constexpr int kFormatVersion = 1;
 
 std::string name_of(RunId id) { return fmt::format("{:016x}", id); }
 
+// JSON has only UTF-8, so a path that is not is kept as its bytes.
+Json exact(const std::string& text) {
+  return Json::parse(json_text(text)) == text ? Json(text) : Json(Bytes(text.begin(), text.end()));
+}
+
+std::string text_in(const Json& json) {
+  if (!json.is_array()) return json;
+  const Bytes bytes = json;
+  return {bytes.begin(), bytes.end()};
+}
+
 void write_setups(const fs::path& folder, const Setup& setup) {
   const Bytes file = setup_file(setup);
   for (const char* name : {run_file::kSpareSetup, run_file::kSetup}) open_files(folder)->replace(name, file);
@@ -132,9 +143,16 @@ void RunFolder::mend_setups() const {
 }
 
 void RunFolder::write_manifest(RunManifest manifest) {
-  const Json json = {{"format", kFormatVersion},      {"id", name_of(setup_->id)},  {"local", manifest.local},
-                     {"key_file", manifest.key_file}, {"source", manifest.source},  {"ports", manifest.ports},
-                     {"pids", manifest.pids},         {"options", manifest.options}};
+  Json options = Json::object();
+  for (const auto& [name, value] : manifest.options) options[name] = exact(value);
+  const Json json = {{"format", kFormatVersion},
+                     {"id", name_of(setup_->id)},
+                     {"local", manifest.local},
+                     {"key_file", exact(manifest.key_file)},
+                     {"source", exact(manifest.source)},
+                     {"ports", manifest.ports},
+                     {"pids", manifest.pids},
+                     {"options", options}};
   open_files(path_)->replace(run_file::kManifest, bytes_of(json_text(json, 2) + "\n"));
   manifest_ = std::move(manifest);
 }
@@ -158,8 +176,9 @@ void RunFolder::reread_manifest() {
                                  json.at("format").dump(), kFormatVersion));
     }
     if (json.at("id") != name_of(setup_->id)) throw RunError(file + " is of another run than its setup");
-    RunManifest manifest{json.at("local"), json.at("key_file"), json.at("source"),
-                         json.at("ports"), json.at("pids"),     json.at("options")};
+    RunManifest manifest{json.at("local"), text_in(json.at("key_file")), text_in(json.at("source")),
+                         json.at("ports"), json.at("pids")};
+    for (const auto& [name, value] : json.at("options").items()) manifest.options[name] = text_in(value);
     if (!manifest.ports.empty() && manifest.ports.size() != setup_->nodes.size()) {
       throw RunError(file + " is damaged: it needs one port for each node");
     }

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <mutex>
+#include <semaphore>
 
 #include "archive/messages.h"
 #include "base/codec.h"
 #include "client/key_file.h"
+#include "platform/posix/descriptor_budget.h"
 #include "protocol/messages.h"
 
 namespace myelin {
@@ -34,13 +36,18 @@ class LocalDisk final : public NodeDisk {
   const Setup& setup_;
 };
 
+using Turns = std::counting_semaphore<>;
+
 class RemoteDisk final : public NodeDisk, Actor {
  public:
-  RemoteDisk(Address node, Bytes key) : node_(std::move(node)), key_(std::move(key)) {}
+  // With `turns`, it is connected only during a call, for which it waits its turn.
+  RemoteDisk(Address node, Bytes key, std::shared_ptr<Turns> turns)
+      : node_(std::move(node)), key_(std::move(key)), turns_(std::move(turns)) {}
 
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
     const Bytes whole = encode(request);
     const std::lock_guard one_at_a_time(mutex_);
+    const Turn turn(*this);
     for (std::size_t offset = 0; offset < whole.size(); offset += archive::kForkPartBytes) {
       exchange(run, {.request = archive::fork_part(whole, offset),
                      .more = offset + archive::kForkPartBytes < whole.size(),
@@ -55,6 +62,20 @@ class RemoteDisk final : public NodeDisk, Actor {
   }
 
  private:
+  struct Turn {
+    explicit Turn(RemoteDisk& of) : disk(of) {
+      if (disk.turns_) disk.turns_->acquire();
+    }
+    Turn(const Turn&) = delete;
+    ~Turn() {
+      if (!disk.turns_) return;
+      disk.host_.reset();
+      disk.connected_ = false;
+      disk.turns_->release();
+    }
+    RemoteDisk& disk;
+  };
+
   void exchange(RunId run, archive::ForkCall call) {
     if (failure_.empty()) {
       if (!host_) host_ = PosixHost::open({.nodes = {node_}, .key = key_});
@@ -100,6 +121,7 @@ class RemoteDisk final : public NodeDisk, Actor {
 
   const Address node_;
   const Bytes key_;
+  const std::shared_ptr<Turns> turns_;
   std::mutex mutex_;
   std::unique_ptr<PosixHost> host_;
   bool connected_ = false;
@@ -122,8 +144,10 @@ NodeDisks local_disks(const fs::path& run_folder, const Setup& setup) {
 }
 
 NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key) {
+  const std::size_t at_once = posix::descriptor_budget(256, 16);  // each takes seven descriptors
+  const auto turns = nodes.size() > at_once ? std::make_shared<Turns>(at_once) : nullptr;
   NodeDisks disks;
-  for (const Address& node : nodes) disks.push_back(std::make_unique<RemoteDisk>(node, key));
+  for (const Address& node : nodes) disks.push_back(std::make_unique<RemoteDisk>(node, key, turns));
   return disks;
 }
 

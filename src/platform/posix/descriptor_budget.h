@@ -7,6 +7,13 @@
 
 namespace myelin::posix {
 
+inline void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 // How many descriptors one use may hold: `most`, or that part of the process's limit. Whatever callers do,
 // some are then left for files and for the other nodes.
 inline std::size_t descriptor_budget(std::size_t most, std::size_t divisor) {

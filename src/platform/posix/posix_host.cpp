@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <malloc.h>
-#include <sys/resource.h>
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/posix/stream_descriptor.hpp>
@@ -12,6 +11,7 @@
 
 #include "base/errors.h"
 #include "platform/posix/compute_pool.h"
+#include "platform/posix/descriptor_budget.h"
 #include "platform/posix/network.h"
 #include "platform/posix/posix_files.h"
 #include "platform/posix/task_thread.h"
@@ -40,10 +40,7 @@ std::uint64_t fresh_seed() {
 
 void prepare_node_process() {
   std::signal(SIGPIPE, SIG_IGN);  // sockets never raise it, but a log whose reader has gone would
-  rlimit descriptors{};
-  ::getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  raise_descriptor_limit();
 }
 
 // Each event asks for a turn, which queues behind the events that are ready: completions, one poll(), and
