@@ -5,6 +5,7 @@ Over loopback, nodes neither pace what they send nor cut datagrams, and no link 
 
 import contextlib
 import ctypes
+import json
 import subprocess
 
 from cluster import PORT
@@ -79,6 +80,10 @@ class Network(contextlib.ExitStack):
         bucket = f"tbf rate {mbit}mbit burst {max(16000, 250 * mbit)} latency {queue_ms}ms"
         for side, device in (("switch", f"port-{host}"), (host, "wire")):
             execute(f"tc -n {self.prefix}-{side} qdisc replace dev {device} root {bucket}")
+
+    def bytes_sent(self, host):
+        shown = subprocess.check_output(f"ip -n {self.prefix}-{host} -s -j link show wire".split())
+        return json.loads(shown)[0]["stats64"]["tx"]["bytes"]
 
 
 class WiredLab(Lab):

@@ -27,6 +27,16 @@ class Lab(Cluster):
         self.listed = list(indices)
         self.write(self.file, "cluster.key")
 
+    def launch_with(self, program):
+        """Lets commands start the nodes."""
+        file = self.myelin.folder / self.file
+        file.write_text(f'launch = ["{program}"]\ndata = "data"\n{file.read_text()}')
+
+    def start_under(self, wrapped):
+        for index in self.listed:
+            self.launch(index, wrapped)
+            self.nodes[index].wait_for("listens")
+
     def others(self, *indices):
         return [index for index in self.listed if index not in indices]
 

@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import myelin
+import numpy as np
 from commands import ENDLESS, await_folder
 from harness import PATIENCE_S
 from lab import ON_CLUSTER
@@ -58,3 +59,12 @@ def in_own_process(function, *arguments, **environment):
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path), **environment}
     command = [sys.executable, "-c", script, json.dumps(arguments)]
     return json.loads(subprocess.check_output(command, env=environment, timeout=2 * PATIENCE_S))
+
+
+def film(pixels, last_tick=ENDLESS):
+    """Sends the camera of `run` 20 frames a second, each 200 ms early."""
+    frames = np.random.default_rng(1).random((16, pixels), np.float32)
+    with myelin.connect("run") as run:
+        for tick in run.ticks():
+            if tick % 50 == 0 and tick < last_tick:
+                run.send("camera", tick + 200, frames[tick // 50 % 16])
