@@ -1,0 +1,101 @@
+"""No interruption, setting or size makes a command hang, hoard memory, or leave a cluster blocked."""
+
+import json
+import signal
+import time
+from pathlib import Path
+
+import myelin
+import numpy as np
+import pytest
+from commands import QUICK, attempt, saved_if_any, status_and_peak_mb, within
+from harness import PATIENCE_S, wait_until
+from lab import ON_CLUSTER, Lab
+from robots import LOCKSTEP
+from small_models import rover_ring, small_learner, touch
+from verdict import BrokenPromise, promise
+
+# A configuration of OpenSSL under which no handshake with a node succeeds.
+OLD_TLS = """openssl_conf = init
+[init]
+ssl_conf = ssl
+[ssl]
+system_default = all
+[all]
+MaxProtocol = TLSv1.2
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromise, reason="it removes the folder of a scratch run that it could not stop"
+)
+def test_an_interrupted_fork_does_not_block_the_cluster(cli):
+    lab = Lab(cli).start()
+    cli.run(cli.write(rover_ring(3, 1600)), "parent", 30000, *ON_CLUSTER)
+    fork = cli.start(
+        "fork", "parent", "--at", 20000, "--ticks", 21000, "--out", "fork", "--pace", "off", *ON_CLUSTER
+    )
+    wait_until(lambda: Path("fork").exists() or saved_if_any(cli, f"fork.past-{fork.pid}"), "it recomputes")
+    lab.kill()
+    fork.signal(signal.SIGINT)
+    fork.process.wait(PATIENCE_S)
+    lab.start()
+    time.sleep(3)
+
+    for left in Path().glob("fork*/run.json"):
+        attempt(cli, "stop", left.parent)
+    for run in json.loads(cli("cluster", "runs", lab.file, "--json").stdout)["runs"]:
+        if run["state"] != "over":
+            attempt(cli, "stop", run["id"], *ON_CLUSTER)
+            attempt(cli, "delete", run["id"], "--yes", *ON_CLUSTER)
+
+    following = attempt(
+        cli, "run", "model.toml", "--out", "next", "--ticks", 300, "--pace", "off", *ON_CLUSTER
+    )
+    with promise():
+        assert following.returncode == 0, following.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromise, reason="nodes that live count as starting, without a limit"
+)
+def test_a_local_run_does_not_wait_for_ever_for_nodes_that_it_cannot_reach(cli):
+    cli.environment["OPENSSL_CONF"] = str(cli.folder / cli.write(OLD_TLS, "openssl.cnf"))
+    run = attempt(cli, "run", cli.write(small_learner()), "--out", "run", "--ticks", 500, *QUICK, seconds=75)
+    with promise():
+        assert run.returncode is not None, run.stderr[-200:]
+
+
+@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="elections time out before their answers come")
+def test_the_greatest_link_delay_does_not_fail_the_run(cli):
+    options = [cli.write(rover_ring(3, 32)), "--ticks", 8, *QUICK, "--link-delay", "1000+1000"]
+    runs = [cli.start("run", *options, "--out", out) for out in ("one", "two", "three")]
+    within(110, lambda: all(run.process.poll() is not None for run in runs))  # they may take any time
+    with promise():
+        assert [run.stderr()[-200:] for run in runs if run.process.poll() == 1] == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromise,
+    reason="the reader holds every sample that a late marker could still precede",
+)
+def test_reading_five_inputs_takes_no_more_memory_in_a_long_run(cli):
+    def mb_more_than_for_spikes(ticks):
+        draw = np.random.default_rng(1)
+        with (
+            myelin.start(cli.write(touch(1024)), f"run{ticks}", ticks, **LOCKSTEP) as job,
+            job.connect() as run,
+        ):
+            for _ in range(ticks // 500):
+                run.step(500, {"touch": draw.random((500, 1024), np.float32) - 6})
+        exports = [
+            status_and_peak_mb(cli, "export", job.path, table, "--to", 5) for table in ("inputs", "spikes")
+        ]
+        (statuses, (for_inputs, for_spikes)) = zip(*exports)
+        assert statuses == (0, 0)
+        return for_inputs - for_spikes
+
+    short, long = mb_more_than_for_spikes(2000), mb_more_than_for_spikes(60000)
+    with promise():
+        assert long - short <= 120

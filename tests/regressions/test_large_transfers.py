@@ -1,0 +1,192 @@
+"""On a real network a transfer takes time. It neither passes for silence, nor holds up the run."""
+
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+import myelin
+import numpy as np
+import pytest
+from commands import QUICK, WHOLE, attempt, in_background, saved_if_any, within
+from harness import PATIENCE_S
+from lab import ON_CLUSTER
+from models import cells, module, probe, table
+from robots import film, in_own_process, start_run
+from small_models import actuator, camera, poisson_module, ring, sensor
+from verdict import BrokenPromise, promise
+
+pytestmark = pytest.mark.usefixtures("ordinary_user")
+
+# What a node sends in 4 s. A busy machine makes any pause longer, but sends no more during it.
+MOST_BYTES_IN_A_PAUSE = 100e6
+
+
+def probed_modules(count, size, cell="IF_curr_delta", i_offset=0.8):
+    """They cost little to compute, and their record grows by 4 kB a second for each cell."""
+    population = cells("p", size, cell, i_offset=i_offset)
+    return "".join(module(f"m{index}", population) + probe(f"m{index}") for index in range(count))
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the answers for all modules are queued at once")
+def test_a_busy_run_reads_after_its_cluster_has_gone_on(cli, wired):
+    wired(3).start()
+    model = probed_modules(18, 1200, "IF_curr_exp", {"uniform": [0.5, 1.0]})
+    cli.run(cli.write(model), "first", 4200, "--copies", 1, *ON_CLUSTER)
+    before = cli.digest("first")
+    cli.run(cli.write(ring(3, 32)), "second", 64, *ON_CLUSTER)
+
+    for _ in range(3):
+        after = attempt(cli, "digest", "first")
+        with promise():
+            assert (after.returncode, after.stdout) == (0, before), after.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromise, reason="a member's whole log is one message, which takes too long"
+)
+def test_a_halted_camera_run_can_be_stopped(cli, wired):
+    pixels = 256 * 256
+    lab = wired(3).start()
+    start_run(cli, camera(pixels), "--pace", "lockstep", ticks=5000)
+    draw = np.random.default_rng(1)
+    with myelin.connect("run") as run:
+        for _ in range(40):
+            run.step(10, {"camera": draw.random((10, pixels), np.float32)})
+        assert run.saved() == 400
+    lab.cut_power()
+    lab.start(0, 1)
+    time.sleep(5)
+
+    stop = attempt(cli, "stop", "run")
+    with promise():
+        assert stop.returncode == 0 and "tick 400" in stop.stderr, stop.stderr
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromise,
+    reason="a node is sent the whole list once for each part, in one message",
+)
+def test_a_split_module_with_a_long_synapse_list_runs_or_is_refused(cli):
+    neurons = 1 << 18
+    rows = "".join(f"{row % 1000},{row * 7919 % neurons},4,5\n" for row in range(3_500_000))
+    Path("synapses.csv").write_text("source,target,weight,delay\n" + rows)
+    model = poisson_module("in", 1000, 10.0) + module("big", cells("p", neurons, "IF_curr_delta"))
+    model = cli.write(
+        model + table("projection", {"from": "in", "to": "big", "connect": {"file": "synapses.csv"}})
+    )
+    cli("run", model, "--out", "whole", "--ticks", 64, *WHOLE, *QUICK)
+
+    cut = attempt(cli, "run", model, "--out", "cut", "--ticks", 64, "--split", "big=64", *QUICK)
+    with promise():
+        assert cut.returncode in (0, 2), cut.stderr
+        assert cut.returncode == 2 or cli.digest("cut") == cli.digest("whole")
+
+
+def bytes_sent_in_the_longest_pause(lab, ticks):
+    """Kills a follower, and watches so many more ticks being saved. In a pause, under 100 are."""
+    leader = lab.leader("run")
+    lab.kill(next(index for index in lab.holders("run") if index != leader))
+    seen = []  # the saved mark, between two counts of what each survivor has sent
+    with myelin.connect("run") as run:
+        goal, deadline = run.saved() + ticks, time.monotonic() + PATIENCE_S
+        while not seen or seen[-1][1] < goal:
+            assert time.monotonic() < deadline, "the run does not go on"
+            before = [lab.network.bytes_sent(index) for index in lab.nodes]
+            seen.append((before, run.saved(), [lab.network.bytes_sent(index) for index in lab.nodes]))
+            time.sleep(0.1)
+    return max(
+        max(np.subtract(until, since))
+        for at, (_, mark, since) in enumerate(seen)
+        for until, later_mark, _ in seen[at:]
+        if later_mark < mark + 100
+    )
+
+
+@pytest.mark.xfail(
+    strict=False, raises=BrokenPromise, reason="large entries of the input log wait behind old chunks"
+)
+def test_copying_old_ticks_does_not_freeze_a_camera_run(cli, wired):
+    pixels = 320 * 240
+    lab = wired(3).start()
+    eye = module("eye", cells("on", pixels, "SpikeSourcePoisson"), cells("out", 2, "IF_curr_delta"))
+    eye += sensor("camera", "eye.on", delay=60, kind="rate", channels=pixels) + actuator("wheels", "eye.out")
+    start_run(cli, probed_modules(9, 500) + eye, *WHOLE)
+    with lab.network.on("robot"):
+        in_background(in_own_process, film, pixels)
+    cli.wait_for_saved("run", 36000)
+
+    sent = bytes_sent_in_the_longest_pause(lab, 15000)
+    with promise():
+        assert sent <= MOST_BYTES_IN_A_PAUSE
+
+
+@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a standby's new blocks wait behind old chunks")
+def test_copying_old_ticks_does_not_stop_saving(cli, wired):
+    lab = wired(3).start()
+    start_run(cli, probed_modules(12, 250), "--copies", 1)
+    cli.wait_for_saved("run", 36000)
+
+    sent = bytes_sent_in_the_longest_pause(lab, 20000)
+    with promise():
+        assert sent <= MOST_BYTES_IN_A_PAUSE
+
+
+@pytest.fixture
+def quick_disk(cli):
+    """A folder in memory, if there is room."""
+    place = "/dev/shm" if shutil.disk_usage("/dev/shm").free > 8e9 else cli.folder
+    with tempfile.TemporaryDirectory(dir=place) as folder:
+        yield folder
+        cli.end_all()
+
+
+def step_for_ever(rates):
+    frames = np.random.default_rng(1).random((2, 2, rates), np.float32)
+    with myelin.connect("run") as run:
+        while True:
+            for pair in frames:
+                run.step(2, {"camera": pair}, confirm=False)
+
+
+@pytest.mark.xfail(
+    strict=False, raises=BrokenPromise, reason="its snapshot begins again whenever the leader compacts"
+)
+def test_a_restarted_member_catches_up_beside_a_wide_sensor(cli, wired, quick_disk):
+    rates = 28000  # the robot must send over 13 MB of them a second
+    lab = wired(3)
+    for index in lab.listed:
+        lab.data(index).symlink_to(tempfile.mkdtemp(dir=quick_disk))
+    lab.start()
+    start_run(cli, camera(rates), *WHOLE, "--pace", "lockstep")
+    in_background(in_own_process, step_for_ever, rates)
+    nodes = cli.wait_for_saved("run", 800)["nodes"]
+    first = min(lab.others(lab.leader("run")), key=lambda index: len(nodes[index]["modules"]))
+    lab.kill(first)
+    time.sleep(1)
+    lab.start(first)
+    restarted_at = saved_if_any(cli, "run")
+    time.sleep(20)
+    cli.wait_for_saved("run", restarted_at + 1500)
+
+    lab.kill(lab.others(first)[0])
+    time.sleep(1)
+    saved = saved_if_any(cli, "run")
+    with promise():
+        assert within(40, lambda: saved_if_any(cli, "run") > saved + 100)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromise, reason="a reader sees a node at work only by whole messages"
+)
+def test_a_slow_link_does_not_pass_for_a_lost_record(cli, wired):
+    lab = wired(3).start()
+    model = cli.write("".join(poisson_module(f"m{index}", 200_000, 4.0) for index in range(8)))
+    cli.run(model, "run", 12300, "--copies", 1, "--compute-nodes", 3, *ON_CLUSTER)
+    right = cli.digest("run")
+    lab.network.limit("desk", 20)
+
+    read = attempt(cli, "digest", "run")
+    with promise():
+        assert (read.returncode, read.stdout) == (0, right), read.stderr

@@ -1,0 +1,85 @@
+"""The rover's path and figures, and the view of them, tell what happened."""
+
+import csv
+import itertools
+import json
+import math
+import os
+import re
+import signal
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+from commands import QUICK, begin
+from harness import wait_until
+from verdict import BrokenPromise, promise
+
+
+@pytest.fixture
+def learner(cli):
+    return cli.write(cli("demo", "--learn", "--print-model").stdout)
+
+
+def path_of(run):
+    """Rows of a tick, x and y."""
+    _, *rows = csv.reader(Path(run, "rover_path.csv").read_text().splitlines())
+    return [(int(row[0]), float(row[1]), float(row[2])) for row in rows]
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="only an unpaced drive is repeated")
+@pytest.mark.parametrize(("parent_pace", "fork_pace"), [("off", "on"), ("on", "off")])
+def test_a_forks_rover_begins_where_its_parents_was(cli, learner, parent_pace, fork_pace):
+    at, options = 15_000, ["--rover", "--threads", 1, "--pace"]
+    cli("run", learner, "--out", "parent", "--ticks", at + 100, *options, parent_pace)
+    fork = cli(
+        "fork", "parent", "--at", at, "--out", "fork", "--ticks", at + 500, *options, fork_pace, status=None
+    )
+    if fork.returncode == 2:
+        return
+    assert fork.returncode == 0, fork.stderr
+
+    was, now = (next(place for tick, *place in path_of(run) if tick >= at) for run in ("parent", "fork"))
+    with promise():
+        assert math.dist(was, now) <= 0.25
+
+
+@pytest.mark.xfail(
+    strict=False, raises=BrokenPromise, reason="it drives on by the old clock during the outage"
+)
+def test_the_rovers_time_does_not_run_backwards_after_a_crash(cli, learner):
+    command = cli.start("run", learner, "--out", "run", "--ticks", 10000, "--rover", "--threads", 1)
+    nodes = cli.wait_for_saved("run", 2000)["nodes"]
+    for number in (signal.SIGSTOP, signal.SIGKILL):  # an outage of a second
+        for node in nodes:
+            os.kill(node["pid"], number)
+        time.sleep(1)
+    command.wait()
+
+    ticks = [tick for tick, _, _ in path_of("run")]
+    samples = [row for row in cli.rows("run", "inputs") if row["sensor"] == "range"]
+    accepted = [-1, *(int(row["tick"]) for row in samples if row["status"] == "accepted"), 10000]
+    longest_gap = max(later - earlier - 1 for earlier, later in itertools.pairwise(accepted))
+    reported_gap = cli.report("run")["rover"]["longest_gap_ticks"]
+    with promise():
+        assert [(earlier, later) for earlier, later in itertools.pairwise(ticks) if later <= earlier] == []
+        assert reported_gap <= longest_gap + 50
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a replay has no path, and the view draws zeros")
+def test_the_view_of_a_replay_does_not_show_a_rover_that_never_collided(cli, learner):
+    cli("run", learner, "--out", "run", "--ticks", 12_000, "--rover", *QUICK)
+    assert json.loads(Path("run/rover.json").read_text())["collisions"] > 0
+    cli("replay", "run", "--out", "again", "--threads", 1)
+
+    view = begin(cli, "view", "again")
+    address = wait_until(
+        lambda: re.search(r"http://\S+(?=\s)", view.output.read_text() + view.stderr()), "it serves"
+    )
+    time.sleep(3)  # for it to read the run
+    with urllib.request.urlopen(address[0] + "api/state") as answer:
+        collisions = (json.load(answer).get("learning") or {}).get("collisions")
+
+    with promise():
+        assert not collisions or any(collisions)
