@@ -11,11 +11,6 @@ from small_models import placed, rover_ring, small_learner
 from verdict import BrokenPromise, promise
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromise,
-    reason="they open seven descriptors for each node, within the soft limit",
-)
 def test_gather_and_fork_have_descriptors_for_a_large_cluster(cli):
     size = 25
     Lab(cli, size).start()
@@ -51,9 +46,6 @@ def test_a_replay_starts_the_nodes(cli, command):
         assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="it copies a file's mode, and then opens the copy for writing"
-)
 @pytest.mark.usefixtures("ordinary_user")
 def test_a_read_only_run_can_be_gathered(cli):
     cli("run", cli.write(small_learner()), "--out", "run", "--ticks", 1000, *QUICK)
@@ -66,9 +58,6 @@ def test_a_read_only_run_can_be_gathered(cli):
         assert cli.digest("copy") == cli.digest("run")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="run.json stores the source's path with other bytes"
-)
 def test_a_path_that_is_not_utf8_is_replayed_or_refused(cli):
     cli.folder /= os.fsdecode("café".encode("latin-1"))
     cli.folder.mkdir()

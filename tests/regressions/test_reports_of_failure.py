@@ -13,7 +13,6 @@ from small_models import rover_ring, small_learner
 from verdict import BrokenPromise, promise
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="waitpid() fails, which passes for status 0")
 def test_a_failed_launch_command_is_reported_with_sigchld_ignored(cli):
     lab = Lab(cli)
     lab.launch_with("false")  # as ssh to a machine that is out of reach
@@ -39,7 +38,6 @@ def test_a_refused_run_raises_with_sigchld_ignored(cli):
         assert has_raised
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the output file gets descriptor 2")
 def test_a_closed_standard_error_does_not_spoil_an_export(cli):
     cli("run", cli.write(small_learner()), "--out", "run", "--ticks", 20000, *QUICK)
     export = ("export", "run", "synapses", "--at", 9000, "--output")  # which says that it recomputes

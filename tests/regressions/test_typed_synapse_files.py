@@ -1,19 +1,15 @@
 """A synapse file that someone has edited loads as it reads, or is refused."""
 
-
 import pytest
 from commands import QUICK, attempt
 from models import cells, module, sources, table
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def from_file(source, target):
     return table("projection", {"from": source, "to": target, "connect": {"file": "synapses.csv"}})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a comment is told only in one of the four columns"
-)
 @pytest.mark.parametrize("writer", ["export", "pandas"])
 def test_a_synapse_that_is_commented_out_is_gone(cli, writer):
     model = module("a", sources("in", [5]), cells("out", 3, "IF_curr_delta")) + from_file("a.in", "a.out")
@@ -37,7 +33,6 @@ def test_a_synapse_that_is_commented_out_is_gone(cli, writer):
         assert fired in (None, [0, 2])
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="rows may be shorter than their header")
 def test_a_decimal_comma_is_refused_though_a_last_column_has_room(cli):
     cli.write("source,target,weight,delay,note\n0,0,0.5,2\n0,1,0,25,2\n0,2,0.5,2\n", "synapses.csv")
     model = cli.write(module("a", cells("p", 3, "IF_curr_exp")) + from_file("a", "a"))
