@@ -1,5 +1,7 @@
 #include "archive/disk_scan.h"
 
+#include <set>
+
 #include "archive/repair_units.h"
 #include "base/codec.h"
 #include "base/errors.h"
@@ -36,17 +38,22 @@ std::vector<RepairUnit> pages_of(const RunOptions& options, const Checkpoint& ch
   return units;
 }
 
+void insert(std::vector<RepairUnit>& in_order, const RepairUnit& unit) {
+  const auto place = std::ranges::lower_bound(in_order, unit);
+  if (place == in_order.end() || *place != unit) in_order.insert(place, unit);
+}
+
 enum class Depth : std::uint8_t { kNames, kLogs, kRecord };
 
 class DiskScan {
  public:
   DiskScan(Files& files, RunId run, const std::vector<RepairUnit>& suspects, Depth depth = Depth::kLogs)
       : files_(files), run_(run) {
-    for (const RepairUnit& unit : suspects) {
-      if (files.exists(path_of(run, unit)) && !read_intact(files, run, unit)) found_.damaged.push_back(unit);
+    for (const RepairUnit& unit : std::set(suspects.begin(), suspects.end())) {
+      attempt_on(unit, [&] {
+        if (files.exists(path_of(run, unit)) && !read_intact(files, run, unit)) insert(found_.damaged, unit);
+      });
     }
-    std::ranges::sort(found_.damaged);
-    found_.damaged.erase(std::unique(found_.damaged.begin(), found_.damaged.end()), found_.damaged.end());
     for (const auto& [stream, starts] : list_chunks(files, run)) {
       for (const std::int64_t start : starts) add_chunk(stream, start);
     }
@@ -97,8 +104,17 @@ class DiskScan {
     }
   }
 
+  void attempt_on(const RepairUnit& unit, const std::function<void()>& read) {
+    if (attempt(read)) return;
+    insert(found_.damaged, unit);
+    insert(found_.unread, unit);
+  }
+
   // Whether it passes for good.
   bool count(const RepairUnit& unit) {
+    attempt_on(unit, [&] {
+      if (files_.is_unsynced(path_of(run_, unit))) throw DiskError("cannot sync " + path_of(run_, unit));
+    });
     found_.bytes += files_.size(path_of(run_, unit));
     return !std::ranges::binary_search(found_.damaged, unit);
   }
@@ -149,10 +165,11 @@ class DiskScan {
   }
 
   void read_logs(RunOnDisk disk) {
-    found_.problems = std::move(disk.problems);
+    std::ranges::move(disk.problems, std::back_inserter(found_.problems));
     module_log_ = std::move(disk.module_log);
     found_.module_log_damaged = !module_log_.problems.empty();
     std::ranges::copy(module_log_.problems, std::back_inserter(found_.problems));
+    for (const auto& [path, error] : module_log_.unread) found_.unread_segments.push_back(path);
     for (const auto& [module, digest] : module_log_.fragments) holdings_[module].fragments = digest;
     for (const auto& [module, tail] : module_log_.tails)
       holdings_[module].state = {whole_base(disk.setup->options, tail), tail.reach()};
@@ -164,7 +181,9 @@ class DiskScan {
 
   void read_input_log() {
     const consensus::LogFile file(layout::input_log(run_), run_);
+    found_.input_log_unread = true;
     consensus::LoadedLog log = file.load(files_);
+    found_.input_log_unread = false;
     input_log_ = std::move(log.state);
     if (log.damaged) throw DecodeError(file.path() + " is damaged");
     if (log.spoiled)
@@ -239,6 +258,10 @@ Inventory measure(Files& files, RunId run) {
 }
 
 Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
+  if_readable([&] {
+    bring_back_input_log(files, run);
+    return true;
+  });
   {
     DiskScan scan(files, run, suspects);
     try {
@@ -274,7 +297,7 @@ std::optional<RepairUnit> Scrub::take_next() {
 
 bool Scrub::check_next(Files& files) {
   const std::optional<RepairUnit> unit = take_next();
-  if (unit && !read_intact(files, run_, *unit)) damaged_.push_back(*unit);
+  if (unit && !if_readable([&] { return read_intact(files, run_, *unit); })) damaged_.push_back(*unit);
   return unit.has_value();
 }
 

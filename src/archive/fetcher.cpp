@@ -40,9 +40,7 @@ void Fetcher::look() {
   step_ = Step::kOnDisk;
   index_.look(run_, [this](const Inventory& inventory) {
     std::erase_if(transfers_, [&](const Transfer& transfer) { return inventory.holds(transfer.unit); });
-    tidy_ &= inventory.has_damage();
-    damaged_ = inventory.damaged;
-    logs_damaged_ = inventory.module_log_damaged || inventory.input_log_damaged;
+    seen_ = inventory;
     unseen_ = false;
     next();
   });
@@ -53,7 +51,7 @@ void Fetcher::next() {
   file_ = {};
   if (called_off()) return;
   if (transfers_.empty() && unseen_) return look();
-  if (transfers_.empty()) return tidy_ ? tidy_up() : void();
+  if (transfers_.empty()) return tidy_ != 0 && tidy_ == version_of(seen_) ? tidy_up() : void();
   const auto source = std::ranges::find(context_.peers, transfers_.front().source, &Machine::name);
   if (source == context_.peers.end()) return give_up_on_source();
   source_ = source - context_.peers.begin();
@@ -114,12 +112,11 @@ void Fetcher::store(Digest digest) {
 // On the lane that opens runs, so that the node cannot be back in this one before it is done.
 void Fetcher::tidy_up() {
   step_ = Step::kOnDisk;
-  tidy_ = false;
-  if (logs_damaged_) hooks_.leave(run_);
+  tidy_ = 0;
+  if (seen_.module_log_damaged || seen_.input_log_damaged) hooks_.leave(run_);
   context_.on_disk(
-      [run = run_, damaged = damaged_, logs = logs_damaged_](Files& files) {
-        drop_damaged(files, run, damaged);
-        if (logs) tidy(files, run);
+      [run = run_, seen = seen_](Files& files) {
+        tidy(files, run, seen);
         return true;
       },
       [this](bool done, const std::string& error) { done ? look() : fail(error); }, DiskLane::kArchive);
@@ -129,7 +126,7 @@ void Fetcher::fail(const std::string& error) {
   spdlog::error("run {} cannot be repaired here: {}", layout::run_folder(run_), error);
   unwritable_until_ = context_.now + kDistrustDisk;
   transfers_.clear();
-  tidy_ = false;
+  tidy_ = 0;
   look();
 }
 

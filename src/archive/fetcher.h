@@ -38,9 +38,8 @@ class Fetcher {
   Step step_ = Step::kIdle;
   RunId run_ = 0;
   std::deque<Transfer> transfers_;
-  bool tidy_ = false;
-  std::vector<RepairUnit> damaged_;  // at the last look, as is the next
-  bool logs_damaged_ = false;
+  Digest tidy_ = 0;
+  Inventory seen_;       // at the last look
   bool unseen_ = false;  // the disk has changed since the last look
 
   Peer source_ = 0;

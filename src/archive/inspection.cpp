@@ -49,15 +49,23 @@ void inspect_chunks(Files& files, RunId run, msg::Inspection& found) {
   for (const StreamId stream : list_streams(files, run)) {
     HeldItems held{stream, stream == kLogStream ? found.request.entry : found.request.tick};
     const std::string path = layout::chunk(run, stream, held.from);
-    if (!if_readable([&] { return files.exists(path); })) continue;
-    files.evict(path);
-    const std::vector<Bytes> items = read_chunk(files, run, stream, held.from, SIZE_MAX);
+    const RepairUnit chunk{RepairUnit::Kind::kChunk, stream, held.from};
+    std::vector<Bytes> items;
+    try {
+      if (!files.exists(path)) continue;
+      if (files.is_unsynced(path)) throw DiskError("cannot sync " + path);
+      files.evict(path);
+      items = read_chunk(files, run, stream, held.from, SIZE_MAX);
+    } catch (const DiskError& error) {
+      inventory.unread.push_back(chunk);
+      inventory.problems.emplace_back(error.what());
+    }
     for (const Bytes& item : items) {
       if (item.empty() && stream != kLogStream) break;  // it only fills a run's last chunk
       add_item(held, item);
     }
     if (items.empty()) {
-      inventory.damaged.push_back({RepairUnit::Kind::kChunk, stream, held.from});
+      inventory.damaged.push_back(chunk);
     } else {
       found.held.push_back(std::move(held));
     }

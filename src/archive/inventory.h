@@ -73,9 +73,14 @@ struct Inventory {
   // The generation of the setup, and the edition of the outcome. -1 if missing or damaged.
   std::int64_t setup = -1;
   std::int64_t outcome = -1;
-  std::vector<Holding> holdings;      // by stream
-  std::vector<RepairUnit> damaged;    // immutable ones, in order
-  std::vector<std::string> problems;  // with the other files
+  std::vector<Holding> holdings;    // by stream
+  std::vector<RepairUnit> damaged;  // immutable ones, in order
+  // Those of them that could not be read, or are not durable. Good copies replace them, and nothing drops
+  // them.
+  std::vector<RepairUnit> unread;
+  std::vector<std::string> problems;         // with those, and with the other files
+  std::vector<std::string> unread_segments;  // the paths of the module log's files that could not be read
+  bool input_log_unread = false;
   bool module_log_damaged = false;
   bool input_log_damaged = false;
   // The rest is the run as this disk knows it, and needs the setup.
@@ -88,14 +93,16 @@ struct Inventory {
   std::vector<NodeId> members;             // of the input log
   std::vector<std::string> modules;        // their names
   std::vector<std::uint32_t> list_pieces;  // by module
-  MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, problems, module_log_damaged,
-                input_log_damaged, entries, over, first_tick, saved, nodes, holders, members, modules,
-                list_pieces)
+  MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, unread, problems, unread_segments,
+                input_log_unread, module_log_damaged, input_log_damaged, entries, over, first_tick, saved,
+                nodes, holders, members, modules, list_pieces)
 
   const Holding& holding(StreamId stream) const;
   bool holds(const RepairUnit& unit) const;
   bool has_lists(ModuleId module) const;
-  bool has_damage() const { return module_log_damaged || input_log_damaged || !damaged.empty(); }
+  bool has_damage() const {
+    return module_log_damaged || input_log_damaged || damaged.size() > unread.size();
+  }
 };
 
 }  // namespace myelin::archive

@@ -17,6 +17,8 @@ Message decode_message(ByteView bytes, bool from_client) {
 
 Bytes encode_inventory(const Inventory& inventory) { return encode(inventory); }
 
+Digest version_of(const Inventory& inventory) { return hash(encode(inventory)) | 1U; }
+
 Inventory decode_inventory(ByteView bytes) {
   if (bytes.empty()) return {};
   codec::limit_elements(bytes, kMaxValues);

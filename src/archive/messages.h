@@ -65,7 +65,9 @@ struct Transfer {
 // From the coordinator. It replaces any that the node has not begun.
 struct Order {
   std::vector<Transfer> transfers;
-  bool tidy = false;  // everything has two good copies, so what is still damaged can go
+  // Everything has two good copies, so what is still damaged can go. This is the version of the node's
+  // inventory by which that was found, or else 0.
+  Digest tidy = 0;
   MYELIN_FIELDS(transfers, tidy)
 };
 
@@ -114,6 +116,7 @@ Bytes encode_message(RunId run, const Message& message);
 Message decode_message(ByteView bytes, bool from_client = false);
 
 Bytes encode_inventory(const Inventory& inventory);
+Digest version_of(const Inventory& inventory);
 // No bytes give an empty one. Throws DecodeError.
 Inventory decode_inventory(ByteView bytes);
 // Keeps the contents that `answer` leaves out. False if it answers a request for others.

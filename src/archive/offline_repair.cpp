@@ -16,11 +16,10 @@ void carry_out(RunId run, const Order& order, const Inventory& found, Files& fil
   for (const auto& [source, unit] : order.transfers) {
     const auto from =
         std::ranges::find(disks, source, [](const OfflineDisk& disk) { return disk.machine.name; });
-    if (const auto file = pack(*from->files, run, unit)) install(files, run, unit, *file);
+    if (const auto file = if_readable([&, &wanted = unit] { return pack(*from->files, run, wanted); }))
+      install(files, run, unit, *file);
   }
-  if (!order.tidy) return;
-  drop_damaged(files, run, found.damaged);
-  tidy(files, run);
+  if (order.tidy != 0) tidy(files, run, found);
 }
 
 }  // namespace

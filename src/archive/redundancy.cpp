@@ -41,8 +41,12 @@ class Assessor {
     secure_stream(kLogStream, 0, newest.entries, newest.members);
     for (ModuleId module = 0; module < newest.holders.size(); ++module)
       secure_stream(module, newest.first_tick, newest.saved, newest.holders[module]);
+    // With several logs unread, the run may be longer than any disk says.
+    const bool end_known =
+        std::ranges::count_if(disks, [](const Disk& disk) { return disk.inventory.input_log_unread; }) < 2;
     for (const Disk& disk : disks) {
-      if (result.copies == 2 && disk.inventory.has_damage()) result.orders[disk.machine.name].tidy = true;
+      if (result.copies == 2 && end_known && disk.inventory.has_damage())
+        result.orders[disk.machine.name].tidy = version_of(disk.inventory);
     }
     for (auto& [name, order] : result.orders) batch_tails(order);
   }

@@ -70,6 +70,15 @@ void install_setup(Files& files, RunId run, ByteView file) {
   files.replace(layout::setup(run), file);
 }
 
+std::string aside(const std::string& path) { return path + ".unreadable"; }
+
+bool is_readable(Files& files, const std::string& path) {
+  return if_readable([&] {
+    files.read_if_there(path);
+    return true;
+  });
+}
+
 }  // namespace
 
 std::string path_of(RunId run, const RepairUnit& unit) {
@@ -80,7 +89,7 @@ std::string path_of(RunId run, const RepairUnit& unit) {
 
 std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
   files.evict(path_of(run, unit));
-  Bytes file = if_readable([&] { return files.read(path_of(run, unit)); });
+  Bytes file = files.read_if_there(path_of(run, unit));
   if (!is_intact(file, run, unit)) return std::nullopt;
   return file;
 }
@@ -122,13 +131,29 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
 
 void drop_damaged(Files& files, RunId run, const std::vector<RepairUnit>& units) {
   for (const RepairUnit& unit : units) {
-    if (!read_intact(files, run, unit)) files.remove(path_of(run, unit));
+    if (if_readable([&] { return !read_intact(files, run, unit); })) files.remove(path_of(run, unit));
   }
 }
 
-void tidy(Files& files, RunId run) {
-  if (const auto setup = read_setup(files, run)) cut_damaged_segments(files, *setup);
-  cut_damaged_log(files, layout::input_log(run), run);
+void tidy(Files& files, RunId run, const Inventory& seen) {
+  drop_damaged(files, run, seen.damaged);
+  if (seen.module_log_damaged) {
+    set_faulty_segments_aside(files, run, [&](const std::string& path) {
+      return std::ranges::count(seen.unread_segments, path) == 0;
+    });
+    if (const auto setup = read_setup(files, run)) cut_damaged_segments(files, *setup);
+  }
+  const consensus::LogFile log(layout::input_log(run), run);
+  for (const std::string& path : {log.path(), log.kept_path()}) {
+    if (seen.input_log_unread && !is_readable(files, path)) files.rename(path, aside(path));
+  }
+  if (seen.input_log_damaged) cut_damaged_log(files, layout::input_log(run), run);
+}
+
+void bring_back_input_log(Files& files, RunId run) {
+  const std::string path = consensus::LogFile(layout::input_log(run), run).path();
+  if (files.exists(aside(path)) && !files.exists(path) && is_readable(files, aside(path)))
+    files.rename(aside(path), path);
 }
 
 }  // namespace myelin::archive

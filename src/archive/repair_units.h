@@ -7,17 +7,8 @@
 
 namespace myelin::archive {
 
-// For a file that may have a bad sector: nothing in place of a DiskError.
-template <class Read>
-std::invoke_result_t<Read> if_readable(const Read& read) {
-  try {
-    return read();
-  } catch (const DiskError&) {
-    return {};
-  }
-}
-
-// These two are for immutable units. Nothing if it is missing or damaged.
+// These two are for immutable units. Nothing if it is missing or damaged. Throws DiskError if it cannot be
+// read.
 std::string path_of(RunId run, const RepairUnit& unit);
 std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit);
 
@@ -26,9 +17,12 @@ std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit);
 // Durable on return, and never in a file that a node in the run appends to. Throws RunError.
 void install(Files& files, RunId run, const RepairUnit& unit, ByteView file);
 
-// Removes those of the immutable units that are still damaged.
+// Removes those of the immutable units that it reads, and finds damaged.
 void drop_damaged(Files& files, RunId run, const std::vector<RepairUnit>& units);
-// Cuts the damage out of the run's logs, which no node may have open. All that could be read stays.
-void tidy(Files& files, RunId run);
+// For a run that has two good copies by what was `seen` here. Drops the damaged units, cuts the damage out of
+// the logs, which no node may then have open, and sets aside those that could not be read then or now.
+void tidy(Files& files, RunId run, const Inventory& seen);
+// Undoes that for the input log if it can be read again, and the disk has no other of its own.
+void bring_back_input_log(Files& files, RunId run);
 
 }  // namespace myelin::archive

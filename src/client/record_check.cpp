@@ -68,7 +68,9 @@ void Checker::inspect(const msg::Inspect& request) {
     std::ranges::copy(inventory.problems, std::back_inserter(found.problems));
     for (const std::string& problem : found.problems)
       result_.problems.push_back(fmt::format("on {}, {}", setup_.nodes[node].name, problem));
-    for (const archive::RepairUnit& unit : inventory.damaged) note_damage(node, unit);
+    for (const archive::RepairUnit& unit : inventory.damaged) {
+      if (std::ranges::count(inventory.unread, unit) == 0) note_damage(node, unit);
+    }
     for (HeldItems& held : found.held) {
       result_.bytes += held.bytes;
       Holdings& holdings = streams_[held.stream];

@@ -92,7 +92,11 @@ void RecordStream::receive(NodeId node, msg::Items items) {
   if (items.from / step != next_ / step) return;
   // A node that is behind may yet catch up, which neither a disk nor a check of its copy waits for.
   const bool final = cluster_.stored() || request_.only != kNoNode;
-  if (next_ < (final ? limit() : items.limit)) lacking_.insert(node);
+  if (!items.error.empty()) {
+    unread_[node] = std::move(items.error);
+  } else if (next_ < (final ? limit() : items.limit)) {
+    lacking_.insert(node);
+  }
   if (node == asked_) asked_ = kNoNode;
 }
 
@@ -163,9 +167,12 @@ void RecordStream::end_round(Outbox& out) {
   missed_at_ = out.now;
   if (missed_for_ < patience_for_a_copy()) return;
   const std::int64_t stop = std::min(round_down(next_, kChunkPositions) + kChunkPositions, limit());
-  error_ = "no node has a good copy of " + describe(request_.stream, next_, stop, setup_.model);
+  error_ = (unread_.empty() ? "no node has a good copy of " : "no node can read a good copy of ") +
+           describe(request_.stream, next_, stop, setup_.model);
+  for (const auto& [node, error] : unread_)
+    error_ += fmt::format("; on {}, {}", setup_.nodes[node].name, error);
   for (const NodeId node : holders()) {
-    if (!lacking_.contains(node))
+    if (!lacking_.contains(node) && !unread_.contains(node))
       error_ += fmt::format("; {} may, but does not give it", setup_.nodes[node].name);
   }
 }
@@ -194,6 +201,7 @@ void RecordStream::search_afresh() {
   asked_ = kNoNode;
   tried_.clear();
   lacking_.clear();
+  unread_.clear();
   rounds_ = 0;
   next_round_ = 0;
   missed_at_ = kNever;

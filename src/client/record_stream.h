@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "client/cluster_view.h"
@@ -75,8 +76,9 @@ class RecordStream {
   bool asked_for_backlog_ = false;
   Nanos expected_ = kNever;  // since when the asked node could have answered
   // The rest is about the search for the piece at next_.
-  std::set<NodeId> tried_;    // in this round
-  std::set<NodeId> lacking_;  // they said that they have no good copy
+  std::set<NodeId> tried_;                // in this round
+  std::set<NodeId> lacking_;              // they said that they have no good copy
+  std::map<NodeId, std::string> unread_;  // why their disks could not tell
   int rounds_ = 0;
   Nanos next_round_ = 0;
   Nanos missed_at_ = kNever;  // the end of the last round, if it was in vain

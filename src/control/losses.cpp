@@ -13,7 +13,7 @@ std::string find_loss(const RunContext& context, const FailureDetector& detector
     const bool lost = std::ranges::all_of(context.placement.holders[module], [&](const Holder& holder) {
       const CopyStatus* status = detector.status(module, holder.node);
       if (status != nullptr && status->base <= saved) reached = std::max(reached, status->held);
-      return status != nullptr && !detector.has_saved_state(module, holder.node);
+      return status != nullptr && !status->unread && !detector.has_saved_state(module, holder.node);
     });
     if (!lost) continue;
     return fmt::format("no good copy is left of the state of module {} in ticks {} to {}",

@@ -55,17 +55,19 @@ struct StoredRun::State {
   }
 
   // The record's items of those blocks of an outline, as far as they are still there and fit in an answer.
-  std::vector<Bytes> items(std::size_t disk, const std::vector<BlockPtr>& links) {
-    std::vector<Bytes> items;
+  void read_items(std::size_t disk, const std::vector<BlockPtr>& links, msg::Items& answer) {
     std::size_t bytes = 0;
-    for (const BlockPtr& link : links) {
-      const RecordPlace& place = module_log(disk, kOutline).places.at(link->module).at(link->from);
-      const BlockPtr block = read_block(*disks[disk].files, setup->id, place);
-      if (!block || block->digest != link->digest) break;
-      bytes += items.emplace_back(block->record).size();
-      if (bytes >= kAnswerBytesFromMemory) break;
+    try {
+      for (const BlockPtr& link : links) {
+        const RecordPlace& place = module_log(disk, kOutline).places.at(link->module).at(link->from);
+        const BlockPtr block = read_block(*disks[disk].files, setup->id, place);
+        if (!block || block->digest != link->digest) break;
+        bytes += answer.items.emplace_back(block->record).size();
+        if (bytes >= kAnswerBytesFromMemory) break;
+      }
+    } catch (const DiskError& error) {
+      answer.error = error.what();
     }
-    return items;
   }
 
   // A disk may have a copy that was never compared.
@@ -146,21 +148,27 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
   if (from < 0 || from >= answer.limit) return answer;
   if (stream != kLogStream && stream >= state_->digests.size()) return answer;
-  answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, stream, from);
-  if (!answer.items.empty()) return answer;
+  try {
+    answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, stream, from);
+    if (!answer.items.empty()) return answer;
+  } catch (const DiskError& error) {
+    answer.error = error.what();
+  }
 
   if (stream != kLogStream) {
     if (const Tail* tail = state_->tail(disk, stream, kOutline)) {
       const Tick stop = std::min(answer.limit, state_->confirmed(*tail, stream, known));
-      answer.items = state_->items(disk, tail->blocks(from, stop));
+      state_->read_items(disk, tail->blocks(from, stop), answer);
       if (!answer.items.empty()) answer.limit = limit_of_items(state_->setup->options, answer.limit, stop);
     }
     const auto& salvage = state_->module_log(disk, kOutline).salvage;
     if (answer.items.empty() && salvage.contains(stream)) {
       std::vector<SavedDigest> saved = state_->digests.at(stream);
       saved.push_back(known);
-      answer.items = state_->items(disk, trusted_blocks(salvage.at(stream), from, answer.limit, saved));
+      state_->read_items(disk, trusted_blocks(salvage.at(stream), from, answer.limit, saved), answer);
     }
+    if (const auto& unread = state_->module_log(disk, kOutline).unread; !unread.empty())
+      answer.error = unread.begin()->second;
     return answer;
   }
   const StoredLog& log = state_->input_log;

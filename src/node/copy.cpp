@@ -90,6 +90,12 @@ void Copy::doubt(const FileId& id) {
   id.kind == FileId::Kind::kList ? lists_.doubt(id.number) : pages_.doubt(id);
 }
 
+void Copy::doubt_all() {
+  chunk_store_.doubt(context_.run->options.first_tick);
+  lists_.doubt(0);
+  pages_.doubt_all();
+}
+
 void Copy::discard_files() {
   lists_.discard();
   pages_.discard();
@@ -214,7 +220,8 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .gap_to = chunk_store_.archived(),
                           .held = tail().reach(),
                           .lists_lacking = files_lacking(),
-                          .tick_cost = computation_ ? computation_->tick_cost() : 0}};
+                          .tick_cost = computation_ ? computation_->tick_cost() : 0,
+                          .unread = log_.awaits_unread()}};
   if (log_.error().empty() && !confirmation_.wrong() && files_lacking() == 0) {
     report.blocks =
         summarize_unsaved(context_, tail(), report.status.durable, confirmation_.heard_at(), most_blocks);

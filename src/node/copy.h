@@ -41,6 +41,8 @@ class Copy {
   void lend(NodeId to, const FileId& id);
   // A read of it found nothing.
   void doubt(const FileId& id);
+  // Nothing on the disk counts until it has been read again.
+  void doubt_all();
   bool has_pages() const { return tail().has_pages(); }
   void doubt_pages() { pages_.doubt_all(); }
   // Once it is spent.

@@ -87,6 +87,7 @@ Nanos CurrentRun::poll() {
   }
   // Without a leader, all that it knows came from the disk.
   if (participant_ && outdated_ && !joining_ && !participant_->informed()) reload(participant_->id());
+  if (participant_ && !joining_ && participant_->worth_reloading()) reload(participant_->id());
   if (!participant_) return joining_ ? kNever : refounding_.left_until();
   if (participant_->in_progress()) claim_.reset();
   if (missed_end()) {

@@ -18,11 +18,12 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
         Bytes file = read_module_file(files, run, id);
         return file.empty() ? file : encode_envelope({run, msg::FileCopy{id, std::move(file)}});
       },
-      [this, from, id](Bytes message, const std::string& /*error*/) {
+      [this, from, id](Bytes message, const std::string& error) {
         reading_.erase({from, id});
         if (!message.empty()) return context_.send_encoded(from, std::move(message), Channel::kBulk);
         if (const auto copy = copies_.find(id.module); copy != copies_.end()) copy->second.doubt(id);
-        context_.send(from, msg::FileCopy{id}, Channel::kBulk);
+        // What could not be read may be intact, and silence sends the asker on to the next node.
+        if (error.empty()) context_.send(from, msg::FileCopy{id}, Channel::kBulk);
       });
 }
 

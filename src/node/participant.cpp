@@ -158,6 +158,8 @@ void Participant::poll_parts() {
   poll_reserves();
   port_.flush();
   log_.poll();
+  if (const bool failing = !log_.error().empty(); std::exchange(disk_failing_, failing) && !failing)
+    doubt_disk();
   server_.poll();
   if (report_due) report();
   if (progress().over()) store_outcome();
@@ -256,7 +258,7 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
     return !reach.contains(stream) || reach[stream] + slack < synced;
   };
   const auto lost = [&](ModuleId module) { return falls_short(module, log_.durable(module)); };
-  if (inventory.module_log_damaged || std::ranges::any_of(log_.modules(), lost)) log_.rewrite();
+  if (inventory.module_log_damaged || std::ranges::any_of(log_.modules(), lost)) log_.repair();
   const bool is_member = std::ranges::count(context_.members, context_.self) > 0;
   if (inventory.input_log_damaged || (is_member && falls_short(kLogStream, member_.entries())))
     member_.rewrite();
@@ -265,7 +267,18 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
     copy.doubt_pages();
   }
   if (inventory.outcome < 0) stored_outcome_ = {-1, 0};
-  if (inventory.setup >= 0) return;
+  if (inventory.setup < 0) store_setup();
+}
+
+// A disk that has failed may have come back without its files.
+void Participant::doubt_disk() {
+  member_.doubt(0);
+  for (auto& [module, copy] : copies_) copy.doubt_all();
+  stored_outcome_ = {-1, 0};
+  store_setup();
+}
+
+void Participant::store_setup() {
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run](Files& files) {

@@ -33,6 +33,8 @@ class Participant {
   bool informed() const { return reporter_.informed(); }
   bool settled() const;
   bool has_pages() const;
+  // Its disk has saved ticks that it could not read when it joined, and still lacks.
+  bool worth_reloading() const { return log_.worth_recovering(); }
 
  private:
   // The entries, and a sum of how far the copies are confirmed.
@@ -52,6 +54,8 @@ class Participant {
   void report();
   void store_outcome();
   void repair_logs(const msg::Inspection& found, const archive::Inventory& inventory);
+  void doubt_disk();
+  void store_setup();
   OutcomeVersion outcome_version() const;
 
   RunContext context_;
@@ -70,6 +74,7 @@ class Participant {
   std::optional<std::int64_t> recalled_entries_;  // of the outcome on disk at the start, once that is read
   Tick ledger_saved_ = 0;
   unsigned outcome_writes_ = 0;  // under way
+  bool disk_failing_ = false;
   Lifeline lifeline_;
 };
 

@@ -117,19 +117,27 @@ void RecordServer::answer_from_disk(Peer peer, const msg::Read& read, msg::Items
       [run, answer = empty_answer(read),
        read_logs = at_rest() && is_client(peer) ? stored_.reading(run, read) : nullptr](Files& files) {
         msg::Items stored = answer;
-        stored.items = read_chunk(files, run, answer.stream, answer.from);
+        std::string error;
+        try {
+          stored.items = read_chunk(files, run, answer.stream, answer.from);
+        } catch (const DiskError& failure) {
+          error = failure.what();
+        }
         if (stored.items.empty() && read_logs) {
           msg::Items logged = read_logs(files);
           stored.items = std::move(logged.items);
           stored.limit = std::min(stored.limit, logged.limit);
+          if (error.empty()) error = std::move(logged.error);
         }
+        if (stored.items.empty() && !error.empty()) throw DiskError(error);
         return stored.items.empty() ? Bytes{} : encode_envelope({run, std::move(stored)});
       },
-      [this, peer, none = std::move(none), expected](Bytes message, const std::string& /*error*/) {
+      [this, peer, none = std::move(none), expected](Bytes message, const std::string& error) {
         if (const auto asker = readers_.find(peer); asker != readers_.end()) asker->second.on_disk = false;
         if (!message.empty()) return context_.send_encoded(peer, std::move(message), Channel::kBulk);
         if (expected) doubt(none);
         msg::Items answer = none;
+        answer.error = error;
         // A member that has restarted may yet learn that these entries are committed.
         if (answer.stream == kLogStream) answer.limit = member_.entries();
         context_.send(peer, std::move(answer), Channel::kBulk);

@@ -1,6 +1,5 @@
 #include "node/stored_runs.h"
 
-#include "archive/repair_units.h"
 #include "base/codec.h"
 #include "base/hash.h"
 #include "store/layout.h"
@@ -27,14 +26,15 @@ Digest version_of(Files& files, RunId run) {
       sizes.emplace_back(name, files.size(folder + '/' + name));
   }
   const std::string outcome = layout::outcome(run);
-  return hash(
-      encode(sizes),
-      hash(archive::if_readable([&] { return files.exists(outcome) ? files.read(outcome) : Bytes(); })));
+  return hash(encode(sizes), hash(if_readable([&] { return files.read_if_there(outcome); })));
 }
 
 }  // namespace
 
 const StoredRun* StoredRuns::Cache::open(Files& files, RunId run) {
+  // They may lack what could not be read a moment ago.
+  if (const std::uint64_t now = files.failed_reads(); std::exchange(failed_reads, now) != now)
+    entries.clear();
   const Digest version = version_of(files, run);
   entries.remove_if([&](const Entry& entry) { return entry.run == run && entry.version != version; });
   if (const auto found = std::ranges::find(entries, run, &Entry::run); found != entries.end()) {

@@ -32,6 +32,7 @@ class StoredRuns {
     };
     const StoredRun* open(Files& files, RunId run);
     std::list<Entry> entries;  // the last used comes first
+    std::uint64_t failed_reads = 0;
   };
 
   void answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/errors.h"
 #include "base/types.h"
 
 namespace myelin {
@@ -17,6 +18,15 @@ class Files {
   // The names in a folder, sorted. A missing folder is empty.
   virtual std::vector<std::string> list(const std::string& folder) = 0;
   virtual Bytes read(const std::string& path) = 0;
+  // No bytes for a missing file. One that is there and cannot be read may be intact, so that throws.
+  Bytes read_if_there(const std::string& path) {
+    try {
+      return read(path);
+    } catch (const DiskError&) {
+      if (exists(path)) throw;
+      return {};
+    }
+  }
   // Fewer than `size` bytes only at the file's end.
   virtual Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) {
     const Bytes whole = read(path);
@@ -24,6 +34,8 @@ class Files {
     const ByteView part = rest.first(std::min(size, rest.size()));
     return {part.begin(), part.end()};
   }
+  // How often a file that is there could not be read.
+  virtual std::uint64_t failed_reads() const { return 0; }
   // Makes the next read of a file, or of all those in a folder, come from the disk: a cached copy stays
   // sound while the one on the disk rots. It never throws, since that read says what is wrong.
   virtual void evict(const std::string& /*path*/) {}
@@ -49,6 +61,13 @@ class Files {
     for (const ByteView part : parts) myelin::append(whole, part);
     replace(path, whole);
   }
+  // Whether a replace() has failed after it put the file in place, which a power cut may then undo.
+  virtual bool is_unsynced(const std::string& /*path*/) { return false; }
+  // Within one folder, and durable on return.
+  virtual void rename(const std::string& from, const std::string& to) {
+    replace(to, read(from));
+    remove(from);
+  }
   // A missing file is no error. A crash may bring the file back.
   virtual void remove(const std::string& path) = 0;
   // Likewise, with all that is in it.
@@ -57,5 +76,16 @@ class Files {
     remove(folder);
   }
 };
+
+// For a caller that looks for a copy to use, and concludes nothing from finding none: a default value in
+// place of a DiskError.
+template <class Read>
+std::invoke_result_t<Read> if_readable(const Read& read) {
+  try {
+    return read();
+  } catch (const DiskError&) {
+    return {};
+  }
+}
 
 }  // namespace myelin

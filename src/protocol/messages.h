@@ -58,8 +58,9 @@ struct CopyStatus {
   // at all.
   std::uint32_t lists_lacking = 0;
   Nanos tick_cost = 0;  // of all the threads that compute it, in the last few ticks
+  bool unread = false;  // its disk may have more, in a file that it has not been able to read yet
   MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking,
-                tick_cost)
+                tick_cost, unread)
 };
 
 struct NodeHealth {
@@ -174,7 +175,8 @@ struct Items {
   std::vector<Bytes> items;
   std::int64_t limit = 0;  // the saved mark, or the number of entries: positions from here on do not count
   bool over = false;
-  MYELIN_FIELDS(stream, from, items, limit, over)
+  std::string error;  // why there are none, if its disk could not be read: it may have them all the same
+  MYELIN_FIELDS(stream, from, items, limit, over, error)
 };
 
 // --- Holders of one module, among themselves.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "store/chunks.h"
+#include "store/layout.h"
 #include "store/patience.h"
 
 namespace myelin {
@@ -61,8 +62,14 @@ void ChunkStore::settle(std::int64_t position, bool good) {
 
 void ChunkStore::poll(const std::vector<NodeId>& likely) {
   if (checked_ >= archived_ || step_ == Step::kOnDisk) return;
-  if (step_ == Step::kCheck) return check();
-  if (context_.reached(std::max(ask_at_, retry_at_))) ask(likely);
+  if (step_ == Step::kCheck) return context_.reached(check_at_) ? check() : void();
+  if (!context_.reached(std::max(ask_at_, retry_at_))) return;
+  constexpr std::size_t kRoundsOfAsking = 4;
+  if (!unread_ || asks_ < kRoundsOfAsking * context_.run->nodes.size() || !copied_.empty())
+    return ask(likely);
+  // Nobody has given it, and the error may pass.
+  step_ = Step::kCheck;
+  context_.wake_at(check_at_ = context_.now + kAnswerTime);
 }
 
 void ChunkStore::check() {
@@ -70,9 +77,13 @@ void ChunkStore::check() {
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, stream = stream_, start = checked_](Files& files) {
-        return !read_chunk(files, run, stream, start).empty();
+        return !files.is_unsynced(layout::chunk(run, stream, start)) &&
+               !read_chunk(files, run, stream, start).empty();
       },
-      [this, start = checked_](bool good, const std::string& /*error*/) { settle(start, good); });
+      [this, start = checked_](bool good, const std::string& error) {
+        unread_ = !error.empty();
+        settle(start, good);
+      });
 }
 
 void ChunkStore::ask(const std::vector<NodeId>& likely) {
@@ -111,6 +122,8 @@ void ChunkStore::receive(NodeId from, msg::Items& items) {
     return;
   }
   ask_at_ = context_.now + kAskGap;
+  if (!items.error.empty()) lacking_.erase(from);
+  if (unread_ || !items.error.empty()) return;
   // A node that is not sure the chunk is complete may yet write it.
   if (items.limit >= checked_ + kChunkPositions) lacking_.insert(from);
   if (lacking_.size() + 1 < context_.run->nodes.size()) return;

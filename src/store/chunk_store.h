@@ -55,8 +55,10 @@ class ChunkStore {
 
   Step step_ = Step::kCheck;
   std::size_t asks_ = 0;
+  Nanos check_at_ = 0;
   Nanos ask_at_ = 0;
   std::set<NodeId> lacking_;
+  bool unread_ = false;        // its own file may be intact
   std::vector<Bytes> copied_;  // of the chunk at checked_, which may come in several answers
   Lifeline lifeline_;
 };

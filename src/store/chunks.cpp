@@ -58,12 +58,7 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
 std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from,
                               std::size_t answer_bytes) {
   const std::string path = layout::chunk(run, stream, from);
-  Bytes file;
-  try {
-    file = files.read(path);
-  } catch (const DiskError&) {
-    return {};
-  }
+  const Bytes file = files.read_if_there(path);
   const std::vector<ByteView> all = items_in(file, path, stream);
   if (all.empty()) return {};
   std::vector<Bytes> items;

@@ -18,7 +18,7 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
 bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
 
 // The items from the one that holds `from` to the chunk's end, or as many as fill an answer. None if the
-// file is missing or damaged.
+// file is missing or damaged. Throws DiskError if it cannot be read.
 std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from,
                               std::size_t answer_bytes = kAnswerBytesFromDisk);
 

@@ -59,14 +59,20 @@ void FileFetcher::visit(Bytes copied) {
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, id = *wanted_, copied = std::move(copied), use = use_](Files& files) {
         if (!copied.empty()) write_module_file(files, run, id, copied);
-        const Bytes file = read_module_file(files, run, id);
+        Bytes file;
+        try {
+          file = read_durable_file(files, run, id);
+        } catch (const DiskError&) {
+          return Found::kUnknown;
+        }
         if (!file.empty() && use) use(file);
-        return !file.empty();
+        return file.empty() ? Found::kNo : Found::kYes;
       },
-      [this, id = *wanted_](bool found, const std::string& error) { visited(id, found, error); });
+      [this, id = *wanted_](Found found, const std::string& error) { visited(id, found, error); });
 }
 
-void FileFetcher::visited(const FileId& id, bool found, const std::string& error) {
+void FileFetcher::visited(const FileId& id, Found own, const std::string& error) {
+  const bool found = own == Found::kYes;
   on_disk_ = false;
   if (!error.empty() && error_.empty()) {
     spdlog::error("a file of module {} could not be stored: {}", context_.run->model.part_name(id.module),
@@ -74,12 +80,14 @@ void FileFetcher::visited(const FileId& id, bool found, const std::string& error
   }
   if (found || !error.empty()) error_ = error;
   if (id != wanted_) return;
-  const auto lacks_it = [&](NodeId node) { return node == context_.self || also_lack_.contains(node); };
+  const auto lacks_it = [&](NodeId node) {
+    return node == context_.self ? own == Found::kNo : also_lack_.contains(node);
+  };
   const bool asked_all = !found && missing_ && error.empty();
   const Attempt attempt{
       id, found, asked_all,
       asked_all && std::ranges::all_of(context_.placement.holders[id.module], lacks_it, &Holder::node),
-      asked_all && std::ranges::all_of(sources(), lacks_it)};
+      asked_all && lacks_it(context_.self) && std::ranges::all_of(sources(), lacks_it)};
   due_ = !error.empty() ? context_.host.now() + kRetryTime : asked_all ? context_.host.now() + kAskAgain : 0;
   missing_ = true;
   asks_ = 0;

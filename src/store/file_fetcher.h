@@ -36,8 +36,10 @@ class FileFetcher {
   void poll();
 
  private:
+  enum class Found : std::uint8_t { kUnknown, kNo, kYes };
+
   void visit(Bytes copied);
-  void visited(const FileId& id, bool found, const std::string& error);
+  void visited(const FileId& id, Found own, const std::string& error);
   std::vector<NodeId> sources() const;
 
   RunContext& context_;

@@ -19,6 +19,10 @@ bool read_what_is_left(Files& files, const std::string& path, RunId run,
   }
 }
 
+bool is_in_use(const std::string& name) {
+  return is_segment_name(name) && !name.starts_with(layout::kAsidePrefix);
+}
+
 void visit_log(Files& files, RunId run, const std::function<void(const RecordKey&, ByteView)>& visit) {
   for (const std::string& name : files.list(layout::module_log(run))) {
     if (!is_segment_name(name)) continue;
@@ -73,6 +77,7 @@ void keep_fragments(Files& files, RunId run, ByteView file) {
 void cut_damaged_segments(Files& files, const Setup& setup) {
   const RunId run = setup.id;
   const RecoveredLog log = recover_log(files, setup, kMaxTick);
+  if (!log.unread.empty()) throw DiskError(log.unread.begin()->second);
   // Without the damage before it, any other checkpoint would pass for the start of a newer tail.
   const auto counts = [&](const SegmentRecord& stored) {
     if (!stored.beyond_damage) return true;
@@ -84,12 +89,23 @@ void cut_damaged_segments(Files& files, const Setup& setup) {
   };
   for (const std::string& name : files.list(layout::module_log(run))) {
     const std::string path = layout::module_log(run) + '/' + name;
-    if (!is_segment_name(name) || read_what_is_left(files, path, run, [](const SegmentRecord&) {})) continue;
+    if (!is_in_use(name) || read_segment(files, path, run, [](const SegmentRecord&) {})) continue;
     Bytes intact = file_header(FileKind::kModuleLog, run);
-    read_what_is_left(files, path, run, [&](const SegmentRecord& record) {
+    read_segment(files, path, run, [&](const SegmentRecord& record) {
       if (counts(record)) append_record(intact, record.bytes, run);
     });
     files.replace(path, intact);
+  }
+}
+
+void set_faulty_segments_aside(Files& files, RunId run,
+                               const std::function<bool(const std::string&)>& spared) {
+  const std::string folder = layout::module_log(run) + '/';
+  for (const std::string& name : files.list(layout::module_log(run))) {
+    const std::string path = folder + name;
+    if (!is_in_use(name) || spared(path) || read_what_is_left(files, path, run, [](const SegmentRecord&) {}))
+      continue;
+    files.rename(path, fmt::format("{}{}{}", folder, layout::kAsidePrefix, name));
   }
 }
 

@@ -16,7 +16,12 @@ Bytes fragments_file(Files& files, RunId run, ModuleId module);
 // Stores those that this disk lacks. They never displace a tail that it has. Throws as keep_tails does.
 void keep_fragments(Files& files, RunId run, ByteView file);
 
-// Leaves of each damaged file in the module log the records that can be read.
+// Leaves of each damaged file in the module log the records that are intact. Throws DiskError, and cuts no
+// further, if a file cannot be read.
 void cut_damaged_segments(Files& files, const Setup& setup);
+// Renames the files of the module log that cannot be read or are damaged, but for those in `spared`. They are
+// then no problem of the disk's, and are still read, as fragments, for whatever they give.
+void set_faulty_segments_aside(Files& files, RunId run,
+                               const std::function<bool(const std::string&)>& spared);
 
 }  // namespace myelin

@@ -11,8 +11,9 @@ namespace myelin::layout {
 inline constexpr const char* kCurrent = "current";
 // Has an empty file for each run that was deleted.
 inline constexpr const char* kDeleted = "deleted";
-inline constexpr const char* kKeptPrefix = "kept-";  // see kept_tails.h, also for the next
+inline constexpr const char* kKeptPrefix = "kept-";  // see kept_tails.h, also for the next two
 inline constexpr const char* kFragmentsPrefix = "fragments-";
+inline constexpr const char* kAsidePrefix = "aside-";
 
 inline std::string run_folder(RunId run) { return fmt::format("{:016x}", run); }
 inline std::string setup(RunId run) { return run_folder(run) + "/setup"; }

@@ -105,7 +105,7 @@ std::string segment_path(RunId run, SegmentNumber segment) {
 
 bool is_segment_name(const std::string& name) {
   return number_of(name) || name.starts_with(layout::kKeptPrefix) ||
-         name.starts_with(layout::kFragmentsPrefix);
+         name.starts_with(layout::kFragmentsPrefix) || name.starts_with(layout::kAsidePrefix);
 }
 
 RecordKey key_of(const LogRecord& record) {
@@ -165,6 +165,7 @@ BlockPtr read_block(Files& files, RunId run, const RecordPlace& place) {
   try {
     append(file, files.read_part(*place.path, place.offset, place.size));
   } catch (const DiskError&) {
+    if (files.exists(*place.path)) throw;
     return nullptr;
   }
   const auto bytes = single_record(file, FileKind::kModuleLog, run);
@@ -184,7 +185,7 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
   std::set<RecordKey> keys;
   const auto take = [&](const std::string& name, const SegmentRecord& stored) {
     const bool kept = !number_of(name);
-    const bool doubtful = stored.beyond_damage || name.starts_with(layout::kFragmentsPrefix);
+    const bool doubtful = stored.beyond_damage || (kept && !name.starts_with(layout::kKeptPrefix));
     place.size = framing.size() + stored.bytes.size();
     place.offset = stored.end - place.size;
     auto record = decode<LogRecord>(stored.bytes);
@@ -206,17 +207,21 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
     if (segment) log.next_segment = std::max(log.next_segment, *segment + 1);
     const std::string path = layout::module_log(setup.id) + '/' + name;
     place.path = std::make_shared<std::string>(path);
+    const auto complain = [&](std::string problem) {
+      if (!name.starts_with(layout::kAsidePrefix)) log.problems.push_back(std::move(problem));
+    };
     try {
       // Nothing in a segment shows where its last sync ended, and unsynced pages are written in any order.
       if (!read_segment(files, path, setup.id, std::bind_front(take, name)))
-        log.problems.push_back(path + " is damaged, or a power cut left a gap in its last write");
+        complain(path + " is damaged, or a power cut left a gap in its last write");
       if (segment) log.segments.push_back(*segment);
     } catch (const DecodeError&) {
-      log.problems.push_back(path + " is damaged");
+      complain(path + " is damaged");
       if (segment) log.segments.push_back(*segment);
     } catch (const DiskError& error) {
       // A running node may have pruned it since the listing.
-      if (files.exists(path)) log.problems.emplace_back(error.what());
+      if (name.starts_with(layout::kAsidePrefix) || !files.exists(path)) continue;
+      log.problems.push_back(log.unread[path] = error.what());
     }
   }
   for (auto& [module, pieces] : found) {

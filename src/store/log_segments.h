@@ -25,7 +25,7 @@ struct RecordKey {
 RecordKey key_of(const LogRecord& record);
 
 std::string segment_path(RunId run, SegmentNumber segment);
-// Also true of a file of kept tails or of fragments.
+// Also true of a file of kept tails or of fragments, and of one that was set aside.
 bool is_segment_name(const std::string& name);
 
 struct SegmentRecord {
@@ -50,7 +50,7 @@ struct RecordPlace {
   std::size_t size = 0;
 };
 
-// Null if it is no longer there, or is damaged.
+// Null if it is no longer there, or is damaged. Throws DiskError if it cannot be read.
 BlockPtr read_block(Files& files, RunId run, const RecordPlace& place);
 
 struct RecoveredLog {
@@ -60,7 +60,8 @@ struct RecoveredLog {
   std::map<ModuleId, Tail> to_mend;
   std::vector<SegmentNumber> segments;  // those that could be read
   SegmentNumber next_segment = 0;
-  std::vector<std::string> problems;  // anything wrong but a last write that was cut short
+  std::vector<std::string> problems;          // anything wrong but a last write that was cut short
+  std::map<std::string, std::string> unread;  // by path, those of the problems that are errors and may pass
   std::map<ModuleId, std::map<Tick, RecordPlace>> places;  // of the blocks
   std::map<ModuleId, Digest> fragments;  // of the keys of all intact records, in a chain or not
   std::map<ModuleId, Salvage> salvage;   // empty without problems

@@ -25,18 +25,18 @@ bool is_module_file(ByteView file, RunId run, const FileId& id) {
 }
 
 Bytes read_module_file(Files& files, RunId run, const FileId& id) {
-  try {
-    Bytes file = files.read(path_of(run, id));
-    if (is_module_file(file, run, id)) return file;
-  } catch (const DiskError&) {
-    return {};
-  }
-  return {};
+  Bytes file = files.read_if_there(path_of(run, id));
+  return is_module_file(file, run, id) ? file : Bytes();
+}
+
+Bytes read_durable_file(Files& files, RunId run, const FileId& id) {
+  return files.is_unsynced(path_of(run, id)) ? Bytes() : read_module_file(files, run, id);
 }
 
 void write_module_file(Files& files, RunId run, const FileId& id, ByteView file) {
   MYELIN_WELL_FORMED(is_module_file(file, run, id));
-  if (read_module_file(files, run, id).empty()) files.replace(path_of(run, id), file);
+  if (if_readable([&] { return read_durable_file(files, run, id); }).empty())
+    files.replace(path_of(run, id), file);
 }
 
 void write_list_pieces(Files& files, RunId run, const std::vector<msg::ListPiece>& pieces) {
@@ -60,7 +60,8 @@ void remove_lists(Files& files, const Setup& setup, ModuleId module) {
 
 bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint) {
   for (std::size_t page = 0; page < checkpoint.pages.size(); ++page) {
-    if (read_module_file(files, setup.id, page_of(setup.options, checkpoint, page)).empty()) return false;
+    const FileId id = page_of(setup.options, checkpoint, page);
+    if (if_readable([&] { return read_module_file(files, setup.id, id); }).empty()) return false;
   }
   return true;
 }

@@ -9,8 +9,10 @@ namespace myelin {
 
 std::string path_of(RunId run, const FileId& id);
 bool is_module_file(ByteView file, RunId run, const FileId& id);
-// The file's bytes, or none if it is missing or damaged.
+// The file's bytes, or none if it is missing or damaged. Throws DiskError if it cannot be read.
 Bytes read_module_file(Files& files, RunId run, const FileId& id);
+// For counting it as a copy: none either if a power cut could take it.
+Bytes read_durable_file(Files& files, RunId run, const FileId& id);
 // Leaves a good file alone. Throws DecodeError unless `file` is that one.
 void write_module_file(Files& files, RunId run, const FileId& id, ByteView file);
 
@@ -19,7 +21,7 @@ void write_list_pieces(Files& files, RunId run, const std::vector<msg::ListPiece
 bool read_lists(Files& files, const Setup& setup, ModuleId module, SynapseLists* lists = nullptr);
 void remove_lists(Files& files, const Setup& setup, ModuleId module);
 
-// Whether they are all there and intact.
+// Whether they can all be read now, and are intact.
 bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint);
 // The newest at or before `tick` that has them, or null.
 CheckpointPtr whole_checkpoint_by(Files& files, const Setup& setup, const Tail& tail, Tick tick);

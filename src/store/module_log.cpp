@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
+
+#include "store/kept_tails.h"
 
 namespace myelin {
 namespace {
@@ -10,6 +13,7 @@ namespace {
 // Modules end a block at nearly the same time, so a short wait lets one sync serve them all.
 constexpr Nanos kGatherTime = 3 * kMillisecond;
 constexpr Nanos kRetryTime = 2 * kSecond;
+constexpr Nanos kTimeForErrorsToPass = 20 * kSecond;
 
 }  // namespace
 
@@ -17,10 +21,14 @@ constexpr Nanos kRetryTime = 2 * kSecond;
 // segments, listed as holding nothing, go once that has been synced. One that could not be read stays: it
 // may be readable again later, and may be the last copy.
 ModuleLog::ModuleLog(RunContext& context, RecoveredLog recovered)
-    : context_(context), next_segment_(recovered.next_segment), salvage_(std::move(recovered.salvage)) {
+    : context_(context),
+      next_segment_(recovered.next_segment),
+      salvage_(std::move(recovered.salvage)),
+      give_up_at_(context.host.now() + kTimeForErrorsToPass) {
   for (auto& [module, recovered_tail] : recovered.tails) put(module, std::move(recovered_tail));
   for (auto& [module, earlier] : recovered.to_mend) put(module, std::move(earlier));
   for (const SegmentNumber segment : recovered.segments) segments_[segment] = {};
+  for (const auto& [path, error] : recovered.unread) unread_.push_back(path);
   for (const std::string& problem : recovered.problems) spdlog::warn("{}", problem);
 }
 
@@ -50,20 +58,47 @@ std::vector<Bytes> ModuleLog::salvaged_items(ModuleId module, Tick from, const S
   return items_of(trusted_blocks(salvage->second, from, vouched.tick, {&vouched, 1}));
 }
 
+bool ModuleLog::is_level(const Tail& tail) const {
+  const Tick saved = context_.progress.saved;
+  return tail.reach() >= saved && tail.base() <= latest_base(context_.run->options.first_tick, saved);
+}
+
+bool ModuleLog::is_level() const {
+  return std::ranges::all_of(logged_, [&](const auto& entry) { return is_level(entry.second.tail); });
+}
+
+void ModuleLog::try_unread() {
+  if (unread_.empty() || readable_again_ || is_level() || !context_.reached(try_unread_at_)) return;
+  try_unread_at_ = kNever;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run->id, paths = unread_](Files& files) {
+        return std::ranges::any_of(paths, [&](const std::string& path) {
+          return if_readable([&] {
+            read_segment(files, path, run, [](const SegmentRecord&) {});
+            return true;
+          });
+        });
+      },
+      [this](bool readable, const std::string& /*error*/) {
+        readable_again_ = readable;
+        try_unread_at_ = context_.host.now() + kRetryTime;
+      });
+}
+
 void ModuleLog::release_salvage() {
   if (context_.progress.clock == 0) return;  // the node has yet to hear what is saved
   const auto superfluous = [&](const auto& salvage) {
     const auto logged = logged_.find(salvage.first);
     if (logged == logged_.end()) return context_.placement.find(salvage.first, context_.self) == nullptr;
-    const Tail& own = logged->second.tail;
-    const Tick saved = context_.progress.saved;
-    return own.reach() >= saved && own.base() <= latest_base(context_.run->options.first_tick, saved);
+    return is_level(logged->second.tail);
   };
   if (std::erase_if(salvage_, superfluous) > 0) written_starts_ = -1;
 }
 
 void ModuleLog::poll() {
   release_salvage();
+  try_unread();
   if (writing_ || !context_.reached(retry_at_)) return;
   const auto behind = std::ranges::count_if(logged_, [](const auto& entry) { return entry.second.behind(); });
   if (behind == 0 && error_.empty() && starts() == written_starts_) {
@@ -139,13 +174,18 @@ void ModuleLog::write() {
   for (const auto& [module, logged] : logged_)
     marks.push_back({module, logged.identity, logged.tail.reach(), logged.written_checkpoint});
 
+  const bool follows_own = is_new && !needs_new_segment_;
   needs_new_segment_ = false;
   written_starts_ = starts();
   waiting_since_ = kNever;
   writing_ = true;
   lifeline_.on_disk(
       context_.host, DiskLane::kModuleLog,
-      [run = context_.run->id, number, is_new, records = std::move(records), removed](Files& files) {
+      [run = context_.run->id, number, is_new, follows_own, records = std::move(records),
+       removed](Files& files) {
+        // Its sync would have shown that, had there been another.
+        if (follows_own && !files.exists(segment_path(run, number - 1)))
+          throw DiskError(segment_path(run, number - 1) + " has been removed");
         try {
           append_to_segment(files, run, number, is_new, records);
         } catch (const DiskError&) {
@@ -174,6 +214,23 @@ void ModuleLog::write() {
           }
         }
       });
+}
+
+void ModuleLog::repair() {
+  rewrite();
+  if (context_.progress.clock == 0 || !is_level()) return;
+  unread_.clear();
+  readable_again_ = false;
+  std::set<std::string> own;
+  for (const auto& [number, segment] : segments_) own.insert(segment_path(context_.run->id, number));
+  lifeline_.on_disk(
+      context_.host, DiskLane::kModuleLog,
+      [run = context_.run->id, own = std::move(own)](Files& files) {
+        set_faulty_segments_aside(files, run, [&](const std::string& path) { return own.contains(path); });
+        return true;
+      },
+      // The next inspection shows whether it worked.
+      [](bool /*done*/, const std::string& /*error*/) {});
 }
 
 void ModuleLog::rewrite() {

@@ -32,6 +32,14 @@ class ModuleLog {
 
   // Writes every tail to a new segment, after which the old ones go.
   void rewrite();
+  // The same for a log that was found faulty. Files that it did not write are set aside, if they are the
+  // cause.
+  void repair();
+
+  // A file could not be read at the start, and it is too soon to do without it.
+  bool awaits_unread() const { return !unread_.empty() && context_.now < give_up_at_; }
+  // It can be read now, and has what a tail may lack: the node should recover its log again.
+  bool worth_recovering() const { return readable_again_ && !is_level(); }
 
   void poll();
 
@@ -60,7 +68,10 @@ class ModuleLog {
     Tick checkpoint;
   };
 
+  bool is_level(const Tail& tail) const;
+  bool is_level() const;
   void release_salvage();
+  void try_unread();
   Tick starts() const;
   void write();
   std::vector<LogRecord> take_unwritten(Segment& segment);
@@ -74,6 +85,10 @@ class ModuleLog {
   // It may be the last copy of saved ticks. While there is any, the segments that it came from stay.
   std::map<ModuleId, Salvage> salvage_;
   const SegmentNumber first_own_segment_ = next_segment_;
+  std::vector<std::string> unread_;
+  bool readable_again_ = false;
+  Nanos try_unread_at_ = 0;
+  const Nanos give_up_at_;
   bool needs_new_segment_ = true;
   Tick written_starts_ = 0;
   bool writing_ = false;

@@ -13,16 +13,14 @@ std::optional<T> value_in(ByteView file, FileKind kind, Digest salt) {
   return record ? std::optional(decode<T>(*record)) : std::nullopt;
 }
 
-Bytes read_if_there(Files& files, const std::string& path) {
-  return files.exists(path) ? files.read(path) : Bytes{};
-}
-
 }  // namespace
 
 void write_setup(Files& files, RunId run, ByteView setup_file) {
   // A full disk should not keep a node from a run that it already has.
-  if (!read_setup(files, run)) files.replace(layout::setup(run), setup_file);
-  if (read_current_run(files) != run) write_current_run(files, run);
+  if (files.is_unsynced(layout::setup(run)) || !if_readable([&] { return read_setup(files, run); }))
+    files.replace(layout::setup(run), setup_file);
+  if (files.is_unsynced(layout::kCurrent) || if_readable([&] { return read_current_run(files); }) != run)
+    write_current_run(files, run);
 }
 
 void write_current_run(Files& files, RunId run) {
@@ -41,7 +39,7 @@ std::optional<Setup> read_setup(Files& files, RunId run) {
 }
 
 std::optional<RunId> read_current_run(Files& files) {
-  return value_in<RunId>(read_if_there(files, layout::kCurrent), FileKind::kCurrentRun, 0);
+  return value_in<RunId>(files.read_if_there(layout::kCurrent), FileKind::kCurrentRun, 0);
 }
 
 Bytes outcome_file(RunId run, const Outcome& outcome) {
@@ -57,7 +55,7 @@ void write_outcome(Files& files, RunId run, const Outcome& outcome) {
 }
 
 std::optional<Outcome> read_outcome(Files& files, RunId run) {
-  return read_outcome_file(read_if_there(files, layout::outcome(run)), run);
+  return read_outcome_file(files.read_if_there(layout::outcome(run)), run);
 }
 
 }  // namespace myelin

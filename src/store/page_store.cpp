@@ -51,7 +51,7 @@ void PageStore::read(const FileId& id, std::function<void(Bytes)> done) {
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, id, file](Files& files) {
-        return !(*file = read_module_file(files, run, id)).empty();
+        return !(*file = read_durable_file(files, run, id)).empty();
       },
       [this, id, file, done = std::move(done)](bool found, const std::string& /*error*/) {
         if (!found) doubt(id);

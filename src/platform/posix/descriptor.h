@@ -16,7 +16,6 @@ class Descriptor {
   Descriptor(const Descriptor&) = delete;
   ~Descriptor();
 
-  Bytes read_all() { return read_part(0, SIZE_MAX); }
   Bytes read_part(std::size_t offset, std::size_t size);
   void write(ByteView bytes);
   // Pages that are yet to be written stay.

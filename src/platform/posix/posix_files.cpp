@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "base/errors.h"
@@ -56,11 +59,15 @@ class LockFile {
 
 class PosixFiles final : public Files {
  public:
-  explicit PosixFiles(const fs::path& root) : root_(fs::absolute(root)) {}
+  PosixFiles(const fs::path& root, bool existing) : root_(fs::absolute(root)) {
+    if (existing) first_root_.emplace(root_, O_PATH | O_DIRECTORY);
+  }
 
   bool exists(const std::string& path) override {
     const fs::path file = locate(path);
-    return attempt("find", file, [&] { return fs::exists(file); });
+    const bool found = attempt("find", file, [&] { return fs::exists(file); });
+    if (!found) check_root();
+    return found;
   }
 
   std::vector<std::string> list(const std::string& folder) override {
@@ -76,11 +83,20 @@ class PosixFiles final : public Files {
     return names;
   }
 
-  Bytes read(const std::string& path) override { return Descriptor(locate(path), O_RDONLY).read_all(); }
+  Bytes read(const std::string& path) override { return read_part(path, 0, SIZE_MAX); }
 
   Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) override {
-    return Descriptor(locate(path), O_RDONLY).read_part(offset, size);
+    const fs::path file = locate(path);
+    try {
+      return Descriptor(file, O_RDONLY).read_part(offset, size);
+    } catch (const DiskError&) {
+      std::error_code unknown;
+      if (fs::exists(file, unknown) || unknown) ++failed_reads_;
+      throw;
+    }
   }
+
+  std::uint64_t failed_reads() const override { return failed_reads_; }
 
   void evict(const std::string& path) override {
     try {
@@ -109,6 +125,7 @@ class PosixFiles final : public Files {
     // What is written to a file that was removed, perhaps with its folder, is lost.
     if (!file->descriptor.still_at_path()) {
       forget(path);
+      check_root();
       fail_disk("sync", locate(path), std::make_error_code(std::errc::no_such_file_or_directory));
     }
     if (!file->name_is_durable) sync_name(path);
@@ -133,17 +150,30 @@ class PosixFiles final : public Files {
       fs::remove(temporary, ignored);
       throw;
     }
-    forget(path);
-    sync_name(path);
+    sync_new_name(path);
+  }
+
+  bool is_unsynced(const std::string& path) override {
+    const std::lock_guard lock(mutex_);
+    return unsynced_.contains(path);
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    check_root();
+    forget(from);
+    attempt("rename", locate(from), [&] { fs::rename(locate(from), locate(to)); });
+    sync_new_name(to);
   }
 
   void remove(const std::string& path) override {
+    check_root();
     const fs::path file = locate(path);
     forget(path);
     attempt("remove", file, [&] { fs::remove(file); });
   }
 
   void remove_folder(const std::string& folder) override {
+    check_root();
     std::unique_lock lock(mutex_);
     const auto closing = open_files_;  // after the lock has gone
     std::erase_if(open_files_, [&](const auto& file) { return file.first.starts_with(folder + '/'); });
@@ -167,7 +197,13 @@ class PosixFiles final : public Files {
     return root_ / relative;
   }
 
+  void check_root() const {
+    if (!first_root_ || first_root_->still_at_path()) return;
+    throw DiskError(fmt::format("{} has been moved or removed: put it back, or start again", root_.string()));
+  }
+
   void make_folders_for(const fs::path& file) {
+    check_root();
     if (!attempt("find", root_, [&] { return fs::is_directory(root_); })) make_durable_folder(root_);
     if (!attempt("create", file.parent_path(), [&] { return fs::create_directories(file.parent_path()); }))
       return;
@@ -204,10 +240,24 @@ class PosixFiles final : public Files {
     lock.unlock();
   }
 
+  void sync_new_name(const std::string& path) {
+    forget(path);
+    try {
+      sync_name(path);
+    } catch (const DiskError&) {
+      const std::lock_guard lock(mutex_);
+      unsynced_.insert(path);
+      throw;
+    }
+    const std::lock_guard lock(mutex_);
+    unsynced_.erase(path);
+  }
+
   // Syncs the folder that holds `path`, and those above it whose own names may not be durable yet.
   void sync_name(const fs::path& path) {
     const fs::path folder = path.parent_path();
     sync_folder(root_ / folder);
+    check_root();
     std::unique_lock lock(mutex_);
     if (folder.empty() || durable_folders_.contains(folder)) return;
     lock.unlock();
@@ -217,22 +267,37 @@ class PosixFiles final : public Files {
   }
 
   fs::path root_;
+  std::optional<Descriptor> first_root_;  // open, so that no other folder can get its number
+  std::atomic<std::uint64_t> failed_reads_ = 0;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<OpenFile>> open_files_;
   std::uint64_t uses_ = 0;
   std::set<fs::path> durable_folders_;
+  std::set<std::string> unsynced_;
 };
+
+// A node that died may have renamed a file into it without the sync. The kernel has written older changes.
+void sync_if_just_changed(const fs::directory_entry& folder) {
+  if (folder.last_write_time() < fs::file_time_type::clock::now() - std::chrono::minutes(2)) return;
+  try {
+    sync_folder(folder.path());
+  } catch (const DiskError& error) {
+    spdlog::warn("{}", error.what());  // such a disk may still have the last copy to give
+  }
+}
 
 }  // namespace
 
 std::shared_ptr<void> claim_data_folder(const fs::path& root) {
   make_durable_folder(root);
+  const bool crashed = open_files(root)->exists(kLockFile);
   auto lock = lock_path(root);
   if (!lock) throw RunError(fmt::format("another node is using {}", root.string()));
   attempt("clean", root, [&] {
     for (const auto& entry :
          fs::recursive_directory_iterator(root, fs::directory_options::skip_permission_denied)) {
       if (is_temporary(entry.path()) && entry.is_regular_file()) fs::remove(entry.path());
+      if (crashed && entry.is_directory()) sync_if_just_changed(entry);
     }
   });
   return lock;
@@ -243,7 +308,11 @@ std::shared_ptr<void> claim_data_folder(const fs::path& root) {
 namespace myelin {
 
 std::unique_ptr<Files> open_files(const std::filesystem::path& root) {
-  return std::make_unique<posix::PosixFiles>(root);
+  return std::make_unique<posix::PosixFiles>(root, false);
+}
+
+std::unique_ptr<Files> open_existing_files(const std::filesystem::path& root) {
+  return std::make_unique<posix::PosixFiles>(root, true);
 }
 
 void sync_into_parent(const std::filesystem::path& path) {

@@ -8,6 +8,9 @@
 namespace myelin {
 
 std::unique_ptr<Files> open_files(const std::filesystem::path& root);
+// For a folder that is there, and is never made anew. While it is moved, removed or unmounted, nothing
+// written counts and no file is called missing: those calls throw. So does this.
+std::unique_ptr<Files> open_existing_files(const std::filesystem::path& root);
 
 // Makes a folder and those above it, such that their names outlast a power cut. Throws DiskError.
 void make_durable_folder(const std::filesystem::path& folder);
@@ -27,7 +30,7 @@ bool data_in_use(const std::filesystem::path& data);
 
 namespace myelin::posix {
 
-// Creates a node's data folder, locks it for as long as the result lives, and removes what an interrupted
+// Creates a node's data folder, locks it for as long as the result lives, and puts right what an interrupted
 // replace() left behind. Throws RunError if another node has it.
 std::shared_ptr<void> claim_data_folder(const std::filesystem::path& root);
 

@@ -55,7 +55,7 @@ class AsioHost final : public PosixHost {
     if (options.self == kNoNode) return;
     prepare_node_process();
     data_lock_ = claim_data_folder(options.data);
-    files_ = open_files(options.data);
+    files_ = open_existing_files(options.data);
     const unsigned threads = std::max(options.compute_threads, 1U);
     jobs_.emplace(threads);
     aside_jobs_.emplace(threads, ComputePool::Priority::kLow);

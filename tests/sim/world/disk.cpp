@@ -50,6 +50,7 @@ Bytes Disk::read(const std::string& path) {
   check_alive();
   const auto found = files_.find(path);
   if (found == files_.end()) throw DiskError(path + ": No such file or directory");
+  if (unreadable.contains(path)) throw DiskError(path + ": Input/output error");
   return found->second.bytes;
 }
 
@@ -92,7 +93,17 @@ void Disk::replace(const std::string& path, ByteView bytes) {
   }
   files_[path] = {.bytes = Bytes(bytes.begin(), bytes.end()), .synced = bytes.size(), .named = true};
   removed_.erase(path);
+  unreadable.erase(path);
   check_alive();
+}
+
+void Disk::rename(const std::string& from, const std::string& to) {
+  if (interrupted_now(from)) throw Interrupted{};
+  auto file = files_.extract(from);
+  if (!file) throw DiskError(from + ": No such file or directory");
+  files_[to] = std::move(file.mapped());
+  removed_.erase(to);
+  if (unreadable.erase(from) > 0) unreadable.insert(to);
 }
 
 void Disk::remove(const std::string& path) {

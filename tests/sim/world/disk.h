@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "platform/files.h"
 #include "sim/world/timeline.h"
@@ -22,12 +23,15 @@ class Disk final : public Files {
   void append(const std::string& path, ByteView bytes) override;
   void sync(const std::string& path) override;
   void replace(const std::string& path, ByteView bytes) override;
+  void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& path) override;
 
   // While full, an append writes some of its bytes and throws.
   bool full = false;
   // While syncs fail, what they cover stays readable but never reaches the disk, whatever follows.
   bool syncs_fail = false;
+  // Reads of these throw. One that is replaced leaves the set, and one that is renamed takes its place along.
+  std::set<std::string> unreadable;
 
   // Lets so many more changes within `folder` through. The next is left half done, and it and all later calls
   // throw Interrupted. A negative number ends that.
