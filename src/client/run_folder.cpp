@@ -153,7 +153,7 @@ void RunFolder::write_manifest(RunManifest manifest) {
                      {"ports", manifest.ports},
                      {"pids", manifest.pids},
                      {"options", options}};
-  open_files(path_)->replace(run_file::kManifest, bytes_of(json_text(json, 2) + "\n"));
+  open_existing_files(path_)->replace(run_file::kManifest, bytes_of(json_text(json, 2) + "\n"));
   manifest_ = std::move(manifest);
 }
 

@@ -309,7 +309,7 @@ void Supervisor::record_startup() {
   const Nanos first_tick = monotonic_now() + connection_.time_until(last_.progress.hold).value_or(0);
   const std::string figures = json_text({{"startup_s", to_seconds(first_tick - kCommandStarted)}}) + "\n";
   try {
-    open_files(folder_.path())->replace(run_file::kStartup, bytes_of(figures));
+    open_existing_files(folder_.path())->replace(run_file::kStartup, bytes_of(figures));
   } catch (const DiskError& error) {
     line_.note(fmt::format("`myelin report` will lack the start-up time: {}", error.what()));
   }

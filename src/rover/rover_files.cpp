@@ -68,13 +68,13 @@ std::optional<RoverFigures> read_figures(const std::filesystem::path& run) {
 void write_figures(const std::filesystem::path& run, const RoverFigures& figures) {
   nlohmann::ordered_json json;
   if (figures.actuator_lateness.count() > 0) {
-    open_files(run)->replace(run_file::kRoverLateness, encode(figures.actuator_lateness));
+    open_existing_files(run)->replace(run_file::kRoverLateness, encode(figures.actuator_lateness));
     json["actuator_lateness_ms"] = figures.actuator_lateness.summary();
   }
   const double x = figures.body.position.real();
   const double y = figures.body.position.imag();
   for_each_figure(figures, x, y, [&](const char* key, const auto& value) { json[key] = value; });
-  open_files(run)->replace(run_file::kRoverFigures, bytes_of(json.dump(2) + "\n"));
+  open_existing_files(run)->replace(run_file::kRoverFigures, bytes_of(json.dump(2) + "\n"));
 }
 
 std::vector<Waypoint> read_path(const std::filesystem::path& run) {
@@ -117,7 +117,7 @@ std::vector<std::int64_t> collisions_by_period(const std::filesystem::path& run,
 }
 
 void begin_path(const std::filesystem::path& run) {
-  open_files(run)->replace(run_file::kRoverPath, bytes_of("tick,x_m,y_m,heading_rad,collisions\n"));
+  open_existing_files(run)->replace(run_file::kRoverPath, bytes_of("tick,x_m,y_m,heading_rad,collisions\n"));
 }
 
 void extend_path(const std::filesystem::path& run, std::span<const Waypoint> waypoints) {
@@ -126,7 +126,7 @@ void extend_path(const std::filesystem::path& run, std::span<const Waypoint> way
     rows += fmt::format("{},{:.3f},{:.3f},{:.3f},{}\n", point.tick, point.position.real(),
                         point.position.imag(), point.heading, point.collisions);
   }
-  open_files(run)->append(run_file::kRoverPath, bytes_of(rows));
+  open_existing_files(run)->append(run_file::kRoverPath, bytes_of(rows));
 }
 
 }  // namespace myelin

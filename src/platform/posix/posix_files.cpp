@@ -14,6 +14,7 @@
 
 #include "base/errors.h"
 #include "platform/posix/descriptor.h"
+#include "platform/posix/descriptor_budget.h"
 
 namespace myelin::posix {
 namespace {
@@ -41,7 +42,7 @@ void sync_folder(const fs::path& folder) { Descriptor(folder, O_RDONLY | O_DIREC
 class LockFile {
  public:
   explicit LockFile(const fs::path& path)
-      : path_(path), file_(path, O_RDWR | O_CREAT), held_(file_.try_lock()) {}
+      : path_(path), file_(path, O_RDWR | O_CREAT | O_NOFOLLOW), held_(file_.try_lock()) {}
   LockFile(const LockFile&) = delete;
   ~LockFile() {
     if (held_ && file_.still_at_path()) ::unlink(path_.c_str());
@@ -141,7 +142,7 @@ class PosixFiles final : public Files {
                                                                   target.filename().string());
     make_folders_for(target);
     try {
-      Descriptor file(temporary, O_WRONLY | O_CREAT | O_TRUNC);
+      Descriptor file(temporary, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
       for (const ByteView part : parts) file.write(part);
       file.sync_data();
       attempt("replace", target, [&] { fs::rename(temporary, target); });
@@ -226,7 +227,7 @@ class PosixFiles final : public Files {
     lock.lock();
     file->last_use = ++uses_;
     open_files_[path] = file;
-    if (open_files_.size() > kMaxOpenFiles) {
+    if (open_files_.size() > most_open_files_) {
       const auto last_use = [](const auto& entry) { return entry.second->last_use; };
       const auto stalest = open_files_.extract(std::ranges::min_element(open_files_, {}, last_use));
       lock.unlock();
@@ -271,6 +272,7 @@ class PosixFiles final : public Files {
   std::atomic<std::uint64_t> failed_reads_ = 0;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<OpenFile>> open_files_;
+  const std::size_t most_open_files_ = descriptor_budget(kMaxOpenFiles, 4);
   std::uint64_t uses_ = 0;
   std::set<fs::path> durable_folders_;
   std::set<std::string> unsynced_;
