@@ -8,7 +8,7 @@ from commands import QUICK, attempt, under
 from lab import ON_CLUSTER, Lab
 from models import cells
 from small_models import placed, rover_ring, small_learner
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def test_gather_and_fork_have_descriptors_for_a_large_cluster(cli):
@@ -28,7 +28,6 @@ def test_gather_and_fork_have_descriptors_for_a_large_cluster(cli):
         assert fork.returncode == 0, fork.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="it reads its source before it starts any node")
 @pytest.mark.parametrize(
     "command",
     [("replay", "run", "--out", "again", *ON_CLUSTER), ("resume", "half", "--ticks", 3000)],
