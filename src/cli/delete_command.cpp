@@ -66,6 +66,25 @@ void delete_from_cluster(const Arguments& arguments, const std::vector<NodeSpec>
     fmt::print(stderr, "to be removed once they are back from: {}\n", fmt::join(silent, ", "));
 }
 
+// The deletion reaches only the cluster as it is now.
+void check_reaches_the_record(const Setup& setup, const Bytes& key) {
+  std::vector<std::string> unlisted;
+  for (const NodeSpec& node : setup.nodes) {
+    if (node.retired) unlisted.push_back(node.name);
+  }
+  if (std::ranges::binary_search(ArchiveSurvey(setup.nodes, key).runs(), setup.id)) {
+    if (!unlisted.empty())
+      fmt::print(stderr, "not in the cluster file, so any copy stays on: {}\n", fmt::join(unlisted, ", "));
+  } else if (unlisted.empty()) {
+    fmt::print(stderr, "no node that answers holds the run\n");
+  } else {
+    throw RunError(
+        fmt::format("nothing was deleted: no node that answers holds the run, and the cluster file no longer "
+                    "lists {}. If those are gone for good, remove the folder yourself",
+                    fmt::join(unlisted, ", ")));
+  }
+}
+
 void delete_by_folder(const Arguments& arguments) {
   const RunFolder folder = RunFolder::open(arguments.run);
   const Setup& setup = *folder.setup();
@@ -73,6 +92,7 @@ void delete_by_folder(const Arguments& arguments) {
   {
     const RunClaim claim(folder.path());
     if (!folder.manifest().local) {
+      check_reaches_the_record(setup, read_key(folder.key_file()));
       delete_from_cluster(arguments, setup.nodes, read_key(folder.key_file()), setup.id);
     } else {
       if (folder.any_node_running()) refuse_in_progress(arguments);

@@ -122,7 +122,7 @@ std::vector<Address> addresses_of(const std::vector<NodeSpec>& nodes) {
   return addresses;
 }
 
-ClusterFile read_cluster_file(const std::filesystem::path& file) {
+ClusterFile read_cluster_addresses(const std::filesystem::path& file) {
   const toml::table document = parse_toml(read_toml_text(file), file);
   const Field root(document, "the cluster file");
   root.allow_only({"key_file", "launch", "data", "node"});
@@ -132,7 +132,6 @@ ClusterFile read_cluster_file(const std::filesystem::path& file) {
     cluster.nodes.push_back(read_node(table, cluster.nodes));
     cluster.launches.push_back(read_launch(root, table, cluster.nodes.back()));
   }
-  number_machines(cluster.nodes);
   const Field key_file = root.at("key_file");
   cluster.key_file = cluster.file.parent_path() / key_file.text();
   if (cluster.can_launch() && !exists(cluster.key_file)) return cluster;
@@ -141,6 +140,12 @@ ClusterFile read_cluster_file(const std::filesystem::path& file) {
   } catch (const InputError& error) {
     key_file.fail(fmt::format("{}; `myelin keygen FILE` makes a key", error.what()));
   }
+  return cluster;
+}
+
+ClusterFile read_cluster_file(const std::filesystem::path& file) {
+  ClusterFile cluster = read_cluster_addresses(file);
+  number_machines(cluster.nodes);
   return cluster;
 }
 

@@ -37,6 +37,8 @@ std::vector<Address> addresses_of(const std::vector<NodeSpec>& nodes);
 
 // Throws InputError, as "FILE:LINE: cause".
 ClusterFile read_cluster_file(const std::filesystem::path& file);
+// The same without the nodes' machines, which take a wait for the name server.
+ClusterFile read_cluster_addresses(const std::filesystem::path& file);
 std::string cluster_file_text(const std::vector<NodeSpec>& nodes, const std::string& key_file);
 
 }  // namespace myelin

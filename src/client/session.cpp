@@ -108,7 +108,7 @@ bool Session::cluster_has_moved() {
   if (missing || std::exchange(file_written_, written) == written) return false;
   std::vector<NodeSpec> nodes = folder_.setup()->nodes;
   try {
-    readdress(nodes, read_cluster_file(file).nodes);
+    readdress(nodes, read_cluster_addresses(file).nodes);
   } catch (const InputError&) {
     return false;  // it is being edited
   }

@@ -98,7 +98,12 @@ void end_orphans(const std::vector<std::filesystem::path>& logs) {
   end_all([&] {
     std::vector<pid_t> living;
     for (const std::filesystem::path& log : logs) {
-      if (const std::optional<pid_t> writer = writer_of(log)) living.push_back(*writer);
+      std::error_code missing;
+      for (const std::filesystem::path file :
+           std::filesystem::directory_iterator(log.parent_path(), missing)) {
+        if (!file.string().starts_with(log.string())) continue;  // it may have been rotated
+        if (const std::optional<pid_t> writer = writer_of(file)) living.push_back(*writer);
+      }
     }
     return living;
   });

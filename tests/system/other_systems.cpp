@@ -1,5 +1,5 @@
 // Preloaded into the program, to stand for what this machine is not: a slow name server, a low limit on
-// socket buffers, and NFS. It also lists the folders and files that are synced.
+// socket buffers, and NFS. It also lists the folders and files that are synced, and who looks names up.
 #include <dlfcn.h>
 #include <netdb.h>
 #include <sys/socket.h>
@@ -18,6 +18,7 @@ extern "C" {
 // "silent.test" never gets an answer. "two.test" is 127.0.0.2, other names are 127.0.0.1, and no name server
 // is asked.
 int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** found) {
+  std::ofstream("look-ups.txt", std::ios::app) << std::to_string(getpid()) + " " + name + "\n";
   while (std::string_view(name) == "silent.test") pause();
   return REAL(getaddrinfo)(std::string_view(name) == "two.test" ? "127.0.0.2" : "127.0.0.1", service, hints,
                            found);

@@ -118,6 +118,14 @@ def test_values_and_the_key_stay_off_command_lines(myelin, over_ssh, tmp_path):
         assert "listens" in (folder / "logs" / "node.log").read_text()
 
 
+def test_down_ends_a_node_whose_log_was_rotated(myelin, over_ssh, tmp_path):
+    file = write_cluster(myelin, Cluster(myelin).addresses, over_ssh)
+    myelin("cluster", "up", file)
+    (tmp_path / "data/n1/logs/node.log").rename(tmp_path / "data/n1/logs/node.log.1")
+    myelin("cluster", "down", file)
+    assert pids(myelin, file) == {}
+
+
 def test_only_absent_nodes_are_started(myelin, over_ssh):
     file = write_cluster(myelin, Cluster(myelin).addresses, over_ssh)
     myelin("cluster", "up", file)

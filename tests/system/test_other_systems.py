@@ -4,6 +4,8 @@ import contextlib
 import socket
 
 import pytest
+from cluster import Cluster
+from harness import wait_until
 from models import noisy_ring
 from test_launch import write_cluster
 
@@ -13,12 +15,15 @@ def elsewhere(myelin):
     myelin.environment["LD_PRELOAD"] = str(myelin.program.parent / "tests" / "libother_systems.so")
 
 
-def test_a_name_without_an_answer_holds_up_no_other(myelin):
+def free_ports(count):
     with contextlib.ExitStack() as held:
-        ports = [
-            held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(3)
+        return [
+            held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)
         ]
-    addresses = zip(["silent.test", "one.test", "two.test"], ports)
+
+
+def test_a_name_without_an_answer_holds_up_no_other(myelin):
+    addresses = zip(["silent.test", "one.test", "two.test"], free_ports(3))
     file = write_cluster(myelin, addresses, [str(myelin.program)], n0={"launch": []})
     myelin.run(myelin.write(noisy_ring()), "run", 200, "--cluster", file)
     assert myelin.status("run")["saved_ticks"] == 200
@@ -50,3 +55,25 @@ def test_a_name_for_another_nodes_address_is_not_another_machine(myelin):
         "run", myelin.write(noisy_ring()), "--out", "run", "--ticks", 1, "--cluster", file, status=2
     )
     assert "needs three machines, and this has 2" in result.stderr
+
+
+def test_a_client_that_loses_a_node_looks_up_no_other_nodes_name(myelin):
+    """It would wait for them on the thread that sends its samples."""
+    cluster = Cluster(myelin, 4)
+    cluster.addresses[0] = ("one.test", free_ports(1)[0])
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+    myelin.start(
+        "run", myelin.write(noisy_ring()), "--out", "run", "--ticks", 10**7, "--cluster", cluster.file
+    )
+    myelin.wait_for_saved("run", 1)
+    rover = myelin.start("rover", "run")
+    wait_until(lambda: myelin.rows("run", "inputs"), "the rover sends")
+
+    def look_ups():
+        return (myelin.folder / "look-ups.txt").read_text().splitlines().count(f"{rover.pid} one.test")
+
+    before = look_ups()
+    cluster.kill(3)
+    myelin.wait_for_saved("run", myelin.status("run")["tick"] + 3000)
+    assert look_ups() == before

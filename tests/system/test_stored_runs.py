@@ -226,6 +226,20 @@ def test_delete_leaves_nothing_of_a_run_that_was_gathered_from_a_grown_cluster(m
     assert not (tmp_path / "gathered").exists()
 
 
+def test_delete_keeps_the_folder_of_a_run_that_only_unlisted_nodes_have(myelin, model):
+    cluster = Cluster(myelin, 6)
+    cluster.listed = [0, 1, 2]
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+    myelin.run(model, "run", 100, *ON_CLUSTER)
+    cluster.kill()
+    cluster.listed = [3, 4, 5]
+    cluster.write(cluster.file, "cluster.key")
+    cluster.start()
+    assert "no longer lists n0, n1, n2" in myelin("delete", "run", "--yes", status=1).stderr
+    assert (myelin.folder / "run/run.json").exists()
+
+
 def test_delete_follows_no_link_into_another_copy(myelin, model, tmp_path):
     myelin.run(model, "run", 100)
     shutil.copytree(tmp_path / "run", tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))

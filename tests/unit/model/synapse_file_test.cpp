@@ -61,8 +61,7 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            "source,target,weight,delay\n0,19,0.5,2\n\"# a, b\",,,\n9,0,-1.25,255\n",
            "source,target,weight,delay,note\n0,19,0.5,2,\"a\n# b\"\n9,0,-1.25,255\n",
            " source target weight delay\n0 0 19 0.5 2\n1 9 0 -1.25 255\n",
-           "# source target weight delay\n# the delay and weight from source to target\n0 19 0.5 2\n9 0 "
-           "-1.25 255",
+           "# source target weight delay\n# a delay, weight, source and target\n0 19 0.5 2\n9 0 -1.25 255",
            "source;target;weight;delay\n0.000;19.000;0.500;2.000\n9.000;0.000;-1.250;255.000\n",
        }) {
     EXPECT_THAT(rows_of(read(text)), ElementsAre(Row(0, 19, 0.5, 2), Row(9, 0, -1.25, 255))) << text;
