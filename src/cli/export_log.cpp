@@ -36,6 +36,33 @@ class Filter {
   Tick to_;
 };
 
+// Follows the log as far ahead as it takes to know whether a tick is in the run, which a stop may cut short.
+class EndWatch {
+ public:
+  EndWatch(const RunFolder& run, Output& out)
+      : log_(run, true), out_(out), saved_(run.setup()->options.first_tick), end_(run.setup()->options.end) {}
+
+  bool is_after(Tick tick) {
+    while (tick >= saved_ && !over_) {
+      out_.flush_before_waiting_for(log_);
+      const std::optional<Entry> entry = log_.next();
+      over_ = !entry;
+      if (over_) break;
+      if (const auto* save = std::get_if<entry::Save>(&*entry)) saved_ = save->to;
+      if (const auto* prepare = std::get_if<entry::Prepare>(&*entry)) end_ = prepare->end;
+      if (std::holds_alternative<entry::Stop>(*entry)) end_ = saved_;
+    }
+    return tick < std::max(saved_, end_);
+  }
+
+ private:
+  LogReader log_;
+  Output& out_;
+  Tick saved_;
+  Tick end_;
+  bool over_ = false;
+};
+
 std::string quoted_for_csv(std::string_view text) {
   std::string quoted = "\"";
   for (const char letter : text) quoted.append(letter == '"' ? 2 : 1, letter);
@@ -64,44 +91,57 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
   const Model& model = run.setup()->model;
   const Filter filter(model, selection);
   constexpr std::string_view kHeader = "sensor,tick,status,values\n";
-  Tick end = kNoEnd;
-  const auto write_row = [&](std::uint32_t index, const Sample& sample, bool late) {
-    const Sensor& sensor = model.sensors[index];
-    // Samples past the end are no part of the run unless it is resumed.
-    if (!filter.takes(sample.tick, sensor.to.module) || (selection.to == kNoEnd && sample.tick >= end))
-      return;
-    out.print(FMT_COMPILE("{},{},{},"), sensor.name, sample.tick, late ? "late" : "accepted");
-    if (!sensor.takes_interventions()) return write_values(sample.values, out);
-    for (const Intervention& intervention : unpack_interventions(sample.values))
+  const auto write_row = [&](const Input& input) {
+    const Sensor& sensor = model.sensors[input.sensor];
+    if (!filter.takes(input.sample.tick, sensor.to.module)) return;
+    out.print(FMT_COMPILE("{},{},{},"), sensor.name, input.sample.tick, input.late ? "late" : "accepted");
+    if (!sensor.takes_interventions()) return write_values(input.sample.values, out);
+    for (const Intervention& intervention : unpack_interventions(input.sample.values))
       out.write(describe(intervention, model) + '\n');
   };
+  // Samples past the end are no part of the run unless it is resumed.
+  const bool to_end = selection.to == kNoEnd;
   if (!selection.follow) {
     InputReader reader(run);
-    end = reader.progress().end;
+    const Tick to = to_end ? reader.progress().end : selection.to;
     out.write(kHeader);
-    for (auto input = reader.next(); input && input->sample.tick < selection.to; input = reader.next()) {
-      write_row(input->sensor, input->sample, input->late);
-    }
+    for (auto input = reader.next(); input && input->sample.tick < to; input = reader.next())
+      write_row(*input);
     return;
   }
   LogReader log(run, true);
-  end = log.progress().end;
+  std::optional<EndWatch> end;
+  if (to_end) end.emplace(run, out);
   out.write(kHeader);
   Repeats repeats(model);
+  // One for a far tick must not hold up the samples that are logged after it.
+  std::multimap<Tick, Input> interventions;
+  const auto write_interventions_before = [&](Tick tick) {
+    while (!interventions.empty() && interventions.begin()->first < tick) {
+      const Input input = std::move(interventions.extract(interventions.begin()).mapped());
+      if (!end || end->is_after(input.sample.tick)) write_row(input);
+    }
+  };
   const Tick last_marker = std::min(selection.to, kMaxTick) + msg::kMaxTicksBehind;
-  visit_log(log, *run.setup(), last_marker, out, [&](const Entry& entry, Tick) {
-    if (const auto* prepare = std::get_if<entry::Prepare>(&entry)) end = std::max(end, prepare->end);
+  visit_log(log, *run.setup(), last_marker, out, [&](const Entry& entry, Tick saved) {
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       MYELIN_WELL_FORMED(seal->sensor < model.sensors.size());
       for (const bool late : {false, true}) {
         for (const Sample& sample : late ? seal->late : seal->accepted) {
           Input input{seal->sensor, sample, late};
           repeats.fill_in(input);
-          write_row(input.sensor, input.sample, late);
+          if (model.sensors[seal->sensor].takes_interventions()) {
+            interventions.emplace(sample.tick, std::move(input));
+          } else if (!end || end->is_after(sample.tick)) {
+            write_row(input);
+          }
         }
       }
     }
+    const auto* save = std::get_if<entry::Save>(&entry);
+    write_interventions_before(!end ? kNoEnd : save != nullptr ? save->to : saved);
   });
+  write_interventions_before(kNoEnd);
 }
 
 void export_overruns_csv(const RunFolder& run, const Selection& selection, Output& out) {

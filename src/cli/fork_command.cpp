@@ -13,6 +13,7 @@
 #include "cli/split_option.h"
 #include "client/archive_survey.h"
 #include "client/key_file.h"
+#include "client/open_ticks.h"
 #include "fork/inheritance.h"
 #include "fork/snapshot_search.h"
 #include "launch/interrupts.h"
@@ -35,7 +36,8 @@ class Parent {
   explicit Parent(const fs::path& folder) : run_(RunFolder::open(folder)), record_(run_) {}
 
   const RunFolder& run() const { return run_; }
-  Tick saved() const { return record_.progress().saved; }
+  const Progress& progress() const { return record_.progress(); }
+  Tick saved() const { return progress().saved; }
   ForkOrigin origin_at(Tick at) {
     return {at, run_.setup()->id, run_.path().string(),
             count_later_interventions(run_.setup()->model, record_of(record_, interrupted), at)};
@@ -155,6 +157,7 @@ void fork_run(Arguments& arguments) {
   std::optional<Parent> parent(arguments.parent);
   check_numerics(parent->run());
   check_ticks(arguments, *parent);
+  while (await_seals(parent->run(), parent->progress(), arguments.at)) parent.emplace(arguments.parent);
   if (parent->run().owns(options.out))
     throw InputError(options.out.string() + " is among the run's own files");
   options.first_tick = parent->run().setup()->options.first_tick;

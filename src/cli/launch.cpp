@@ -59,6 +59,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
       if (sensor && !run.paced) run.sensor_modes[*sensor] = SensorMode::kLockstep;
     }
   }
+  run.exact_end = std::ranges::any_of(
+      run.sensor_modes, [&](SensorMode mode) { return run.paced || mode != SensorMode::kLive; });
   return run;
 }
 

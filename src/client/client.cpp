@@ -11,7 +11,8 @@ Client::Client(Host& host, std::shared_ptr<const Setup> setup)
       cluster_(*setup_),
       commands_(*setup_, cluster_) {
   for (std::uint32_t sensor = 0; sensor < setup_->model.sensors.size(); ++sensor) {
-    sensors_.emplace_back(cluster_, sensor, setup_->model.sensors[sensor].takes_interventions());
+    sensors_.emplace_back(cluster_, sensor, setup_->model.sensors[sensor].takes_interventions(),
+                          setup_->options.paced);
   }
 }
 
@@ -56,7 +57,7 @@ void Client::receive(Peer from, ByteView message) {
     receive_items(from, std::move(*items));
   } else if (const auto* answers = std::get_if<msg::Answers>(&envelope.message)) {
     MYELIN_WELL_FORMED(answers->sensor < sensors_.size());
-    sensors_[answers->sensor].receive(*answers);
+    sensors_[answers->sensor].receive(from, *answers);
   } else if (const auto* frames = std::get_if<msg::Frames>(&envelope.message)) {
     for (const Frame& frame : frames->frames) {
       for (const auto& actuator : actuators_) {
@@ -71,10 +72,11 @@ void Client::poll_sensors(Outbox& out) {
   const std::vector<Sensor>& specs = setup_->model.sensors;
   // Without sensors, only a module's own offers close its ticks.
   const bool ride = setup_->options.lockstep && !specs.empty() && specs[0].takes_interventions();
-  Tick held_from = kMaxTick;
+  std::optional<Tick> held_from;
   for (std::size_t sensor = 0; sensor < specs.size() && !setup_->options.paced; ++sensor) {
-    if (specs[sensor].takes_interventions())
-      held_from = std::min(held_from, sensors_[sensor].earliest_unanswered(ride));
+    if (!specs[sensor].takes_interventions()) continue;
+    if (const auto tick = sensors_[sensor].earliest_unanswered(ride))
+      held_from = std::min(held_from.value_or(*tick), *tick);
   }
   for (SensorSender& sensor : sensors_) sensor.poll(out, held_from);
 }

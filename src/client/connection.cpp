@@ -1,6 +1,9 @@
 #include "client/connection.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
+
+#include <random>
 
 #include "base/errors.h"
 #include "client/certain_progress.h"
@@ -62,13 +65,14 @@ bool is_bulky(const Setup& setup, const Sensor& sensor) {
   return setup.options.paced && sensor.channels > limits::kSensorChannels;
 }
 
-// From the wall clock, so that programs which follow each other keep their order too.
 std::uint64_t next_stamp() {
   static std::mutex mutex;
+  static pid_t sender = 0;  // a forked process is another
   static std::uint64_t last = 0;
   const std::lock_guard lock(mutex);
-  return last =
-             std::max<std::uint64_t>(last + 1, std::chrono::system_clock::now().time_since_epoch().count());
+  if (std::exchange(sender, getpid()) != getpid())
+    last = std::uint64_t{std::random_device()()} << kStampCountBits;
+  return ++last;
 }
 
 }  // namespace
@@ -84,6 +88,7 @@ std::optional<Receipt::Outcome> Receipt::result(Nanos timeout) const {
     const std::optional<msg::Answer>& answer = answer_.get();
     if (!answer) throw RunError("the run ended before the input log answered for this sample");
     if (answer->outcome == msg::Answer::Outcome::kError) throw InputError(answer->error);
+    if (answer->outcome == msg::Answer::Outcome::kUnknown) throw RunError(answer->error);
     return answer->outcome == msg::Answer::Outcome::kLate ? Outcome::kLate : Outcome::kAccepted;
   } catch (const std::future_error&) {
     throw RunError("the connection closed before the input log answered for this sample");

@@ -23,9 +23,7 @@ std::optional<Entry> LogReader::next() {
     index_ = 0;
   }
   ++position_;
-  Entry entry = decode_entry(piece_.items[index_++]);
-  if (const auto* save = std::get_if<entry::Save>(&entry)) saved_before_ = save->from;
-  return entry;
+  return decode_entry(piece_.items[index_++]);
 }
 
 void Repeats::fill_in(Input& input) {
@@ -41,56 +39,64 @@ void Repeats::fill_in(Input& input) {
 }
 
 InputReader::InputReader(const RunFolder& folder)
-    : setup_(folder.setup()),
-      log_(folder, false),
-      sealed_(initial_progress(*folder.setup()).sealed),
-      waiting_(sealed_.size()) {}
+    : setup_(folder.setup()), waiting_(setup_->model.sensors.size()) {
+  const std::vector<Tick> sealed = initial_progress(*setup_).sealed;
+  passes_.push_back({Lag::kLittle, LogReader(folder, false), sealed});
+  if (progress().totals.inputs_late > 0) passes_.push_back({Lag::kUsual, passes_[0].log.branch(), sealed});
+  if (progress().totals.stragglers > 0) passes_.push_back({Lag::kAny, passes_[0].log.branch(), sealed});
+}
 
-// False at the log's end.
-bool InputReader::read(LogReader& log) {
-  const bool scouting = &log != &log_;
-  if (scout_ && !scouting && scout_->position() == log.position()) scout_.reset();
-  std::optional<Entry> entry = log.next();
-  auto* seal = entry ? std::get_if<entry::Seal>(&*entry) : nullptr;
-  if (seal == nullptr) return entry.has_value();
-  MYELIN_WELL_FORMED(seal->sensor < sealed_.size());
-  if (!scouting) sealed_[seal->sensor] = seal->to;
+// The first tick with no more than that lag, in an entry that goes on from that seal.
+Tick InputReader::Pass::oldest(Lag of, Tick seal) const {
+  constexpr Tick kLittle = 256;
+  // Older runs have no count of stragglers. Their markers could wait this long in the leader's memory.
+  constexpr Tick kMargin = 2 * msg::kMaxTicksAhead;
+  if (of == Lag::kLittle) return seal - kLittle;
+  return of == Lag::kUsual ? msg::oldest_usual_marker(seal - kMargin, saved) : INT64_MIN;
+}
+
+Tick InputReader::Pass::complete() const { return oldest(lag, std::ranges::min(sealed)); }
+
+void InputReader::read(Pass& pass) {
+  std::optional<Entry> entry = pass.log.next();
+  if (!entry) return void(pass.done = true);
+  if (const auto* save = std::get_if<entry::Save>(&*entry)) pass.saved = save->from;
+  auto* seal = std::get_if<entry::Seal>(&*entry);
+  if (seal == nullptr) return;
+  MYELIN_WELL_FORMED(seal->sensor < waiting_.size());
+  pass.sealed[seal->sensor] = seal->to;
+  pass.late += std::ssize(seal->late);
+  pass.done = pass.lag != Lag::kLittle && pass.late == progress().totals.inputs_late;
+  const bool stamped = setup_->model.sensors[seal->sensor].takes_interventions();
   for (const bool late : {false, true}) {
     for (Sample& sample : late ? seal->late : seal->accepted) {
-      const bool for_scout = scout_ && late && sample.tick < seal->to - msg::kMaxTicksBehind;
-      if (for_scout != scouting) continue;
-      const bool stamped = setup_->model.sensors[seal->sensor].takes_interventions();
-      const std::pair place(sample.tick, stamped ? stamp_of(sample.values) : 0);
+      const auto taker = std::ranges::find_if(passes_.begin(), passes_.end() - 1, [&](const Pass& each) {
+        return sample.tick >= pass.oldest(each.lag, seal->from);
+      });
+      if (taker->lag != pass.lag) continue;
+      const Place place(sample.tick, sample.turn, stamped ? stamp_of(sample.values) : 0);
       waiting_[seal->sensor].emplace(place, Input{seal->sensor, std::move(sample), late});
     }
   }
-  return true;
-}
-
-// If not, it goes a step further.
-bool InputReader::scouted_past(Tick tick) {
-  if (tick < log_.marked()) return true;
-  if (!scout_) scout_ = log_.branch();
-  return tick < scout_->marked() || !read(*scout_);
 }
 
 std::optional<Input> InputReader::next() {
   if (waiting_.empty()) return std::nullopt;
-  // A marker may wait for its seal in the leader's memory, so it can lie a little further back.
-  constexpr Tick kWindow = msg::kMaxTicksBehind + 2 * msg::kMaxTicksAhead;
   const auto first_tick = [](const auto& inputs) {
-    return inputs.empty() ? kNoEnd : inputs.begin()->first.first;
+    return inputs.empty() ? kNoEnd : std::get<0>(inputs.begin()->first);
   };
   for (;;) {
     auto& earliest = *std::ranges::min_element(waiting_, {}, first_tick);
-    if (!earliest.empty() && (read_all_ || first_tick(earliest) < std::ranges::min(sealed_) - kWindow)) {
-      if (!read_all_ && !scouted_past(first_tick(earliest))) continue;
-      Input input = std::move(earliest.extract(earliest.begin()).mapped());
-      repeats_.fill_in(input);
-      return input;
+    const auto behind = std::ranges::find_if(
+        passes_, [&](const Pass& pass) { return !pass.done && pass.complete() <= first_tick(earliest); });
+    if (behind != passes_.end()) {
+      read(*behind);
+      continue;
     }
-    if (read_all_) return std::nullopt;
-    read_all_ = !read(log_);
+    if (earliest.empty()) return std::nullopt;
+    Input input = std::move(earliest.extract(earliest.begin()).mapped());
+    repeats_.fill_in(input);
+    return input;
   }
 }
 

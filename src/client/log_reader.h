@@ -19,8 +19,6 @@ class LogReader {
   const Progress& progress() const { return reader_.progress(); }
   // Of the next entry.
   std::int64_t position() const { return position_; }
-  // Every input before this tick has been read, if it is also far enough behind the seal.
-  Tick marked() const { return msg::oldest_markable(kMaxTick, saved_before_); }
   // Nothing at the end. Throws RunError.
   std::optional<Entry> next();
   // Whether next() would return within that time.
@@ -34,7 +32,6 @@ class LogReader {
   ItemRange piece_;
   std::size_t index_ = 0;
   std::int64_t position_ = 0;
-  Tick saved_before_ = 0;  // the last Save, which a marker's leader may not have applied yet
 };
 
 struct Input {
@@ -61,24 +58,34 @@ class InputReader {
   // Through all that is sealed now, which may reach past the run's end.
   explicit InputReader(const RunFolder& folder);
 
-  const Progress& progress() const { return log_.progress(); }
+  const Progress& progress() const { return passes_.front().log.progress(); }
   // Nothing at the end. Throws RunError.
   std::optional<Input> next();
 
  private:
-  bool read(LogReader& log);
-  bool scouted_past(Tick tick);
+  // A marker may be logged at any time after its tick's seal. So each pass through the log takes the inputs
+  // that lag by so much, and the later ones go ahead: the samples in between need not wait in memory.
+  enum class Lag : std::uint8_t { kLittle, kUsual, kAny };
+  struct Pass {
+    Lag lag;
+    LogReader log;
+    std::vector<Tick> sealed;
+    Tick saved = 0;         // before the last Save, which a marker's leader may not have applied yet
+    std::int64_t late = 0;  // markers so far, of any lag
+    bool done = false;
+
+    Tick oldest(Lag of, Tick seal) const;
+    // It has read all of its inputs before this tick.
+    Tick complete() const;
+  };
+  using Place = std::tuple<Tick, std::uint64_t, std::uint64_t>;
+
+  void read(Pass& pass);
 
   std::shared_ptr<const Setup> setup_;
-  LogReader log_;
-  // A late run may mark a tick hours after its seal. This goes ahead for those markers alone, so that the
-  // samples in between need not wait in memory.
-  std::optional<LogReader> scout_;
+  std::vector<Pass> passes_;
   Repeats repeats_{setup_->model};
-  bool read_all_ = false;
-  std::vector<Tick> sealed_;
-  std::vector<std::multimap<std::pair<Tick, std::uint64_t>, Input>>
-      waiting_;  // by sensor: a late marker may still come before these
+  std::vector<std::multimap<Place, Input>> waiting_;  // by sensor
 };
 
 }  // namespace myelin

@@ -18,8 +18,11 @@ std::string cause_of(const std::optional<msg::Answer>& answer) {
 
 void RefusalWatch::note_single(const std::string& what, const std::optional<msg::Answer>& answer, Read read) {
   if (answer && answer->outcome == Outcome::kAccepted) return;
+  const bool known = answer && answer->outcome != Outcome::kUnknown;
   const std::lock_guard lock(mutex_);
-  singles_.emplace_back(fmt::format("{} has no effect, because {}", what, cause_of(answer)), std::move(read));
+  singles_.emplace_back(fmt::format("{} {}, because {}", what, known ? "has no effect" : "may have no effect",
+                                    cause_of(answer)),
+                        std::move(read));
 }
 
 void RefusalWatch::note(const std::string& sensor, const std::optional<msg::Answer>& answer) {
@@ -30,6 +33,7 @@ void RefusalWatch::note(const std::string& sensor, const std::optional<msg::Answ
     tally.in_a_row = 0;
     return;
   }
+  if (answer && answer->outcome == Outcome::kUnknown) return void(++tally.unknown);
   ++tally.refused;
   tally.last_cause = cause_of(answer);
   if (++tally.in_a_row != kRefusalsInARow) return;
@@ -50,6 +54,11 @@ std::vector<std::string> RefusalWatch::take_warnings(bool closing) {
   }
   if (closing) {
     for (auto& [sensor, tally] : sensors_) {
+      if (const std::int64_t unknown = std::exchange(tally.unknown, 0)) {
+        warnings_.push_back(
+            fmt::format("the input log could no longer tell whether it took {} of the samples of sensor {}",
+                        unknown, sensor));
+      }
       if (tally.refused <= tally.accepted || std::exchange(tally.warned, true)) continue;
       warnings_.push_back(fmt::format("sensor {} had {} of {} samples refused, the last because {}", sensor,
                                       tally.refused, tally.refused + tally.accepted, tally.last_cause));

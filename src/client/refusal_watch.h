@@ -28,6 +28,7 @@ class RefusalWatch {
   struct Tally {
     std::int64_t accepted = 0;
     std::int64_t refused = 0;
+    std::int64_t unknown = 0;
     std::int64_t in_a_row = 0;
     std::string last_cause;
     bool warned = false;

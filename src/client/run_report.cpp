@@ -78,8 +78,15 @@ Json run_report(const RunFolder& folder) {
   NodeLoads loads(setup);
   OverrunCauses causes(setup);
   double computed_once = 0;
+  std::int64_t accepted = 0;
+  std::int64_t late = 0;
+  const auto is_saved = [&](const Sample& sample) { return sample.tick < log.progress().saved; };
   while (const auto entry = log.next()) {
     if (const auto* save = std::get_if<entry::Save>(&*entry)) computed_once += save->computed_once;
+    if (const auto* seal = std::get_if<entry::Seal>(&*entry)) {
+      accepted += std::ranges::count_if(seal->accepted, is_saved);
+      late += std::ranges::count_if(seal->late, is_saved);
+    }
     timing.add(*entry);
     loads.add(*entry);
     causes.add(*entry);
@@ -98,8 +105,8 @@ Json run_report(const RunFolder& folder) {
                  {"null_frames", totals.usage.null_frames},
                  {"overrun_ticks", totals.overrun_ticks},
                  {"computed_once", computed_once / setup.model.part_count() / std::max<Tick>(ticks, 1)},
-                 {"inputs_accepted", totals.inputs_accepted},
-                 {"inputs_late", totals.inputs_late},
+                 {"inputs_accepted", accepted},
+                 {"inputs_late", late},
                  {"lateness_ms", timing.lateness().summary()},
                  {"publish_lag_ms", timing.publish_lag().summary()}};
   Json rover = read_figures(folder.path() / run_file::kRoverFigures);

@@ -1,14 +1,20 @@
 #include "client/sensor_sender.h"
 
+#include <fmt/core.h>
+
 namespace myelin {
 namespace {
 
 using Kind = msg::Offer::Kind;
+using Outcome = msg::Answer::Outcome;
 
 constexpr Nanos kResendPeriod = 25 * kMillisecond;
-// Samples for ticks far ahead are unanswered for long, and it is the oldest that the run needs.
+// It is the oldest that the run needs.
 constexpr std::size_t kResendBytes = std::size_t{32} << 10;
 constexpr std::size_t kMessageBytes = std::size_t{256} << 10;
+// A connection with much more is closed. Early samples leave room, so that those that are due wait little.
+constexpr std::size_t kMostBacklog = std::size_t{32} << 20;
+constexpr std::size_t kMostEarlyBacklog = std::size_t{1} << 20;
 // Of interventions that are sent again with the offers that close their ticks.
 constexpr std::size_t kRidingBytes = std::size_t{32} << 10;
 constexpr Nanos kGraceAfterEnd = 250 * kMillisecond;
@@ -17,43 +23,141 @@ std::size_t bytes_on_wire(const msg::Offer& offer) { return 16 + bytes_of(offer.
 
 }  // namespace
 
-SensorSender::SensorSender(const ClusterView& cluster, std::uint32_t sensor, bool intervenes)
-    : cluster_(cluster), sensor_(sensor), intervenes_(intervenes) {}
+SensorSender::SensorSender(const ClusterView& cluster, std::uint32_t sensor, bool intervenes, bool paced)
+    : cluster_(cluster), sensor_(sensor), intervenes_(intervenes), paced_(paced) {}
 
 void SensorSender::offer(msg::Offer offer, Done done, bool replayed) {
-  const Tick tick = offer.sample.tick;
+  const Id id{offer.sample.tick, calls_++};
   const std::uint32_t print = fingerprint_of(offer);
-  pending_.emplace(tick, Pending{std::move(offer), print, replayed, kNever, std::move(done)});
-  fresh_.push_back(tick);
+  pending_.emplace(id, Pending{std::move(offer), print, replayed, std::move(done)});
+  fresh_.insert(id);
 }
 
-void SensorSender::receive(const msg::Answers& answers) {
-  const bool outdated = answers.clock != 0 && offered_under_ != 0 && answers.clock != offered_under_;
-  for (const msg::Answer& answer : answers.answers) {
-    if (outdated && answer.outcome == msg::Answer::Outcome::kError) continue;
-    std::vector<Done> answered;
-    for (auto [at, end] = pending_.equal_range(answer.tick); at != end;) {
-      Pending& pending = at->second;
-      if (pending.fingerprint == answer.fingerprint) {
-        answered.push_back(std::move(pending.done));
-        at = pending_.erase(at);
-      } else {
-        ++at;
+SensorSender::Done SensorSender::finish(Id id) {
+  fresh_.erase(id);
+  for (Seat& seat : seats_) seat.queue.erase(id);
+  return std::move(pending_.extract(id).mapped().done);
+}
+
+void SensorSender::receive(NodeId from, const msg::Answers& answers) {
+  const auto seat = std::ranges::find(seats_, from, &Seat::node);
+  if (seat != seats_.end() && answers.clock == clock_) {
+    seat->confirmed = std::max(seat->confirmed, answers.asked);
+    for (const auto& [tick, fingerprint] : answers.held) {
+      for (auto& [id, pending] : of_tick(tick)) {
+        if (pending.fingerprint == fingerprint) pending.copies[seat - seats_.begin()] = kHeld;
       }
     }
-    for (const Done& done : answered) done(answer);
+  }
+  const bool outdated = answers.clock != 0 && offered_under_ != 0 && answers.clock != offered_under_;
+  for (const msg::Answer& answer : answers.answers) {
+    if (outdated && answer.outcome == Outcome::kError) continue;
+    std::vector<Id> answered;
+    for (const auto& [id, pending] : of_tick(answer.tick)) {
+      if (pending.fingerprint != answer.fingerprint) continue;
+      answered.push_back(id);
+      if (answer.outcome == Outcome::kAccepted && !(intervenes_ && pending.offer.kind != Kind::kNothing))
+        answered_to_ = std::max(answered_to_, answer.tick);
+    }
+    for (const Id& id : answered) finish(id)(answer);
   }
 }
 
-void SensorSender::send(const std::vector<Pending*>& batch, std::span<const NodeId> members, Outbox& out) {
-  for (auto next = batch.begin(); next != batch.end();) {
-    offered_under_ = cluster_.progress().clock;
-    msg::Offers message{.sensor = sensor_, .replayed = (*next)->replayed, .clock = offered_under_};
-    for (std::size_t bytes = 0;
-         next != batch.end() && (*next)->replayed == message.replayed && bytes < kMessageBytes; ++next) {
-      message.offers.push_back((*next)->offer);
-      bytes += bytes_on_wire((*next)->offer);
+// The last tick that may be offered now.
+Tick SensorSender::horizon(Nanos now) const {
+  return std::max({cluster_.tick(now), cluster_.progress().sealed[sensor_], answered_to_}) +
+         msg::kMaxTicksAhead;
+}
+
+// The first tick for which no answer is due before the next resend.
+Tick SensorSender::first_early(Nanos now) const {
+  if (!paced_ || intervenes_) return INT64_MAX;
+  const Tick sealed = cluster_.progress().sealed[sensor_];
+  return cluster_.time(now) ? std::max(sealed, cluster_.tick(now) + kResendPeriod / kTickLength) : sealed;
+}
+
+// A second sample for a tick waits for the first's answer, or it might get there before it.
+bool SensorSender::follows_another(Id id) {
+  const Pending& own = pending_.at(id);
+  if (intervenes_ || own.offer.kind == Kind::kNothing) return false;
+  return std::ranges::any_of(of_tick(id.first), [&](const auto& other) {
+    return other.first < id && other.second.offer.kind != Kind::kNothing &&
+           other.second.fingerprint != own.fingerprint;
+  });
+}
+
+// A member that is new or has restarted holds nothing, nor does any under a new clock.
+void SensorSender::follow_members() {
+  const bool new_clock = std::exchange(clock_, cluster_.progress().clock) != cluster_.progress().clock;
+  const std::vector<NodeId>& members = cluster_.members();
+  for (std::size_t index = 0; index < std::min(members.size(), kMembers); ++index) {
+    const std::int64_t disconnections = cluster_.nodes()[members[index]].disconnections;
+    Seat& seat = seats_[index];
+    if (!new_clock && seat.node == members[index] && seat.disconnections == disconnections) continue;
+    seat = {members[index], disconnections};
+    for (auto& [id, pending] : pending_) pending.copies[index] = 0;
+  }
+}
+
+void SensorSender::let_out(Id id, Nanos now) {
+  pending_.at(id).sent = now;
+  for (Seat& seat : seats_) {
+    if (seat.node != kNoNode) seat.queue.insert(id);
+  }
+}
+
+// A sample that is too far ahead is refused here, before any member has a copy that could act later.
+void SensorSender::release(Outbox& out, std::optional<Tick> held_from) {
+  std::vector<Id> refused;
+  for (auto next = fresh_.begin(); next != fresh_.end();) {
+    const Id id = *next++;
+    Pending& pending = pending_.at(id);
+    const bool is_intervention = intervenes_ && pending.offer.kind != Kind::kNothing;
+    if (!is_intervention && id.first > horizon(out.now)) {
+      pending.found_far_ahead = std::min(pending.found_far_ahead, out.now);
+      if (cluster_.known() && cluster_.current_as_of(pending.found_far_ahead)) refused.push_back(id);
+    } else if (is_intervention || ((!held_from || id.first < *held_from) && !follows_another(id))) {
+      fresh_.erase(id);
+      let_out(id, out.now);
     }
+  }
+  for (const Id& id : refused) {
+    const msg::Answer refusal{id.first, Outcome::kError, pending_.at(id).fingerprint,
+                              fmt::format("tick {} is more than 10 s ahead", id.first)};
+    finish(id)(refusal);
+    out.wake = out.now;
+  }
+}
+
+void SensorSender::send_queued(Outbox& out) {
+  const Tick early = first_early(out.now);
+  std::map<std::vector<Id>, std::vector<NodeId>> batches;  // mostly the same for all
+  for (std::size_t index = 0; index < kMembers; ++index) {
+    Seat& seat = seats_[index];
+    if (seat.queue.empty()) continue;
+    std::vector<Id> batch;
+    std::size_t backlog = out.host.backlog(seat.node, Channel::kUrgent);
+    while (!seat.queue.empty() &&
+           backlog < (seat.queue.begin()->first < early ? kMostBacklog : kMostEarlyBacklog)) {
+      Pending& pending = pending_.at(batch.emplace_back(seat.queue.extract(seat.queue.begin()).value()));
+      pending.copies[index] = out.now;
+      backlog += bytes_on_wire(pending.offer);
+    }
+    if (!seat.queue.empty()) out.due(out.now + kMillisecond);
+    batches[std::move(batch)].push_back(seat.node);
+  }
+  for (const auto& [batch, members] : batches) send(batch, members, out);
+}
+
+void SensorSender::send(std::span<const Id> batch, std::span<const NodeId> members, Outbox& out) {
+  for (auto next = batch.begin(); next != batch.end();) {
+    offered_under_ = clock_;
+    msg::Offers message{.sensor = sensor_, .replayed = pending_.at(*next).replayed, .clock = clock_};
+    for (std::size_t bytes = 0;
+         next != batch.end() && pending_.at(*next).replayed == message.replayed && bytes < kMessageBytes;
+         ++next)
+      bytes += bytes_on_wire(message.offers.emplace_back(pending_.at(*next).offer));
+    if (message.offers.back().sample.tick >= first_early(out.now)) message.asked = out.now;
     if (intervenes_) add_interventions(message);
     out.send(members, std::move(message));
   }
@@ -65,58 +169,63 @@ void SensorSender::add_interventions(msg::Offers& message) const {
   for (const msg::Offer& offer : message.offers) {
     if (offer.kind == Kind::kNothing) closed = std::max(closed, offer.sample.tick);
   }
+  if (closed < 0) return;
   std::erase_if(message.offers, [&](const msg::Offer& offer) {
     return offer.kind == Kind::kSample && offer.sample.tick <= closed;
   });
-  for (auto next = pending_.begin(); next != pending_.end() && next->first <= closed; ++next) {
+  for (auto next = pending_.begin(); next != pending_.end() && next->first.first <= closed; ++next) {
     if (next->second.offer.kind == Kind::kSample) message.offers.push_back(next->second.offer);
   }
 }
 
 void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
-  std::vector<Pending*> batch;
+  const Tick early = first_early(out.now);
+  std::vector<Id> batch;
   std::size_t bytes = 0;
-  for (auto& [tick, pending] : pending_) {
+  for (auto& [id, pending] : pending_) {
     // A sealed tick is answered at once, or as soon as it has its marker.
-    if (bytes >= (tick < cluster_.progress().sealed[sensor_] ? kMessageBytes : kResendBytes)) break;
+    if (bytes >= (id.first < cluster_.progress().sealed[sensor_] ? kMessageBytes : kResendBytes)) break;
+    if (id.first >= early && !cluster_.ended()) break;
     if (pending.sent == kNever) continue;
     bytes += bytes_on_wire(pending.offer);
     if (pending.sent > sent_by) continue;
     pending.sent = out.now;
-    batch.push_back(&pending);
+    batch.push_back(id);
   }
   // Behind a long queue the first copy may still be waiting, and a second would make the queue longer.
-  std::vector<NodeId> members = cluster_.members();
-  std::erase_if(members,
-                [&](NodeId node) { return out.host.backlog(node, Channel::kUrgent) > kMessageBytes; });
-  send(batch, members, out);
+  for (Seat& seat : seats_) {
+    if (seat.node != kNoNode && out.host.backlog(seat.node, Channel::kUrgent) <= kMessageBytes)
+      seat.queue.insert(batch.begin(), batch.end());
+  }
 }
 
-Tick SensorSender::earliest_unanswered(bool ride) const {
+void SensorSender::resend_early(Outbox& out) {
+  const auto first = pending_.lower_bound({first_early(out.now), 0});
+  const Tick last = horizon(out.now);
+  for (std::size_t index = 0; index < kMembers; ++index) {
+    Seat& seat = seats_[index];
+    bool in_doubt = false;
+    for (auto next = first; next != pending_.end() && next->first.first <= last; ++next) {
+      const Pending& pending = next->second;
+      if (pending.sent == kNever || pending.copies[index] == kHeld) continue;
+      pending.copies[index] < seat.confirmed ? void(seat.queue.insert(next->first)) : void(in_doubt = true);
+    }
+    if (in_doubt && seat.node != kNoNode && seat.queue.empty())
+      out.send(seat.node, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = out.now});
+  }
+}
+
+std::optional<Tick> SensorSender::earliest_unanswered(bool ride) const {
   std::size_t bytes = 0;
-  for (const auto& [tick, pending] : pending_) {
+  for (const auto& [id, pending] : pending_) {
     if (pending.offer.kind != Kind::kSample) continue;
     bytes += bytes_on_wire(pending.offer);
-    if (!ride || bytes > kRidingBytes) return tick;
+    if (!ride || bytes > kRidingBytes) return id.first;
   }
-  return kMaxTick;
+  return std::nullopt;
 }
 
-void SensorSender::poll(Outbox& out, Tick held_from) {
-  std::vector<Pending*> batch;
-  for (const Tick tick : std::exchange(fresh_, {})) {
-    for (auto [at, end] = pending_.equal_range(tick); at != end; ++at) {
-      if (at->second.sent != kNever) continue;
-      if (tick >= held_from && !(intervenes_ && at->second.offer.kind != Kind::kNothing)) {
-        if (fresh_.empty() || fresh_.back() != tick) fresh_.push_back(tick);
-        continue;
-      }
-      at->second.sent = out.now;
-      batch.push_back(&at->second);
-    }
-  }
-  send(batch, cluster_.members(), out);
-
+void SensorSender::poll(Outbox& out, std::optional<Tick> held_from) {
   give_up_ = cluster_.ended() && !pending_.empty() ? std::min(give_up_, out.now + kGraceAfterEnd) : kNever;
   // In lock-step only the leader answers, and the last may not have.
   const NodeId leader = cluster_.leader();
@@ -124,11 +233,21 @@ void SensorSender::poll(Outbox& out, Tick held_from) {
   if (pending_.empty()) return;
   if (cluster_.stored() || out.due(give_up_)) {
     give_up_ = kNever;
-    for (auto& [tick, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);
+    fresh_.clear();
+    for (Seat& seat : seats_) seat.queue.clear();
+    for (auto& [id, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);
     if (!fresh_.empty()) out.wake = out.now;
-  } else if (out.every(kResendPeriod, next_resend_) || taken_over) {
-    resend_oldest(out, out.now - (taken_over ? 1 : kResendPeriod));
+    return;
   }
+  // An offer names the clock, so that a refusal holds for all its copies.
+  if (cluster_.progress().clock == 0) return;
+  follow_members();
+  release(out, held_from);
+  if (out.every(kResendPeriod, next_resend_) || taken_over) {
+    resend_oldest(out, out.now - (taken_over ? 1 : kResendPeriod));
+    resend_early(out);
+  }
+  send_queued(out);
 }
 
 }  // namespace myelin

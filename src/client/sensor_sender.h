@@ -1,10 +1,13 @@
 // Offers one sensor's samples to the members of the input log until each is answered.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 
+#include "base/members.h"
 #include "client/cluster_view.h"
 
 namespace myelin {
@@ -14,39 +17,68 @@ class SensorSender {
   // Gets nothing if the run ended before an answer came.
   using Done = std::function<void(const std::optional<msg::Answer>&)>;
 
-  SensorSender(const ClusterView& cluster, std::uint32_t sensor, bool intervenes = false);
+  SensorSender(const ClusterView& cluster, std::uint32_t sensor, bool intervenes, bool paced);
 
   // Goes out at the next poll. `done` is called once, from receive() or poll(), and may offer more.
   void offer(msg::Offer offer, Done done, bool replayed = false);
   std::size_t unanswered() const { return pending_.size(); }
 
-  void receive(const msg::Answers& answers);
+  void receive(NodeId from, const msg::Answers& answers);
   // Offers that would let `held_from` or a later tick be sealed stay behind.
-  void poll(Outbox& out, Tick held_from = kMaxTick);
+  void poll(Outbox& out, std::optional<Tick> held_from = {});
   // Of the offers that have a sample and no answer, but for those that can `ride` along with every offer that
-  // closes their tick. kMaxTick if there are none.
-  Tick earliest_unanswered(bool ride) const;
+  // closes their tick.
+  std::optional<Tick> earliest_unanswered(bool ride) const;
 
  private:
+  using Id = std::pair<Tick, std::uint64_t>;  // then in the order of the calls
+  static constexpr Nanos kHeld = kNever;
   struct Pending {
     msg::Offer offer;
     std::uint32_t fingerprint = 0;
     bool replayed = false;
-    Nanos sent = kNever;
     Done done;
+    Nanos found_far_ahead = kNever;
+    Nanos sent = kNever;                   // when it was last let out
+    std::array<Nanos, kMembers> copies{};  // by seat: when it last went there, or kHeld
+  };
+  // An early sample has no answer until its tick. So each member says which it holds, and gets the others
+  // again.
+  struct Seat {
+    NodeId node = kNoNode;
+    std::int64_t disconnections = 0;
+    std::set<Id> queue;   // for room on the connection
+    Nanos confirmed = 0;  // it has told of all that went to it before that time
   };
 
-  void send(const std::vector<Pending*>& batch, std::span<const NodeId> members, Outbox& out);
+  auto of_tick(Tick tick) {
+    return std::ranges::subrange(pending_.lower_bound({tick, 0}), pending_.upper_bound({tick, UINT64_MAX}));
+  }
+  Done finish(Id id);
+  Tick horizon(Nanos now) const;
+  Tick first_early(Nanos now) const;
+  bool follows_another(Id id);
+  void follow_members();
+  void let_out(Id id, Nanos now);
+  void release(Outbox& out, std::optional<Tick> held_from);
+  void send_queued(Outbox& out);
+  void send(std::span<const Id> batch, std::span<const NodeId> members, Outbox& out);
   void add_interventions(msg::Offers& message) const;
   void resend_oldest(Outbox& out, Nanos sent_by);
+  void resend_early(Outbox& out);
 
   const ClusterView& cluster_;
   std::uint32_t sensor_;
   bool intervenes_;
-  std::multimap<Tick, Pending> pending_;
-  std::vector<Tick> fresh_;          // of the offers that have not gone out yet
+  bool paced_;
+  std::map<Id, Pending> pending_;
+  std::uint64_t calls_ = 0;
+  std::set<Id> fresh_;  // those that have not been let out yet
+  std::array<Seat, kMembers> seats_;
+  std::uint64_t clock_ = 0;          // under which the seats hold what they do
   std::uint64_t offered_under_ = 0;  // the clock that the newest message named
-  NodeId leader_ = kNoNode;          // the last that was known
+  Tick answered_to_ = 0;
+  NodeId leader_ = kNoNode;  // the last that was known
   Nanos next_resend_ = 0;
   Nanos give_up_ = kNever;
 };

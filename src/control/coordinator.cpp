@@ -119,6 +119,7 @@ void Coordinator::poll() {
     leadership_ = log_.leadership();
     leading_since_ = context_.now;
     deciding_ = ending_ = false;
+    proposed_saved_ = 0;
     reported_ = true;
     if (!context_.led()) bulletins_.announce();
     notes_under_way_ = 0;
@@ -145,11 +146,23 @@ void Coordinator::decide(const Entry& entry) {
   if (is_none(entry)) return;
   deciding_ = true;
   ending_ = is_any_of<entry::Prepare, entry::Stop, entry::Fail>(entry);
+  if (const auto* save = std::get_if<entry::Save>(&entry)) proposed_saved_ = save->to;
   propose_padded(log_, entry, kBytesForEachPosition);
 }
 
 bool Coordinator::halted() const {
   return !context_.has_clock() && !ledger_.progress().over() && context_.now > leading_since_ + kSettleTime;
+}
+
+bool Coordinator::stopping() const {
+  return stop_clock_ == ledger_.progress().clock && !ledger_.progress().over();
+}
+
+// Ticks may be saved before their samples are due. Those that come in time belong to the run.
+bool Coordinator::awaits_deadlines() const {
+  const Progress& progress = ledger_.progress();
+  return context_.run->options.paced && context_.running() &&
+         std::ranges::any_of(progress.sealed, [&](Tick sealed) { return sealed < progress.saved; });
 }
 
 Entry Coordinator::next_phase() {
@@ -162,7 +175,7 @@ Entry Coordinator::next_phase() {
   if (resume && resume->after_clock == progress.clock && (progress.over() ? resume->even_if_over : halted()))
     return prepare(resume->end);
   if (progress.clock == 0) return prepare(progress.end);
-  if (stop_clock_ == progress.clock && !progress.over()) return entry::Stop{};
+  if (stopping() && !awaits_deadlines()) return entry::Stop{};
   if (progress.phase == Phase::kFailed) return {};
 
   for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
@@ -200,7 +213,7 @@ bool Coordinator::ready_to_start() const {
 
 Entry Coordinator::next_saved_mark() {
   const Progress& progress = ledger_.progress();
-  if (progress.over()) return {};
+  if (progress.over() || stopping()) return {};
   Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr) add_usage(*save);

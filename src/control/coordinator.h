@@ -23,12 +23,16 @@ class Coordinator {
 
   // An entry that ends the run or replaces its clock is under way.
   bool ending() const { return ending_; }
+  // The saved mark, once what is under way is committed.
+  Tick proposed_saved() const { return std::max(ledger_.progress().saved, proposed_saved_); }
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
 
  private:
   bool leads() const { return leadership_ != 0 && leadership_ == log_.leadership(); }
   bool lacks_clock_of(msg::ClockReading reading) const;
   bool halted() const;
+  bool stopping() const;
+  bool awaits_deadlines() const;
   bool ready_to_start() const;
 
   void saved(const entry::Save& save);
@@ -52,6 +56,7 @@ class Coordinator {
   Nanos leading_since_ = 0;
   bool deciding_ = false;
   bool ending_ = false;
+  Tick proposed_saved_ = 0;
   Tick stepped_ = 0;       // as last announced
   bool reported_ = false;  // there may be more to save
   std::optional<entry::Publish> published_;

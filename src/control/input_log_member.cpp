@@ -83,7 +83,7 @@ void InputLogMember::receive(NodeId from, msg::Reports& reports) {
 }
 
 void InputLogMember::receive(Peer from, msg::Offers& offers) {
-  if (seat_) seat_->sealers[offers.sensor].receive(from, offers);
+  if (seat_) seat_->sealers.receive(from, offers);
 }
 
 void InputLogMember::receive(NodeId from, msg::ClockProbe probe) {
@@ -108,11 +108,7 @@ void InputLogMember::follow_membership() {
   const std::vector<NodeId>& members = log_->members();
   if (std::ranges::find(members, context_.self) == members.end()) return seat_.reset();
   context_.suggest_members(members, log_->leadership() != 0);
-  if (seat_) return;
-  Seat& seat = seat_.emplace(context_, ledger_, *log_);
-  for (std::uint32_t sensor = 0; sensor < context_.run->model.sensors.size(); ++sensor) {
-    seat.sealers.emplace_back(context_, ledger_, *log_, sensor);
-  }
+  if (!seat_) seat_.emplace(context_, ledger_, *log_);
 }
 
 void InputLogMember::archive() {
@@ -152,12 +148,7 @@ void InputLogMember::poll() {
   if (log_->leadership() != 0) context_.keep_clock();
   if (seat_) {
     seat_->coordinator.poll();
-    std::optional<Tick> sensed;
-    for (std::size_t sensor = 0; SampleSealer & sealer : seat_->sealers) {
-      sealer.poll(!seat_->coordinator.ending(), sensed);
-      if (run.options.lockstep && !run.model.sensors[sensor++].takes_interventions())
-        sensed = std::min(sensed.value_or(kMaxTick), sealer.proposed());
-    }
+    seat_->sealers.poll();
     rereader_.poll(recent_);
     chunk_store_.poll(context_.members);
   }

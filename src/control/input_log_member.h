@@ -5,7 +5,7 @@
 #include "control/coordinator.h"
 #include "control/patience.h"
 #include "control/sample_rereader.h"
-#include "control/sample_sealer.h"
+#include "control/sealers.h"
 #include "store/chunk_store.h"
 
 namespace myelin {
@@ -40,9 +40,10 @@ class InputLogMember final : private LogUser {
 
  private:
   struct Seat {
-    Seat(RunContext& context, const Ledger& ledger, ReplicatedLog& log) : coordinator(context, ledger, log) {}
+    Seat(RunContext& context, const Ledger& ledger, ReplicatedLog& log)
+        : coordinator(context, ledger, log), sealers(context, ledger, log, coordinator) {}
     Coordinator coordinator;
-    std::vector<SampleSealer> sealers;
+    Sealers sealers;
   };
 
   void apply(LogIndex index, ByteView entry) override;

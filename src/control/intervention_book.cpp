@@ -1,16 +1,21 @@
 #include "control/intervention_book.h"
 
+#include <algorithm>
+
 #include "model/intervention.h"
 #include "protocol/messages.h"
 
 namespace myelin {
 
-InterventionBook::Key InterventionBook::key_of(const Sample& intervention) {
+InterventionKey InterventionBook::key_of(const Sample& intervention) {
   return {intervention.tick, stamp_of(intervention.values), fingerprint(intervention.values)};
 }
 
 void InterventionBook::feed(const entry::Seal& seal, Waiting& waiting, Raster& ticks) {
-  for (const Sample& intervention : seal.accepted) waiting[key_of(intervention)] = intervention.values;
+  for (const Sample& intervention : seal.accepted) {
+    const InterventionKey key = key_of(intervention);
+    waiting[{key.tick, intervention.turn, key.stamp, key.fingerprint}] = intervention.values;
+  }
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
     for (auto next = waiting.begin(); next != waiting.end() && next->first.tick == tick;
          next = waiting.erase(next)) {
@@ -22,6 +27,10 @@ void InterventionBook::feed(const entry::Seal& seal, Waiting& waiting, Raster& t
 
 void InterventionBook::take(const entry::Seal& seal, Raster& ticks) {
   for (const Sample& late : seal.late) MYELIN_WELL_FORMED(accepted_.emplace(key_of(late), false).second);
+  for (const InterventionKey& key : seal.refused) {
+    MYELIN_WELL_FORMED(accepted_.emplace(key, false).second);
+    refused_.push_back(key);
+  }
   for (const Sample& intervention : seal.accepted) {
     MYELIN_WELL_FORMED(accepted_.emplace(key_of(intervention), true).second);
     waiting_values_ += intervention.values.size();
@@ -31,9 +40,21 @@ void InterventionBook::take(const entry::Seal& seal, Raster& ticks) {
   waiting_values_ -= ticks.count() - fed;
 }
 
-std::optional<bool> InterventionBook::accepted(const Key& key) const {
+Tick InterventionBook::forget(Tick stop, std::size_t most) {
+  Tick from = 0;
+  for (; accepted_.size() > most && accepted_.begin()->first.tick < stop;
+       accepted_.erase(accepted_.begin())) {
+    from = accepted_.begin()->first.tick + 1;
+    std::erase(refused_, accepted_.begin()->first);
+  }
+  return from;
+}
+
+std::optional<InterventionBook::Fate> InterventionBook::fate(const InterventionKey& key) const {
   const auto found = accepted_.find(key);
-  return found == accepted_.end() ? std::nullopt : std::optional(found->second);
+  if (found == accepted_.end()) return std::nullopt;
+  if (found->second) return Fate::kAccepted;
+  return std::ranges::count(refused_, key) > 0 ? Fate::kRefused : Fate::kLate;
 }
 
 }  // namespace myelin

@@ -12,7 +12,9 @@ namespace {
 
 // Of all sensors' samples. They are in each snapshot.
 constexpr std::size_t kMostKeptValues = 1 << 24;
-constexpr std::ptrdiff_t kMostOldOutcomes = 1 << 16;
+// Of those that are over kMaxTicksBehind before the seal, and of those that are saved long since too.
+constexpr std::size_t kMostOldInterventions = 1 << 16;
+constexpr std::size_t kMostAncientInterventions = 1 << 12;
 
 struct Snapshot {
   Progress progress;
@@ -26,7 +28,7 @@ struct Snapshot {
   std::vector<NodeId> noted_members;
   std::vector<InterventionBook> interventions;
   std::map<std::uint32_t, Ledger::Backlog> backlogs;
-  std::vector<Ledger::OldOutcomes> old_outcomes;
+  std::vector<OldOutcomes> old_outcomes;
   MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, compared, standings,
                 noted_members, interventions, backlogs, old_outcomes)
 };
@@ -71,7 +73,7 @@ Ledger::Ledger(const Setup& setup)
       placement_(initial_placement(setup)),
       samples_(setup.model.sensors.size(), SampleWindow(Raster(setup.options.first_tick))),
       outcomes_(setup.model.sensors.size()),
-      old_outcomes_(setup.model.sensors.size()),
+      old_outcomes_(setup.model.sensors.size(), OldOutcomes(setup.options.first_tick)),
       interventions_(setup.model.sensors.size()),
       usage_(setup.nodes.size()),
       compared_(setup.model.part_count()),
@@ -110,10 +112,12 @@ void Ledger::take(const entry::Prepare& prepare) {
   progress_.end = std::max(prepare.end, progress_.saved);
   progress_.hold = progress_.saved;
   for (NodeStanding& standing : standings_) standing.incarnation = 0;
-  // Sealed ticks are played first, so that live input begins where the log ends.
-  if (setup_.options.paced && !progress_.sealed.empty()) {
-    progress_.hold = std::clamp(std::ranges::min(progress_.sealed), progress_.saved, progress_.end);
-  }
+  if (!setup_.options.paced || progress_.sealed.empty()) return;
+  // Sealed ticks are played first, as far as they go, so that the clock begins with a tick that is open.
+  Tick open = std::ranges::max(progress_.sealed);
+  for (std::size_t sensor = 0; sensor < progress_.sealed.size(); ++sensor)
+    open = std::min(open, progress_.sealed[sensor] + setup_.model.sensors[sensor].delay);
+  progress_.hold = std::clamp(open, progress_.saved, progress_.end);
 }
 
 void Ledger::take(const entry::Start& start) {
@@ -122,44 +126,39 @@ void Ledger::take(const entry::Start& start) {
   timed_until_ = start.began;
 }
 
-std::uint32_t Ledger::outcome(std::uint32_t sensor, Tick tick) const {
+std::optional<std::uint32_t> Ledger::outcome(std::uint32_t sensor, Tick tick) const {
+  if (tick < setup_.options.first_tick) return std::nullopt;
   if (tick >= progress_.sealed[sensor] - msg::kMaxTicksBehind) return outcomes_[sensor][slot(tick)];
-  const auto& old = old_outcomes_[sensor].by_tick;
-  const auto found = old.find(tick);
-  return found == old.end() ? kNoSample : found->second;
+  return old_outcomes_[sensor].at(tick);
 }
 
 void Ledger::note_outcomes(const entry::Seal& seal) {
   std::vector<std::uint32_t>& recent = outcomes_[seal.sensor];
-  std::map<Tick, std::uint32_t>& old = old_outcomes_[seal.sensor].by_tick;
+  OldOutcomes& old = old_outcomes_[seal.sensor];
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
     if (const std::uint32_t before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
-      old.emplace_hint(old.end(), tick - msg::kMaxTicksBehind, before);
+      old.add(tick - msg::kMaxTicksBehind, before);
   }
   for (const Sample& sample : seal.accepted) recent[slot(sample.tick)] = fingerprint(sample.values);
   for (const Sample& late : seal.late) {
-    std::uint32_t& outcome =
-        late.tick >= seal.to - msg::kMaxTicksBehind ? recent[slot(late.tick)] : old[late.tick];
-    MYELIN_WELL_FORMED(outcome == kNoSample);
-    outcome = kLateSample;
+    if (late.tick < seal.to - msg::kMaxTicksBehind) {
+      old.add(late.tick, kLateSample);
+    } else {
+      const std::uint32_t before = std::exchange(recent[slot(late.tick)], kLateSample);
+      MYELIN_WELL_FORMED(before == kNoSample);
+    }
   }
 }
 
-// Old outcomes go only when there are too many, so a sender that is merely far behind still gets its markers.
 void Ledger::forget_outcomes(std::uint32_t sensor) {
   const Tick sealed = progress_.sealed[sensor];
-  Tick& from = old_outcomes_[sensor].from;
-  from = std::max(from, msg::oldest_markable(sealed, progress_.saved));
-  const auto forget = [&](auto& outcomes, auto tick_of) {
-    for (; !outcomes.empty(); outcomes.erase(outcomes.begin())) {
-      const Tick tick = std::invoke(tick_of, outcomes.begin()->first);
-      const bool surplus = std::ssize(outcomes) > kMostOldOutcomes && tick < sealed - msg::kMaxTicksBehind;
-      if (tick >= from && !surplus) break;
-      from = std::max(from, tick + 1);
-    }
-  };
-  forget(old_outcomes_[sensor].by_tick, std::identity());
-  forget(interventions_[sensor].outcomes(), &InterventionBook::Key::tick);
+  Tick from = msg::oldest_usual_marker(sealed, progress_.saved);
+  if (setup_.model.sensors[sensor].takes_interventions()) {
+    from = interventions_[sensor].forget(from, kMostAncientInterventions);
+    from =
+        std::max(from, interventions_[sensor].forget(sealed - msg::kMaxTicksBehind, kMostOldInterventions));
+  }
+  old_outcomes_[sensor].forget_before(from);
 }
 
 bool Ledger::has_room(std::uint32_t sensor) const {
@@ -219,6 +218,8 @@ void Ledger::take(const entry::Seal& seal) {
   forget_outcomes(sensor);
   progress_.totals.inputs_accepted += std::ssize(seal.accepted);
   progress_.totals.inputs_late += std::ssize(seal.late);
+  for (const Sample& late : seal.late)
+    progress_.totals.stragglers += late.tick < msg::oldest_usual_marker(seal.to, progress_.saved) ? 1 : 0;
 }
 
 void Ledger::note_compared(const entry::Save& save) {
@@ -316,7 +317,7 @@ void Ledger::restore(ByteView bytes) {
   outcomes_ = std::move(snapshot.outcomes);
   old_outcomes_ = std::move(snapshot.old_outcomes);
   while (old_outcomes_.size() < samples_.size())
-    old_outcomes_.push_back({progress_.sealed[old_outcomes_.size()] - msg::kMaxTicksBehind});
+    old_outcomes_.emplace_back(progress_.sealed[old_outcomes_.size()] - msg::kMaxTicksBehind);
   usage_ = std::move(snapshot.usage);
   usage_.resize(setup_.nodes.size());  // the run may have gained nodes since
   timed_until_ = snapshot.timed_until;

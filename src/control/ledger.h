@@ -4,14 +4,11 @@
 
 #include "consensus/replicated_log.h"
 #include "control/intervention_book.h"
+#include "control/old_outcomes.h"
 #include "control/sample_window.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
-
-// What has become of a sensor's tick: one of these two, or the fingerprint of its accepted sample.
-inline constexpr std::uint32_t kNoSample = 0;
-inline constexpr std::uint32_t kLateSample = 1;
 
 // Sealed ticks further than this past the saved mark are not kept in memory.
 inline constexpr Tick kMaxUnsavedTicks = 32'768;
@@ -36,9 +33,9 @@ class Ledger {
   // The sealed ticks around the saved mark. They end before the seal if the sensor has a backlog.
   const SampleWindow& samples(std::uint32_t sensor) const { return samples_[sensor]; }
   // The first tick whose outcome, or whose interventions', is still known.
-  Tick oldest_known(std::uint32_t sensor) const { return old_outcomes_[sensor].from; }
-  // For a sealed tick from there on.
-  std::uint32_t outcome(std::uint32_t sensor, Tick tick) const;
+  Tick oldest_known(std::uint32_t sensor) const { return old_outcomes_[sensor].from(); }
+  // Of a sealed tick. For an earlier one than that, nothing if it may have a sample.
+  std::optional<std::uint32_t> outcome(std::uint32_t sensor, Tick tick) const;
   const InterventionBook& interventions(std::uint32_t sensor) const { return interventions_[sensor]; }
 
   // A sensor's seals that found no room in samples(). They must be read from the log again.
@@ -53,13 +50,6 @@ class Ledger {
   void reread(LogIndex index, const Entry& entry);
   // Changes whenever samples() do.
   std::int64_t revision() const { return progress_.entries + rereads_; }
-
-  // Of the ticks over kMaxTicksBehind before the seal.
-  struct OldOutcomes {
-    Tick from = 0;
-    std::map<Tick, std::uint32_t> by_tick;  // without kNoSample
-    MYELIN_FIELDS(from, by_tick)
-  };
 
   // As far as the notes have told.
   const NodeStanding& standing(NodeId node) const { return standings_[node]; }

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/offer_check.h"
 #include "control/padding.h"
-#include "protocol/sample_check.h"
+#include "model/limits.h"
 
 namespace myelin {
 namespace {
@@ -24,9 +25,14 @@ constexpr std::size_t kValuesUnderWay = 1 << 17;
 constexpr std::size_t kMaxValuesUnderWay = 1 << 22;
 // Held for a log that has fallen behind the clock.
 constexpr std::size_t kMaxValuesOverdue = 1 << 25;
-constexpr std::size_t kMaxValuesForwarded = 1 << 15;
+// Every member holds them, and every snapshot. All may be for one tick, which is one frame.
+constexpr std::size_t kMaxInterventionValues = 8 * limits::kSampleValues;
+constexpr std::size_t kMaxValuesForwarded = 1 << 15;  // in one message
+constexpr std::size_t kMaxWitnessBacklog = std::size_t{4} << 20;
 // Longer than a take-over.
 constexpr Tick kMaxWitnessedTicks = 64;
+// After the last deadline. Once the run is over, no sample gets a marker.
+constexpr Tick kWaitForLastSample = 250;
 
 // What it counts for against the limits on values.
 std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
@@ -66,137 +72,94 @@ Tick SampleSealer::current_tick() const {
          std::max<Nanos>(context_.run_time() - progress.start_of(progress.hold), 0) / kTickLength;
 }
 
-bool SampleSealer::takes(Kind kind) const {
-  if (kind == Kind::kSample) return true;
-  if (kind == Kind::kLate) return mode_ == SensorMode::kReplay || spec_.takes_interventions();
-  return mode_ != SensorMode::kLive && (kind == Kind::kNothing || (kind == Kind::kRepeat && spec_.holds()));
-}
-
-std::string SampleSealer::malformed(const msg::Offers& offers, const msg::Offer& offer) const {
-  const Sample& sample = offer.sample;
-  if (offers.replayed != (mode_ == SensorMode::kReplay))
-    return "a replay takes its inputs from the input log only";
-  if (!takes(offer.kind)) return "not a sample";
-  if (offer.of_step && !context_.run->options.lockstep) return "only a run in lock-step takes steps";
-  if (offer.kind == Kind::kSample || offer.kind == Kind::kLate) {
-    if (std::string fault = fault_in_sample(context_.run->model, spec_, sample.values); !fault.empty())
-      return fault;
-  } else if (!sample.values.empty()) {
-    return "a tick without a sample has no channels";
-  }
-  if (sample.tick < context_.run->options.first_tick)
-    return fmt::format("tick {} is before the run", sample.tick);
-  return {};
-}
-
-bool SampleSealer::is_intervention(const msg::Offer& offer) const {
-  return spec_.takes_interventions() && offer.kind != Kind::kNothing;
-}
-
-std::string SampleSealer::out_of_range(const msg::Offer& offer) const {
-  const Tick tick = offer.sample.tick;
-  const Progress& progress = ledger_.progress();
-  if (tick < oldest()) return fmt::format("tick {} is over {} ticks old", tick, msg::kMaxTicksBehind);
-  if (is_intervention(offer) && interventions_.overfull_with(offer.sample))
-    return "too many interventions wait for their ticks";
-  if (tick < sealed()) return {};
-  if (!is_intervention(offer) && tick > current_tick() + msg::kMaxTicksAhead)
-    return fmt::format("tick {} is more than 10 s ahead", tick);
-  if (tick >= offers_end() || progress.over()) return fmt::format("the run ends before tick {}", tick);
-  return {};
-}
-
-// What is held for an open tick may have been refused by the leader, for lying past the old end.
+// What is held may have been refused by the leader, for lying past the old end. The rest comes again.
 void SampleSealer::follow_clock() {
   const std::uint64_t before = std::exchange(clock_, ledger_.progress().clock);
   if (before == 0 || before == clock_) return;
-  pending_.erase(pending_.lower_bound(sealed()), pending_.end());
+  pending_.clear();
+  intervention_values_ = 0;
   overdue_.clear();
-  witnessed_ = 0;
+  witnessed_ = {};
+}
+
+SampleSealer::Key SampleSealer::key_of(const msg::Offer& offer) const {
+  const bool intervenes = spec_.takes_interventions() && offer.kind != Kind::kNothing;
+  return intervenes ? InterventionBook::key_of(offer.sample) : Key{offer.sample.tick};
 }
 
 void SampleSealer::receive(Peer from, msg::Offers& offers) {
   follow_clock();
-  for (msg::Offer& offer : offers.offers) {
-    const Waiter waiter{from, fingerprint_of(offer)};
-    const Tick tick = offer.sample.tick;
-    if (std::string error = malformed(offers, offer); !error.empty()) {
-      refuse(waiter, tick, std::move(error));
-    } else if (error = out_of_range(offer); !error.empty()) {
-      // Another member's view of the run may be out of date.
-      if (log_.leadership() != 0) refuse(waiter, tick, std::move(error));
-    } else if (is_intervention(offer)) {
-      hold_intervention(from, std::move(offer));
-    } else if (decided(offer)) {
-      answer(waiter, offer);
-    } else if (tick < sealed() || offers.clock == 0 || offers.clock == clock_) {
-      hold(from, std::move(offer), offers.witnessed && !is_client(from));
-    }
+  if (offers.asked != 0 && offers.clock == clock_) {
+    answers_[from].asked = offers.asked;
+    answers_[from].clock = clock_;
   }
+  for (msg::Offer& offer : offers.offers) take(from, offers, std::move(offer));
 }
 
-void SampleSealer::hold(Peer from, msg::Offer offer, bool witnessed) {
-  const Tick tick = offer.sample.tick;
-  // Without the clock this member cannot tell whether the sample is on time. Its sender will try again.
-  if (context_.run->options.paced && context_.progress.phase == Phase::kRunning && !context_.has_clock())
-    return;
-  // The leader may have seen it a moment earlier, and refused it as too far ahead. If not, it comes again.
-  if (log_.leadership() == 0 && tick > current_tick() + msg::kMaxTicksAhead / 2) return;
-  // The log has stalled, or cannot take so much. The sample comes again, and is then marked as late.
-  const Tick behind = std::min(tick, current_tick()) - sealed();
-  if (behind >= std::min<Tick>(msg::kMaxTicksBehind, kMaxValuesOverdue / weight(offer))) return;
+// A refusal must hold for every copy of the offer, whichever member gets it and however late. So it is only
+// for what the log has ruled out, at least under this clock. Anything else that is not held comes again.
+void SampleSealer::take(Peer from, const msg::Offers& offers, msg::Offer offer) {
   const Waiter waiter{from, fingerprint_of(offer)};
-  const auto [held, is_first] = pending_.try_emplace(tick);
+  const Tick tick = offer.sample.tick;
+  if (std::string fault = fault_in_offer(*context_.run, offers, offer); !fault.empty())
+    return refuse(waiter, tick, std::move(fault));
+  const Key key = key_of(offer);
+  if (auto answer = verdicts_.answer(key, waiter.fingerprint))
+    return answers_[from].answers.push_back(std::move(*answer));
+  if (offers.clock != 0 && offers.clock != clock_) return;
+  const bool over = ledger_.progress().over();
+  if (tick >= offers_end() && (over || tick >= sealed())) {
+    if (log_.leadership() != 0) refuse(waiter, tick, fmt::format("the run ends before tick {}", tick));
+    return;
+  }
+  if (over || !(is_intervention(key) || has_room(offer))) return;
+  Pending& pending = hold(key, std::move(offer), offers.witnessed && !is_client(from));
+  if (pending.waiters.size() < kMaxWaiters &&
+      std::ranges::find(pending.waiters, waiter) == pending.waiters.end())
+    pending.waiters.push_back(waiter);
+  if (offers.asked != 0) answers_[from].held.emplace_back(tick, waiter.fingerprint);
+}
+
+bool SampleSealer::has_room(const msg::Offer& offer) const {
+  const Tick tick = offer.sample.tick;
+  // A client keeps to half of this, by its own reading of the clock.
+  if (tick > current_tick() + 2 * msg::kMaxTicksAhead) return false;
+  // The log may have stalled, or be unable to take so much.
+  const Tick behind = std::min(tick, current_tick()) - sealed();
+  return behind < std::min<Tick>(msg::kMaxTicksBehind, kMaxValuesOverdue / weight(offer));
+}
+
+SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool witnessed) {
+  const auto [held, is_first] = pending_.try_emplace(key);
   Pending& pending = held->second;
   if (is_first) {
-    pending = {std::move(offer), context_.now};
-    if (paced_now()) {
-      // The longer this member has heard no timekeeper, the more its clock may have fallen behind.
-      const Nanos at_most = context_.clock.at_most(context_.now);
-      pending.on_time =
-          meets_deadline(tick, std::max(context_.run_time(), at_most - context_.clock.round_trip() / 2));
-      pending.certain = *pending.on_time && meets_deadline(tick, at_most);
+    if (is_intervention(key)) {
+      const std::size_t waiting = ledger_.interventions(sensor_).waiting_values() + intervention_values_;
+      pending.surplus = waiting + offer.sample.values.size() > kMaxInterventionValues;
+      if (pending.surplus) offer = {{key.tick}};
+      intervention_values_ += offer.sample.values.size();
     }
-  } else if ((witnessed && !pending.on_time.value_or(false)) ||
-             (rank(offer) > rank(pending.offer) && pending.proposed_under == 0)) {
+    pending.offer = std::move(offer);
+    pending.arrived = context_.now;
+    paced_now() ? judge(pending) : void(unjudged_ = true);
+  } else if (!is_intervention(key) && ((witnessed && !pending.on_time.value_or(false)) ||
+                                       (rank(offer) > rank(pending.offer) && pending.proposed_under == 0))) {
     pending.offer = std::move(offer);
   }
   if (witnessed) pending.on_time = true;
   pending.forwarded = false;
-  if (pending.waiters.size() < kMaxWaiters &&
-      std::ranges::find(pending.waiters, waiter) == pending.waiters.end()) {
-    pending.waiters.push_back(waiter);
-  }
   offered_ = true;
+  return pending;
 }
 
-void SampleSealer::hold_intervention(Peer from, msg::Offer offer) {
-  const bool timed = context_.run->options.paced && context_.progress.phase == Phase::kRunning;
-  if (timed && !context_.has_clock()) return;
-  const bool on_time =
-      offer.kind == Kind::kSample && (!timed || meets_deadline(offer.sample.tick, context_.run_time()));
-  interventions_.hold(from, std::move(offer.sample), on_time);
-  offered_ = true;
-}
-
-bool SampleSealer::meets_deadline(Tick tick, Nanos run_time) const {
-  return run_time <= context_.progress.start_of(tick + spec_.deadline);
-}
-
-bool SampleSealer::decided(const msg::Offer& offer) const {
-  const Tick tick = offer.sample.tick;
-  return tick < sealed() && (offer.kind == Kind::kNothing || ledger_.outcome(sensor_, tick) != kNoSample);
-}
-
-void SampleSealer::answer(const Waiter& waiter, const msg::Offer& offer) {
-  const Tick tick = offer.sample.tick;
-  const std::uint32_t outcome =
-      waiter.fingerprint == kFingerprintOfNothing ? kNoSample : ledger_.outcome(sensor_, tick);
-  if (outcome > kLateSample && outcome != waiter.fingerprint) {
-    return refuse(waiter, tick, fmt::format("tick {} already has another sample", tick));
-  }
-  answers_[waiter.peer].answers.push_back(
-      {tick, outcome == kLateSample ? Outcome::kLate : Outcome::kAccepted, waiter.fingerprint});
+void SampleSealer::judge(Pending& pending) const {
+  if (pending.on_time) return;
+  const Nanos deadline = context_.progress.start_of(pending.offer.sample.tick + spec_.deadline);
+  // The longer this member has heard no timekeeper, the more its clock may have fallen behind.
+  const Nanos at_most = context_.clock.at_most(pending.arrived);
+  pending.on_time =
+      std::max(context_.clock.time(pending.arrived), at_most - context_.clock.round_trip() / 2) <= deadline;
+  pending.certain = *pending.on_time && at_most <= deadline && !pending.surplus;
 }
 
 void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
@@ -205,22 +168,25 @@ void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
 }
 
 void SampleSealer::resolve() {
-  if (ledger_.progress().over()) pending_.erase(pending_.lower_bound(sealed()), pending_.end());
-  pending_.erase(pending_.begin(), pending_.lower_bound(oldest()));
-  interventions_.resolve(oldest(), [this](Peer peer, msg::Answer answer) {
-    answers_[peer].answers.push_back(std::move(answer));
-  });
   std::size_t values = 0;
-  msg::Offers missed{.sensor = sensor_, .replayed = mode_ == SensorMode::kReplay};
-  for (auto next = pending_.begin(); next != pending_.end() && next->first < sealed();) {
-    Pending& pending = next->second;
-    if (decided(pending.offer)) {
-      for (const Waiter& waiter : pending.waiters) answer(waiter, pending.offer);
+  msg::Offers missed{.sensor = sensor_, .replayed = mode_ == SensorMode::kReplay, .clock = clock_};
+  const bool over = ledger_.progress().over();
+  const Tick stop = spec_.takes_interventions() || over ? INT64_MAX : sealed();
+  for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < stop;) {
+    auto& [key, pending] = *next;
+    std::erase_if(pending.waiters, [&](const Waiter& waiter) {
+      std::optional<msg::Answer> answer = verdicts_.answer(key, waiter.fingerprint);
+      if (answer) answers_[waiter.peer].answers.push_back(std::move(*answer));
+      return answer.has_value();
+    });
+    if (pending.waiters.empty() || over) {
+      if (is_intervention(key)) intervention_values_ -= pending.offer.sample.values.size();
       next = pending_.erase(next);
       continue;
     }
     // The leader may never have got it, and it needs a marker.
-    if (values < kMaxValuesForwarded && !std::exchange(pending.forwarded, true))
+    if (key.tick < sealed() && !pending.surplus && values < kMaxValuesForwarded &&
+        !std::exchange(pending.forwarded, true))
       values += weight(missed.offers.emplace_back(pending.offer));
     ++next;
   }
@@ -250,30 +216,42 @@ void SampleSealer::watch_deadlines() {
 void SampleSealer::bear_witness() {
   const NodeId leader = log_.leader();
   if (grace_ == 0 || overdue_.empty() || leader == kNoNode || leader == context_.self) return;
-  if (std::exchange(witnessed_to_, leader) != leader) witnessed_ = 0;
-  const Tick from = std::max({witnessed_, sealed(), overdue_.back() - kMaxWitnessedTicks});
-  witnessed_ = overdue_.back();
-  msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
-  std::size_t values = 0;
-  for (auto next = pending_.lower_bound(from); next != pending_.end() && next->first < witnessed_; ++next) {
-    if (values < kMaxValuesForwarded && next->second.certain)
-      values += weight(offers.offers.emplace_back(next->second.offer));
+  if (std::exchange(witnessed_to_, leader) != leader) witnessed_ = {};
+  witnessed_ = std::max({witnessed_, Key{sealed()}, Key{overdue_.back() - kMaxWitnessedTicks}});
+  auto next = pending_.lower_bound(witnessed_);
+  const auto is_due = [&] { return next != pending_.end() && next->first.tick < overdue_.back(); };
+  while (is_due() && context_.host.backlog(leader, Channel::kUrgent) < kMaxWitnessBacklog) {
+    msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
+    for (std::size_t values = 0; is_due() && values < kMaxValuesForwarded; ++next) {
+      if (next->second.certain) values += weight(offers.offers.emplace_back(next->second.offer));
+    }
+    if (!offers.offers.empty()) context_.send(leader, std::move(offers));
   }
-  if (!offers.offers.empty()) context_.send(leader, std::move(offers));
+  witnessed_ = is_due() ? next->first : std::max(witnessed_, Key{overdue_.back()});
 }
 
-Tick SampleSealer::sealable(std::optional<Tick> sensed) {
+// The first tick from that one on that has no offer in time.
+Tick SampleSealer::past_offers(Tick tick, Tick stop) const {
+  for (auto next = pending_.lower_bound({tick}); next != pending_.end() && tick < stop; ++next) {
+    if (is_intervention(next->first)) continue;
+    if (next->first.tick != tick || !next->second.on_time.value_or(true)) break;
+    ++tick;
+  }
+  return tick;
+}
+
+// No module needs the last tick's seal, so it can wait for a sender that is a little behind.
+bool SampleSealer::awaits_last_sample() const {
+  const Tick end = ledger_.progress().end;
+  return context_.run->options.exact_end && !spec_.takes_interventions() && !pending_.contains({end - 1}) &&
+         current_tick() < end + spec_.deadline + kWaitForLastSample;
+}
+
+Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
   const Progress& progress = ledger_.progress();
   if (progress.phase != Phase::kRunning || !context_.running()) return proposed_;
   // A paced run's seal follows the clock however late the modules are. Any other has no reason to run away.
-  const Tick limit = std::min(offers_end(), (paced_now() ? sealed() : progress.saved) + kMaxUnsavedTicks);
-  const auto past_offers = [&](Tick tick, Tick stop) {
-    for (auto next = pending_.find(tick); next != pending_.end() && next->first == tick && tick < stop;
-         ++next, ++tick) {
-      if (!next->second.on_time.value_or(true)) break;
-    }
-    return tick;
-  };
+  Tick limit = std::min(offers_end(), (paced_now() ? sealed() : progress.saved) + kMaxUnsavedTicks);
   Tick to = limit;
   Tick stride = kUnpacedStride;
   if (paced_now()) {
@@ -281,6 +259,7 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) {
     stride = stride_;
     // A tick that has its sample need not wait for its deadline.
     to = past_offers(std::max(proposed_, std::min(overdue_.front(), overdue())), current_tick() + 1);
+    if (limit == progress.end && awaits_last_sample()) --limit;
   } else if (mode_ != SensorMode::kLive) {
     stride = 1;
     to = spec_.takes_interventions() && sensed ? *sensed : past_offers(proposed_, limit);
@@ -290,11 +269,11 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) {
                                                : inputs_end(context_.run->options, spec_, progress.end));
 }
 
-void SampleSealer::propose(Tick to) {
-  entry::Seal seal{.sensor = sensor_, .from = proposed_, .to = to};
+void SampleSealer::add_samples(entry::Seal& seal) {
   std::size_t values = 0;
-  for (auto next = pending_.lower_bound(oldest()); next != pending_.end() && next->first < seal.to; ++next) {
-    auto& [tick, pending] = *next;
+  for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < seal.to; ++next) {
+    const Tick tick = next->first.tick;
+    Pending& pending = next->second;
     if (pending.offer.kind == Kind::kNothing) continue;
     if (values >= (tick >= sealed() && tick < catching_up_to_ ? kMaxValuesUnderWay : kValuesUnderWay)) {
       seal.to = std::max(seal.from, tick);
@@ -303,31 +282,61 @@ void SampleSealer::propose(Tick to) {
     values += weight(pending.offer);
     if (std::exchange(pending.proposed_under, leadership_) == leadership_) continue;
     const bool accepted =
-        tick >= seal.from && pending.offer.kind != Kind::kLate &&
-        pending.on_time.value_or(!paced_now() || meets_deadline(tick, context_.clock.time(pending.arrived)));
+        tick >= seal.from && pending.offer.kind != Kind::kLate && pending.on_time.value_or(true);
     (accepted ? seal.accepted : seal.late).push_back(pending.offer.sample);
   }
-  interventions_.propose(seal, oldest(), leadership_);
-  if (seal.to == seal.from && seal.accepted.empty() && seal.late.empty()) return;
+}
+
+// One that is in time need not wait for its tick. One that seems late does, as a witness may yet speak for
+// it.
+void SampleSealer::add_interventions(entry::Seal& seal) {
+  const bool lacks_clock =
+      context_.run->options.paced && ledger_.progress().phase == Phase::kRunning && !paced_now();
+  turns_.forget_before(seal.from);
+  for (auto& [key, pending] : pending_) {
+    if (!is_intervention(key) || pending.proposed_under == leadership_) continue;
+    const bool open = key.tick >= seal.from && pending.offer.kind != Kind::kLate;
+    const bool accepted = open && pending.on_time.value_or(!lacks_clock);
+    if (open && !accepted && key.tick >= seal.to) continue;
+    pending.proposed_under = leadership_;
+    if (pending.surplus) {
+      seal.refused.push_back(key);
+      continue;
+    }
+    Sample& logged = (accepted ? seal.accepted : seal.late).emplace_back(pending.offer.sample);
+    if (mode_ != SensorMode::kReplay) logged.turn = accepted ? turns_.give(key) : InterventionTurns::kNone;
+  }
+}
+
+void SampleSealer::propose(Tick to) {
+  entry::Seal seal{.sensor = sensor_, .from = proposed_, .to = to};
+  spec_.takes_interventions() ? add_interventions(seal) : add_samples(seal);
+  if (seal.to == seal.from && seal.accepted.empty() && seal.late.empty() && seal.refused.empty()) return;
   proposed_ = seal.to;
   propose_padded(log_, std::move(seal), kBytesForEachPosition);
 }
 
-void SampleSealer::poll(bool may_seal, std::optional<Tick> sensed) {
+void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
   follow_clock();
-  const bool offered = std::exchange(offered_, false);
-  const bool changed = resolved_at_entry_ != ledger_.progress().entries;
+  bool changed = std::exchange(offered_, false) || resolved_at_entry_ != ledger_.progress().entries;
   resolved_at_entry_ = ledger_.progress().entries;
-  if (offered || changed) resolve();
-  if (leadership_ != log_.leadership()) proposed_ = sealed();
-  leadership_ = log_.leadership();
+  if (changed) resolve();
+  if (std::exchange(leadership_, log_.leadership()) != log_.leadership()) {
+    proposed_ = sealed();
+    turns_ = InterventionTurns(ledger_.interventions(sensor_).waiting());
+    changed = true;
+  }
   if (paced_now()) {
+    if (std::exchange(unjudged_, false)) {
+      for (auto& [key, pending] : pending_) judge(pending);
+      changed = true;
+    }
     watch_deadlines();
     bear_witness();
   }
-  if (leadership_ != 0) {
-    const Tick to = may_seal ? sealable(sensed) : proposed_;
-    if (to > proposed_ || offered || changed) propose(to);
+  if (leadership_ != 0 && may_log) {
+    const Tick to = sealable(sensed);
+    if (to > proposed_ || changed) propose(to);
   }
   for (auto& [peer, answers] : answers_) {
     answers.sensor = sensor_;

@@ -65,7 +65,7 @@ class PastWriter {
                      [&](archive::ForkRequest request) { store(fork_.plan.members, std::move(request)); });
     parent_.for_each_entry([&](Entry entry) {
       log.take(std::move(entry));
-      return !log.complete();
+      return true;
     });
     log.finish(planned);
   }

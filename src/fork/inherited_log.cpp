@@ -15,24 +15,17 @@ InheritedLog::InheritedLog(const Setup& fork, const std::vector<Snapshot>& snaps
 void InheritedLog::take(Entry entry) {
   if (auto* seal = std::get_if<entry::Seal>(&entry)) return take_seal(std::move(*seal));
   const auto* save = std::get_if<entry::Save>(&entry);
-  if (save != nullptr) parent_saved_ = save->from;
   if (ledger_.progress().saved == saved_) return;
   if (save != nullptr) take_save(*save);
   // Fillers keep a chunk of large entries small.
   if (std::holds_alternative<std::monostate>(entry)) append(entry);
 }
 
-// A marker for a late sample may come long after its tick's seal.
-bool InheritedLog::complete() const {
-  return ledger_.progress().saved == saved_ && std::ranges::all_of(sealed_, [&](Tick sealed) {
-           return msg::oldest_markable(sealed, parent_saved_) >= at_;
-         });
-}
-
 void InheritedLog::take_seal(entry::Seal seal) {
   sealed_.at(seal.sensor) = seal.to;
   seal.from = std::min(seal.from, at_);
   seal.to = std::min(seal.to, at_);
+  seal.refused.clear();
   for (auto* samples : {&seal.accepted, &seal.late})
     std::erase_if(*samples, [&](const Sample& sample) { return sample.tick >= at_; });
   if (seal.from < seal.to || !seal.accepted.empty() || !seal.late.empty()) append(std::move(seal));
@@ -64,7 +57,7 @@ void InheritedLog::append(const Entry& entry) {
 }
 
 void InheritedLog::finish(std::span<const entry::Seal> planned) {
-  // A run that was stopped may have saved more ticks than it sealed. Those had no samples.
+  // A run that has stopped may have saved more ticks than it sealed. Those have no samples.
   for (std::uint32_t sensor = 0; sensor < sealed_.size(); ++sensor) {
     if (sealed_[sensor] < at_) append(entry::Seal{sensor, sealed_[sensor], at_});
   }

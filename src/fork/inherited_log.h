@@ -16,9 +16,8 @@ class InheritedLog {
   // `fork` and the snapshots that it starts from must outlive this.
   InheritedLog(const Setup& fork, const std::vector<Snapshot>& snapshots, Store store);
 
-  // The parent's entries, in order, until complete().
+  // The parent's entries, in order. It takes all, since a late marker may come at any time.
   void take(Entry entry);
-  bool complete() const;
   // `planned` has the interventions that the fork's own ticks begin with.
   void finish(std::span<const entry::Seal> planned);
 
@@ -34,7 +33,6 @@ class InheritedLog {
   Ledger ledger_;
   LogCopy log_;               // from its last whole chunk
   std::vector<Tick> sealed_;  // in the parent, by sensor
-  Tick parent_saved_ = 0;     // before its last Save
 };
 
 }  // namespace myelin

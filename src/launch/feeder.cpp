@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "client/connection.h"
 #include "client/log_reader.h"
+#include "client/open_ticks.h"
 #include "launch/local_processes.h"
 #include "launch/this_machine.h"
 
@@ -21,9 +22,17 @@ static_assert((kBatchesInFlight + 1) * kMostBatchTicks < msg::kMaxTicksAhead);
 
 using Batch = std::vector<std::pair<std::uint32_t, msg::Offer>>;  // with their sensors
 
+InputReader inputs_of(const RunFolder& replay) {
+  const RunFolder source = source_of(replay);
+  std::optional<InputReader> inputs(source);
+  const Tick saved = inputs->progress().saved;
+  while (await_seals(source, inputs->progress(), saved)) inputs.emplace(source);
+  return std::move(*inputs);
+}
+
 class Feeder {
  public:
-  explicit Feeder(const RunFolder& replay) : inputs_(source_of(replay)), connection_(replay) {}
+  explicit Feeder(const RunFolder& replay) : inputs_(inputs_of(replay)), connection_(replay) {}
 
   void run() {
     if (!await([](const ClusterView& view) { return view.known(); })) return;
@@ -32,8 +41,10 @@ class Feeder {
     const Tick window = kBatchesInFlight * kMostBatchTicks * std::ssize(start.sealed);
 
     next_ = inputs_.next();
-    // The last block is computed whole, so the log may want the inputs of a few ticks past the end.
-    const Tick stop = round_up(start.end, kBlockTicks);
+    const RunOptions& options = connection_.setup().options;
+    const Tick stop = computed_end(options, start.end);
+    // What the source has left open may yet get a sample, so it stays open here.
+    decided_ = options.exact_end ? inputs_.progress().sealed : std::vector(sensors_.size(), stop);
     for (Tick from = std::ranges::min(start.sealed); from < stop;) {
       Batch batch = read(from, std::min(from + kMostBatchTicks, stop), start.sealed);
       const auto has_room = [&](const ClusterView&) {
@@ -42,6 +53,11 @@ class Feeder {
       if (!await(has_room)) return;
       send(batch, start.end);
     }
+    const auto has_all = [&](const ClusterView& view) {
+      return unanswered_ == 0 && view.progress().saved >= start.end;
+    };
+    // With open ticks it would not finish by itself.
+    if (await(has_all)) connection_.with_client([](Client& client) { client.commands().stop(); });
     await([](const ClusterView&) { return false; });
   }
 
@@ -59,7 +75,8 @@ class Feeder {
             values += std::ssize(batch.emplace_back(sensor, offer_of(*next_)).second.sample.values);
         }
         // An intervention does not end its tick.
-        if (tick >= sealed[sensor] && (!any || sensors_[sensor].takes_interventions()))
+        if (tick >= sealed[sensor] && tick < decided_[sensor] &&
+            (!any || sensors_[sensor].takes_interventions()))
           batch.emplace_back(sensor, msg::Offer{{tick}, msg::Offer::Kind::kNothing});
       }
     }
@@ -111,6 +128,7 @@ class Feeder {
 
   InputReader inputs_;
   std::optional<Input> next_;
+  std::vector<Tick> decided_;  // by sensor
   // These three belong to the connection's client.
   Tick unanswered_ = 0;
   Tick unanswered_values_ = 0;
@@ -127,6 +145,25 @@ void check_inputs_reach(const Setup& source, const Progress& progress, Tick end)
   const Tick first = source.options.first_tick;
   throw InputError(fmt::format("cannot replay {} ticks: the input log covers only {}", end - first,
                                progress.saved - first));
+}
+
+void check_extensible(const RunFolder& replay) {
+  if (replay.setup()->options.exact_end) return;
+  InputReader own(replay);
+  InputReader theirs(source_of(replay));
+  const Progress& progress = own.progress();
+  const auto count_accepted = [&](InputReader& inputs) {
+    std::int64_t count = 0;
+    for (auto input = inputs.next(); input && input->sample.tick < std::ranges::max(progress.sealed);
+         input = inputs.next())
+      count += !input->late && input->sample.tick < progress.sealed[input->sensor] ? 1 : 0;
+    return count;
+  };
+  if (count_accepted(own) == count_accepted(theirs)) return;
+  throw InputError(
+      "this replay, which an earlier release began, has closed ticks for which its source has since got "
+      "inputs: "
+      "replay the source anew");
 }
 
 RunFolder source_of(const RunFolder& replay) {

@@ -32,7 +32,11 @@ std::string fault_in(const Intervention& intervention, const Model& model);
 // Such as "set v1.exc[0:10] i_offset=0.5" or "silence v1.inh for 200".
 std::string describe(const Intervention& intervention, const Model& model);
 
-// As a sample's values, which are only its bits. Those for one tick act in the order of their stamps.
+// A stamp's upper half names the program that sent it, and the lower counts that program's calls.
+inline constexpr unsigned kStampCountBits = 32;
+constexpr std::uint64_t sender_of(std::uint64_t stamp) { return stamp >> kStampCountBits; }
+
+// As a sample's values, which are only its bits.
 std::vector<float> pack_intervention(const Intervention& intervention, std::uint64_t stamp);
 // These throw DecodeError. The second takes any number of them, one after the other.
 std::uint64_t stamp_of(std::span<const float> packed);

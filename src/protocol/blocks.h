@@ -48,7 +48,7 @@ struct Block {
   std::uint64_t clock = 0;
   Nanos finished = 0;  // on that clock
   Holdups holdups;
-  // Only in lock-step, where a step may end at any tick: of the history before the block and the output
+  // Only where a step or the run may end at any tick: of the history before the block and the output
   // since, after each tick. A *stub* has fewer than a block's ticks, and is padded with empty ones.
   std::vector<Digest> tick_digests;
   MYELIN_FIELDS(module, from, previous, digest, record, unrecorded, intake, spikes, link_spikes,
@@ -81,7 +81,7 @@ constexpr Tick checkpoint_phase(ModuleId module, Tick period) { return module * 
 // How far an answer's items count, if its holder is confirmed only to that tick. Without stubs, a block that
 // is confirmed at all is whole and right.
 inline Tick limit_of_items(const RunOptions& options, Tick saved, Tick confirmed) {
-  return options.lockstep ? std::min(saved, confirmed) : saved;
+  return saves_stubs(options) ? std::min(saved, confirmed) : saved;
 }
 
 using BlockPtr = std::shared_ptr<const Block>;

@@ -48,6 +48,7 @@ void check(const Setup& setup, const entry::Seal& seal) {
     for (const Sample& sample : seal.accepted)
       MYELIN_WELL_FORMED(sample.tick >= seal.from && is_tick(sample.tick));
     for (const Sample& sample : seal.late) MYELIN_WELL_FORMED(is_tick(sample.tick));
+    for (const InterventionKey& key : seal.refused) MYELIN_WELL_FORMED(is_tick(key.tick));
     return;
   }
   Tick least = seal.from;

@@ -19,8 +19,18 @@ inline constexpr std::int32_t kUntimed = INT32_MIN;
 struct Sample {
   Tick tick = 0;
   std::vector<float> values;
-  auto fields() { return std::make_tuple(std::ref(tick), MayBeWhole{values}); }
-  auto fields() const { return std::tuple(tick, MayBeWhole{values}); }
+  std::uint64_t turn = 0;  // the interventions of a tick act in the order of these, and then of their stamps
+  auto fields() { return std::make_tuple(std::ref(tick), MayBeWhole{values}, std::ref(turn)); }
+  auto fields() const { return std::tuple(tick, MayBeWhole{values}, turn); }
+};
+
+// Tells interventions apart.
+struct InterventionKey {
+  Tick tick = 0;
+  std::uint64_t stamp = 0;
+  std::uint32_t fingerprint = 0;
+  MYELIN_FIELDS(tick, stamp, fingerprint)
+  auto operator<=>(const InterventionKey&) const = default;
 };
 
 struct Overrun {
@@ -85,7 +95,9 @@ struct Seal {
   Tick to = 0;
   std::vector<Sample> accepted;
   std::vector<Sample> late;
-  MYELIN_FIELDS(sensor, from, to, accepted, late)
+  // For want of room. They are logged so that no copy which another member holds can act.
+  std::vector<InterventionKey> refused;
+  MYELIN_FIELDS(sensor, from, to, accepted, late, refused)
 };
 
 // Ticks [from, to) of every module are synced on two machines, with equal digests.

@@ -112,9 +112,9 @@ struct Frames {
 inline constexpr Tick kMaxTicksAhead = 10'000;
 inline constexpr Tick kMaxTicksBehind = 65'536;  // of the seal: for so long a member remembers its answers
 
-// No earlier tick gets a late marker. A client that follows a late brain is further behind the seal than
-// that.
-constexpr Tick oldest_markable(Tick sealed, Tick saved) {
+// A marker for an earlier tick is a straggler, which readers have to look for. A client that follows a late
+// brain is further behind the seal than kMaxTicksBehind.
+constexpr Tick oldest_usual_marker(Tick sealed, Tick saved) {
   return std::min(sealed - kMaxTicksBehind, saved - kMaxTicksBehind / 2);
 }
 
@@ -135,11 +135,13 @@ struct Offers {
   // way must not count after it: the sample may have been refused meanwhile.
   std::uint64_t clock = 0;
   bool witnessed = false;  // between members: the sender had them by their deadlines
-  MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed)
+  Nanos asked = 0;         // if not 0, the sender's time: it wants to hear which of them the member holds
+  MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed, asked)
 };
 
 struct Answer {
-  enum class Outcome : std::uint8_t { kAccepted, kLate, kError };  // a kNothing offer is kAccepted
+  // A kNothing offer is kAccepted. One with kError never acts. One with kUnknown may have.
+  enum class Outcome : std::uint8_t { kAccepted, kLate, kError, kUnknown };
   Tick tick = 0;
   Outcome outcome = Outcome::kAccepted;
   std::uint32_t fingerprint = 0;  // of the offer that this answers
@@ -151,7 +153,10 @@ struct Answers {
   std::uint32_t sensor = 0;
   std::vector<Answer> answers;
   std::uint64_t clock = 0;  // a refusal is void if the sample has been offered again under another
-  MYELIN_FIELDS(sensor, answers, clock)
+  // The last Offers::asked, and what the member has kept of such messages, by tick and fingerprint.
+  Nanos asked = 0;
+  std::vector<std::pair<Tick, std::uint32_t>> held;
+  MYELIN_FIELDS(sensor, answers, clock, asked, held)
 };
 
 // --- The record: a module's from any of its holders, the input log's from any member. Any other node may

@@ -53,14 +53,17 @@ struct RunOptions {
   std::uint32_t page_bytes = 1 << 20;
   Tick sweep_step = kChunkTicks;  // the time between their checkpoints is a multiple of this
   bool reserves = false;          // a third node keeps each module's tail in memory
+  // No tick past the end is computed or sealed, so that an extension finds them open. Lock-step implies it.
+  bool exact_end = false;
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
-                reserves)
+                reserves, exact_end)
 };
 
-// Except in lock-step only whole blocks are saved, so the last is computed past the run's end,
+inline bool saves_stubs(const RunOptions& options) { return options.lockstep || options.exact_end; }
+// Otherwise only whole blocks are saved, so the last is computed past the run's end,
 inline Tick computed_end(const RunOptions& options, Tick end) {
-  return options.lockstep ? end : round_up(end, kBlockTicks);
+  return saves_stubs(options) ? end : round_up(end, kBlockTicks);
 }
 // and may take in a sensor's ticks from there.
 inline Tick inputs_end(const RunOptions& options, const Sensor& sensor, Tick end) {

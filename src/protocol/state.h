@@ -58,7 +58,8 @@ struct Totals {
   std::int64_t overrun_ticks = 0;
   std::int64_t inputs_accepted = 0;
   std::int64_t inputs_late = 0;
-  MYELIN_FIELDS(activity, usage, wall, overrun_ticks, inputs_accepted, inputs_late)
+  std::int64_t stragglers = 0;  // the late ones that came after msg::oldest_usual_marker() had passed them
+  MYELIN_FIELDS(activity, usage, wall, overrun_ticks, inputs_accepted, inputs_late, stragglers)
 };
 
 // A saved mark, and the digest of a module's block that holds the tick before it. Digests chain, so a copy

@@ -23,7 +23,7 @@ struct RunView {
   Tick hold = 0;
   Tick end = 0;
   Tick saved = 0;
-  Tick stepped = 0;  // only in lock-step
+  Tick stepped = 0;  // the end of a step or of the run, if that is saved in a stub
 
   bool has_clock = false;
   Nanos clock_offset = 0;  // from this machine's clock to the run's
@@ -38,7 +38,7 @@ inline RunView::RunView(const RunContext& context, std::shared_ptr<const Placeme
       hold(context.progress.hold),
       end(context.progress.end),
       saved(context.progress.saved),
-      stepped(context.run->options.lockstep ? context.progress.stepped() : 0),
+      stepped(saves_stubs(context.run->options) ? saving_end(context.run->options, context.progress) : 0),
       has_clock(context.has_clock()),
       clock_offset(context.clock.time(0)),
       placement(std::move(placed)),

@@ -227,7 +227,7 @@ void Stepper::record() {
   open_.spikes.push_back(output_.fired.size());
   open_.link_spikes.push_back(link_spikes);
   open_.synaptic_events.push_back(output_.synaptic_events);
-  if (!run_->options.lockstep) return;
+  if (!saves_stubs(run_->options)) return;
   Digest digest = open_.tick_digests.empty() ? digest_ : open_.tick_digests.back();
   for (const ByteView part : {bytes_of(output_.fired), bytes_of(output_.probes), bytes_of(output_.actuators)})
     digest = hash(part, digest);

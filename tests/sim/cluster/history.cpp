@@ -173,6 +173,11 @@ void History::check_sensors() const {
     require(late ? logged.late_interventions.contains(id) : logged.interventions.contains(id),
             "the log contradicts the receipt of an intervention for tick {}", id.first);
   }
+  for (const auto& [sensor, id] : refusals_) {
+    const InputLog::Sensor& logged = log_.sensors()[sensor];
+    require(!logged.interventions.contains(id) && !logged.late_interventions.contains(id),
+            "the log has an intervention for tick {} that was refused", id.first);
+  }
   for (const auto& [key, offer] : offers_) {
     const auto& [sensor, tick, values] = key;
     if (!offer.outcome) continue;

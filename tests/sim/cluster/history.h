@@ -55,6 +55,7 @@ class History {
   void see_receipt(std::uint32_t sensor, InputLog::InterventionId id, bool late) {
     receipts_.emplace_back(sensor, id, late);
   }
+  void see_refusal(std::uint32_t sensor, InputLog::InterventionId id) { refusals_.emplace_back(sensor, id); }
   void see_clock(msg::ClockReading reading, Nanos time);
   // When a tick began by the slowest clock that any leader showed, in true time.
   Nanos start_of(Tick tick, std::uint64_t clock) const;
@@ -89,6 +90,7 @@ class History {
   std::vector<Agreed> actuators_;
   std::map<OfferKey, Offered> offers_;
   std::vector<std::tuple<std::uint32_t, InputLog::InterventionId, bool>> receipts_;
+  std::vector<std::pair<std::uint32_t, InputLog::InterventionId>> refusals_;
   std::map<std::uint64_t, Nanos> clock_offsets_;
 };
 

@@ -28,12 +28,12 @@ void InputLog::apply(const entry::Seal& seal) {
           seal.from, seal.to, sensor.sealed);
   sensor.sealed = seal.to;
   if (sensor.takes_interventions) return apply_interventions(seal, sensor);
-  for (const auto& [tick, values] : seal.accepted) {
+  for (const auto& [tick, values, turn] : seal.accepted) {
     require(tick >= seal.from && tick < seal.to && sensor.accepted.emplace(tick, values).second,
             "tick {} got a sample after its seal, or two", tick);
     sensor.clock_of[tick] = clock_;
   }
-  for (const auto& [tick, values] : seal.late) {
+  for (const auto& [tick, values, turn] : seal.late) {
     require(tick < seal.to && !sensor.accepted.contains(tick) && sensor.late.emplace(tick, values).second,
             "tick {} has a late marker before its seal, beside a sample, or twice", tick);
   }

@@ -47,14 +47,15 @@ void Intervener::intervene(Client& client, Tick tick) {
   ++unanswered_;
   const auto answered = [this, id](const std::optional<msg::Answer>& answer) {
     --unanswered_;
-    if (!answer) return;
+    if (!answer || answer->outcome == Outcome::kUnknown) return;
     if (answer->outcome != Outcome::kError) {
       cluster_.tally()
           .counts[answer->outcome == Outcome::kLate ? "interventions late" : "interventions accepted"]++;
       return cluster_.history().see_receipt(sensor_, id, answer->outcome == Outcome::kLate);
     }
-    require(answer->error.starts_with("the run ends") || answer->error.ends_with("ticks old"),
-            "an intervention for tick {} was refused: {}", id.first, answer->error);
+    cluster_.history().see_refusal(sensor_, id);
+    require(answer->error.starts_with("the run ends"), "an intervention for tick {} was refused: {}",
+            id.first, answer->error);
   };
   client.sensor(sensor_).offer({{tick, pack_intervention(change, stamp_)}}, answered,
                                setup.options.sensor_modes[sensor_] == SensorMode::kReplay);

@@ -5,10 +5,13 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::Pair;
 using Outcome = msg::Answer::Outcome;
 
 class Sending : public ClientTest {
  protected:
+  Sending() { announce(0); }
+
   void offer(Tick tick, float value) {
     client.sensor(0).offer({{tick, {value}}}, [this, value](const std::optional<msg::Answer>& answer) {
       told.emplace_back(value, answer ? std::optional(answer->outcome) : std::nullopt);
@@ -16,6 +19,20 @@ class Sending : public ClientTest {
   }
   void answer(NodeId node, Tick tick, float value, Outcome outcome) {
     from(node, msg::Answers{0, {{tick, outcome, fingerprint({value})}}});
+  }
+
+  // By member.
+  std::map<NodeId, std::vector<Tick>> ticks_sent() {
+    std::map<NodeId, std::vector<Tick>> ticks;
+    for (const auto& [node, offers] : take_sent<msg::Offers>()) {
+      for (const msg::Offer& offer : offers.offers) ticks[node].push_back(offer.sample.tick);
+    }
+    return ticks;
+  }
+  void holds(NodeId node, const std::vector<Tick>& ticks) {
+    msg::Answers answers{.clock = progress.clock, .asked = host.time};
+    for (const Tick tick : ticks) answers.held.emplace_back(tick, fingerprint({1}));
+    from(node, answers);
   }
 
   using Told = std::pair<float, std::optional<Outcome>>;
@@ -50,6 +67,56 @@ TEST_F(Sending, TwoSamplesForOneTickGetTheirOwnAnswers) {
   answer(0, 5, 2, Outcome::kError);
   answer(0, 5, 1, Outcome::kAccepted);
   EXPECT_THAT(told, ElementsAre(Told{2, Outcome::kError}, Told{1, Outcome::kAccepted}));
+}
+
+TEST_F(Sending, ASecondSampleForATickWaitsForTheAnswerToTheFirst) {
+  offer(5, 1);
+  offer(5, 2);
+  poll();
+  EXPECT_THAT(ticks_sent()[0], ElementsAre(5));
+  answer(0, 5, 1, Outcome::kAccepted);
+  EXPECT_THAT(take_sent<msg::Offers>().at(0).second.offers.at(0).sample.values, ElementsAre(2));
+}
+
+TEST_F(Sending, EarlySamplesGoAgainOnlyToAMemberThatLacksThem) {
+  for (const Tick tick : {7000, 7001}) offer(tick, 1);
+  poll();
+  pass(kMillisecond);
+  holds(0, {7000, 7001});
+  holds(1, {7000, 7001});
+  holds(2, {7000});
+  host.sent.clear();
+  pass(30 * kMillisecond);
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(2, ElementsAre(7001))));
+  holds(2, {7001});
+
+  client.cluster().disconnected(1);
+  pass(30 * kMillisecond);
+  EXPECT_THAT(receivers<msg::Offers>(), ElementsAre(1));
+  holds(1, {});
+  pass(30 * kMillisecond);
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(7000, 7001))));
+}
+
+TEST_F(Sending, SamplesWaitForRoomOnTheConnectionAndThoseThatAreDueGoFirst) {
+  host.unsent_bytes = std::size_t{2} << 20;
+  for (const Tick tick : {7000, 1}) offer(tick, 1);
+  poll();
+  EXPECT_THAT(ticks_sent()[0], ElementsAre(1));
+  host.unsent_bytes = 0;
+  pass(2 * kMillisecond);
+  EXPECT_THAT(ticks_sent()[0], ElementsAre(7000));
+}
+
+TEST_F(Sending, ASampleThatIsTooFarAheadIsRefusedWithoutACopyGoingOut) {
+  pass(kMillisecond);
+  offer(msg::kMaxTicksAhead + 2, 1);
+  offer(INT64_MAX, 2);
+  poll();
+  EXPECT_THAT(told, IsEmpty());
+  announce(0);
+  EXPECT_THAT(told, ElementsAre(Told{1, Outcome::kError}, Told{2, Outcome::kError}));
+  EXPECT_THAT(ticks_sent(), IsEmpty());
 }
 
 TEST_F(Sending, ARefusalFromBeforeAResumeIsVoid) {
@@ -97,7 +164,7 @@ TEST_F(Sending, AnAnswerMayFollowTheEndButNoSampleWaitsForEver) {
 
 TEST_F(Sending, NoMessageClosesATickWithoutItsUnansweredInterventions) {
   using Kind = msg::Offer::Kind;
-  SensorSender sender(client.cluster(), 0, true);
+  SensorSender sender(client.cluster(), 0, true, false);
   const auto ignore = [](const std::optional<msg::Answer>&) {};
   const auto ticks_of_samples_sent = [&] {
     Outbox out{host, setup->id, host.time};
@@ -113,7 +180,7 @@ TEST_F(Sending, NoMessageClosesATickWithoutItsUnansweredInterventions) {
   EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(1, 3));
   for (const Tick tick : {0, 1, 2}) sender.offer({{tick}, Kind::kNothing}, ignore);
   EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(1));
-  sender.receive({0, {{1, Outcome::kAccepted, fingerprint({1})}}});
+  sender.receive(0, {0, {{1, Outcome::kAccepted, fingerprint({1})}}});
   sender.offer({{3}, Kind::kNothing}, ignore);
   EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(3));
 

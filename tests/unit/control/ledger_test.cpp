@@ -130,7 +130,8 @@ TEST_F(LedgerTest, GoesOnFromASnapshotAsIfItHadNeverStoppedAndDoesNotGrow) {
     ASSERT_EQ(restored.snapshot(), ledger.snapshot());
     if (from == msg::kMaxTicksBehind) full_size = ledger.snapshot().size();
   }
-  EXPECT_LE(ledger.snapshot().size(), full_size + 16);
+  // But for where the 32 oldest samples lie, of which OldOutcomes keeps a bounded number.
+  EXPECT_LE(ledger.snapshot().size(), full_size + 16 + 32 * 12);
   EXPECT_EQ(restored.placement().holders[1].size(), 3);
   // Its slot last held the sample of tick 65,537.
   EXPECT_EQ(restored.outcome(0, 2 * msg::kMaxTicksBehind + 1), kNoSample);

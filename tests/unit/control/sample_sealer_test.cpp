@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "model/intervention.h"
+#include "model/limits.h"
 #include "unit/control/held_log.h"
 #include "unit/protocol/lone_node.h"
 
@@ -18,9 +20,9 @@ constexpr Tick kGrace = 3;
 // Tick k begins at k ms, and its sample is due 5 ms later.
 class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {
  protected:
-  explicit SampleSealerTest(SensorMode mode = SensorMode::kLive) : LoneNode(with_mode(mode)) {
+  explicit SampleSealerTest(myelin::Setup setup = with_mode(SensorMode::kLive)) : LoneNode(std::move(setup)) {
     context.clock.observe({1, 0}, 0, 0);
-    log.proposals = {entry::Prepare{1, 50'000}, entry::Start{}};
+    log.proposals = {entry::Prepare{1, 500'000}, entry::Start{}};
     commit();
   }
   static myelin::Setup with_mode(SensorMode mode) {
@@ -48,6 +50,23 @@ class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {
     context.adopt(ledger.progress(), nullptr);
     sealer.poll(true);
   }
+  void skip_to(Tick tick) {
+    while (sealed() < tick) {
+      ledger.apply(entry::Seal{0, sealed(), sealed() + 1000});
+      ledger.apply(entry::Save{.from = ledger.progress().saved, .to = sealed(), .digests = {1, 2}});
+    }
+    context.adopt(ledger.progress(), nullptr);
+    ++log.reign;
+  }
+  std::vector<msg::Offer> witnessed() {
+    std::vector<msg::Offer> all;
+    for (const auto& [peer, message] : std::exchange(sent, {})) {
+      const auto* offers = std::get_if<msg::Offers>(&message);
+      if (offers != nullptr && offers->witnessed)
+        all.insert(all.end(), offers->offers.begin(), offers->offers.end());
+    }
+    return all;
+  }
   Tick sealed() const { return ledger.progress().sealed[0]; }
   // What the client was told since the last call.
   std::vector<std::string> answers() {
@@ -55,7 +74,7 @@ class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {
     for (const auto& [peer, message] : std::exchange(sent, {})) {
       if (!is_client(peer)) continue;
       for (const msg::Answer& answer : std::get<msg::Answers>(message).answers) {
-        const std::array<std::string, 3> words{"accepted", "late", answer.error};
+        const std::array<std::string, 4> words{"accepted", "late", answer.error, "unknown"};
         told.push_back(std::to_string(answer.tick) + " " +
                        words.at(static_cast<std::size_t>(answer.outcome)));
       }
@@ -122,11 +141,10 @@ TEST_F(SampleSealerTest, RefusesBadSamplesAndLogsNone) {
   offer(0, {1, NAN});
   offer(0, {}, Kind::kNothing);
   offer(INT64_MIN);
-  offer(10'001);
   offer(INT64_MAX);
   EXPECT_THAT(answers(), ElementsAre(HasSubstr("has 2 channels, not 1"), HasSubstr("not finite"),
                                      HasSubstr("not a sample"), HasSubstr("before the run"),
-                                     HasSubstr("10 s ahead"), HasSubstr("10 s ahead")));
+                                     HasSubstr("the run ends before")));
   wait(20);
   commit();
   EXPECT_EQ(ledger.outcome(0, 0), kNoSample);
@@ -219,18 +237,181 @@ TEST_F(SampleSealerTest, ASampleThatAStopRefusedDoesNotActAfterTheResume) {
   EXPECT_THAT(answers(), ElementsAre("12 accepted"));
 }
 
-TEST_F(SampleSealerTest, AFollowerDoesNotKeepWhatTheLeaderMayHaveFoundTooFarAhead) {
+TEST_F(SampleSealerTest, AFollowerKeepsTheEarliestSampleThatAClientMaySendAndSaysSo) {
   log.reign = 0;
-  offer(msg::kMaxTicksAhead);
+  msg::Offers offers{.offers = {{{msg::kMaxTicksAhead, {1, 2}}}, {{3 * msg::kMaxTicksAhead, {1, 2}}}},
+                     .clock = 1,
+                     .asked = 77};
+  sealer.receive(kFirstClient, offers);
+  sealer.poll(true);
+  const auto& told = std::get<msg::Answers>(sent.at(0).second);
+  EXPECT_EQ(told.asked, 77);
+  EXPECT_THAT(told.held, ElementsAre(std::pair(msg::kMaxTicksAhead, fingerprint({1, 2}))));
   log.reign = 2;
   wait(msg::kMaxTicksAhead + 20);
   commit();
-  EXPECT_GT(sealed(), msg::kMaxTicksAhead);
-  EXPECT_EQ(ledger.progress().totals.inputs_accepted, 0);
+  EXPECT_THAT(answers(), ElementsAre("10000 accepted"));
+}
+
+TEST_F(SampleSealerTest, AMemberWithoutTheClockJudgesASampleOnceItHasIt) {
+  log.reign = 0;
+  context.clock = {};
+  offer(30);
+  wait(20);
+  offer(2);
+  context.clock.observe({1, context.now}, context.now, context.now);
+  wait(30);
+  const std::vector<msg::Offer> offers = witnessed();
+  ASSERT_EQ(offers.size(), 1);
+  EXPECT_EQ(offers[0].sample.tick, 30);
+}
+
+TEST_F(SampleSealerTest, AnyOldTickGetsItsMarkerAndNoAcceptedSampleIsCalledRefused) {
+  ledger.apply(entry::Seal{0, 0, 1000, {{6, {1, 2}}}});
+  skip_to(200'000);
+  offer(5);
+  offer(6);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("6 unknown", "5 late"));
+  offer(5);
+  EXPECT_THAT(answers(), ElementsAre("5 late"));
+  EXPECT_EQ(ledger.progress().totals.stragglers, 1);
+}
+
+TEST_F(SampleSealerTest, LogsNothingOnceTheRunIsOver) {
+  wait(20);
+  log.proposals.emplace_back(entry::Stop{});
+  log.proposals.insert(log.proposals.begin(), entry::Save{.from = 0, .to = 8, .digests = {1, 2}});
+  commit();
+  offer(3);
+  offer(9);
+  EXPECT_THAT(log.proposals, IsEmpty());
+  EXPECT_THAT(answers(), ElementsAre("9 the run ends before tick 9"));
+}
+
+struct WideSealerTest : SampleSealerTest {
+  static constexpr std::size_t kChannels = 1 << 15;
+  static myelin::Setup widened() {
+    myelin::Setup setup = with_mode(SensorMode::kLive);
+    setup.model.sensors[0].channels = kChannels;
+    return setup;
+  }
+  WideSealerTest() : SampleSealerTest(widened()) {}
+};
+
+TEST_F(WideSealerTest, AFollowerBearsWitnessToAllOfAStrideAsItsLinkTakesIt) {
+  log.reign = 0;
+  for (const Tick tick : {0, 1, 2, 3}) offer(tick, std::vector<float>(kChannels));
+  backlogs[1] = std::size_t{8} << 20;
+  wait(10);
+  EXPECT_THAT(witnessed(), IsEmpty());
+  backlogs[1] = 0;
+  wait(10);
+  EXPECT_EQ(witnessed().size(), 4);
+}
+
+struct InterventionSealerTest : SampleSealerTest {
+  static myelin::Setup intervening() {
+    myelin::Setup setup = with_mode(SensorMode::kLive);
+    setup.model.sensors[0].kind = Sensor::Kind::kInterventions;
+    return setup;
+  }
+  InterventionSealerTest() : SampleSealerTest(intervening()) {}
+
+  static std::vector<float> lesion(std::uint64_t sender = 0, std::uint64_t call = 1) {
+    return pack_intervention({.kind = Intervention::Kind::kSilence, .group = {0, {{0, 8}}}},
+                             sender << kStampCountBits | call);
+  }
+  void take_over() {
+    log.reign = 2;
+    wait(30);
+    commit();
+  }
+};
+
+TEST_F(InterventionSealerTest, OneThatAStopRefusedDoesNotActAfterTheResume) {
+  log.reign = 0;
+  offer(10, lesion());
+  log.proposals = {entry::Stop{}, entry::Prepare{2, 50'000}, entry::Start{}};
+  context.clock.observe({2, 0}, 0, 0);
+  commit();
+  offer(11, lesion());
+  take_over();
+  EXPECT_EQ(ledger.progress().totals.inputs_accepted + ledger.progress().totals.inputs_late, 0);
+}
+
+TEST_F(InterventionSealerTest, OneThatIsAcceptedStaysSoWhenTheRunIsStoppedBeforeItsTick) {
+  offer(100, lesion());
+  log.proposals.emplace_back(entry::Stop{});
+  commit();
+  offer(100, lesion());
+  EXPECT_THAT(answers(), ElementsAre("100 accepted", "100 accepted"));
+}
+
+TEST_F(InterventionSealerTest, OneThatCameBeforeTheMemberKnewThePhaseIsJudgedByItsArrival) {
+  log.reign = 0;
+  wait(100);
+  context.progress.phase = Phase::kPreparing;
+  offer(50, lesion());
+  offer(99, lesion());
+  context.progress.phase = Phase::kRunning;
+  take_over();
+  EXPECT_THAT(answers(), ElementsAre("50 late", "99 accepted"));
+}
+
+TEST_F(InterventionSealerTest, AFollowerBearsWitness) {
+  log.reign = 0;
+  offer(1, lesion());
+  wait(20);
+  EXPECT_EQ(witnessed().size(), 1);
+}
+
+TEST_F(InterventionSealerTest, OneThatTheLeaderGotLateWaitsForAWitness) {
+  wait(4);
+  run_for(30 * kTickLength, [] {});
+  offer(4, lesion());
+  msg::Offers offers{.offers = {{{4, lesion()}}}, .clock = 1, .witnessed = true};
+  sealer.receive(1, offers);
+  wait(20);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("4 accepted"));
+}
+
+TEST_F(InterventionSealerTest, ThoseOfATickActInTheOrderOfTheLogAndOfEachProgramsCalls) {
+  offer(100, lesion(9, 2));
+  commit();
+  take_over();
+  offer(100, lesion(3, 1));
+  offer(100, lesion(9, 1));
+  offer(100, lesion(9, 3));
+  wait(100);
+  commit();
+  std::vector<float> expected;
+  for (const auto& next : {lesion(9, 1), lesion(9, 2), lesion(3, 1), lesion(9, 3)})
+    expected.insert(expected.end(), next.begin(), next.end());
+  const Raster fed = ledger.samples(0).since(0);
+  EXPECT_TRUE(std::ranges::equal(bytes_of(fed.floats_at(100)), bytes_of(expected)));
+}
+
+TEST_F(InterventionSealerTest, OneThatFoundNoRoomIsRefusedForGood) {
+  const std::vector<float> filler = lesion();
+  entry::Seal full;
+  for (Tick tick = 1; tick <= 8; ++tick)
+    full.accepted.emplace_back(Sample{tick, filler}).values.resize(limits::kSampleValues);
+  ledger.apply(full);
+  offer(500, lesion());
+  commit();
+  EXPECT_THAT(answers(), ElementsAre(HasSubstr("too many")));
+  wait(30);
+  commit();
+  ASSERT_EQ(ledger.interventions(0).waiting_values(), 0);
+  offer(500, lesion());
+  commit();
+  EXPECT_THAT(answers(), ElementsAre(HasSubstr("too many")));
 }
 
 struct LockstepSealerTest : SampleSealerTest {
-  LockstepSealerTest() : SampleSealerTest(SensorMode::kLockstep) {}
+  LockstepSealerTest() : SampleSealerTest(with_mode(SensorMode::kLockstep)) {}
 };
 
 TEST_F(LockstepSealerTest, ASampleTakesAnOpenTickFromTheWordThatItHasNoneAndIsLateForAClosedOne) {
@@ -244,8 +425,21 @@ TEST_F(LockstepSealerTest, ASampleTakesAnOpenTickFromTheWordThatItHasNoneAndIsLa
   EXPECT_THAT(ledger.samples(0).since(0).floats_at(1), ElementsAre(1, 2));
 }
 
+TEST_F(LockstepSealerTest, ARepeatedTickTakesTheValuesThatItStandsForAgain) {
+  offer(0);
+  for (const Tick tick : {1, 2, 3}) offer(tick, {}, Kind::kRepeat);
+  offer(4, {3, 4});
+  offer(5, {}, Kind::kRepeat);
+  commit();
+  answers();
+  for (const Tick tick : {2, 3, 5, 1}) offer(tick);
+  offer(5, {3, 4});
+  EXPECT_THAT(answers(), ElementsAre("2 accepted", "3 accepted", HasSubstr("another sample"), "1 accepted",
+                                     "5 accepted"));
+}
+
 struct ReplaySealerTest : SampleSealerTest {
-  ReplaySealerTest() : SampleSealerTest(SensorMode::kReplay) {}
+  ReplaySealerTest() : SampleSealerTest(with_mode(SensorMode::kReplay)) {}
 };
 
 TEST_F(ReplaySealerTest, WaitsForEveryTickAndKeepsEachOutcome) {

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace myelin {
+
+// Why no state of the run would take one of these offers. Empty if it is well formed.
+std::string fault_in_offer(const Setup& run, const msg::Offers& offers, const msg::Offer& offer);
+
+}  // namespace myelin

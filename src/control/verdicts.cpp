@@ -1,0 +1,62 @@
+#include "control/verdicts.h"
+
+#include <fmt/core.h>
+
+namespace myelin {
+namespace {
+
+using Outcome = msg::Answer::Outcome;
+
+msg::Answer forgotten(Tick tick, std::uint32_t fingerprint) {
+  return {tick, Outcome::kUnknown, fingerprint,
+          fmt::format("the input log has gone too far past tick {} to tell whether it took this; the run's "
+                      "list of inputs says",
+                      tick)};
+}
+
+}  // namespace
+
+std::optional<msg::Answer> Verdicts::answer(const InterventionKey& key, std::uint32_t fingerprint) {
+  if (key.fingerprint != kFingerprintOfNothing) return of_intervention(key);
+  if (key.tick >= ledger_.progress().sealed[sensor_]) return std::nullopt;
+  if (fingerprint == kFingerprintOfNothing) return msg::Answer{key.tick, Outcome::kAccepted, fingerprint};
+  return of_sample(key.tick, fingerprint);
+}
+
+std::optional<msg::Answer> Verdicts::of_intervention(const InterventionKey& key) const {
+  using Fate = InterventionBook::Fate;
+  const std::optional<Fate> fate = ledger_.interventions(sensor_).fate(key);
+  if (!fate && key.tick >= ledger_.oldest_known(sensor_)) return std::nullopt;
+  if (!fate) return forgotten(key.tick, key.fingerprint);
+  if (fate == Fate::kRefused)
+    return msg::Answer{key.tick, Outcome::kError, key.fingerprint,
+                       "too many interventions wait for their ticks"};
+  return msg::Answer{key.tick, fate == Fate::kLate ? Outcome::kLate : Outcome::kAccepted, key.fingerprint};
+}
+
+std::optional<msg::Answer> Verdicts::of_sample(Tick tick, std::uint32_t offered) {
+  std::optional<std::uint32_t> outcome = ledger_.outcome(sensor_, tick);
+  if (outcome == kNoSample) return std::nullopt;
+  if (outcome == kLateSample) return msg::Answer{tick, Outcome::kLate, offered};
+  if (outcome != offered && spec_.holds() && outcome == fingerprint({})) outcome = repeated_in(tick);
+  if (!outcome) return forgotten(tick, offered);
+  if (outcome == offered) return msg::Answer{tick, Outcome::kAccepted, offered};
+  return msg::Answer{tick, Outcome::kError, offered, fmt::format("tick {} already has another sample", tick)};
+}
+
+// The fingerprint of the sample that a repeat stands for.
+std::optional<std::uint32_t> Verdicts::repeated_in(Tick tick) {
+  const std::uint32_t of_repeat = fingerprint({});
+  const auto leads_back = [&](std::uint32_t outcome) {
+    return outcome <= kLateSample || outcome == of_repeat;
+  };
+  Tick before = tick;
+  std::optional<std::uint32_t> outcome = of_repeat;
+  while (outcome && leads_back(*outcome) && before != repeat_tick_)
+    outcome = ledger_.outcome(sensor_, --before);
+  if (before != repeat_tick_) repeated_ = outcome;
+  repeat_tick_ = tick;
+  return repeated_;
+}
+
+}  // namespace myelin

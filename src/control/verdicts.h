@@ -1,0 +1,29 @@
+#pragma once
+
+#include "control/ledger.h"
+
+namespace myelin {
+
+// What the ledger says of one sensor's offers.
+class Verdicts {
+ public:
+  Verdicts(const Ledger& ledger, const Sensor& spec, std::uint32_t sensor)
+      : ledger_(ledger), spec_(spec), sensor_(sensor) {}
+
+  // For the offer with that key and fingerprint. Nothing until the log has decided it.
+  std::optional<msg::Answer> answer(const InterventionKey& key, std::uint32_t fingerprint);
+
+ private:
+  std::optional<msg::Answer> of_intervention(const InterventionKey& key) const;
+  std::optional<msg::Answer> of_sample(Tick tick, std::uint32_t offered);
+  std::optional<std::uint32_t> repeated_in(Tick tick);
+
+  const Ledger& ledger_;
+  const Sensor& spec_;
+  const std::uint32_t sensor_;
+  // The last answer of repeated_in(), so that the ticks of a long step are gone through once.
+  Tick repeat_tick_ = INT64_MIN;
+  std::optional<std::uint32_t> repeated_;
+};
+
+}  // namespace myelin
