@@ -50,7 +50,7 @@ std::string summary(const Progress& progress, const Setup& setup) {
                   to_seconds(totals.wall), totals.activity.spikes);
   if (setup.options.paced) line += fmt::format(", {} overruns", totals.overrun_ticks);
   if (totals.inputs_accepted + totals.inputs_late > 0) {
-    line += fmt::format(", {} samples accepted, {} late", totals.inputs_accepted, totals.inputs_late);
+    line += fmt::format(", {} inputs accepted, {} late", totals.inputs_accepted, totals.inputs_late);
   }
   return line;
 }

@@ -212,7 +212,6 @@ def test_leaving_a_block_does_not_raise_while_other_threads_connect(cli):
         assert error is None
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="only a step's first tick remembers its sample")
 def test_a_steps_sample_may_be_sent_again_with_the_same_values():
     with myelin.start(seeing_model(), "run", 100, **LOCKSTEP) as job, job.connect() as run:
         run.step(20, {"camera": [100, 50]})
@@ -223,7 +222,6 @@ def test_a_steps_sample_may_be_sent_again_with_the_same_values():
             ] * 6
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a tick of 2^42 or more is never sent")
 def test_a_sample_with_a_time_stamp_for_its_tick_is_refused():
     job = myelin.start(seeing_model(), "run", ENDLESS, threads=1)
     run = job.connect()

@@ -14,7 +14,7 @@ from lab import Lab
 from models import cells, module
 from robots import LOCKSTEP, REFUSALS, connect_from, in_own_process, outcome, spike_count, start_run
 from small_models import camera, module_with, sensor, touch
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 
@@ -32,11 +32,6 @@ def may_have_acted(told):
     return told == "accepted" or isinstance(told, myelin.RunError)
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=BrokenPromise,
-    reason="a follower keeps the intervention, and proposes it when it leads",
-)
 def test_a_refused_intervention_does_not_act_after_a_resume(cli):
     lab = Lab(cli).start()
     firing = cells("cells", 4, "IF_curr_delta", i_offset=5.0)
@@ -92,11 +87,6 @@ def answers_to_late_input_as_members_restart(run, members):
     return [receipt.result(PATIENCE_S) for receipt in receipts]
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=BrokenPromise,
-    reason="a member that has not read its log takes any intervention for punctual",
-)
 def test_a_restarted_member_accepts_no_late_intervention(cli):
     job = myelin.start(cli.write(touch()), "run", ENDLESS, nodes=4, threads=1)  # the fourth keeps the clock
     with job.connect() as run:
@@ -116,7 +106,6 @@ def test_a_restarted_member_accepts_no_late_intervention(cli):
     job.stop()
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="only the leader takes interventions")
 def test_an_intervention_that_two_members_had_in_time_is_accepted(cli, wired):
     lab = wired(3).start()
     start_run(cli, touch(deadline=100, delay=200))
@@ -138,9 +127,6 @@ def test_an_intervention_that_two_members_had_in_time_is_accepted(cli, wired):
     run.close(flush=False)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="followers pass on only half of a wide sensor's samples"
-)
 def test_wide_samples_that_two_members_had_in_time_are_accepted(cli, wired):
     lab = wired(3).start()
     start_run(cli, camera(16384))
@@ -158,9 +144,6 @@ def test_wide_samples_that_two_members_had_in_time_are_accepted(cli, wired):
     run.close(flush=False)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="followers do not keep samples that are far ahead"
-)
 def test_samples_sent_ahead_outlive_the_leader(cli):
     model = module("eye", cells("cells", 1024, "IF_curr_delta")) + sensor("movie", "eye", channels=1024)
     job = myelin.start(cli.write(model), "run", ENDLESS, threads=1)
@@ -181,7 +164,6 @@ def test_samples_sent_ahead_outlive_the_leader(cli):
     job.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the client drops what does not fit its queue")
 def test_a_film_that_is_sent_at_once_and_ahead_is_accepted(cli, wired):
     lab = wired(3).start()
     lab.network.limit("robot", 1000, queue_ms=20)  # which carries the film to all three members in 2.5 s
@@ -207,9 +189,6 @@ def test_a_film_that_is_sent_at_once_and_ahead_is_accepted(cli, wired):
         assert late <= 40
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the log has forgotten its answer after 65,536 ticks"
-)
 def test_a_lesion_that_acted_is_not_called_refused_after_a_short_outage(cli, wired):
     lab = wired(3).start()
     start_run(cli, touch(), "--pace", "lockstep")
@@ -238,9 +217,6 @@ def test_a_lesion_that_acted_is_not_called_refused_after_a_short_outage(cli, wir
     robot.close()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the log has forgotten its answers after 65,536 ticks"
-)
 def test_accepted_input_is_not_called_refused_after_a_long_outage(cli, wired):
     lab = wired(3).start()
     start_run(cli, touch(deadline=100, delay=200))
@@ -269,7 +245,6 @@ def test_accepted_input_is_not_called_refused_after_a_long_outage(cli, wired):
         assert not has_acted or may_have_acted(told_of_lesion), told_of_lesion
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the first sample dies with the leader")
 def test_a_second_sample_does_not_overtake_the_first(cli):
     lab = Lab(cli).start()
     start_run(cli, touch(64, deadline=100, delay=200))
@@ -297,9 +272,6 @@ def end_the_lesion():
         return run.silence("m.cells", 100, until=100).result(PATIENCE_S)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="interventions are ordered by their senders' wall clocks"
-)
 def test_interventions_act_in_the_order_of_their_receipts(cli):
     library = shifted_clock.build_library("CLOCK_REALTIME")
     shifted_clock.shift_by(-5)
@@ -311,9 +283,6 @@ def test_interventions_act_in_the_order_of_their_receipts(cli):
             assert spike_count(run, start=120, follow=False) > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a sample over 65,536 ticks behind is refused without one"
-)
 def test_a_very_late_sample_gets_its_marker(cli):
     with myelin.start(cli.write(touch()), "run", 200_000, **LOCKSTEP) as job, job.connect() as run:
         run.step(70000)
@@ -324,7 +293,6 @@ def test_a_very_late_sample_gets_its_marker(cli):
         assert (told, logged) == ("late", [(5, "late")])
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="late markers are still added")
 def test_the_input_log_does_not_grow_after_its_follower_has_ended(cli):
     Lab(cli).start()
     command = start_run(cli, touch(deadline=100, delay=200), ticks=2000)

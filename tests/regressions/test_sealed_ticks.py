@@ -2,12 +2,11 @@
 
 import myelin
 import numpy as np
-import pytest
 from commands import ENDLESS, QUICK, attempt, in_background
 from harness import PATIENCE_S, wait_until
 from robots import LOCKSTEP, REFUSALS, seeing_model, spike_count
 from small_models import rover_ring
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def slow_camera():
@@ -25,9 +24,6 @@ def await_saved(run, ticks):
     wait_until(lambda: run.saved() >= ticks, f"{ticks} ticks are saved")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the replay has sealed the rest of its last block as empty"
-)
 def test_an_extended_replay_has_its_sources_samples():
     def drive(job, end):
         with job, job.connect() as run:
@@ -47,7 +43,6 @@ def test_an_extended_replay_has_its_sources_samples():
         assert replay.digest() == source.digest()
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the fork takes saved ticks for sealed")
 def test_a_fork_of_a_live_run_has_the_frames_that_were_on_their_way():
     def film(run):  # each frame comes 150 ms after its tick, which is in time
         for now in run.ticks():
@@ -72,7 +67,6 @@ def test_a_fork_of_a_live_run_has_the_frames_that_were_on_their_way():
         filming.result(PATIENCE_S)
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the fork takes saved ticks for sealed")
 def test_a_fork_of_a_parent_that_computes_ahead_has_its_samples(cli):
     def feed(run):
         for tick in run.ticks():
@@ -99,7 +93,6 @@ def test_a_fork_of_a_parent_that_computes_ahead_has_its_samples(cli):
         feeding.result(PATIENCE_S)
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a stop throws away what waits to be sealed")
 def test_a_stop_keeps_the_punctual_samples_of_saved_ticks():
     frames = range(0, 5000, 10)
     job = myelin.start(slow_camera(), "run", 100_000, threads=1)
@@ -118,9 +111,6 @@ def test_a_stop_keeps_the_punctual_samples_of_saved_ticks():
         assert [tick for tick in frames if tick < saved and tick not in logged] == []
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="the quicker sensor is sealed to the end of the last block"
-)
 def test_an_extended_run_accepts_samples_that_came_before_its_clock_began():
     model = myelin.Model()
     cells = model.module("skin").population("cells", 8, "IF_curr_exp")
@@ -141,9 +131,6 @@ def test_an_extended_run_accepts_samples_that_came_before_its_clock_began():
         assert refused == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="`--follow` and `report` count samples past the end"
-)
 def test_readers_agree_on_the_samples_of_a_stopped_run(cli):
     model = myelin.Model()
     eye = model.module("eye").population("on", 8, "SpikeSourcePoisson")
