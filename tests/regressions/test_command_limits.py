@@ -75,11 +75,6 @@ def test_the_greatest_link_delay_does_not_fail_the_run(cli):
         assert [run.stderr()[-200:] for run in runs if run.process.poll() == 1] == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromise,
-    reason="the reader holds every sample that a late marker could still precede",
-)
 def test_reading_five_inputs_takes_no_more_memory_in_a_long_run(cli):
     def mb_more_than_for_spikes(ticks):
         draw = np.random.default_rng(1)
