@@ -9,6 +9,7 @@
 #include <pybind11/stl/filesystem.h>
 #include <unistd.h>
 
+#include "base/default_float_mode.h"
 #include "base/errors.h"
 #include "base/types.h"
 
@@ -19,9 +20,10 @@ namespace py = pybind11;
 void bind_connection(py::module_& module);
 void bind_model(py::module_& module);
 void bind_readers(py::module_& module);
+void bind_stream(py::module_& module);
 void bind_synapses(py::module_& module);
 
-// Lets other Python threads run while it lives.
+// Lets other Python threads run while it lives, and computes as the program does.
 class WithoutGil {
  public:
   WithoutGil() : state_(PyEval_SaveThread()) {}
@@ -37,6 +39,7 @@ class WithoutGil {
 
  private:
   PyThreadState* state_;
+  DefaultFloatMode mode_;
 };
 
 template <class Call>

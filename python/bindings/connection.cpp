@@ -1,19 +1,35 @@
 // The clock, sensors and actuators of a live run.
 #include "client/connection.h"
 
+#include <thread>
+
 #include "bindings.h"
 #include "client/figures.h"
 #include "rover/rover.h"
+#include "stream.h"
 
 namespace myelin::python {
 namespace {
 
-using OpenConnection = Closable<Connection>;
+// The package flushes, where that can hear Ctrl-C.
+struct Link : Connection {
+  using Connection::Connection;
+  Link(const Link&) = delete;
+  ~Link() { close_now(); }
+};
+
+using OpenConnection = Closable<Link>;
 using Sample = py::array_t<float, py::array::c_style | py::array::forcecast>;
 
 // Blames the caller of the package's method.
 void warn(const std::string& warning) {
-  if (PyErr_WarnEx(PyExc_RuntimeWarning, warning.c_str(), 2) != 0) throw py::error_already_set();
+  const auto is_ours = [](const py::object& frame) {
+    return !frame.is_none() && frame.attr("f_globals").attr("get")("__package__").equal(py::str("myelin"));
+  };
+  int level = 1;
+  for (py::object frame = py::module_::import("sys").attr("_getframe")(); is_ours(frame); ++level)
+    frame = frame.attr("f_back");
+  if (PyErr_WarnEx(PyExc_RuntimeWarning, warning.c_str(), level) != 0) throw py::error_already_set();
 }
 
 OpenConnection open_connection(const RunFolder& folder) {
@@ -52,7 +68,7 @@ Receipt silence(const OpenConnection& link, const std::string& group, const Indi
 
 void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples,
                 const std::map<std::string, std::vector<std::optional<Sample>>>& series,
-                const std::vector<std::string>& elsewhere, bool confirm) {
+                const std::vector<std::string>& elsewhere, bool confirm, std::optional<Tick> again_from) {
   NamedValues same;
   for (const auto& [sensor, values] : samples) same[sensor] = flat(values);
   NamedSeries by_tick;
@@ -61,7 +77,7 @@ void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::stri
     for (const std::optional<Sample>& row : rows)
       each.push_back(row ? std::optional(flat(*row)) : std::nullopt);
   }
-  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere, confirm);
+  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere, confirm, again_from);
 }
 
 py::object finish_step(const OpenConnection& link, double timeout) {
@@ -77,6 +93,13 @@ std::optional<bool> wait_until_steps_saved(const OpenConnection& link, double ti
   const bool saved = without_gil(
       [&, connection = link.get()] { return connection->wait_until_steps_saved(to_nanos(timeout)); });
   return saved ? std::optional(true) : std::nullopt;
+}
+
+void flush(const OpenConnection& link) {
+  link.get()->flush([] {
+    without_gil([] { std::this_thread::sleep_for(std::chrono::milliseconds(1)); });
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+  });
 }
 
 py::dict progress(const OpenConnection& link) {
@@ -128,8 +151,7 @@ std::optional<std::string> result(const Receipt& receipt, double timeout) {
   return outcome == Receipt::Outcome::kAccepted ? "accepted" : "late";
 }
 
-py::object next_value(const Closable<ActuatorReader>& held, double timeout) {
-  ActuatorReader& reader = *held.get();
+py::object next_value(ActuatorReader& reader, double timeout) {
   std::optional<ActuatorValue> value = reader.next(0);
   if (!value && timeout > 0) value = without_gil([&] { return reader.next(to_nanos(timeout)); });
   if (value) return py::make_tuple(value->tick, to_array(std::move(value->values)));
@@ -141,18 +163,28 @@ py::object next_value(const Closable<ActuatorReader>& held, double timeout) {
 
 void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
-  py::class_<Closable<ActuatorReader>>(module, "ActuatorReader").def("next", next_value);
   py::class_<OpenConnection>(module, "Connection")
       .def(py::init(&open_connection))
+      .def("give_warnings", [](const OpenConnection& link) { link.get()->give_warnings(); })
       .def("give_last_warnings", [](const OpenConnection& link) { link.get()->give_last_warnings(); })
-      .def("close", &OpenConnection::close)
+      .def("flush", flush)
+      .def("close",
+           [](OpenConnection& link) {
+             link.get()->close_now();
+             link.close();
+           })
       .def("await_first_word", await_first_word)
+      .def("certain",
+           [](const OpenConnection& link) { return link.get()->wait_until(&ClusterView::certain, 0); })
       .def("progress", progress)
       .def("supplied", supplied)
       .def("catch_up", catch_up)
       .def("outdated", [](const OpenConnection& link) { return link.get()->outdated(); })
       .def("tick", [](const OpenConnection& link) { return link.get()->tick(); })
       .def("ended", [](const OpenConnection& link) { return link.get()->ended(); })
+      .def("seen_ended",
+           [](const OpenConnection& link) { return link.get()->wait_until(&ClusterView::ended, 0); })
+      .def("goes_on", [](const OpenConnection& link) { return link.get()->goes_on(); })
       .def("time_until", time_until)
       .def("wait_until_running", wait_until_running)
       .def("send", send)
@@ -161,11 +193,12 @@ void bind_connection(py::module_& module) {
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)
       .def("mid_step", [](const OpenConnection& link) { return link.get()->mid_step(); })
+      .def("cut_short_from", [](const OpenConnection& link) { return link.get()->cut_short_from(); })
       .def("stepped", [](const OpenConnection& link) { return link.get()->stepped(); })
       .def("wait_until_steps_saved", wait_until_steps_saved)
-      .def("unanswered", [](const OpenConnection& link) { return link.get()->unanswered(); })
       .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {
-        return Closable<ActuatorReader>(link.get()->actuator(name, start.value_or(msg::kFromNow)));
+        return Stream::of(Closable<ActuatorReader>(link.get()->actuator(name, start.value_or(msg::kFromNow))),
+                          next_value);
       });
 }
 

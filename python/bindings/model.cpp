@@ -134,12 +134,12 @@ void bind_model(py::module_& module) {
   module.def("synapse_lines", synapse_lines);
   module.def("holds_run", RunFolder::holds_run);
   py::class_<RunFolder>(module, "RunFolder")
-      .def(py::init(&RunFolder::open))
+      .def(py::init(&RunFolder::open), py::call_guard<DefaultFloatMode>())
       .def("path", &RunFolder::path)
       .def("has_command", [](const RunFolder& folder) { return RunClaim::stands(folder.path()); })
       .def("owns", &RunFolder::owns)
-      .def("describe_intervention", describe_intervention)
-      .def("describe_silence", describe_silence)
+      .def("describe_intervention", describe_intervention, py::call_guard<DefaultFloatMode>())
+      .def("describe_silence", describe_silence, py::call_guard<DefaultFloatMode>())
       .def("takes_interventions", takes_interventions)
       .def("describe", describe_run);
 }

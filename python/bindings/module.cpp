@@ -14,6 +14,7 @@ PYBIND11_MODULE(_core, module) {
   py::register_exception<InputError>(module, "InputError", PyExc_ValueError).attr("__module__") = "myelin";
   py::register_exception<RunError>(module, "RunError", PyExc_RuntimeError).attr("__module__") = "myelin";
   python::bind_model(module);
+  python::bind_stream(module);
   python::bind_connection(module);
   python::bind_readers(module);
   python::bind_synapses(module);

@@ -7,6 +7,7 @@
 #include "client/run_status.h"
 #include "client/spike_reader.h"
 #include "client/value_reader.h"
+#include "stream.h"
 
 namespace myelin::python {
 namespace {
@@ -27,24 +28,35 @@ struct Span {
     items += count;
   }
   bool full() const { return items >= kBatchItems || stop - start >= kChunkTicks; }
+  bool operator==(const Span&) const = default;
 };
+
+// After an error the batch ends with what it has, and the next meets that error again if it lasts.
+template <class Reader, class Visit>
+bool extend(Reader& reader, const Span& span, const Visit& visit) {
+  const Span before = span;
+  try {
+    return reader.wait(0) && reader.visit_next(visit);
+  } catch (const RunError&) {
+    if (span != before) throw;
+    return false;
+  }
+}
 
 // False if the time ran out with nothing read.
 template <class Reader, class Visit>
 bool fill(Reader& reader, double timeout, const Span& span, const Visit& visit) {
   const bool ready = without_gil([&] {
     if (!reader.wait(to_nanos(timeout))) return false;
-    while (reader.visit_next(visit) && !span.full() && reader.wait(0)) continue;
+    for (bool more = reader.visit_next(visit); more && !span.full();) more = extend(reader, span, visit);
     return true;
   });
   if (ready && span.start < 0) throw py::stop_iteration();
   return ready;
 }
 
-struct Spikes : Closable<SpikeReader> {
-  using Closable::Closable;
-
-  py::object next(double timeout) {
+struct NextSpikes {
+  py::object operator()(SpikeReader& reader, double timeout) {
     SpikeBatch batch;
     batch.tick.reserve(expected);
     batch.module.reserve(expected);
@@ -54,7 +66,7 @@ struct Spikes : Closable<SpikeReader> {
       span.add(tick, neurons.size());
       batch.add(tick, module, neurons);
     };
-    if (!fill(*get(), timeout, span, add)) return py::none();
+    if (!fill(reader, timeout, span, add)) return py::none();
     expected = span.items + span.items / 8;
     return py::make_tuple(span.start, span.stop, to_array(std::move(batch.tick)),
                           to_array(std::move(batch.module)), to_array(std::move(batch.neuron)));
@@ -63,14 +75,14 @@ struct Spikes : Closable<SpikeReader> {
   std::size_t expected = 0;
 };
 
-py::object next_values(const Closable<ValueReader>& reader, double timeout) {
+py::object next_values(ValueReader& reader, double timeout) {
   std::map<std::uint32_t, std::vector<float>> rows;
   Span span;
   const auto add = [&](Tick tick, std::uint32_t index, std::span<const float> values) {
     span.add(tick, values.size());
     rows[index].insert(rows[index].end(), values.begin(), values.end());
   };
-  if (!fill(*reader.get(), timeout, span, add)) return py::none();
+  if (!fill(reader, timeout, span, add)) return py::none();
   py::dict arrays;
   for (auto& [index, values] : rows) {
     arrays[py::int_(index)] = to_array(std::move(values)).reshape({span.stop - span.start, Tick{-1}});
@@ -113,18 +125,13 @@ void bind_readers(py::module_& module) {
       .def(py::init([](std::vector<std::string> modules, Tick start, std::optional<Tick> stop, bool follow) {
         return Selection{std::move(modules), start, stop.value_or(kNoEnd), follow};
       }));
-  py::class_<Spikes>(module, "SpikeReader")
-      .def(py::init<RunFolder, Selection>())
-      .def("next", &Spikes::next)
-      .def("close", &Spikes::close);
-
-  using Values = Closable<ValueReader>;
-  py::class_<Values>(module, "ValueReader")
-      .def(py::init([](const RunFolder& folder, const Selection& selection, bool probes) {
-        return Values(folder, probes ? ValueReader::Kind::kProbes : ValueReader::Kind::kActuators, selection);
-      }))
-      .def("next", next_values)
-      .def("close", &Values::close);
+  module.def("spikes", [](const RunFolder& folder, const Selection& selection) {
+    return Stream::of(Closable<SpikeReader>(folder, selection), NextSpikes());
+  });
+  module.def("values", [](const RunFolder& folder, const Selection& selection, bool probes) {
+    const auto kind = probes ? ValueReader::Kind::kProbes : ValueReader::Kind::kActuators;
+    return Stream::of(Closable<ValueReader>(folder, kind, selection), next_values);
+  });
 
   using Inputs = Closable<InputReader>;
   py::class_<Inputs>(module, "InputReader")

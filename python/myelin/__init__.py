@@ -5,7 +5,7 @@
 
 from ._core import VERSION as _VERSION
 from ._core import InputError, RunError
-from .connection import Connection, Receipt, Stream, connect
+from .connection import Connection, Receipt, connect
 from .model import Model, Module, Population
 from .plasticity import dopamine, stdp, teacher, tsodyks
 from .records import ForkInfo, Input, Intervention, Lesion, RunInfo, SpikeBatch, ValueBatch
@@ -25,6 +25,7 @@ from .rules import (
     uniform,
 )
 from .running import PROGRAM, Job, check, fork, replay, resume, run, start, start_fork, start_resume
+from .streams import Stream
 
 __version__ = _VERSION
 

@@ -1,6 +1,5 @@
 """A program's way into a run, whether it is live or over."""
 
-import atexit
 import contextlib
 import json
 import operator
@@ -12,7 +11,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain
 from pathlib import Path
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -20,25 +19,26 @@ from numpy.typing import ArrayLike, NDArray
 from . import _arrays, _core
 from ._core import InputError, RunError
 from ._lesions import Silence, lesions_of
+from ._links import Links, open_links
 from ._waiting import in_slices, in_thread
+from ._weak import WeakBag
 from .model import Group
 from .records import Input, Intervention, Lesion, SpikeBatch, Status, ValueBatch, run_info
 from .rules import Synapses
+from .streams import Stream, WholeOrError
 
 T = TypeVar("T")
-Reader = TypeVar("Reader", _core.SpikeReader, _core.ValueReader, _core.InputReader, _core.SavedSynapses)
+Reader = TypeVar("Reader", _core.Stream, _core.InputReader, _core.SavedSynapses)
 Modules = str | Iterable[str] | None
-
-# A sample may be 10 s ahead, and is answered when its tick is sealed.
-_FLUSH_S = 12.0
 
 
 class Receipt:
     """The input log's answer to one sample."""
 
-    __slots__ = ("_owner", "_receipt")
+    __slots__ = ("_connection", "_owner", "_receipt")
 
-    def __init__(self, receipt: _core.Receipt) -> None:
+    def __init__(self, receipt: _core.Receipt, connection: "Connection") -> None:
+        self._connection = connection  # freeing it would wait for the answer
         self._receipt = receipt
         self._owner = os.getpid()
 
@@ -55,39 +55,9 @@ class Receipt:
         return status
 
 
-class Stream(Generic[T]):
-    """An iterator that can also be asked without waiting."""
-
-    def __init__(self, attempt: Callable[[float], T | None]) -> None:
-        self._attempt = attempt
-        self._turn = threading.Lock()
-        self.finished = False
-
-    def __iter__(self) -> Self:
-        return self
-
-    def __next__(self) -> T:
-        item = self.poll(None)
-        if item is None:
-            raise StopIteration
-        return item
-
-    def poll(self, timeout: float | None = 0.0) -> T | None:
-        """The next item, or None if the time runs out or the stream is `finished`."""
-        try:
-            return None if self.finished else in_slices(self._attempt_in_turn, timeout)
-        except StopIteration:
-            self.finished = True
-            return None
-
-    def _attempt_in_turn(self, timeout: float) -> T | None:
-        """Waiting for another thread's turn to end counts against the timeout."""
-        if not self._turn.acquire(timeout=timeout):
-            return None
-        try:
-            return self._attempt(timeout)
-        finally:
-            self._turn.release()
+class _FailedStep(NamedTuple):
+    arguments: object
+    link: _core.Connection
 
 
 class Connection:
@@ -97,17 +67,15 @@ class Connection:
         self._folder = in_thread(lambda: _core.RunFolder(run))
         self.path: Path = self._folder.path()
         self.info = run_info(self._folder.describe())
-        self._link = _core.Connection(self._folder)
-        self._earlier_links: list[_core.Connection] = []  # from before a resume; streams may still read them
-        self._owner = os.getpid()
-        self._heard = False
-        self._closed = False
+        self._links = Links(self._folder)
         self._sensors = {sensor.name: sensor for sensor in self.info.sensors}
         self._stepping = threading.Lock()
+        self._failed_step: _FailedStep | None = None
         self._recomputing = threading.Lock()
         self._states: dict[int, _core.SavedSynapses] = {}  # by module
-        self._readers: weakref.WeakSet[Any] = weakref.WeakSet()
-        _open_connections.add(self)
+        self._readers: WeakBag[Any] = WeakBag()
+        self._when_freed = weakref.finalize(self, self._links.close_unasked)
+        self._when_freed.atexit = False
 
     def __enter__(self) -> Self:
         return self
@@ -117,62 +85,63 @@ class Connection:
 
     def close(self, flush: bool = True) -> None:
         """With `flush`, first waits for the answers to the samples already sent, so that none is dropped."""
-        if self._closed or self._owner != os.getpid():
+        if not self._links.is_open():
             return
-        self._closed = True
+        self._when_freed.detach()
         try:
-            if flush:
-                self._flush()
-                self._link.give_last_warnings()
+            self._links.close(flush)
         finally:
-            for held in [self._link, *self._earlier_links, *self._readers]:
-                held.close()
+            for reader in self._readers.alive():
+                reader.close()
 
     @property
     def stepped(self) -> int | None:
         """Where this connection's steps have got to, if it has taken any."""
-        return self._link.stepped()
+        return self._links.newest().stepped()
 
     def tick(self) -> int:
         """The tick that the run's clock is in now. In lock-step, the first of the next step."""
         by_itself = self.info.paced or self.stepped is not None
-        return (self._known() if by_itself else self._current()).tick()
+        return (self._links.known() if by_itself else self._links.current()).tick()
 
     def saved(self) -> int:
         """Every tick before this one is saved."""
         self._await_steps()
-        return self._current().progress()["saved"]
+        return _progress(self._links.current())["saved"]
 
     def end(self) -> int:
         """The run is to have every tick before this one."""
-        return self._current().progress()["end"]
+        return _progress(self._links.current())["end"]
 
     def ended(self) -> bool:
         # A loop that keeps time has none to wait for the network.
         keeps_time = self.info.paced and self._folder.has_command()
-        return (self._known() if keeps_time else self._current()).ended()
+        return (self._links.known() if keeps_time else self._links.current()).ended()
 
     def wait_until_running(self, timeout: float | None = None) -> bool:
         """Waits for the run's clock to start. False if the run ended, or the time ran out, first."""
-        self._follow_resume()
-        return bool(in_slices(self._link.wait_until_running, timeout))
+        return bool(in_slices(self._links.past_resume().wait_until_running, timeout))
 
     def time_until(self, tick: int) -> float | None:
         """Seconds until `tick` begins, negative after that. None unless the run is paced and running."""
-        return self._known().time_until(tick)
+        return self._links.known().time_until(tick)
 
     def ticks(self) -> Iterator[int]:
         """Each tick of a paced run as it begins, from now to the end. A slow caller catches up."""
+        return WholeOrError(self._ticks())
+
+    def _ticks(self) -> Iterator[int]:
         running = self.wait_until_running()
         if not self.info.paced:
             advice = 'an unpaced run has no clock to follow: close its loop with pace="lockstep" and step()'
             if running:
                 raise InputError(advice)
-            warnings.warn(advice, RuntimeWarning, stacklevel=2)  # it may have ended before its loop began
+            warnings.warn(advice, RuntimeWarning, stacklevel=3)  # it may have ended before its loop began
         if not running:
             return
-        tick = self.tick()
-        while tick < self._link.progress()["end"] and not self._link.ended():
+        link = self._links.known()
+        tick = link.tick()
+        while tick < _progress(link)["end"] and not link.ended():
             wait = self.time_until(tick)
             if wait is None or wait > 0:
                 time.sleep(min(wait or 0.001, 0.001))
@@ -188,7 +157,7 @@ class Connection:
         Raises InputError for a malformed sample or a run that takes none. Warns of lasting refusals.
         """
         sample = _arrays.sample(self._sensors.get(sensor), values)
-        return Receipt(self._link.send(sensor, _arrays.tick(tick), sample))
+        return Receipt(self._links.for_input().send(sensor, _arrays.tick(tick), sample), self)
 
     def set(self, group: Group, tick: int, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
         """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
@@ -197,8 +166,9 @@ class Connection:
         """
         spike_ticks = _arrays.spike_ticks(params.pop("spike_ticks", []))
         values = {name: _arrays.parameter(name, value) for name, value in params.items()}
+        link = self._links.for_input()
         return Receipt(
-            self._link.set(str(group), _arrays.indices(neurons), _arrays.tick(tick), values, spike_ticks)
+            link.set(str(group), _arrays.indices(neurons), _arrays.tick(tick), values, spike_ticks), self
         )
 
     def silence(
@@ -209,7 +179,8 @@ class Connection:
         With `until` equal to `tick`, it ends their lesions instead.
         """
         end = None if until is None else _arrays.tick(until)
-        return Receipt(self._link.silence(str(group), _arrays.indices(neurons), _arrays.tick(tick), end))
+        link = self._links.for_input()
+        return Receipt(link.silence(str(group), _arrays.indices(neurons), _arrays.tick(tick), end), self)
 
     def step(
         self,
@@ -223,7 +194,7 @@ class Connection:
 
         A sensor in `samples` has one sample for all the ticks, or a list with a sample or None for each.
         Any other gets only what send() has given it, unless another connection supplies it: see `elsewhere`.
-        A step that raises InputError has supplied nothing.
+        A step that raises InputError has supplied nothing. After RunError, the same call again finishes it.
         Without `confirm` it may return before its samples are logged, and a later call raises if one is lost.
         """
         same: dict[str, _arrays.Sample] = {}
@@ -236,26 +207,53 @@ class Connection:
                 series[name] = each
         others = [elsewhere] if isinstance(elsewhere, str) else list(elsewhere)
         with self._stepping:
-            link = self._known()
-            if link.mid_step():  # Ctrl-C came in the last one
+            return self._step(_arrays.tick(n), same, series, others, bool(confirm))
+
+    def _step(
+        self,
+        ticks: int,
+        same: dict[str, _arrays.Sample],
+        series: dict[str, list[_arrays.Sample | None]],
+        elsewhere: list[str],
+        confirm: bool,
+    ) -> dict[str, NDArray[np.float32]]:
+        def arguments() -> object:
+            return ticks, _arrays.frozen(same), _arrays.frozen(series), set(elsewhere)
+
+        link = self._links.for_input()
+        self._links.await_steps(but=link)
+        failed = self._failed_step
+        if failed is None or failed.arguments != arguments():
+            if link.mid_step():  # Ctrl-C or an error came in the last one
                 with contextlib.suppress(InputError):
                     in_slices(link.finish_step)
-            link.begin_step(_arrays.tick(n), same, series, others, bool(confirm))
-            return in_slices(link.finish_step) or {}
+            failed = self._failed_step = None
+        elif failed.link.mid_step():
+            link = failed.link
+        if not link.mid_step():
+            again_from = None if failed is None else failed.link.cut_short_from()
+            link.begin_step(ticks, same, series, elsewhere, confirm, again_from)
+        try:
+            values = in_slices(link.finish_step)
+        except RunError:
+            self._failed_step = _FailedStep(arguments(), link)
+            raise
+        self._failed_step = None
+        return values or {}
 
     def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""
         _check_ticks(start or 0, None)
-        reader = self._link.actuator(name, start)
-        return Stream(lambda timeout: self._while_open(reader).next(timeout))
+        source = self._links.past_resume().actuator(name, start)
+        self._readers.add(source)
+        return Stream(source, lambda tick, values: (tick, values), owner=self)
 
     def spikes(
         self, modules: Modules = None, start: int = 0, stop: int | None = None, follow: bool = True
     ) -> Stream[SpikeBatch]:
         """Saved ticks, without gaps, until the run ends. Without `follow`, only what is saved now."""
         selection = _selection(modules, start, stop, follow)
-        reader = self._keep(lambda: _core.SpikeReader(self._folder, selection))
-        return Stream(lambda timeout: SpikeBatch(*parts) if (parts := reader.next(timeout)) else None)
+        return Stream(self._keep(lambda: _core.spikes(self._folder, selection)), SpikeBatch)
 
     def probes(
         self, modules: Modules = None, start: int = 0, stop: int | None = None, follow: bool = True
@@ -296,6 +294,9 @@ class Connection:
 
     def inputs(self) -> Iterator[Input]:
         """The samples that the input log holds now, by tick, then sensor."""
+        return WholeOrError(self._inputs())
+
+    def _inputs(self) -> Iterator[Input]:
         for index, tick, status, values in self._logged():
             if index < len(self.info.sensors):
                 sensor = self.info.sensors[index]
@@ -305,6 +306,9 @@ class Connection:
 
     def interventions(self) -> Iterator[Intervention]:
         """The same for set() and silence(), in the order in which they act on each module."""
+        return WholeOrError(self._interventions())
+
+    def _interventions(self) -> Iterator[Intervention]:
         for index, tick, status, packed in self._logged():
             if index >= len(self.info.sensors):
                 module, text = self._folder.describe_intervention(index, packed)
@@ -341,26 +345,6 @@ class Connection:
         """Whether writing that file would harm the run."""
         return self._folder.owns(Path(file))
 
-    def _known(self) -> _core.Connection:
-        """The link, once the run's first word has come. After that, asking it never waits."""
-        self._follow_resume()
-        if not self._heard:
-            in_thread(self._link.await_first_word)
-            self._heard = True
-        return self._link
-
-    def _current(self) -> _core.Connection:
-        """The link, once it knows all that happened before this call."""
-        link = self._known()
-        link.catch_up()
-        return link
-
-    def _follow_resume(self) -> None:
-        if self._link.outdated():
-            self._earlier_links.append(self._link)
-            self._link = _core.Connection(self._folder)
-            self._heard = False
-
     def _logged(self) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
         reader = self._keep(lambda: _core.InputReader(self._folder))
         end = self.end()
@@ -372,11 +356,10 @@ class Connection:
 
     def _await_steps(self) -> None:
         """step() returns a moment before its ticks are saved, and nothing that is read here may miss them."""
-        if self.stepped is not None and not self._link.mid_step():
-            in_slices(self._link.wait_until_steps_saved)
+        self._links.await_steps()
 
     def _while_open(self, held: T) -> T:
-        if self._closed:
+        if self._links.closed:
             raise RunError("the connection to the run is closed")
         return held
 
@@ -387,17 +370,7 @@ class Connection:
         return reader
 
     def _values(self, selection: _core.Selection, probes: bool) -> Stream[ValueBatch]:
-        reader = self._keep(lambda: _core.ValueReader(self._folder, selection, probes))
-        return Stream(lambda timeout: ValueBatch(*parts) if (parts := reader.next(timeout)) else None)
-
-    def _flush(self) -> None:
-        deadline = time.monotonic() + _FLUSH_S
-        self._await_steps()
-        while unanswered := self._link.unanswered():
-            if time.monotonic() > deadline:
-                warnings.warn(f"closing with {unanswered} samples unanswered", RuntimeWarning, stacklevel=3)
-                return
-            time.sleep(0.001)
+        return Stream(self._keep(lambda: _core.values(self._folder, selection, probes)), ValueBatch)
 
 
 def connect(run: str | os.PathLike[str]) -> Connection:
@@ -407,20 +380,39 @@ def connect(run: str | os.PathLike[str]) -> Connection:
 
 def finish_supplied(run: Path) -> bool:
     """Lets a lock-step run save what it has been given. False if it then waits for more."""
-    own = [each for each in _open_connections if each._owner == os.getpid() and not each._closed]
-    own = [each for each in own if each.path == run.resolve()]
+    own = [each for each in open_links() if each.folder.path() == run.resolve()]
     with Connection(run) as watch:
         if not (watch.info.lockstep and watch.wait_until_running()):
             return True
-        for connection in own:
-            connection._flush()
-        end, supplied = watch.end(), watch._current().supplied()
+        steps = [tick for links in own if (tick := _flush(links)) is not None]
+        end, supplied = watch.end(), in_thread(watch._links.current().supplied)
         # A model without inputs waits for no step.
-        if not watch.info.sensors and (steps := [each.stepped for each in own if each.stepped is not None]):
+        if not watch.info.sensors and steps:
             supplied = min(supplied, max(steps))
         while supplied < end and watch.saved() < supplied and not watch.ended():
             time.sleep(0.001)
         return supplied >= end or watch.ended()
+
+
+def goes_on(run: Path) -> bool:
+    """Whether it is neither over nor halted."""
+    with Connection(run) as watch:
+        return watch._links.current().goes_on()
+
+
+def _flush(links: Links) -> int | None:
+    """Gives where its steps have got to."""
+    try:
+        links.flush()
+        return links.newest().stepped()
+    except RunError:
+        if links.is_open():
+            raise
+        return None  # another thread has closed it
+
+
+def _progress(link: _core.Connection) -> dict[str, int]:
+    return link.progress() if link.certain() else in_thread(link.progress)
 
 
 def _check_ticks(start: int, stop: int | None) -> None:
@@ -443,13 +435,3 @@ def module_names(modules: Modules) -> list[str]:
 def _selection(modules: Modules, start: int, stop: int | None, follow: bool) -> _core.Selection:
     _check_ticks(start, stop)
     return _core.Selection(module_names(modules), start, stop, follow)
-
-
-_open_connections: weakref.WeakSet[Connection] = weakref.WeakSet()
-
-
-@atexit.register
-def _close_all() -> None:
-    """Their threads must not outlive the libraries that they use."""
-    for connection in list(_open_connections):
-        connection.close(flush=False)

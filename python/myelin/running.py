@@ -2,6 +2,7 @@
 
 import atexit
 import os
+import re
 import subprocess
 import tempfile
 import time
@@ -13,7 +14,8 @@ import numpy as np
 
 from . import _core
 from ._core import InputError, RunError
-from .connection import Connection, finish_supplied
+from ._links import close_all
+from .connection import Connection, finish_supplied, goes_on
 from .model import Group, Model, model_file
 
 PROGRAM = Path(__file__).parent / "bin" / "myelin"
@@ -22,6 +24,7 @@ FilePath = str | os.PathLike[str]
 
 _BAD_INPUT = 2
 _LAST_WORDS_BYTES = 8192
+_TOLD_STATUS = re.compile(r"myelin ends with status (\d+)\n")
 
 
 class MachineOptions(TypedDict, total=False):
@@ -167,17 +170,16 @@ def replay(
 
 
 def start_resume(run: FilePath, ticks: int | None = None) -> Job:
-    """Resumes a run, and returns as soon as a connection no longer finds it ended."""
+    """Resumes a run, and returns as soon as a connection finds it going on."""
     folder = Path(run).absolute()
 
-    def goes_on() -> bool:
+    def ready() -> bool:
         try:
-            with Connection(folder) as connection:
-                return not connection.ended()
+            return goes_on(folder)
         except (InputError, RunError):
             return False  # its nodes are starting, or the command will say what is wrong
 
-    return _once(goes_on, Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]), pause=0.02)
+    return _once(ready, Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]), pause=0.02)
 
 
 def resume(run: FilePath, ticks: int | None = None) -> Path:
@@ -200,7 +202,7 @@ def fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[Fo
 
 def _command(arguments: list[str]) -> list[str]:
     """A script that is killed, or a pool's worker, runs no exit handlers, so the program watches it."""
-    return [str(PROGRAM), f"--end-with={os.getpid()}", *arguments]
+    return [str(PROGRAM), f"--end-with={os.getpid()}", "--tell-status", *arguments]
 
 
 def _to_its_end(job: Job) -> Path:
@@ -256,6 +258,12 @@ def _flags(options: Mapping[str, object]) -> list[str]:
 
 
 def _raise_for(status: int, errors: str) -> None:
+    told = _TOLD_STATUS.findall(errors)
+    errors = _TOLD_STATUS.sub("", errors)
+    # Every status reads as 0 in a process that ignores SIGCHLD.
+    if status == 0 and not told:
+        raise RunError("myelin was killed, or crashed")
+    status = status or int(told[-1])
     if status == 0:
         return
     message = ("\n" + errors).rpartition("\nmyelin: ")[2].strip() or f"myelin ended with status {status}"
@@ -268,5 +276,8 @@ _running: dict[Job, bool] = {}
 @atexit.register
 def _stop_all() -> None:
     """So that a script leaves no nodes behind."""
-    for job in list(_running):
-        job.stop()
+    try:
+        close_all()  # a stop would refuse the input that is on its way
+    finally:
+        for job in list(_running):
+            job.stop()

@@ -15,10 +15,11 @@ constexpr std::size_t kLeastCount = 2 * kGroup;
 constexpr std::uint32_t kGreatest = 1 << 24;
 constexpr int kGreatestWidth = std::bit_width(2 * kGreatest);
 
-// By its bits, so that -0 is not taken for 0.
+// By its bits, so that neither -0 nor, in a process that flushes them, a denormal is taken for 0.
 bool is_whole(float value) {
-  return std::bit_cast<std::uint32_t>(value) <= std::bit_cast<std::uint32_t>(float{kGreatest}) &&
-         value == static_cast<float>(static_cast<std::int32_t>(value));
+  const auto bits = std::bit_cast<std::uint32_t>(value);
+  return bits <= std::bit_cast<std::uint32_t>(float{kGreatest}) &&
+         bits == std::bit_cast<std::uint32_t>(static_cast<float>(static_cast<std::int32_t>(value)));
 }
 
 // The sign goes to the lowest bit.

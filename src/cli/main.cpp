@@ -45,6 +45,12 @@ void undo_inherited_state() {
   myelin::posix::raise_descriptor_limit();
 }
 
+// For a parent that ignores SIGCHLD, and so cannot wait for it.
+void tell_status_at_exit() {
+  on_exit([](int status, void*) { std::cerr << "myelin ends with status " + std::to_string(status) + "\n"; },
+          nullptr);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -57,6 +63,7 @@ int main(int argc, char** argv) {
                "myelin");
   app.set_version_flag("--version", "myelin " MYELIN_VERSION);
   app.add_option_function<pid_t>("--end-with", end_with)->group("");  // for the Python package
+  app.add_flag_callback("--tell-status", tell_status_at_exit)->trigger_on_parse()->group("");
   app.require_subcommand(0, 1);
   for (const auto add : {add_demo_command,   add_check_command,  add_run_command,    add_replay_command,
                          add_resume_command, add_fork_command,   add_stop_command,   add_status_command,

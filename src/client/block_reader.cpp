@@ -1,5 +1,7 @@
 #include "client/block_reader.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -45,6 +47,15 @@ bool BlockReader::next(BlockRow& row) {
     row.blocks.push_back(decode_record_block(cursor.piece.items[index]));
   }
   next_ = row.to;
+  return true;
+}
+
+bool BlockReader::use_next(BlockRow& row, const std::function<void()>& use) {
+  if (half_used_) throw RunError(fmt::format("this reader has failed in the ticks before {}", next_));
+  if (!next(row)) return false;
+  half_used_ = true;
+  use();
+  half_used_ = false;
   return true;
 }
 

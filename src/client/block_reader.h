@@ -23,6 +23,9 @@ class BlockReader {
   const std::vector<ModuleId>& modules() const { return modules_; }
   // Overwrites `row`. False at the end. Throws RunError.
   bool next(BlockRow& row);
+  // The same, and gives the row to `use`. If that throws, so does every later call: the rest would leave a
+  // gap.
+  bool use_next(BlockRow& row, const std::function<void()>& use);
   // Whether next() would return within that time.
   bool wait(Nanos timeout);
 
@@ -36,6 +39,7 @@ class BlockReader {
   std::vector<ModuleId> modules_;
   std::vector<Cursor> cursors_;
   Tick next_;
+  bool half_used_ = false;
 };
 
 }  // namespace myelin

@@ -33,6 +33,11 @@ class ClusterView {
 
   NodeId leader() const { return leader_; }  // kNoNode while none answers
   bool halted() const { return leader_ != kNoNode && nodes_[leader_].status->halted; }
+  // The leader has the run's clock. One that lacks it takes a moment to find that the run is halted.
+  bool clocked() const {
+    return leader_ != kNoNode && progress_.clock != 0 &&
+           nodes_[leader_].status->reading.clock == progress_.clock;
+  }
   const std::vector<NodeView>& nodes() const { return nodes_; }
   // The leader's, by node. Empty unless surveying.
   std::span<const NodeHealth> health() const;

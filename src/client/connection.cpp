@@ -5,11 +5,15 @@
 
 #include <random>
 
+#include <thread>
+
+#include "base/default_float_mode.h"
 #include "base/errors.h"
 #include "client/certain_progress.h"
 #include "client/names.h"
 #include "client/refusal_watch.h"
 #include "client/session.h"
+#include "client/standstill.h"
 #include "client/steps.h"
 #include "model/limits.h"
 #include "model/whole_ticks.h"
@@ -31,10 +35,9 @@ void log_warning(const std::string& warning) {
 
 // A value for each channel, where indices belong, would fire the first few channels and no others.
 bool is_frame(const Sensor& sensor, std::span<const float> values) {
-  constexpr std::size_t kTooManyForChance = 8;
-  if (sensor.kind != Sensor::Kind::kSpikes || values.size() != sensor.channels ||
-      values.size() < kTooManyForChance)
-    return false;
+  if (sensor.kind != Sensor::Kind::kSpikes || values.size() != sensor.channels) return false;
+  // With one or two channels, the indices of all look like a frame too.
+  if (std::ranges::adjacent_find(values, std::greater_equal()) == values.end()) return false;
   return std::ranges::max(values) <= 1 || 2 * std::ranges::count(values, 0) > std::ssize(values);
 }
 
@@ -43,7 +46,7 @@ void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span
   if (const Sensor& spec = setup.model.sensors[sensor]; is_frame(spec, values)) {
     throw InputError(
         fmt::format("sensor {} takes the indices of channels that fire, but this looks like a frame with a "
-                    "value for each",
+                    "value for each: pass ascending indices, or in Python a Boolean mask",
                     spec.name));
   }
   if (const std::string fault = fault_in_sample(setup.model, setup.model.sensors[sensor], values);
@@ -51,6 +54,7 @@ void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span
     throw InputError(fault);
   }
   if (tick < setup.options.first_tick) throw InputError(fmt::format("tick {} is before the run", tick));
+  if (tick >= kMaxTick) throw InputError(fmt::format("tick {} is past the end of any run", tick));
   const SensorMode mode = setup.options.sensor_modes[sensor];
   if (mode == SensorMode::kReplay) throw InputError("a replay takes its inputs from the input log only");
   if (mode == SensorMode::kLive && !setup.options.paced) {
@@ -79,10 +83,19 @@ std::uint64_t next_stamp() {
 
 bool Receipt::done() const { return answer_.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
 
+// The session knows how long the nodes have been silent. If it is gone, so is the promise.
+bool Receipt::await_answer(Nanos timeout) const {
+  const std::shared_ptr<Session> session = done() ? nullptr : session_.lock();
+  try {
+    return !session || session->wait([&](Client&) { return done(); }, timeout);
+  } catch (const RunError&) {
+    if (!done()) throw;
+    return true;
+  }
+}
+
 std::optional<Receipt::Outcome> Receipt::result(Nanos timeout) const {
-  constexpr Nanos kAsGoodAsForever = kNever / 2;  // a later deadline would overflow
-  const std::chrono::nanoseconds patience(std::min(timeout, kAsGoodAsForever));
-  if (answer_.wait_for(patience) != std::future_status::ready) return std::nullopt;
+  if (!await_answer(timeout)) return std::nullopt;
   *read_ = true;
   try {
     const std::optional<msg::Answer>& answer = answer_.get();
@@ -112,9 +125,46 @@ Connection::Connection(RunFolder folder)
 
 Connection::~Connection() {
   if (!session_) return;
+  try {
+    std::uncaught_exceptions() == 0 ? close() : close_now();
+  } catch (const std::exception& error) {
+    log_warning(error.what());
+  }
+  std::ranges::for_each(refusals_->take_warnings(true), log_warning);
+}
+
+void Connection::flush(const std::function<void()>& pause) {
+  session_->change([&](Client&) { steps_ ? steps_->watch_saving() : void(); });
+  Standstill standstill(setup().options);
+  std::size_t left = 0;
+  const auto waits = [&](Client& client, Nanos now) {
+    return (left > 0 || (steps_ && !steps_->saved())) && !standstill.too_long(client.cluster(), left, now);
+  };
+  for (left = unanswered(); session_->look(waits); left = unanswered()) pause();
+  if (left > 0) {
+    warn_(fmt::format("closing with {} samples unanswered, which the input log may or may not have", left));
+  }
+  session_->look([&](Client&, Nanos) {
+    if (steps_ == nullptr) return;
+    steps_->report_loss();
+    if (!steps_->answered()) throw RunError("the last steps may be lost: the input log has not answered");
+  });
+}
+
+void Connection::close() {
+  try {
+    if (!closing_->exchange(true)) flush([] { std::this_thread::sleep_for(std::chrono::milliseconds(1)); });
+  } catch (...) {
+    close_now();
+    throw;
+  }
+  close_now();
+}
+
+void Connection::close_now() {
+  *closing_ = true;
   session_->close();
   if (bulk_session_) bulk_session_->close();
-  std::ranges::for_each(refusals_->take_warnings(true), log_warning);
 }
 
 void Connection::give_last_warnings() { std::ranges::for_each(refusals_->take_warnings(true), warn_); }
@@ -144,6 +194,11 @@ bool Connection::ended() {
   return once_known(*session_, [](const ClusterView& cluster, Nanos) { return cluster.ended(); });
 }
 
+bool Connection::goes_on() {
+  return once_known(*session_,
+                    [](const ClusterView& cluster, Nanos) { return !cluster.ended() && cluster.clocked(); });
+}
+
 void Connection::catch_up() {
   const Nanos asked = session_->look([](Client&, Nanos now) { return now; });
   session_->change([](Client& client) { client.cluster().refresh_all(); });
@@ -161,11 +216,13 @@ std::optional<Nanos> Connection::time_until(Tick tick) {
 }
 
 bool Connection::wait_until_running(Nanos timeout) {
+  // It may have been resumed since.
+  if (wait_until(&ClusterView::ended, 0)) catch_up();
   bool running = false;
   const auto settled = [&](Client& client) {
     const ClusterView& cluster = client.cluster();
     running = cluster.known() && !cluster.ended() && cluster.progress().phase == Phase::kRunning &&
-              !cluster.halted() && (!setup().options.paced || cluster.time(0));
+              cluster.clocked() && (!setup().options.paced || cluster.time(0));
     return running || cluster.ended();
   };
   session_->wait(settled, timeout);
@@ -173,6 +230,7 @@ bool Connection::wait_until_running(Nanos timeout) {
 }
 
 Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float> values) {
+  const DefaultFloatMode mode;
   const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
   check_sample(setup(), index, tick, values);
   give_warnings();
@@ -185,6 +243,7 @@ Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::ve
 }
 
 Receipt Connection::intervene(Tick tick, Intervention intervention) {
+  const DefaultFloatMode mode;
   if (const std::string fault = fault_in(intervention, setup().model); !fault.empty())
     throw InputError(fault);
   snap_times(intervention.values);
@@ -214,8 +273,9 @@ Receipt Connection::offer(std::uint32_t index, Sample sample, Route route) {
     single.empty() ? refusals->note(name, answer) : refusals->note_single(single, answer, read);
     promise->set_value(answer);
   };
-  Session& session = is_bulky(setup(), sensor) ? *bulk_session_ : *session_;
-  session.change([&](Client& client) {
+  const std::shared_ptr<Session>& session = is_bulky(setup(), sensor) ? bulk_session_ : session_;
+  receipt.session_ = session;
+  session->change([&](Client& client) {
     route == Route::kInTurn ? steps(client).offer(index, std::move(sample), keep)
                             : client.sensor(index).offer({std::move(sample)}, keep);
   });
@@ -244,7 +304,9 @@ Steps& Connection::steps(Client& client) {
 }
 
 void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
-                            const std::vector<std::string>& elsewhere, bool confirm) {
+                            const std::vector<std::string>& elsewhere, bool confirm,
+                            std::optional<Tick> again_from) {
+  const DefaultFloatMode mode;
   if (!setup().options.lockstep)
     throw InputError("only a run that was started with pace=\"lockstep\" or --pace lockstep takes steps");
   if (ticks < 1 || ticks > kMaxTick)
@@ -274,11 +336,16 @@ void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
   }
   for (const std::string& name : elsewhere) supplies[index_of(name)].elsewhere = true;
   give_warnings();
-  session_->change([&](Client& client) { steps(client).begin(ticks, std::move(supplies), confirm); });
+  session_->change(
+      [&](Client& client) { steps(client).begin(ticks, std::move(supplies), confirm, again_from); });
 }
 
 bool Connection::mid_step() {
   return session_->look([&](Client&, Nanos) { return steps_ != nullptr && steps_->under_way(); });
+}
+
+std::optional<Tick> Connection::cut_short_from() {
+  return session_->look([&](Client&, Nanos) { return steps_ ? steps_->cut_short_from() : std::nullopt; });
 }
 
 std::optional<NamedValues> Connection::finish_step(Nanos timeout) {
@@ -295,7 +362,7 @@ std::optional<Tick> Connection::stepped() {
 }
 
 bool Connection::wait_until_steps_saved(Nanos timeout) {
-  if (!stepped()) return true;
+  if (session_->look([&](Client&, Nanos) { return steps_ == nullptr; })) return true;
   session_->change([&](Client&) { steps_->watch_saving(); });
   if (!session_->wait([&](Client&) { return steps_->saved(); }, timeout)) return false;
   session_->look([&](Client&, Nanos) { steps_->report_loss(); });
@@ -312,21 +379,21 @@ ActuatorReader Connection::actuator(const std::string& name, Tick from) {
 
 void Connection::on_actuator(const std::string& name, std::function<void(const ActuatorValue&)> handle,
                              Tick from) {
-  session_->after_events(
-      [stream = actuator(name, from).stream_, handle = std::move(handle)](Client&, Nanos now) {
-        const bool any = stream->ready();
-        while (const auto value = stream->take()) handle(*value);
-        return any ? now : kNever;
-      });
+  session_->after_events([stream = actuator(name, from).stream_, handle = std::move(handle),
+                          closing = closing_](Client&, Nanos now) {
+    if (*closing) return kNever;
+    const bool any = stream->ready();
+    while (const auto value = stream->take()) handle(*value);
+    return any ? now : kNever;
+  });
 }
 
 void Connection::on_tick(Tick from, std::function<bool(Tick)> handle) {
   session_->after_events(
-      [tick = from, clock = progress().clock, handle = std::move(handle)](Client& client, Nanos now) mutable {
+      [tick = from, handle = std::move(handle), closing = closing_](Client& client, Nanos now) mutable {
         const Progress& progress = client.cluster().progress();
         const std::optional<Nanos> time = client.cluster().time(now);
-        if (clock == 0) clock = progress.clock;
-        if (!time || progress.clock != clock || tick >= progress.end) return kNever;
+        if (*closing || !time || tick >= progress.end) return kNever;
         if (*time < progress.start_of(tick)) return now + progress.start_of(tick) - *time;
         // After a stall the ticks that are due go together, or it would take long to be on time again.
         constexpr Tick kMostAtOnce = 256;

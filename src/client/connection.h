@@ -20,13 +20,16 @@ class Receipt {
   enum class Outcome : std::uint8_t { kAccepted, kLate };
 
   // Nothing if the time runs out. Throws InputError for a sample that the run refuses, and RunError if the
-  // run ended or the connection closed before an answer came.
+  // outcome is unknown: the run ended, the connection closed, or no node answers.
   std::optional<Outcome> result(Nanos timeout = kNever) const;
   bool done() const;
 
  private:
   friend class Connection;
+  bool await_answer(Nanos timeout) const;
+
   std::shared_future<std::optional<msg::Answer>> answer_;
+  std::weak_ptr<Session> session_;
   std::shared_ptr<std::atomic<bool>> read_ = std::make_shared<std::atomic<bool>>();
 };
 
@@ -50,8 +53,17 @@ class Connection {
   // Returns at once: the nodes need not be listening yet.
   explicit Connection(RunFolder folder);
   Connection(Connection&&) = default;
-  // Whatever still waits on the connection throws RunError.
+  // Closes, with a flush unless an exception is on its way. It writes to standard error what that throws.
   ~Connection();
+
+  // Waits for the answers to all input so far, and until the steps are saved, for as long as the run gets on
+  // with them. Then it warns of the rest. Throws RunError if a step lost a sample, or may have.
+  // `pause` passes a moment, and may throw.
+  void flush(const std::function<void()>& pause);
+  // The same, with no handler called any more, and then close_now().
+  void close();
+  // Whatever still waits on the connection throws RunError.
+  void close_now();
 
   const RunFolder& folder() const { return folder_; }
   const Setup& setup() const { return *folder_.setup(); }
@@ -68,6 +80,8 @@ class Connection {
   // paced and running.
   std::optional<Nanos> time_until(Tick tick);
   bool ended();
+  // It is being prepared or is running, and is not halted.
+  bool goes_on();
   // Those answer from the run's latest word, which may be 25 ms old. This waits for a new one, if one comes.
   void catch_up();
   // The run was at rest on its disks, and has been started again since. That takes a new connection.
@@ -86,7 +100,8 @@ class Connection {
   // read, the next call that supplies input says so on standard error, or else the destructor. `warn` takes
   // that over from those calls, and must be given before the first.
   void on_warning(std::function<void(const std::string&)> warn) { warn_ = std::move(warn); }
-  // Gives it now what the destructor would say.
+  // Gives it now what the next such call, or the destructor, would say.
+  void give_warnings();
   void give_last_warnings();
 
   // In lock-step: supplies the next `ticks`, with the same `samples` in each or a `series` of one or none for
@@ -98,11 +113,16 @@ class Connection {
     begin_step(ticks, std::move(samples), std::move(series), elsewhere, confirm);
     return *finish_step();
   }
-  // The same in two halves. The second gives nothing if the time runs out, and may then be called again.
+  // The same in two halves. The second gives nothing if the time runs out, and may be called again while
+  // mid_step() holds, also after RunError. `again_from` repeats a step from its cut_short_from(), after a
+  // resume: the input log takes what it lacks of it.
   void begin_step(Tick ticks, NamedValues samples, NamedSeries series = {},
-                  const std::vector<std::string>& elsewhere = {}, bool confirm = true);
+                  const std::vector<std::string>& elsewhere = {}, bool confirm = true,
+                  std::optional<Tick> again_from = {});
   std::optional<NamedValues> finish_step(Nanos timeout = kNever);
   bool mid_step();
+  // Where the last step began, if the run ended in it.
+  std::optional<Tick> cut_short_from();
   // Where this connection's steps have got to, if it has taken any.
   std::optional<Tick> stepped();
   // Until their ticks are saved and published, or the run has ended. False if the time runs out.
@@ -114,8 +134,8 @@ class Connection {
   // It may send and ask for the time, but must not wait. What it throws ends the connection.
   void on_actuator(const std::string& name, std::function<void(const ActuatorValue&)> handle,
                    Tick from = msg::kFromNow);
-  // Calls `handle` on that thread too, as each tick of a paced run begins, until the run ends or gets a new
-  // clock. If it returns false, it gets the same tick again a little later.
+  // Calls `handle` on that thread too, as each tick of a paced run begins, until the run ends: each tick
+  // once, also if a restart sets the clock back. If it returns false, it gets the same tick a little later.
   void on_tick(Tick from, std::function<bool(Tick)> handle);
 
   // For those who start, watch and stop runs. `action` has the client to itself, and a poll follows it.
@@ -130,7 +150,6 @@ class Connection {
   enum class Route : std::uint8_t { kDirect, kInTurn };  // with this connection's steps
   Receipt offer(std::uint32_t sensor, Sample sample, Route route);
   Steps& steps(Client& client);
-  void give_warnings();
 
   RunFolder folder_;
   std::shared_ptr<Session> session_;
@@ -138,6 +157,7 @@ class Connection {
   std::shared_ptr<RefusalWatch> refusals_;
   Steps* steps_ = nullptr;  // belongs to the session, and ends with its client
   std::function<void(const std::string&)> warn_;
+  std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>();
 };
 
 // Throws InputError if `run` is not a run's folder.

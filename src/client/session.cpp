@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/default_float_mode.h"
 #include "base/errors.h"
 #include "client/disk_host.h"
 #include "client/key_file.h"
@@ -52,6 +53,7 @@ void Session::pick_host() {
   std::unique_ptr<PosixHost> host;
   const StoredDisks* stored = nullptr;
   if (nodes_are_gone()) {
+    on_disks_ = true;
     auto disks = std::make_unique<DiskHost>(folder_);
     stored = &disks->stored();
     host = std::move(disks);
@@ -69,6 +71,7 @@ void Session::pick_host() {
 }
 
 void Session::serve() {
+  const DefaultFloatMode mode;
   std::exception_ptr failure = std::make_exception_ptr(RunError("the connection to the run is closed"));
   try {
     for (;;) {
@@ -190,9 +193,7 @@ void Session::after_events(Hook hook) {
 
 // Each start of a local run has new ports.
 bool Session::outdated() {
-  return look([&](Client& client, Nanos) {
-    return client.cluster().stored() && folder_.as_it_is_now().addresses() != addresses_;
-  });
+  return look([&](Client&, Nanos) { return on_disks_ && folder_.as_it_is_now().addresses() != addresses_; });
 }
 
 std::string Session::connection_error(NodeId node) {

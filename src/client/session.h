@@ -1,6 +1,7 @@
 // Drives a Client on a thread of its own: over sockets while nodes run, and over their disks after that.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -80,6 +81,7 @@ class Session final : Actor {
   std::exception_ptr failure_;
   bool closing_ = false;
   bool woken_ = false;
+  std::atomic<bool> on_disks_ = false;  // already while they are being opened
   Nanos next_check_ = 0;
   Nanos contact_ = kNever;
   Nanos silence_ = 0;

@@ -8,14 +8,12 @@ SpikeReader::SpikeReader(const RunFolder& folder, const Selection& selection)
       blocks_(folder, parts_of(setup_->model, modules_), selection),
       rasters_(blocks_.modules().size()) {}
 
-bool SpikeReader::decode_next() {
-  if (!blocks_.next(row_)) return false;
+void SpikeReader::decode_row() {
   for (std::size_t index = 0; index < rasters_.size(); ++index) {
     const NeuronId width = setup_->model.module_of(blocks_.modules()[index]).size();
     decode_spikes(row_.blocks[index].spikes, row_.first(), row_.first() + kBlockTicks, width,
                   rasters_[index]);
   }
-  return true;
 }
 
 std::span<const NeuronId> SpikeReader::joined(std::span<const Raster> parts, Tick tick) {

@@ -31,22 +31,23 @@ class SpikeReader {
   // up to the end of a block.
   template <class Visit>
   bool visit_next(Visit&& visit) {
-    if (!decode_next()) return false;
-    for (Tick tick = row_.from; tick < row_.to; ++tick) {
-      std::span<const Raster> rest = rasters_;
-      for (const ModuleId module : modules_) {
-        const std::size_t parts = parts_of(setup_->model, module).size();
-        visit(tick, module, joined(rest.first(parts), tick));
-        rest = rest.subspan(parts);
+    return blocks_.use_next(row_, [&] {
+      decode_row();
+      for (Tick tick = row_.from; tick < row_.to; ++tick) {
+        std::span<const Raster> rest = rasters_;
+        for (const ModuleId module : modules_) {
+          const std::size_t parts = parts_of(setup_->model, module).size();
+          visit(tick, module, joined(rest.first(parts), tick));
+          rest = rest.subspan(parts);
+        }
       }
-    }
-    return true;
+    });
   }
   // Whether either would return within that time.
   bool wait(Nanos timeout) { return blocks_.wait(timeout); }
 
  private:
-  bool decode_next();
+  void decode_row();
   std::span<const NeuronId> joined(std::span<const Raster> parts, Tick tick);
 
   std::shared_ptr<const Setup> setup_;

@@ -16,6 +16,8 @@ constexpr std::size_t kMostValuesUnderWay = 1 << 21;
 static_assert(kMostTicksUnderWay < msg::kMaxTicksAhead / 2);
 // For the input log's answers.
 constexpr Nanos kUsualWait = 6 * kMillisecond;
+// For word of a resume, from nodes that may have been shut down since the run ended.
+constexpr Nanos kWaitAfterEnd = 5 * kSecond;
 
 // The input log seals interventions along with the sensors, if there are any.
 bool is_awaited(const Setup& setup, std::uint32_t sensor) {
@@ -32,6 +34,10 @@ bool is_in_doubt(const std::optional<msg::Answer>& answer) {
 }
 
 bool has_samples(const Steps::Supply& supply) { return supply.same || !supply.each.empty(); }
+
+bool has_sample(const Steps::Supply& supply, Tick offset) {
+  return supply.same || (!supply.each.empty() && supply.each[offset]);
+}
 
 // Empty if there is none.
 std::string loss_of(const Sensor& sensor, Tick tick, const std::optional<msg::Answer>& answer) {
@@ -69,63 +75,89 @@ void Steps::offer(std::uint32_t sensor, Sample sample, SensorSender::Done done) 
 }
 
 std::size_t Steps::held_back() const {
-  std::size_t count = calls_.size() - (queued_ticks_ > 0 ? 1 : 0);
+  std::size_t count = calls_.size() + (stage_ == Stage::kRunning && offered_ < end_ ? 1 : 0);
   for (const Input& input : inputs_) count += input.early.size();
   return count;
 }
 
-void Steps::begin(Tick ticks, std::vector<Supply> supplies, bool confirm) {
-  if (under_way_) throw InputError("the last step has not ended");
+void Steps::begin(Tick ticks, std::vector<Supply> supplies, bool confirm, std::optional<Tick> again_from) {
+  if (under_way() && stage_ != Stage::kOwed) throw InputError("the last step has not ended");
+  stage_ = Stage::kNone;
   report_loss();
-  under_way_ = true;
+  stage_ = Stage::kQueued;
   confirm_ = confirm;
   waiting_since_.reset();
   queued_ticks_ = ticks;
-  calls_.emplace_back(Step{ticks, std::move(supplies)});
+  calls_.emplace_back(Step{ticks, std::move(supplies), again_from});
 }
 
 // Only the leader answers offers, so its word has every sample that any connection has a receipt for.
-bool Steps::view_is_current(Nanos now) {
+bool Steps::view_is_current(std::optional<Nanos>& asked, Nanos now) {
   ClusterView& cluster = client_.cluster();
-  if (!asked_) {
-    asked_ = now;
+  if (!asked) {
+    asked = now;
     cluster.refresh_all();
     has_news_ = true;
   }
-  const bool led =
-      cluster.certain() && cluster.leader() != kNoNode && !cluster.halted() && cluster.progress().clock != 0;
-  return cluster.stored() || ((led || cluster.ended()) && cluster.current_as_of(*asked_));
+  const bool led = cluster.certain() && cluster.clocked();
+  const bool current = cluster.stored() || ((led || cluster.ended()) && cluster.current_as_of(*asked)) ||
+                       (cluster.ended() && now > *asked + kWaitAfterEnd);
+  if (current) asked.reset();
+  return current;
 }
 
 void Steps::start_at(Tick tick) {
   placed_ = true;
   begin_ = offered_ = end_ = tick;
-  unconfirmed_end_ = 0;
+  skipped_from_.reset();
   actuators_.clear();
   inputs_.resize(setup_.model.sensors.size());
   for (std::uint32_t sensor = 0; Input & input : inputs_) {
-    input.sealed = std::max(tick, client_.cluster().progress().sealed[sensor++]);
+    input.found = input.sealed = std::max(tick, client_.cluster().progress().sealed[sensor++]);
     input.supplied = std::max(input.supplied, input.sealed);
     input.later.erase(input.later.begin(), input.later.lower_bound(input.supplied));
     input.add(input.supplied - 1);
   }
 }
 
+// A stop refuses what was under way, so from then on the log alone says what is supplied.
+void Steps::leave_place() {
+  for (Input& input : inputs_) {
+    input = {.early = std::move(input.early)};
+    input.sent = !input.early.empty();
+    for (const auto& [tick, call] : input.early) input.add(tick);
+  }
+  placed_ = leaves_place_ = false;
+  begin_ = offered_ = end_ = 0;
+  in_doubt_ = kNoEnd;
+  stepped_.reset();
+  actuators_.clear();
+}
+
+// The end that this connection knows may have been moved by a resume.
+bool Steps::needs_current_view(const Step* step) const {
+  const ClusterView& cluster = client_.cluster();
+  if (!placed_ || asked_ || (cluster.ended() && calls_asked_for_ == 0)) return true;
+  return step != nullptr && (step->ticks > cluster.progress().end - end_ ||
+                             (confirm_ && std::ranges::any_of(step->supplies, has_samples)));
+}
+
 bool Steps::take_next_call(Nanos now) {
   if (calls_.empty()) return false;
   Step* step = std::get_if<Step>(&calls_.front());
   Offer* offer = std::get_if<Offer>(&calls_.front());
-  if (!placed_ || (step != nullptr && confirm_ && std::ranges::any_of(step->supplies, has_samples))) {
-    if (!view_is_current(now)) return false;
-    asked_.reset();
+  if (needs_current_view(step)) {
+    if (!asked_) calls_asked_for_ = calls_.size();
+    if (!view_is_current(asked_, now)) return false;
   }
   if (!placed_) start_at(first_open_tick(setup_, client_.cluster()));
   // Nothing overtakes a step.
   if (offer != nullptr && !supplied() && !inputs_[offer->sensor].supply.elsewhere &&
-      ((under_way_ && queued_ticks_ == 0) || offer->offer.sample.tick < unconfirmed_end_))
+      (stage_ == Stage::kRunning || offer->offer.sample.tick < std::min(unconfirmed_end_, end_)))
     return false;
   step != nullptr ? admit(std::move(*step)) : accept(std::move(*offer));
   calls_.pop_front();
+  if (calls_asked_for_ > 0) --calls_asked_for_;
   return true;
 }
 
@@ -139,48 +171,83 @@ void Steps::accept(Offer call) {
     if (closed || tick < end_) call.offer.kind = Kind::kLate;
   } else if (tick < client_.cluster().progress().end) {
     inputs_[call.sensor].add(tick);
+    inputs_[call.sensor].sent = true;
     inputs_[call.sensor].early.emplace(tick, std::move(call));
     return;
   }
   send(std::move(call));
 }
 
-std::string Steps::refusal_of(const Step& step) const {
+// If not, the refusal says why.
+bool Steps::may_take(const Step& step) {
   const Progress& progress = client_.cluster().progress();
-  if (step.ticks > progress.end - end_) {
-    return fmt::format("a step of {} ticks from tick {} passes the run's end, at tick {}", step.ticks, end_,
-                       progress.end);
+  const Tick from = step.again_from.value_or(end_);
+  if (step.ticks > progress.end - from) {
+    refusal_ = fmt::format("a step of {} ticks from tick {} passes the run's end, at tick {}", step.ticks,
+                           from, progress.end);
+    return false;
   }
+  // The log takes the same samples again, and tells if it has others.
+  if (step.again_from) return true;
   for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor) {
     const Supply& supply = step.supplies[sensor];
     for (Tick tick = end_; has_samples(supply) && tick < end_ + step.ticks; ++tick) {
       const bool taken = inputs_[sensor].has(tick) || tick < progress.sealed[sensor];
-      if (!taken || (!supply.same && !supply.each[tick - end_])) continue;
-      return fmt::format("tick {} of sensor {} has already been supplied, by send() or by another connection",
-                         tick, setup_.model.sensors[sensor].name);
+      if (!taken || !has_sample(supply, tick - end_)) continue;
+      refusal_ =
+          fmt::format("tick {} of sensor {} has already been supplied, by send() or by another connection",
+                      tick, setup_.model.sensors[sensor].name);
+      move_past_others(step, sensor, tick);
+      return false;
     }
   }
-  return {};
+  return true;
+}
+
+// Its own samples never move a connection on, since it may yet step through their ticks.
+void Steps::move_past_others(const Step& step, std::uint32_t sensor, Tick tick) {
+  const std::vector<Tick>& sealed = client_.cluster().progress().sealed;
+  const Tick open = first_open_tick(setup_, client_.cluster());
+  bool overtaken = false;
+  Tick free = std::max(open, end_);
+  for (std::uint32_t each = 0; each < inputs_.size(); ++each) {
+    overtaken = overtaken || (open > end_ && is_awaited(setup_, each) && !inputs_[each].has(end_));
+    if (has_samples(step.supplies[each]) && !inputs_[each].sent) free = std::max(free, sealed[each]);
+  }
+  // A step that was cut short leaves some sensors further on than others, and the log may still be at it.
+  const bool left_over = !inputs_[sensor].sent && (tick < inputs_[sensor].found || stepped_ != end_);
+  if (overtaken || left_over) {
+    const Tick from = std::max(overtaken ? open : 0, skipped_from_.value_or(end_));
+    start_at(from);
+    skipped_from_ = from;
+    begin_ = offered_ = end_ = free;
+    refusal_ += fmt::format(": the next step begins at tick {}", free);
+  } else if (tick < sealed[sensor]) {
+    refusal_ += fmt::format(": its first open tick is {}", sealed[sensor]);
+  }
 }
 
 void Steps::admit(Step step) {
   queued_ticks_ = 0;
-  refusal_ = refusal_of(step);
-  if (!refusal_.empty()) {
-    // Its own samples never move a connection on, since it may yet step through their ticks.
-    const Tick open = first_open_tick(setup_, client_.cluster());
-    bool overtaken = false;
-    for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor)
-      overtaken = overtaken || (is_awaited(setup_, sensor) && !inputs_[sensor].has(end_));
-    if (!overtaken || open <= end_ || step.ticks > client_.cluster().progress().end - end_) return;
-    refusal_ += fmt::format(": the next step begins at tick {}", open);
-    return start_at(open);
+  const Tick again_from = step.again_from.value_or(0);
+  // Earlier steps were lost too, or another connection has gone on.
+  if (!client_.cluster().ended() && (end_ < again_from || end_ > again_from + step.ticks))
+    step.again_from.reset();
+  stage_ = may_take(step) ? Stage::kRunning : Stage::kOver;
+  if (stage_ == Stage::kOver) return;
+  again_ = step.again_from.has_value();
+  if (again_) {
+    offered_ = end_ = again_from;
+    actuators_.clear();
   }
   if (actuators_.empty()) {
     newest_.assign(setup_.model.actuators.size(), {.tick = end_ - 1});
     for (std::uint32_t actuator = 0; actuator < newest_.size(); ++actuator)
       actuators_.push_back(client_.actuator(actuator, end_));
   }
+  ++admitted_;
+  cut_short_from_.reset();
+  offered_ = std::min(offered_, std::exchange(skipped_from_, std::nullopt).value_or(offered_));
   begin_ = std::exchange(end_, end_ + step.ticks);
   stepped_ = end_;
   if (!confirm_) unconfirmed_end_ = end_;
@@ -199,7 +266,13 @@ void Steps::send(Offer call) {
                          done = std::move(call.done)](const std::optional<msg::Answer>& answer) {
     const Tick tick = *place;
     unanswered_.erase(place);
-    if (seals && is_logged(answer)) inputs_[sensor].sealed = std::max(inputs_[sensor].sealed, tick + 1);
+    Input& input = inputs_[sensor];
+    if (seals && is_logged(answer)) {
+      input.sealed = std::max(input.sealed, tick + 1);
+    } else if (seals && input.has(tick)) {
+      input.refused = std::max(input.refused, tick);
+      asked_for_holes_.reset();
+    }
     if (is_in_doubt(answer) && tick >= begin_) in_doubt_ = std::min(in_doubt_, tick);
     done(answer);
   };
@@ -209,11 +282,10 @@ void Steps::send(Offer call) {
 
 msg::Offer Steps::next_offer(std::uint32_t sensor) {
   Supply& supply = inputs_[sensor].supply;
-  if (supply.same && setup_.model.sensors[sensor].holds() && offered_ > begin_)
-    return {{offered_}, Kind::kRepeat, true};
-  if (supply.same) return {{offered_, *supply.same}, Kind::kSample, true};
-  if (supply.each.empty() || !supply.each[offered_ - begin_]) return {{offered_}, Kind::kNothing};
-  return {{offered_, std::move(*supply.each[offered_ - begin_])}, Kind::kSample, true};
+  if (offered_ < begin_ || !has_sample(supply, offered_ - begin_)) return {{offered_}, Kind::kNothing};
+  if (!supply.same) return {{offered_, std::move(*supply.each[offered_ - begin_])}, Kind::kSample, true};
+  if (setup_.model.sensors[sensor].holds() && offered_ > begin_) return {{offered_}, Kind::kRepeat, true};
+  return {{offered_, *supply.same}, Kind::kSample, true};
 }
 
 bool Steps::has_room() const {
@@ -235,16 +307,19 @@ void Steps::offer_more() {
       send(std::move(input.early.extract(input.early.begin()).mapped()));
   }
   if (inputs_.empty()) offered_ = end_;
-  for (; offered_ < end_ && has_room(); ++offered_) {
+  for (; offered_ < end_ && has_room() && !ends_early(); ++offered_) {
     for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor) {
       Input& input = inputs_[sensor];
-      if (!is_awaited(setup_, sensor) || input.supply.elsewhere || input.has(offered_)) continue;
+      if (!is_awaited(setup_, sensor) || input.supply.elsewhere) continue;
+      if (input.has(offered_) &&
+          !(again_ && offered_ >= begin_ && has_sample(input.supply, offered_ - begin_)))
+        continue;
       msg::Offer offer = next_offer(sensor);
       const std::size_t values = offer.sample.values.size();
-      const auto answered = [this, sensor, values,
+      const auto answered = [this, sensor, values, step = admitted_,
                              tick = offered_](const std::optional<msg::Answer>& answer) {
         values_under_way_ -= values;
-        if (loss_.empty()) loss_ = loss_of(setup_.model.sensors[sensor], tick, answer);
+        losses_.note(step, loss_of(setup_.model.sensors[sensor], tick, answer));
       };
       values_under_way_ += values;
       input.add(offered_);
@@ -264,7 +339,8 @@ void Steps::collect() {
 
 // A take-over takes a few milliseconds, and nobody tells a client of it. Long waits ask less and less often.
 Nanos Steps::watch_leader(Nanos now) {
-  if (!under_way_ || client_.cluster().ended() || (queued_ticks_ == 0 && supplied())) {
+  if (client_.cluster().ended() ||
+      !(stage_ == Stage::kQueued || (stage_ == Stage::kRunning && !supplied()))) {
     waiting_since_.reset();
     return kNever;
   }
@@ -279,38 +355,77 @@ Nanos Steps::watch_leader(Nanos now) {
   return next_look_;
 }
 
-Nanos Steps::advance(Nanos now) {
-  const bool ended = client_.cluster().ended();
-  // A stop refuses what was under way, so after a resume the log alone says what is supplied.
-  if (std::exchange(seen_ended_, ended) && !ended) {
-    for (Input& input : inputs_) input = {.early = std::move(input.early)};
-    if ((under_way_ && queued_ticks_ == 0) || first_open_tick(setup_, client_.cluster()) < unconfirmed_end_)
-      loss_ = "the run was stopped during the step";
-    placed_ = false;
-    stepped_.reset();
-    in_doubt_ = kNoEnd;
-    offered_ = end_;
+// The run was resumed, or has refused a tick that it still waits for, as in a stop that went unseen.
+bool Steps::lost_place(Nanos now) {
+  const ClusterView& cluster = client_.cluster();
+  if (std::exchange(seen_ended_, cluster.ended()) != cluster.ended()) return !cluster.ended();
+  const auto refused = [](const Input& input) { return input.refused >= input.sealed; };
+  if (cluster.ended() || std::ranges::none_of(inputs_, refused) || !view_is_current(asked_for_holes_, now))
+    return false;
+  for (std::uint32_t sensor = 0; Input & input : inputs_)
+    input.sealed = std::max(input.sealed, cluster.progress().sealed[sensor++]);
+  return std::ranges::any_of(inputs_, refused);
+}
+
+void Steps::cut_short(std::string failure) {
+  failure_ = std::move(failure);
+  cut_short_from_ = begin_;
+  stage_ = Stage::kOver;
+  leave_place();
+}
+
+void Steps::conclude() {
+  const Progress& progress = client_.cluster().progress();
+  const bool whole = !losses_.has(admitted_) && in_doubt_ >= end_;
+  if (complete() && (whole || !client_.cluster().ended())) {
+    stage_ = Stage::kOver;
+    if (in_doubt_ >= end_) return;
+    losses_.note(admitted_,
+                 fmt::format("the input log may lack what was sent for tick {}: it has not answered",
+                             std::exchange(in_doubt_, kNoEnd)));
+  } else if ((ends_early() || complete()) && answered_before(end_)) {
+    // Not before its answers, or its offers could go on to a resumed run.
+    const std::string ending =
+        ends_early() ? "before the step did" : "and may lack some of the step's samples";
+    cut_short(progress.failure.empty() ? fmt::format("the run ended at tick {}, {}", progress.saved, ending)
+                                       : progress.failure);
   }
+}
+
+Nanos Steps::advance(Nanos now) {
+  if (lost_place(now)) {
+    leaves_place_ = true;
+    if (stage_ == Stage::kRunning && !(supplied() && sealed()))
+      cut_short("the run was stopped during the step");
+  }
+  if (leaves_place_ && stage_ != Stage::kRunning) leave_place();
   do {
     offer_more();
   } while (take_next_call(now));
   collect();
+  if (stage_ == Stage::kRunning) {
+    conclude();
+    has_news_ = has_news_ || (stage_ == Stage::kOver && (leaves_place_ || !calls_.empty()));
+  }
   const Nanos next_look = watch_leader(now);
   return std::exchange(has_news_, false) ? now : next_look;
 }
 
 void Steps::watch_saving() {
-  if (!last_tick_ && !saved())
+  if (!last_tick_ && saved_ < stepped_.value_or(0) && !client_.cluster().ended())
     last_tick_ = client_.read({.from = *stepped_ - 1, .to = *stepped_, .ahead = true});
 }
 
 bool Steps::saved() const {
-  if (!under_way_ && !answered_before(unconfirmed_end_)) return false;
-  return saved_ >= stepped_.value_or(0) || client_.cluster().ended();
+  return answered() && (saved_ >= std::min(taken_end_, stepped_.value_or(0)) || client_.cluster().ended());
 }
 
 void Steps::report_loss() {
-  if (!under_way_ && unconfirmed_end_ > 0 && !loss_.empty()) throw RunError(std::exchange(loss_, {}));
+  if (const std::string loss = losses_.take(taken_); !loss.empty()) throw RunError(loss);
+}
+
+bool Steps::ends_early() const {
+  return client_.cluster().ended() && client_.cluster().progress().saved < end_;
 }
 
 bool Steps::answered_before(Tick tick) const { return unanswered_.empty() || *unanswered_.begin() >= tick; }
@@ -337,26 +452,21 @@ bool Steps::complete() const {
          (actuators_.empty() ? saved_ >= end_ : std::ranges::all_of(newest_, at_end));
 }
 
-bool Steps::ready() const {
-  const ClusterView& cluster = client_.cluster();
-  return queued_ticks_ == 0 && (!refusal_.empty() || !placed_ || complete() ||
-                                (cluster.ended() && cluster.progress().saved < end_));
-}
-
 Steps::Values Steps::take() {
-  under_way_ = false;
-  if (!refusal_.empty()) throw InputError(std::exchange(refusal_, {}));
-  const std::string loss = std::exchange(loss_, {});
-  if (placed_ && !complete()) {
-    const Progress& progress = client_.cluster().progress();
-    throw RunError(progress.failure.empty()
-                       ? fmt::format("the run ended at tick {}, before the step did", progress.saved)
-                       : progress.failure);
-  }
-  if (!loss.empty()) throw RunError(loss);
-  if (in_doubt_ < end_) {
-    throw RunError(fmt::format("the input log may lack what was sent for tick {}: it has not answered",
-                               std::exchange(in_doubt_, kNoEnd)));
+  if (std::exchange(stage_, Stage::kNone) == Stage::kOver) {
+    if (!refusal_.empty()) throw InputError(std::exchange(refusal_, {}));
+    taken_ = admitted_;
+    if (!failure_.empty()) {
+      const std::string earlier = losses_.take(taken_ - 1);
+      losses_.waive(taken_);
+      throw RunError(std::exchange(failure_, {}) + (earlier.empty() ? "" : "; before it, " + earlier));
+    }
+    taken_end_ = stepped_.value_or(0);
+    if (losses_.has(taken_)) report_loss();
+    if (const std::string earlier = losses_.take(taken_); !earlier.empty()) {
+      stage_ = Stage::kOwed;
+      throw RunError("this step is supplied, but before it " + earlier);
+    }
   }
   Values values;
   for (const ActuatorValue& value : newest_) values.push_back(value.values);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "client/step_losses.h"
 
 namespace myelin {
 
@@ -30,27 +31,34 @@ class Steps {
 
   // A sample or an intervention.
   void offer(std::uint32_t sensor, Sample sample, SensorSender::Done done);
-  // Of those, the ones that the client has not been given yet.
+  // The calls that the client has not been given yet.
   std::size_t held_back() const;
 
   // By sensor. Throws InputError unless the last has been taken. Without `confirm`, it asks the input log
-  // nothing first, and is ready before its samples are answered.
-  void begin(Tick ticks, std::vector<Supply> supplies, bool confirm);
-  bool under_way() const { return under_way_; }
+  // nothing first, and is ready before its samples are answered. `again_from` is an earlier cut_short_from().
+  void begin(Tick ticks, std::vector<Supply> supplies, bool confirm, std::optional<Tick> again_from);
+  // Its values have not been taken.
+  bool under_way() const { return stage_ != Stage::kNone; }
   // Returns when the client next needs a poll, and this a call.
   Nanos advance(Nanos now);
-  bool ready() const;
-  // Once ready. Throws InputError if the step was refused, which changes nothing, and RunError if it failed.
+  bool ready() const { return stage_ == Stage::kOver || stage_ == Stage::kOwed; }
+  // Once ready. Throws InputError if the step was refused, which supplies nothing, and RunError if it failed.
+  // If only an earlier one did, the next call gives the values.
   Values take();
+  // Where the last step began, if the run ended in it.
+  std::optional<Tick> cut_short_from() const { return cut_short_from_; }
 
-  // Asks until the steps' ticks are saved, or the run has ended.
+  // Asks until the ticks of the steps that have been taken are saved, or the run has ended.
   void watch_saving();
   bool saved() const;
-  // Throws RunError, once, if a step that has been taken lost a sample.
+  // Whether the input log has answered for those steps.
+  bool answered() const { return answered_before(std::min(unconfirmed_end_, taken_end_)); }
+  // Throws RunError, once, if one of them lost a sample.
   void report_loss();
   Tick seen_saved() const { return saved_; }
 
  private:
+  enum class Stage : std::uint8_t { kNone, kQueued, kRunning, kOver, kOwed };  // of the last step
   struct Offer {
     std::uint32_t sensor;
     msg::Offer offer;
@@ -59,23 +67,30 @@ class Steps {
   struct Step {
     Tick ticks = 0;
     std::vector<Supply> supplies;
+    std::optional<Tick> again_from;
   };
   struct Input {
     Tick sealed = 0;
     Tick supplied = 0;                 // up to here, by this connection or before it came
     std::set<Tick> later;              // and these
     std::multimap<Tick, Offer> early;  // too far ahead for the input log to hold
+    Tick found = 0;                    // where the log was when this connection took its place
+    bool sent = false;                 // since then, by this connection and not in a step
+    Tick refused = -1;                 // the last that may therefore be open again
     Supply supply;
 
     bool has(Tick tick) const { return tick < supplied || later.contains(tick); }
     void add(Tick tick);
   };
 
-  bool view_is_current(Nanos now);
+  bool view_is_current(std::optional<Nanos>& asked, Nanos now);
   void start_at(Tick tick);
+  void leave_place();
+  bool needs_current_view(const Step* step) const;
   bool take_next_call(Nanos now);
   void accept(Offer call);
-  std::string refusal_of(const Step& step) const;
+  bool may_take(const Step& step);
+  void move_past_others(const Step& step, std::uint32_t sensor, Tick tick);
   void admit(Step step);
   void send(Offer call);
   msg::Offer next_offer(std::uint32_t sensor);
@@ -83,7 +98,11 @@ class Steps {
   void offer_more();
   void collect();
   Nanos watch_leader(Nanos now);
+  bool lost_place(Nanos now);
+  void cut_short(std::string failure);
+  void conclude();
   bool answered_before(Tick tick) const;
+  bool ends_early() const;
   bool supplied() const;
   bool sealed() const;
   bool complete() const;
@@ -91,10 +110,13 @@ class Steps {
   const Setup& setup_;
   Client& client_;
   std::deque<std::variant<Offer, Step>> calls_;
-  std::optional<Nanos> asked_;          // for a current view
-  bool placed_ = false;                 // in the run: what follows is known
-  std::optional<Nanos> waiting_since_;  // for the input log
-  Nanos next_look_ = 0;                 // for another leader
+  std::optional<Nanos> asked_;            // for a current view, for the next call
+  std::size_t calls_asked_for_ = 0;       // those that had been made by then
+  std::optional<Nanos> asked_for_holes_;  // the same, after a refusal
+  bool placed_ = false;                   // in the run: what follows is known
+  bool leaves_place_ = false;             // once no step is running
+  std::optional<Nanos> waiting_since_;    // for the input log
+  Nanos next_look_ = 0;                   // for another leader
   bool seen_ended_ = false;
   bool has_news_ = false;
 
@@ -104,15 +126,22 @@ class Steps {
   Tick begin_ = 0;
   Tick offered_ = 0;
   Tick end_ = 0;
-  Tick unconfirmed_end_ = 0;  // of the last step that did not wait for its answers
-  Tick in_doubt_ = kNoEnd;    // the first for which the log may or may not have an input
+  std::optional<Tick> skipped_from_;  // the next step also closes the ticks from here
+  Tick unconfirmed_end_ = 0;          // of the last step that did not wait for its answers
+  Tick taken_end_ = 0;                // of the last that was taken
+  Tick in_doubt_ = kNoEnd;            // the first for which the log may or may not have an input
   std::optional<Tick> stepped_;
+  std::optional<Tick> cut_short_from_;
 
-  bool under_way_ = false;
+  Stage stage_ = Stage::kNone;
   bool confirm_ = true;
+  bool again_ = false;
   Tick queued_ticks_ = 0;  // of a step that is still among the calls
   std::string refusal_;
-  std::string loss_;
+  std::string failure_;
+  StepLosses losses_;
+  StepLosses::Step admitted_ = 0;
+  StepLosses::Step taken_ = 0;
   std::vector<std::shared_ptr<ActuatorStream>> actuators_;
   std::vector<ActuatorValue> newest_;
   std::shared_ptr<RecordStream> last_tick_;

@@ -48,18 +48,18 @@ std::span<const float> ValueReader::values_of(const Share& share, Tick tick) con
 }
 
 bool ValueReader::visit_next(const Visit& visit) {
-  if (!blocks_.next(row_)) return false;
-  for (Tick tick = row_.from; tick < row_.to; ++tick) {
-    for (const Source& source : sources_) {
-      joined_.clear();
-      for (const Share& share : source.shares) {
-        const std::span<const float> values = values_of(share, tick);
-        joined_.insert(joined_.end(), values.begin(), values.end());
+  return blocks_.use_next(row_, [&] {
+    for (Tick tick = row_.from; tick < row_.to; ++tick) {
+      for (const Source& source : sources_) {
+        joined_.clear();
+        for (const Share& share : source.shares) {
+          const std::span<const float> values = values_of(share, tick);
+          joined_.insert(joined_.end(), values.begin(), values.end());
+        }
+        visit(tick, source.index, joined_);
       }
-      visit(tick, source.index, joined_);
     }
-  }
-  return true;
+  });
 }
 
 }  // namespace myelin

@@ -31,6 +31,8 @@ class Stint {
         interrupted_(interrupted),
         rover_(folder, lockstep_ ? std::nullopt : read_figures(folder.path())),
         connection_(folder) {}
+  Stint(const Stint&) = delete;
+  ~Stint() { connection_.close_now(); }
 
   // True if the run goes on under a new clock.
   bool drive() {
@@ -63,7 +65,8 @@ class Stint {
     connection_.on_actuator(
         kWheelsActuator, [this](const ActuatorValue& value) { rover_.take(value); }, from);
     // On the connection's thread, a sample waits for one thread to wake and not for two.
-    connection_.on_tick(from, [this](Tick tick) {
+    connection_.on_tick(from, [this, clock = progress_.clock](Tick tick) {
+      if (clock != 0 && connection_.progress().clock != clock) return false;
       if (interrupted_() || rover_.collect_answers() >= kMostUnanswered) return false;
       rover_.send_sample(connection_, tick);
       if (bumper_) rover_.send_bumper(connection_, tick);

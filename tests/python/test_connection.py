@@ -147,22 +147,17 @@ def test_mistakes_are_named(run):
             call()
 
 
-def test_a_poll_does_not_wait_for_a_thread_that_is_iterating():
-    entered, released = threading.Event(), threading.Event()
-
-    def attempt(_timeout):
-        entered.set()
-        return "item" if released.wait(PATIENCE_S) else None
-
-    stream = myelin.Stream(attempt)
+def test_a_poll_does_not_wait_for_a_thread_that_is_iterating(run):
+    stream = run.spikes(start=FOR_EVER - 1)
     with ThreadPoolExecutor() as pool:
         iterating = pool.submit(next, stream)
-        entered.wait()
+        wait_until(iterating.running, "it iterates")
         try:
-            assert pool.submit(stream.poll).result(PATIENCE_S / 2) is None
+            for _ in range(100):
+                assert pool.submit(stream.poll).result(PATIENCE_S / 2) is None
+            assert iterating.running()
         finally:
-            released.set()
-        assert iterating.result() == "item"
+            run.close()
 
 
 def test_closing_wakes_threads_that_wait(run):

@@ -1,17 +1,22 @@
 """What a robot is told when its run crashes, stops or resumes."""
 
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import myelin
+import numpy as np
 import pytest
+from cluster import Cluster
 from harness import wait_until
 from networks import loop_model
 
 
-def killable_run(cli, ticks=1000):
+def killable_run(cli, *options):
     """In lock-step, under a command that `cli.end_all()` kills along with its nodes."""
     loop_model().save("model.toml")
-    cli.start("run", "model.toml", "--out", "run", "--ticks", ticks, "--pace", "lockstep")
+    cli.start("run", "model.toml", "--out", "run", "--ticks", 1000, "--pace", "lockstep", *options)
     wait_until(Path("run/run.json").exists, "the run has begun")
     return myelin.connect("run")
 
@@ -34,3 +39,117 @@ def test_no_step_is_confirmed_that_the_log_lacks(cli, how):
             assert how == "unconfirmed"
             run.saved()
     run.close()
+
+
+def two_senses():
+    model = loop_model()
+    model.sensor("touch", "motor.silent", channels=1, deadline=5, delay=10)
+    return model
+
+
+def logged(run, sensor="light"):
+    return {each.tick: each.values[0] for each in run.inputs() if each.sensor == sensor}
+
+
+@pytest.fixture(params=["local", "cluster"])
+def machines(request, cli):
+    return {"cluster": Cluster(cli).start().file} if request.param == "cluster" else {}
+
+
+def test_a_loss_is_still_raised_when_the_connection_has_followed_a_resume(cli):
+    run = killable_run(cli)
+    run.step(100, {"light": [1, 0]})
+    next(run.actuator("muscle", start=108))
+    for pid in cli.processes():
+        os.kill(pid, signal.SIGSTOP)
+    run.step(5, {"light": [2, 0]}, confirm=False)
+    cli.end_all()
+    wait_until(run.ended, "the connection knows")
+    with myelin.start_resume("run"), run:
+        with pytest.raises(myelin.RunError, match="may have lost its sample for tick 100"):
+            run.step(5, {"light": [3, 0]})
+        run.step(5, {"light": [3, 0]})
+        assert logged(run) == dict.fromkeys(range(100), 1) | dict.fromkeys(range(100, 105), 3)
+
+
+def test_an_earlier_loss_does_not_make_a_retried_step_count_twice():
+    with myelin.start(loop_model(), "run", 1000, pace="lockstep") as job:
+        one, two = job.connect(), job.connect()
+        one.step(10, {"light": [1, 0]})
+        next(one.actuator("muscle", start=18))
+        assert two.send("light", 10, [2, 0]).result(60) == "accepted"
+        # The first is refused at once if `one` happens to have heard of the other's sample.
+        with pytest.raises((myelin.RunError, myelin.InputError), match="tick 10 of sensor light"):
+            one.step(1, {"light": [3, 0]}, confirm=False)
+            one.step(20, {"light": [4, 0]}, confirm=False)
+        one.step(20, {"light": [4, 0]}, confirm=False)
+        assert logged(one) == dict.fromkeys(range(10), 1) | {10: 2} | dict.fromkeys(range(11, 31), 4)
+
+
+@pytest.mark.parametrize("again", [True, False])
+def test_a_step_that_a_stop_cut_short_is_finished_by_the_same_call(machines, again):
+    frames = [[tick, 0] for tick in range(60)]
+    job = myelin.start(two_senses(), "run", 1000, pace="lockstep", **machines)
+    with job.connect() as run, job.connect() as other, ThreadPoolExecutor() as pool:
+        stepping = pool.submit(run.step, 60, {"light": frames}, elsewhere="touch")
+        other.step(20, {"touch": [1]}, elsewhere="light")
+        wait_until(lambda: len(logged(other)) == 60, "the log has the step")
+        job.stop()
+        with pytest.raises(myelin.RunError, match="ended at tick 20"):
+            stepping.result(60)
+        with myelin.start_resume("run"):
+            assert run.tick() == other.tick() == 20
+            other.step(40, {"touch": [1]})
+            if again:
+                values = run.step(60, {"light": frames}, elsewhere="touch")["muscle"]
+                np.testing.assert_array_equal(values, next(run.actuator("muscle", start=59))[1])
+            run.step(5, {"light": [60, 0]})
+            assert logged(run) == {tick: min(tick, 60) for tick in range(65)}
+
+
+@pytest.mark.parametrize("fills_gap", [True, False])
+def test_a_robot_goes_on_where_one_sensor_is_ahead_of_another(fills_gap):
+    with myelin.start(two_senses(), "run", 1000, pace="lockstep") as job:
+        with job.connect() as killed:
+            killed.step(10, {"light": [1, 0], "touch": [1]})
+            for tick in range(10, 17):
+                killed.send("light", tick, [1, 0])
+        run = job.connect()
+        assert run.tick() == 10
+        with pytest.raises(myelin.InputError, match="the next step begins at tick 17"):
+            run.step(10, {"light": [2, 0], "touch": [2]})
+        assert run.tick() == 17
+        gap = range(10, 17) if fills_gap else ()
+        for tick in gap:
+            run.send("touch", tick, [1])
+        run.step(10, {"light": [2, 0], "touch": [2]})
+        assert run.saved() == 27
+        stepped = dict.fromkeys(range(17, 27), 2)
+        assert logged(run) == dict.fromkeys(range(17), 1) | stepped
+        assert logged(run, "touch") == dict.fromkeys([*range(10), *gap], 1) | stepped
+
+
+@pytest.mark.parametrize("first", ["send", "step", "actuator", "tick", "wait_until_running"])
+def test_the_first_call_after_a_resume_finds_the_run_going_on(machines, first):
+    with myelin.start(loop_model(), "run", 10, pace="lockstep", **machines) as job:
+        run = job.connect()
+        run.step(10)
+    for end in range(20, 60, 10):
+        assert run.ended()
+        with myelin.start_resume("run", end):
+            receipt = run.send("light", end - 1, [end, 0]) if first == "send" else None
+            stream = run.actuator("muscle", start=end - 1) if first == "actuator" else None
+            assert first != "tick" or run.tick() == end - 10
+            assert first != "wait_until_running" or run.wait_until_running()
+            assert stream is None or (stream.poll(), stream.finished) != (None, True)
+            run.step(10)
+            assert receipt is None or receipt.result(60) == "accepted"
+    run.close()
+
+
+def test_a_receipt_does_not_outwait_the_connections_patience_with_silent_nodes(cli):
+    with killable_run(cli, "--cluster", Cluster(cli).start().file) as run:
+        run.wait_until_running()
+    cli.end_all()
+    with pytest.raises(myelin.RunError, match=r"no node of .* answers"), myelin.connect("run") as run:
+        run.send("light", 5, [1, 0]).result(100)

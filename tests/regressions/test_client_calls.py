@@ -29,9 +29,6 @@ def press_ctrl_c_after(seconds):
     threading.Timer(seconds, os.kill, (os.getpid(), signal.SIGINT)).start()
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="a connection that is not closed drops what it has not sent"
-)
 def test_a_lesion_is_not_lost_in_silence_when_its_script_ends(cli):
     script = "import sys, myelin; run = myelin.connect('run'); run.silence('m', int(sys.argv[1]))"
     job = myelin.start(cli.write(touch()), "run", 1_000_000, threads=1)
@@ -50,7 +47,6 @@ def test_a_lesion_is_not_lost_in_silence_when_its_script_ends(cli):
         assert said_nothing - logged == set()
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="close() gives up after 12 s")
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_closing_waits_for_a_long_stimulus():
     ticks = 200_000
@@ -113,9 +109,6 @@ def ask_for_the_saved_mark_until_ctrl_c():
     Path("heard").touch()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="it waits for up to a minute inside the extension"
-)
 def test_saved_hears_ctrl_c_while_nodes_are_silent():
     with myelin.start(seeing_model(), "run", 1000, **LOCKSTEP) as job, job.connect() as run:
         run.step(100)
@@ -133,7 +126,6 @@ def test_saved_hears_ctrl_c_while_nodes_are_silent():
         assert has_heard
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a short frame passes for a list of cells")
 @pytest.mark.parametrize("dtype", [int, float, np.uint8])
 def test_a_small_frame_of_zeros_and_ones_fires_no_wrong_cell(dtype):
     model = myelin.Model()
@@ -167,11 +159,6 @@ def step_with_a_denormal_ends():
     return True
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromise,
-    reason="it packs a denormal as 0, and waits for an answer to the original",
-)
 def test_a_step_returns_in_a_process_that_flushes_denormals(cli):
     job = myelin.start(cli.write(touch(64)), "run", 100, **LOCKSTEP)
     has_ended = in_own_process(step_with_a_denormal_ends)
@@ -204,7 +191,6 @@ def error_of_trials_beside_other_threads():
     return None
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="`finish_supplied` walks a set that changes")
 def test_leaving_a_block_does_not_raise_while_other_threads_connect(cli):
     cli.write(touch(1, deadline=0, delay=1))
     error = in_own_process(error_of_trials_beside_other_threads)
@@ -244,7 +230,6 @@ def error_of(function, *arguments, **options):
     return None
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the refusal of the next step takes its place")
 def test_the_loss_of_an_unconfirmed_step_is_raised(cli):
     job = myelin.start(cli.write(touch()), "run", ENDLESS, **LOCKSTEP, link_delay=1)
     with job, job.connect() as other:
@@ -286,9 +271,6 @@ def build_the_manuals_robot():
     )
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="it sends several samples for one tick, and none for the next"
-)
 def test_the_manuals_cpp_loop_has_its_samples_taken(cli):
     build_the_manuals_robot()
     model = module("v1", cells("p", 64, "IF_curr_delta", i_offset=1.5))

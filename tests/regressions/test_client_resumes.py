@@ -15,7 +15,7 @@ from harness import PATIENCE_S
 from lab import Lab
 from robots import LOCKSTEP, REFUSALS, outcome, seeing_model, spike_count, start_run
 from small_models import touch
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 INTERVENTIONS = {"deadline": 5, "delay": 20}
 ON_LAB = {"pace": "lockstep", "cluster": "cluster.toml"}
@@ -64,7 +64,6 @@ def test_a_step_whose_samples_were_lost_in_a_crash_raises(cli, confirm):
             assert logged >= supplied
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="its first calls go to the nodes that have gone")
 def test_a_kept_connection_sends_to_the_resumed_run():
     with myelin.start(seeing_model(interventions=INTERVENTIONS), "run", 1000, **LOCKSTEP) as job:
         run = job.connect()
@@ -89,9 +88,6 @@ def test_a_kept_connection_sends_to_the_resumed_run():
         assert (is_logged and not fired) or warned
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="for some milliseconds it takes the run for ended"
-)
 def test_a_kept_connection_knows_that_a_clusters_run_was_resumed(cli):
     Lab(cli).start()
     with myelin.start(seeing_model(), "run", 100, **ON_LAB) as job:
@@ -107,9 +103,6 @@ def test_a_kept_connection_knows_that_a_clusters_run_was_resumed(cli):
     run.close(flush=False)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="the loss of the step that was stopped is raised again"
-)
 def test_a_step_after_a_resume_raises_no_old_loss(cli):
     Lab(cli).start()
     job = myelin.start(seeing_model(), "run", ENDLESS, **ON_LAB)
@@ -131,7 +124,6 @@ def test_a_step_after_a_resume_raises_no_old_loss(cli):
     job.stop()
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a halted run passes for one that goes on")
 def test_start_resume_returns_once_a_crashed_run_goes_on(cli):
     for out in ("run0", "run1", "run2"):
         start_to_be_crashed(cli, seeing_model(interventions=INTERVENTIONS), out, 200)
@@ -146,9 +138,6 @@ def test_start_resume_returns_once_a_crashed_run_goes_on(cli):
             assert (end, told) == (1000, "accepted")
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="one sensor is ahead of the other, and every step is refused"
-)
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_a_robot_with_two_sensors_steps_on_after_a_stop_in_mid_step():
     model = myelin.Model(seed=1)
@@ -176,9 +165,6 @@ def test_a_robot_with_two_sensors_steps_on_after_a_stop_in_mid_step():
             assert len(refusals) < 5, refusals[-1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="what it had fetched before the error is dropped"
-)
 def test_a_stream_skips_no_ticks_after_an_outage(cli):
     lab = Lab(cli).start()
     start_run(cli, touch(deadline=100, delay=200))
@@ -214,11 +200,6 @@ def test_a_stream_skips_no_ticks_after_an_outage(cli):
     run.close(flush=False)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromise,
-    reason="the retry finishes the failed step unseen, and supplies its own",
-)
 def test_a_step_that_is_retried_after_an_outage_is_supplied_once(cli):
     lab = Lab(cli).start()
     start_run(cli, touch(), "--pace", "lockstep", ticks=4000)

@@ -30,7 +30,6 @@ def run_raises_with_sigchld_ignored():
     return False
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="waitpid() fails, which passes for status 0")
 def test_a_refused_run_raises_with_sigchld_ignored(cli):
     cli.write(small_learner().replace("IF_curr_exp", "no_such_cell"))
     has_raised = in_own_process(run_raises_with_sigchld_ignored)
