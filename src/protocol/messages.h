@@ -134,9 +134,10 @@ struct Offers {
   // The run's clock as the sender knows it, or 0. A resume moves the end, so a copy that was held up on its
   // way must not count after it: the sample may have been refused meanwhile.
   std::uint64_t clock = 0;
-  bool witnessed = false;  // between members: the sender had them by their deadlines
-  Nanos asked = 0;         // if not 0, the sender's time: it wants to hear which of them the member holds
-  MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed, asked)
+  bool witnessed = false;      // between members: the sender had them by their deadlines
+  Nanos asked = 0;             // if not 0, the sender's time: it wants to hear which of them the member holds
+  NodeId unreached = kNoNode;  // a member that has not said so. If it leads, the receiver passes its own on
+  MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed, asked, unreached)
 };
 
 struct Answer {
