@@ -17,6 +17,7 @@ constexpr std::size_t kMostBacklog = std::size_t{32} << 20;
 constexpr std::size_t kMostEarlyBacklog = std::size_t{1} << 20;
 // Of interventions that are sent again with the offers that close their ticks.
 constexpr std::size_t kRidingBytes = std::size_t{32} << 10;
+constexpr Nanos kUnreachedAfter = 3 * kResendPeriod;
 constexpr Nanos kGraceAfterEnd = 250 * kMillisecond;
 
 std::size_t bytes_on_wire(const msg::Offer& offer) { return 16 + bytes_of(offer.sample.values).size(); }
@@ -43,6 +44,7 @@ void SensorSender::receive(NodeId from, const msg::Answers& answers) {
   const auto seat = std::ranges::find(seats_, from, &Seat::node);
   if (seat != seats_.end() && answers.clock == clock_) {
     seat->confirmed = std::max(seat->confirmed, answers.asked);
+    seat->awaited_since = kNever;
     for (const auto& [tick, fingerprint] : answers.held) {
       for (auto& [id, pending] : of_tick(tick)) {
         if (pending.fingerprint == fingerprint) pending.copies[seat - seats_.begin()] = kHeld;
@@ -76,6 +78,11 @@ Tick SensorSender::first_early(Nanos now) const {
   return cluster_.time(now) ? std::max(sealed, cluster_.tick(now) + kResendPeriod / kTickLength) : sealed;
 }
 
+// The first tick whose offers the members are asked to confirm.
+Tick SensorSender::first_confirmed(Nanos now) const {
+  return paced_ && intervenes_ ? cluster_.progress().sealed[sensor_] : first_early(now);
+}
+
 // A second sample for a tick waits for the first's answer, or it might get there before it.
 bool SensorSender::follows_another(Id id) {
   const Pending& own = pending_.at(id);
@@ -94,7 +101,7 @@ void SensorSender::follow_members() {
     const std::int64_t disconnections = cluster_.nodes()[members[index]].disconnections;
     Seat& seat = seats_[index];
     if (!new_clock && seat.node == members[index] && seat.disconnections == disconnections) continue;
-    seat = {members[index], disconnections};
+    seat = {members[index], disconnections, {}, 0, seat.node == members[index] ? seat.awaited_since : kNever};
     for (auto& [id, pending] : pending_) pending.copies[index] = 0;
   }
 }
@@ -157,7 +164,7 @@ void SensorSender::send(std::span<const Id> batch, std::span<const NodeId> membe
          next != batch.end() && pending_.at(*next).replayed == message.replayed && bytes < kMessageBytes;
          ++next)
       bytes += bytes_on_wire(message.offers.emplace_back(pending_.at(*next).offer));
-    if (message.offers.back().sample.tick >= first_early(out.now)) message.asked = out.now;
+    if (message.offers.back().sample.tick >= first_confirmed(out.now)) message.asked = out.now;
     if (intervenes_) add_interventions(message);
     out.send(members, std::move(message));
   }
@@ -200,8 +207,8 @@ void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
 }
 
 void SensorSender::resend_early(Outbox& out) {
-  const auto first = pending_.lower_bound({first_early(out.now), 0});
-  const Tick last = horizon(out.now);
+  const auto first = pending_.lower_bound({first_confirmed(out.now), 0});
+  const Tick last = intervenes_ ? kMaxTick : horizon(out.now);
   for (std::size_t index = 0; index < kMembers; ++index) {
     Seat& seat = seats_[index];
     bool in_doubt = false;
@@ -210,8 +217,12 @@ void SensorSender::resend_early(Outbox& out) {
       if (pending.sent == kNever || pending.copies[index] == kHeld) continue;
       pending.copies[index] < seat.confirmed ? void(seat.queue.insert(next->first)) : void(in_doubt = true);
     }
-    if (in_doubt && seat.node != kNoNode && seat.queue.empty())
+    seat.awaited_since = in_doubt ? std::min(seat.awaited_since, out.now) : kNever;
+    if (!in_doubt || seat.node == kNoNode) continue;
+    if (seat.queue.empty())
       out.send(seat.node, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = out.now});
+    if (out.now - seat.awaited_since >= kUnreachedAfter)
+      out.send(cluster_.members(), msg::Offers{.sensor = sensor_, .clock = clock_, .unreached = seat.node});
   }
 }
 

@@ -47,8 +47,9 @@ class SensorSender {
   struct Seat {
     NodeId node = kNoNode;
     std::int64_t disconnections = 0;
-    std::set<Id> queue;   // for room on the connection
-    Nanos confirmed = 0;  // it has told of all that went to it before that time
+    std::set<Id> queue;            // for room on the connection
+    Nanos confirmed = 0;           // it has told of all that went to it before that time
+    Nanos awaited_since = kNever;  // its word
   };
 
   auto of_tick(Tick tick) {
@@ -57,6 +58,7 @@ class SensorSender {
   Done finish(Id id);
   Tick horizon(Nanos now) const;
   Tick first_early(Nanos now) const;
+  Tick first_confirmed(Nanos now) const;
   bool follows_another(Id id);
   void follow_members();
   void let_out(Id id, Nanos now);

@@ -94,6 +94,8 @@ void SampleSealer::receive(Peer from, msg::Offers& offers) {
     answers_[from].clock = clock_;
   }
   for (msg::Offer& offer : offers.offers) take(from, offers, std::move(offer));
+  if (offers.unreached != kNoNode && offers.unreached == log_.leader() && log_.leader() != context_.self)
+    pass_on(offers.unreached);
 }
 
 // A refusal must hold for every copy of the offer, whichever member gets it and however late. So it is only
@@ -228,6 +230,18 @@ void SampleSealer::bear_witness() {
     if (!offers.offers.empty()) context_.send(leader, std::move(offers));
   }
   witnessed_ = is_due() ? next->first : std::max(witnessed_, Key{overdue_.back()});
+}
+
+// For a client that cannot reach the leader. At its deadline a large offer would not get there in the grace.
+void SampleSealer::pass_on(NodeId leader) {
+  for (auto next = pending_.lower_bound({sealed()});
+       next != pending_.end() && context_.host.backlog(leader, Channel::kBulk) < kMaxWitnessBacklog; ++next) {
+    Pending& pending = next->second;
+    if (!pending.certain || std::exchange(pending.passed_to, leader) == leader) continue;
+    context_.send(
+        leader, msg::Offers{.sensor = sensor_, .offers = {pending.offer}, .clock = clock_, .witnessed = true},
+        Channel::kBulk);
+  }
 }
 
 // The first tick from that one on that has no offer in time.

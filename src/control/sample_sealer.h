@@ -41,6 +41,7 @@ class SampleSealer {
     bool certain = false;  // on time whatever the error of this member's clock
     bool surplus = false;  // an intervention that found no room. Its values are dropped
     bool forwarded = false;
+    NodeId passed_to = kNoNode;
     std::uint64_t proposed_under = 0;  // a leadership
     std::vector<Waiter> waiters;
   };
@@ -61,6 +62,7 @@ class SampleSealer {
   Tick overdue() const;
   void watch_deadlines();
   void bear_witness();
+  void pass_on(NodeId leader);
   Tick past_offers(Tick tick, Tick stop) const;
   bool awaits_last_sample() const;
   Tick sealable(std::optional<Tick> sensed) const;

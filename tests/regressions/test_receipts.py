@@ -293,6 +293,23 @@ def test_a_very_late_sample_gets_its_marker(cli):
         assert (told, logged) == ("late", [(5, "late")])
 
 
+def test_markers_that_come_long_after_their_ticks_are_listed_in_order_and_inherited(cli):
+    sample = {"touch": [1] * 4}
+    with myelin.start(cli.write(touch()), "run", 150_010, **LOCKSTEP) as job, job.connect() as run:
+        for ticks, samples in [(5, sample), (2, {}), (139_993, sample), (1, {}), (9999, sample)]:
+            run.step(ticks, samples)
+        told = [outcome(run.send("touch", tick, [2] * 4)) for tick in (140_000, 6, 5, 6, 4)]
+        run.step(10)
+    myelin.fork("run", "fork", 64, 64, pace=False, threads=1)
+
+    with promise():
+        assert told[:4] == ["late"] * 4 and isinstance(told[4], myelin.RunError)
+        rows = cli.rows("run", "inputs")
+        assert [int(row["tick"]) for row in rows] == list(range(150_000))
+        assert [row["tick"] for row in rows if row["status"] == "late"] == ["5", "6", "140000"]
+        assert cli.rows("fork", "inputs") == rows[:64]
+
+
 def test_the_input_log_does_not_grow_after_its_follower_has_ended(cli):
     Lab(cli).start()
     command = start_run(cli, touch(deadline=100, delay=200), ticks=2000)

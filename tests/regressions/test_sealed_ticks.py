@@ -4,7 +4,7 @@ import myelin
 import numpy as np
 from commands import ENDLESS, QUICK, attempt, in_background
 from harness import PATIENCE_S, wait_until
-from robots import LOCKSTEP, REFUSALS, seeing_model, spike_count
+from robots import LOCKSTEP, seeing_model, spike_count
 from small_models import rover_ring
 from verdict import promise
 
@@ -33,13 +33,27 @@ def test_an_extended_replay_has_its_sources_samples():
     drive(myelin.start(seeing_model(delay=10), "source", 1000, **LOCKSTEP), 1000)  # no multiple of 32
     myelin.replay("source", "replay", threads=1)
     drive(myelin.start_resume("source", 2000), 2000)
-    try:
-        myelin.resume("replay", 2000)
-    except REFUSALS:
-        return
+    myelin.resume("replay", 2000)
 
     with myelin.connect("source") as source, myelin.connect("replay") as replay, promise():
         assert accepted_ticks(source, 2000) - accepted_ticks(replay, 2000) == set()
+        assert replay.digest() == source.digest()
+
+
+def test_a_replay_of_a_crashed_run_takes_the_samples_that_come_once_that_is_resumed(cli):
+    cli.start("run", slow_camera().save("model.toml"), "--out", "source", "--ticks", ENDLESS, "--threads", 1)
+    cli.wait_for_saved("source", 500)
+    cli.end_all()  # with its last 250 saved ticks still open
+    myelin.replay("source", "replay", threads=1)
+    with myelin.connect("replay") as replay:
+        saved = replay.saved()
+    with myelin.start_resume("source", saved + 1000) as job, job.connect() as run:
+        for tick in range(saved - 200, saved):
+            run.send("camera", tick, [tick % 64])
+    myelin.resume("replay", saved + 1000)
+
+    with myelin.connect("source") as source, myelin.connect("replay") as replay, promise():
+        assert cli.export("replay", "inputs") == cli.export("source", "inputs")
         assert replay.digest() == source.digest()
 
 

@@ -98,6 +98,16 @@ TEST_F(Sending, EarlySamplesGoAgainOnlyToAMemberThatLacksThem) {
   EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(7000, 7001))));
 }
 
+TEST_F(Sending, TheOtherMembersHearOfOneThatDoesNotConfirmEarlySamples) {
+  offer(7000, 1);
+  poll();
+  for (const NodeId node : {0, 1}) holds(node, {7000});
+  pass(200 * kMillisecond);
+  const auto sent = take_sent<msg::Offers>();
+  EXPECT_TRUE(
+      std::ranges::any_of(sent, [](const auto& to) { return to.first == 0 && to.second.unreached == 2; }));
+}
+
 TEST_F(Sending, SamplesWaitForRoomOnTheConnectionAndThoseThatAreDueGoFirst) {
   host.unsent_bytes = std::size_t{2} << 20;
   for (const Tick tick : {7000, 1}) offer(tick, 1);

@@ -101,6 +101,17 @@ TEST_F(LedgerTest, AResumePlaysTheSealedTicksBeforeItTakesLiveInput) {
   EXPECT_EQ(std::tuple(progress.saved, progress.end), std::tuple(32, 32));
 }
 
+TEST_F(LedgerTest, AResumedClockBeginsWhereEverySensorIsOpenIfTheDelaysAllow) {
+  myelin::Setup two = setup;
+  two.model.sensors.push_back(two.model.sensors[0]);  // with a delay of 20
+  for (const auto& [further, hold] : {std::pair(80, 80), {100, 90}}) {
+    Ledger resumed(two);
+    for (const Entry& entry : std::vector<Entry>{Seal{0, 0, 70}, Seal{1, 0, further}, entry::Prepare{2, 500}})
+      resumed.apply(entry);
+    EXPECT_EQ(resumed.progress().hold, hold);
+  }
+}
+
 TEST_F(LedgerTest, TotalsCountEachProcessOnceAndLeaveOutThePauseBeforeAResume) {
   apply({Save{.from = 0,
               .to = 2,

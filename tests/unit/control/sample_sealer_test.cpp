@@ -366,6 +366,16 @@ TEST_F(InterventionSealerTest, AFollowerBearsWitness) {
   EXPECT_EQ(witnessed().size(), 1);
 }
 
+TEST_F(InterventionSealerTest, AFollowerPassesOneOnEarlyForAClientThatCannotReachTheLeader) {
+  log.reign = 0;
+  offer(1000, lesion());
+  for (const auto& [unreached, passed] : {std::pair(2U, 0U), {1U, 1U}, {1U, 0U}}) {
+    msg::Offers offers{.clock = 1, .unreached = unreached};
+    sealer.receive(kFirstClient, offers);
+    EXPECT_EQ(witnessed().size(), passed);
+  }
+}
+
 TEST_F(InterventionSealerTest, OneThatTheLeaderGotLateWaitsForAWitness) {
   wait(4);
   run_for(30 * kTickLength, [] {});
