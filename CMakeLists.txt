@@ -12,7 +12,7 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
-option(MYELIN_TESTS "Build the C++ tests" ON)
+option(MYELIN_TESTS "Build the C++ tests" ${PROJECT_IS_TOP_LEVEL})
 option(MYELIN_PYTHON "Build the Python package, for an interpreter that has pybind11" OFF)
 set(MYELIN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
@@ -31,6 +31,8 @@ if(MYELIN_SANITIZE)
   endif()
 endif()
 
+# A project that has this one as a subdirectory sees what the client links.
+set(CMAKE_FIND_PACKAGE_TARGETS_GLOBAL ON)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 include(cmake/linkage.cmake)
@@ -79,6 +81,7 @@ set_source_files_properties(src/engine/route.cpp src/engine/located_rows.cpp PRO
 target_compile_definitions(engine PRIVATE HWY_WANT_AVX3_DL HWY_DISABLED_TARGETS=HWY_SSSE3)
 # Otherwise Asio picks its allocator by what was included before it, and one file frees another's blocks wrongly.
 target_compile_definitions(platform PRIVATE ASIO_DISABLE_STD_ALIGNED_ALLOC)
+target_compile_features(base PUBLIC cxx_std_20)
 target_compile_definitions(base PUBLIC MSGPACK_NO_BOOST MYELIN_VERSION="${PROJECT_VERSION}")
 
 add_executable(myelin src/cli/main.cpp)

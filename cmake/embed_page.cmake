@@ -1,6 +1,6 @@
 # Writes the C++ source that holds the files of src/view/page. Editing one makes the next build do so again.
 function(embed_page source)
-  file(GLOB files CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/src/view/page/*)
+  file(GLOB files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/view/page/*)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
   foreach(file ${files})
     get_filename_component(name ${file} NAME)

@@ -1,6 +1,7 @@
 """Starts, stops and checks runs, through the `myelin` program that comes with the package."""
 
 import atexit
+import json
 import os
 import re
 import subprocess
@@ -214,7 +215,16 @@ def _to_its_end(job: Job) -> Path:
 
 def _begin(folder: Path, arguments: list[str]) -> Job:
     taken = _core.holds_run(folder)
-    return _once(lambda: not taken and _core.holds_run(folder), Job(folder, arguments), pause=0.002)
+    job = Job(folder, arguments)
+    return _once(lambda: not taken and _maker_of(folder) == str(job._process.pid), job, pause=0.002)
+
+
+def _maker_of(folder: Path) -> str | None:
+    """Another command may have been given the same folder at the same time."""
+    try:
+        return str(json.loads((folder / "run.json").read_bytes())["options"]["made_by_pid"])
+    except (OSError, ValueError, KeyError):
+        return None
 
 
 def _once(ready: Callable[[], bool], job: Job, pause: float) -> Job:

@@ -1,6 +1,7 @@
 #include "client/run_folder.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -100,6 +101,8 @@ RunFolder RunFolder::create(const fs::path& path, Setup setup, RunManifest manif
     fs::remove(folder.path_ / manifest.key_file);  // of a creation that was cut short
     write_new_key(folder.path_ / manifest.key_file);
   }
+  // By this the Python package tells its own command's run from another's in the same place.
+  manifest.options["made_by_pid"] = std::to_string(::getpid());
   folder.write_manifest(std::move(manifest));
   return folder;
 }

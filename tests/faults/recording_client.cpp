@@ -127,6 +127,15 @@ void print_actuator(Connection& run, const std::string& name, Tick from) {
   }
 }
 
+void print_ticks(Connection& run) {
+  run.wait_until_running();
+  run.on_tick(run.tick(), [](Tick tick) {
+    fmt::print("{}\n", tick);
+    return std::fflush(stdout) == 0;
+  });
+  run.wait_until(&ClusterView::ended);
+}
+
 // For each tick that a batch claims to cover, its number of spikes and a hash of them in their order.
 void print_spike_hashes(const RunFolder& folder, Tick from) {
   SpikeReader reader(folder, {.from = from, .follow = true});
@@ -155,13 +164,18 @@ int main(int count, char** arguments) try {
   std::string folder;
   std::string sensor;
   std::string actuator;
+  bool ticks = false;
   Tick from = msg::kFromNow;
   app.add_option("RUN", folder)->required();
+  app.add_flag("--ticks", ticks, "Each tick as it begins");
   app.add_option("--sensor", sensor);
   app.add_option("--actuator", actuator)->excludes("--sensor");
   app.add_option("--from", from, "By default, tick 0 for spikes and now for an actuator");
   CLI11_PARSE(app, count, arguments);
-  if (sensor.empty() && actuator.empty()) {
+  if (ticks) {
+    Connection run = connect(folder);
+    print_ticks(run);
+  } else if (sensor.empty() && actuator.empty()) {
     print_spike_hashes(RunFolder::open(folder), std::max<Tick>(from, 0));
   } else {
     Connection run = connect(folder);

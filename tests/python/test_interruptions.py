@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import myelin
 import numpy as np
 import pytest
 from cluster import Cluster
-from harness import wait_until
+from harness import PATIENCE_S, wait_until
 from networks import loop_model
 
 
@@ -153,3 +154,23 @@ def test_a_receipt_does_not_outwait_the_connections_patience_with_silent_nodes(c
     cli.end_all()
     with pytest.raises(myelin.RunError, match=r"no node of .* answers"), myelin.connect("run") as run:
         run.send("light", 5, [1, 0]).result(100)
+
+
+def test_on_tick_goes_on_after_all_nodes_have_restarted(cli):
+    def ticks():
+        return [int(line) for line in Path("ticks").read_text().splitlines(keepends=True) if "\n" in line]
+
+    cluster = Cluster(cli).start()
+    job = myelin.start(loop_model(), "run", 10**7, cluster=cluster.file)
+    with open("ticks", "w") as out:
+        robot = subprocess.Popen([cli.program.with_name("recording_client"), "run", "--ticks"], stdout=out)
+    wait_until(ticks, "it is called")
+    cluster.kill()
+    cluster.start()
+    with job.connect() as run:
+        run.wait_until_running()
+        later = max(ticks()[-1], run.tick()) + 1000
+        wait_until(lambda: ticks()[-1] > later, "it is called under the new clock")
+    job.stop()
+    assert robot.wait(PATIENCE_S) == 0
+    assert ticks() == list(range(ticks()[0], ticks()[-1] + 1))

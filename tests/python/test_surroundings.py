@@ -2,11 +2,15 @@
 
 import ctypes
 import itertools
+import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import myelin
 import numpy as np
 import pytest
+from harness import wait_until
 from networks import loop_model
 from test_lifetimes import script
 
@@ -154,3 +158,20 @@ def test_the_callers_floating_point_mode_changes_nothing():
     finally:
         libm.fesetenv(before)
     assert found == expected
+
+
+def test_start_does_not_take_the_run_of_another_command_for_its_own(cli, monkeypatch):
+    Path("slow").write_text(
+        f'#!/bin/sh\ntouch waiting\nuntil [ -e go ]; do sleep 0.01; done\nexec "{myelin.PROGRAM}" "$@"\n'
+    )
+    os.chmod("slow", 0o755)
+    monkeypatch.setattr(myelin.running, "PROGRAM", Path("slow").absolute())
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(myelin.start, loop_model(), "run", 10)
+        wait_until(Path("waiting").exists, "its command has been started")
+        try:
+            cli.run(lesion_model().save("other.toml"), "run", 10)
+        finally:
+            Path("go").touch()
+        with pytest.raises(myelin.InputError, match="already holds a run"):
+            starting.result()
