@@ -8,11 +8,11 @@ from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeGuard
 
 import numpy as np
 import tomli_w
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from . import _core
 from ._core import InputError
@@ -177,15 +177,24 @@ class Model:
         return len(self._tables["probe"]) - 1
 
     def save(self, path: str | os.PathLike[str]) -> Path:
-        """Writes the model file, and beside it NAME-projection-N.csv for each projection that is listed."""
+        """Writes NAME.toml, and beside it NAME-projection-N.csv for each projection that is listed."""
         file = Path(path)
         document = {"seed": _plain(self.seed), **self._tables}
-        if "projection" in document:
-            document["projection"] = [
-                _with_file(table, file.with_name(f"{file.stem}-projection-{index}.csv"))
-                for index, table in enumerate(document["projection"])
-            ]
-        file.write_text(tomli_w.dumps(document), encoding="utf-8")
+        projections = [dict(table) for table in document.get("projection", [])]
+        rules = [table.get("connect") for table in projections]
+        read = {(file.parent / rule["file"]).resolve() for rule in rules if _is_file(rule)}
+        # No two models' names give the same prefix.
+        prefix = f"{file.stem}-" if file.suffix == ".toml" else f"{file.name}."
+        lists: dict[Path, Synapses] = {}
+        for index, (table, rule) in enumerate(zip(projections, rules)):
+            if isinstance(rule, Synapses):
+                csv = file.with_name(f"{prefix}projection-{index}.csv")
+                if csv.resolve() in read:
+                    raise InputError(f"saving as {file} would replace {csv}, which this model reads")
+                lists[csv], table["connect"] = rule, {"file": csv.name}
+        text = tomli_w.dumps(document | ({"projection": projections} if projections else {}))
+        _write_lists(lists, file.parent)
+        file.write_text(text, encoding="utf-8")
         return file
 
     def synapses(self, projection: int) -> Synapses:
@@ -233,8 +242,12 @@ def _plain(value: Any) -> Any:
     """A copy in the types that TOML has."""
     if isinstance(value, Module | Population):
         return str(value)
-    if isinstance(value, np.ndarray | np.generic):
-        return value.tolist()
+    if isinstance(value, Synapses):
+        return Synapses(*(np.array(column) for column in _columns(value)))
+    if hasattr(value, "__array__"):
+        if np.ma.is_masked(value):
+            raise InputError("a model takes numbers, not masked ones: use filled()")
+        return np.asanyarray(value).tolist()
     if isinstance(value, Mapping):
         return {key: _plain(each) for key, each in value.items()}
     if isinstance(value, list | tuple | range):
@@ -251,14 +264,30 @@ def _per_neuron(values: Mapping[str, Any] | None) -> Table | None:
     }
 
 
-def _with_file(projection: Table, file: Path) -> Table:
-    synapses = projection["connect"]
-    if not isinstance(synapses, Synapses):
-        return projection
-    columns = (synapses.source, synapses.target, synapses.weight, synapses.delay)
+def _is_file(rule: object) -> TypeGuard[Table]:
+    return isinstance(rule, dict) and isinstance(rule.get("file"), str)
+
+
+def _columns(synapses: Synapses) -> tuple[NDArray[Any], ...]:
+    return synapses.source, synapses.target, synapses.weight, synapses.delay
+
+
+def _write_lists(lists: Mapping[Path, Synapses], folder: Path) -> None:
+    """All or none, since a list that is cut short or mixed with earlier ones is a valid, other network."""
+    if not lists:
+        return
+    with tempfile.TemporaryDirectory(prefix="synapses.partial-", dir=folder) as scratch:
+        for file, synapses in lists.items():
+            _write_list(Path(scratch) / file.name, synapses)
+        for file in lists:
+            (Path(scratch) / file.name).replace(file)
+
+
+def _write_list(file: Path, synapses: Synapses) -> None:
     with file.open("wb") as out, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         out.write(b"source,target,weight,delay\n")
         starts = range(0, len(synapses), _ROWS_AT_ONCE)
-        pieces = ([column[start : start + _ROWS_AT_ONCE] for column in columns] for start in starts)
+        pieces = (
+            [column[start : start + _ROWS_AT_ONCE] for column in _columns(synapses)] for start in starts
+        )
         out.writelines(threads.map(_core.synapse_lines, pieces))
-    return {**projection, "connect": {"file": file.name}}

@@ -1,9 +1,11 @@
 """Writes a run as an NWB file, in bounded memory: pynwb lays the file out, and the data is streamed in."""
 
+import io
 import json
 import os
 import tempfile
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from datetime import datetime
 from itertools import islice
 from pathlib import Path
@@ -22,6 +24,8 @@ from .records import UNITS, Input, Lesion, SensorInfo, ValueBatch
 
 _TICKS_PER_S = 1000.0
 _CHUNK_VALUES = 16_384
+
+_Rows = tuple[str, NDArray[Any]]  # for the end of the dataset of that name
 
 
 def write(
@@ -45,18 +49,60 @@ def write(
     counts = window.counts()
     with tempfile.TemporaryDirectory(prefix=f"{target.name}.partial-", dir=target.parent) as scratch:
         partial = Path(scratch) / "run.nwb"
-        with pynwb.NWBHDF5IO(partial, "w") as io:
-            io.write(_layout(window, counts, metadata))
-        with h5py.File(partial, "r+") as file:
-            _fill(file, window, counts, Path(scratch))
-        with partial.open("rb") as written:
-            os.fsync(written.fileno())
+        with _Disk(partial, "w+") as disk:
+            with disk.hdf5("w") as file, pynwb.NWBHDF5IO(file=file, mode="w") as writer:
+                writer.write(_layout(window, counts, metadata))
+            with disk.hdf5("r+") as file:
+                for name, rows in _contents(file, window, counts, Path(scratch)):
+                    _append(file[name], rows)
+                    disk.raise_failure()
+            os.fsync(disk.fileno())
         partial.replace(target)
     folder = os.open(target.parent, os.O_RDONLY)
     try:
         os.fsync(folder)
     finally:
         os.close(folder)
+
+
+class _Disk(io.FileIO):
+    """A file that keeps its errors from HDF5, and raises them itself.
+
+    HDF5 also writes while an object is freed, where h5py can only print an error. And it may crash after one.
+    """
+
+    _failure: OSError | None = None
+
+    @contextmanager
+    def hdf5(self, mode: str) -> Iterator[h5py.File]:
+        try:
+            with h5py.File(self, mode) as file:
+                yield file
+        finally:
+            self.raise_failure()
+
+    def raise_failure(self) -> None:
+        if self._failure:
+            raise self._failure
+
+    def write(self, data: Any, /) -> int:
+        rest = memoryview(data)
+        with self._noting_failure():
+            while rest:
+                rest = rest[super().write(rest) :]
+        return len(data)
+
+    def truncate(self, size: int | None = None, /) -> int:
+        with self._noting_failure():
+            super().truncate(size)
+        return size or 0
+
+    @contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self._failure = self._failure or error.with_traceback(None)  # its frames hold HDF5's buffers
 
 
 def _start_time(run: Connection) -> datetime:
@@ -200,31 +246,32 @@ def _growing(dtype: DTypeLike, *width: int) -> pynwb.H5DataIO:
     return pynwb.H5DataIO(np.empty((0, *width), dtype), maxshape=(None, *width), chunks=(rows, *width))
 
 
-def _fill(file: h5py.File, window: Window, counts: Ints, scratch: Path) -> None:
+def _contents(file: h5py.File, window: Window, counts: Ints, scratch: Path) -> Iterator[_Rows]:
     run, ticks = window.run, (window.modules, window.start, window.stop)
     for piece in ticks_by_unit(window, counts, scratch):
-        _append(file["units/spike_times"], (piece + 1) / _TICKS_PER_S)
-    _fill_series(file, [f"probe_{index}" for index in range(len(run.info.probes))], run.probes(*ticks))
-    _fill_series(file, [f"actuator_{each.name}" for each in run.info.actuators], run.actuators(*ticks))
+        yield "units/spike_times", (piece + 1) / _TICKS_PER_S
+    yield from _values([f"probe_{index}" for index in range(len(run.info.probes))], run.probes(*ticks))
+    yield from _values([f"actuator_{each.name}" for each in run.info.actuators], run.actuators(*ticks))
     for sensor in run.info.sensors:
-        if not window.takes(sensor.module):
+        series = f"stimulus/presentation/sensor_{sensor.name}"
+        data, times = f"{series}/data", f"{series}/timestamps"
+        if times not in file:  # it is left out, or was quiet
             continue
-        series = file[f"stimulus/presentation/sensor_{sensor.name}"]
         samples = _accepted(window, sensor)
         if sensor.kind == "spikes":
             for sample in samples:
-                _append(series["data"], sample.values)
-                _append(series["timestamps"], np.full(len(sample.values), sample.tick / _TICKS_PER_S))
+                yield data, sample.values
+                yield times, np.full(len(sample.values), sample.tick / _TICKS_PER_S)
             continue
-        while some := list(islice(samples, series["data"].chunks[0])):
-            _append(series["data"], np.stack([sample.values for sample in some]))
-            _append(series["timestamps"], np.array([sample.tick for sample in some]) / _TICKS_PER_S)
+        while some := list(islice(samples, file[data].chunks[0])):
+            yield data, np.stack([sample.values for sample in some])
+            yield times, np.array([sample.tick for sample in some]) / _TICKS_PER_S
 
 
-def _fill_series(file: h5py.File, names: list[str], batches: Iterable[ValueBatch]) -> None:
+def _values(names: list[str], batches: Iterable[ValueBatch]) -> Iterator[_Rows]:
     for batch in batches:
         for index, values in batch.values.items():
-            _append(file[f"acquisition/{names[index]}/data"], values)
+            yield f"acquisition/{names[index]}/data", values
 
 
 def _append(dataset: h5py.Dataset, rows: NDArray[Any]) -> None:

@@ -26,6 +26,7 @@ class Synapses:
     def __post_init__(self) -> None:
         if not len(self.source) == len(self.target) == len(self.weight) == len(self.delay):
             raise InputError("the four columns of listed synapses differ in length")
+        _refuse_masks(self.source, self.target, self.weight, self.delay)
 
     def __len__(self) -> int:
         return len(self.source)
@@ -88,4 +89,13 @@ def listed(source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: Array
         columns = np.broadcast_arrays(*(np.array(each, float) for each in (source, target, weight, delay)))
     except ValueError as error:
         raise InputError(f"listed synapses need four columns of numbers, of equal length: {error}") from None
+    _refuse_masks(source, target, weight, delay)
     return Synapses(*(column.ravel() for column in columns))
+
+
+def _refuse_masks(source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike) -> None:
+    """NumPy would take what lies under a mask, and True and False for the indices 1 and 0."""
+    if any(np.ma.is_masked(each) for each in (source, target, weight, delay)):
+        raise InputError("listed synapses take numbers, not masked ones: leave those out of every column")
+    if any(np.asarray(each).dtype == bool for each in (source, target)):
+        raise InputError("source and target are indices, not a mask: use np.flatnonzero(mask)")
