@@ -72,6 +72,7 @@ class Rows {
   void adopt(const Dialect& dialect) {
     delimiter_ = dialect.delimiter;
     named_ = dialect.has_header;
+    sign_ = dialect.inhibitory ? -1 : 1;
     if (dialect.may_number_columns)
       fail("the row 0 1 2 3 may be a header or a synapse: begin the file with source target weight delay");
     if (named_) return;
@@ -202,7 +203,7 @@ class Rows {
     rows_.push_back({static_cast<NeuronId>(values_[kSource]),
                      {.target = static_cast<NeuronId>(values_[kTarget]),
                       .delay = static_cast<std::uint32_t>(values_[kDelay]),
-                      .weight = static_cast<float>(values_[kWeight])}});
+                      .weight = static_cast<float>(sign_ * values_[kWeight])}});
   }
 
   std::string_view first_missing() const {
@@ -217,6 +218,7 @@ class Rows {
   bool header_read_ = false;
   bool named_ = true;
   char delimiter_ = ',';
+  double sign_ = 1;
   std::size_t header_fields_ = 0;
   enum : std::uint8_t { kDecimalComma, kThousands, kHash };
   std::array<Doubt, 3> doubts_{
@@ -308,22 +310,26 @@ RowText next_piece(std::istream& in, std::string& rest) {
   return {std::move(text)};
 }
 
-void parse(RowText piece, char delimiter, Rows& rows) {
+void parse(RowText piece, const Dialect& dialect, Rows& rows) {
+  const char delimiter = dialect.delimiter;
+  const std::size_t other_header = find_other_header(piece.text, dialect);
+  if (other_header != std::string::npos) piece.text.resize(other_header);
   if (delimiter == ' ') std::ranges::replace(piece.text, '\t', ' ');
   blank_comments(piece.text);
   Splitter splitter(rows, delimiter);
   splitter.feed(piece.text);
+  if (other_header != std::string::npos) rows.fail("a second header differs from the first");
   piece.cut_short ? rows.fail(past_limit(kPieceBytes >> 20U, "MiB in a row")) : splitter.finish();
 }
 
 // A piece that another thread parses.
 class Ahead {
  public:
-  Ahead(RowText piece, char delimiter, const Rows& rows)
+  Ahead(RowText piece, const Dialect& dialect, const Rows& rows)
       : piece_(std::move(piece)),
-        delimiter_(delimiter),
+        dialect_(dialect),
         fork_(rows.fork()),
-        parsed_(std::async([this] { parse(piece_, delimiter_, fork_); })) {}
+        parsed_(std::async([this] { parse(piece_, dialect_, fork_); })) {}
 
   void join(Rows& rows) {
     try {
@@ -332,12 +338,12 @@ class Ahead {
     } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): it comes again below
     }
     // Only now is it known which line to blame.
-    parse(piece_, delimiter_, rows);
+    parse(piece_, dialect_, rows);
   }
 
  private:
   RowText piece_;
-  char delimiter_;
+  const Dialect& dialect_;
   Rows fork_;
   std::future<void> parsed_;
 };
@@ -352,14 +358,13 @@ SynapseList read_synapse_file(std::istream& in, const std::string& name, const L
   if (first.text.starts_with("\xEF\xBB\xBF")) first.text.erase(0, 3);
   const Dialect dialect = normalize_header(first.text);
   rows.adopt(dialect);
-  const char delimiter = dialect.delimiter;
-  if (!in.bad()) parse(std::move(first), delimiter, rows);
-  while (in && !rows.header_read()) parse(next_piece(in, rest), delimiter, rows);
+  if (!in.bad()) parse(std::move(first), dialect, rows);
+  while (in && !rows.header_read()) parse(next_piece(in, rest), dialect, rows);
 
   std::vector<std::vector<ListedRow>> pieces{rows.take()};
   for (std::deque<Ahead> ahead; !in.bad() && (in || !ahead.empty());) {
     if (in && ahead.size() < kPiecesAtOnce) {
-      ahead.emplace_back(next_piece(in, rest), delimiter, rows);
+      ahead.emplace_back(next_piece(in, rest), dialect, rows);
       continue;
     }
     ahead.front().join(rows);

@@ -42,7 +42,13 @@ bool is_pynn_header(std::string_view line) {
          words_in(line.substr(0, equals)) == std::vector<std::string>{"columns"};
 }
 
+// What follows a second #.
+std::string_view remark_of(std::string_view header) {
+  return header.substr(std::min(header.find('#', header.find('=')), header.size()));
+}
+
 std::vector<std::string> pynn_columns(std::string_view line) {
+  line.remove_suffix(remark_of(line).size());
   std::vector<std::string> names = words_in(line.substr(line.find('=')));
   std::ranges::replace(names, "i", "source");
   std::ranges::replace(names, "j", "target");
@@ -93,6 +99,11 @@ Dialect normalize_header(std::string& text) {
   // The names hold none of these, so whichever comes first separates them.
   char delimiter = first_delimiter(header, ",;\t");
   const bool pynn = is_pynn_header(header);
+  Dialect dialect;
+  if (pynn) {
+    dialect.pynn_header = words_in(header);
+    dialect.inhibitory = words_in(remark_of(header)) == std::vector<std::string>{"inhibitory"};
+  }
   if (commented && (pynn || delimiter == ' ' || (!row.empty() && row.find(delimiter) == kNone))) {
     // NumPy writes the header as it was given, whatever separates the numbers.
     const std::array separators{'#', delimiter, delimiter == ' ' ? '\t' : delimiter};
@@ -109,7 +120,18 @@ Dialect normalize_header(std::string& text) {
   const std::size_t comments = text.find_last_of(kLineEnds, start) + 1;
   std::replace_if(
       text.data(), text.data() + comments, [](char letter) { return kLineEnds.find(letter) == kNone; }, ' ');
-  return {delimiter};
+  dialect.delimiter = delimiter;
+  return dialect;
+}
+
+std::size_t find_other_header(std::string_view text, const Dialect& dialect) {
+  for (std::size_t at = text.find('#'); at != kNone;) {
+    const std::string_view line = next_line(text, at);
+    const bool begins_line = at == 0 || kLineEnds.find(text[at - 1]) != kNone;
+    if (begins_line && is_pynn_header(line) && words_in(line) != dialect.pynn_header) return at;
+    at = text.find('#', at + line.size());
+  }
+  return kNone;
 }
 
 }  // namespace myelin

@@ -131,7 +131,12 @@ def connect(synapse, connector=None, **keywords):
         (lambda: connect(sim.TsodyksMarkramSynapse(U=lambda d: d)), "U must be one number"),
         (lambda: connect(sim.TsodyksMarkramSynapse()).set(U=[0.1, 0.2, 0.3, 0.4]), "U must be one number"),
         (lambda: connect(sim.TsodyksMarkramSynapse()).initialize(u=0.1), "initializing a synapse's u"),
-        (lambda: connect(mechanism(), sim.FromListConnector([(0, 0, 1)], column_names=["w_max"])), "w_max"),
+        (
+            lambda: connect(
+                mechanism(), sim.FromListConnector([(0, 0, 1), (0, 1, 2)], column_names=["w_max"])
+            ),
+            "w_max must be one",
+        ),
         (lambda: (connect(mechanism(weight=0.02)), sim.run(1)), "initial weight 0.02 is not between"),
         (
             lambda: (connect(mechanism(weight=-0.005), receptor_type="inhibitory"), sim.run(1)),

@@ -37,7 +37,6 @@ def train_by_pairing(duration, connector, rule):
     return plastic
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a projection keeps the assembly itself")
 def test_growing_an_assembly_does_not_change_an_earlier_projection():
     stimulus = sim.Population(1, sim.SpikeSourceArray(spike_times=[10.0]))
     excitatory, inhibitory, other = (cells_of(2) for _ in range(3))
@@ -54,7 +53,6 @@ def test_growing_an_assembly_does_not_change_an_earlier_projection():
         assert other.mean_spike_count() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="it gives its initial weights")
 def test_an_old_projection_gives_its_learnt_weights_or_an_error_after_setup():
     connector = sim.FromListConnector([(0, 0), (1, 0), (2, 0)])
     plastic = train_by_pairing(300, connector, stdp(1, {"A_plus": 0.05}, weight=0.2, delay=1))
@@ -70,7 +68,6 @@ def test_an_old_projection_gives_its_learnt_weights_or_an_error_after_setup():
         assert np.allclose(again, learnt), again
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="they all go into one intervention")
 def test_many_spike_times_can_be_set_between_runs():
     sources = sim.Population(1000, sim.SpikeSourceArray(spike_times=[]))
     sources.record("spikes")
@@ -81,9 +78,6 @@ def test_many_spike_times_can_be_set_between_runs():
         assert sources.mean_spike_count() == 5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the repeat sends the changes of all turns at once"
-)
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_a_long_trainings_weights_can_be_read_after_its_end():
     channels = sim.Population(64, sim.SpikeSourceArray(spike_times=[]))
@@ -102,7 +96,6 @@ def weights_of_which_a_quarter_exceed(w_max):
     return sim.Projection(cells_of(50), cells_of(50), sim.AllToAllConnector(), rule)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a native connector clips what it draws")
 def test_weights_past_their_bound_are_not_clipped_in_silence():
     try:
         with warnings.catch_warnings(record=True) as warned:
@@ -116,9 +109,6 @@ def test_weights_past_their_bound_are_not_clipped_in_silence():
         assert clipped <= 0.1 or warned
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="get() keeps the weights that the old bound clipped"
-)
 def test_weights_that_are_read_after_raising_their_bound_are_those_simulated():
     try:
         plastic = weights_of_which_a_quarter_exceed(0.01)
@@ -133,7 +123,6 @@ def test_weights_that_are_read_after_raising_their_bound_are_those_simulated():
         np.testing.assert_allclose(told, simulated, rtol=1e-3, atol=1e-8)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="they are read back a little above it")
 def test_weights_learnt_up_to_their_bound_can_be_set_again():
     rule = stdp(0.1, {"A_plus": 0.1, "A_minus": 0.01}, weight=0.05, delay=1)
     plastic = train_by_pairing(1000, sim.AllToAllConnector(), rule)
@@ -146,9 +135,6 @@ def test_weights_learnt_up_to_their_bound_can_be_set_again():
         assert np.allclose(plastic.get("weight", "array"), learnt, rtol=1e-5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the whole recording is given at the last interval"
-)
 def test_a_new_sampling_interval_does_not_thin_what_was_recorded():
     def times_of_the_first_100_ms():
         return {
@@ -173,7 +159,6 @@ def test_a_new_sampling_interval_does_not_thin_what_was_recorded():
         assert times_of_the_first_100_ms() >= before
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="only a file's name is written to")
 def test_recording_to_a_neo_io_writes_the_file():
     try:
         cells_of(2, i_offset=1).record("spikes", to_file=neo.io.PickleIO("spikes.pkl"))
@@ -187,7 +172,6 @@ def test_recording_to_a_neo_io_writes_the_file():
         assert [len(train) for train in written] == [3, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the run lists them in another order")
 def test_repeated_plastic_synapses_keep_their_own_weights():
     rows = [(0, 0, weight, 1) for weight in (1, 0, 0.02, 0.5, 0.01, 0.9)]
     plastic = sim.Projection(cells_of(1), cells_of(1), sim.FromListConnector(rows), stdp(1))
@@ -197,7 +181,6 @@ def test_repeated_plastic_synapses_keep_their_own_weights():
         assert np.allclose(before, weights(plastic), atol=1e-5), weights(plastic)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="columns beyond weight and delay are refused")
 @pytest.mark.parametrize("kind", ["tsodyks", "stdp"])
 def test_a_saved_plastic_projection_can_be_loaded(kind):
     def connect(connector):
@@ -229,7 +212,6 @@ def test_a_new_v_reset_does_not_move_a_refractory_cell():
         assert trains(cell) == [[28, 66, 90]]
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a table without events has no columns")
 def test_nwb_takes_a_sensor_of_spikes_that_was_quiet():
     model = myelin.Model()
     skin = model.module("body").population("skin", 16, "SpikeSourceArray")
@@ -243,11 +225,6 @@ def test_nwb_takes_a_sensor_of_spikes_that_was_quiet():
         assert pynwb.validate(path="run.nwb") == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromise,
-    reason="the model file has an entry for each step and each run of cells",
-)
 def test_a_long_step_current_reaches_scattered_cells():
     cells = cells_of(1000)
     times = np.arange(1.0, 1601)

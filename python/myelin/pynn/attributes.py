@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyNN import common, errors
 from pyNN.parameters import LazyArray
+from pyNN.recording import files
 
 from .listing import SOURCE, TARGET, TYPES, Columns
 from .plasticity import shared_value
@@ -40,10 +41,21 @@ class Connection(common.Connection):
     def __setattr__(self, name: str, value: float) -> None:
         if name not in _OF_EACH:
             raise AttributeError(f"cannot set {name}")
+        self._projection.refuse_if_stale()
         self._projection.change(name, self._index, self._projection.checked(name, value))
 
     def as_tuple(self, *names: str) -> tuple[Any, ...]:
         return tuple(getattr(self, name) for name in names)
+
+
+class _InhibitoryFile:
+    """Tells a model's `file` that these positive weights inhibit. To PyNN's readers it is a comment."""
+
+    def __init__(self, file: Any) -> None:
+        self._file, self.close = file, file.close
+
+    def write(self, data: Any, metadata: dict[str, Any]) -> None:
+        self._file.write(data, {"columns": f"{metadata['columns']}  # inhibitory"})
 
 
 class Attributes(common.Projection):
@@ -52,6 +64,9 @@ class Attributes(common.Projection):
 
     def columns(self) -> Columns:
         """The synapses at 0 ms, with PyNN's indices and signs, by source and then target."""
+        raise NotImplementedError
+
+    def refuse_if_stale(self) -> None:
         raise NotImplementedError
 
     def weights_now(self) -> Floats:
@@ -64,6 +79,9 @@ class Attributes(common.Projection):
         return self.weights_now() if name == "weight" else self.columns()[name]
 
     def change(self, name: str, which: int | slice, values: Any) -> None:
+        raise NotImplementedError
+
+    def change_shared(self, shared: dict[str, float]) -> None:
         raise NotImplementedError
 
     def checked(self, name: str, values: Any) -> Any:
@@ -81,6 +99,7 @@ class Attributes(common.Projection):
 
     def set(self, **attributes: Any) -> None:
         """Also takes a list with a value for each synapse, in the order of get()."""
+        self.refuse_if_stale()
         known = [*_OF_EACH, *self.shared]
         for name in attributes.keys() - known:
             raise errors.NonExistentParameterError(name, type(self.synapse_type).__name__, known)
@@ -90,7 +109,8 @@ class Attributes(common.Projection):
             state.refuse_once_running(f"changing a synapse's {name}")
         for name, values in changes.items():
             self.change(name, slice(None), values)
-        self.shared |= shared
+        if shared.items() - self.shared.items():
+            self.change_shared(self.shared | shared)
 
     def initialize(self, **initial_values: Any) -> None:
         for name in initial_values:
@@ -108,6 +128,10 @@ class Attributes(common.Projection):
             else attribute_names
         )
         path = os.fspath(file) if isinstance(file, os.PathLike) else file
+        if isinstance(path, str):
+            path = files.StandardTextFile(path, mode="w")
+        if isinstance(path, files.StandardTextFile) and self.signs.in_model < 0 and format == "list":
+            path = _InhibitoryFile(path)
         super().save(names, path, format, *arguments, **keywords)
 
     def _values(self, name: str, value: Any) -> Any:

@@ -151,7 +151,7 @@ def _signals(selection: Selection, trial: Trial) -> list[neo.AnalogSignal]:
             trial.signal(variable, cells) if trial.stop else population.initial(variable)[np.newaxis, cells],
             units=population.celltype.units[variable],
             t_start=float(trial.starts(variable, cells).min()) * pq.ms,
-            sampling_period=float(trial.sampling_interval) * pq.ms,
+            sampling_period=float(trial.interval(variable, cells)) * pq.ms,
             name=variable,
             channel_ids=int(population.first_id) + cells,
             source_population=population.label,

@@ -1,5 +1,6 @@
 """Turns what the script has changed into interventions."""
 
+import heapq
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -10,8 +11,8 @@ from .electrodes import Injection
 from .history import Epoch
 from .populations import Parameters, Population
 from .simulator import Floats, Indices
-from .translation import engine_parameters, firing_ticks
-from .waveforms import Steps
+from .spike_feed import SpikeFeed
+from .translation import Inputs, engine_parameters, steps_that_fit
 
 
 class Change(NamedTuple):
@@ -21,6 +22,12 @@ class Change(NamedTuple):
     name: str
     values: Any  # one for each cell
 
+    def sizes(self) -> Indices:
+        """How many numbers it has for each cell."""
+        if self.name == "spike_ticks":
+            return np.array([1 + len(ticks) for ticks in self.values], np.int64)
+        return np.ones(len(self.cells), np.int64)
+
 
 class Changes:
     """Follows a run from 0 ms, and knows what its engine holds."""
@@ -28,7 +35,17 @@ class Changes:
     def __init__(self, first: Epoch, first_tick: int) -> None:
         self._first_tick = first_tick
         self._epoch = first
-        self._stimuli = [each for each in first.injections if isinstance(each.waveform, Steps)]
+        arrays = {
+            each: values["spike_times"]
+            for each, values in first.parameters.items()
+            if "spike_times" in values
+        }
+        self._feeds = {each: SpikeFeed(each, first_tick) for each in arrays}
+        spike_ticks = {
+            each: self._feeds[each].replace(0, each.indices, (train.value for train in trains))[1]
+            for each, trains in arrays.items()
+        }
+        self.in_model = Inputs(spike_ticks, steps_that_fit(first))
         self._offsets = {
             each: values["i_offset"] for each, values in first.parameters.items() if "i_offset" in values
         }
@@ -38,8 +55,17 @@ class Changes:
         if epoch is not self._epoch:
             yield from self._entering(epoch)
             self._epoch = epoch
-        # i_offset carries every current that is not in the model, and cancels those that no longer hold.
-        wanted, built_in = (_during(start, stop, each) for each in (epoch.injections, self._stimuli))
+        spikes = [self._more_spikes(each, stop) for each in self._feeds]
+        yield from heapq.merge(self._offsets_between(start, stop), *spikes, key=lambda change: change.time)
+
+    def _more_spikes(self, population: Population, stop: int) -> Iterator[Change]:
+        for time, (cells, ticks) in self._feeds[population].until(stop):
+            yield Change(time, population, cells, "spike_ticks", ticks)
+
+    def _offsets_between(self, start: int, stop: int) -> Iterator[Change]:
+        """i_offset carries every current that is not in the model, and cancels those that no longer hold."""
+        epoch = self._epoch
+        wanted, built_in = (_during(start, stop, each) for each in (epoch.injections, self.in_model.steps))
         differing = set(wanted) ^ set(built_in)
         signed = [(1, each) for each in wanted if each in differing]
         signed += [(-1, each) for each in built_in if each in differing]
@@ -66,7 +92,8 @@ class Changes:
         for name, values in new.items():
             if name == "spike_times":
                 cells = np.flatnonzero([now is not was for now, was in zip(values, old[name])])
-                ticks = [firing_ticks(population, each.value, self._first_tick) for each in values[cells]]
+                times = (each.value for each in values[cells])
+                cells, ticks = self._feeds[population].replace(epoch.start, cells, times)
                 yield Change(epoch.start, population, cells, "spike_ticks", ticks)
             elif name != "i_offset":
                 cells = np.flatnonzero(values != old[name])

@@ -20,7 +20,7 @@ from .populations import Population
 from .projections import Projection
 from .segment import Segment
 from .simulator import snapped, state
-from .translation import translate, with_recorded_spikes
+from .translation import all_inputs, translate, with_recorded_spikes
 from .waveforms import Steps
 
 
@@ -48,7 +48,7 @@ class _Clock:
 
 
 _clock = _Clock()
-state.synapses_now = lambda projection: _clock.segment.synapses(projection)
+state.synapses_at = lambda projection, time: _clock.segment.synapses(projection, time)
 atexit.register(lambda: _clock.segment.discard())
 
 
@@ -59,6 +59,8 @@ def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) 
     common.setup(timestep, min_delay, **extra)
     _clock.segment.discard()
     _clock.segment = Segment()
+    for projection in state.all(Projection):
+        projection.note_end_of_network()
     state.clear()
     if min_delay != "auto":
         state.given_min_delay = float(snapped(min_delay))
@@ -75,13 +77,14 @@ def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) 
 def end(compatible_output: bool = True) -> None:
     """Writes the files that record() named. The data can still be read afterwards."""
     # Several calls may name one file, which then holds it all.
-    files: dict[str, dict[tuple[Population, str], set[int]]] = {}
-    for cells, variables, filename in state.write_on_end:
+    files: dict[object, tuple[Any, dict[tuple[Population, str], set[int]]]] = {}
+    for cells, variables, file in state.write_on_end:
+        name = file if isinstance(file, str) else getattr(file, "filename", None)
         for variable in cells.selections(variables or [])[0].variables():
-            chosen = files.setdefault(filename, {}).setdefault((cells.whole, variable), set())
-            chosen.update(cells.indices.tolist())
-    for filename, contents in files.items():
-        write(filename, block_of(_side_by_side(contents)))
+            _, contents = files.setdefault(os.path.realpath(name) if name else id(file), (file, {}))
+            contents.setdefault((cells.whole, variable), set()).update(cells.indices.tolist())
+    for file, contents in files.values():
+        write(file, block_of(_side_by_side(contents)))
     state.write_on_end = []
     _clock.segment.discard()
 
@@ -127,7 +130,8 @@ def to_model() -> Model:
     try:
         for source in names:
             source.name = source.name[-88:] + "_as_stimulus"  # within 100 characters
-        return translate(history, 0, [each for each in recorded if each not in names])[0]
+        spiking = [each for each in recorded if each not in names]
+        return translate(history, 0, spiking, all_inputs(history.epochs[0]))[0]
     finally:
         for source, name in names.items():
             source.name = name

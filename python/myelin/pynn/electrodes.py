@@ -111,7 +111,8 @@ class CurrentSource(StandardCurrentSource):
 
     def _get_data(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """The mean over the targets, as in NEST."""
-        now = int(state.t)
+        is_stale = self._network is not state.all(CurrentSource)
+        now = max((stop for _, stop, _ in self._delivered), default=0) if is_stale else int(state.t)
         amplitudes = np.zeros(now + 1)
         for start, stop, injection in [*self._delivered, (now, now + 1, self.injection())]:
             ticks = [start, *injection.waveform.changes(start + 1, stop)]

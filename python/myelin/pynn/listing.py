@@ -10,6 +10,7 @@ from pyNN.parameters import LazyArray
 from pyNN.random import RandomDistribution
 
 from .pairs import expected_count, pairs_of
+from .plasticity import shared_value
 from .rows import rows_of
 from .synapse_values import over_pairs, values_at, whole_delays
 
@@ -32,8 +33,10 @@ class Listing:
         projection = self._projection
         expected = expected_count(connector, projection)
         self._refuse_more(expected)
-        if (rows := rows_of(connector, projection.shape)) is not None:
+        if (rows := rows_of(connector, projection.shape, projection.shared)) is not None:
             projection.signs.may_mix = True  # a list says what it means
+            for name in rows.keys() & projection.shared:
+                projection.shared[name] = shared_value(name, rows[name])
             sources, targets = rows["i"].astype(np.int64), rows["j"].astype(np.int64)
             weights, delays = (
                 rows[name] if name in rows else values_at(self._array(name), sources, targets)

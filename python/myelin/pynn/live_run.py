@@ -3,6 +3,7 @@
 import os
 import time
 from contextlib import ExitStack
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,7 +40,9 @@ class LiveRun:
         self._receipts: list[Receipt] = []
         self._values_waiting = 0
         self._spiking = with_recorded_spikes()
-        model, self._probes = translate(history, first_tick, self._spiking, _IN_THE_NEXT_TICK)
+        model, self._probes = translate(
+            history, first_tick, self._spiking, self._changes.in_model, _IN_THE_NEXT_TICK
+        )
         self._probed = {
             (each, name): each.recorder.indices(name) for each in state.all(Population) for name in UNITS
         }
@@ -63,8 +66,8 @@ class LiveRun:
         """And not the parent process's."""
         return self._owner == os.getpid()
 
-    def synapses(self, projection: int) -> Synapses:
-        return self._run.synapses(projection, self._first_tick + self._time)
+    def synapses(self, projection: int, time: int) -> Synapses:
+        return self._run.synapses(projection, self._first_tick + time)
 
     def close(self) -> None:
         if self.is_ours():
@@ -101,11 +104,13 @@ class LiveRun:
             if self._values_waiting > _VALUES_AT_ONCE:
                 self._step_to(change.time)
             self._send(change)
-            self._values_waiting += len(change.cells)
 
     def _send(self, change: Change) -> None:
-        for first in range(0, len(change.cells), _VALUES_AT_ONCE):
-            part = slice(first, first + _VALUES_AT_ONCE)
+        sizes = change.sizes()
+        self._values_waiting += int(sizes.sum())
+        _, firsts = np.unique(np.cumsum(sizes) // _VALUES_AT_ONCE, return_index=True)
+        for first, stop in pairwise([*firsts.tolist(), len(sizes)]):
+            part = slice(first, stop)
             cells = change.cells[part]
             receipt = self._run.set(
                 change.population.group,

@@ -9,6 +9,7 @@ from pyNN import connectors
 from pyNN.random import RandomDistribution
 
 from .. import rules
+from ..model import Plasticity
 from .generators import is_default, is_unseeded, seed_from
 from .populations import Cells, parts_of
 from .synapse_values import whole_delays
@@ -119,8 +120,23 @@ def _weight(value: Any, projection: Any) -> rules.Number | None:
     for allowed in projection.signs.allowed:
         if (drawn := _drawn_weight(value, projection.signs.in_model, allowed)) is not None:
             projection.signs.check(allowed)
-            return drawn
+            return None if is_clipped(drawn, projection.plasticity()) else drawn
     return None
+
+
+def is_clipped(weight: rules.Number, plasticity: Plasticity | None) -> bool:
+    """Whether the engine would put drawn weights at a bound of STDP, where a list of them is refused."""
+    if not isinstance(weight, dict) or "uniform" in weight or not plasticity or "w_max" not in plasticity:
+        return False
+    ((name, (mean, sd)),) = weight.items()
+    size = abs(mean)
+    near, far = max(size - _FAR_SIGMAS * sd, 0), size + _FAR_SIGMAS * sd
+    if name == "lognormal":
+        variance = math.log1p((sd / size) ** 2)
+        near, far = (
+            size * math.exp(side * _FAR_SIGMAS * math.sqrt(variance) - variance / 2) for side in (-1, 1)
+        )
+    return bool(near < abs(plasticity["w_min"]) or far > abs(plasticity["w_max"]))
 
 
 def _drawn_weight(value: Any, sign: int, allowed: int) -> rules.Number | None:

@@ -3,7 +3,8 @@
 import shutil
 import subprocess
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from itertools import count
 from pathlib import Path
 
 from .. import running
@@ -19,7 +20,7 @@ def start_lockstep(model: Model, first_tick: int, stack: ExitStack) -> Connectio
     """Closing the stack stops it."""
     scratch = tempfile.mkdtemp(prefix="myelin-pynn-")
     stack.callback(shutil.rmtree, scratch, ignore_errors=True)
-    folder = Path(scratch) / "run" if state.out is None else _unused_folder(Path(state.out))
+    folder = Path(scratch) / "run" if state.out is None else _new_folder(Path(state.out), stack)
     options: running.RunOptions = {
         "copies": 1,
         **state.options,
@@ -43,8 +44,18 @@ def start_lockstep(model: Model, first_tick: int, stack: ExitStack) -> Connectio
     return connection
 
 
-def _unused_folder(parent: Path) -> Path:
-    number = 0
-    while (folder := parent / f"run-{number}").exists():
-        number += 1
+def _new_folder(parent: Path, stack: ExitStack) -> Path:
+    """Making it takes the name, which other processes may want at the same moment."""
+    parent.mkdir(parents=True, exist_ok=True)
+    for number in count():
+        folder = parent / f"run-{number}"
+        with suppress(FileExistsError):
+            folder.mkdir()
+            break
+    stack.callback(_remove_if_empty, folder)
     return folder
+
+
+def _remove_if_empty(folder: Path) -> None:
+    with suppress(OSError):
+        folder.rmdir()

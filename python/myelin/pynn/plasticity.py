@@ -40,6 +40,13 @@ class GutigWeightDependence(SameNames, synapses.GutigWeightDependence):
 
 
 class STDPMechanism(WithLeastDelay, synapses.STDPMechanism):
+    def __copy__(self) -> "STDPMechanism":
+        """Checked anew, since the script may have given it other parts."""
+        other = object.__new__(type(self))
+        other.__dict__.update(self.__dict__)
+        other._build_translations()
+        return other
+
     def _build_translations(self) -> None:
         """PyNN's own would add to a table that all mechanisms share."""
         if not isinstance(self.timing_dependence, SpikePairRule):

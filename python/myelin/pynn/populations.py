@@ -3,6 +3,7 @@
 import os
 import re
 import warnings
+from copy import copy
 from typing import Any
 
 import numpy as np
@@ -102,7 +103,12 @@ class Cells(Recorded, Sampled, common.BasePopulation):
     ) -> None:
         self.refuse_if_stale()
         file = os.fspath(to_file) if isinstance(to_file, os.PathLike) else to_file
-        super().record(variables, file, sampling_interval, locations)
+        if not (file is None or file is False or isinstance(file, str) or hasattr(file, "write_block")):
+            raise TypeError(f"to_file is a file's name or a Neo IO, not {file!r}")
+        super().record(variables, None, sampling_interval, locations)
+        if file is not None and file is not False:
+            self.recorder.file = file
+            state.write_on_end.append((self, copy(variables), file))
 
     def selections(self, variables: Any) -> list[Selection]:
         return [Selection(self.recorder, self.indices, self.indices, variables)]
@@ -216,6 +222,24 @@ class Population(Cells, common.Population):
             name: np.zeros(self.size, object if name == "spike_times" else float) for name, _ in space.items()
         }
         self._set_parameters(space)
+
+
+class FixedCells:
+    """An attribute that gives the cells that it was given, though their assembly has grown since."""
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = f"_{name}"
+
+    def __set__(self, instance: object, cells: Any) -> None:
+        as_given = cells
+        if isinstance(cells, Assembly):
+            as_given = copy(cells)
+            as_given.populations = list(cells.populations)
+        setattr(instance, self._name, (cells, as_given))
+
+    def __get__(self, instance: object, owner: type) -> Any:
+        cells, as_given = getattr(instance, self._name)
+        return cells if parts_of(cells) == parts_of(as_given) else as_given
 
 
 def parts_of(cells: Any) -> list[Cells]:

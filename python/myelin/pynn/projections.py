@@ -1,6 +1,7 @@
 """Projections: a native rule where one means the same, and otherwise a list of synapses."""
 
 from collections.abc import Callable, Iterator
+from copy import copy
 from dataclasses import replace
 from functools import partial
 from itertools import product
@@ -17,9 +18,9 @@ from .attributes import Attributes
 from .layout import bare_model
 from .listing import SOURCE, TARGET, Columns, Listing, joined
 from .models import StaticSynapse
-from .native import native_form
+from .native import is_clipped, native_form
 from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rule_of, shared_parameters
-from .populations import Cells, Parameters, Population, parts_of, with_offsets
+from .populations import Cells, FixedCells, Parameters, Population, parts_of, with_offsets
 from .simulator import Floats, Indices, hashed, state
 from .synapse_values import Signs
 
@@ -29,6 +30,8 @@ _MOST_TIME_CONSTANTS = 256  # each takes a projection of the model
 class Projection(Attributes):
     _simulator = simulator
     _static_synapse_class = StaticSynapse
+    pre = FixedCells()
+    post = FixedCells()
 
     def __init__(
         self,
@@ -54,7 +57,7 @@ class Projection(Attributes):
             )
         receptor = None if receptor_type == "default" else receptor_type
         super().__init__(
-            *ends, connector, synapse_type, source, receptor or "excitatory", space or Space(), label
+            *ends, connector, copy(synapse_type), source, receptor or "excitatory", space or Space(), label
         )
         if source is not None or connector.location_selector is not None:
             raise NotImplementedError("source and location_selector are not supported: cells are points")
@@ -64,6 +67,7 @@ class Projection(Attributes):
         self.shared = shared_parameters(self.synapse_type)
         self._indices: list[int] = []  # in the latest model, one for each of _parts()
         self._learnt: tuple[tuple[int, float], Floats] | None = None  # a trial and time, and its weights
+        self._last_moment: tuple[int, float] | None = None  # of its network, once there is another
         self._engine_order: Indices | None = None
         self.settled = False  # whether its synapses have been read or run
         self._may_have_moved = False
@@ -101,33 +105,53 @@ class Projection(Attributes):
     def weights_now(self) -> Floats:
         if not self._is_learning():
             return self.columns()["weight"]
-        now = (state.segment_counter, state.t)
+        now = self._moment()
         if self._learnt is None or self._learnt[0] != now:
-            self._refuse_if_stale()
+            self.refuse_if_stale()
             self._learnt = (now, self._read_weights())
         return self._learnt[1]
 
+    def note_end_of_network(self) -> None:
+        self._last_moment = self._moment()
+
+    def _moment(self) -> tuple[int, float]:
+        return self._last_moment or (state.segment_counter, state.t)
+
     def _is_learning(self) -> bool:
-        return state.t > 0 and isinstance(self.synapse_type, STDPMechanism)
+        return self._moment()[1] > 0 and isinstance(self.synapse_type, STDPMechanism)
 
     def _read_weights(self) -> Floats:
-        if self._engine_order is None:
-            columns = self.columns()
-            keys: list[Any] = [columns["delay"]]
-            part: Any = 0
-            for name, cells in ((SOURCE, self.pre), (TARGET, self.post)):
-                parts = parts_of(cells)
-                keys.insert(1, np.concatenate([each.indices for each in parts])[columns[name]])
-                part_of_cell = np.repeat(np.arange(len(parts)), [each.size for each in parts])
-                part = part * len(parts) + part_of_cell[columns[name]]
-            self._engine_order = np.lexsort([*keys, part])
-        weights = np.empty(len(self._engine_order))
-        weights[self._engine_order] = np.concatenate(
-            [state.synapses_now(each).weight for each in self._indices]
-        )
+        order = self._find_engine_order() if self._engine_order is None else self._engine_order
+        weights = np.empty(len(order))
+        weights[order] = self._engine_weights(int(state.t))
+        self._engine_order = order
         return self.signs.in_model * weights + 0.0
 
-    def _refuse_if_stale(self) -> None:
+    def _engine_weights(self, time: int) -> Floats:
+        return np.concatenate([self._weights_of(state.synapses_at(each, time)) for each in self._indices])
+
+    def _find_engine_order(self) -> Indices:
+        """For each synapse as the run lists them, its place in the columns."""
+        columns = self.columns()
+        keys: list[Any] = [columns["delay"]]
+        part: Any = 0
+        for name, cells in ((SOURCE, self.pre), (TARGET, self.post)):
+            parts = parts_of(cells)
+            keys.insert(1, np.concatenate([each.indices for each in parts])[columns[name]])
+            part_of_cell = np.repeat(np.arange(len(parts)), [each.size for each in parts])
+            part = part * len(parts) + part_of_cell[columns[name]]
+        keys.append(part)
+        order = np.lexsort(keys)
+        differs = np.any([np.diff(key[order], prepend=-1) != 0 for key in keys], axis=0)
+        if differs.all():
+            return order
+        # Synapses with the same cells and delay come in any order, but their first weights tell them apart.
+        alike = np.cumsum(differs)
+        ours, engines = self.signs.in_model * columns["weight"][order], self._engine_weights(0)
+        order[np.lexsort((engines, alike))] = order[np.lexsort((ours, alike))]
+        return order
+
+    def refuse_if_stale(self) -> None:
         if self not in state.all(Projection):
             raise ValueError(f"{self.label} was made before the last setup(), and is not in this network")
 
@@ -142,7 +166,6 @@ class Projection(Attributes):
             if np.any(self.weights_now()[which] != values):
                 state.refuse_once_running("changing a synapse's weight")
             return
-        self._engine_order = None
         is_uniform = which == slice(None) and np.size(values) > 0 and np.ptp(values) == 0
         # A drawn delay decides where a synapse is kept, and with that its other draws.
         if self.native and is_uniform and (name == "weight" or not self.native.is_random()):
@@ -161,13 +184,27 @@ class Projection(Attributes):
             self.columns()[name][which] = values
             self.native = None
 
-    def add_to(self, model: Model, parameters: dict[Population, Parameters]) -> list[Callable[[], int]]:
-        """As many projections for a rule as for a list. Returns calls that add any more that it needs."""
+    def change_shared(self, shared: dict[str, float]) -> None:
+        """The engine clips and rounds the weights that it draws by these parameters."""
+        self._list_if_moved()
+        if self.native and is_clipped(self.native.weight, rule_of(self.synapse_type, shared, 1)):
+            self.columns()
+            self.native = None
+        elif self.native and isinstance(self.native.weight, dict):
+            self._columns = None
+        self.shared = shared
+
+    def _list_if_moved(self) -> None:
         if self.native and self._may_have_moved:
             drawn = self._draw()
             if not all(np.array_equal(drawn[name], column) for name, column in self.columns().items()):
                 self.native = None
         self._may_have_moved = False
+
+    def add_to(self, model: Model, parameters: dict[Population, Parameters]) -> list[Callable[[], int]]:
+        """As many projections for a rule as for a list. Returns calls that add any more that it needs."""
+        self._list_if_moved()
+        self._engine_order = None
         time_constants = self._time_constants(parameters)
         if self.native and time_constants is None:
             self._indices = self._add_rule(model)
@@ -236,7 +273,7 @@ class Projection(Attributes):
                 source.group,
                 target.group,
                 native.rule,
-                weight=native.weight,
+                weight=self._exact_at_bounds(native.weight),
                 delay=native.delay,
                 plasticity=self.plasticity(),
                 seed=None if native.seed is None else hashed(native.seed, part),
@@ -245,6 +282,23 @@ class Projection(Attributes):
             for part, ((_, source), (_, target)) in enumerate(self._parts())
         ]
 
+    def _bounds(self) -> list[float]:
+        """Of the model's weights, ascending."""
+        if "w_max" not in self.shared:
+            return [-np.inf, np.inf]
+        return sorted(self.signs.in_model * self.shared[name] for name in ("w_min", "w_max"))
+
+    def _exact_at_bounds(self, weight: rules.Number) -> rules.Number:
+        """A weight that was kept in single precision may lie just past its bound."""
+        if isinstance(weight, dict):
+            return weight
+        return next((bound for bound in self._bounds() if np.float32(bound) == np.float32(weight)), weight)
+
+    def _weights_of(self, synapses: rules.Synapses) -> Floats:
+        """The engine's, which single precision may have put just past a bound."""
+        least, most = self._bounds()
+        return np.clip(np.asarray(synapses.weight, np.float64), least, most)
+
     def _count(self) -> int:
         if self.native and (count := self.native.count(*self.shape)) is not None:
             return count
@@ -252,14 +306,14 @@ class Projection(Attributes):
 
     def _draw(self) -> Columns:
         assert self.native
-        self._refuse_if_stale()
+        self.refuse_if_stale()
         model, projections = bare_model(), state.all(Projection)
         for earlier in projections[: projections.index(self)]:
             earlier.add_placeholders(model)
         batches = []
         for index, ((first_source, _), (first_target, _)) in zip(self._add_rule(model), self._parts()):
             drawn = model.synapses(index)
-            weight = drawn.weight if isinstance(self.native.weight, dict) else np.float64(self.native.weight)
+            weight = self._weights_of(drawn) if isinstance(self.native.weight, dict) else self.native.weight
             batches.append(
                 (
                     first_source + drawn.source,

@@ -31,11 +31,11 @@ class Segment:
             projection.settled = True
         self._ticks = ticks
 
-    def synapses(self, projection: int) -> Synapses:
+    def synapses(self, projection: int, time: int) -> Synapses:
         if not (self._run and self._run.is_ours()):
             self.discard()
             self._run = LiveRun(self._history, self._first_tick)
-        return self._run.synapses(projection)
+        return self._run.synapses(projection, time)
 
     def successor(self) -> "Segment":
         """Noise is drawn by tick, so a later segment gets new noise from later ticks, in the same network."""

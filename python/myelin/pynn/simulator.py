@@ -31,7 +31,7 @@ class State(common.control.BaseState):
     dt = 1.0
     mpi_rank = 0
     num_processes = 1
-    synapses_now: Callable[[int], Synapses]  # of one of the running model's projections
+    synapses_at: Callable[[int, int], Synapses]  # of one of the running model's projections, at a time
 
     def __init__(self) -> None:
         self.clear()

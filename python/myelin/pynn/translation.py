@@ -1,6 +1,6 @@
 """Writes the script's network as a model."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from pyNN.parameters import simplify
@@ -8,15 +8,51 @@ from pyNN.parameters import simplify
 from .. import model as models
 from ..model import Model
 from ..records import UNITS
+from .electrodes import Injection
 from .history import Epoch, History
 from .layout import model_with
 from .poisson import check_rates, window
 from .populations import Parameters, Population, parts_of
 from .projections import Projection
-from .simulator import NEVER, Floats, Indices, snapped, state
+from .simulator import NEVER, Indices, state
+from .spike_feed import firing_ticks
 from .waveforms import Steps
 
 Probe = tuple[Population, str, range]
+
+_MOST_STIMULI = 300_000  # about half of what a model file may hold
+
+
+class Inputs(NamedTuple):
+    """Those that the model itself has. A run gets the rest as interventions."""
+
+    spike_ticks: dict[Population, list[list[int]]]
+    steps: list[Injection]
+
+
+def all_inputs(epoch: Epoch) -> Inputs:
+    spike_ticks = {
+        population: [firing_ticks(population, each.value).tolist() for each in values["spike_times"]]
+        for population, values in epoch.parameters.items()
+        if "spike_times" in values
+    }
+    return Inputs(spike_ticks, [each for each in epoch.injections if isinstance(each.waveform, Steps)])
+
+
+def steps_that_fit(epoch: Epoch) -> list[Injection]:
+    """Each takes a stimulus for each step and slice. Those with the longest slices save the most."""
+    sizes = {
+        each: (len(each.waveform.ticks), len(_groups_reached(each)))
+        for each in epoch.injections
+        if isinstance(each.waveform, Steps)
+    }
+    chosen, room = set(), _MOST_STIMULI
+    for injection in sorted(sizes, key=lambda each: sizes[each][1] / each.size):
+        steps, slices = sizes[injection]
+        if steps * slices <= room:
+            chosen.add(injection)
+            room -= steps * slices
+    return [each for each in sizes if each in chosen]
 
 
 def with_recorded_spikes() -> list[Population]:
@@ -24,14 +60,18 @@ def with_recorded_spikes() -> list[Population]:
 
 
 def translate(
-    history: History, first_tick: int, recorded: list[Population], interventions: dict[str, int] | None = None
+    history: History,
+    first_tick: int,
+    recorded: list[Population],
+    inputs: Inputs,
+    interventions: dict[str, int] | None = None,
 ) -> tuple[Model, list[Probe]]:
     """The model as it is at 0 ms, which is `first_tick`, and what each of its probes samples."""
     first = history.epochs[0]
     model = model_with(
         {
             each: {
-                "params": _params(each, first, first_tick),
+                "params": _params(each, first, first_tick, inputs),
                 "initial": {name: simplify(values) for name, values in history.initial[each].items()},
                 "record": each in recorded,
             }
@@ -54,7 +94,7 @@ def translate(
         add()
     # Before the currents: a stimulus's draws depend on its index.
     _add_drives(model, history, first_tick)
-    _add_steps(model, first, first_tick)
+    _add_steps(model, inputs.steps, first_tick)
     probes = []
     for population in state.all(Population):
         for variable in UNITS:
@@ -74,26 +114,10 @@ def engine_parameters(population: Population, epoch: Epoch, first_tick: int) -> 
     return {"rate": rates, "start": first_tick + start, "duration": stop - start}
 
 
-def firing_ticks(population: Population, times: Floats, first_tick: int) -> list[int]:
-    """A spike's time is the end of its tick, so a time between two steps goes to the later, as in NEST."""
-    stamps = np.ceil(snapped(times))
-    if not np.all(stamps >= 1):
-        raise NotImplementedError(f"spike_times of {population.label}: only times above 0 ms are supported")
-    if (repeats := stamps[1:][np.diff(stamps) == 0]).size:
-        raise NotImplementedError(
-            f"spike_times of {population.label}: two spikes in the 1 ms step that ends at {repeats[0]:g} ms"
-        )
-    return [first_tick + int(stamp) - 1 for stamp in stamps[stamps < NEVER]]
-
-
-def _params(population: Population, epoch: Epoch, first_tick: int) -> dict[str, Any]:
+def _params(population: Population, epoch: Epoch, first_tick: int, inputs: Inputs) -> dict[str, Any]:
+    if population in inputs.spike_ticks:
+        return {"spike_ticks": inputs.spike_ticks[population]}
     values = engine_parameters(population, epoch, first_tick)
-    if "spike_times" in values:
-        return {
-            "spike_ticks": [
-                firing_ticks(population, each.value, first_tick) for each in values["spike_times"]
-            ]
-        }
     return {name: simplify(each) for name, each in values.items()}
 
 
@@ -117,14 +141,18 @@ def _add_drives(model: Model, history: History, first_tick: int) -> None:
         )
 
 
-def _add_steps(model: Model, epoch: Epoch, first_tick: int) -> None:
-    for injection in epoch.injections:
+def _add_steps(model: Model, injections: list[Injection], first_tick: int) -> None:
+    for injection in injections:
         if isinstance(injection.waveform, Steps):
-            groups = [group for whole, cells in injection.targets for group in _groups_of(whole, cells)]
+            groups = _groups_reached(injection)
             for start, stop, amplitude in injection.waveform.pulses():
                 end = first_tick + stop if stop < NEVER else None
                 for group in groups:
                     model.current(group, amplitude, start=first_tick + start, stop=end)
+
+
+def _groups_reached(injection: Injection) -> list[models.Population]:
+    return [group for whole, cells in injection.targets for group in _groups_of(whole, cells)]
 
 
 def _groups_of(population: Population, indices: Indices) -> list[models.Population]:

@@ -1,5 +1,6 @@
 """What one population recorded between two resets."""
 
+import math
 from collections import defaultdict
 from datetime import datetime
 from typing import Any, NamedTuple
@@ -19,6 +20,7 @@ class Piece(NamedTuple):
     cells: Indices  # ascending
     # For spikes, a row of indices and one of times. Otherwise a row for each ms, both ends included.
     values: NDArray[Any]
+    interval: int = 1  # of the samples that were asked for
 
 
 class Trial:
@@ -36,7 +38,7 @@ class Trial:
         self._ends: dict[str, Indices] = defaultdict(lambda: np.zeros(size, np.int64))
 
     def add(self, variable: str, piece: Piece) -> None:
-        self.pieces[variable].append(piece)
+        self.pieces[variable].append(piece._replace(interval=self.sampling_interval))
         self._ends[variable][piece.cells] = piece.stop
         if variable == "spikes":
             self.spike_counts += np.bincount(piece.values[0], minlength=self._size)
@@ -60,13 +62,26 @@ class Trial:
         trains = np.split(*sorted_by_unit(indices[kept], times[kept], self._size))
         return [trains[cell].astype(float) for cell in cells]
 
+    def interval(self, variable: str, cells: Indices) -> int:
+        """The longest that has all their samples, since record(None) lets a script choose another."""
+        cleared = self._cleared[variable]
+        wanted = np.zeros(self._size, bool)
+        wanted[cells] = True
+        intervals = {
+            each.interval
+            for each in self.pieces[variable]
+            if np.any(wanted[each.cells] & (cleared[each.cells] < each.stop))
+        }
+        return math.gcd(*intervals) or self.sampling_interval
+
     def signal(self, variable: str, cells: Indices) -> Floats:
         """From the earliest of their starts, with NaN where a cell has no sample."""
         starts = self.starts(variable, cells)
-        times = np.arange(starts.min(), self.stop + 1, self.sampling_interval)
+        times = np.arange(starts.min(), self.stop + 1, self.interval(variable, cells))
         values = np.full((len(times), len(cells)), np.nan)
         for piece in self.pieces[variable]:
             rows = np.arange(*np.searchsorted(times, [piece.start, piece.stop + 1]))
+            rows = rows[(times[rows] - times[0]) % piece.interval == 0]
             _, columns, own = np.intersect1d(cells, piece.cells, return_indices=True)
             values[np.ix_(rows, columns)] = piece.values[np.ix_(times[rows] - piece.start, own)]
         values[times[:, np.newaxis] < starts] = np.nan
