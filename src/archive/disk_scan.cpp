@@ -13,6 +13,7 @@
 #include "store/chunks.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
+#include "store/snapshots.h"
 
 namespace myelin::archive {
 namespace {
@@ -33,7 +34,10 @@ std::vector<RepairUnit> pages_of(const RunOptions& options, const Checkpoint& ch
   for (std::size_t page = 0; page < checkpoint.pages.size(); ++page) {
     const FileId id = page_of(options, checkpoint, page);
     const bool kept = id.kind == FileId::Kind::kKeptPage;
-    units.push_back({kept ? RepairUnit::Kind::kKeptPage : RepairUnit::Kind::kPage, id.module, id.number});
+    units.push_back({.kind = kept ? RepairUnit::Kind::kKeptPage : RepairUnit::Kind::kPage,
+                     .stream = id.module,
+                     .position = id.number,
+                     .digest = id.digest});
   }
   return units;
 }
@@ -48,7 +52,7 @@ enum class Depth : std::uint8_t { kNames, kLogs, kRecord };
 class DiskScan {
  public:
   DiskScan(Files& files, RunId run, const std::vector<RepairUnit>& suspects, Depth depth = Depth::kLogs)
-      : files_(files), run_(run) {
+      : files_(files), run_(run), depth_(depth) {
     for (const RepairUnit& unit : std::set(suspects.begin(), suspects.end())) {
       attempt_on(unit, [&] {
         if (files.exists(path_of(run, unit)) && !read_intact(files, run, unit)) insert(found_.damaged, unit);
@@ -71,7 +75,7 @@ class DiskScan {
 
   // True if there were any.
   bool write_leftovers() {
-    bool wrote = unmarked_end_.has_value();
+    bool wrote = write_snapshots() || unmarked_end_.has_value();
     if (unmarked_end_) keep_commit_mark(files_, layout::input_log(run_), run_, *unmarked_end_);
     for (const auto& [stream, start] : leftovers_) {
       std::vector<Bytes> items;
@@ -94,6 +98,71 @@ class DiskScan {
   }
 
  private:
+  bool write_snapshots() {
+    std::vector<ModuleId> modules;
+    for (const auto& [module, numbers] : unwritten_snapshots_) modules.push_back(module);
+    if (modules.empty()) return false;
+    for (const auto& [module, tail] : recover_log(files_, *setup_, std::nullopt, modules).tails) {
+      for (const std::uint32_t number : unwritten_snapshots_[module]) {
+        if (const auto snapshot = snapshot_to_keep(setup_->options, tail, number))
+          write_snapshot(files_, run_, number, *snapshot);
+      }
+    }
+    return true;
+  }
+
+  void note_unwritten_snapshots(ModuleId module, const Tail& tail, Tick confirmed) {
+    const std::vector<Tick>& ticks = setup_->options.snapshots;
+    for (std::uint32_t number = 0; number < ticks.size() && ticks[number] <= confirmed; ++number) {
+      if (!std::ranges::binary_search(holdings_[module].snapshots, number) &&
+          snapshot_to_keep(setup_->options, tail, number))
+        unwritten_snapshots_[module].push_back(number);
+    }
+  }
+
+  // A page does not name its run, so only its checkpoint can tell it from another run's. Gives those that the
+  // disk lacks.
+  std::vector<Tick> compare_pages(const Checkpoint& checkpoint) {
+    std::vector<Tick> lacking;
+    Holding& holding = holdings_[checkpoint.module];
+    for (const RepairUnit& page : pages_of(setup_->options, checkpoint)) {
+      if (holding.has_page(page) && compared_.insert(page).second) {
+        const std::string path = path_of(run_, page);
+        attempt_on(page, [&] {
+          if (digest_of_page(std::bind_front(&Files::read_part, &files_, path)) != page.digest)
+            insert(found_.damaged, page);
+        });
+      }
+      if (const auto damaged = std::ranges::lower_bound(found_.damaged, page);
+          damaged != found_.damaged.end() && *damaged == page) {
+        damaged->digest = page.digest;
+        std::erase(page.kind == RepairUnit::Kind::kPage ? holding.pages : holding.kept_pages, page.position);
+      }
+      if (!holding.has_page(page)) lacking.push_back(page.position);
+    }
+    return lacking;
+  }
+
+  void compare_all_pages() {
+    for (const auto& [module, tail] : module_log_.tails) {
+      for (const CheckpointPtr& checkpoint : tail.checkpoints()) compare_pages(*checkpoint);
+    }
+    for (auto& entry : holdings_) {
+      const ModuleId module = entry.first;
+      Holding& holding = entry.second;
+      if (holding.kept_pages.empty() && depth_ != Depth::kRecord) continue;
+      for (const std::uint32_t number : holding.snapshots) {
+        attempt([&] {
+          const Bytes file = files_.read_if_there(layout::snapshot(run_, module, number));
+          const auto snapshot = open_snapshot_file(file, *setup_, module, number);
+          if (!snapshot) return;
+          if (std::vector<Tick> lacking = compare_pages(*snapshot->checkpoint); !lacking.empty())
+            holding.partial_snapshots.push_back({number, std::move(lacking)});
+        });
+      }
+    }
+  }
+
   template <class Number>
   void list_by_module(RepairUnit::Kind kind, const std::string& root,
                       std::vector<Number> Holding::* numbers) {
@@ -171,6 +240,8 @@ class DiskScan {
     std::ranges::copy(module_log_.problems, std::back_inserter(found_.problems));
     for (const auto& [path, error] : module_log_.unread) found_.unread_segments.push_back(path);
     for (const auto& [module, digest] : module_log_.fragments) holdings_[module].fragments = digest;
+    setup_ = disk.setup;
+    if (setup_) compare_all_pages();
     for (const auto& [module, tail] : module_log_.tails)
       holdings_[module].state = {whole_base(disk.setup->options, tail), tail.reach()};
     found_.input_log_damaged = !attempt([&] { read_input_log(); });
@@ -213,6 +284,7 @@ class DiskScan {
       if (holding.state.from <= confirmed) holding.reach = confirmed;
       holding.needed_pages = needed_pages(setup->options, tail, std::max(stored.progress().saved, confirmed));
       note_leftovers(module, tail.start(), confirmed);
+      note_unwritten_snapshots(module, tail, confirmed);
     }
   }
 
@@ -234,6 +306,9 @@ class DiskScan {
 
   Files& files_;
   const RunId run_;
+  const Depth depth_;
+  std::shared_ptr<const Setup> setup_;
+  std::set<RepairUnit> compared_;  // pages
   Inventory found_;
   std::map<StreamId, Holding> holdings_;
   RecoveredLog module_log_;
@@ -241,6 +316,7 @@ class DiskScan {
   std::optional<StoredRun> stored_;
   std::optional<LogIndex> unmarked_end_;  // of the input log
   std::vector<std::pair<StreamId, std::int64_t>> leftovers_;
+  std::map<ModuleId, std::vector<std::uint32_t>> unwritten_snapshots_;
 };
 
 }  // namespace
@@ -266,7 +342,7 @@ Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUni
     DiskScan scan(files, run, suspects);
     try {
       if (!scan.write_leftovers()) return scan.inventory();
-    } catch (const DiskError&) {
+    } catch (const RunError&) {
       return scan.inventory();  // a full disk still has what it has
     }
   }

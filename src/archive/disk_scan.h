@@ -25,8 +25,8 @@ Findings scan_with_logs(Files& files, RunId run);
 // Only its size, for a run whose files are changing.
 Inventory measure(Files& files, RunId run);
 
-// As scan_disk, after writing out what a node that left the run at once has not: the whole chunks that are
-// only in a log, and the input log's last commit mark.
+// As scan_disk, after writing out what a node that left the run at once has not: the whole chunks and
+// snapshots that are only in a log, and the input log's last commit mark.
 Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
 
 // Reads the immutable units that an inventory lists, one at a time.

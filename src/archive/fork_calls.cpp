@@ -40,7 +40,7 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
   MYELIN_WELL_FORMED(request.tick >= 0 && request.tick <= kMaxTick);
   ForkAnswer answer;
   std::size_t bytes = 0;
-  for (auto& [module, snapshot] : read_snapshots(files, setup, request.tick, request.modules)) {
+  for (auto& [module, snapshot] : read_snapshots(files, setup, request.tick, request.modules, answer.error)) {
     if (bytes >= kAnswerBytesFromDisk) {
       answer.left_out.push_back(module);
       continue;

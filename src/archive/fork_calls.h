@@ -52,7 +52,8 @@ struct ForkAnswer {
   std::vector<Snapshot> snapshots;
   std::vector<ModuleId> left_out;  // to keep the answer small: the disk has these too
   Bytes page;                      // empty if the disk has no good copy
-  MYELIN_FIELDS(snapshots, left_out, page)
+  std::string error;               // of a file that could not be read, and may be one of the snapshots
+  MYELIN_FIELDS(snapshots, left_out, page, error)
 };
 
 // All throw RunError. What is stored is durable on return.

@@ -2,6 +2,17 @@
 
 namespace myelin::archive {
 
+FileId RepairUnit::file() const {
+  if (kind == Kind::kList) return {FileId::Kind::kList, stream, position};
+  if (kind == Kind::kSnapshot) return {FileId::Kind::kSnapshot, stream, position};
+  return {kind == Kind::kPage ? FileId::Kind::kPage : FileId::Kind::kKeptPage, stream, position, digest};
+}
+
+bool Holding::has_whole_snapshot(std::uint32_t number) const {
+  return std::ranges::binary_search(snapshots, number) &&
+         !std::ranges::binary_search(partial_snapshots, number, {}, &PartialSnapshot::number);
+}
+
 bool Holding::has_chunk(std::int64_t position) const {
   const auto span = std::ranges::upper_bound(chunks, position, {}, &Span::to);
   return span != chunks.end() && span->from <= position;

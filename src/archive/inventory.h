@@ -3,7 +3,7 @@
 
 #include <compare>
 
-#include "protocol/blocks.h"
+#include "protocol/pages.h"
 
 namespace myelin::archive {
 
@@ -27,11 +27,17 @@ struct RepairUnit {
       0;  // a chunk's start, a list's or snapshot's number, a page's tick, or how far others must reach
   std::vector<ModuleId> modules;  // of tails, in order
   Tick base = kMaxTick;           // of tails: they begin with a checkpoint no later than this
-  MYELIN_FIELDS(kind, stream, position, modules, base)
-  auto operator<=>(const RepairUnit&) const = default;
+  bool scraps = false;            // a damaged copy of an immutable one, to mend another with
+  Digest digest = 0;  // of a page, if a checkpoint has told it. It is the same unit with or without
+  MYELIN_FIELDS(kind, stream, position, modules, base, scraps, digest)
+  auto identity() const { return std::tie(kind, stream, position, modules, base, scraps); }
+  auto operator<=>(const RepairUnit& other) const { return identity() <=> other.identity(); }
+  bool operator==(const RepairUnit& other) const { return identity() == other.identity(); }
 
   // Any disk's will do, and it never changes.
   bool is_immutable() const { return kind >= Kind::kChunk; }
+  // Of an immutable one that is no chunk.
+  FileId file() const;
 };
 
 // Of two outcomes of one generation the greater is newer. A run can be ended without an entry that says so.
@@ -41,6 +47,12 @@ struct Span {
   std::int64_t from = 0;
   std::int64_t to = 0;
   MYELIN_FIELDS(from, to)
+};
+
+struct PartialSnapshot {
+  std::uint32_t number = 0;
+  std::vector<Tick> lacking;  // kept pages
+  MYELIN_FIELDS(number, lacking)
 };
 
 struct Holding {
@@ -57,7 +69,9 @@ struct Holding {
   std::vector<Tick> kept_pages;
   // Those of the checkpoint that it would go on from, whether it has them or not.
   std::vector<RepairUnit> needed_pages;
-  MYELIN_FIELDS(stream, chunks, reach, state, fragments, lists, snapshots, pages, kept_pages, needed_pages)
+  std::vector<PartialSnapshot> partial_snapshots;  // among `snapshots`, and in order
+  MYELIN_FIELDS(stream, chunks, reach, state, fragments, lists, snapshots, pages, kept_pages, needed_pages,
+                partial_snapshots)
 
   bool has_anything() const {
     return reach >= 0 || fragments != 0 || !chunks.empty() || !lists.empty() || !snapshots.empty() ||
@@ -65,6 +79,7 @@ struct Holding {
   }
   bool has_chunk(std::int64_t position) const;
   bool has_page(const RepairUnit& page) const;
+  bool has_whole_snapshot(std::uint32_t number) const;
 };
 
 struct Inventory {

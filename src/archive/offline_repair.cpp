@@ -24,11 +24,12 @@ void carry_out(RunId run, const Order& order, const Inventory& found, Files& fil
 
 }  // namespace
 
-void repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks) {
+bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks) {
   std::vector<Disk> found;
   for (const auto& [machine, files] : disks) {
     if (is_current_run_damaged(*files)) files->remove(layout::kCurrent);
-    found.push_back({.machine = machine, .inventory = {.damaged = find_damaged(*files, run, read_chunks)}});
+    found.push_back(
+        {.machine = machine, .open = true, .inventory = {.damaged = find_damaged(*files, run, read_chunks)}});
   }
   for (;;) {
     bool changed = false;
@@ -37,10 +38,8 @@ void repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_
       changed |= encode_inventory(now) != encode_inventory(found[index].inventory);
       found[index].inventory = std::move(now);
     }
-    const Inventory* newest = newest_of(found);
-    if (!changed || newest == nullptr || !newest->over) return;
     const Assessment assessment = assess(run, found);
-    if (assessment.orders.empty()) return;
+    if (!changed || assessment.orders.empty()) return assessment.copies > 0;
     for (std::size_t index = 0; index < disks.size(); ++index) {
       const auto order = assessment.orders.find(disks[index].machine.name);
       if (order == assessment.orders.end()) continue;

@@ -9,8 +9,9 @@ struct OfflineDisk {
   Files* files = nullptr;
 };
 
-// Does what the nodes' archive would do for a run that is over, on data folders that no node has open. It
+// Does what the nodes' archive would do for a run, on data folders that no node has open. It
 // blocks. What cannot be repaired is left for `verify` to name. Throws RunError if a disk cannot be listed.
-void repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks);
+// Gives whether the run has a copy of everything afterwards.
+bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks);
 
 }  // namespace myelin::archive

@@ -41,6 +41,7 @@ class Assessor {
     secure_stream(kLogStream, 0, newest.entries, newest.members);
     for (ModuleId module = 0; module < newest.holders.size(); ++module)
       secure_stream(module, newest.first_tick, newest.saved, newest.holders[module]);
+    for (const Disk* disk : involved_) pool_scraps(disk);
     // With several logs unread, the run may be longer than any disk says.
     const bool end_known =
         std::ranges::count_if(disks, [](const Disk& disk) { return disk.inventory.input_log_unread; }) < 2;
@@ -48,6 +49,7 @@ class Assessor {
       if (result.copies == 2 && end_known && disk.inventory.has_damage())
         result.orders[disk.machine.name].tidy = version_of(disk.inventory);
     }
+    if (result.unfinished) keep_only_pooling();
     for (auto& [name, order] : result.orders) batch_tails(order);
   }
 
@@ -113,6 +115,33 @@ class Assessor {
           order(target, source, {Kind::kFragments, module});
       }
     }
+  }
+
+  // Of its damaged files that no disk has whole, it gets the others' damaged copies.
+  void pool_scraps(const Disk* target) {
+    for (const RepairUnit& unit : target->inventory.damaged) {
+      const auto has_it = [&](const Disk* disk) { return disk->inventory.holds(unit); };
+      if (!target->writable || unit.kind == Kind::kList || std::ranges::any_of(involved_, has_it)) continue;
+      RepairUnit scraps = unit;
+      scraps.scraps = true;
+      for (const Disk* source : involved_) {
+        if (source != target && std::ranges::binary_search(source->inventory.damaged, unit))
+          order(target, source, scraps);
+      }
+    }
+  }
+
+  // The run's leader copies what is whole, but cannot put damaged copies together.
+  void keep_only_pooling() {
+    const auto log_damaged = [](const Disk* disk) { return disk->inventory.module_log_damaged; };
+    const bool logs_damaged = std::ranges::any_of(involved_, log_damaged);
+    for (auto& [name, order] : result.orders) {
+      order.tidy = 0;
+      std::erase_if(order.transfers, [&](const Transfer& transfer) {
+        return !transfer.unit.scraps && !(logs_damaged && transfer.unit.kind == Kind::kFragments);
+      });
+    }
+    std::erase_if(result.orders, [](const auto& order) { return order.second.transfers.empty(); });
   }
 
   // Those that `holding` needs, and the target lacks.

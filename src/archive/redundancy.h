@@ -19,7 +19,7 @@ struct Assessment {
   // Of the unit that has the fewest, on different machines, and at most 2.
   unsigned copies = 0;
   std::string shortfall;  // names that unit, unless there are two
-  // It is not over, and a node has it open, so it is left to its own leader.
+  // It is not over, and a node has it open, so all but the pooling of damaged copies is left to its leader.
   bool unfinished = false;
   std::map<std::string, Order> orders;  // by node; a long repair takes several rounds
 

@@ -144,7 +144,6 @@ void RepairCoordinator::conclude() {
 }
 
 void RepairCoordinator::give_orders(RunId run, Assessment assessment) {
-  if (assessment.unfinished) assessment.orders.clear();
   Verdict& verdict = verdicts_[run];
   if (!assessment.unfinished && assessment.copies < 2 && verdict.state != review_->state) {
     spdlog::warn("run {} has {}", layout::run_folder(run), assessment.verdict());

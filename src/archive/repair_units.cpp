@@ -14,16 +14,21 @@ namespace {
 
 using Kind = RepairUnit::Kind;
 
-// Of a list's piece or a page.
-FileId file_of(const RepairUnit& unit) {
-  const FileId::Kind page = unit.kind == Kind::kPage ? FileId::Kind::kPage : FileId::Kind::kKeptPage;
-  return {unit.kind == Kind::kList ? FileId::Kind::kList : page, unit.stream, unit.position};
+bool is_intact(ByteView file, RunId run, const RepairUnit& unit) {
+  return unit.kind == Kind::kChunk ? is_whole_chunk(file, run, unit.stream, unit.position)
+                                   : is_module_file(file, run, unit.file());
 }
 
-bool is_intact(ByteView file, RunId run, const RepairUnit& unit) {
-  if (unit.kind == Kind::kSnapshot) return is_snapshot_file(file, run, unit.stream, unit.position);
-  return unit.kind == Kind::kChunk ? is_whole_chunk(file, run, unit.stream, unit.position)
-                                   : is_module_file(file, run, file_of(unit));
+Bytes mended(ByteView one, ByteView other, RunId run, const RepairUnit& unit) {
+  if (unit.kind == Kind::kChunk) return mend_chunk(one, other, run, unit.stream, unit.position);
+  return unit.kind == Kind::kSnapshot ? mend_snapshot_file(one, other, run, unit.stream, unit.position)
+                                      : mend_page_file(one, other, unit.file());
+}
+
+void install_scraps(Files& files, RunId run, const RepairUnit& unit, ByteView scraps) {
+  const Bytes own = if_readable([&] { return files.read(path_of(run, unit)); });
+  if (const Bytes file = mended(own, scraps, run, unit); is_intact(file, run, unit))
+    files.replace(path_of(run, unit), file);
 }
 
 Outcome outcome_of(const StoredRun& stored) {
@@ -82,9 +87,8 @@ bool is_readable(Files& files, const std::string& path) {
 }  // namespace
 
 std::string path_of(RunId run, const RepairUnit& unit) {
-  if (unit.kind == Kind::kSnapshot) return layout::snapshot(run, unit.stream, unit.position);
   return unit.kind == Kind::kChunk ? layout::chunk(run, unit.stream, unit.position)
-                                   : myelin::path_of(run, file_of(unit));
+                                   : myelin::path_of(run, unit.file());
 }
 
 std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
@@ -95,6 +99,7 @@ std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit
 }
 
 std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit) {
+  if (unit.is_immutable() && unit.scraps) return files.read(path_of(run, unit));
   if (unit.is_immutable()) return read_intact(files, run, unit);
   if (unit.kind == Kind::kInputLog) return kept_log_file(files, layout::input_log(run), run, unit.position);
   if (unit.kind == Kind::kFragments) return fragments_file(files, run, unit.stream);
@@ -124,19 +129,16 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
     case Kind::kSnapshot:
     case Kind::kPage:
     case Kind::kKeptPage:
+      if (unit.scraps) return install_scraps(files, run, unit, file);
       MYELIN_WELL_FORMED(is_intact(file, run, unit));
       return files.replace(path_of(run, unit), file);
   }
 }
 
-void drop_damaged(Files& files, RunId run, const std::vector<RepairUnit>& units) {
-  for (const RepairUnit& unit : units) {
+void tidy(Files& files, RunId run, const Inventory& seen) {
+  for (const RepairUnit& unit : seen.damaged) {
     if (if_readable([&] { return !read_intact(files, run, unit); })) files.remove(path_of(run, unit));
   }
-}
-
-void tidy(Files& files, RunId run, const Inventory& seen) {
-  drop_damaged(files, run, seen.damaged);
   if (seen.module_log_damaged) {
     set_faulty_segments_aside(files, run, [&](const std::string& path) {
       return std::ranges::count(seen.unread_segments, path) == 0;

@@ -17,8 +17,6 @@ std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit);
 // Durable on return, and never in a file that a node in the run appends to. Throws RunError.
 void install(Files& files, RunId run, const RepairUnit& unit, ByteView file);
 
-// Removes those of the immutable units that it reads, and finds damaged.
-void drop_damaged(Files& files, RunId run, const std::vector<RepairUnit>& units);
 // For a run that has two good copies by what was `seen` here. Drops the damaged units, cuts the damage out of
 // the logs, which no node may then have open, and sets aside those that could not be read then or now.
 void tidy(Files& files, RunId run, const Inventory& seen);

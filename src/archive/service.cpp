@@ -1,6 +1,5 @@
 #include "archive/service.h"
 
-#include "archive/repair_units.h"
 #include "base/overloaded.h"
 
 namespace myelin::archive {
@@ -67,24 +66,9 @@ void Service::erase(RunId run) {
 
 void Service::hear(RunId run, const msg::Inspect& request, const Inventory& found) {
   context_.wake = INT64_MIN;
-  if (!context_.open.is_live(run)) {
-    for (const RepairUnit& unit : found.damaged) index_.suspect(run, unit);
-    if (request.of_logs()) index_.look_soon(run);
-    return;
-  }
-  // A live run mends all but these, which are copied again once it is over.
-  std::vector<RepairUnit> snapshots = found.damaged;
-  std::erase_if(snapshots, [](const RepairUnit& unit) {
-    return unit.kind != RepairUnit::Kind::kSnapshot && unit.kind != RepairUnit::Kind::kKeptPage;
-  });
-  if (snapshots.empty()) return;
-  // In the lane of a copy that still needs such a page, so that one which it has just mended stays.
-  context_.on_disk(
-      [run, snapshots](Files& files) {
-        drop_damaged(files, run, snapshots);
-        return true;
-      },
-      [](bool /*dropped*/, const std::string& /*error*/) {}, DiskLane::kArchive);
+  if (context_.open.is_live(run)) return;  // it mends itself
+  for (const RepairUnit& unit : found.damaged) index_.suspect(run, unit);
+  if (request.of_logs()) index_.look_soon(run);
 }
 
 Nanos Service::poll(OpenRun open, Stage stage) {

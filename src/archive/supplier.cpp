@@ -38,7 +38,8 @@ void Supplier::load(Peer asker, RunId run, const RepairUnit& unit) {
         return packed;
       },
       [this, asker, run, unit](Packed packed, const std::string& /*error*/) {
-        if (!packed.file) unit.is_immutable() ? index_.suspect(run, unit) : index_.expire(run);
+        if (!packed.file && !unit.scraps)
+          unit.is_immutable() ? index_.suspect(run, unit) : index_.expire(run);
         parcels_.at(asker).packed = std::move(packed);
         parcels_.at(asker).asked = context_.now;
         answer(asker);

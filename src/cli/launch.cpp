@@ -18,6 +18,7 @@
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
 #include "launch/known_clusters.h"
+#include "launch/life_cycle.h"
 #include "launch/received_folder.h"
 #include "launch/remote_nodes.h"
 #include "launch/supervisor.h"
@@ -272,7 +273,11 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     view.emplace(Address{kLoopback, 0}).serve(RunFolder::open(options.out));
     fmt::print(stderr, "watch it at {}\n", view->url());
   }
-  return supervisor.run([&] { undo.keep = true; });
+  const bool complete = supervisor.run([&] { undo.keep = true; });
+  // Its nodes have ended, perhaps before they had written and copied every snapshot.
+  if (undo.keep && !options.snapshots.empty() && !impatient() && RunFolder::holds_run(options.out))
+    repair_local_run(RunFolder::open(options.out), false);
+  return complete;
 }
 
 void exit_unless(bool complete) {

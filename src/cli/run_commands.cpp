@@ -17,6 +17,7 @@
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
 #include "launch/life_cycle.h"
+#include "launch/mending.h"
 #include "launch/received_folder.h"
 #include "launch/supervisor.h"
 #include "model/load.h"
@@ -114,11 +115,14 @@ void resume(Arguments& arguments) {
   const Tick end = ticks ? end_after(setup.options.first_tick, *ticks)
                          : std::stoll(folder.manifest().options.at(kEndOption));
   folder.mend_setups();
+  bool at_end = false;
   // A cluster's nodes may not answer for the run until they are told to open it.
   if (folder.manifest().local) {
     const Progress progress = Connection(folder).progress();
     check_not_past(setup, progress, end);
-    if (progress.saved == end && run_status(folder)["short_of_copies"].empty()) {
+    at_end = progress.saved == end;
+    const auto unread = [](const auto& range) { return range["copies"].is_null(); };
+    if (at_end && std::ranges::all_of(run_status(folder)["short_of_copies"], unread)) {
       const RunClaim claim(folder.path());
       repair_local_run(folder, true);
       std::cerr << summary(progress, setup) << '\n';
@@ -134,9 +138,17 @@ void resume(Arguments& arguments) {
   const RunClaim claim(folder.path());
   start_nodes_again(folder);
   if (!folder.manifest().local) fit_to_cluster(folder);
-  exit_unless(Supervisor(folder, Supervisor::Mode::kResume, end).run());
-  // The nodes have checked the chunks, but have not stayed long enough for the rest.
-  repair_local_run(folder, false);
+  const auto go_on = [&] {
+    exit_unless(Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run());
+  };
+  try {
+    go_on();
+  } catch (const RunError& failure) {
+    if (!mend_after(failure, folder)) throw;
+    go_on();
+  }
+  // Nodes that went on have checked the chunks, but have not stayed long enough for the rest.
+  repair_local_run(folder, at_end);
 }
 
 void stop(Arguments& arguments) {

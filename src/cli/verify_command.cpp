@@ -130,6 +130,10 @@ void verify(const RunFolder& folder, bool rebuild) {
   std::ranges::copy(check.problems, std::back_inserter(problems));
   if (!check.exposure.empty()) problems.push_back(check.exposure);
   if (rebuild && check.from_disks) std::ranges::move(rebuild_all(folder), std::back_inserter(problems));
+  if (!check.lost_snapshots.empty()) {
+    fmt::print(stderr, "no copy is left of the snapshots at these ticks, so forks recompute them: {}\n",
+               fmt::join(check.lost_snapshots, ", "));
+  }
   fail_with(problems);
   fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",
              check.progress.saved - setup.options.first_tick, check.bytes,

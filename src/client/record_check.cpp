@@ -7,6 +7,7 @@
 
 #include "archive/redundancy.h"
 #include "base/members.h"
+#include "client/snapshot_check.h"
 #include "store/layout.h"
 #include "store/snapshots.h"
 
@@ -46,6 +47,8 @@ class Checker {
   std::vector<NodeId> answering_;
   std::map<NodeId, archive::Inventory> inventories_;
   std::map<StreamId, Holdings> streams_;
+  std::set<NodeId> with_damage_;
+  bool lacks_state_ = false;
   RecordCheck result_;
 };
 
@@ -76,6 +79,7 @@ void Checker::inspect(const msg::Inspect& request) {
       Holdings& holdings = streams_[held.stream];
       (request.of_logs() ? holdings.logged : holdings.chunk).emplace_back(node, std::move(held));
     }
+    if (inventory.has_damage()) with_damage_.insert(node);
     if (request.of_logs()) inventories_[node] = std::move(inventory);
   }
 }
@@ -83,7 +87,7 @@ void Checker::inspect(const msg::Inspect& request) {
 // Damaged lists and pages show in the module's state.
 void Checker::note_damage(NodeId node, const archive::RepairUnit& unit) {
   using Kind = archive::RepairUnit::Kind;
-  const auto& [kind, stream, position, modules, base] = unit;
+  const auto [kind, stream, position] = std::tuple(unit.kind, unit.stream, unit.position);
   const std::string& name = setup_.nodes[node].name;
   const bool of_module = stream < setup_.model.part_count();
   if (kind == Kind::kChunk && (of_module || stream == kLogStream)) {
@@ -187,6 +191,7 @@ void Checker::judge_state(ModuleId module) {
     if (end >= progress.saved && base <= from && inventory.has_lists(module)) have.push_back(node);
   }
   if (machines(have) >= 2 || result_.progress.saved == setup_.options.first_tick) return;
+  lacks_state_ |= have.empty();
   result_.problems.push_back(fmt::format("module {}, state at tick {}: missing or damaged on {}",
                                          setup_.model.part_name(module), result_.progress.saved,
                                          names(lacking(module, have))));
@@ -222,14 +227,15 @@ std::string Checker::exposure() const {
 }
 
 RecordCheck Checker::check_all(Nanos reading_time) {
-  const auto began = std::chrono::steady_clock::now();
   const ModuleId modules = setup_.model.part_count();
   inspect({.saved = result_.progress.saved});
+  const auto began = std::chrono::steady_clock::now();
   for (msg::Inspect chunk{setup_.options.first_tick, 0};
        chunk.tick < result_.progress.saved || chunk.entry < result_.progress.entries;
        chunk = {chunk.tick + kChunkPositions, chunk.entry + kChunkPositions}) {
     const bool read = (std::chrono::steady_clock::now() - began).count() < reading_time;
     if (read) inspect(chunk);
+    if (!read) result_.unread_from = std::min(result_.unread_from, chunk.tick);
     judge_chunk(kLogStream, chunk.entry, read);
     for (ModuleId module = 0; module < modules; ++module) judge_chunk(module, chunk.tick, read);
   }
@@ -238,7 +244,13 @@ RecordCheck Checker::check_all(Nanos reading_time) {
     std::ranges::move(streams_[module].shortages, std::back_inserter(result_.shortages));
     judge_state(module);
   }
+  result_.may_be_mended = with_damage_.size() >= 2 &&
+                          (lacks_state_ || std::ranges::count(result_.shortages, 0, &Shortage::copies) > 0);
+  SnapshotCheck snapshots = check_snapshots(setup_, result_.progress, inventories_);
+  std::ranges::move(snapshots.short_of_copies, std::back_inserter(result_.problems));
+  result_.lost_snapshots = std::move(snapshots.lost);
   if (result_.intact()) result_.exposure = exposure();
+  if (result_.intact() && result_.exposure.empty()) result_.exposure = std::move(snapshots.unwritten);
   return std::move(result_);
 }
 

@@ -23,6 +23,11 @@ struct RecordCheck {
   // Why a cluster's run might not get over the loss of a machine, though all of it is on two. A run that has
   // only just begun or ended has such a reason for a moment.
   std::string exposure;
+  std::vector<Tick> lost_snapshots;  // which is no problem: a fork recomputes them
+  // From here on, a module's chunk has counted if its file is there.
+  Tick unread_from = kMaxTick;
+  // Something has no good copy, but several disks have damaged files, which the repair may put together.
+  bool may_be_mended = false;
 
   bool intact() const { return shortages.empty() && problems.empty(); }
 };

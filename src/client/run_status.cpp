@@ -147,6 +147,10 @@ void add_check(const RunFolder& folder, const RecordCheck& check, Json& status) 
       add_short_range(setup.model.module_of(stream).name, from, to, copies, status);
     }
   }
+  if (check.unread_from < check.progress.saved) {
+    for (const ModuleSpec& module : setup.model.modules)
+      add_short_range(module.name, check.unread_from, check.progress.saved, nullptr, status);
+  }
   if (folder.gathered()) return;  // it is not meant to have checkpoints
   for (const std::string& problem : check.problems) status["degraded"].push_back(problem);
 }
@@ -213,7 +217,7 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
 Json run_status(const RunFolder& folder) {
   constexpr Nanos kWaitForRun = 5 * kSecond;
   constexpr Nanos kWaitForStragglers = 300 * kMillisecond;
-  constexpr Nanos kReadingTime = kSecond;
+  constexpr Nanos kReadingTime = 3 * kSecond;
   constexpr auto kEndure = Session::Silence::kIsEndured;
   Session session(folder);
   session.change([](Client& client) { client.cluster().survey(true); });

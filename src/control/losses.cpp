@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/patience.h"
+
 namespace myelin {
 
 std::string find_loss(const RunContext& context, const FailureDetector& detector) {
@@ -16,7 +18,7 @@ std::string find_loss(const RunContext& context, const FailureDetector& detector
       return status != nullptr && !status->unread && !detector.has_saved_state(module, holder.node);
     });
     if (!lost) continue;
-    return fmt::format("no good copy is left of the state of module {} in ticks {} to {}",
+    return fmt::format("{} the state of module {} in ticks {} to {}", kNoGoodCopy,
                        context.run->model.part_name(module), reached, saved - 1);
   }
   return {};

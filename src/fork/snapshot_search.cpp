@@ -15,24 +15,26 @@ namespace {
 using Asked = std::map<NodeId, std::vector<ModuleId>>;
 
 // A disk that fails has what it gave until then.
-std::vector<Snapshot> fetch(NodeDisk& disk, RunId run, Tick tick, std::vector<ModuleId> modules) {
-  std::vector<Snapshot> found;
+archive::ForkAnswer fetch(NodeDisk& disk, RunId run, Tick tick, std::vector<ModuleId> modules) {
+  archive::ForkAnswer all;
   try {
     while (!modules.empty()) {
       archive::ForkAnswer answer = disk.call(run, archive::GetSnapshots{tick, modules});
-      std::ranges::move(answer.snapshots, std::back_inserter(found));
+      std::ranges::move(answer.snapshots, std::back_inserter(all.snapshots));
       modules = std::move(answer.left_out);
+      if (!answer.error.empty()) all.error = std::move(answer.error);
     }
-  } catch (const RunError&) {
-    return found;
+  } catch (const RunError& error) {
+    all.error = error.what();
   }
-  return found;
+  return all;
 }
 
 class Search {
  public:
-  Search(const Setup& run, const NodeDisks& disks, const ParentRecord& record, Tick tick)
-      : setup_(run), disks_(disks), record_(record), tick_(tick) {}
+  Search(const Setup& run, const NodeDisks& disks, const ParentRecord& record, Tick tick,
+         std::string* trouble)
+      : setup_(run), disks_(disks), record_(record), tick_(tick), trouble_(trouble) {}
 
   // Each module's first home, then its second, then every other node.
   std::optional<std::vector<Snapshot>> run(std::span<const ModuleId> parts) && {
@@ -62,12 +64,14 @@ class Search {
 
  private:
   void ask(const Asked& asked, bool copies_pages) {
-    std::vector<std::future<std::vector<Snapshot>>> answers;
+    std::vector<std::future<archive::ForkAnswer>> answers;
     for (const auto& [node, modules] : asked)
       answers.push_back(
           std::async(disks_[node]->launch(), fetch, std::ref(*disks_[node]), setup_.id, tick_, modules));
     for (auto answer = answers.begin(); const auto& [node, modules] : asked) {
-      for (Snapshot& snapshot : answer++->get()) {
+      archive::ForkAnswer given = answer++->get();
+      if (trouble_ != nullptr && !given.error.empty()) *trouble_ = given.error;
+      for (Snapshot& snapshot : given.snapshots) {
         const ModuleId module = module_of(snapshot);
         // A running node may remove other pages before they have been copied.
         const bool lasts = record_.progress.over() || is_kept(setup_.options, *snapshot.checkpoint);
@@ -129,6 +133,7 @@ class Search {
   const NodeDisks& disks_;
   const ParentRecord& record_;
   const Tick tick_;
+  std::string* trouble_;
   std::vector<Snapshot> found_ = std::vector<Snapshot>(setup_.model.part_count());
 };
 
@@ -136,14 +141,15 @@ class Search {
 
 std::optional<std::vector<Snapshot>> find_snapshots(const Setup& run, const NodeDisks& disks,
                                                     const ParentRecord& record, Tick tick,
-                                                    std::span<const ModuleId> parts) {
+                                                    std::span<const ModuleId> parts, std::string* trouble) {
   if (tick == run.options.first_tick) return std::vector<Snapshot>();
-  return Search(run, disks, record, tick).run(parts);
+  return Search(run, disks, record, tick, trouble).run(parts);
 }
 
 std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick,
-                                                    std::span<const ModuleId> parts) {
-  return find_snapshots(*run.setup(), disks_of(run), record_of(record, [] { return false; }), tick, parts);
+                                                    std::span<const ModuleId> parts, std::string* trouble) {
+  return find_snapshots(*run.setup(), disks_of(run), record_of(record, [] { return false; }), tick, parts,
+                        trouble);
 }
 
 }  // namespace myelin

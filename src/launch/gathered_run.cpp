@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <thread>
 
 #include "base/errors.h"
 #include "client/chunk_reader.h"
@@ -78,12 +79,26 @@ class Copier {
     }
   }
 
-  // Those that are still to be had.
-  void copy_snapshots(const RunFolder& from) {
+  // Gives a line for each that is not to be had.
+  std::vector<std::string> copy_snapshots(const RunFolder& from) {
+    constexpr int kTries = 3;
+    std::vector<std::string> left_out;
     const Setup& setup = *to_.setup();
     for (std::uint32_t number = 0; number < setup.options.snapshots.size(); ++number) {
-      const auto found = find_snapshots(from, reader_, setup.options.snapshots[number]);
-      if (!found) continue;
+      const Tick tick = setup.options.snapshots[number];
+      std::string trouble;
+      auto found = find_snapshots(from, reader_, tick, {}, &trouble);
+      for (int tries = 1; !found && !trouble.empty() && tries < kTries && !interrupted(); ++tries) {
+        std::this_thread::sleep_for(std::chrono::seconds(1));
+        trouble.clear();
+        found = find_snapshots(from, reader_, tick, {}, &trouble);
+      }
+      if (interrupted()) throw RunError("interrupted; nothing was kept");
+      if (!found) {
+        left_out.push_back(fmt::format("the snapshot at tick {} is left out, and forks recompute it: {}",
+                                       tick, trouble.empty() ? "no node has it" : trouble));
+        continue;
+      }
       for (const Snapshot& snapshot : *found) {
         const NodeId home = setup.plan.homes[snapshot.checkpoint->module][0];
         const auto files = open_files(to_.node_data(home));
@@ -94,6 +109,7 @@ class Copier {
         write_snapshot(*files, setup.id, number, snapshot);
       }
     }
+    return left_out;
   }
 
   void await_writes(std::size_t left) {
@@ -165,12 +181,12 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
     write_outcome(*open_files(copy.node_data(node)), setup.id, outcome);
   }
   for (const Extent& extent : extents(setup, outcome)) copier.copy(extent);
-  copier.copy_snapshots(run);
+  std::vector<std::string> left_out = copier.copy_snapshots(run);
   copier.await_writes(0);
   copy_descriptive_files(run, partial.path());
 
   partial.publish();
-  return {outcome.progress.saved - setup.options.first_tick, copier.bytes()};
+  return {outcome.progress.saved - setup.options.first_tick, copier.bytes(), std::move(left_out)};
 }
 
 Gathered check_gathered(const RunFolder& folder) {

@@ -9,7 +9,7 @@ namespace myelin {
 struct Gathered {
   Tick ticks = 0;
   std::uint64_t bytes = 0;
-  std::vector<std::string> problems;  // only a check finds any
+  std::vector<std::string> problems;  // what a check has found, or a gathering has left out
 };
 
 // Throws InputError unless `out` is missing or an empty folder, and not among another run's own files.

@@ -104,14 +104,14 @@ void fit_to_cluster(RunFolder& folder) {
   if (refounded.plan()) folder.adopt(refounded.plan()->roster);
 }
 
-void repair_local_run(const RunFolder& folder, bool read_chunks) {
-  if (!folder.manifest().local || folder.any_node_running()) return;
+bool repair_local_run(const RunFolder& folder, bool read_chunks) {
+  if (!folder.manifest().local || folder.any_node_running()) return false;
   std::vector<std::unique_ptr<Files>> files;
   std::vector<archive::OfflineDisk> disks;
   for (NodeId node = 0; const NodeSpec& spec : folder.setup()->nodes)
     disks.push_back(
         {{spec.name, spec.machine}, files.emplace_back(open_files(folder.node_data(node++))).get()});
-  archive::repair_offline(folder.setup()->id, disks, read_chunks);
+  return archive::repair_offline(folder.setup()->id, disks, read_chunks);
 }
 
 Stopped stop_run(RunFolder folder) {

@@ -9,9 +9,10 @@ namespace myelin {
 // Throws RunError.
 void fit_to_cluster(RunFolder& folder);
 
-// Repairs the data folders of a local run that is over, unless a node has one open. The caller has claimed
+// Repairs the data folders of a local run, unless a node has one open. The caller has claimed
 // the folder. Throws RunError.
-void repair_local_run(const RunFolder& folder, bool read_chunks);
+// Gives whether it has done so, and found a copy of everything.
+bool repair_local_run(const RunFolder& folder, bool read_chunks);
 
 struct Stopped {
   Tick saved = 0;

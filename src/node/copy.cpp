@@ -69,6 +69,7 @@ bool Copy::settled() const {
 
 const std::string& Copy::error() const {
   if (!lists_.error().empty()) return lists_.error();
+  if (!snapshots_.error().empty()) return snapshots_.error();
   return pages_.error().empty() ? chunk_store_.error() : pages_.error();
 }
 
@@ -79,14 +80,17 @@ std::uint32_t Copy::files_lacking() const {
 }
 
 void Copy::receive(NodeId from, msg::FileCopy& file) {
+  if (snapshots_.wants(file.id)) return snapshots_.receive(from, file);
   file.id.kind == FileId::Kind::kList ? lists_.receive(from, file) : pages_.receive(from, file);
 }
 
 void Copy::lend(NodeId to, const FileId& id) {
-  if (id.kind != FileId::Kind::kList) pages_.lend(to, id);
+  if (id.kind == FileId::Kind::kPage) pages_.lend(to, id);
 }
 
 void Copy::doubt(const FileId& id) {
+  // Two holders that both lack a snapshot must not keep each other asking for it.
+  if (id.kind == FileId::Kind::kSnapshot) return;
   id.kind == FileId::Kind::kList ? lists_.doubt(id.number) : pages_.doubt(id);
 }
 
@@ -94,6 +98,7 @@ void Copy::doubt_all() {
   chunk_store_.doubt(context_.run->options.first_tick);
   lists_.doubt(0);
   pages_.doubt_all();
+  snapshots_.doubt_all();
 }
 
 void Copy::discard_files() {
@@ -111,6 +116,9 @@ void Copy::poll(Tick paced_limit) {
   confirmation_.poll();
   keep_record();
   pages_.poll(tail(), held(), computation_ ? std::optional(computation_->bound_for()) : std::nullopt);
+  // Saving waits for none of this. Once the run is over, the archive does it.
+  if (held() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())
+    snapshots_.complete();
   if (computation_) computation_->poll();
   watch_pace(paced_limit);
   fetcher_.poll(tail(), facts());
@@ -138,7 +146,8 @@ void Copy::watch_pace(Tick paced_limit) {
 }
 
 void Copy::prune() {
-  Tick settled = std::min(context_.progress.saved - kLongestReach, snapshots_.poll(tail(), confirmed().tick));
+  Tick settled =
+      std::min(context_.progress.saved - kLongestReach, snapshots_.write_from(tail(), confirmed().tick));
   // Older pages go at once, and not with a write of the log. So the new base must be on disk, all of it.
   if (has_pages()) {
     const CheckpointPtr base = pages_.whole_by(tail(), std::min(settled, log_.durable_checkpoint(module_)));

@@ -7,7 +7,7 @@
 #include "node/tail_fetcher.h"
 #include "store/chunk_store.h"
 #include "store/list_store.h"
-#include "store/snapshot_writer.h"
+#include "store/snapshot_store.h"
 
 namespace myelin {
 
@@ -45,6 +45,7 @@ class Copy {
   void doubt_all();
   bool has_pages() const { return tail().has_pages(); }
   void doubt_pages() { pages_.doubt_all(); }
+  void doubt_snapshot(std::uint32_t number) { snapshots_.doubt(number); }
   // Once it is spent.
   void discard_files();
   msg::CopyReport report(std::size_t most_blocks) const;
@@ -80,7 +81,7 @@ class Copy {
   ListStore lists_{context_, module_};
   PageStore pages_{context_, module_};
   const bool learns_ = learns(*context_.run, module_);
-  SnapshotWriter snapshots_{context_};
+  SnapshotStore snapshots_{context_, module_};
   Shipper shipper_;
   StateAssembly pieces_;
   std::optional<Computation> computation_;

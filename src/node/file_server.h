@@ -6,7 +6,7 @@
 
 namespace myelin {
 
-// Hands other nodes the pieces of synapse lists and the pages that are on this node's disk, whether or not it
+// Hands other nodes the synapse lists, pages and snapshots that are on this node's disk, whether or not it
 // still holds their module.
 class FileServer {
  public:

@@ -73,10 +73,13 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
                  [&](msg::Shipment& shipment) { to_tail(shipment); },
                  [&](msg::Items& items) {
+                   if (mender_.receive(from, items)) return;
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
                  [&](const msg::FileRequest& request) { file_server_.receive(from, request); },
-                 [&](msg::FileCopy& file) { to_copy(file.id.module, file); },
+                 [&](msg::FileCopy& file) {
+                   if (!mender_.receive(from, file)) to_copy(file.id.module, file);
+                 },
                  [&](msg::Bulletin& bulletin) { hear(from, bulletin); },
                  [&](const auto& /*for_clients*/) { throw DecodeError("a message that no node takes"); },
              },
@@ -155,6 +158,7 @@ void Participant::poll_parts() {
   port_.follow(member_.ledger());
   follow_placement();
   if (reporter_.informed()) poll_copies(port_.paced_limit());
+  if (reporter_.informed() && in_progress()) mender_.poll();
   poll_reserves();
   port_.flush();
   log_.poll();
@@ -239,6 +243,14 @@ void Participant::store_outcome() {
 }
 
 void Participant::repair(const msg::Inspection& found, const archive::Inventory& inventory) {
+  const auto holds = [&](StreamId stream) {
+    if (stream == kLogStream) return std::ranges::count(context_.members, context_.self) > 0;
+    return copies_.contains(stream) && copies_.at(stream).held();
+  };
+  for (const archive::RepairUnit& unit : inventory.damaged) {
+    const bool looked_after = unit.kind == archive::RepairUnit::Kind::kChunk && holds(unit.stream);
+    if (in_progress() && !looked_after) mender_.mend(unit);
+  }
   if (found.request.of_logs()) return repair_logs(found, inventory);
   std::set<StreamId> intact;
   for (const HeldItems& held : found.held) intact.insert(held.stream);
@@ -265,6 +277,9 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
   for (auto& [module, copy] : copies_) {
     if (!inventory.has_lists(module)) copy.doubt(FileId{FileId::Kind::kList, module, 0});
     copy.doubt_pages();
+    for (std::uint32_t number = 0; number < context_.run->options.snapshots.size(); ++number) {
+      if (!inventory.holding(module).has_whole_snapshot(number)) copy.doubt_snapshot(number);
+    }
   }
   if (inventory.outcome < 0) stored_outcome_ = {-1, 0};
   if (inventory.setup < 0) store_setup();

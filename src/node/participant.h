@@ -2,6 +2,7 @@
 
 #include "archive/inventory.h"
 #include "node/file_server.h"
+#include "node/mender.h"
 #include "node/record_server.h"
 #include "node/reporter.h"
 #include "node/reserve.h"
@@ -66,6 +67,7 @@ class Participant {
   std::map<ModuleId, Reserve> reserves_;  // of modules that it has no copy of
   RecordServer server_;
   FileServer file_server_{context_, copies_};
+  Mender mender_{context_};
   Reporter reporter_;
 
   std::vector<ModuleId> reserved_;  // by the placement

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <functional>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/hash.h"
@@ -50,6 +51,50 @@ std::uint32_t check_of(std::uint32_t size, Digest salt) {
 // fault in the first `size` bytes. They may end in zeros of their own, so more must follow.
 bool is_unwritten(ByteView bytes, std::size_t size) {
   return bytes.size() > size && std::ranges::all_of(bytes.subspan(size - 1), std::logical_not());
+}
+
+ByteView from(ByteView bytes, std::size_t offset) { return bytes.subspan(std::min(offset, bytes.size())); }
+
+// With its header, if that is intact.
+std::optional<std::size_t> framed_size(ByteView rest, Digest salt) {
+  if (rest.size() < sizeof(RecordHeader)) return std::nullopt;
+  const auto header = peek<RecordHeader>(rest);
+  if (header.size_check != check_of(header.size, salt)) return std::nullopt;
+  return sizeof header + header.size;
+}
+
+// Where to change from one copy to the other: at either end, and before each place where they differ.
+std::vector<std::size_t> seams(ByteView one, ByteView other, std::size_t size) {
+  constexpr std::size_t kMostSeams = 64;
+  constexpr std::size_t kLeastGap = 16;
+  const std::size_t common = std::min({one.size(), other.size(), size});
+  std::vector<std::size_t> found{0, common};
+  for (std::size_t at = 0, equal = 0; at < common && found.size() < kMostSeams; ++at) {
+    if (one[at] == other[at]) {
+      ++equal;
+    } else if (std::exchange(equal, 0) >= kLeastGap) {
+      found.push_back(at);
+    }
+  }
+  return found;
+}
+
+// The record with which both begin, and its header.
+std::optional<Bytes> mend_record(ByteView one, ByteView other, Digest salt) {
+  auto size = framed_size(one, salt);
+  if (!size) size = framed_size(other, salt);
+  if (!size) return std::nullopt;
+  for (const std::size_t seam : seams(one, other, *size)) {
+    for (const auto& [front, back] : {std::pair(one, other), std::pair(other, one)}) {
+      if (back.size() < *size) continue;
+      Bytes record(back.begin(), back.begin() + static_cast<std::ptrdiff_t>(*size));
+      std::ranges::copy(front.first(seam), record.begin());
+      if (framed_size(record, salt) == size &&
+          hash(from(record, sizeof(RecordHeader)), salt) == peek<RecordHeader>(record).checksum)
+        return record;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -111,6 +156,15 @@ std::vector<ByteView> salvage_records(ByteView file, Digest salt) {
     file = intact ? rest.subspan(record.size) : file.subspan(1);
   }
   return records;
+}
+
+std::size_t record_size(ByteView header) { return peek<RecordHeader>(header).size; }
+
+Bytes mend_records(ByteView one, ByteView other, FileKind kind, Digest salt) {
+  Bytes file = file_header(kind, salt);
+  while (const auto record = mend_record(from(one, file.size()), from(other, file.size()), salt))
+    append(file, *record);
+  return file;
 }
 
 Bytes single_record_file(FileKind kind, ByteView record, Digest salt) {

@@ -41,6 +41,12 @@ ScannedFile scan_records(ByteView file, FileKind kind, Digest salt);
 // Every record that is intact, also beyond damage. They point into the file's bytes.
 std::vector<ByteView> salvage_records(ByteView file, Digest salt);
 
+// The length of the record that has this header, which is not checked.
+std::size_t record_size(ByteView header);
+
+// Of two damaged copies of one file, the records from the first on that either has, or both together.
+Bytes mend_records(ByteView one, ByteView other, FileKind kind, Digest salt);
+
 // Files of one record. It counts only if the file is whole.
 Bytes single_record_file(FileKind kind, ByteView record, Digest salt);
 std::optional<ByteView> single_record(ByteView file, FileKind kind, Digest salt);

@@ -92,7 +92,8 @@ void check(const Blueprint& run, const msg::Read& read) {
 
 void check(const Blueprint& run, const msg::FileRequest& request) {
   const FileId& id = request.id;
-  MYELIN_WELL_FORMED(is_module(run, id.module) && id.kind <= FileId::Kind::kKeptPage && is_tick(id.number));
+  MYELIN_WELL_FORMED(is_module(run, id.module) && id.kind <= FileId::Kind::kSnapshot && is_tick(id.number));
+  MYELIN_WELL_FORMED(id.kind != FileId::Kind::kSnapshot || id.number < std::ssize(run.options.snapshots));
 }
 
 void check(const Blueprint& run, const msg::Offers& offers) {

@@ -364,7 +364,7 @@ struct SetupRequest {
   MYELIN_FIELDS()
 };
 
-// To any node, for a piece of a module's synapse lists or a page of its checkpoint.
+// To any node, for a piece of a module's synapse lists, a page of its checkpoint, or a snapshot.
 struct FileRequest {
   FileId id;
   MYELIN_FIELDS(id)

@@ -80,6 +80,22 @@ PageFile::PageFile(const FileId& file, const PageHead& head, Bytes state, Bytes 
 
 bool is_page_file(ByteView file, const FileId& id) { return records_of(file, id).size() == kRecords; }
 
+Bytes mend_page_file(ByteView one, ByteView other, const FileId& id) {
+  return mend_records(one, other, FileKind::kPage, salt_of(id));
+}
+
+Digest digest_of_page(const std::function<Bytes(std::size_t offset, std::size_t size)>& read) {
+  Digest digest = 0;
+  std::size_t offset = file_header(FileKind::kPage, 0).size();
+  for (std::size_t record = 0; record < kRecords; ++record) {
+    const Bytes header = read(offset, kRecordHeaderBytes);
+    if (header.size() < kRecordHeaderBytes) return 0;
+    digest = chain(header, digest);
+    offset += kRecordHeaderBytes + record_size(header);
+  }
+  return digest;
+}
+
 PageContent open_page_file(ByteView file, const FileId& id) {
   const std::vector<ByteView> records = records_of(file, id);
   MYELIN_WELL_FORMED(records.size() == kRecords);

@@ -13,10 +13,10 @@ namespace myelin {
 // One of a module's files that never change, and that any holder can give to another.
 struct FileId {
   // A kept page belongs to a snapshot, and outlives its checkpoint.
-  enum class Kind : std::uint8_t { kList, kPage, kKeptPage };
+  enum class Kind : std::uint8_t { kList, kPage, kKeptPage, kSnapshot };
   Kind kind = Kind::kList;
   ModuleId module = 0;
-  std::int64_t number = 0;  // of a list's piece, or the tick before which a page was copied
+  std::int64_t number = 0;  // of a list's piece or a snapshot, or the tick before which a page was copied
   Digest digest = 0;        // of a page, or 0 if any intact one will do
   MYELIN_FIELDS(kind, module, number, digest)
   auto operator<=>(const FileId&) const = default;
@@ -77,6 +77,10 @@ struct PageContent {
   ByteView synapses;
 };
 bool is_page_file(ByteView file, const FileId& id);
+// What two damaged copies make together, which may not be whole.
+Bytes mend_page_file(ByteView one, ByteView other, const FileId& id);
+// The digest that a page has if it is intact, from the few bytes that `read` is asked for.
+Digest digest_of_page(const std::function<Bytes(std::size_t offset, std::size_t size)>& read);
 // It points into the file. Throws DecodeError unless that is this page.
 PageContent open_page_file(ByteView file, const FileId& id);
 

@@ -13,10 +13,10 @@
 namespace myelin {
 
 ChunkStore::ChunkStore(RunContext& context, StreamId stream, std::int64_t start)
-    : context_(context),
-      stream_(stream),
-      archived_(start),
-      checked_(stream == kLogStream ? 0 : context.run->options.first_tick) {}
+    : ChunkStore(context, stream, start, stream == kLogStream ? 0 : context.run->options.first_tick) {}
+
+ChunkStore::ChunkStore(RunContext& context, StreamId stream, std::int64_t start, std::int64_t first)
+    : context_(context), stream_(stream), archived_(start), checked_(first) {}
 
 bool ChunkStore::note_outcome(const std::string& error) {
   if (error_.empty() && !error.empty()) spdlog::error("the record could not be written: {}", error);
@@ -127,7 +127,7 @@ void ChunkStore::receive(NodeId from, msg::Items& items) {
   // A node that is not sure the chunk is complete may yet write it.
   if (items.limit >= checked_ + kChunkPositions) lacking_.insert(from);
   if (lacking_.size() + 1 < context_.run->nodes.size()) return;
-  context_.fail(fmt::format("no good copy is left of {}", name_chunk()));
+  context_.fail(fmt::format("{} {}", kNoGoodCopy, name_chunk()));
   ask_at_ = context_.now + kRetryTime;
   lacking_.clear();
   step_ = Step::kAsk;

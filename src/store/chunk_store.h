@@ -16,6 +16,8 @@ class ChunkStore {
 
   // The owner has the stream from `start` on.
   ChunkStore(RunContext& context, StreamId stream, std::int64_t start);
+  // It looks after nothing before `first`.
+  ChunkStore(RunContext& context, StreamId stream, std::int64_t start, std::int64_t first);
 
   // The next chunk that the owner should store. Those from the owner's start up to it are on disk.
   std::int64_t archived() const { return archived_; }

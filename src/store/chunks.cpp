@@ -28,6 +28,10 @@ bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t star
   return !items_in(file, layout::chunk(run, stream, start), stream).empty();
 }
 
+Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start) {
+  return mend_records(one, other, FileKind::kChunk, salt_of(layout::chunk(run, stream, start)));
+}
+
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<ByteView>& items) {
   MYELIN_CHECK(start % kChunkPositions == 0 && items.size() == items_per_chunk(stream));

@@ -16,6 +16,8 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items);
 
 bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
+// What two damaged copies make together, which may not be whole.
+Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start);
 
 // The items from the one that holds `from` to the chunk's end, or as many as fill an answer. None if the
 // file is missing or damaged. Throws DiskError if it cannot be read.

@@ -85,9 +85,14 @@ void FileFetcher::visited(const FileId& id, Found own, const std::string& error)
   };
   const bool asked_all = !found && missing_ && error.empty();
   const Attempt attempt{
-      id, found, asked_all,
+      id,
+      found,
+      asked_all,
       asked_all && std::ranges::all_of(context_.placement.holders[id.module], lacks_it, &Holder::node),
-      asked_all && lacks_it(context_.self) && std::ranges::all_of(sources(), lacks_it)};
+      asked_all && lacks_it(context_.self) && std::ranges::all_of(sources(), lacks_it),
+      std::ranges::none_of(
+          context_.placement.holders[id.module], [&](NodeId node) { return also_lack_.contains(node); },
+          &Holder::node)};
   due_ = !error.empty() ? context_.host.now() + kRetryTime : asked_all ? context_.host.now() + kAskAgain : 0;
   missing_ = true;
   asks_ = 0;

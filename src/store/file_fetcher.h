@@ -17,6 +17,7 @@ class FileFetcher {
     bool asked_all = false;        // or else it has only looked at its own disk, and goes on to ask
     bool holders_lack_it = false;  // all the others have said so
     bool all_lack_it = false;
+    bool unanswered = false;  // none of the other holders has said anything
   };
   // `tell` hears of each look at the disk. The fetcher is idle once the file is found. It waits so long for
   // each node's answer.

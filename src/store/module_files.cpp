@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
+#include "store/snapshots.h"
 
 namespace myelin {
 namespace {
@@ -17,10 +18,12 @@ std::string folder_of(RunId run, Kind kind, ModuleId module) {
 
 std::string path_of(RunId run, const FileId& id) {
   if (id.kind == Kind::kList) return layout::list_piece(run, id.module, id.number);
+  if (id.kind == Kind::kSnapshot) return layout::snapshot(run, id.module, id.number);
   return fmt::format("{}/{:013}", folder_of(run, id.kind, id.module), id.number);
 }
 
 bool is_module_file(ByteView file, RunId run, const FileId& id) {
+  if (id.kind == Kind::kSnapshot) return is_snapshot_file(file, run, id.module, id.number);
   return id.kind == Kind::kList ? is_list_file(file, run, id.module, id.number) : is_page_file(file, id);
 }
 
@@ -31,6 +34,10 @@ Bytes read_module_file(Files& files, RunId run, const FileId& id) {
 
 Bytes read_durable_file(Files& files, RunId run, const FileId& id) {
   return files.is_unsynced(path_of(run, id)) ? Bytes() : read_module_file(files, run, id);
+}
+
+void drop_if_damaged(Files& files, RunId run, const FileId& id) {
+  if (read_module_file(files, run, id).empty()) files.remove(path_of(run, id));
 }
 
 void write_module_file(Files& files, RunId run, const FileId& id, ByteView file) {

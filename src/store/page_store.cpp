@@ -15,6 +15,7 @@ namespace {
 // One can be read, one sent and one synced at a time. More would only hold up the blocks that saving waits
 // for.
 constexpr Tick kFetchesAtOnce = 3;
+constexpr unsigned kMostSilences = 10 * kFetchesAtOnce;
 constexpr Nanos kLoanTime = 3 * kSecond;
 
 }  // namespace
@@ -131,8 +132,8 @@ void PageStore::poll(const Tail& tail, bool held, std::optional<Tick> computed) 
     survey();
   }
   remove_old(tail);
-  target_.reset();
-  if (held && to_survey_.empty()) choose_target(tail, computed);
+  const CheckpointPtr begun = std::exchange(target_, nullptr);
+  if (held && to_survey_.empty()) choose_target(tail, begun, computed);
   fetch();
 }
 
@@ -147,11 +148,12 @@ void PageStore::survey() {
 }
 
 // It stays with the one that it has begun, unless nobody gives it that one's pages.
-void PageStore::choose_target(const Tail& tail, std::optional<Tick> computed) {
+void PageStore::choose_target(const Tail& tail, const CheckpointPtr& begun, std::optional<Tick> computed) {
   const CheckpointPtr whole = whole_by(tail, settled());
   const auto cost = [&](const Checkpoint& checkpoint) {
     const auto found = setbacks_.find(checkpoint.tick);
-    return std::pair(found == setbacks_.end() ? 0 : found->second.rounds, lacking(checkpoint));
+    return std::tuple(found == setbacks_.end() ? 0 : found->second.rounds, lacking(checkpoint),
+                      &checkpoint != begun.get());
   };
   for (const CheckpointPtr& checkpoint : tail.checkpoints()) {
     if (checkpoint->tick > settled() || checkpoint->pages.empty()) continue;
@@ -187,7 +189,9 @@ void PageStore::hear(const FileFetcher::Attempt& attempt) {
   if (attempt.found) hold(attempt.id.number);
   if (!target_ || !(attempt.found || attempt.asked_all)) return;
   Setbacks& setbacks = setbacks_[target_->tick];
-  setbacks.rounds = attempt.found ? 0 : setbacks.rounds + 1;
+  // An answer may be waiting behind the twin's own writes, and another checkpoint's would wait no less.
+  setbacks.silences = !attempt.found && attempt.unanswered ? setbacks.silences + 1 : 0;
+  if (setbacks.silences % kMostSilences == 0) setbacks.rounds = attempt.found ? 0 : setbacks.rounds + 1;
   setbacks.denied.erase(attempt.id.number);
   if (attempt.holders_lack_it) setbacks.denied.insert(attempt.id.number);
 }

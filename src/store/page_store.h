@@ -50,6 +50,7 @@ class PageStore {
  private:
   struct Setbacks {
     unsigned rounds = 0;  // of asking in vain, since a page was last found
+    unsigned silences = 0;
     std::set<Tick> denied;
   };
 
@@ -57,7 +58,7 @@ class PageStore {
   void hold(Tick page);
   Tick settled() const;
   void survey();
-  void choose_target(const Tail& tail, std::optional<Tick> computed);
+  void choose_target(const Tail& tail, const CheckpointPtr& begun, std::optional<Tick> computed);
   void fetch();
   void hear(const FileFetcher::Attempt& attempt);
   void remove_old(const Tail& tail);

@@ -9,4 +9,7 @@ inline constexpr Nanos kRetryTime = 2 * kSecond;          // after a write that 
 inline constexpr Nanos kAnswerTime = 500 * kMillisecond;  // for a node that says nothing
 inline constexpr Nanos kAskGap = 10 * kMillisecond;       // after one that lacks the file
 
+// How the failure of a run begins that has asked them all in vain.
+inline constexpr const char* kNoGoodCopy = "no good copy is left of";
+
 }  // namespace myelin

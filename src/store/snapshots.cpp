@@ -20,16 +20,13 @@ std::optional<Snapshot> read_file(Files& files, const Setup& setup, Tick tick, M
   const std::vector<Tick>& kept = setup.options.snapshots;
   const auto number = static_cast<std::uint32_t>(std::ranges::find(kept, tick) - kept.begin());
   if (number == kept.size()) return std::nullopt;
-  try {
-    const Bytes file = files.read(layout::snapshot(setup.id, module, number));
-    const auto record = single_record(file, FileKind::kSnapshot, salt_of(setup.id, module, number));
-    if (!record) return std::nullopt;
-    auto snapshot = decode<Snapshot>(*record);
-    check_logged(setup, snapshot.checkpoint);
-    return has_pages(files, setup, *snapshot.checkpoint) ? std::optional(std::move(snapshot)) : std::nullopt;
-  } catch (const DiskError&) {
-    return std::nullopt;
+  auto snapshot = open_snapshot_file(files.read_if_there(layout::snapshot(setup.id, module, number)), setup,
+                                     module, number);
+  for (std::size_t page = 0; snapshot && page < snapshot->checkpoint->pages.size(); ++page) {
+    if (read_module_file(files, setup.id, page_of(setup.options, *snapshot->checkpoint, page)).empty())
+      return std::nullopt;
   }
+  return snapshot;
 }
 
 }  // namespace
@@ -58,6 +55,26 @@ bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t n
   return single_record(file, FileKind::kSnapshot, salt_of(run, module, number)).has_value();
 }
 
+std::optional<Snapshot> open_snapshot_file(ByteView file, const Setup& setup, ModuleId module,
+                                           std::uint32_t number) {
+  const auto record = single_record(file, FileKind::kSnapshot, salt_of(setup.id, module, number));
+  if (!record) return std::nullopt;
+  auto snapshot = decode<Snapshot>(*record);
+  check_logged(setup, snapshot.checkpoint);
+  return snapshot;
+}
+
+Bytes mend_snapshot_file(ByteView one, ByteView other, RunId run, ModuleId module, std::uint32_t number) {
+  return mend_records(one, other, FileKind::kSnapshot, salt_of(run, module, number));
+}
+
+std::optional<Snapshot> snapshot_to_keep(const RunOptions& options, const Tail& tail, std::uint32_t number) {
+  const Tick tick = options.snapshots[number];
+  const CheckpointPtr checkpoint = tail.checkpoint_by(snapshot_base(options, tick));
+  if (!checkpoint || !is_kept(options, *checkpoint)) return std::nullopt;
+  return snapshot_of(tail, checkpoint, tick, tick);
+}
+
 std::string describe_snapshot(const Setup& setup, ModuleId module, std::uint32_t number) {
   return fmt::format("the snapshot of module {} at tick {}", setup.model.part_name(module),
                      setup.options.snapshots.at(number));
@@ -69,7 +86,12 @@ void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::s
       if (module >= setup.model.part_count() || number >= setup.options.snapshots.size()) continue;
       const Tick tick = setup.options.snapshots[number];
       files.evict(layout::snapshot(setup.id, module, number));
-      if (read_file(files, setup, tick, module)) continue;
+      try {
+        if (read_file(files, setup, tick, module)) continue;
+      } catch (const DiskError& error) {
+        problems.emplace_back(error.what());
+        continue;
+      }
       problems.push_back(
           fmt::format("{} is damaged; remove {} from the node's folder, and forks recompute it",
                       describe_snapshot(setup, module, number), layout::snapshot(setup.id, module, number)));
@@ -78,18 +100,21 @@ void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::s
 }
 
 std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,
-                                            std::span<const ModuleId> modules) {
+                                            std::span<const ModuleId> modules, std::string& error) {
   std::map<ModuleId, Snapshot> found;
   std::vector<ModuleId> lacking;
   for (const ModuleId module : modules) {
-    if (auto snapshot = read_file(files, setup, tick, module)) {
-      found.emplace(module, std::move(*snapshot));
-    } else {
-      lacking.push_back(module);
+    try {
+      if (auto snapshot = read_file(files, setup, tick, module)) found.emplace(module, std::move(*snapshot));
+    } catch (const DiskError& failure) {
+      error = failure.what();
     }
+    if (!found.contains(module)) lacking.push_back(module);
   }
   if (lacking.empty()) return found;
-  for (const auto& [module, tail] : recover_log(files, setup, std::nullopt, lacking).tails) {
+  const RecoveredLog log = recover_log(files, setup, std::nullopt, lacking);
+  if (!log.unread.empty()) error = log.unread.begin()->second;
+  for (const auto& [module, tail] : log.tails) {
     const CheckpointPtr whole = whole_checkpoint_by(files, setup, tail, snapshot_base(setup.options, tick));
     if (auto snapshot = snapshot_of(tail, whole, tick, tail.reach()))
       found.emplace(module, std::move(*snapshot));

@@ -31,6 +31,13 @@ bool is_kept(const RunOptions& options, const Checkpoint& checkpoint);
 // `number` is the place in RunOptions::snapshots.
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot);
 bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number);
+// Nothing if it is damaged. Throws DecodeError.
+std::optional<Snapshot> open_snapshot_file(ByteView file, const Setup& setup, ModuleId module,
+                                           std::uint32_t number);
+// What two damaged copies make together, which may not be whole.
+Bytes mend_snapshot_file(ByteView one, ByteView other, RunId run, ModuleId module, std::uint32_t number);
+// That one of the run's, if the tail has what is to be kept of it.
+std::optional<Snapshot> snapshot_to_keep(const RunOptions& options, const Tail& tail, std::uint32_t number);
 
 // For a user, of one that the setup has.
 std::string describe_snapshot(const Setup& setup, ModuleId module, std::uint32_t number);
@@ -38,8 +45,8 @@ std::string describe_snapshot(const Setup& setup, ModuleId module, std::uint32_t
 void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::string>& problems);
 
 // Those that the disk has, in files or in its module log, and with their pages. They have not been compared
-// with the record. `modules` are in order.
+// with the record. `modules` are in order. `error` is set if a file could not be read.
 std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,
-                                            std::span<const ModuleId> modules);
+                                            std::span<const ModuleId> modules, std::string& error);
 
 }  // namespace myelin

@@ -73,6 +73,7 @@ void Connection::read() {
           return;
         }
         self->last_read_bytes_ = size;
+        self->bytes_received_ += size;
         self->tls_.feed(ByteView(self->received_).first(size));
         self->secured_ ? self->digest() : self->shake_hands();
       });

@@ -41,6 +41,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const TlsSession& tls() const { return tls_; }
   SendQueue& queue() { return queue_; }
   std::size_t backlog() { return queue_.bytes() + tls_.output().size(); }
+  std::uint64_t bytes_received() const { return bytes_received_; }
   // Starts sending the queue, or closes the connection if it is too long.
   void flush();
 
@@ -82,6 +83,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool awaiting_room_ = false;
   Bytes received_;
   std::size_t last_read_bytes_ = 0;
+  std::uint64_t bytes_received_ = 0;
 };
 
 }  // namespace myelin::posix

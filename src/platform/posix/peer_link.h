@@ -41,6 +41,7 @@ class PeerLink {
   void flush(std::optional<Clock::time_point> due);
   void release(Clock::time_point time);
   std::size_t backlog() const;
+  std::uint64_t bytes_received() const { return connection_ ? connection_->bytes_received() : 0; }
 
   // The node has called us.
   void answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting);

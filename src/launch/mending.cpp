@@ -1,0 +1,37 @@
+#include "launch/mending.h"
+
+#include <thread>
+
+#include "client/certain_progress.h"
+#include "client/record_check.h"
+#include "launch/interrupts.h"
+#include "launch/life_cycle.h"
+#include "launch/this_machine.h"
+#include "store/patience.h"
+
+namespace myelin {
+namespace {
+
+constexpr Nanos kTimeToMend = 15 * kSecond;
+
+// The nodes do it, once the check has shown them the damage.
+bool await_mending(const RunFolder& folder) {
+  Session session(folder);
+  if (!await_certainty(session, false)) return false;
+  for (Nanos deadline = kNever; !interrupted() && monotonic_now() < deadline;) {
+    if (!check_record(*folder.setup(), session).may_be_mended) return true;
+    deadline = std::min(deadline, monotonic_now() + kTimeToMend);
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+  }
+  return false;
+}
+
+}  // namespace
+
+bool mend_after(const RunError& failure, const RunFolder& folder) {
+  if (interrupted() || std::string_view(failure.what()).find(kNoGoodCopy) == std::string_view::npos)
+    return false;
+  return folder.manifest().local ? repair_local_run(folder, true) : await_mending(folder);
+}
+
+}  // namespace myelin
