@@ -97,13 +97,15 @@ class DiskScan {
     return inventory;
   }
 
- private:
+  // Likewise, but only the snapshots.
   bool write_snapshots() {
     std::vector<ModuleId> modules;
-    for (const auto& [module, numbers] : unwritten_snapshots_) modules.push_back(module);
+    for (const auto& [module, holding] : holdings_) {
+      if (!holding.unwritten_snapshots.empty()) modules.push_back(module);
+    }
     if (modules.empty()) return false;
     for (const auto& [module, tail] : recover_log(files_, *setup_, std::nullopt, modules).tails) {
-      for (const std::uint32_t number : unwritten_snapshots_[module]) {
+      for (const std::uint32_t number : holdings_[module].unwritten_snapshots) {
         if (const auto snapshot = snapshot_to_keep(setup_->options, tail, number))
           write_snapshot(files_, run_, number, *snapshot);
       }
@@ -111,12 +113,13 @@ class DiskScan {
     return true;
   }
 
+ private:
   void note_unwritten_snapshots(ModuleId module, const Tail& tail, Tick confirmed) {
     const std::vector<Tick>& ticks = setup_->options.snapshots;
     for (std::uint32_t number = 0; number < ticks.size() && ticks[number] <= confirmed; ++number) {
       if (!std::ranges::binary_search(holdings_[module].snapshots, number) &&
           snapshot_to_keep(setup_->options, tail, number))
-        unwritten_snapshots_[module].push_back(number);
+        holdings_[module].unwritten_snapshots.push_back(number);
     }
   }
 
@@ -316,13 +319,25 @@ class DiskScan {
   std::optional<StoredRun> stored_;
   std::optional<LogIndex> unmarked_end_;  // of the input log
   std::vector<std::pair<StreamId, std::int64_t>> leftovers_;
-  std::map<ModuleId, std::vector<std::uint32_t>> unwritten_snapshots_;
 };
+
+Inventory write_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects,
+                         bool (DiskScan::*write)()) {
+  {
+    DiskScan scan(files, run, suspects);
+    try {
+      if (!(scan.*write)()) return scan.inventory();
+    } catch (const RunError&) {
+      return scan.inventory();  // a full disk still has what it has
+    }
+  }
+  return DiskScan(files, run, suspects).inventory();
+}
 
 }  // namespace
 
 Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
-  return DiskScan(files, run, suspects).inventory();
+  return write_and_scan(files, run, suspects, &DiskScan::write_snapshots);
 }
 
 Findings scan_with_logs(Files& files, RunId run) {
@@ -338,15 +353,7 @@ Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUni
     bring_back_input_log(files, run);
     return true;
   });
-  {
-    DiskScan scan(files, run, suspects);
-    try {
-      if (!scan.write_leftovers()) return scan.inventory();
-    } catch (const RunError&) {
-      return scan.inventory();  // a full disk still has what it has
-    }
-  }
-  return scan_disk(files, run, suspects);
+  return write_and_scan(files, run, suspects, &DiskScan::write_leftovers);
 }
 
 std::optional<RepairUnit> Scrub::take_next() {

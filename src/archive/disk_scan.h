@@ -11,6 +11,7 @@
 namespace myelin::archive {
 
 // Reads the setup, the outcome and the logs. Immutable units are only listed, but for `suspects`.
+// Snapshots that are only in the module log are given their files first.
 // Throws RunError if the disk cannot be listed, or the run is in a later format.
 Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
 
@@ -19,14 +20,15 @@ struct Findings {
   RecoveredLog module_log;  // with the record in it
   std::optional<consensus::LogState> input_log;
 };
-// As scan_disk, but it reads every list, snapshot and page too, and keeps what is in the logs.
+// As scan_disk, but it writes nothing, reads every list, snapshot and page too, and keeps what is in the
+// logs.
 Findings scan_with_logs(Files& files, RunId run);
 
 // Only its size, for a run whose files are changing.
 Inventory measure(Files& files, RunId run);
 
-// As scan_disk, after writing out what a node that left the run at once has not: the whole chunks and
-// snapshots that are only in a log, and the input log's last commit mark.
+// As scan_disk, after writing out what a node that left the run at once has not: the whole chunks that are
+// only in a log, and the input log's last commit mark.
 Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
 
 // Reads the immutable units that an inventory lists, one at a time.

@@ -70,8 +70,9 @@ struct Holding {
   // Those of the checkpoint that it would go on from, whether it has them or not.
   std::vector<RepairUnit> needed_pages;
   std::vector<PartialSnapshot> partial_snapshots;  // among `snapshots`, and in order
+  std::vector<std::uint32_t> unwritten_snapshots;  // saved ones that have no file, and that its log can give
   MYELIN_FIELDS(stream, chunks, reach, state, fragments, lists, snapshots, pages, kept_pages, needed_pages,
-                partial_snapshots)
+                partial_snapshots, unwritten_snapshots)
 
   bool has_anything() const {
     return reach >= 0 || fragments != 0 || !chunks.empty() || !lists.empty() || !snapshots.empty() ||

@@ -45,7 +45,8 @@ class Parent {
 
   // Whether a fork can begin there without recomputing.
   bool seek(Tick at) {
-    auto found = find_snapshots(run_, record_, round_down(at, kBlockTicks));
+    auto found =
+        find_snapshots(*run_.setup(), disks_, record_of(record_, interrupted), round_down(at, kBlockTicks));
     if (!found) return false;
     at_ = at;
     snapshots_ = std::move(*found);
@@ -74,6 +75,7 @@ class Parent {
  private:
   const RunFolder run_;
   StreamReader record_;
+  const NodeDisks disks_ = disks_of(run_);  // they remember who is silent
   Tick at_ = 0;
   std::vector<Snapshot> snapshots_;
 };

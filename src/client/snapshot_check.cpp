@@ -39,8 +39,9 @@ SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress, cons
       for (const auto& [node, inventory] : inventories) {
         const archive::Holding& holding = inventory.holding(module);
         const bool whole = holding.has_whole_snapshot(number);
-        const bool logged =
-            holding.state.from <= snapshot_base(setup.options, tick) && holding.state.to >= tick;
+        const bool logged = progress.over() ? std::ranges::binary_search(holding.unwritten_snapshots, number)
+                                            : holding.state.from <= snapshot_base(setup.options, tick) &&
+                                                  holding.state.to >= tick;
         if (whole) with_file.insert(setup.nodes[node].machine);
         if (!whole && !logged) continue;
         with_any.insert(setup.nodes[node].machine);

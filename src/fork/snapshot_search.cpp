@@ -147,9 +147,8 @@ std::optional<std::vector<Snapshot>> find_snapshots(const Setup& run, const Node
 }
 
 std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick,
-                                                    std::span<const ModuleId> parts, std::string* trouble) {
-  return find_snapshots(*run.setup(), disks_of(run), record_of(record, [] { return false; }), tick, parts,
-                        trouble);
+                                                    std::span<const ModuleId> parts) {
+  return find_snapshots(*run.setup(), disks_of(run), record_of(record, [] { return false; }), tick, parts);
 }
 
 }  // namespace myelin

@@ -15,7 +15,6 @@ std::optional<std::vector<Snapshot>> find_snapshots(const Setup& run, const Node
                                                     std::span<const ModuleId> parts = {},
                                                     std::string* trouble = nullptr);
 std::optional<std::vector<Snapshot>> find_snapshots(const RunFolder& run, StreamReader& record, Tick tick,
-                                                    std::span<const ModuleId> parts = {},
-                                                    std::string* trouble = nullptr);
+                                                    std::span<const ModuleId> parts = {});
 
 }  // namespace myelin

@@ -81,17 +81,21 @@ class Copier {
 
   // Gives a line for each that is not to be had.
   std::vector<std::string> copy_snapshots(const RunFolder& from) {
-    constexpr int kTries = 3;
+    // They remember who is silent, so that each is waited for once, unless a snapshot depends on it.
+    NodeDisks disks = disks_of(from);
+    int retries = 3;
+    const ParentRecord record = record_of(reader_, interrupted);
     std::vector<std::string> left_out;
     const Setup& setup = *to_.setup();
     for (std::uint32_t number = 0; number < setup.options.snapshots.size(); ++number) {
       const Tick tick = setup.options.snapshots[number];
       std::string trouble;
-      auto found = find_snapshots(from, reader_, tick, {}, &trouble);
-      for (int tries = 1; !found && !trouble.empty() && tries < kTries && !interrupted(); ++tries) {
+      auto found = find_snapshots(*from.setup(), disks, record, tick, {}, &trouble);
+      for (; !found && !trouble.empty() && retries > 0 && !interrupted(); --retries) {
         std::this_thread::sleep_for(std::chrono::seconds(1));
         trouble.clear();
-        found = find_snapshots(from, reader_, tick, {}, &trouble);
+        disks = disks_of(from);
+        found = find_snapshots(*from.setup(), disks, record, tick, {}, &trouble);
       }
       if (interrupted()) throw RunError("interrupted; nothing was kept");
       if (!found) {
@@ -129,6 +133,12 @@ void copy_descriptive_files(const RunFolder& from, const fs::path& to) {
   for (const char* name : run_file::kDescriptive) {
     if (const auto bytes = read_to_pass_on(from, name)) open_files(to)->replace(name, *bytes);
   }
+}
+
+// Whether a chunk has so many positions. A run's last is filled up with empty items.
+bool reaches(const std::vector<Bytes>& items, StreamId stream, std::int64_t positions) {
+  const std::size_t last = (positions - 1) / positions_per_item(stream);
+  return last < items.size() && !items[last].empty();
 }
 
 std::optional<Outcome> check_outcomes(const RunFolder& folder, std::vector<std::string>& problems) {
@@ -202,9 +212,12 @@ Gathered check_gathered(const RunFolder& folder) {
     for (std::int64_t start = from; start < to; start += kChunkPositions) {
       const std::vector<Bytes> items = read_chunk(*files, setup.id, stream, start);
       for (const Bytes& item : items) check.bytes += item.size();
-      if (!items.empty()) continue;
-      check.problems.push_back(describe(stream, start, std::min(start + kChunkPositions, to), setup.model) +
-                               ": the only copy is missing or damaged");
+      const std::int64_t stop = std::min(start + kChunkPositions, to);
+      if (reaches(items, stream, stop - start)) continue;
+      check.problems.push_back(describe(stream, start, stop, setup.model) +
+                               (items.empty()
+                                    ? ": the only copy is missing or damaged"
+                                    : ": the only copy is of an earlier gathering, and ends too soon"));
     }
   }
   return check;

@@ -63,12 +63,13 @@ std::optional<std::size_t> framed_size(ByteView rest, Digest salt) {
   return sizeof header + header.size;
 }
 
-// Where to change from one copy to the other: at either end, and before each place where they differ.
+// Where to change from one copy to the other, in order: at either end, and before each place where they
+// differ.
 std::vector<std::size_t> seams(ByteView one, ByteView other, std::size_t size) {
   constexpr std::size_t kMostSeams = 64;
   constexpr std::size_t kLeastGap = 16;
   const std::size_t common = std::min({one.size(), other.size(), size});
-  std::vector<std::size_t> found{0, common};
+  std::vector<std::size_t> found{0};
   for (std::size_t at = 0, equal = 0; at < common && found.size() < kMostSeams; ++at) {
     if (one[at] == other[at]) {
       ++equal;
@@ -76,21 +77,21 @@ std::vector<std::size_t> seams(ByteView one, ByteView other, std::size_t size) {
       found.push_back(at);
     }
   }
+  found.push_back(common);
   return found;
 }
 
-// The record with which both begin, and its header.
-std::optional<Bytes> mend_record(ByteView one, ByteView other, Digest salt) {
-  auto size = framed_size(one, salt);
-  if (!size) size = framed_size(other, salt);
-  if (!size) return std::nullopt;
-  for (const std::size_t seam : seams(one, other, *size)) {
-    for (const auto& [front, back] : {std::pair(one, other), std::pair(other, one)}) {
-      if (back.size() < *size) continue;
-      Bytes record(back.begin(), back.begin() + static_cast<std::ptrdiff_t>(*size));
-      std::ranges::copy(front.first(seam), record.begin());
-      if (framed_size(record, salt) == size &&
-          hash(from(record, sizeof(RecordHeader)), salt) == peek<RecordHeader>(record).checksum)
+// The record with which `own` begins, with its start taken from `other`. Records that are equal only in their
+// first part have different headers, so `other` gives that only where it must.
+std::optional<Bytes> mend_record(ByteView own, ByteView other, Digest salt) {
+  for (const ByteView header : {own, other}) {
+    const std::optional<std::size_t> size = framed_size(header, salt);
+    if (!size || own.size() < *size) continue;
+    Bytes record(own.begin(), own.begin() + static_cast<std::ptrdiff_t>(*size));
+    for (const std::size_t seam : seams(own, other, *size)) {
+      std::ranges::copy(other.first(seam), record.begin());
+      std::ranges::copy(header.first(sizeof(RecordHeader)), record.begin());
+      if (hash(from(record, sizeof(RecordHeader)), salt) == peek<RecordHeader>(header).checksum)
         return record;
     }
   }
@@ -162,9 +163,12 @@ std::size_t record_size(ByteView header) { return peek<RecordHeader>(header).siz
 
 Bytes mend_records(ByteView one, ByteView other, FileKind kind, Digest salt) {
   Bytes file = file_header(kind, salt);
-  while (const auto record = mend_record(from(one, file.size()), from(other, file.size()), salt))
+  for (;;) {
+    auto record = mend_record(from(one, file.size()), from(other, file.size()), salt);
+    if (!record) record = mend_record(from(other, file.size()), from(one, file.size()), salt);
+    if (!record) return file;
     append(file, *record);
-  return file;
+  }
 }
 
 Bytes single_record_file(FileKind kind, ByteView record, Digest salt) {

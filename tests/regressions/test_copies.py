@@ -11,7 +11,6 @@ import time
 from pathlib import Path
 
 import myelin
-import pytest
 from bad_disks import flip, inject, records, with_fault
 from commands import (
     ENDLESS,
@@ -33,12 +32,9 @@ from lab import ON_CLUSTER, Lab, index_of
 from models import table
 from robots import start_run
 from small_models import pacemaker, paged_learner, ring, rover_ring, small_learner
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the nodes make the old path anew, and go on saving there"
-)
 def test_a_renamed_live_run_reports_only_ticks_that_can_be_read(cli):
     command = begin(cli, "run", cli.write(small_learner()), "--out", "first", "--ticks", 7000, "--threads", 1)
     cli.wait_for_saved("first", 500)
@@ -54,9 +50,6 @@ def test_a_renamed_live_run_reports_only_ticks_that_can_be_read(cli):
         assert claimed <= readable
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a log that cannot be read is taken for damaged, and emptied"
-)
 def test_passing_read_errors_do_not_make_the_repair_erase_logs(cli):
     cli("run", cli.write(ring(3)), "--out", "damaged", "--ticks", 6000, *QUICK, *WHOLE)
     spikes = cli.digest("damaged")
@@ -101,9 +94,6 @@ def test_another_runs_page_does_not_pass_verify(cli):
         assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a file that was renamed into place is taken for stored"
-)
 def test_a_failed_folder_sync_does_not_count_as_a_copy(cli):
     rows = "".join(f"{row % 128},{row * 7 % 128},0.003,5\n" for row in range(2000))
     synapses = cli.write("source,target,weight,delay\n" + rows, "synapses.csv")
@@ -128,9 +118,6 @@ def test_a_failed_folder_sync_does_not_count_as_a_copy(cli):
         assert not has_gone_on
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="chunks that it had no time to read count as good"
-)
 def test_status_does_not_count_empty_chunks_as_copies(cli):
     cli("run", cli.write(ring(3)), "--out", "run", "--ticks", 100_000, *QUICK, *WHOLE)
     first, second = cli.folder.glob("run/nodes/*/*/record/1/0000/00000020")
@@ -144,7 +131,6 @@ def test_status_does_not_count_empty_chunks_as_copies(cli):
         assert status["short_of_copies"] or status["degraded"]
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="each holder needs its own log whole")
 def test_resume_mends_two_module_logs_that_are_damaged_in_different_blocks(cli):
     model = cli.write(ring(3, 500))
     while saved_if_any(cli, "run") not in range(8600, 10500):  # before m2's second checkpoint
@@ -171,7 +157,6 @@ def test_resume_mends_two_module_logs_that_are_damaged_in_different_blocks(cli):
         assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a chunk is repaired only from a whole copy")
 def test_resume_mends_a_chunk_whose_copies_are_damaged_in_different_blocks(cli):
     cli("run", cli.write(ring(3)), "--out", "run", "--ticks", 14000, *QUICK, *WHOLE)
     spikes = cli.digest("run")
@@ -222,7 +207,6 @@ def test_a_node_without_descriptors_does_not_call_the_record_lost(cli):
         assert within(PATIENCE_S, lambda: saved_if_any(cli, "run") >= status["saved_ticks"] + 1000)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a node repairs only the modules that it holds")
 def test_damage_on_a_former_holder_is_repaired_or_dropped(cli):
     lab = Lab(cli).start()
     start_run(cli, pacemaker())

@@ -11,7 +11,7 @@ from lab import ON_CLUSTER, Lab
 from models import cells, module
 from robots import start_run
 from small_models import paged_learner, ring
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def snapshots_at(ticks):
@@ -22,9 +22,6 @@ def bytes_in(folder):
     return sum(file.stat().st_size for file in Path(folder).rglob("*") if file.is_file())
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="it goes on to newer checkpoints, and never comes back"
-)
 def test_a_standby_gets_the_pages_of_every_snapshot(cli):
     ticks = range(10_000, 40_000, 4096)
     options = [*QUICK, *WHOLE, "--copies", 1]
@@ -44,9 +41,6 @@ def test_a_standby_gets_the_pages_of_every_snapshot(cli):
         Path("aside").rename(node)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="the nodes are ended while they still write snapshots"
-)
 def test_a_slow_disk_drops_no_snapshot_in_silence(cli):
     ticks = range(1000, 5000, 100)
     slow = with_fault(cli, SYNCS, "delay_enter=100ms")
@@ -63,9 +57,6 @@ def test_a_slow_disk_drops_no_snapshot_in_silence(cli):
         ] == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a node that brings no whole message for 5 s counts as silent"
-)
 @pytest.mark.usefixtures("ordinary_user")
 def test_a_gather_over_a_slow_link_leaves_no_snapshot_behind_in_silence(cli, wired):
     lab = wired(8).start()
@@ -82,7 +73,6 @@ def test_a_gather_over_a_slow_link_leaves_no_snapshot_behind_in_silence(cli, wir
             assert bytes_in("far") >= 0.95 * bytes_in("near")
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the page is dropped, and not fetched")
 def test_a_snapshots_damaged_page_is_fetched_before_verify_passes(cli):
     lab = Lab(cli).start()
     start_run(cli, paged_learner(), *WHOLE, *snapshots_at([5000]))
@@ -105,9 +95,6 @@ def test_a_snapshots_damaged_page_is_fetched_before_verify_passes(cli):
         assert "recomputing" not in fork.stderr
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="nodes that still write snapshots pass for silent"
-)
 def test_the_last_runs_snapshots_do_not_fail_the_next_run(cli):
     Lab(cli).start_under(with_fault(cli, SYNCS, "delay_enter=20ms"))
     model = cli.write(ring(6))

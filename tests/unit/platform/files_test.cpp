@@ -26,6 +26,21 @@ TEST_F(RealFiles, ReadingCreatesNothing) {
   EXPECT_TRUE(fs::is_empty(folder.path));
 }
 
+TEST_F(RealFiles, AFolderThatHasGoneIsNeitherEmptyNorMadeAnew) {
+  files->append("run/log", text("one"));
+  files = open_existing_files(root);
+  fs::rename(root, folder.path / "moved");
+  EXPECT_THROW(files->replace("run/file", text("two")), DiskError);
+  EXPECT_THROW(files->read_if_there("run/log"), DiskError);
+  EXPECT_FALSE(fs::exists(root));
+  fs::create_directory(root);
+  EXPECT_THROW(files->append("run/log", text("two")), DiskError);
+  EXPECT_TRUE(fs::is_empty(root));
+  fs::rename(folder.path / "moved", root);
+  EXPECT_EQ(files->read_if_there("run/log"), text("one"));
+  EXPECT_EQ(files->read_if_there("run/file"), Bytes());
+}
+
 TEST_F(RealFiles, EvictingChangesNothing) {
   files->evict("a");
   EXPECT_TRUE(fs::is_empty(folder.path));

@@ -54,6 +54,23 @@ TEST_F(ChunksTest, GiveNothingIfAnyPartIsDamaged) {
   }
 }
 
+TEST_F(ChunksTest, TwoCopiesThatAreDamagedInDifferentPlacesMakeAWholeOne) {
+  std::vector<Bytes> items = chunk_items();
+  items[3].assign(1000, 1);
+  write_chunk(files(), run, 0, 0, items);
+  const Bytes intact = files().read(layout::chunk(run, 0, 0));
+  constexpr std::size_t kHit = 100;
+  for (std::size_t at = 0; at + 3 * kHit < intact.size(); at += 7) {
+    Bytes one = intact;
+    std::fill_n(one.begin() + static_cast<std::ptrdiff_t>(at), kHit, 0xEE);
+    Bytes other = intact;
+    other[at + 2 * kHit] ^= 1U;
+    ASSERT_EQ(mend_chunk(one, other, run, 0, 0), intact) << at;
+    ASSERT_EQ(mend_chunk(ByteView(intact).first(at + 2 * kHit), one, run, 0, 0), intact) << at;
+    ASSERT_FALSE(is_whole_chunk(mend_chunk(one, one, run, 0, 0), run, 0, 0)) << at;
+  }
+}
+
 TEST_F(ChunksTest, CannotPassForAnother) {
   write_chunk(files(), run, 0, 0, chunk_items());
   const Bytes file = files().read(layout::chunk(run, 0, 0));
@@ -108,6 +125,33 @@ TEST_F(ChunkStoreTest, NamesTheLostTicksOnlyOnceEveryNodeIsSureThatItLacksThem) 
   EXPECT_EQ(context.failure, "");
   answer({});
   EXPECT_EQ(context.failure, "no good copy is left of ticks 4096 to 8191 of module eye");
+}
+
+TEST_F(ChunkStoreTest, AChunkThatCannotBeReadIsNotLostAndIsReadAgain) {
+  write_chunk(files(), run, 0, kChunkTicks, chunk_items());
+  files().unreadable = {layout::chunk(run, 0, kChunkTicks)};
+  for (int asks = 0; asks < 30; ++asks) answer({});
+  EXPECT_EQ(context.failure, "");
+  files().unreadable.clear();
+  wait(10 * kSecond);
+  EXPECT_TRUE(chunk_store.idle());
+}
+
+TEST_F(ChunkStoreTest, AChunkThatStaysUnreadableIsCopied) {
+  write_chunk(files(), run, 0, kChunkTicks, chunk_items());
+  files().unreadable = {layout::chunk(run, 0, kChunkTicks)};
+  answer(chunk_items());
+  wait();
+  EXPECT_EQ(read(0, kChunkTicks), chunk_items());
+}
+
+TEST_F(ChunkStoreTest, ANodeThatCannotReadItsCopyDoesNotLackIt) {
+  for (int asks = 0; asks < 6; ++asks) {
+    wait();
+    msg::Items reply{.from = kChunkTicks, .limit = 2 * kChunkTicks, .error = "too many open files"};
+    chunk_store.receive(sent.back().first, reply);
+  }
+  EXPECT_EQ(context.failure, "");
 }
 
 TEST_F(ChunkStoreTest, AChunkThatCouldNotBeWrittenIsNotArchived) {
