@@ -4,8 +4,8 @@
 
 namespace myelin {
 
-void StepLosses::note(Step step, std::string loss) {
-  if (step > told_ && !loss.empty()) untold_.try_emplace(step, std::move(loss));
+void StepLosses::note(Step step, const std::string& loss) {
+  if (step > told_ && !loss.empty()) untold_.try_emplace(step, loss);
 }
 
 std::string StepLosses::take(Step last) {

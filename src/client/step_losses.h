@@ -12,7 +12,7 @@ class StepLosses {
   using Step = std::int64_t;  // counted from 1
 
   // The first for a step stands, and an empty one is none.
-  void note(Step step, std::string loss);
+  void note(Step step, const std::string& loss);
   bool has(Step step) const { return untold_.contains(step); }
   // Tells of the steps up to `last`. Empty if they have lost nothing new.
   std::string take(Step last);

@@ -128,7 +128,7 @@ void Steps::leave_place() {
     for (const auto& [tick, call] : input.early) input.add(tick);
   }
   placed_ = leaves_place_ = false;
-  begin_ = offered_ = end_ = 0;
+  begin_ = offered_ = end_ = unconfirmed_end_ = 0;
   in_doubt_ = kNoEnd;
   stepped_.reset();
   actuators_.clear();

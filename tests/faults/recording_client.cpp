@@ -165,14 +165,18 @@ int main(int count, char** arguments) try {
   std::string sensor;
   std::string actuator;
   bool ticks = false;
+  std::vector<float> once;
   Tick from = msg::kFromNow;
   app.add_option("RUN", folder)->required();
   app.add_flag("--ticks", ticks, "Each tick as it begins");
   app.add_option("--sensor", sensor);
+  app.add_option("--once", once, "Sends these values for tick --from, and ends")->needs("--sensor");
   app.add_option("--actuator", actuator)->excludes("--sensor");
   app.add_option("--from", from, "By default, tick 0 for spikes and now for an actuator");
   CLI11_PARSE(app, count, arguments);
-  if (ticks) {
+  if (!once.empty()) {
+    connect(folder).send(sensor, from, once);
+  } else if (ticks) {
     Connection run = connect(folder);
     print_ticks(run);
   } else if (sensor.empty() && actuator.empty()) {

@@ -4,6 +4,7 @@ import ctypes
 import itertools
 import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -34,6 +35,13 @@ def test_a_connection_that_nobody_closes_delivers_its_input(text):
         result = script(text)
         assert (result.returncode, result.stderr) == (0, "")
         assert [(each.tick, each.status) for each in run.interventions()] == [(500, "accepted")]
+
+
+def test_a_cpp_connection_delivers_its_input_as_it_is_destroyed(cli):
+    with myelin.start(loop_model(), "run", 1000, pace="lockstep") as job, job.connect() as run:
+        arguments = ["run", "--sensor", "light", "--from", "0", "--once", "3", "4"]
+        subprocess.run([cli.program.with_name("recording_client"), *arguments], check=True)
+        assert [(each.tick, each.values.tolist()) for each in run.inputs()] == [(0, [3, 4])]
 
 
 def test_input_is_delivered_before_the_end_of_a_script_stops_its_run():
