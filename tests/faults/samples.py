@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 # Half of each limit, since the member that refuses may know of fewer seals than the sender.
 FAR_AHEAD = {"more than 10 s ahead": 5000, "stalled for over a minute": 32_768}
-REMEMBERED_TICKS = 65_536
 OVERTAKEN_TICKS = 3000
 
 
@@ -52,17 +51,15 @@ def read_samples(evidence):
     return samples
 
 
-def is_out_of_range(sample, newest):
-    """Whether it was refused for its tick, and could rightly be. `newest` is the run's last."""
-    if "ticks old" in sample.reason:
-        return sample.tick < newest - REMEMBERED_TICKS / 2
+def is_out_of_range(sample):
+    """Whether it was refused for its tick, and could rightly be."""
     ahead = sample.tick - sample.known_sealed
     return "the run ends before" in sample.reason or any(
         reason in sample.reason and ahead > least for reason, least in FAR_AHEAD.items()
     )
 
 
-def agrees(sample, status, values, newest):
+def agrees(sample, status, values):
     if sample.kind == "bad":
         return sample.outcome in ("refused", "unanswered")
     if sample.outcome == "accepted":
@@ -71,7 +68,7 @@ def agrees(sample, status, values, newest):
         return status == "late"
     if sample.outcome == "refused" and "already has another sample" in sample.reason:
         return status == "accepted" and values != sample.values
-    return sample.outcome == "unanswered" or is_out_of_range(sample, newest)
+    return sample.outcome == "unanswered" or is_out_of_range(sample)
 
 
 def check_answers(evidence):
@@ -79,7 +76,7 @@ def check_answers(evidence):
     inputs = evidence.inputs()
     for sample in read_samples(evidence):
         logged = inputs.get(sample.slot, (None, None))
-        if not agrees(sample, *logged, evidence.end):
+        if not agrees(sample, *logged):
             yield f"{sample}, but it had {sample.values} and the log has {logged}"
 
 
