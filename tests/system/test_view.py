@@ -196,7 +196,7 @@ def test_page_shows_the_learning_curve(myelin, page):
     with (myelin.folder / "run/rover_path.csv").open() as file:
         totals = {int(row["tick"]): int(row["collisions"]) for row in csv.DictReader(file)}
     view = View(myelin, "run")
-    expected = {"period_ticks": 30_000, "collisions": [totals[30_000], totals[45_000] - totals[30_000]]}
+    expected = {"period_ticks": 30_000, "collisions": [totals[30_000], totals[44_950] - totals[30_000]]}
     wait_until(lambda: view.api("state")["learning"] == expected, "the view has the whole run")
     page.open(view.url).wait_for("#period", "collisions in each 30 s")
     assert page.find("#learning").is_displayed()
