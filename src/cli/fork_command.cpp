@@ -16,7 +16,9 @@
 #include "client/open_ticks.h"
 #include "fork/inheritance.h"
 #include "fork/snapshot_search.h"
+#include "launch/feeder.h"
 #include "launch/interrupts.h"
+#include "rover/inherited_drive.h"
 
 namespace myelin {
 namespace {
@@ -151,6 +153,16 @@ void recompute(Parent& parent, const Model& model, const Arguments& arguments, c
   if (!launch(model, {}, options, lineage)) throw RunError("no fork was made, and nothing of it is kept");
 }
 
+// A replay has no rover of its own, but repeats the drive of its source, if that is still there.
+RunFolder first_of_replays(RunFolder run) {
+  try {
+    for (int step = 0; step < 100 && !run.manifest().source.empty(); ++step) run = source_of(run);
+  } catch (const InputError&) {
+    return run;
+  }
+  return run;
+}
+
 void fork_run(Arguments& arguments) {
   LaunchOptions& options = arguments.options;
   check_folder(options.out);
@@ -169,6 +181,7 @@ void fork_run(Arguments& arguments) {
   const std::vector<entry::Seal> planned =
       arguments.interventions.seals(model, arguments.at, end_after(options.first_tick, *options.ticks));
   const ForkOrigin origin = parent->origin_at(arguments.at);
+  const RunFolder driven = first_of_replays(parent->run());
   if (const std::uint64_t left = origin.interventions_left_behind) {
     fmt::print(stderr, "the fork leaves behind {} intervention{} for tick {} or later\n", left,
                left == 1 ? "" : "s", arguments.at);
@@ -189,6 +202,7 @@ void fork_run(Arguments& arguments) {
   lineage.origin = origin;
   lineage.inherit = [&, inherit = lineage.inherit](const Setup& setup, const NodeDisks& disks) {
     inherit(setup, disks);
+    inherit_drive(driven, setup, options.out);
     parent.reset();
     scratch.reset();
   };

@@ -29,7 +29,7 @@ class Stint {
         bumper_(rover_bumper(folder.setup()->model)),
         lockstep_(folder.setup()->options.sensor_modes[sensor_] == SensorMode::kLockstep),
         interrupted_(interrupted),
-        rover_(folder, lockstep_ ? std::nullopt : read_figures(folder.path())),
+        rover_(folder),
         connection_(folder) {}
   Stint(const Stint&) = delete;
   ~Stint() { connection_.close_now(); }
@@ -62,6 +62,7 @@ class Stint {
 
   void drive_by_the_clock() {
     const Tick from = progress_.sealed[sensor_];
+    rover_.go_on_at(from);
     connection_.on_actuator(
         kWheelsActuator, [this](const ActuatorValue& value) { rover_.take(value); }, from);
     // On the connection's thread, a sample waits for one thread to wake and not for two.
@@ -76,12 +77,13 @@ class Stint {
     while (carry_on() && !ended_) rest(kLookInterval);
   }
 
-  // Always from the run's first tick, so that a restarted rover comes to be exactly where the last one was.
+  // Always from the drive's first tick, so that a restarted rover comes to be exactly where the last one was.
   void drive_in_lockstep() {
     const Tick first = connection_.setup().options.first_tick;
     const std::vector<Tick> unsealed = progress_.sealed;
-    ActuatorReader wheels = connection_.actuator(kWheelsActuator, first);
-    for (Tick tick = first; carry_on() && (takes(sensor_, tick) || takes(bumper_, tick));) {
+    const Tick from = rover_.begin_again();
+    ActuatorReader wheels = connection_.actuator(kWheelsActuator, std::max(first, from - kLockstepLag));
+    for (Tick tick = from; carry_on() && (takes(sensor_, tick) || takes(bumper_, tick));) {
       if (tick >= first + kLockstepLag) {
         const std::optional<ActuatorValue> value = wheels.next(kLookInterval);
         if (!value && wheels.finished()) return;

@@ -8,7 +8,20 @@
 namespace myelin {
 namespace {
 
-constexpr Tick kWaypointTicks = 50;
+// A row is rounded, and a body that is inside a surface could never leave it.
+Point clear_of_surfaces(Point position) {
+  constexpr double kClear = kBodyRadius + 1e-6;
+  for (int side = 0; side < 2; ++side) {  // of a corner
+    const Surface surface = standard_arena().nearest_surface(position);
+    if (surface.distance < kClear) position += (kClear - surface.distance) * surface.normal;
+  }
+  return position;
+}
+
+RoverFigures fresh_figures(const RunOptions& options) {
+  const Tick from = options.forked_at.value_or(options.first_tick);
+  return {.from = options.forked_at.value_or(0), .samples = {.gap_from = from}};
+}
 
 }  // namespace
 
@@ -30,12 +43,47 @@ std::optional<std::uint32_t> rover_bumper(const Model& model) {
   return bumper - model.sensors.begin();
 }
 
-Rover::Rover(const RunFolder& folder, const std::optional<RoverFigures>& earlier)
+Rover::Rover(const RunFolder& folder)
     : folder_(folder.path()),
       rays_(folder.setup()->model.sensors[rover_sensor(folder.setup()->model)].channels),
-      figures_(earlier.value_or(RoverFigures{.samples = {.gap_from = folder.setup()->options.first_tick}})),
-      body_(standard_arena(), figures_.body) {
-  if (!earlier) begin_path(folder_);
+      first_tick_(folder.setup()->options.first_tick),
+      earlier_(read_figures(folder_)),
+      figures_(earlier_.value_or(fresh_figures(folder.setup()->options))),
+      body_(standard_arena(), figures_.body) {}
+
+void Rover::go_on_at(Tick tick) {
+  // While the nodes were down, the last rover drove on through ticks that are now to be done again.
+  const std::vector<Waypoint> undone = read_path_between(folder_, tick + 1, kMaxTick);
+  if (earlier_ && undone.empty()) {
+    cut_path(folder_, tick);
+    path_end_ = read_path_between(folder_, tick, tick).empty() ? -1 : tick;
+    return;
+  }
+  go_back_to(tick);
+  Point last = figures_.body.position;
+  for (const Waypoint& point : undone)
+    figures_.body.distance -= std::abs(point.position - std::exchange(last, point.position));
+  figures_.body.distance = std::max(figures_.body.distance, 0.0);
+  body_ = {standard_arena(), figures_.body};
+}
+
+Tick Rover::begin_again() {
+  const Tick from = std::max(first_tick_, round_down(figures_.from, kWaypointTicks));
+  figures_ = {.from = figures_.from, .samples = {.gap_from = from}};
+  go_back_to(from);
+  body_ = {standard_arena(), figures_.body};
+  return from;
+}
+
+void Rover::go_back_to(Tick tick) {
+  cut_path(folder_, tick);
+  const std::vector<Waypoint> path = read_path(folder_);
+  const BodyState start;
+  const Waypoint last = path.empty() ? Waypoint{-1, start.position, start.heading} : path.back();
+  path_end_ = last.tick;
+  figures_.body.position = clear_of_surfaces(last.position);
+  figures_.body.heading = last.heading;
+  figures_.body.collisions = last.collisions;
 }
 
 void Rover::take(const ActuatorValue& wheels) {
@@ -71,7 +119,7 @@ void Rover::count_as_accepted(Tick tick) {
 void Rover::move(Tick tick) {
   const std::scoped_lock lock(mutex_);
   const BodyState& state = body_.state();
-  if (tick % kWaypointTicks == 0) {
+  if (tick % kWaypointTicks == 0 && tick > path_end_) {
     unwritten_path_.push_back({tick, state.position, state.heading, state.collisions});
   }
   body_.step(wheels_);

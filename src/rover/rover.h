@@ -25,8 +25,13 @@ std::optional<std::uint32_t> rover_bumper(const Model& model);
 
 class Rover {
  public:
-  // Goes on from `earlier` figures, or begins a new path. It must outlive the connection that calls it.
-  Rover(const RunFolder& folder, const std::optional<RoverFigures>& earlier);
+  // It must outlive the connection that calls it.
+  explicit Rover(const RunFolder& folder);
+
+  // One of these comes first. This goes on from where the last rover was at that tick, with its counts.
+  void go_on_at(Tick tick);
+  // This goes back to where the run's own drive began, and gives that tick.
+  Tick begin_again();
 
   void take(const ActuatorValue& wheels);
 
@@ -54,12 +59,17 @@ class Rover {
   };
 
   void count_answer(const Sent& sent);
+  // To the path's last row up to `tick`, and drops the later ones.
+  void go_back_to(Tick tick);
 
   std::filesystem::path folder_;
   std::size_t rays_;
+  Tick first_tick_;
+  std::optional<RoverFigures> earlier_;
   RoverFigures figures_;
   Body body_;
   std::deque<Sent> unanswered_;
+  Tick path_end_ = -1;  // the tick of its last row
   std::vector<Waypoint> unwritten_path_;
   std::future<void> writing_;
   WheelRates wheels_;

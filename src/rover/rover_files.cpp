@@ -13,6 +13,8 @@
 namespace myelin {
 namespace {
 
+constexpr const char* kFromKey = "from_tick";
+
 // Names each number of rover.json once, for both reading and writing.
 void for_each_figure(auto& figures, auto& x, auto& y, const auto& visit) {
   visit("actuator_ticks", figures.actuator_ticks);
@@ -37,11 +39,20 @@ std::vector<Waypoint> read_waypoints(std::istream& rows, Tick last) {
   char comma = 0;
   while (rows >> point.tick >> comma >> x >> comma >> y >> comma >> point.heading >> comma >>
              point.collisions &&
-         point.tick <= last) {
+         std::isspace(rows.peek()) != 0 && point.tick <= last) {
     point.position = {x, y};
     path.push_back(point);
   }
   return path;
+}
+
+std::string rows_of(std::span<const Waypoint> waypoints) {
+  std::string rows;
+  for (const Waypoint& point : waypoints) {
+    rows += fmt::format("{},{:.3f},{:.3f},{:.3f},{}\n", point.tick, point.position.real(),
+                        point.position.imag(), point.heading, point.collisions);
+  }
+  return rows;
 }
 
 }  // namespace
@@ -55,6 +66,7 @@ std::optional<RoverFigures> read_figures(const std::filesystem::path& run) {
   try {
     const nlohmann::json json = nlohmann::json::parse(files->read(run_file::kRoverFigures));
     for_each_figure(figures, x, y, [&](const char* key, auto& value) { json.at(key).get_to(value); });
+    figures.from = json.value(kFromKey, Tick{0});
   } catch (const nlohmann::json::exception& error) {
     throw RunError(fmt::format("{} is damaged; remove it to start the rover afresh ({})",
                                (run / run_file::kRoverFigures).string(), error.what()));
@@ -74,6 +86,7 @@ void write_figures(const std::filesystem::path& run, const RoverFigures& figures
   const double x = figures.body.position.real();
   const double y = figures.body.position.imag();
   for_each_figure(figures, x, y, [&](const char* key, const auto& value) { json[key] = value; });
+  if (figures.from != 0) json[kFromKey] = figures.from;
   open_existing_files(run)->replace(run_file::kRoverFigures, bytes_of(json.dump(2) + "\n"));
 }
 
@@ -116,17 +129,22 @@ std::vector<std::int64_t> collisions_by_period(const std::filesystem::path& run,
   return counts;
 }
 
-void begin_path(const std::filesystem::path& run) {
-  open_existing_files(run)->replace(run_file::kRoverPath, bytes_of("tick,x_m,y_m,heading_rad,collisions\n"));
+void write_path(const std::filesystem::path& run, std::span<const Waypoint> waypoints) {
+  open_existing_files(run)->replace(run_file::kRoverPath,
+                                    bytes_of("tick,x_m,y_m,heading_rad,collisions\n" + rows_of(waypoints)));
+}
+
+void cut_path(const std::filesystem::path& run, Tick tick) {
+  std::ifstream file(run / run_file::kRoverPath, std::ios::ate);
+  if (file.unget().get() == '\n' && read_path_between(run, tick + 1, INT64_MAX).empty()) return;
+  write_path(run, read_path_between(run, 0, tick));
 }
 
 void extend_path(const std::filesystem::path& run, std::span<const Waypoint> waypoints) {
-  std::string rows;
-  for (const Waypoint& point : waypoints) {
-    rows += fmt::format("{},{:.3f},{:.3f},{:.3f},{}\n", point.tick, point.position.real(),
-                        point.position.imag(), point.heading, point.collisions);
-  }
-  open_existing_files(run)->append(run_file::kRoverPath, bytes_of(rows));
+  if (waypoints.empty()) return;
+  const std::unique_ptr<Files> files = open_existing_files(run);
+  files->append(run_file::kRoverPath, bytes_of(rows_of(waypoints)));
+  files->sync(run_file::kRoverPath);
 }
 
 }  // namespace myelin

@@ -10,7 +10,10 @@
 
 namespace myelin {
 
+inline constexpr Tick kWaypointTicks = 50;
+
 struct RoverFigures {
+  Tick from = 0;  // the counts begin here, or with the run. The path before is inherited
   BodyState body;
   SampleTally samples;
   std::int64_t actuator_ticks = 0;
@@ -37,7 +40,9 @@ std::vector<Waypoint> read_path_between(const std::filesystem::path& run, Tick f
 // How many there were in each `period` from `from` on. The last may be cut short by `to`.
 std::vector<std::int64_t> collisions_by_period(const std::filesystem::path& run, Tick from, Tick to,
                                                Tick period);
-void begin_path(const std::filesystem::path& run);
+void write_path(const std::filesystem::path& run, std::span<const Waypoint> waypoints);
+// Drops the rows after `tick`, and one that was cut short. Makes the file if there is none.
+void cut_path(const std::filesystem::path& run, Tick tick);
 void extend_path(const std::filesystem::path& run, std::span<const Waypoint> waypoints);
 
 }  // namespace myelin

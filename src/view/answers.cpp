@@ -24,6 +24,8 @@ Json describe_learning(const RunFolder& folder, Tick saved) {
   constexpr Tick kMostPeriods = 24;
   if (std::ranges::none_of(folder.setup()->model.sensors, is_bumper)) return {};
   const Tick first = folder.setup()->options.first_tick;
+  // As in a replay. Zeros would say that it never collided.
+  if (read_path_between(folder.path(), first, first + 30'000).empty()) return {};
   Tick period = 30'000;
   while (saved - first > kMostPeriods * period) period *= 2;
   return {{"period_ticks", period},

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 from commands import QUICK, begin
 from harness import wait_until
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 @pytest.fixture
@@ -28,7 +28,6 @@ def path_of(run):
     return [(int(row[0]), float(row[1]), float(row[2])) for row in rows]
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="only an unpaced drive is repeated")
 @pytest.mark.parametrize(("parent_pace", "fork_pace"), [("off", "on"), ("on", "off")])
 def test_a_forks_rover_begins_where_its_parents_was(cli, learner, parent_pace, fork_pace):
     at, options = 15_000, ["--rover", "--threads", 1, "--pace"]
@@ -45,9 +44,6 @@ def test_a_forks_rover_begins_where_its_parents_was(cli, learner, parent_pace, f
         assert math.dist(was, now) <= 0.25
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="it drives on by the old clock during the outage"
-)
 def test_the_rovers_time_does_not_run_backwards_after_a_crash(cli, learner):
     command = cli.start("run", learner, "--out", "run", "--ticks", 10000, "--rover", "--threads", 1)
     nodes = cli.wait_for_saved("run", 2000)["nodes"]
@@ -67,7 +63,6 @@ def test_the_rovers_time_does_not_run_backwards_after_a_crash(cli, learner):
         assert reported_gap <= longest_gap + 50
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a replay has no path, and the view draws zeros")
 def test_the_view_of_a_replay_does_not_show_a_rover_that_never_collided(cli, learner):
     cli("run", learner, "--out", "run", "--ticks", 12_000, "--rover", *QUICK)
     assert json.loads(Path("run/rover.json").read_text())["collisions"] > 0
@@ -83,3 +78,23 @@ def test_the_view_of_a_replay_does_not_show_a_rover_that_never_collided(cli, lea
 
     with promise():
         assert not collisions or any(collisions)
+
+
+def test_a_fork_inherits_its_parents_path_through_any_paces(cli, learner):
+    def path(run, to):
+        return [
+            row for row in Path(run, "rover_path.csv").read_text().split()[1:] if int(row.split(",")[0]) <= to
+        ]
+
+    def fork(parent, out, at, ticks):
+        cli("fork", parent, "--at", at, "--out", out, "--ticks", ticks, "--rover", *QUICK)
+
+    cli("run", learner, "--out", "paced", "--ticks", 2000, "--rover", "--threads", 1)
+    fork("paced", "whole", 1234, 6000)
+    assert path("whole", 1234) == path("paced", 1234)
+    # In lock-step the drive goes on exactly, through a resume and through another fork.
+    fork("paced", "resumed", 1234, 3000)
+    cli("resume", "resumed", "--ticks", 6000)
+    fork("resumed", "grandchild", 4321, 6000)
+    for run in ("resumed", "grandchild"):
+        assert (path(run, 5999), cli.digest(run)) == (path("whole", 5999), cli.digest("whole"))

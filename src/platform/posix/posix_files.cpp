@@ -341,12 +341,12 @@ std::shared_ptr<void> lock_path(const std::filesystem::path& folder, const char*
   }
 }
 
-bool data_in_use(const std::filesystem::path& data) {
+bool data_in_use(const std::filesystem::path& data, const char* name) {
   const auto files = open_files(data);
   try {
-    return files->exists(kLockFile) && posix::Descriptor(data / kLockFile, O_RDONLY).locked_by_another();
+    return files->exists(name) && posix::Descriptor(data / name, O_RDONLY).locked_by_another();
   } catch (const DiskError&) {
-    if (files->exists(kLockFile)) throw;
+    if (files->exists(name)) throw;
     return false;  // its holder has just removed it
   }
 }

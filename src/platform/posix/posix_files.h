@@ -24,7 +24,7 @@ inline constexpr const char* kLockFile = ".lock";
 // different names do not exclude each other.
 std::shared_ptr<void> lock_path(const std::filesystem::path& folder, const char* name = kLockFile);
 // Whether a running node, or lock_path(), has the folder. Needs no write access and disturbs nobody.
-bool data_in_use(const std::filesystem::path& data);
+bool data_in_use(const std::filesystem::path& data, const char* name = kLockFile);
 
 }  // namespace myelin
 
