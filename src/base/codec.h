@@ -6,6 +6,7 @@
 // bytes.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -18,6 +19,7 @@
 #include <variant>
 
 #include "base/errors.h"
+#include "base/mostly_narrow.h"
 #include "base/types.h"
 #include "base/whole_numbers.h"
 
@@ -68,6 +70,11 @@ void write(msgpack::packer<Stream>& out, const T& value) {
     const ByteView bytes = bytes_of(value);
     MYELIN_CHECK(bytes.size() <= UINT32_MAX);
     out.pack_bin(bytes.size()).pack_bin_body(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  } else if constexpr (std::is_same_v<T, MostlyNarrow>) {
+    const std::vector<std::int32_t> narrow(value.begin(), value.end());
+    if (std::ranges::equal(narrow, value)) return write(out, narrow);
+    out.pack_array(value.size());
+    for (const std::int64_t number : value) out.pack(number);
   } else if constexpr (kIs<T, MayBeWhole>) {
     const Bytes packed = pack_whole_numbers(value.values);
     const std::size_t count = value.values.size();
@@ -111,6 +118,13 @@ void read(const msgpack::object& in, T& value) {
     MYELIN_WELL_FORMED(in.type == msgpack::type::BIN && in.via.bin.size % sizeof(value[0]) == 0);
     value.resize(in.via.bin.size / sizeof(value[0]));
     if (!value.empty()) std::memcpy(value.data(), in.via.bin.ptr, in.via.bin.size);
+  } else if constexpr (std::is_same_v<T, MostlyNarrow>) {
+    std::vector<std::int32_t> narrow;
+    if (in.type == msgpack::type::BIN) read(in, narrow);
+    value.assign(narrow.begin(), narrow.end());
+    if (in.type == msgpack::type::BIN) return;
+    for (const auto& element : elements(in)) value.push_back(element.as<std::int64_t>());
+    MYELIN_WELL_FORMED(std::ranges::all_of(value, MostlyNarrow::can_hold));
   } else if constexpr (kIs<T, MayBeWhole>) {
     if (in.type == msgpack::type::BIN) return read(in, value.values);
     std::pair<std::size_t, Bytes> packed;

@@ -45,7 +45,7 @@ void LoggedTiming::add_save(const entry::Save& save) {
   if (save.lateness_us.empty() && start_ && save.finished != 0) {
     for (Tick tick = save.from; tick < save.to; ++tick) unpublished_.push_back({tick, save.finished});
   }
-  for (Tick next = save.from; const std::int32_t lateness_us : save.lateness_us) {
+  for (Tick next = save.from; const std::int64_t lateness_us : save.lateness_us) {
     const Tick tick = next++;
     if (lateness_us == kUntimed) continue;
     const Nanos lateness = lateness_us * kMicrosecond;

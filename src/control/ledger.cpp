@@ -241,7 +241,7 @@ void Ledger::take(const entry::Save& save) {
   note_compared(save);
   Totals& totals = progress_.totals;
   totals.activity += save.activity;
-  totals.overrun_ticks += std::ranges::count_if(save.lateness_us, [](std::int32_t late) { return late > 0; });
+  totals.overrun_ticks += std::ranges::count_if(save.lateness_us, [](std::int64_t late) { return late > 0; });
   progress_.lateness_us = save.lateness_us.empty() ? kUntimed : save.lateness_us.back();
   if (progress_.phase == Phase::kRunning && save.finished > timed_until_) {
     totals.wall += save.finished - std::exchange(timed_until_, save.finished);

@@ -45,9 +45,9 @@ void add_module(const RunOptions& options, ModuleId module, std::span<const Bloc
   if (finished != 0 && std::ranges::all_of(copies, is_copy)) tally.computed_once += any.to - any.from;
 
   tally.lateness_us.resize(any.lateness_us.size(), kUntimed);
-  std::int32_t latest_us = kUntimed;
+  std::int64_t latest_us = kUntimed;
   for (std::size_t index = 0; index < any.lateness_us.size(); ++index) {
-    std::int32_t lateness_us = INT32_MAX;
+    std::int64_t lateness_us = INT64_MAX;
     for (const BlockSummary* copy : copies) lateness_us = std::min(lateness_us, copy->lateness_us[index]);
     tally.lateness_us[index] = std::max(tally.lateness_us[index], lateness_us);
     latest_us = std::max(latest_us, lateness_us);

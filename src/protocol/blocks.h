@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/mostly_narrow.h"
 #include "protocol/holdups.h"
 #include "protocol/state.h"
 
@@ -44,7 +45,7 @@ struct Block {
   std::vector<std::uint32_t> spikes;
   std::vector<std::uint64_t> link_spikes;
   std::vector<std::uint64_t> synaptic_events;
-  std::vector<std::int32_t> lateness_us;
+  MostlyNarrow lateness_us;
   std::uint64_t clock = 0;
   Nanos finished = 0;  // on that clock
   Holdups holdups;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/mostly_narrow.h"
 #include "base/whole_numbers.h"
 #include "protocol/holdups.h"
 #include "protocol/hop_stages.h"
@@ -13,7 +14,7 @@
 namespace myelin {
 
 // The lateness of a tick that no clock paced.
-inline constexpr std::int32_t kUntimed = INT32_MIN;
+inline constexpr std::int64_t kUntimed = INT32_MIN;
 
 // An accepted one without values, of a sensor that holds, repeats the accepted one before it.
 struct Sample {
@@ -36,7 +37,7 @@ struct InterventionKey {
 struct Overrun {
   Tick tick = 0;
   ModuleId module = 0;
-  std::int32_t lateness_us = 0;
+  std::int64_t lateness_us = 0;
   MYELIN_FIELDS(tick, module, lateness_us)
 };
 
@@ -105,13 +106,13 @@ struct Save {
   Tick from = 0;
   Tick to = 0;
   Activity activity;
-  std::vector<std::int32_t> lateness_us;  // for each tick; empty in an unpaced run
-  std::vector<Overrun> overruns;          // by tick, then module; only in older runs
-  Nanos finished = 0;                     // when the last of them was; 0 if under an earlier clock
-  std::vector<NodeUsage> usage;           // now and then, and at the end
-  std::vector<Digest> digests;            // by module, of the last block
-  std::vector<Absence> absent;            // in the placement's order
-  std::vector<Blame> blames;              // for its late ticks
+  MostlyNarrow lateness_us;       // for each tick; empty in an unpaced run
+  std::vector<Overrun> overruns;  // by tick, then module; only in older runs
+  Nanos finished = 0;             // when the last of them was; 0 if under an earlier clock
+  std::vector<NodeUsage> usage;   // now and then, and at the end
+  std::vector<Digest> digests;    // by module, of the last block
+  std::vector<Absence> absent;    // in the placement's order
+  std::vector<Blame> blames;      // for its late ticks
   std::vector<LateLoop> loops;
   std::vector<TimeLoss> losses;  // of its last tick, for the next leader to go on from
   // The ticks of all modules that one holder had computed and the others had only copied.

@@ -21,7 +21,7 @@ struct BlockSummary {
   Tick to = 0;
   Digest digest = 0;
   Activity activity;
-  std::vector<std::int32_t> lateness_us;
+  MostlyNarrow lateness_us;
   Nanos finished = 0;  // 0 if under an earlier clock
   Holdups holdups;
   MYELIN_FIELDS(from, to, digest, activity, lateness_us, finished, holdups)
@@ -34,7 +34,7 @@ struct BlockTally {
   std::vector<Digest> digests;
   // As in entry::Save.
   Activity activity;
-  std::vector<std::int32_t> lateness_us;
+  MostlyNarrow lateness_us;
   Nanos finished = 0;
   std::uint64_t computed_once = 0;
   Bytes timings;  // packed, of the modules that had a tick later than notable_lateness_us()

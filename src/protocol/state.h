@@ -79,7 +79,7 @@ struct Progress {
   Tick end = 0;
   Tick saved = 0;                // every tick before it is saved
   std::vector<Tick> sealed;      // by sensor: every tick before it is sealed
-  std::int32_t lateness_us = 0;  // of the last saved tick
+  std::int64_t lateness_us = 0;  // of the last saved tick
   Totals totals;
   std::string failure;
   // By module, once the run is over: any node's word then suffices to tell which disks hold the saved copy.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/mostly_narrow.h"
 
 namespace myelin {
 namespace {
@@ -24,15 +25,18 @@ std::uint64_t take(ByteView& bytes) {
 }
 
 // Differences wrap, and have their sign in the lowest bit.
-void put_change(std::uint32_t before, std::uint32_t after, Bytes& bytes) {
-  const std::uint32_t change = after - before;
-  put((change << 1U) ^ -(change >> 31U), bytes);
+template <class T>
+void put_change(T before, T after, Bytes& bytes) {
+  using Word = std::make_unsigned_t<T>;
+  const Word change = static_cast<Word>(after) - static_cast<Word>(before);
+  put(static_cast<Word>((change << 1U) ^ -(change >> (8 * sizeof(T) - 1))), bytes);
 }
 
 template <class T>
 void take_change(ByteView& bytes, T& value) {
-  const auto coded = static_cast<std::uint32_t>(take(bytes));
-  value = static_cast<T>(static_cast<std::uint32_t>(value) + ((coded >> 1U) ^ -(coded & 1U)));
+  using Word = std::make_unsigned_t<T>;
+  const auto coded = static_cast<Word>(take(bytes));
+  value = static_cast<T>(static_cast<Word>(value) + ((coded >> 1U) ^ -(coded & 1U)));
 }
 
 void put_head(const Timing& timing, bool with_holdups, Bytes& packed) {
@@ -58,8 +62,8 @@ void pack_timing(const Timing& timing, Bytes& packed) {
 void pack_overruns(const Timing& timing, Bytes& packed) {
   if (std::ranges::none_of(timing.ticks, [](const TickTiming& tick) { return tick.lateness_us > 0; })) return;
   put_head(timing, false, packed);
-  for (std::int32_t before = 0; const TickTiming& tick : timing.ticks) {
-    const std::int32_t late_us = std::max(tick.lateness_us, 0);
+  for (std::int64_t before = 0; const TickTiming& tick : timing.ticks) {
+    const std::int64_t late_us = std::max<std::int64_t>(tick.lateness_us, 0);
     put_change(std::exchange(before, late_us), late_us, packed);
   }
 }
@@ -75,6 +79,7 @@ std::vector<Timing> unpack_timings(ByteView packed) {
         {static_cast<ModuleId>(module), static_cast<Tick>(from), std::vector<TickTiming>(size / 2)});
     for (TickTiming next; TickTiming & tick : timings.back().ticks) {
       take_change(packed, next.lateness_us);
+      MYELIN_WELL_FORMED(MostlyNarrow::can_hold(next.lateness_us));
       if (size % 2 == 1) {
         take_change(packed, next.node);
         take_change(packed, next.waited_for);

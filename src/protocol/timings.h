@@ -7,7 +7,7 @@ namespace myelin {
 
 // From whichever copy finished the tick first.
 struct TickTiming {
-  std::int32_t lateness_us = 0;
+  std::int64_t lateness_us = 0;
   // As in Holdups, if those are known.
   NodeId node = kNoNode;
   FeedId waited_for = kNoFeed;

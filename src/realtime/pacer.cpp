@@ -16,10 +16,10 @@ Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
   return {limit, view_.start_of(std::max(limit + step - 1, view_.hold)) - options_.lead};
 }
 
-std::int32_t Pacer::lateness_us(Tick tick, Nanos now) const {
+std::int64_t Pacer::lateness_us(Tick tick, Nanos now) const {
   if (!options_.paced || !view_.running() || tick < view_.hold || tick >= view_.end) return kUntimed;
   const Nanos late = now - view_.start_of(tick + 1);
-  return static_cast<std::int32_t>(std::clamp<Nanos>(late / kMicrosecond, kUntimed + 1, INT32_MAX));
+  return std::max(late / kMicrosecond, kUntimed + 1);
 }
 
 }  // namespace myelin

@@ -18,7 +18,7 @@ class Pacer {
   Gate gate(Nanos now, Tick step = 1) const;
 
   // Of a tick that is finished now, or kUntimed.
-  std::int32_t lateness_us(Tick tick, Nanos now) const;
+  std::int64_t lateness_us(Tick tick, Nanos now) const;
 
  private:
   const RunOptions& options_;

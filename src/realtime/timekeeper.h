@@ -29,7 +29,7 @@ class Timekeeper {
   std::atomic<Nanos> cost_;
   Nanos last_end_ = INT64_MIN;
   Nanos stalled_;  // the node's total by then
-  std::vector<std::int32_t> lateness_us_;
+  MostlyNarrow lateness_us_;
   Holdups holdups_;
   msg::ClockReading finished_;
 };

@@ -20,7 +20,7 @@ class History {
   struct Bin {
     Tick ticks = 0;
     double spikes = 0;
-    std::int32_t lateness_us = kUntimed;  // the greatest
+    std::int64_t lateness_us = kUntimed;  // the greatest
   };
   struct Event {
     Tick tick;

@@ -21,7 +21,7 @@ from harness import PATIENCE_S, SLOWDOWN
 from models import cells, module
 from robots import LOCKSTEP, REFUSALS, in_own_process, outcome, seeing_model
 from small_models import actuator, poisson_module, sensor, touch
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def press_ctrl_c_after(seconds):

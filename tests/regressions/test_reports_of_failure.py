@@ -4,13 +4,12 @@ import signal
 from pathlib import Path
 
 import myelin
-import pytest
 import shifted_clock
 from commands import QUICK, attempt, kill, under
 from lab import Lab
 from robots import REFUSALS, in_own_process, start_run
 from small_models import rover_ring, small_learner
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def test_a_failed_launch_command_is_reported_with_sigchld_ignored(cli):
@@ -47,7 +46,6 @@ def test_a_closed_standard_error_does_not_spoil_an_export(cli):
             assert Path("weights.csv").read_text() == Path("right.csv").read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="it is kept as 32 bits of microseconds")
 def test_lateness_of_over_36_minutes_is_reported(cli):
     pause_s, ticks = 2220, 20000
     lab = Lab(cli)

@@ -19,7 +19,7 @@ class Mirrors : public LoneNode {
     msg::CopyReport copy{
         {.module = module, .computed = synced, .live = true, .durable = synced, .held = synced}};
     for (Tick from = 0; from < synced; from += kBlockTicks) {
-      const std::vector<std::int32_t> lateness_us(kBlockTicks, 1000 - static_cast<std::int32_t>(node));
+      const MostlyNarrow lateness_us(kBlockTicks, 1000 - static_cast<std::int32_t>(node));
       copy.blocks.push_back(
           {from, from + kBlockTicks, Digest{module + 7}, {.spikes = 10}, lateness_us, node});
     }

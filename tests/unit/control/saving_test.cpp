@@ -21,7 +21,7 @@ class SavingTest : public ::testing::Test, protected testing::LoneNode {
     msg::CopyReport& copy = copies[node][module] = {{.module = module, .durable = to}};
     for (Tick from = 0; from < to; from += kBlockTicks) {
       const Tick end = std::min(from + kBlockTicks, to);
-      copy.blocks.push_back({from, end, module, {.spikes = 10}, std::vector<std::int32_t>(end - from, -100)});
+      copy.blocks.push_back({from, end, module, {.spikes = 10}, MostlyNarrow(end - from, -100)});
     }
     return copy;
   }
