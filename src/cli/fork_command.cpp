@@ -69,7 +69,9 @@ class Parent {
     const Model& model = run_.setup()->model;
     for (ModuleId part = 0; !snapshots_.empty() && part < model.part_count(); ++part)
       machines.parts.push_back(model.part(part));
-    return {.forked_at = at_, .inherit = [this, planned](const Setup& fork, const NodeDisks& disks) {
+    return {.forked_at = at_,
+            .numerics = run_.setup()->numerics,
+            .inherit = [this, planned](const Setup& fork, const NodeDisks& disks) {
               inherit(fork, disks, record_of(record_, interrupted), std::exchange(snapshots_, {}), planned);
             }};
   }

@@ -157,7 +157,7 @@ void check_folder(const fs::path& out) {
 }
 
 void check_numerics(const RunFolder& folder) {
-  if (folder.setup()->numerics == kNumericsVersion) return;
+  if (knows_numerics(folder.setup()->numerics)) return;
   throw InputError(
       fmt::format("{} was computed with numerics version {}, and this program has version {}, which may give "
                   "other spikes",
@@ -221,7 +221,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   const bool forks_on_cluster = lineage.forked_at && !options.machines.cluster.empty();
   if (forks_on_cluster) keep_answering_nodes(cluster);
   Setup setup{.id = random_id(),
-              .numerics = kNumericsVersion,
+              .numerics = lineage.replayed ? lineage.replayed->setup()->numerics : lineage.numerics,
               .model = std::move(model),
               .nodes = cluster.nodes,
               .lists_apart = true};

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "cli/launch_options.h"
+#include "engine/engine.h"
 #include "fork/node_disk.h"
 
 namespace myelin {
@@ -25,6 +26,7 @@ void start_nodes_for(const RunFolder& source, const MachineOptions& machines);
 struct Lineage {
   const RunFolder* replayed = nullptr;  // its inputs
   std::optional<Tick> forked_at;
+  std::uint32_t numerics = kNumericsVersion;  // unless it is a replay, which has its source's
   std::optional<ForkOrigin> origin;
   // Of a fork: puts its past on these disks, once it is planned.
   std::function<void(const Setup&, const NodeDisks&)> inherit;

@@ -113,9 +113,9 @@ void verify(const RunFolder& folder, bool rebuild) {
   if (rebuild && (!folder.manifest().local || folder.any_node_running())) {
     throw InputError("--rebuild reads the nodes' data folders, so it needs a local run that is not running");
   }
-  if (rebuild && setup.numerics != kNumericsVersion) {
+  if (rebuild && !knows_numerics(setup.numerics)) {
     throw RunError(
-        fmt::format("the run has numerics version {}, and this release can rebuild only version {}",
+        fmt::format("the run has numerics version {}, and this release can rebuild only those up to {}",
                     setup.numerics, kNumericsVersion));
   }
   RecordCheck check = check_through_nodes(folder);

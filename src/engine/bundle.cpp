@@ -92,6 +92,19 @@ void for_each_part(std::uint32_t count, double work, Parallel& parallel,
   });
 }
 
+std::vector<Bundle> outline_bundles(const Projection& projection, const SlotLayout& layout) {
+  std::vector<Bundle> bundles;
+  if (projection.synapses() == 0) return bundles;
+  if (projection.rule != Rule::kList) {
+    bundles.push_back(outline(projection, projection.synapses(), layout, {}, {}));
+    return bundles;
+  }
+  const WeightBands bands(projection.list);
+  for (std::size_t band = 0; band < bands.bands().size(); ++band)
+    bundles.push_back(outline(projection, bands.members(band), layout, {}, {}));
+  return bundles;
+}
+
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const SlotLayout& layout,
                                   Parallel& parallel, const SynapseLists* apart) {
   const Projection& projection = model.projections.at(index);

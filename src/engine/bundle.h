@@ -116,6 +116,8 @@ inline constexpr double kSynapsesInPart = 1 << 20;
 void for_each_part(std::uint32_t count, double work, Parallel& parallel,
                    const std::function<void(NeuronRange)>& body);
 
+// The shapes of those that a projection would have in a whole module. A list must not be kept apart.
+std::vector<Bundle> outline_bundles(const Projection& projection, const SlotLayout& layout);
 // A bundle that misses the layout's own slots has all of its strips, and no synapses.
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const SlotLayout& layout,
                                   Parallel& parallel, const SynapseLists* apart = nullptr);

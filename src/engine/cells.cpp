@@ -254,15 +254,17 @@ CellState::CellState(const ModuleSpec& module, const SlotLayout& layout)
       values_(arrays_ * stride_) {}
 
 float CellGroup::potential(const CellState& state, std::uint32_t slot) const {
-  const float v = state.v()[slot];
-  const bool held = std::bit_cast<std::int32_t>(v) > kHeld && cell != Cell::kIzhikevich;
-  return (held ? *terms[Term::kReset].at(slot) : v) + *terms[Term::kRest].at(slot);
+  const float v = is_refractory(state, slot) ? *terms[Term::kReset].at(slot) : state.v()[slot];
+  return v + *terms[Term::kRest].at(slot);
+}
+
+bool CellGroup::is_refractory(const CellState& state, std::uint32_t slot) const {
+  return std::bit_cast<std::int32_t>(state.v()[slot]) > kHeld && cell != Cell::kIzhikevich;
 }
 
 void CellGroup::shift_potential(CellState& state, std::uint32_t slot, double change) const {
   float& v = state.v()[slot];
-  if (std::bit_cast<std::int32_t>(v) <= kHeld || cell == Cell::kIzhikevich)
-    v = static_cast<float>(v + change);
+  if (!is_refractory(state, slot)) v = static_cast<float>(v + change);
 }
 
 void retune_cells(const Parameters& parameters, const std::set<std::string>& changed, CellGroup& group) {

@@ -121,6 +121,7 @@ struct CellGroup {
 
   // In the units of the model file.
   float potential(const CellState& state, std::uint32_t slot) const;
+  bool is_refractory(const CellState& state, std::uint32_t slot) const;
   // Unless the neuron is refractory.
   void shift_potential(CellState& state, std::uint32_t slot, double change) const;
 };

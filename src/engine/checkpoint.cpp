@@ -20,7 +20,7 @@ namespace {
 // A checkpoint is the length of this as eight bytes, this, the neurons' arrays as they are in memory, and
 // what synapses have learnt unless that is in pages.
 struct Header {
-  std::uint32_t numerics_version = kNumericsVersion;
+  std::uint32_t numerics_version = 0;
   Tick tick = 0;
   Tick first_tick = 0;
   std::vector<float> sensor_currents;
@@ -57,7 +57,7 @@ ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) 
 }  // namespace
 
 Bytes ModuleEngine::save_unlearnt(Bytes room) const {
-  Header header{kNumericsVersion, tick_, first_tick_, stimuli_.held(), readout_.rates()};
+  Header header{numerics_, tick_, first_tick_, stimuli_.held(), readout_.rates()};
   for (const History& history : histories_) header.histories.push_back(history.ticks());
   header.sensor_rates = source_sensors_.held();
   header.interventions = interventions_.save();
@@ -83,7 +83,7 @@ void ModuleEngine::load(ByteView state) {
   const ByteView learnt = state.subspan(sizeof length + length + state_.arrays() * array_bytes);
   MYELIN_WELL_FORMED(learnt.empty() || learnt.size() == learnt_.bytes());
   auto header = decode<Header>(state.subspan(sizeof length, length));
-  MYELIN_WELL_FORMED(header.numerics_version == kNumericsVersion);
+  MYELIN_WELL_FORMED(header.numerics_version == numerics_);
   MYELIN_WELL_FORMED(header.first_tick >= 0 && header.tick >= header.first_tick &&
                      header.tick <= limits::kTick);
   MYELIN_WELL_FORMED(header.sensor_currents.size() == stimuli_.held().size());

@@ -12,8 +12,10 @@
 
 namespace myelin {
 
-// Changes whenever any model could give other bits. Runs of another version are refused.
-inline constexpr std::uint32_t kNumericsVersion = 1;
+// Rises whenever any model could give other bits. A run keeps its version, and so do its replays and forks.
+// docs/formats.md lists what the versions differ in.
+inline constexpr std::uint32_t kNumericsVersion = 2;
+inline bool knows_numerics(std::uint32_t version) { return version >= 1 && version <= kNumericsVersion; }
 
 // Engine::digest() is quickest at multiples of this, since the slices have then done most of it.
 inline constexpr Tick kDigestTicks = 32;
@@ -43,6 +45,7 @@ struct EngineOptions {
   // The lists into the module that the model keeps apart. Only building needs them.
   const SynapseLists* lists = nullptr;
   double share = 1;  // of those threads' work that is this module's
+  std::uint32_t numerics = kNumericsVersion;
 };
 
 struct Synapse {

@@ -14,8 +14,12 @@ double value_at(const std::vector<double>& values, std::size_t index) {
 }  // namespace
 
 Interventions::Interventions(const Model& model, const ModuleWiring& wiring, const Part& part,
-                             Targets targets)
-    : model_(model), part_(part), populations_(model.modules[part.module].populations), targets_(targets) {
+                             Targets targets, std::uint32_t numerics)
+    : model_(model),
+      part_(part),
+      populations_(model.modules[part.module].populations),
+      targets_(targets),
+      numerics_(numerics) {
   if (wiring.sensors.empty() || !model.sensors[wiring.sensors.back()].takes_interventions()) return;
   sample_ = wiring.sensors.size() - 1;
   // Now, since drawing them takes many ticks.
@@ -32,6 +36,7 @@ NeuronRange Interventions::own(std::uint32_t population) const {
 
 void Interventions::take(const std::vector<std::vector<float>>& samples, Tick tick) {
   if (!sample_) return;
+  apply_waiting_resets();
   for (const Intervention& intervention : unpack_interventions(samples[*sample_])) {
     MYELIN_WELL_FORMED(intervention.group.module == part_.module && fault_in(intervention, model_).empty());
     digest_.reset();
@@ -71,6 +76,7 @@ void Interventions::set(const Intervention& set) {
     set_parameters(set, population, runs);
     set_variables(set, population, runs);
   }
+  apply_waiting_resets();  // setting `v` ends a refractory period
 }
 
 void Interventions::set_parameters(const Intervention& set, std::uint32_t population,
@@ -84,21 +90,51 @@ void Interventions::set_parameters(const Intervention& set, std::uint32_t popula
     const Parameters::Values& before = (*parameters_[population])[name];
     std::vector<double> values = before.drawn;
     values.resize(neurons.size(), values.front());
+    const bool waits =
+        name == "v_reset" && spec_of(group.cell).membrane == MembraneKind::kCurrent && numerics_ > 1;
     for (const Run& run : runs) {
-      for (NeuronId step = 0; step < run.neurons.size(); ++step)
-        values[run.neurons.first - neurons.first + step] = value_at(given, run.index + step);
+      for (NeuronId step = 0; step < run.neurons.size(); ++step) {
+        const NeuronId index = run.neurons.first - neurons.first + step;
+        const bool is_held = waits && group.is_refractory(targets_.state, group.slots.first + index);
+        (is_held ? state_.waiting_resets[population][index] : values[index]) =
+            value_at(given, run.index + step);
+      }
     }
     // Potentials are kept above rest, and must stay where they are.
     for (NeuronId index = 0; name == "v_rest" && index < neurons.size(); ++index) {
       if (values[index] == before[index]) continue;
       group.shift_potential(targets_.state, group.slots.first + index, before[index] - values[index]);
     }
-    // Cells that share their parameters are advanced faster.
-    if (std::ranges::adjacent_find(values, std::not_equal_to()) == values.end()) values = {values.front()};
-    parameters_[population]->replace(name, values);
-    state_.populations[population].parameters[name] = std::move(values);
+    replace(population, name, std::move(values));
   }
   if (!names.empty()) retune(population, names);
+}
+
+void Interventions::replace(std::uint32_t population, const std::string& name, std::vector<double> values) {
+  // Cells that share their parameters are advanced faster.
+  if (std::ranges::adjacent_find(values, std::not_equal_to()) == values.end()) values = {values.front()};
+  parameters_[population]->replace(name, values);
+  state_.populations[population].parameters[name] = std::move(values);
+  digest_.reset();
+}
+
+void Interventions::apply_waiting_resets() {
+  for (auto& [population, resets] : state_.waiting_resets) {
+    const CellGroup& group = targets_.groups[population];
+    const auto is_due = [&](const auto& reset) {
+      return !group.is_refractory(targets_.state, group.slots.first + reset.first);
+    };
+    if (std::ranges::none_of(resets, is_due)) continue;
+    std::vector<double> values = (*parameters_[population])["v_reset"].drawn;
+    values.resize(group.slots.size(), values.front());
+    for (const auto& reset : resets) {
+      if (is_due(reset)) values[reset.first] = reset.second;
+    }
+    std::erase_if(resets, is_due);
+    replace(population, "v_reset", std::move(values));
+    retune(population, {"v_reset"});
+  }
+  std::erase_if(state_.waiting_resets, [](const auto& waiting) { return waiting.second.empty(); });
 }
 
 void Interventions::set_variables(const Intervention& set, std::uint32_t population,
@@ -153,6 +189,11 @@ Bytes Interventions::save() const {
 void Interventions::load(ByteView saved) {
   State state = saved.empty() ? State() : decode<State>(saved);
   MYELIN_WELL_FORMED(state.silent_until.empty() || state.silent_until.size() == part_.neurons.size());
+  for (const auto& [population, resets] : state.waiting_resets) {
+    MYELIN_WELL_FORMED(population < populations_.size() &&
+                       spec_of(populations_[population].cell).membrane == MembraneKind::kCurrent);
+    MYELIN_WELL_FORMED(!resets.empty() && resets.rbegin()->first < own(population).size() && sample_);
+  }
   std::map<std::uint32_t, Changes> differing = std::exchange(state_, state).populations;
   digest_.reset();
   differing.merge(state.populations);

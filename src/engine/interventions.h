@@ -20,12 +20,13 @@ class Interventions {
     Sources& sources;
   };
 
-  Interventions(const Model& model, const ModuleWiring& wiring, const Part& part, Targets targets);
+  Interventions(const Model& model, const ModuleWiring& wiring, const Part& part, Targets targets,
+                std::uint32_t numerics);
 
   // Carries out those among the samples, before `tick` is computed.
   void take(const std::vector<std::vector<float>>& samples, Tick tick);
   bool acts_on(const std::vector<std::vector<float>>& samples) const {
-    return sample_ && !samples[*sample_].empty();
+    return sample_ && (!samples[*sample_].empty() || !state_.waiting_resets.empty());
   }
   // Takes the spikes of silenced neurons out.
   void silence(Tick tick, std::vector<NeuronId>& fired) const;
@@ -46,7 +47,11 @@ class Interventions {
   struct State {
     std::map<std::uint32_t, Changes> populations;
     std::vector<Tick> silent_until;  // for each own neuron, once there has been a lesion
-    MYELIN_FIELDS(populations, silent_until)
+    // A refractory current-based cell stays where it was reset to, as in NEST. Its `v` is a countdown that
+    // ends at v_reset, so a new one waits here until then. By population, and by index among its own neurons.
+    std::map<std::uint32_t, std::map<NeuronId, double>> waiting_resets;
+    MYELIN_FIELDS(populations, silent_until, waiting_resets)
+    bool omits_last_field() const { return waiting_resets.empty(); }  // the bytes are in digests
   };
   // Own neurons of an intervention's group, and the index of the first within it.
   struct Run {
@@ -56,6 +61,8 @@ class Interventions {
 
   void set(const Intervention& set);
   void set_parameters(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
+  void replace(std::uint32_t population, const std::string& name, std::vector<double> values);
+  void apply_waiting_resets();
   void set_variables(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
   void set_spikes(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
   void retune(std::uint32_t population, const std::set<std::string>& names);
@@ -65,6 +72,7 @@ class Interventions {
   const Part part_;
   const std::vector<Population>& populations_;
   const Targets targets_;
+  const std::uint32_t numerics_;
   std::optional<std::size_t> sample_;                  // which of a tick's is theirs
   std::vector<std::optional<Parameters>> parameters_;  // by population, as they are now
   State state_;

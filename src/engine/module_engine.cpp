@@ -42,6 +42,7 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
     : tick_(options.first_tick),
       opened_(options.first_tick),
       first_tick_(options.first_tick),
+      numerics_(options.numerics),
       threads_(std::max(options.threads, 1U)),
       layout_(model.module_of(module), model.part(module).neurons),
       slots_of_slices_(layout_.cut(slices_for(options))),
@@ -50,14 +51,15 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       sources_(model, model.part(module)),
       samples_(wiring.modules[module].sensors.size()),
       source_sensors_(model, wiring.modules[module], model.part(module), sources_),
-      interventions_(model, wiring.modules[module], model.part(module), {groups_, state_, sources_}),
+      interventions_(model, wiring.modules[module], model.part(module), {groups_, state_, sources_},
+                     numerics_),
       stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
       fresh_input_(FreshInput::of(model, model.part(module), stimuli_)),
       readout_(model, wiring.modules[module], layout_, groups_, fresh_input_.get()),
       delivery_(connect(model, wiring, module, options, parallel), layout_, slots_of_slices_,
                 std::max(slices_for(options) / 2, 1U)),
       band_digests_(layout_.bands()) {
-  MYELIN_CHECK(tick_ >= 0);
+  MYELIN_CHECK(tick_ >= 0 && knows_numerics(numerics_));
   lay_slices(wiring, module, slices_for(options));
 }
 
@@ -79,9 +81,14 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
   };
   for (std::size_t index = 0; const std::uint32_t projection : projections) {
     if (model.projections[projection].plasticity) {
-      learning_.add(
-          {model, wiring.modules[module], layout_, first_tick_, {&histories_.back(), 1}, origins_of},
-          projection, std::exchange(built[index++], {}), learnt_, parallel);
+      learning_.add({model,
+                     wiring.modules[module],
+                     layout_,
+                     first_tick_,
+                     numerics_,
+                     {&histories_.back(), 1},
+                     origins_of},
+                    projection, std::exchange(built[index++], {}), learnt_, parallel);
       continue;
     }
     const std::vector<InputChannels::Origin> origins = origins_of(model.projections[projection].from);

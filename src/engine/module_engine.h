@@ -86,6 +86,7 @@ class ModuleEngine final : public Engine {
   std::atomic<Tick> tick_;
   Tick opened_;  // the next to open
   Tick first_tick_;
+  const std::uint32_t numerics_;
   const unsigned threads_;
   SlotLayout layout_;
   const std::vector<NeuronRange> slots_of_slices_;

@@ -51,7 +51,8 @@ void SumSpace::note_cleared(const PartialSums& part, std::uint32_t slots) {
   if (use.cleared == part.touched.size()) spare(use.memory.sums.size()).push_back(std::move(use.memory));
 }
 
-void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit, float* inputs) {
+void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit, float* inputs,
+                    Carries adding) {
   const auto reached = [&](const PartialSums* part) { return overlap(part->touched, slots); };
   const PartialSums* base = nullptr;  // to which the others are added
   std::size_t count = 0;
@@ -71,17 +72,21 @@ void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots
     if (part != base && !is_empty(reached(part))) join_sums(reached(part), view_of(*part), total, carries_);
   }
   fold_sums(all, total, unit, inputs);
-  const auto carry = [&](const std::vector<std::uint32_t>& carries) {
-    for (const std::uint32_t slot : carries) {
-      if (slot - slots.first < slots.size()) inputs[slot] += kCarry * unit;
-    }
-  };
-  carry(carries_);
   for (const PartialSums* part : parts) {
     if (is_empty(reached(part))) continue;
-    carry(part->carries);
+    std::ranges::copy_if(part->carries, std::back_inserter(carries_),
+                         [&](std::uint32_t slot) { return slot - slots.first < slots.size(); });
     if (part->in_cache_of == this) note_cleared(*part, reached(part).size());
   }
+  if (adding == Carries::kOneByOne) {
+    for (const std::uint32_t slot : carries_) inputs[slot] += kCarry * unit;
+    return;
+  }
+  // The sums have been read, so this is free to count in.
+  const auto count_of = [&](std::uint32_t slot) -> std::uint32_t& { return scratch_[slot - slots.first]; };
+  for (const std::uint32_t slot : carries_) ++count_of(slot);
+  for (const std::uint32_t slot : carries_)
+    inputs[slot] += static_cast<float>(std::exchange(count_of(slot), 0)) * (kCarry * unit);
 }
 
 }  // namespace myelin::engine

@@ -28,6 +28,9 @@ struct PartialSums {
 // only reads those of other threads, which clear them before their next use.
 class SumSpace {
  public:
+  // One by one they add up exactly only if the unit is a power of two.
+  enum class Carries : std::uint8_t { kOneByOne, kCounted };
+
   // Ends all its partial sums.
   void begin();
   // Zero sums for `slots`, which last until the next begin().
@@ -35,7 +38,8 @@ class SumSpace {
   // For sums that have stayed untouched.
   void drop(const PartialSums& part) { note_cleared(part, 0); }
   // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to `inputs`.
-  void fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit, float* inputs);
+  void fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit, float* inputs,
+            Carries adding = Carries::kOneByOne);
 
  private:
   struct Memory {

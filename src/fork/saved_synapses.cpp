@@ -42,7 +42,7 @@ void for_each_initial_synapse(Model model, std::uint32_t projection, const Visit
 SavedSynapses::SavedSynapses(RunFolder run, std::span<const ModuleId> modules, unsigned threads)
     : run_(std::move(run)), pool_(threads) {
   const Setup& setup = *run_.setup();
-  if (setup.numerics != kNumericsVersion) {
+  if (!knows_numerics(setup.numerics)) {
     throw RunError(
         fmt::format("the run has numerics version {}, and this release would draw version {}'s synapses",
                     setup.numerics, kNumericsVersion));

@@ -17,7 +17,7 @@ namespace myelin {
 namespace {
 
 void check_can_join(const Setup& setup, const NodeIdentity& identity, bool founding) {
-  if (setup.numerics != kNumericsVersion) {
+  if (!knows_numerics(setup.numerics)) {
     throw RunError(fmt::format("the run needs numerics version {}, and this node has {}", setup.numerics,
                                kNumericsVersion));
   }

@@ -10,7 +10,7 @@ namespace myelin {
 Tick rebuild_module(const Setup& setup, ModuleId module, const StoredRun::Recovery& recovery) {
   const std::string name = setup.model.part_name(module);
   if (!recovery.checkpoint) throw RunError(fmt::format("module {} has no checkpoint to start from", name));
-  if (setup.numerics != kNumericsVersion) throw RunError("the run was computed with other numerics");
+  if (!knows_numerics(setup.numerics)) throw RunError("the run was computed with other numerics");
   Serial serial;
   Stepper stepper(std::make_shared<Blueprint>(without_lists(setup)), module, 1, recovery.lists);
   stepper.load(*recovery.checkpoint, recovery.pages, serial);

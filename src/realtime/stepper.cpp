@@ -64,8 +64,9 @@ std::string Stepper::failure_of(const std::function<void()>& work) {
 void Stepper::build(Parallel& parallel) {
   if (!first_state_.empty()) return engine_->load(first_state_);
   engine_.reset();
-  engine_ = Engine::build(run_->model, run_->wiring, module_,
-                          {run_->options.first_tick, threads_, lists_.get(), share_}, parallel);
+  engine_ =
+      Engine::build(run_->model, run_->wiring, module_,
+                    {run_->options.first_tick, threads_, lists_.get(), share_, run_->numerics}, parallel);
   // Loading touches all of the state's memory, which the first tick would otherwise wait for.
   const Bytes state = engine_->save_unlearnt({});
   engine_->load(state);

@@ -12,7 +12,7 @@ import pynwb
 import pytest
 from pynn_helpers import cells_of, fresh_network, trains, voltage  # noqa: F401
 from robots import LOCKSTEP
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 UNSUPPORTED = (ValueError, NotImplementedError)
 
@@ -198,9 +198,6 @@ def test_a_saved_plastic_projection_can_be_loaded(kind):
         )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a refractory cell is held at the present v_reset"
-)
 def test_a_new_v_reset_does_not_move_a_refractory_cell():
     cell = cells_of(1, i_offset=1, tau_refrac=10)  # fires at 28 ms
     cell.record(["v", "spikes"])

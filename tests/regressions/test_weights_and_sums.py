@@ -5,7 +5,7 @@ import math
 import myelin
 import numpy as np
 import pytest
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 # A cell whose potential shows the sum of its inputs.
 GAUGE = {"v_rest": 0, "v_reset": 0, "v_thresh": math.inf}
@@ -19,9 +19,6 @@ def probed_at(run, probe, tick):
     return np.concatenate([batch.values[probe] for batch in run.probes()])[tick]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="weights get 16 bits of the largest that could be drawn"
-)
 def test_tsodyks_sends_the_weights_that_the_export_lists():
     model = myelin.Model(seed=1)
     module = model.module("m")
@@ -41,9 +38,6 @@ def test_tsodyks_sends_the_weights_that_the_export_lists():
         np.testing.assert_allclose(sent, listed, rtol=0.01, atol=1e-5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="each input rounds by more than the rule forgets"
-)
 def test_narrow_stdp_weights_do_not_drift():
     period, inputs, tau, amplitude, start, w_max = 40, 5000, 4, 0.005, 0.1, 0.01
     model = myelin.Model(seed=1)
@@ -69,7 +63,6 @@ def test_narrow_stdp_weights_do_not_drift():
         np.testing.assert_allclose(synapses.weight[synapses.source < 64] / w_max, weight, rtol=0, atol=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="each overflow is added in single precision")
 def test_a_volley_through_plastic_synapses_is_summed_exactly():
     sizes = np.array([1_000_000, 4_000_000, 16_000_000])
     model = myelin.Model(seed=1)
@@ -87,7 +80,6 @@ def test_a_volley_through_plastic_synapses_is_summed_exactly():
         np.testing.assert_allclose(sums, 0.1 * sizes, rtol=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the kernel cuts the level's integral off")
 def test_dopamine_follows_its_equations_when_the_level_dwarfs_w_max():
     w_max, a_plus, end = 1e-11, 1e-14, 2000
     model = myelin.Model(seed=1)

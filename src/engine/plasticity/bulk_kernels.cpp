@@ -1,5 +1,6 @@
 #include "engine/plasticity/bulk_kernels.h"
 
+#include <numeric>
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
@@ -63,7 +64,10 @@ HWY_NOINLINE void take_steps(const PlasticSynapses& synapses, Steps& steps, Chun
     checksum += either(unknown, splat_word(0), eligibilities) * (hn::Not(dither) | splat_word(1));
   }
   outcome.unknowns = std::lower_bound(outcome.unknown, unknowns, chunk.size) - outcome.unknown;
-  outcome.checksum = hn::GetLane(hn::SumOfLanes(kWord, checksum));
+  // Not SumOfLanes(), which on AVX-512 adds them as signed, and overflows.
+  std::array<std::uint32_t, kWidth> lanes;
+  hn::StoreU(checksum, kWord, lanes.data());
+  outcome.checksum = std::reduce(lanes.begin(), lanes.end());
 }
 
 HWY_INLINE bool is_wanted(std::uint32_t target, const StripSums& to) {
@@ -135,7 +139,8 @@ class RunFinder {
     };
     add(weights_);
     if (!job_.synapses.are_redrawn()) add(job_.synapses.targets.data());
-    if (const float* eligibilities = job_.synapses.eligibilities.data()) add(eligibilities);
+    if (const std::uint8_t* floats = job_.synapses.eligibilities.data())
+      add(reinterpret_cast<const float*>(floats));
     burst.fetch();
     fetched_ = visits.last;
   }

@@ -14,20 +14,24 @@ constexpr Tick kPeriod = 480;  // with short delays, the modulation's past then 
 // For each tick of a channel's past. With fewer, the kernel's table takes longer than it saves.
 constexpr double kLeastSynapses = 20;
 
-// An eligibility has by then fallen to 2e-9.
-Settling settling_of(const Plasticity& plasticity) {
-  return {static_cast<Tick>(std::min(lifetime_of_trace(plasticity) + 20 * plasticity.tau_c, 0x1p62)),
-          kPeriod};
+// An eligibility has by then fallen to 1e-21.
+Settling settling_of(const RuleContext& context) {
+  const double fading = (context.numerics == 1 ? 20 : 48) * context.plasticity.tau_c;
+  return {static_cast<Tick>(lifetime_of_trace(context) + fading), kPeriod};
 }
 
 class Dopamine final : public PlasticityRule {
  public:
   explicit Dopamine(const RuleContext& context)
-      : PlasticityRule(settling_of(context.plasticity)),
+      : PlasticityRule(settling_of(context)),
         spec_(context.plasticity),
+        precision_(context.synapses.precision),
         pairing_(context, kPeriod),
         modulation_(context, kPeriod + pairing_.lead(context.projection.max_delay) + 2) {
-    if (context.projection.synapses() >= kLeastSynapses * kPeriod * modulation_.all_channels())
+    // The kernel is in single precision. An eligibility is a small difference of large sums, and a level that
+    // comes later may magnify its error any number of times.
+    if (context.numerics == 1 &&
+        context.projection.synapses() >= kLeastSynapses * kPeriod * modulation_.all_channels())
       codes_.emplace(context, pairing_, kPeriod, false);
   }
 
@@ -40,7 +44,7 @@ class Dopamine final : public PlasticityRule {
     pairing_.close(tick);
     if (codes_) codes_->close(tick);
   }
-  float fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, float& trace) override {
+  double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, double& trace) override {
     return pairing_.fire(age, trace);
   }
   Tick present(Tick tick, Tick delay) const override { return tick + pairing_.lead(delay); }
@@ -48,7 +52,7 @@ class Dopamine final : public PlasticityRule {
   Bytes save() const override { return encode(State{pairing_.save(), modulation_.save()}); }
   void load(ByteView saved, Tick tick) override {
     auto [traces, channels] = decode<State>(saved);
-    pairing_.load(traces, tick);
+    pairing_.load(std::move(traces), tick);
     if (codes_) codes_->restore(tick);
     modulation_.load(std::move(channels));
   }
@@ -79,14 +83,15 @@ class Dopamine final : public PlasticityRule {
       });
       go_to(stretch.to);
       if (stretch.ends_in_spike) eligibility -= spec_.a_minus * pairing_.target_trace(stretch, slot);
-      values.eligibilities[index] = static_cast<float>(eligibility);
+      values.eligibilities[index] = precision_.rounded(eligibility);
     }
   }
 
  private:
-  using State = std::pair<std::vector<float>, std::vector<Modulation::Channel>>;
+  using State = std::pair<Bytes, std::vector<Modulation::Channel>>;
 
   const Plasticity& spec_;
+  const Precision precision_;
   Pairing pairing_;
   Modulation modulation_;
   std::optional<SpikeCodes> codes_;

@@ -52,6 +52,7 @@ struct PairTerms {
   // Octaves in a tick, so negative.
   float plus_decay = 0;
   float minus_decay = 0;
+  bool rough = false;  // whether decays need only be within 4e-6, as under numerics 1
 };
 
 // Any other STDP.
@@ -69,6 +70,7 @@ struct alignas(16) DopamineSince {
   std::uint32_t turns_after = 0;  // that tick
 };
 
+// Only under numerics 1.
 struct DopamineTerms {
   PairTerms pairs;
   float decay = 0;  // of eligibility

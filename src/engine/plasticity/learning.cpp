@@ -10,7 +10,10 @@ namespace myelin::engine {
 void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<const Bundle> bundles,
                    LearntState& learnt, Parallel& parallel) {
   if (bundles.empty() || is_empty(part.layout.own_among(bundles.front().targets))) return;
-  projections_.emplace_back(part, projection, bundles, parallel).share_with(learnt);
+  carries_ = part.numerics == 1 ? SumSpace::Carries::kOneByOne : SumSpace::Carries::kCounted;
+  for (const std::span<const Bundle> group :
+       group_bundles(part.model.projections[projection], bundles, part.numerics))
+    projections_.emplace_back(part, projection, group, parallel).share_with(learnt);
   for (Stage& stage : stages_) stage.sums.resize(projections_.size());
 }
 
@@ -91,7 +94,7 @@ void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& 
   for (std::size_t index = 0; const PlasticProjection& projection : projections_) {
     const PlasticSynapses& synapses = projection.synapses();
     space.fold(done.sums[index++], slots, static_cast<float>(synapses.unit),
-               state.input(synapses.shape.weights.inhibitory));
+               state.input(synapses.shape.weights.inhibitory), carries_);
   }
 }
 
@@ -110,7 +113,9 @@ void Learning::for_each_synapse(std::uint32_t projection, NeuronRange sources, T
   visit_in_batches(overlap(sources, {0, found->synapses().shape.sources.size()}), visit,
                    [&](NeuronId source, std::vector<Synapse>& synapses) {
                      const FloatMode mode;
-                     found->append_synapses(source, tick, synapses);
+                     for (auto band = found; band != projections_.end() && band->index() == projection;
+                          ++band)
+                       band->append_synapses(source, tick, synapses);
                    });
 }
 

@@ -56,7 +56,8 @@ class Learning {
   std::size_t begin(Pass pass);
   void visit(std::size_t piece);
 
-  std::deque<PlasticProjection> projections_;
+  std::deque<PlasticProjection> projections_;  // one for each group of bundles
+  SumSpace::Carries carries_{};
   std::array<Stage, 2> stages_;  // by pass
   // Chains the checksums of all that each tick wrote. So the digest covers the weights without reading them.
   Digest written_ = 0;

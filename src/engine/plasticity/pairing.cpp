@@ -6,19 +6,23 @@
 
 namespace myelin::engine {
 
-Tick lifetime_of_trace(const Plasticity& plasticity) { return std::ceil(13 * plasticity.tau_plus); }
+Tick lifetime_of_trace(const RuleContext& context) {
+  return std::ceil((context.numerics == 1 ? 13 : 32) * context.plasticity.tau_plus);
+}
 
 Pairing::Pairing(const RuleContext& context, Tick period)
-    : dendritic_(context.plasticity.delay_is == Plasticity::DelayIs::kDendritic),
+    : precision_(context.synapses.precision),
+      dendritic_(context.plasticity.delay_is == Plasticity::DelayIs::kDendritic),
       slots_(context.synapses.slots),
       first_own_(context.synapses.own_slots.first - slots_.first),
       longest_shift_(2 * lead(context.projection.max_delay)),
       depth_(period + longest_shift_ + 2),
       epoch_(std::ceil(20 * context.plasticity.tau_minus)),
-      plus_(context.plasticity.tau_plus, lifetime_of_trace(context.plasticity)),
+      plus_(context.plasticity.tau_plus, lifetime_of_trace(context)),
       minus_(context.plasticity.tau_minus, epoch_ + longest_shift_ + 1),
       feed_(clipped(context.projection.to, context.layout.own_neurons()), {context.own}, depth_),
       spikes_(slots_.size(), depth_),
+      traces_(precision_.zeros(slots_.size())),
       records_(slots_.size()) {
   trace_before(context.first_tick - 1 - longest_shift_);
 }
@@ -26,6 +30,11 @@ Pairing::Pairing(const RuleContext& context, Tick period)
 void Pairing::trace_before(Tick tick) {
   untraced_ = tick;
   origin_ = round_down(std::max<Tick>(tick, 0), epoch_);
+}
+
+void Pairing::set_trace(std::size_t index, double trace) {
+  precision_.set(traces_, index, trace);
+  records_[index].trace = static_cast<float>(trace);
 }
 
 void Pairing::remember(Tick tick) {
@@ -39,32 +48,27 @@ void Pairing::close(Tick tick) {
   trace_before(tick - longest_shift_);
   if (untraced_ <= 0) return;
   if (untraced_ == origin_) {
-    const auto share = static_cast<float>(minus_(epoch_));
-    for (TargetRecord& record : records()) record.trace *= share;
+    const double share = precision_.rounded(minus_(epoch_));
+    for (std::size_t index = 0; index < slots_.size(); ++index) set_trace(index, trace(index) * share);
   }
   const Tick fired = untraced_ - 1;
-  const auto rise = static_cast<float>(fired < origin_ ? minus_(1) : 1 / minus_(fired - origin_));
-  for (const std::uint32_t target : feed_.fired(fired)) records_[first_own_ + target].trace += rise;
+  const double rise = precision_.rounded(fired < origin_ ? minus_(1) : 1 / minus_(fired - origin_));
+  for (const std::uint32_t target : feed_.fired(fired))
+    set_trace(first_own_ + target, trace(first_own_ + target) + rise);
 }
 
 double Pairing::target_trace(const Stretch& stretch, std::uint32_t slot) const {
   const Tick tick = stretch.to - 2 * lead(stretch.delay);
-  double trace = records_[slot - slots_.first].trace * trace_factor(stretch);
+  double sum = trace(slot - slots_.first) * trace_factor(stretch);
   spikes_.for_each(slot - slots_.first, untraced_ - 1, tick - 1,
-                   [&](Tick fired) { trace += minus_(tick - fired); });
-  return trace;
+                   [&](Tick fired) { sum += minus_(tick - fired); });
+  return sum;
 }
 
-std::vector<float> Pairing::save() const {
-  std::vector<float> traces(records_.size());
-  for (std::size_t index = 0; index < traces.size(); ++index) traces[index] = records_[index].trace;
-  return traces;
-}
-
-void Pairing::load(std::span<const float> saved, Tick tick) {
-  MYELIN_WELL_FORMED(saved.size() == records_.size());
-  MYELIN_WELL_FORMED(std::ranges::all_of(saved, [](float trace) { return trace >= 0 && trace < 1e30F; }));
-  for (std::size_t index = 0; index < saved.size(); ++index) records_[index].trace = saved[index];
+void Pairing::load(Bytes saved, Tick tick) {
+  MYELIN_WELL_FORMED(precision_.are_sound(saved, slots_.size(), 1e30));
+  traces_ = std::move(saved);
+  for (std::size_t index = 0; index < slots_.size(); ++index) set_trace(index, trace(index));
   trace_before(tick - 1 - longest_shift_);
   spikes_.clear();
   for (Tick past = tick - depth_; past < tick; ++past) remember(past);

@@ -7,8 +7,8 @@
 
 namespace myelin::engine {
 
-// After this long a source's trace is taken as 0. It has then fallen to 2e-6.
-Tick lifetime_of_trace(const Plasticity& plasticity);
+// After this long a source's trace is taken as 0. It has then fallen to 1e-14.
+Tick lifetime_of_trace(const RuleContext& context);
 
 class Pairing {
  public:
@@ -17,9 +17,9 @@ class Pairing {
 
   // As in PlasticityRule.
   void close(Tick tick);
-  float fire(Tick age, float& trace) const { return std::exchange(trace, trace * plus_(age) + 1); }
-  std::vector<float> save() const;
-  void load(std::span<const float> saved, Tick tick);
+  double fire(Tick age, double& trace) const { return std::exchange(trace, trace * plus_(age) + 1); }
+  const Bytes& save() const { return traces_; }
+  void load(Bytes saved, Tick tick);
 
   // How long before it is taken in a spike passes its synapse. A target's spike gets there as much later.
   Tick lead(Tick delay) const { return dendritic_ ? delay : 0; }
@@ -36,7 +36,7 @@ class Pairing {
   double target_trace(const Stretch& stretch, std::uint32_t slot) const;
   void prefetch(std::uint32_t slot) const {
     spikes_.prefetch(slot - slots_.first);
-    __builtin_prefetch(&records_[slot - slots_.first]);
+    __builtin_prefetch(&traces_[(slot - slots_.first) * precision_.width()]);
   }
 
   // For kernels. A record's trace has the spikes before untraced(), and this factor takes it to a stretch's
@@ -53,7 +53,10 @@ class Pairing {
  private:
   void remember(Tick tick);
   void trace_before(Tick tick);
+  double trace(std::size_t index) const { return precision_.at(traces_, index); }
+  void set_trace(std::size_t index, double trace);
 
+  const Precision precision_;
   const bool dendritic_;
   const NeuronRange slots_;
   const std::uint32_t first_own_;  // among those
@@ -66,7 +69,8 @@ class Pairing {
   RecentSpikes spikes_;
   // Targets' traces of the spikes before `untraced_`, which every row has seen. They are scaled to what they
   // would have been at `origin_`, so that nothing decays from tick to tick.
-  Buffer<TargetRecord> records_;
+  Bytes traces_;
+  Buffer<TargetRecord> records_;  // with a copy of each
   Tick untraced_ = 0;
   Tick origin_ = 0;
 };

@@ -26,7 +26,7 @@ struct PlasticProjection::Scratch {
 
   std::vector<std::uint32_t> slots;
   std::vector<double> weights;
-  std::vector<float> eligibilities;
+  std::vector<double> eligibilities;
   std::vector<Event> events;
   std::vector<Leftover> leftovers;
 };
@@ -35,12 +35,13 @@ PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index
                                      std::span<const Bundle> bundles, Parallel& parallel)
     : index_(index),
       spec_(part.model.projections[index].plasticity.value()),
-      synapses_(part.model.projections[index], bundles, part.layout, parallel),
+      synapses_(part.model.projections[index], bundles, part.layout, part.numerics, parallel),
       rule_(rule_for(context(part))),
       visits_(context(part), *rule_) {
   const Group own = clipped(part.model.projections[index].to, part.layout.own_neurons());
   needs_preview_ = feels_input_at_once(part.model, own);
-  has_late_targets_ = std::ranges::any_of(own.ranges, [&](NeuronRange range) {
+  // Of the whole projection, so that its events are counted in the same tick however it is split.
+  has_late_targets_ = std::ranges::any_of(part.model.projections[index].to.ranges, [&](NeuronRange range) {
     return responds_next_tick(population_of(part.model.modules[own.module], range.first).cell);
   });
 }
@@ -48,12 +49,12 @@ PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index
 void PlasticProjection::share_with(LearntState& learnt) {
   if (!spec_.changes_weights()) return;
   std::vector<LearntState::Column> columns;
-  const auto add = [&](auto& column) {
-    if (column.data() != nullptr) columns.push_back({column.data(), sizeof column[0]});
+  const auto add = [&](auto& column, std::size_t width) {
+    if (column.data() != nullptr) columns.push_back({column.data(), width});
   };
-  add(synapses_.narrow_weights);
-  add(synapses_.wide_weights);
-  add(synapses_.eligibilities);
+  add(synapses_.narrow_weights, sizeof(std::uint16_t));
+  add(synapses_.wide_weights, sizeof(std::uint32_t));
+  add(synapses_.eligibilities, synapses_.precision.width());
   learnt.add(synapses_.size(), std::move(columns));
 }
 
@@ -117,11 +118,16 @@ Tally PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, co
   Tally tally = engine::visit_in_bulk(
       {synapses_, strip, plan_->terms, std::span(plan_->terms.rows).subspan(rows.first, rows.size()), firsts,
        firsts + plan_->rows.size(), rows.first < plan_->spiking, stores_, sums, leftovers});
-  for (std::size_t next = 0, fetched = 0; next < leftovers.size(); ++next) {
+  for (std::size_t next = 0, fetched = 0; next < leftovers.size();) {
     for (; fetched < std::min(next + kFetchedAhead, leftovers.size()); ++fetched)
       rule_->prefetch(leftovers[fetched].slot);
-    const auto [visit, index, slot] = leftovers[next];
-    scratch.slots.assign(1, slot);
+    // Neighbours go together, since a teacher's rule works out one loss for all of a channel.
+    const std::uint32_t visit = leftovers[next].visit;
+    const std::uint32_t index = leftovers[next].index;
+    scratch.slots.clear();
+    while (next < leftovers.size() && leftovers[next].visit == visit &&
+           leftovers[next].index == index + scratch.slots.size())
+      scratch.slots.push_back(leftovers[next++].slot);
     tally.checksum += update(plan_->rows[rows.first + visit], firsts[visit] + index, sums, scratch);
   }
   if (sums != nullptr) sum_events(scratch.events, *sums);
@@ -146,9 +152,9 @@ Tally PlasticProjection::visit_plainly(std::uint32_t strip, NeuronRange rows, co
 }
 
 SynapseValues PlasticProjection::read(std::uint32_t place, Scratch& scratch) const {
-  scratch.eligibilities.clear();
-  if (const float* all = synapses_.eligibilities.data())
-    scratch.eligibilities.assign(all + place, all + place + scratch.slots.size());
+  scratch.eligibilities.resize(synapses_.eligibilities.data() == nullptr ? 0 : scratch.slots.size());
+  for (std::uint32_t next = place; double& eligibility : scratch.eligibilities)
+    eligibility = synapses_.precision.at(synapses_.eligibilities, next++);
   scratch.weights.resize(scratch.slots.size());
   for (double& weight : scratch.weights) weight = synapses_.weight(place++);
   return {scratch.slots, scratch.weights, scratch.eligibilities};
@@ -171,8 +177,8 @@ std::uint32_t PlasticProjection::update(const DueRow& due, std::uint32_t place, 
     synapses_.set_weight(place + index, weight);
     checksum += checksum_of(weight, dither);
     if (values.eligibilities.empty()) continue;
-    synapses_.eligibilities[place + index] = values.eligibilities[index];
-    checksum += checksum_of(std::bit_cast<std::uint32_t>(values.eligibilities[index]), ~dither);
+    synapses_.precision.set(synapses_.eligibilities, place + index, values.eligibilities[index]);
+    checksum += checksum_of(synapses_.precision.bits_of(values.eligibilities[index]), ~dither);
   }
   return checksum;
 }

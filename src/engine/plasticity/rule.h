@@ -16,7 +16,7 @@ struct Stretch {
   Tick to = 0;
   bool ends_in_spike = false;
   Tick last_spike = 0;
-  float trace = 0;  // what fire() returned
+  double trace = 0;  // what fire() returned
   std::uint32_t source = 0;
   Tick delay = 0;
 };
@@ -31,7 +31,7 @@ struct DueRow {
 struct SynapseValues {
   std::span<const std::uint32_t> slots;
   std::span<double> weights;
-  std::span<float> eligibilities;
+  std::span<double> eligibilities;
 };
 
 // The part that synapses end in.
@@ -40,6 +40,7 @@ struct TargetPart {
   const ModuleWiring& wiring;
   const SlotLayout& layout;
   Tick first_tick;
+  std::uint32_t numerics;
   // Of its own neurons' spikes, and of those of any group that it hears.
   InputChannels::Origin own;
   std::function<std::vector<InputChannels::Origin>(const Group&)> origins_of;
@@ -69,7 +70,7 @@ class PlasticityRule {
 
   // A source's spike, which its first row takes in at `tick`, `age` ticks after the last. `trace` is the
   // source's own, and 0 once its lifetime is over. Returns what the spike's stretches get.
-  virtual float fire(std::uint32_t source, Tick tick, Tick age, float& trace) = 0;
+  virtual double fire(std::uint32_t source, Tick tick, Tick age, double& trace) = 0;
   // From the weights after the visit that begins the stretch to those after the one that ends it.
   virtual void change(const Stretch& stretch, const SynapseValues& values) const = 0;
   // What that will read of a target.

@@ -36,6 +36,7 @@ SpikeCodes::SpikeCodes(const RuleContext& context, Pairing& pairing, Tick period
       records_(pairing.records()),
       first_own_(context.synapses.own_slots.first - context.synapses.slots.first),
       exponential_(exponential),
+      rough_(context.numerics == 1),
       lag_(lag_of(context, pairing)),
       span_(span_of(context, pairing, period)),
       step_(std::ldexp(exponential ? std::numbers::log2e / spec_.tau_plus : 1, kFractionBits)),
@@ -99,7 +100,7 @@ PairTerms SpikeCodes::fill_in(std::span<const DueRow> rows, BulkTerms& terms) co
     row.depression = static_cast<float>(spec_.a_minus * pairing_.trace_factor(stretch));
   }
   return {code(pairing_.untraced() - 1), static_cast<float>(spec_.a_minus), octaves_in_a_tick(spec_.tau_plus),
-          octaves_in_a_tick(spec_.tau_minus)};
+          octaves_in_a_tick(spec_.tau_minus), rough_};
 }
 
 void SpikeCodes::restore(Tick tick) {

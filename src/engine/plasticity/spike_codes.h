@@ -40,8 +40,9 @@ class SpikeCodes {
   std::span<TargetRecord> records_;
   const std::uint32_t first_own_;
   const bool exponential_;
-  const Tick lag_;   // until the first row sees a spike
-  const Tick span_;  // from the oldest tick that has a code to the newest
+  const bool rough_;  // as in PairTerms
+  const Tick lag_;    // until the first row sees a spike
+  const Tick span_;   // from the oldest tick that has a code to the newest
   // Positions are in octaves or ticks: a tick's, in fixed point, and how far the base moves at a time.
   const std::int64_t step_;
   const int leap_;

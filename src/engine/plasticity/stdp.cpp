@@ -15,13 +15,17 @@ double power(double share, double exponent) {
 }
 
 // The longer the period, the fewer rows are settled. This one leaves the codes 7 octaves to spare.
-Settling settling_of(const Plasticity& plasticity) {
-  return {lifetime_of_trace(plasticity), std::min<Tick>(std::ceil(16 * plasticity.tau_plus), kLongestPeriod)};
+Settling settling_of(const RuleContext& context) {
+  return {lifetime_of_trace(context),
+          std::min<Tick>(std::ceil(16 * context.plasticity.tau_plus), kLongestPeriod)};
 }
 
 bool suits_exponential_codes(const RuleContext& context, const Pairing& pairing, Tick period) {
   const auto is_hard_or_soft = [](double mu) { return mu == 0 || mu == 1; };
-  return is_hard_or_soft(context.plasticity.mu_plus) && is_hard_or_soft(context.plasticity.mu_minus) &&
+  // A soft bound forgets the codes' errors. Without one they add up.
+  const bool forgets = context.plasticity.mu_plus == 1 || context.plasticity.mu_minus == 1;
+  return (forgets || context.numerics == 1) && is_hard_or_soft(context.plasticity.mu_plus) &&
+         is_hard_or_soft(context.plasticity.mu_minus) &&
          pairing.lead(context.projection.min_delay) == pairing.lead(context.projection.max_delay) &&
          SpikeCodes::can_be_exponential(context, pairing, period);
 }
@@ -29,7 +33,7 @@ bool suits_exponential_codes(const RuleContext& context, const Pairing& pairing,
 class Stdp final : public PlasticityRule {
  public:
   explicit Stdp(const RuleContext& context)
-      : PlasticityRule(settling_of(context.plasticity)),
+      : PlasticityRule(settling_of(context)),
         spec_(context.plasticity),
         least_(context.synapses.least),
         full_(context.synapses.full),
@@ -41,13 +45,13 @@ class Stdp final : public PlasticityRule {
     pairing_.close(tick);
     codes_.close(tick);
   }
-  float fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, float& trace) override {
+  double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, double& trace) override {
     return pairing_.fire(age, trace);
   }
   Tick present(Tick tick, Tick delay) const override { return tick - 1 + pairing_.lead(delay); }
   Bytes save() const override { return encode(pairing_.save()); }
   void load(ByteView saved, Tick tick) override {
-    pairing_.load(decode<std::vector<float>>(saved), tick);
+    pairing_.load(decode<Bytes>(saved), tick);
     codes_.restore(tick);
   }
   void prefetch(std::uint32_t slot) const override { pairing_.prefetch(slot); }

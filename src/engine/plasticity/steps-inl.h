@@ -95,6 +95,18 @@ HWY_INLINE void find_steps(CodedTerms terms, const BulkJob& job, const Chunk<Wei
                                                                                        steps);
 }
 
+// 2^octaves to the last bit or two, unless it may be rough. Regular trains repeat one error without end.
+HWY_INLINE Floats decayed(Floats octaves, bool rough) {
+  if (rough) return power_of_two(octaves);
+  const Floats bounded = hn::Min(hn::Max(octaves, splat(-80)), splat(80));
+  const Floats whole = bounded + splat(kRounder);
+  const Floats rest = (bounded - (whole - splat(kRounder))) * splat(std::numbers::ln2_v<float>);
+  Floats series = splat(1.0F / 5040);
+  for (const float term : {1.0F / 720, 1.0F / 120, 1.0F / 24, 1.0F / 6, 0.5F, 1.0F, 1.0F})
+    series = series * rest + splat(term);
+  return floats_in(hn::BitCast(kWord, series) + hn::ShiftLeft<23>(hn::BitCast(kWord, whole)));
+}
+
 // As Pairing has them, from codes that count ticks.
 class TimedPairs {
  public:
@@ -124,8 +136,8 @@ class TimedPairs {
       const Mask lanes = hn::AndNot(below(codes_[count], to), below(codes_[count], from));
       const Words codes = either(lanes, codes_[count], from);
       visit(lanes, codes,
-            hn::IfThenElseZero(lanes,
-                               scale_ * power_of_two(as_floats(from - codes) * splat(terms_.plus_decay))));
+            hn::IfThenElseZero(
+                lanes, scale_ * decayed(as_floats(from - codes) * splat(terms_.plus_decay), terms_.rough)));
     }
   }
   // The amplitude of a spike at the end.
@@ -134,7 +146,7 @@ class TimedPairs {
     for (int place = 0; place < 5; ++place) {
       const Mask untraced = below(codes_[place], splat_word(terms_.untraced));
       if (hn::AllFalse(kFloat, untraced)) break;
-      const Floats share = power_of_two(as_floats(codes_[place] - to) * splat(terms_.minus_decay));
+      const Floats share = decayed(as_floats(codes_[place] - to) * splat(terms_.minus_decay), terms_.rough);
       sum += hn::IfThenElseZero(hn::And(untraced, below(to, codes_[place])), share * splat(terms_.a_minus));
     }
     return sum;
@@ -156,7 +168,7 @@ class TimedPairs {
 };
 
 // For shares from 0 to 1, within 1e-5.
-HWY_INLINE Floats power(Floats share, float exponent) {
+HWY_INLINE Floats power(Floats share, float exponent, bool rough) {
   if (exponent == 0 || exponent == 1) return exponent == 0 ? splat(1) : share;
   const Words bits = hn::BitCast(kWord, share);
   const Ints octaves = hn::ShiftRight<23>(
@@ -166,7 +178,7 @@ HWY_INLINE Floats power(Floats share, float exponent) {
   const Floats square = ratio * ratio;
   const Floats series = ((square * splat(1.0F / 5) + splat(1.0F / 3)) * square + splat(1)) * ratio;
   const Floats logarithm = hn::ConvertTo(kFloat, octaves) + series * splat(2 * std::numbers::log2e_v<float>);
-  return hn::IfThenElseZero(share > splat(0), power_of_two(logarithm * splat(exponent)));
+  return hn::IfThenElseZero(share > splat(0), decayed(logarithm * splat(exponent), rough));
 }
 
 template <class Weight>
@@ -180,10 +192,12 @@ HWY_NOINLINE void find_steps(StdpTerms terms, const BulkJob& job, const Chunk<We
     const Floats room = bounds.room(weights);
     Floats step = splat(0);
     pairs.for_each([&](Mask /*lanes*/, Words /*codes*/, Floats amplitude) MYELIN_INLINE {
-      step = hn::Min(step + amplitude * full * power((room - step) * per_unit, terms.mu_plus), room);
+      step = hn::Min(
+          step + amplitude * full * power((room - step) * per_unit, terms.mu_plus, terms.pairs.rough), room);
     });
     if (job.spiking)
-      step -= hn::Min(pairs.depression() * power((bounds.height(weights) + step) * per_unit, terms.mu_minus),
+      step -= hn::Min(pairs.depression() * power((bounds.height(weights) + step) * per_unit, terms.mu_minus,
+                                                 terms.pairs.rough),
                       splat(1)) *
               full;
     steps.set(at, step, pairs.unknown());

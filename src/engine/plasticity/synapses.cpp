@@ -27,9 +27,12 @@ Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
   return shape;
 }
 
-// Otherwise the errors of 16 bits add up, and pass a thousandth of w_max after a few thousand inputs.
-bool forgets_rounding(const Plasticity& plasticity) {
+// Numerics 1 gave these 16 bits, whose errors can add up to more than a thousandth of w_max.
+bool had_narrow_weights(const Projection& projection) {
+  constexpr double kManySynapses = 1 << 22;
   constexpr double kLeastStep = 0.005;
+  if (projection.synapses() < kManySynapses) return false;
+  const Plasticity& plasticity = projection.plasticity.value();
   return !plasticity.changes_weights() ||
          (plasticity.rule == Plasticity::Rule::kStdp && plasticity.mu_plus == 1 && plasticity.mu_minus == 1 &&
           std::min(plasticity.a_plus, plasticity.a_minus) >= kLeastStep);
@@ -41,6 +44,16 @@ double largest_weight(const Plasticity& plasticity, std::span<const Bundle> bund
   for (const Bundle& bundle : bundles)
     largest = std::max(largest, std::ldexp(bundle.weights.largest, bundle.weights.exponent));
   return largest;
+}
+
+bool keeps_static_weights(const Projection& projection, std::uint32_t numerics) {
+  return !projection.learns() && numerics > 1;
+}
+
+// A power of two that divides the static unit, as small as fits: what is sent of a weight is rounded to it.
+double finest_unit(const Weights& weights) {
+  const int spare_bits = kSummedWeightBits - static_cast<int>(std::bit_width(weights.largest));
+  return std::max<double>(std::ldexp(1.0, weights.exponent - spare_bits), std::numeric_limits<float>::min());
 }
 
 // Calls visit(subrow, slot, weight) for each synapse onto `slots`, on several threads.
@@ -63,21 +76,41 @@ void list_synapses(std::span<const Bundle> bundles, const Bundle& shape, NeuronR
 
 }  // namespace
 
+std::vector<std::span<const Bundle>> group_bundles(const Projection& projection,
+                                                   std::span<const Bundle> bundles, std::uint32_t numerics) {
+  const std::size_t size = keeps_static_weights(projection, numerics) ? 1 : bundles.size();
+  std::vector<std::span<const Bundle>> groups;
+  for (std::size_t first = 0; first < bundles.size(); first += size)
+    groups.push_back(bundles.subspan(first, size));
+  return groups;
+}
+
+double table_bytes(const Projection& projection, const SlotLayout& layout) {
+  const std::vector<Bundle> bundles = outline_bundles(projection, layout);
+  double bytes = 0;
+  for (const std::span<const Bundle> group : group_bundles(projection, bundles, kNumericsVersion)) {
+    const Bundle shape = shape_of(group, group.front().targets);
+    bytes += 1.0 * shape.rows() * shape.strips * sizeof(std::uint32_t);
+  }
+  return bytes;
+}
+
 PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles,
-                                 const SlotLayout& layout, Parallel& parallel)
+                                 const SlotLayout& layout, std::uint32_t numerics, Parallel& parallel)
     : shape(shape_of(bundles, layout.own_among(bundles.front().targets))),
       own_slots(layout.own_among(shape.targets)),
       slots(hull(shape.slots_of_strip(0), shape.slots_of_strip(shape.strips - 1))),
+      precision(numerics),
       starts(std::size_t{shape.rows()} * shape.strips + 1) {
   const Plasticity& plasticity = projection.plasticity.value();
   const bool has_eligibilities = plasticity.rule == Plasticity::Rule::kDopamine;
-  full = projection.synapses() >= kManySynapses && forgets_rounding(plasticity) ? UINT16_MAX
-                                                                                : 1U << kSummedWeightBits;
+  full = numerics == 1 && had_narrow_weights(projection) ? UINT16_MAX : 1U << kSummedWeightBits;
   // A list's zeros alone make a band that is not inhibitory.
   shape.weights.inhibitory =
       plasticity.w_max < 0 ||
       std::ranges::any_of(bundles, [](const Bundle& bundle) { return bundle.weights.inhibitory; });
-  unit = largest_weight(plasticity, bundles) / full;
+  unit = keeps_static_weights(projection, numerics) ? finest_unit(shape.weights)
+                                                    : largest_weight(plasticity, bundles) / full;
   least = std::min<double>(std::ceil(std::abs(plasticity.w_min) / unit), full);
 
   // Each subrow's entry is at first that of the one before, and has moved on by its size once it is filled.
@@ -98,7 +131,7 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   if (!redrawn) targets = Buffer<std::uint16_t>(count);
   if (are_narrow()) narrow_weights = Buffer<std::uint16_t>(count);
   if (!are_narrow()) wide_weights = Buffer<std::uint32_t>(count);
-  if (has_eligibilities) eligibilities = Buffer<float>(count);
+  if (has_eligibilities) eligibilities = Buffer<std::uint8_t>(count * precision.width());
   list_synapses(bundles, shape, kept, parallel, [&](std::size_t subrow, std::uint32_t slot, float weight) {
     const std::uint32_t place = next[subrow]++;
     if (!redrawn) targets[place] = slot - shape.slots_of_strip(subrow % shape.strips).first;

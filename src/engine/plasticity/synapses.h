@@ -2,11 +2,18 @@
 #pragma once
 
 #include "engine/bundle.h"
+#include "engine/plasticity/precision.h"
 
 namespace myelin::engine {
 
-// From so many synapses in a projection on, a weight has 16 bits if its rule allows.
-inline constexpr double kManySynapses = 1 << 22;
+// A projection's bundles, as they make up PlasticSynapses: all together, unless its weights do not change.
+// Then each has its own, with a unit that keeps them exactly.
+std::vector<std::span<const Bundle>> group_bundles(const Projection& projection,
+                                                   std::span<const Bundle> bundles, std::uint32_t numerics);
+
+// Of the `starts` of all its PlasticSynapses in a whole module. With sparse synapses they are most of its
+// memory.
+double table_bytes(const Projection& projection, const SlotLayout& layout);
 
 // Those of one row in one strip.
 struct Subrow {
@@ -19,24 +26,25 @@ struct Subrow {
 // Synapses lie row by row, so that a spike reads and writes one run of memory. A weight is a size, in whole
 // numbers up to `full`.
 struct PlasticSynapses {
-  // `bundles` are the projection's static ones, which must reach some own slots.
+  // `bundles` are a group of the projection's static ones, which must reach some own slots.
   PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles, const SlotLayout& layout,
-                  Parallel& parallel);
+                  std::uint32_t numerics, Parallel& parallel);
 
   Bundle shape;  // never queued, and without a table or synapses
   NeuronRange own_slots;
   // Of its strips, the first and the last of which may be partly another part's.
   NeuronRange slots;
+  Precision precision;
   std::uint32_t full;
   std::uint32_t least = 0;
   double unit;
   Buffer<std::uint32_t> starts;  // of each subrow, and the end
 
   // By place.
-  Buffer<std::uint16_t> targets;  // counting from the strip's first; none if they are redrawn
-  Buffer<std::uint16_t> narrow_weights;
-  Buffer<std::uint32_t> wide_weights;  // instead
-  Buffer<float> eligibilities;         // under dopamine
+  Buffer<std::uint16_t> targets;         // counting from the strip's first; none if they are redrawn
+  Buffer<std::uint16_t> narrow_weights;  // only under numerics 1
+  Buffer<std::uint32_t> wide_weights;    // instead
+  Buffer<std::uint8_t> eligibilities;    // under dopamine
 
   std::uint32_t size() const { return starts[starts.size() - 1]; }
   bool are_narrow() const { return full == UINT16_MAX; }

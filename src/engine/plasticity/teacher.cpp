@@ -42,7 +42,7 @@ class Teacher final : public PlasticityRule {
     remember_inputs(tick - synapses_.shape.min_delay);
     remember_lessons(tick);
   }
-  float fire(std::uint32_t /*source*/, Tick /*tick*/, Tick /*age*/, float& trace) override {
+  double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick /*age*/, double& trace) override {
     return std::exchange(trace, 1);
   }
   Bytes save() const override { return encode(last_lessons_); }

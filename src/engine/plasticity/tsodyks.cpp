@@ -10,48 +10,47 @@ double left_after(double time, double tau) { return tau == 0 ? 0 : exp(-time / t
 
 class Tsodyks final : public PlasticityRule {
  public:
-  explicit Tsodyks(const RuleContext& context) : PlasticityRule({}), spec_(context.plasticity) {
-    for (std::vector<float>* values : {&state_.active, &state_.inactive, &state_.use})
-      values->resize(context.projection.from.size());
+  explicit Tsodyks(const RuleContext& context)
+      : PlasticityRule({}), spec_(context.plasticity), precision_(context.synapses.precision) {
+    state_.active = state_.inactive = state_.use = precision_.zeros(context.projection.from.size());
   }
 
   // Returns the share of the resources that the spike releases.
-  float fire(std::uint32_t source, Tick /*tick*/, Tick age, float& /*trace*/) override {
+  double fire(std::uint32_t source, Tick /*tick*/, Tick age, double& /*trace*/) override {
     const auto time = static_cast<double>(age);
-    const double active = state_.active[source] * left_after(time, spec_.tau_psc);
-    const double inactive =
-        state_.inactive[source] * left_after(time, spec_.tau_rec) + state_.active[source] * inactivated(time);
-    double use = state_.use[source] * left_after(time, spec_.tau_facil);
+    const double was_active = precision_.at(state_.active, source);
+    const double active = was_active * left_after(time, spec_.tau_psc);
+    const double inactive = precision_.at(state_.inactive, source) * left_after(time, spec_.tau_rec) +
+                            was_active * inactivated(time);
+    double use = precision_.at(state_.use, source) * left_after(time, spec_.tau_facil);
     use += spec_.u * (1 - use);
     const double released = use * std::max(1 - active - inactive, 0.0);
-    state_.active[source] = static_cast<float>(active + released);
-    state_.inactive[source] = static_cast<float>(inactive);
-    state_.use[source] = static_cast<float>(use);
-    return static_cast<float>(released);
+    precision_.set(state_.active, source, active + released);
+    precision_.set(state_.inactive, source, inactive);
+    precision_.set(state_.use, source, use);
+    return released;
   }
   // It leaves the weights that are kept as they are, and its kernel leaves no synapse.
   void change(const Stretch& /*stretch*/, const SynapseValues& /*values*/) const override {}
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
     for (std::size_t index = 0; index < rows.size(); ++index)
-      terms.rows[index].scale = rows[index].stretch.trace;
+      terms.rows[index].scale = static_cast<float>(rows[index].stretch.trace);
   }
 
   Bytes save() const override { return encode(state_); }
   void load(ByteView saved, Tick /*tick*/) override {
     auto state = decode<State>(saved);
-    for (const std::vector<float>* values : {&state.active, &state.inactive, &state.use}) {
-      MYELIN_WELL_FORMED(values->size() == state_.use.size());
-      MYELIN_WELL_FORMED(std::ranges::all_of(*values, [](float share) { return share >= 0 && share < 2; }));
-    }
+    for (const Bytes* shares : {&state.active, &state.inactive, &state.use})
+      MYELIN_WELL_FORMED(precision_.are_sound(*shares, state_.use.size() / precision_.width(), 2));
     state_ = std::move(state);
   }
 
  private:
   // Shares, by source, just after its last spike.
   struct State {
-    std::vector<float> active;
-    std::vector<float> inactive;
-    std::vector<float> use;
+    Bytes active;
+    Bytes inactive;
+    Bytes use;
     MYELIN_FIELDS(active, inactive, use)
   };
 
@@ -64,6 +63,7 @@ class Tsodyks final : public PlasticityRule {
   }
 
   const Plasticity& spec_;
+  const Precision precision_;
   State state_;
 };
 

@@ -9,22 +9,23 @@ void clear(Visits::Past& past) {
   std::apply([](auto&... columns) { (columns.clear(), ...); }, past.fields());
 }
 
-void append(Visits::Past& past, std::uint32_t source, Tick last_spike, float trace) {
-  past.sources.push_back(source);
-  past.last_spikes.push_back(last_spike);
-  past.traces.push_back(trace);
-}
-
 }  // namespace
 
 Visits::Visits(const RuleContext& context, PlasticityRule& rule)
     : rule_(rule),
       settling_(rule.settling),
+      precision_(context.synapses.precision),
       shape_(context.synapses.shape),
       feed_(context.projection.from, context.origins_of(context.projection.from), shape_.min_delay),
-      state_{std::vector<Tick>(shape_.sources.size()), std::vector<float>(shape_.sources.size()),
+      state_{std::vector<Tick>(shape_.sources.size()), precision_.zeros(shape_.sources.size()),
              std::vector<Past>(shape_.rows_per_source + 1), std::vector<Past>(shape_.rows_per_source + 1)},
       unsettled_(settling_.period) {}
+
+void Visits::append(Past& past, std::uint32_t source, Tick last_spike, double trace) const {
+  past.sources.push_back(source);
+  past.last_spikes.push_back(last_spike);
+  precision_.append(past.traces, trace);
+}
 
 std::uint32_t Visits::open(Tick tick) {
   const std::span<const std::uint32_t> fired = feed_.fired(tick - shape_.min_delay);
@@ -32,7 +33,7 @@ std::uint32_t Visits::open(Tick tick) {
   for (const std::span<const std::uint32_t> sources : {fired, std::span<const std::uint32_t>(unsettled)}) {
     for (const std::uint32_t source : sources) {
       __builtin_prefetch(&state_.last_spikes[source]);
-      __builtin_prefetch(&state_.traces[source]);
+      __builtin_prefetch(&state_.traces[source * precision_.width()]);
     }
   }
   Past& spiking = state_.spiking[place_of(tick)];
@@ -42,14 +43,17 @@ std::uint32_t Visits::open(Tick tick) {
   std::uint32_t checksum = 0;
   for (const std::uint32_t source : fired) {
     const Tick last = std::exchange(state_.last_spikes[source], tick);
-    append(spiking, source, last, rule_.fire(source, tick, tick - last, state_.traces[source]));
-    checksum += checksum_of(std::bit_cast<std::uint32_t>(spiking.traces.back()), dither_seed(source, tick));
+    double trace = trace_of(source);
+    const double found = rule_.fire(source, tick, tick - last, trace);
+    precision_.set(state_.traces, source, trace);
+    append(spiking, source, last, found);
+    checksum += checksum_of(precision_.bits_of(found), dither_seed(source, tick));
   }
   std::erase_if(unsettled, [&](std::uint32_t source) {
     const Tick age = tick - state_.last_spikes[source];
     if (age == 0 || age % settling_.period != 0) return true;
-    append(settling, source, state_.last_spikes[source], state_.traces[source]);
-    if (age >= settling_.lifetime) state_.traces[source] = 0;
+    append(settling, source, state_.last_spikes[source], trace_of(source));
+    if (age >= settling_.lifetime) precision_.set(state_.traces, source, 0);
     return age >= settling_.lifetime;
   });
   if (settling_.lifetime > 0) {
@@ -60,7 +64,7 @@ std::uint32_t Visits::open(Tick tick) {
 }
 
 // Up to the visit that the first row has at `tick`, for the row that is `later`.
-Stretch Visits::stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, float trace) const {
+Stretch Visits::stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, double trace) const {
   const bool is_settled = trace == 0 || last_spike >= tick;
   const Tick from = is_settled ? tick : last_spike + round_down(tick - 1 - last_spike, settling_.period);
   return {from + later, tick + later, false, last_spike + later, trace, source, shape_.min_delay + later};
@@ -71,7 +75,8 @@ void Visits::list(Tick tick, bool spiking, std::vector<DueRow>& rows) const {
     const Past& past = (spiking ? state_.spiking : state_.settling)[place_of(tick - later)];
     for (std::size_t index = 0; const std::uint32_t source : past.sources) {
       rows.push_back({source * shape_.rows_per_source + later,
-                      stretch_of(source, later, tick - later, past.last_spikes[index], past.traces[index])});
+                      stretch_of(source, later, tick - later, past.last_spikes[index],
+                                 precision_.at(past.traces, index))});
       rows.back().stretch.ends_in_spike = spiking;
       ++index;
     }
@@ -84,7 +89,7 @@ std::array<Stretch, 2> Visits::until_present(std::uint32_t row, Tick tick) const
   const Tick due = tick - 1 - later;
   std::array<Stretch, 2> stretches = {
       stretch_of(source, later, due, 0, 0),
-      stretch_of(source, later, due + 1, state_.last_spikes[source], state_.traces[source])};
+      stretch_of(source, later, due + 1, state_.last_spikes[source], trace_of(source))};
   // Visits that have not got to this row yet know what came before them.
   for (Tick first = tick - 1; first >= due; --first) {
     for (const bool spiking : {false, true}) {
@@ -92,8 +97,8 @@ std::array<Stretch, 2> Visits::until_present(std::uint32_t row, Tick tick) const
       const std::size_t index = std::ranges::lower_bound(past.sources, source) - past.sources.begin();
       if (index == past.sources.size() || past.sources[index] != source) continue;
       Stretch& stretch = stretches[first == due ? 0 : 1];
-      stretch =
-          stretch_of(source, later, std::min(first, due + 1), past.last_spikes[index], past.traces[index]);
+      stretch = stretch_of(source, later, std::min(first, due + 1), past.last_spikes[index],
+                           precision_.at(past.traces, index));
       stretch.ends_in_spike = spiking && first == due;
     }
   }
@@ -103,11 +108,10 @@ std::array<Stretch, 2> Visits::until_present(std::uint32_t row, Tick tick) const
 
 void Visits::load(State saved, Tick tick) {
   const std::size_t sources = shape_.sources.size();
-  const auto are_sound = [&](const std::vector<Tick>& last_spikes, const std::vector<float>& traces,
-                             std::size_t size) {
-    return last_spikes.size() == size && traces.size() == size &&
+  const auto are_sound = [&](const std::vector<Tick>& last_spikes, const Bytes& traces, std::size_t size) {
+    return last_spikes.size() == size &&
            std::ranges::all_of(last_spikes, [&](Tick last) { return last >= 0 && last <= tick; }) &&
-           std::ranges::all_of(traces, [](float trace) { return trace >= 0 && trace < 1e6F; });
+           precision_.are_sound(traces, size, 1e6);
   };
   MYELIN_WELL_FORMED(are_sound(saved.last_spikes, saved.traces, sources));
   for (const std::vector<Past>* ring : {&saved.spiking, &saved.settling}) {
@@ -121,8 +125,7 @@ void Visits::load(State saved, Tick tick) {
   state_ = std::move(saved);
   for (std::vector<std::uint32_t>& unsettled : unsettled_) unsettled.clear();
   for (std::uint32_t source = 0; source < sources; ++source) {
-    if (state_.traces[source] != 0)
-      unsettled_[state_.last_spikes[source] % settling_.period].push_back(source);
+    if (trace_of(source) != 0) unsettled_[state_.last_spikes[source] % settling_.period].push_back(source);
   }
 }
 

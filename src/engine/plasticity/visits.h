@@ -12,13 +12,13 @@ class Visits {
   struct Past {
     std::vector<std::uint32_t> sources;  // ascending
     std::vector<Tick> last_spikes;
-    std::vector<float> traces;
+    Bytes traces;  // see Precision
     MYELIN_FIELDS(sources, last_spikes, traces)
   };
   struct State {
     // By source.
     std::vector<Tick> last_spikes;
-    std::vector<float> traces;
+    Bytes traces;
     // Rings by the tick of the first row's visit.
     std::vector<Past> spiking;
     std::vector<Past> settling;
@@ -39,10 +39,13 @@ class Visits {
 
  private:
   std::size_t place_of(Tick tick) const { return (tick + 2 * kMaxDelay) % state_.spiking.size(); }
-  Stretch stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, float trace) const;
+  Stretch stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, double trace) const;
+  double trace_of(std::uint32_t source) const { return precision_.at(state_.traces, source); }
+  void append(Past& past, std::uint32_t source, Tick last_spike, double trace) const;
 
   PlasticityRule& rule_;
   const Settling settling_;
+  const Precision precision_;
   const Bundle& shape_;
   SpikeFeed feed_;
   State state_;

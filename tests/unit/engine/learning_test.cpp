@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <numbers>
 #include <random>
 
+#include "base/hash.h"
 #include "engine/isa.h"
 #include "unit/engine/reference_learning.h"
 #include "unit/engine/simulation.h"
@@ -268,11 +270,15 @@ std::uint64_t events_of(const Lockstep& run) {
 
 // Against one thread and whole modules, with another instruction set in each tick, and with checkpoints
 // loaded into new engines about so often.
-void expect_the_same_bits(const Model& model, Tick first_tick, Tick ticks, Tick between_loads) {
+void expect_the_same_bits(const Model& model, Tick first_tick, Tick ticks, Tick between_loads,
+                          std::uint32_t numerics = kNumericsVersion) {
+  const auto options = [&](unsigned threads) {
+    return EngineOptions{.first_tick = first_tick, .threads = threads, .numerics = numerics};
+  };
   const Model cut = in_parts(model);
-  Recording plain(model, {first_tick});
-  Recording divided(model, {first_tick, 5});
-  Recording split(cut, {first_tick, 2});
+  Recording plain(model, options(1));
+  Recording divided(model, options(5));
+  Recording split(cut, options(2));
   std::mt19937_64 random(ticks);
   Serial serial;
   for (Tick tick = 0; tick < ticks; ++tick) {
@@ -284,7 +290,8 @@ void expect_the_same_bits(const Model& model, Tick first_tick, Tick ticks, Tick 
         const ModuleId part = its->part_count() - 1;
         const Bytes saved = other->run.engine(part)->save({});
         if (random() % 2 == 0)
-          other->run.engine(part) = Engine::build(*its, other->run.wiring(), part, {0, 5}, serial);
+          other->run.engine(part) =
+              Engine::build(*its, other->run.wiring(), part, {.threads = 5, .numerics = numerics}, serial);
         other->run.engine(part)->load(saved);
       }
     }
@@ -296,6 +303,7 @@ void expect_the_same_bits(const Model& model, Tick first_tick, Tick ticks, Tick 
     ASSERT_EQ(joined(split.run, &TickOutput::fired), joined(plain.run, &TickOutput::fired));
     ASSERT_EQ(joined(split.run, &TickOutput::probes), joined(plain.run, &TickOutput::probes));
     ASSERT_EQ(events_of(divided.run), events_of(plain.run));
+    ASSERT_EQ(events_of(split.run), events_of(plain.run));
   }
   EXPECT_TRUE(divided.run.engine(1)->save({}) == plain.run.engine(1)->save({}));
   EXPECT_TRUE(weights_of(split, model) == weights_of(plain, model));
@@ -321,7 +329,8 @@ Model large_network(const std::string& rule) {
 
 TEST_P(EachRule, HoldsInLargeModules) {
   const Model model = large_network(rule());
-  expect_the_same_bits(model, 0, 120, 40);
+  for (const std::uint32_t numerics : {1U, kNumericsVersion})
+    expect_the_same_bits(model, 0, 120, 40, numerics);
   // Codes that count ticks are raised on the way.
   Recording recording(model, {15'000});
   while (recording.run.tick() < 16'200) recording.step();
@@ -347,7 +356,7 @@ TEST_P(EachRule, IsRelearntFromKnownSpikes) {
 INSTANTIATE_TEST_SUITE_P(Learning, EachRule, testing::ValuesIn(kRules),
                          [](const auto& test) { return test.param.first; });
 
-// So many synapses that their weights have 16 bits, if the rule allows it.
+// So many synapses that their weights have 16 bits under numerics 1, if the rule allows it.
 Model dense_network(const std::string& rule, double weight) {
   return seeded(module("a") + population("in", 4200, "SpikeSourcePoisson", "rate = 10") + module("b") +
                 population("t", 2000, "IF_curr_exp", "i_offset = {uniform = [0.7, 1]}") +
@@ -358,11 +367,111 @@ Model dense_network(const std::string& rule, double weight) {
 TEST(NarrowWeights, FollowTheReferenceWhenInhibitoryToo) {
   const Model model = dense_network(
       "rule = 'stdp', w_max = -2e-4, w_min = -1e-5, mu_plus = 1, mu_minus = 1, delay_is = 'axonal'", -1e-4);
-  expect_the_same_bits(model, 0, 60, 30);
+  for (const std::uint32_t numerics : {1U, kNumericsVersion}) {
+    expect_the_same_bits(model, 0, 60, 30, numerics);
+    Recording recording(model, {.numerics = numerics});
+    while (recording.run.tick() < 1500) recording.step();
+    EXPECT_LT(recording.worst_error(4001), 3e-4);
+    EXPECT_GT(recording.moved, 500U);
+  }
+}
+
+// Every cell of `a.in` and of `b.t` fires once in each period, and `b.t` so much later than it takes that in.
+std::string in_turn(NeuronId sources, NeuronId targets, Tick period, Tick later) {
+  const auto pulses = [&](const char* to, Tick start) {
+    return stimulus(
+        to, fmt::format("current = 100\nstart = {}\nstop = {}\nevery = {}", start, start + 1, period));
+  };
+  return module("a") + population("in", sources, "IF_curr_delta", "tau_refrac = 0") +
+         population("third", 1, "SpikeSourceArray", "spike_ticks = [[]]") + module("b") +
+         population("t", targets, "IF_curr_delta", "tau_refrac = 0") + pulses("a.in", 0) +
+         pulses("b.t", 1 + later);
+}
+
+// With 16 bits, and with 26.
+TEST(Rounding, LosesNoChangeThatIsSmallerThanTheUnit) {
+  for (const auto& [numerics, unit, later] :
+       {std::tuple{1U, 1e-9 / UINT16_MAX, 8}, {kNumericsVersion, 1e-9 / (1 << 26), 15}}) {
+    const Model model =
+        seeded(in_turn(2048, 2048, 40, later) + projection("a.in", "b.t", "'all_to_all'", 0, 1) +
+               learns("rule = 'stdp', w_max = 1e-9, A_plus = 0.005, A_minus = 0.005, tau_plus = 1, "
+                      "tau_minus = 1, mu_plus = 1, mu_minus = 1, delay_is = 'axonal'"));
+    Recording recording(model, {.numerics = numerics});
+    while (recording.run.tick() < 5 * 40 + 2) recording.step();
+    const double expected = recording.fate(0, {.delay = 1}).weight;
+    EXPECT_LT(expected / 5, unit / 4) << "of each pair";
+    double sum = 0;
+    for (const Synapse& synapse : recording.synapses(0)) sum += synapse.weight;
+    EXPECT_NEAR(sum / (2048 * 2048) / expected, 1, 0.01);
+  }
+}
+
+// Gains and losses cancel, so that no bound ever ends an error that each pair repeats.
+TEST(AdditiveWeights, DoNotDriftOnRegularTrains) {
+  // The first halves in a whole number of ticks, so that codes repeat their error.
+  for (const double tau : {4 / std::numbers::ln2, 20.0, 3.1}) {
+    const Model model = seeded(in_turn(1, 1, 4, 2) + projection("a.in", "b.t", "'all_to_all'", 0.5, 1) +
+                               learns(fmt::format("rule = 'stdp', w_max = 1, A_plus = 0.02, A_minus = 0.02, "
+                                                  "tau_plus = {0}, tau_minus = {0}, delay_is = 'axonal'",
+                                                  tau)));
+    Recording recording(model);
+    while (recording.run.tick() < 100'000) recording.step();
+    EXPECT_LT(recording.worst_error(), 3e-4) << tau;
+  }
+}
+
+TEST(Dopamine, FollowsTheReferenceAtHighRatesAndGains) {
+  for (const auto& [rate, current, keys] :
+       {std::tuple{214, 2.7, "A_plus = 0.004, A_minus = 0.004, tau_plus = 59, tau_minus = 59, tau_c = 3e4"},
+        {346, 1.0, "A_plus = 1, A_minus = 1, tau_plus = 126, tau_minus = 126, tau_c = 1600"},
+        {973, 1.4, "A_plus = 0.012, A_minus = 0.012, tau_plus = 905, tau_minus = 905, tau_c = 1e5"}}) {
+    const Model model = seeded(
+        module("a") + population("in", 100, "SpikeSourcePoisson", fmt::format("rate = {}", rate)) +
+        population("third", 2, "SpikeSourcePoisson", "rate = 5") + module("b") +
+        population("t", 100, "IF_curr_exp",
+                   fmt::format("tau_refrac = 1, i_offset = {{uniform = [{}, {}]}}", current, 1.5 * current)) +
+        projection("a.in", "b.t", "'all_to_all'", 5e-4, "{uniform = [1, 2]}") +
+        learns(fmt::format("rule = 'dopamine', w_max = 1e-3, b = 0.01, delay_is = 'axonal', {}, modulator = "
+                           "{{from = 'a.third', delay = 1}}",
+                           keys)));
+    Recording recording(model);
+    while (recording.run.tick() < 3000) recording.step();
+    EXPECT_LT(recording.worst_error(23), 1e-5) << keys;
+  }
+}
+
+// A long burst leaves so large a trace that it still counts after 13 time constants.
+TEST(Stdp, KeepsWhatIsLeftOfALargeTrace) {
+  const Model model = seeded(
+      module("a") + population("in", 1, "SpikeSourcePoisson", "rate = 1000, duration = 600") + module("b") +
+      population("t", 1, "IF_curr_delta", "tau_refrac = 0") + stimulus("b.t", "current = 100\nstart = 3300") +
+      projection("a.in", "b.t", "'one_to_one'", 0, 1) +
+      learns("rule = 'stdp', w_max = 1, A_plus = 1, tau_plus = 200, delay_is = 'axonal'"));
   Recording recording(model);
-  while (recording.run.tick() < 1500) recording.step();
-  EXPECT_LT(recording.worst_error(4001), 3e-4);
-  EXPECT_GT(recording.moved, 500U);
+  while (recording.run.tick() < 5000) recording.step();
+  EXPECT_LT(recording.worst_error(), 1e-5);
+  EXPECT_EQ(recording.moved, 1U);
+}
+
+// All of the state and of what is sent, after so many ticks.
+Digest digest_of(const Model& model, Tick ticks, std::uint32_t numerics, Digest digest) {
+  Recording recording(model, {.numerics = numerics});
+  while (recording.run.tick() < ticks) recording.step();
+  return hash(recording.run.engine(1)->save({}), hash(bytes_of(recording.run.digests()), digest));
+}
+
+TEST(Numerics, OfLearningChangeOnlyWithTheirVersion) {
+  const std::array<Digest, kNumericsVersion> pinned = {0x34c07720e514ef23, 0x863440b8c849c809};
+  for (std::uint32_t numerics = 1; numerics <= kNumericsVersion; ++numerics) {
+    Digest digest = 0;
+    for (const auto& [name, rule] : kRules) {
+      digest = digest_of(small_network(rule), 2600, numerics, digest);
+      digest = digest_of(large_network(rule), 150, numerics, digest);
+    }
+    for (const char* name : {"Multiplicative", "Tsodyks"})
+      digest = digest_of(dense_network(kRules.at(name), 0.5), 20, numerics, digest);
+    EXPECT_EQ(digest, pinned[numerics - 1]) << fmt::format("numerics {} gives {:#x}", numerics, digest);
+  }
 }
 
 TEST(ManyAdditiveWeights, DoNotDriftAndLoseNoSmallChange) {
@@ -399,6 +508,30 @@ TEST(Learning, ShowsInTheDigestWhenAWeightDiffers) {
     digests.push_back(recording.run.digests()[0]);
   }
   EXPECT_NE(digests[0], digests[1]);
+}
+
+TEST(Tsodyks, SendsAListedWeightWhateverOthersThereAre) {
+  const std::string text =
+      module("a") + firing_at("in", "10") + integrator("t", 4) + probe("a.t") +
+      listed("a.in", "a.t", "[0, 0, 1.234e-15, 3], [0, 1, 3.3e-6, 3], [0, 2, 0.7, 3], [0, 3, 1e5, 3]") +
+      learns("rule = 'tsodyks', U = 1");
+  const Trace trace = simulate(text, 14);
+  const std::vector<Synapse> synapses = synapses_of(seeded(text));
+  ASSERT_EQ(synapses.size(), 4U);
+  for (const Synapse& synapse : synapses) EXPECT_EQ(trace.probed(13, synapse.target), synapse.weight);
+  expect_the_same_bits(seeded(module("z") + integrator("t", 5) + text), 0, 20, 3);
+}
+
+TEST(Tsodyks, FacilitatesSlowlyAtAHighRate) {
+  const Model model =
+      seeded(module("a") + population("in", 1, "SpikeSourcePoisson", "rate = 1000") + module("b") +
+             population("t", 1, "IF_curr_delta", "tau_m = 1e-6, v_rest = 0, v_thresh = 9") + probe("b.t") +
+             projection("a.in", "b.t", "'one_to_one'", 1, 1) +
+             learns("rule = 'tsodyks', U = 1e-5, tau_rec = 0.1, tau_facil = 1e5"));
+  Recording recording(model);
+  while (recording.run.tick() < 400'000) recording.step();
+  EXPECT_NEAR(recording.run.outputs()[1].probes[0],
+              recording.fate(0, synapses_of(model)[0]).sent.rbegin()->second, 1e-6);
 }
 
 TEST(Tsodyks, ScalesInhibitoryListedWeightsOfAnySize) {

@@ -319,16 +319,20 @@ TEST(SharedSteps, GiveTheSameBitsInWhateverOrderTheyRun) {
   EXPECT_GT(events, 10'000U);
 }
 
-Digest digest_after_a_while() {
+Digest digest_after_a_while(std::uint32_t numerics = kNumericsVersion) {
   const Model model = random_model(11, 40'000, 0);
   Serial serial;
-  Lockstep run(model, {}, serial, serial);
+  Lockstep run(model, {.numerics = numerics}, serial, serial);
   for (Tick tick = 0; tick < kTicks; ++tick) step(run);
-  return hash(run.engine(0)->save({}), hash(bytes_of(run.digests())));
+  Bytes state = run.engine(0)->save({});
+  // The version follows the header's length and the start of its array.
+  EXPECT_EQ(std::exchange(state.at(9), 1), numerics);
+  return hash(state, hash(bytes_of(run.digests())));
 }
 
-TEST(Numerics, ChangeOnlyWithTheirVersion) {
-  EXPECT_EQ(std::pair(kNumericsVersion, digest_after_a_while()), std::pair(1U, Digest{0x00d50f6673ffe369}));
+TEST(Numerics, OfAStaticModelAreTheSameInEveryVersion) {
+  for (std::uint32_t numerics = 1; numerics <= kNumericsVersion; ++numerics)
+    EXPECT_EQ(digest_after_a_while(numerics), Digest{0x00d50f6673ffe369}) << numerics;
 }
 
 TEST(Numerics, IgnoreAndKeepTheCallersFloatingPointMode) {
