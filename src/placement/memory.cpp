@@ -5,15 +5,38 @@ namespace {
 
 constexpr double kNeuronBytes = 8;
 constexpr double kStoredSynapseBytes = 2;
-constexpr double kLearntWeightBytes = 2;
-constexpr double kDopamineBytes = 8;
 constexpr double kSpikeListBytes = 24;
 
-double synapse_bytes(const Projection& projection) {
-  const double stored = projection.is_redrawn() ? 0 : kStoredSynapseBytes;
-  if (!projection.learns()) return stored;
+// Of a plastic projection. A test holds the first two to the engine's.
+constexpr double kWeightBytes = 4;
+constexpr double kEligibilityBytes = 8;
+constexpr double kSourceBytes = 16;
+constexpr double kResourceBytes = 24;  // of a source, under tsodyks
+constexpr double kPairedTargetBytes = 48;
+constexpr double kDopamineChannelBytes = 24 * 512;
+
+// What it remembers of its neurons, which can be far more than its synapses.
+double history_bytes(const Projection& projection, double targets) {
+  const Plasticity& plasticity = projection.plasticity.value();
+  double of_source = kSourceBytes;
+  double of_targets = plasticity.pairs_spikes() ? kPairedTargetBytes * targets : 0;
+  if (plasticity.rule == Plasticity::Rule::kTsodyks) of_source += kResourceBytes;
+  // A bit for each tick of the kernel.
+  if (plasticity.rule == Plasticity::Rule::kTeacher)
+    of_source += (plasticity.onset + 16 * (plasticity.peak - plasticity.onset)) / 8;
+  if (plasticity.rule == Plasticity::Rule::kDopamine)
+    of_targets +=
+        kDopamineChannelBytes * plasticity.modulator.value().channels * targets / projection.to.size();
+  return of_source * projection.from.size() + of_targets;
+}
+
+double least_bytes(const Projection& projection, double targets) {
+  const double synapses = projection.synapses() * targets / projection.to.size();
+  const double stored = projection.is_redrawn() ? 0 : kStoredSynapseBytes * synapses;
+  if (!projection.plasticity || synapses == 0) return stored;
   const bool has_eligibility = projection.plasticity->rule == Plasticity::Rule::kDopamine;
-  return stored + (has_eligibility ? kDopamineBytes : kLearntWeightBytes);
+  return stored + (kWeightBytes + (has_eligibility ? kEligibilityBytes : 0)) * synapses +
+         history_bytes(projection, targets);
 }
 
 }  // namespace
@@ -21,11 +44,8 @@ double synapse_bytes(const Projection& projection) {
 double least_bytes(const Model& model, const Wiring& wiring, ModuleId module) {
   const NeuronRange neurons = model.part(module).neurons;
   double bytes = kNeuronBytes * neurons.size();
-  for (const std::uint32_t index : wiring.modules[module].projections) {
-    const Projection& projection = model.projections[index];
-    bytes += synapse_bytes(projection) * projection.synapses() * clipped(projection.to, neurons).size() /
-             projection.to.size();
-  }
+  for (const std::uint32_t index : wiring.modules[module].projections)
+    bytes += least_bytes(model.projections[index], clipped(model.projections[index].to, neurons).size());
   return bytes;
 }
 

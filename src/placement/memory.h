@@ -6,7 +6,7 @@
 
 namespace myelin {
 
-// No engine could do with less for one computing copy: it is the neurons' state, and the stored synapses.
+// The engine needs at least this for one computing copy: the neurons' state, and stored and plastic synapses.
 double least_bytes(const Model& model, const Wiring& wiring, ModuleId module);
 
 // The memory that the decoded model, less its synapse lists, takes on every node.

@@ -4,16 +4,18 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
 #include <fstream>
 #include <random>
 #include <utility>
 
 #include "engine/engine.h"
-#include "placement/memory.h"
+#include "engine/slot_layout.h"
 #include "protocol/raster.h"
 #include "protocol/setup.h"
 #include "trial/miniature.h"
+#include "trial/size.h"
 
 namespace myelin::trial {
 namespace {
@@ -31,6 +33,7 @@ constexpr unsigned kUsualThreads = 8;
 constexpr Tick kLearningLeadIn = 640;
 // A holder has the newest checkpoint, the one before, and room for the next.
 constexpr double kCheckpointsHeld = 3;
+constexpr int kShrinkings = 3;
 
 double resident_bytes() {
   malloc_trim(0);
@@ -51,7 +54,39 @@ void clear_cache() {
 struct Rig {
   Model model;
   std::vector<ModuleId> originals;  // of those modules
+  // By module: some of its neurons, and those of the original that they stand for.
+  std::vector<std::vector<std::pair<NeuronRange, NeuronRange>>> stand_for;
 };
+
+bool is_plastic(const Rig& rig) {
+  return std::ranges::any_of(rig.model.projections,
+                             [](const Projection& projection) { return projection.plasticity.has_value(); });
+}
+
+double bytes_of_module(const Model& rig) { return expected_bytes(rig, Wiring(rig), 0); }
+
+// Plastic synapses also take memory for each source, so if fewer targets do not save enough, there are fewer
+// of both. Returns the share of the targets that are kept.
+double shrink_to(Rig& rig, double scale, double most_bytes) {
+  const Segments segments(rig.model);
+  std::vector<double> scales(rig.model.modules.size(), 1);
+  scales[0] = scale;
+  Miniature small = shrink(rig.model, segments, scales);
+  // Tables fall in steps, and not at all once the fewest neurons are left.
+  for (int attempt = 0; attempt < kShrinkings && is_plastic(rig); ++attempt) {
+    const double bytes = bytes_of_module(small.model);
+    if (bytes <= most_bytes) break;
+    for (double& each : scales) each *= most_bytes / bytes;
+    small = shrink(rig.model, segments, scales);
+  }
+  rig.model = std::move(small.model);
+  for (ModuleId module = 0; module < scales.size(); ++module) {
+    rig.stand_for[module].clear();
+    for (const SegmentId id : segments.of(module))
+      rig.stand_for[module].emplace_back(small.neurons[id], segments[id]);
+  }
+  return scales[0];
+}
 
 Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
   Rig rig{.model = {.seed = model.seed, .modules = {model.modules[module]}}, .originals = {module}};
@@ -90,6 +125,8 @@ Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
     population.params.at("start") = {};
     population.listed.erase("start");
   }
+  for (const ModuleSpec& spec : rig.model.modules)
+    rig.stand_for.push_back({{{0, spec.size()}, {0, spec.size()}}});
   return rig;
 }
 
@@ -99,7 +136,9 @@ class Bench {
       : setting_(setting), rig_(rig), wiring_(rig.model), heard_(wiring_.links.size()) {
     intake_.links.resize(wiring_.links.size());
     intake_.samples.resize(rig.model.sensors.size());
+    for (const Link& link : wiring_.links) senders_.push_back(senders_of(link));
     engine_ = Engine::build(rig.model, wiring_, 0, {.threads = kUsualThreads}, setting.parallel);
+    if (is_plastic(rig)) deadline_ = Clock::now() + std::chrono::nanoseconds(setting.most_time);
   }
 
   Tick tick() const { return engine_->tick(); }
@@ -107,11 +146,12 @@ class Bench {
   std::size_t state_bytes() const { return engine_->save_unlearnt({}).size(); }
 
   void run_to(Tick end, const Stretch& stretch) {
-    while (tick() < end) step(stretch);
+    while (tick() < end && Clock::now() < deadline_) step(stretch);
   }
 
-  void warm_up(Tick end, const Stretch& stretch) {
-    while (tick() < end) {
+  // Goes on to `least` whatever the time.
+  void warm_up(Tick least, Tick end, const Stretch& stretch) {
+    while (tick() < (Clock::now() < deadline_ ? end : least)) {
       take_in(stretch);
       engine_->step(intake_, output_, setting_.parallel);
     }
@@ -159,15 +199,14 @@ class Bench {
     // A node with more threads cuts finer slices, unless they could not be cut evenly even for these.
     if (slice * kUsualThreads < all) slice = 0;
     const auto share = [&](Nanos time) { return static_cast<double>(time) / static_cast<double>(all); };
-    const bool overlaps = std::ranges::none_of(rig_.model.projections, [](const Projection& projection) {
-      return projection.plasticity.has_value();
-    });
-    const Nanos serial = overlaps ? std::max({opening, slice, closing}) : opening + slice + closing;
+    const Nanos serial = is_plastic(rig_) ? opening + slice + closing : std::max({opening, slice, closing});
     timings.serial = std::min(timings.serial, share(serial));
     timings.staged = std::min(timings.staged, share(staged));
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   // Sorted.
   std::vector<Nanos> time_ticks(const Stretch& stretch) {
     const Tick ticks = setting_.model.modules.size() > kManyModules ? kTimedTicksOfMany : kTimedTicks;
@@ -201,14 +240,31 @@ class Bench {
     spikes.sent = tick() - link.reach;
     spikes.neurons.clear();
     if (spikes.sent < 0) return;
-    setting_.segments.for_each(
-        rig_.originals[link.source], link.senders, [&](SegmentId id, NeuronRange part) {
-          if (stretch.rates[id] <= 0) return;
-          std::geometric_distribution<std::uint64_t> gap(std::min(double{stretch.rates[id]}, 0.999));
-          for (std::uint64_t neuron = part.first + gap(random_); neuron < part.last;
-               neuron += 1 + gap(random_))
-            spikes.neurons.push_back(neuron);
-        });
+    for (const auto& [id, part] : senders_[&link - wiring_.links.data()]) {
+      if (stretch.rates[id] <= 0) continue;
+      std::geometric_distribution<std::uint64_t> gap(std::min(double{stretch.rates[id]}, 0.999));
+      for (std::uint64_t neuron = part.first + gap(random_); neuron < part.last; neuron += 1 + gap(random_))
+        spikes.neurons.push_back(neuron);
+    }
+  }
+
+  // A link's senders, by the segment of the original at whose rate they fire. Ascending.
+  using Senders = std::vector<std::pair<SegmentId, NeuronRange>>;
+  Senders senders_of(const Link& link) const {
+    Senders senders;
+    for (const auto& [neurons, original] : rig_.stand_for[link.source]) {
+      const auto stand_in = [&](NeuronId neuron) -> NeuronId {
+        return neurons.first + std::uint64_t{neuron - original.first} * neurons.size() / original.size();
+      };
+      setting_.segments.for_each(
+          rig_.originals[link.source], {&original, 1}, [&](SegmentId id, NeuronRange part) {
+            const NeuronRange small{stand_in(part.first), stand_in(part.last)};
+            for (auto range = std::ranges::upper_bound(link.senders, small.first, {}, &NeuronRange::last);
+                 range != link.senders.end() && range->first < small.last; ++range)
+              senders.emplace_back(id, engine::overlap(*range, small));
+          });
+    }
+    return senders;
   }
 
   // Spikes are coded for the record. Those of a link are coded by its sender, decoded, and coded for the log.
@@ -232,7 +288,10 @@ class Bench {
   Intake intake_;
   TickOutput output_;
   Raster fired_;
-  std::vector<Raster> heard_;  // by link
+  std::vector<Raster> heard_;     // by link
+  std::vector<Senders> senders_;  // likewise
+  // Past it, only timed ticks are taken. What a plastic synapse costs cannot be told beforehand.
+  Clock::time_point deadline_ = Clock::time_point::max();
 };
 
 }  // namespace
@@ -254,6 +313,7 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   }
   const Tick each = settling + 2 + kTimedTicks;
   const auto ticks = static_cast<double>(lead_in + each * std::ssize(stretches));
+  const Tick all_heard = lead_in;
   if (std::ranges::any_of(rig.model.projections, &Projection::learns)) lead_in += kLearningLeadIn;
   for (Tick start = 0, stop = lead_in + each; const Stretch* stretch : stretches) {
     for (const Stimulus* stimulus : stimuli) {
@@ -267,26 +327,27 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
     start = std::exchange(stop, stop + each);
   }
 
-  const double least = least_bytes(setting.model, setting.wiring, module);
-  std::vector<double> scales(rig.model.modules.size(), 1);
-  scales[0] = std::min({1.0, setting.most_bytes / least, setting.most_ticks / ticks});
-  if (scales[0] < 1) rig.model = shrink(rig.model, Segments(rig.model), scales).model;
+  const double least = expected_bytes(setting.model, setting.wiring, module);
+  double scale = std::min({1.0, setting.most_bytes / least, setting.most_ticks / ticks});
+  if (scale < 1) scale = shrink_to(rig, scale, setting.most_bytes);
 
   clear_cache();  // whose memory is not the module's
   const double bytes_before = resident_bytes();
   Bench bench(setting, rig);
-  bench.warm_up(lead_in, *stretches.front());
+  bench.warm_up(all_heard, lead_in, *stretches.front());
   Timings timings;
   for (Tick end = lead_in + each; const Stretch* stretch : stretches) {
     bench.run_to(end - kTimedTicks, *stretch);
-    timings.cores.push_back(static_cast<double>(bench.time_alone(*stretch)) / kTickLength / scales[0]);
+    timings.cores.push_back(static_cast<double>(bench.time_alone(*stretch)) / kTickLength / scale);
     end += each;
   }
   // The first such ticks allocate, and an interrupt only ever adds to a stage.
   for (Tick tick = 0; tick < kTimedTicksOfMany; ++tick) bench.time_stages(*stretches.back(), timings);
   const double bytes = resident_bytes() - bytes_before;
-  timings.bytes =
-      std::max(least, (bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes())) / scales[0]);
+  // Not all of the least grows with the targets, so only the rest is scaled.
+  const double rest =
+      bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes()) - bytes_of_module(rig.model);
+  timings.bytes = least + std::max(rest, 0.0) / scale;
   // A node has its lists as well, until the module is built.
   for (const std::uint32_t index : setting.wiring.modules[module].projections)
     timings.bytes += static_cast<double>(bytes_of(setting.model.projections[index].list.packed).size());

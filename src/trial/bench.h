@@ -22,6 +22,7 @@ struct BenchSetting {
   Yardstick& yardstick;  // is timed beside the ticks
   double most_bytes;     // a larger module is timed in miniature
   double most_ticks;     // and so is one that needs more ticks than this
+  Nanos most_time;       // for the ticks that are not timed, if it has plastic synapses
 };
 
 // `stimuli` are those of the module. The busiest stretch comes last.

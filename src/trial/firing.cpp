@@ -5,6 +5,7 @@
 
 #include "engine/lockstep.h"
 #include "trial/miniature.h"
+#include "trial/size.h"
 #include "trial/timeline.h"
 
 namespace myelin::trial {
@@ -14,7 +15,8 @@ namespace {
 // fewer the neurons, the more inputs they share, which raises their rates. See journal/measured-costs.md.
 constexpr double kWholeNeurons = 20'000;
 constexpr double kWholeSynapses = 20'000'000;
-constexpr double kMostWholes = 32;  // in a miniature
+constexpr double kMostWholes = 32;    // in a miniature
+constexpr double kMostBytes = 1.5e9;  // likewise
 // A longer trial counts as a larger model, up to this many times.
 constexpr double kUsualTicks = 1000;
 constexpr double kLongest = 8;
@@ -25,11 +27,15 @@ constexpr Tick kStretchTicks = 50;
 double scale_for(const Model& model, Tick ticks) {
   double neurons = 0;
   double synapses = 0;
+  double bytes = 0;
   for (const ModuleSpec& module : model.modules) neurons += module.size();
   for (const Projection& projection : model.projections) synapses += projection.synapses();
+  const Wiring wiring(model);
+  for (ModuleId module = 0; module < model.modules.size(); ++module)
+    bytes += expected_bytes(model, wiring, module);
   const double wholes = std::max({1.0, neurons / kWholeNeurons, synapses / kWholeSynapses});
   const double length = std::clamp(static_cast<double>(ticks) / kUsualTicks, 1.0, std::min(wholes, kLongest));
-  return std::min(1 / std::sqrt(wholes), kMostWholes / wholes) / std::sqrt(length);
+  return std::min({1 / std::sqrt(wholes), kMostWholes / wholes, kMostBytes / bytes}) / std::sqrt(length);
 }
 
 // Shrinking leaves the number of these, so a model with very many is followed for less long.

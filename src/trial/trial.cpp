@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "placement/upkeep.h"
 #include "platform/posix/compute_pool.h"
@@ -59,6 +60,13 @@ class Trial {
     double in_tick = 0;
     for (ModuleId module = 0; module < model.modules.size(); ++module)
       in_tick += busyness(module, firing_.mean);
+    std::set<ModuleId> plastic;
+    for (const Projection& projection : model.projections) {
+      if (!projection.plasticity) continue;
+      plastic.insert(projection.to.module);
+      in_tick += plastic_work(projection);
+    }
+    most_time_ = options.most_time / std::max<Nanos>(std::ssize(plastic), 1);
     most_ticks_ = options.most_work / in_tick;
   }
 
@@ -89,6 +97,24 @@ class Trial {
     for (const std::uint32_t index : wiring_.modules[module].projections)
       things += events_of(segments_, rates, model_.projections[index]);
     return things;
+  }
+
+  // Roughly, in static events, and at its worst.
+  double plastic_work(const Projection& projection) const {
+    constexpr double kInKernel = 10;
+    constexpr double kOneByOne = 100;
+    const Plasticity& plasticity = projection.plasticity.value();
+    const Group& to = projection.to;
+    const double events = events_of(segments_, firing_.mean, projection);
+    if (plasticity.rule == Plasticity::Rule::kTeacher) {
+      const Modulator& teacher = plasticity.modulator.value();
+      return events * (kOneByOne + 1.0 * teacher.from.size() / teacher.channels);
+    }
+    const double pairs =
+        plasticity.pairs_spikes()
+            ? spikes_of(segments_, firing_.mean, to.module, to.ranges) * projection.synapses() / to.size()
+            : 0;
+    return (events + pairs) * (plasticity.is_modulated() ? kOneByOne : kInKernel);
   }
 
   double draws(ModuleId module, Tick tick) const {
@@ -138,9 +164,9 @@ class Trial {
     timed.push_back(&stretches[usual - busy.begin()]);
     if (*most > kNotablyOff * *usual) timed.push_back(&stretches[most - busy.begin()]);
 
-    const Timings timings =
-        time_module({model_, wiring_, segments_, team_, yardstick_, options_.most_bytes, most_ticks_}, module,
-                    stimuli_[module], timed);
+    const Timings timings = time_module(
+        {model_, wiring_, segments_, team_, yardstick_, options_.most_bytes, most_ticks_, most_time_}, module,
+        stimuli_[module], timed);
     Curve curve;
     for (std::size_t index = 0; index < timed.size(); ++index)
       curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
@@ -187,6 +213,7 @@ class Trial {
   std::vector<double> mean_busyness_;                  // by module
   std::vector<std::vector<float>> cores_;              // by stretch, then module
   double most_ticks_ = 0;                              // of each module at its full size
+  Nanos most_time_ = 0;                                // of each plastic one
 };
 
 }  // namespace

@@ -11,8 +11,9 @@ namespace myelin {
 
 struct TrialOptions {
   unsigned threads = 1;
-  double most_bytes = 2e9;  // of one module; a larger one is timed in miniature
-  double most_work = 1e11;  // events and cell updates in timing all modules; beyond it, likewise
+  double most_bytes = 2e9;         // of one module; a larger one is timed in miniature
+  double most_work = 1e11;         // events and cell updates in timing all modules; beyond it, likewise
+  Nanos most_time = 40 * kSecond;  // for the ticks that give plastic synapses a past, in all modules
   std::function<void(double)> tell = [](double) {};  // the share that is done, often
 };
 

@@ -3,16 +3,12 @@
 import os
 import random
 
-import pytest
 from commands import attempt, status_and_peak_mb, under
 from models import cells, module
 from small_models import plastic
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the lead-in is run at full size, whatever it costs"
-)
 def test_check_ends_on_a_teacher_that_shares_one_channel(cli):
     fibres = cells("fibres", 2000, "SpikeSourcePoisson", rate=40)
     olive = cells("olive", 1000, "SpikeSourcePoisson", rate=20)
@@ -29,9 +25,6 @@ def test_check_ends_on_a_teacher_that_shares_one_channel(cli):
         assert check.returncode is not None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the estimate of a module's size leaves the table out"
-)
 def test_check_does_not_build_a_sparse_plastic_table_of_gigabytes(cli):
     sources = cells("a", 500_000, "SpikeSourcePoisson", rate=0.1)
     model = "seed = 1\n" + module("m", sources, cells("b", 500_000, "IF_curr_exp"))

@@ -9,6 +9,7 @@
 
 #include "engine/lockstep.h"
 #include "model/load.h"
+#include "placement/memory.h"
 #include "trial/firing.h"
 #include "trial/phases.h"
 #include "trial/pooling.h"
@@ -113,6 +114,54 @@ TEST(Trial, StillCostsEveryModuleWhenItCannotAffordTheirFullSize) {
   for (const ModuleCost& module : run_trial(network(2000), {.most_work = 1000}).modules) {
     EXPECT_GT(module.cores, 0);
     EXPECT_TRUE(std::isfinite(module.cores));
+  }
+}
+
+Model plastic(std::string_view rule, std::string_view connect, NeuronId size, int longest_delay) {
+  return parse_model(fmt::format(R"(
+    seed = 1
+    [[module]]
+    name = 'm'
+    population = [{{ name = 'a', size = {0}, cell = 'SpikeSourcePoisson', params = {{ rate = 5 }} }},
+                  {{ name = 'b', size = {0}, cell = 'IF_curr_exp' }}]
+    [[projection]]
+    from = 'm.a'
+    to = 'm.b'
+    connect = {1}
+    weight = 0.001
+    delay = {{ uniform = [1, {2}] }}
+    plasticity = {{ {3} }})",
+                                 size, connect, longest_delay, rule));
+}
+
+constexpr std::array kPlasticRules = {
+    "rule = 'stdp', w_max = 1, delay_is = 'axonal'",
+    "rule = 'stdp', w_max = 1, mu_plus = 1, mu_minus = 1, delay_is = 'axonal'",
+    "rule = 'dopamine', w_max = 1, delay_is = 'axonal', modulator = { from = 'm.a[0:1]', delay = 1 }",
+    "rule = 'teacher', w_max = 1, teacher = { from = 'm.a', delay = 1 }", "rule = 'tsodyks'"};
+
+TEST(Trial, KnowsWhatLearntWeightsTakeBeforeTheyAreBuilt) {
+  for (const char* rule : std::span(kPlasticRules).first(4)) {
+    const Model model = plastic(rule, "{ fixed_outdegree = 4200 }", 1000, 1);
+    const Wiring wiring(model);
+    Serial serial;
+    const auto learnt = static_cast<double>(Engine::build(model, wiring, 0, {}, serial)->learnt().bytes());
+    EXPECT_NEAR(least_bytes(model, wiring, 0) / learnt, 1, 0.01) << rule;
+  }
+}
+
+TEST(Trial, TimesASparsePlasticModuleWithFewerSourcesToo) {
+  const Model model = plastic(kPlasticRules[0], "'one_to_one'", 100'000, 200);
+  const ModuleCost cost = run_trial(model, {.most_bytes = 1e7}).modules[0];
+  EXPECT_GT(cost.bytes, 1.6e8) << "its table";
+  EXPECT_LT(cost.bytes, 1e9);
+  EXPECT_GT(cost.cores, 0);
+}
+
+TEST(Trial, CostsAPlasticModuleWhenThereIsNoTimeToGiveItAPast) {
+  for (const char* rule : kPlasticRules) {
+    const double cores = run_trial(plastic(rule, "'all_to_all'", 300, 3), {.most_time = 0}).modules[0].cores;
+    EXPECT_TRUE(cores > 0 && std::isfinite(cores)) << rule;
   }
 }
 
