@@ -140,8 +140,12 @@ std::vector<std::string> RunFolder::damaged_setups() const {
 }
 
 void RunFolder::mend_setups() const {
+  if (!damaged_setups().empty()) write_setups(path_, *setup_);
+}
+
+void RunFolder::upgrade_setups() const {
   const Bytes header = file_header(FileKind::kSetup, 0);
-  if (!damaged_setups().empty() || open_files(path_)->read_part(run_file::kSetup, 0, header.size()) != header)
+  if (open_files(path_)->read_part(run_file::kSetup, 0, header.size()) != header)
     write_setups(path_, *setup_);
 }
 

@@ -69,9 +69,11 @@ class RunFolder {
   bool gathered() const { return manifest_.options.contains(kGatheredOption); }
   // A line for each of the folder's two copies of the setup that cannot be read.
   std::vector<std::string> damaged_setups() const;
-  // Writes both again if either is damaged, or in an earlier format: the release that wrote them must then
-  // refuse the run, which is about to get files that it cannot read.
+  // Writes both again, if either is damaged.
   void mend_setups() const;
+  // Into the present format. An earlier release then refuses the run, before it acts on the files that it
+  // knows.
+  void upgrade_setups() const;
   void write_manifest(RunManifest manifest);
   void reread_manifest();
   // With the ports, processes and end of the run's latest start, unless the folder is gone.

@@ -98,12 +98,21 @@ void end_orphans(const std::vector<std::filesystem::path>& logs) {
   end_all([&] {
     std::vector<pid_t> living;
     for (const std::filesystem::path& log : logs) {
-      std::error_code missing;
-      for (const std::filesystem::path file :
-           std::filesystem::directory_iterator(log.parent_path(), missing)) {
-        if (!file.string().starts_with(log.string())) continue;  // it may have been rotated
-        if (const std::optional<pid_t> writer = writer_of(file)) living.push_back(*writer);
-      }
+      if (const auto writer = writer_of(log); writer && has_output_in(*writer, log))
+        living.push_back(*writer);
+    }
+    return living;
+  });
+}
+
+// Its log may have been rotated or linked, and from another container its descriptors cannot be seen.
+void end_writers_in(const std::filesystem::path& logs, const std::string& command) {
+  end_all([&] {
+    std::vector<pid_t> living;
+    std::error_code missing;
+    for (const auto& log : std::filesystem::directory_iterator(logs, missing)) {
+      if (const auto writer = writer_of(log); writer && last_argument_of(*writer) == command)
+        living.push_back(*writer);
     }
     return living;
   });

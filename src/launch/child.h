@@ -39,5 +39,7 @@ class Child {
 
 // Ends the processes that a command which has died left writing to these logs.
 void end_orphans(const std::vector<std::filesystem::path>& logs);
+// Ends those that write to any log in this folder, and were started with this as their last argument.
+void end_writers_in(const std::filesystem::path& logs, const std::string& command);
 
 }  // namespace myelin

@@ -66,13 +66,21 @@ std::optional<pid_t> writer_of(const std::filesystem::path& log) {
   struct flock lock = {.l_type = F_RDLCK};
   // The id is 0 for a process that this one cannot see.
   if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK || lock.l_pid <= 0) return {};
-  // Anyone may have a lock, and a linked copy of the folder shares its files with the original's processes.
+  return lock.l_pid;
+}
+
+bool has_output_in(pid_t process, const std::filesystem::path& log) {
   std::error_code unknown;
   const auto output =
-      std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", lock.l_pid, STDERR_FILENO), unknown);
-  if (output.filename() != log.filename() || !equivalent(output.parent_path(), log.parent_path(), unknown))
-    return {};
-  return lock.l_pid;
+      std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", process, STDERR_FILENO), unknown);
+  return output.filename() == log.filename() && equivalent(output.parent_path(), log.parent_path(), unknown);
+}
+
+std::string last_argument_of(pid_t process) {
+  std::ifstream arguments(fmt::format("/proc/{}/cmdline", process));
+  std::string last;
+  for (std::string next; std::getline(arguments, next, '\0');) last = next;
+  return last;
 }
 
 std::optional<Exit> reap(pid_t child) {

@@ -17,9 +17,12 @@ pid_t spawn_self(const std::vector<std::string>& arguments, const std::filesyste
 // Gives this process the output and the lock that spawn_self() gives a child.
 void write_output_to(const std::filesystem::path& log);
 
-// The live process that was spawned with this log, by whichever parent. Unlike a stored process id, this
-// never names a stranger.
+// The live process that has the lock of one that was spawned with this log, by whichever parent. It may be a
+// stranger, which the next two tell apart.
 std::optional<pid_t> writer_of(const std::filesystem::path& log);
+// Under this very name, and not through a linked copy of the folder.
+bool has_output_in(pid_t process, const std::filesystem::path& log);
+std::string last_argument_of(pid_t process);
 
 struct Exit {
   bool failed = false;  // by its own doing: it was neither killed nor asked to end

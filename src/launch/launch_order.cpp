@@ -39,7 +39,7 @@ Bytes encode_order(const LaunchOrder& order) {
 void obey_order() {
   const LaunchOrder order = read_order();
   const std::filesystem::path log = std::filesystem::path(order.data) / "logs/node.log";
-  if (order.kind == LaunchOrder::Kind::kStop) return end_orphans({log});
+  if (order.kind == LaunchOrder::Kind::kStop) return end_writers_in(log.parent_path(), kLaunchedCommand);
   // Until it listens, errors go to whoever launched it. From then on it does not need that connection.
   serve_node({.nodes = order.nodes, .key = order.key}, {.name = order.name, .data = order.data}, [&] {
     create_directories(log.parent_path());

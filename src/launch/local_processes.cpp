@@ -48,6 +48,7 @@ std::vector<std::filesystem::path> LocalProcesses::logs_of(const RunFolder& fold
 
 // Ports are new at each start, so that a resumed copy of the folder, with its key, never meets these nodes.
 void LocalProcesses::add_nodes() {
+  folder_.upgrade_setups();
   std::vector<NodeSpec> specs = folder_.setup()->nodes;
   RunManifest manifest = folder_.manifest();
   manifest.ports.clear();

@@ -23,8 +23,6 @@ void check_local_nodes(const RunFolder& folder) {
   if (folder.manifest().key_file != RunManifest().key_file || !std::ranges::all_of(nodes, is_local))
     throw InputError(folder.path().string() + " is a local run, but names a key or a node elsewhere");
   check_plain(folder.key_file());
-  check_plain(folder.path() / run_file::kNodes);
-  for (NodeId node = 0; node < nodes.size(); ++node) check_all_in(folder.node_data(node));
 }
 
 }  // namespace
@@ -45,6 +43,9 @@ void check_stays_inside(const RunFolder& folder) {
   check_plain(folder.path() / run_file::kProcessLogs);
   for (const fs::path& log : LocalProcesses::logs_of(folder)) check_plain(log);
   if (folder.manifest().has_own_nodes()) check_local_nodes(folder);
+  if (!folder.manifest().local) return;
+  check_plain(folder.path() / run_file::kNodes);
+  for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node) check_all_in(folder.node_data(node));
 }
 
 std::optional<Bytes> read_to_pass_on(const RunFolder& folder, const char* name) {

@@ -67,6 +67,15 @@ std::string_view likeliest(const std::vector<std::string_view>& headers, std::st
   return found != headers.rend() ? *found : headers.back();
 }
 
+// As pandas writes it with sep=" ", and nothing that only looks alike, such as columns that are lined up.
+bool has_unnamed_index(std::string_view header, std::string_view row) {
+  const auto is_plain = [](std::string_view line) {
+    return line.find("  ") == kNone && line.find_first_of("\t\",;") == kNone && !line.ends_with(' ');
+  };
+  return row.starts_with("0 ") && row.data()[-1] != ' ' && is_plain(header) && is_plain(row) &&
+         std::ranges::count(row, ' ') == std::ranges::count(header, ' ') + 1;
+}
+
 char first_delimiter(std::string_view line, std::string_view delimiters) {
   const std::size_t at = line.substr(0, line.find_last_not_of(kSpace) + 1).find_first_of(delimiters);
   return at == kNone ? ' ' : line[at];
@@ -113,8 +122,8 @@ Dialect normalize_header(std::string& text) {
     text.replace(start, header.size(), fmt::to_string(fmt::join(names, std::string_view(&delimiter, 1))));
   } else if (commented) {
     text[start] = ' ';  // or it would be taken for a comment
-  } else if (delimiter == ' ' && start > 0 && text[start - 1] == ' ' &&
-             words_in(next_line(text, start + header.size())).size() == words_in(header).size() + 1) {
+  } else if (start == 1 && text[0] == ' ' &&
+             has_unnamed_index(header, next_line(text, start + header.size()))) {
     text.insert(start, "index ");  // pandas gives that column no name
   }
   const std::size_t comments = text.find_last_of(kLineEnds, start) + 1;

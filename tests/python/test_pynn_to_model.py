@@ -37,3 +37,16 @@ def test_a_source_that_has_become_a_stimulus_cannot_be_named():
     model.sensor("camera", eye.group, kind="rate", deadline=5, delay=20)
     with pytest.raises(myelin.InputError, match="eye"):
         myelin.check(model)
+
+
+def test_a_sensor_on_the_module_of_a_fast_source_reaches_its_targets():
+    eye_and_cells(150).annotate(module="retina")
+    model = sim.to_model()
+    model.sensor("camera", "retina", kind="rate", deadline=5, delay=20)
+
+    def caused(seen):
+        with myelin.start(model, f"run{seen}", ticks=500, pace="lockstep") as job, job.connect() as run:
+            run.step(500, {"camera": [seen]})
+            return sum((batch.module == 1).sum() for batch in run.spikes(follow=False))
+
+    assert caused(500) > 2 * caused(0) > 0

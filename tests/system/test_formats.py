@@ -65,6 +65,8 @@ def test_a_new_or_resumed_run_is_in_a_format_that_earlier_programs_refuse(myelin
     """They read formats 1 and 2, and the oldest of them take a run that learns for a static one."""
     unpack("format-2-learning", tmp_path)
     myelin("keygen", "run/key")
+    myelin("resume", "run", "--ticks", 10, status=2)
+    assert formats_of(*tmp_path.glob("run/setup*")) == {2}
     myelin("resume", "run", "--ticks", TICKS + 100)
     myelin.run("run/model.toml", "new", 64)
     assert formats_of(*tmp_path.glob("*/setup*"), *tmp_path.glob("new/nodes/*/*/setup")) == {3}

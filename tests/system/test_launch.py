@@ -121,7 +121,9 @@ def test_values_and_the_key_stay_off_command_lines(myelin, over_ssh, tmp_path):
 def test_down_ends_a_node_whose_log_was_rotated(myelin, over_ssh, tmp_path):
     file = write_cluster(myelin, Cluster(myelin).addresses, over_ssh)
     myelin("cluster", "up", file)
-    (tmp_path / "data/n1/logs/node.log").rename(tmp_path / "data/n1/logs/node.log.1")
+    (tmp_path / "data/n1/logs/node.log").rename(tmp_path / "data/n1/logs/node.1.log")
+    log = tmp_path / "data/n2/logs/node.log"
+    log.symlink_to(log.rename(tmp_path / "elsewhere.log"))
     myelin("cluster", "down", file)
     assert pids(myelin, file) == {}
 

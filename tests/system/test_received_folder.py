@@ -59,9 +59,13 @@ def test_nothing_is_written_through_a_link(myelin, tmp_path, received, pattern):
     def outside():
         return {path: path.is_file() and path.read_bytes() for path in (tmp_path / "outside").rglob("*")}
 
-    before = outside()
+    before, manifest = outside(), (received / "run.json").read_text()
     assert f"{link} is a link" in myelin("resume", received, "--ticks", 200, status=2).stderr
     myelin("stop", received, status=2)
+    if "nodes" in pattern:
+        edit_manifest(received, {"gathered": "yes"})
+        myelin("stop", received, status=2)
+        (received / "run.json").write_text(manifest)
     assert myelin.status(received)["saved_ticks"] == 100
     assert outside() == before
 

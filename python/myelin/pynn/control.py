@@ -125,13 +125,13 @@ def to_model() -> Model:
             raise NotImplementedError(f"a model has no {type(source).__name__}: use a sensor in its place")
     history = History(may_be_drive=is_too_fast_for_spikes)
     history.note_present()
-    # A drive leaves cells that are silent and reach nothing. Renamed, they cannot be used by mistake.
+    # A drive leaves cells that do not fire at its rate. Renamed, they cannot be used by mistake.
     names = {source: source.name for source in history.epochs[0].drives}
     try:
         for source in names:
             source.name = source.name[-88:] + "_as_stimulus"  # within 100 characters
         spiking = [each for each in recorded if each not in names]
-        return translate(history, 0, spiking, all_inputs(history.epochs[0]))[0]
+        return translate(history, 0, spiking, all_inputs(history.epochs[0]), may_get_sensors=True)[0]
     finally:
         for source, name in names.items():
             source.name = name

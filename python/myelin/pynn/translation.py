@@ -65,6 +65,7 @@ def translate(
     recorded: list[Population],
     inputs: Inputs,
     interventions: dict[str, int] | None = None,
+    may_get_sensors: bool = False,
 ) -> tuple[Model, list[Probe]]:
     """The model as it is at 0 ms, which is `first_tick`, and what each of its probes samples."""
     first = history.epochs[0]
@@ -82,7 +83,7 @@ def translate(
     unused = [
         projection
         for source, projection in history.drive_projections.items()
-        if all(source in epoch.drives for epoch in history.epochs)
+        if not may_get_sensors and all(source in epoch.drives for epoch in history.epochs)
     ]
     additions = []
     for projection in state.all(Projection):

@@ -60,6 +60,8 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            "source,target,weight,delay\n0,19,0.5,2\n# 5\" long\n9,0,-1.25,255\n# from \"model A\"\n",
            "source,target,weight,delay\n0,19,0.5,2\n\"# a, b\",,,\n9,0,-1.25,255\n",
            "source,target,weight,delay,note\n0,19,0.5,2,\"a\n# b\"\n9,0,-1.25,255\n",
+           " source target weight delay\n# one two three four five\n0 19 0.5 2\n9 0 -1.25 255\n",
+           " source target weight delay note\n0 19 0.5 2 \"layer 4\"\n9 0 -1.25 255 E(1)\n",
            " source target weight delay\n0 0 19 0.5 2\n1 9 0 -1.25 255\n",
            "# source target weight delay\n# a delay, weight, source and target\n0 19 0.5 2\n9 0 -1.25 255",
            "source;target;weight;delay\n0.000;19.000;0.500;2.000\n9.000;0.000;-1.250;255.000\n",
@@ -134,6 +136,8 @@ TEST(SynapseFile, GuessesNoColumnAndSkipsNoRow) {
   EXPECT_THAT(refusal("# note\n# columns = ['i', 'j', 'weight']\n0 1 2\n"),
               StartsWith(R"(s.csv:2: the header has no "delay")"));
   EXPECT_THAT(refusal("# source target weight delay\n0\t1\t0,5\t2\n"), HasSubstr("decimal point"));
+  EXPECT_THAT(refusal(" source target weight delay\n 0 9 2 4 1\n"), HasSubstr("more fields than the header"));
+  EXPECT_THAT(refusal(" source target weight delay\n5 9 2 4 1\n"), HasSubstr("more fields than the header"));
   EXPECT_THAT(refusal("0 1 2 3 4\n"), HasSubstr("without a header they are source, target"));
   EXPECT_THAT(refusal("source target weight delay U\n0 1  2 3\n"),
               StartsWith("s.csv:2: the row has 4 fields"));
