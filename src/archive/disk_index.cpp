@@ -68,6 +68,7 @@ void DiskIndex::suspect(RunId run, const RepairUnit& unit) {
 
 void DiskIndex::expire(RunId run) {
   if (run == 0 || deleted(run)) return;
+  changed_ |= !runs_.contains(run);
   changed_ |= std::exchange(runs_[run].digest, 0) != 0;
   settling_[run] = context_.now + kListGap;
   expired_.insert(run);

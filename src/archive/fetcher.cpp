@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/admission.h"
 #include "archive/repair_units.h"
 #include "base/hash.h"
 #include "store/layout.h"
@@ -31,6 +32,7 @@ void Fetcher::poll() {
     run_ = order.key();
     transfers_ = {order.mapped().transfers.begin(), order.mapped().transfers.end()};
     tidy_ = order.mapped().tidy;
+    admission_ = std::move(order.mapped().admission);
     if (!called_off()) look();
   }
 }
@@ -51,6 +53,8 @@ void Fetcher::next() {
   file_ = {};
   if (called_off()) return;
   if (transfers_.empty() && unseen_) return look();
+  if (transfers_.empty() && admission_.inventory != 0 && admission_.inventory == version_of(seen_))
+    return admit_log();
   if (transfers_.empty()) return tidy_ != 0 && tidy_ == version_of(seen_) ? tidy_up() : void();
   const auto source = std::ranges::find(context_.peers, transfers_.front().source, &Machine::name);
   if (source == context_.peers.end()) return give_up_on_source();
@@ -120,6 +124,22 @@ void Fetcher::tidy_up() {
         return true;
       },
       [this](bool done, const std::string& error) { done ? look() : fail(error); }, DiskLane::kArchive);
+}
+
+// On that lane too.
+void Fetcher::admit_log() {
+  step_ = Step::kOnDisk;
+  hooks_.leave(run_);
+  context_.on_disk(
+      [run = run_, seen = seen_, admission = std::exchange(admission_, {})](Files& files) {
+        admit(files, run, seen, admission);
+        return true;
+      },
+      [this](bool done, const std::string& error) {
+        hooks_.repaired(run_);
+        done ? look() : fail(error);
+      },
+      DiskLane::kArchive);
 }
 
 void Fetcher::fail(const std::string& error) {

@@ -27,6 +27,7 @@ class Fetcher {
   void give_up_on_source();
   void store(Digest digest);
   void tidy_up();
+  void admit_log();
   void fail(const std::string& error);
 
   Context& context_;
@@ -39,6 +40,7 @@ class Fetcher {
   RunId run_ = 0;
   std::deque<Transfer> transfers_;
   Digest tidy_ = 0;
+  Admission admission_;
   Inventory seen_;       // at the last look
   bool unseen_ = false;  // the disk has changed since the last look
 

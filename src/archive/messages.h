@@ -62,13 +62,21 @@ struct Transfer {
   MYELIN_FIELDS(source, unit)
 };
 
+// The node's input log lacks nothing.
+struct Admission {
+  Digest inventory = 0;  // the version by which that was found, or else 0
+  std::vector<std::string> written_off;
+  MYELIN_FIELDS(inventory, written_off)
+};
+
 // From the coordinator. It replaces any that the node has not begun.
 struct Order {
   std::vector<Transfer> transfers;
   // Everything has two good copies, so what is still damaged can go. This is the version of the node's
   // inventory by which that was found, or else 0.
   Digest tidy = 0;
-  MYELIN_FIELDS(transfers, tidy)
+  Admission admission;
+  MYELIN_FIELDS(transfers, tidy, admission)
 };
 
 struct PartRequest {

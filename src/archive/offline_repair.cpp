@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/admission.h"
 #include "archive/disk_scan.h"
 #include "archive/inspection.h"
 #include "archive/redundancy.h"
@@ -20,6 +21,7 @@ void carry_out(RunId run, const Order& order, const Inventory& found, Files& fil
       install(files, run, unit, *file);
   }
   if (order.tidy != 0) tidy(files, run, found);
+  if (order.admission.inventory != 0) admit(files, run, found, order.admission);
 }
 
 }  // namespace

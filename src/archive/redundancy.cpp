@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "archive/admission.h"
 #include "base/hash.h"
 #include "store/tail.h"
 
@@ -28,8 +29,8 @@ unsigned machines_of(const Disks& disks) {
 
 class Assessor {
  public:
-  Assessor(RunId run, const std::vector<Disk>& disks, const Inventory& newest)
-      : run_(run), disks_(disks), newest_(newest) {
+  Assessor(RunId run, const std::vector<Disk>& disks, const Inventory& newest, bool member_retired)
+      : run_(run), disks_(disks), newest_(newest), member_retired_(member_retired) {
     for (const Disk& disk : disks) {
       by_name_[disk.machine.name] = &disk;
       if (disk.inventory.bytes > 0 || !disk.inventory.problems.empty() || &disk.inventory == &newest)
@@ -177,6 +178,9 @@ class Assessor {
     };
     for (const Disk* disk : wanting) add(disk);
     if (machines_of(having) < 2) add(substitute(unit.stream, having));
+    // It takes two logs to do without a silent node.
+    if (unit.kind == Kind::kInputLog && member_retired_ && having.size() < 3)
+      add(substitute(unit.stream, having));
     return having;
   }
 
@@ -249,6 +253,7 @@ class Assessor {
   const RunId run_;
   const std::vector<Disk>& disks_;
   const Inventory& newest_;
+  const bool member_retired_;
   const RepairUnit setup_{Kind::kSetup, 0, newest_.setup};
   std::map<std::string, const Disk*> by_name_;
   Disks involved_;
@@ -263,17 +268,22 @@ std::string Assessment::verdict() const {
 }
 
 const Inventory* newest_of(const std::vector<Disk>& disks) {
-  const auto newest = std::ranges::max_element(disks, {}, [](const Disk& disk) {
+  const std::uint32_t generation = weigh_disks(disks, {}).generation;
+  const auto newest = std::ranges::max_element(disks, {}, [&](const Disk& disk) {
     const Inventory& known = disk.inventory;
-    return std::tuple(known.entries > 0, known.setup, edition(known.entries, known.over));
+    const bool overtaken = known.witness.has_log() && known.witness.generation > generation;
+    return std::tuple(known.entries > 0, !overtaken, known.setup, edition(known.entries, known.over));
   });
   return newest == disks.end() || newest->inventory.entries < 0 ? nullptr : &newest->inventory;
 }
 
-Assessment assess(RunId run, const std::vector<Disk>& disks) {
+Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
   const Inventory* newest = newest_of(disks);
   if (newest == nullptr) return {.shortfall = "the setup"};
-  return Assessor(run, disks, *newest).result;
+  Assessment assessment = Assessor(run, disks, *newest, !retired_members(disks, silent).empty()).result;
+  for (auto& [name, admission] : admissions(disks, silent))
+    assessment.orders[name].admission = std::move(admission);
+  return assessment;
 }
 
 }  // namespace myelin::archive

@@ -26,7 +26,8 @@ struct Assessment {
   std::string verdict() const;
 };
 
-Assessment assess(RunId run, const std::vector<Disk>& disks);
+// `silent` names the cluster's other nodes.
+Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<std::string>& silent = {});
 // The one that knows the run best, if any has its setup.
 const Inventory* newest_of(const std::vector<Disk>& disks);
 

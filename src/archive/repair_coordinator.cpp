@@ -130,13 +130,17 @@ void RepairCoordinator::conclude() {
     answers.emplace_back(Disk{context_.peers[peer], catalog.writable, catalog.open.run == run},
                          std::move(inventory));
   }
+  std::vector<std::string> silent;
+  for (Peer peer = 0; peer < contacts_.size(); ++peer) {
+    if (!review_->inventories.contains(peer)) silent.push_back(context_.peers[peer].name);
+  }
   review_->until = kNever;
   context_.on_disk(
-      [run, answers = std::move(answers)](Files& /*files*/) {
+      [run, silent, answers = std::move(answers)](Files& /*files*/) {
         std::vector<Disk> disks;
         for (const auto& [disk, bytes] : answers)
           disks.emplace_back(disk).inventory = decode_inventory(bytes);
-        return assess(run, disks);
+        return assess(run, disks, silent);
       },
       [this, run](Assessment assessment, const std::string& /*error*/) {
         if (review_ && review_->run == run) give_orders(run, std::move(assessment));

@@ -44,8 +44,9 @@ struct LaunchOptions {
   bool stay = false;   // modules move only for failures
   bool rover = false;  // keeps `myelin rover RUN` running beside the nodes
   std::vector<Tick> snapshots;
-  bool view = false;  // serves the view for as long as the command runs
-  bool json = false;  // of `check`
+  bool view = false;                 // serves the view for as long as the command runs
+  bool json = false;                 // of `check`
+  std::vector<std::string> without;  // of `resume` and `stop`
 };
 
 // Both bind to `options`, which must outlive the parse. Neither makes an option required: for that, call

@@ -137,7 +137,7 @@ void resume(Arguments& arguments) {
   catch_interrupts();
   const RunClaim claim(folder.path());
   start_nodes_again(folder);
-  if (!folder.manifest().local) fit_to_cluster(folder);
+  fit_to_nodes(folder, arguments.options.without, end);
   const auto go_on = [&] {
     exit_unless(Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run());
   };
@@ -154,9 +154,15 @@ void resume(Arguments& arguments) {
 void stop(Arguments& arguments) {
   const RunFolder folder = RunFolder::open(arguments.subject);
   check_stays_inside(folder);
-  const Stopped stopped = stop_run(folder);
+  const Stopped stopped = stop_run(folder, arguments.options.without);
   std::cerr << "stopped at saved tick " << stopped.saved << '\n';
   if (!stopped.caveat.empty()) std::cerr << stopped.caveat << '\n';
+}
+
+void add_without_option(CLI::App& command, LaunchOptions& options) {
+  command.add_option("--without", options.without, "A node that is gone for good, with all that only it has")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
 }
 
 }  // namespace
@@ -193,14 +199,13 @@ void add_replay_command(CLI::App& app) {
 void add_resume_command(CLI::App& app) {
   const auto add_options = [](CLI::App& command, LaunchOptions& options) {
     add_ticks_option(command, options.ticks, "How many ticks in all (default: as last asked for)");
+    add_without_option(command, options);
   };
   add_command(app, "resume", "RUN", "Go on from the last saved tick", add_options, resume);
 }
 
 void add_stop_command(CLI::App& app) {
-  add_command(
-      app, "stop", "RUN", "End a run at a saved tick, as Ctrl-C does", [](CLI::App&, LaunchOptions&) {},
-      stop);
+  add_command(app, "stop", "RUN", "End a run at a saved tick, as Ctrl-C does", add_without_option, stop);
 }
 
 }  // namespace myelin

@@ -119,8 +119,9 @@ void verify(const RunFolder& folder, bool rebuild) {
                     setup.numerics, kNumericsVersion));
   }
   RecordCheck check = check_through_nodes(folder);
-  // Nodes store a run's end a moment after its command has heard of it.
-  for (int seconds = 2; seconds > 0 && check.intact() && !check.exposure.empty(); --seconds) {
+  // Nodes store a run's end a moment after its command has heard of it, and the repair takes a few rounds.
+  for (int seconds = check.progress.over() ? 15 : 2; seconds > 0 && check.intact() && !check.exposure.empty();
+       --seconds) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
     check = check_through_nodes(folder);
   }

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "client/witnesses.h"
 
 namespace myelin {
 namespace {
@@ -30,10 +29,30 @@ ClusterView::ClusterView(const Setup& setup)
       placement_(initial_placement(setup)),
       members_(setup.plan.members),
       nodes_(setup.nodes.size()),
-      entries_known_(nodes_.size(), kCannotTell) {}
+      witnesses_(nodes_.size()),
+      folder_{setup.generation, 0, kMaxTick},
+      generation_(setup.generation) {}
 
+Finding ClusterView::finding() const {
+  std::vector<Testimony> listed;
+  for (NodeId node = 0; node < witnesses_.size(); ++node) {
+    const NodeSpec& spec = setup_.nodes[node];
+    if (!spec.retired || !witnesses_[node].silent()) listed.push_back({spec.name, &witnesses_[node]});
+  }
+  return weigh(listed, folder_);
+}
+
+// The nodes may show the whole log, and yet not give all of it.
 std::string ClusterView::weigh_testimony() const {
-  return doubt_about({entries_known_, progress_, members_, ordered_end_, stored_}, setup_);
+  const Finding found = finding();
+  if (!found.doubt.empty()) return found.doubt;
+  if (found.entries > progress_.entries) return "a node once knew more of the input log than can be read now";
+  const Witness* log = found.newest.witness;
+  if (stored_ || leader_ != kNoNode || log == nullptr || log->readable <= progress_.entries) return {};
+  return fmt::format(
+      "the last entries on {} may have been committed; {}`myelin stop` or `resume` settles that",
+      found.newest.node,
+      found.needed.empty() ? "" : fmt::format("starting {}, ", fmt::join(found.needed, ", ")));
 }
 
 std::string ClusterView::doubt() const {
@@ -42,10 +61,17 @@ std::string ClusterView::doubt() const {
 }
 
 bool ClusterView::shelved() const {
-  const auto takes_part = [](const NodeView& node) {
-    return node.status && node.status->role > Role::kArchive;
+  // One that is reading its disk is on its way back into the run.
+  const auto may_take_part = [](const NodeView& node) {
+    if (!node.status) return false;
+    return node.status->role > Role::kArchive || node.status->awaits_order ||
+           (node.status->role == Role::kStranger && node.status->witness.silent());
   };
-  return known_ && !stored_ && std::ranges::none_of(nodes_, takes_part);
+  const auto has_left = [](const NodeView& node) {
+    return node.status && node.status->role == Role::kArchive;
+  };
+  return known_ && !stored_ && std::ranges::any_of(nodes_, has_left) &&
+         std::ranges::none_of(nodes_, may_take_part);
 }
 
 std::span<const NodeHealth> ClusterView::health() const {
@@ -73,7 +99,7 @@ void ClusterView::survey(bool on) {
 }
 
 void ClusterView::turn_to_disks(const Progress& progress, const Placement& placement,
-                                std::vector<NodeId> members, std::vector<std::int64_t> entries_known) {
+                                std::vector<NodeId> members, std::vector<Witness> witnesses) {
   const bool heard_the_end = ended();
   // Disks that lack a tick which was once saved must cause an error, not a shorter record.
   const Tick saved = std::max(progress_.saved, progress.saved);
@@ -82,7 +108,7 @@ void ClusterView::turn_to_disks(const Progress& progress, const Placement& place
   placement_ = placement;
   members_ = std::move(members);
   leader_ = kNoNode;
-  entries_known_ = std::move(entries_known);
+  witnesses_ = std::move(witnesses);
   known_ = stored_ = true;
   certain_ = heard_the_end || weigh_testimony().empty();
 }
@@ -117,15 +143,42 @@ void ClusterView::follow_leader(NodeId node, const msg::Status& status) {
   if (leader_ == kNoNode || status.progress.entries >= progress_.entries) leader_ = node;
 }
 
+// Entries of different generations do not compare.
+void ClusterView::follow_generation() {
+  const std::uint32_t generation = finding().generation;
+  if (std::exchange(generation_, generation) == generation) return;
+  certain_ = false;
+  progress_ = initial_progress(setup_);
+  for (const NodeView& node : nodes_) {
+    if (node.status && node.status->role != Role::kStranger) follow_progress(*node.status);
+  }
+}
+
+void ClusterView::follow_progress(const msg::Status& status) {
+  if (status.witness.generation != generation_ || status.progress.entries < progress_.entries) return;
+  // A stop that reached too few members stores an end that their logs do not have.
+  const bool differs = status.progress.over() != progress_.over();
+  if (differs && status.progress.entries == progress_.entries && status.role != Role::kLeader &&
+      (leader_ != kNoNode || progress_.over()))
+    return;
+  if (differs && status.role == Role::kArchive && certain_) {
+    certain_ = false;
+    std::ranges::fill(witnesses_, Witness());
+  }
+  progress_ = status.progress;
+  if (!status.members.empty()) members_ = status.members;
+}
+
 void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
+  if (status.role != Role::kStranger) check(status);
+  witnesses_[node] = status.witness;
   if (status.role != Role::kStranger) {
-    check(status);
     first_contact_ = std::min(first_contact_, now);
     last_contact_ = now;
-    if (status.progress.entries >= progress_.entries) {
-      progress_ = status.progress;
-      if (!status.members.empty()) members_ = status.members;
-    }
+    generations_differ_ |= status.witness.generation != generation_;
+    if (generations_differ_) follow_generation();
+    follow_progress(status);
+    if (status.roster && status.roster->generation == generation_) roster_ = std::move(status.roster);
     if (status.placement && status.placement->version > placement_.version) {
       placement_ = std::move(*status.placement);
     }
@@ -137,7 +190,6 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
   if (of_this_clock && (node == leader_ || !clock_.knows(progress_.clock))) {
     clock_.observe(status.reading, status.request_sent, now);
   }
-  entries_known_[node] = status.entries_known;
   nodes_[node].status = std::move(status);
   nodes_[node].answered = now;
 }
@@ -149,11 +201,13 @@ void ClusterView::disconnected(NodeId node) {
 }
 
 void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {
-  out.send(nodes, msg::StatusRequest{out.host.now(), placement_.version, surveying_});
+  out.send(nodes, msg::StatusRequest{out.host.now(), placement_.version, surveying_, false,
+                                     roster_ ? roster_->generation : setup_.generation});
 }
 
 void ClusterView::refresh_all() {
   refresh();
+  asks_members_ = true;
   if (leader_ == kNoNode) next_round_ = 0;
 }
 
@@ -163,7 +217,11 @@ bool ClusterView::current_as_of(Nanos local) const {
   };
   const auto settled = [&](NodeId member) { return answered(nodes_[member]) || !nodes_[member].reachable; };
   if (stored_) return true;
-  if (leader_ != kNoNode) return answered(nodes_[leader_]);
+  if (leader_ != kNoNode) {
+    // A follower commits, and serves readers, before the leader has its vote.
+    const bool waited = nodes_[leader_].status->request_sent >= local + kLeaderSilence;
+    return answered(nodes_[leader_]) && (waited || std::ranges::all_of(members_, settled));
+  }
   return std::ranges::any_of(nodes_, answered) && std::ranges::all_of(members_, settled);
 }
 

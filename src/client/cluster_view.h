@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/outbox.h"
+#include "control/quorum.h"
 #include "protocol/run_clock.h"
 
 namespace myelin {
@@ -20,13 +21,18 @@ class ClusterView {
  public:
   explicit ClusterView(const Setup& setup);
 
+  const Setup& setup() const { return setup_; }
   // The progress is certain, or everyone has had time to answer.
   bool known() const { return known_; }
   // The progress has all that was saved when this view was made. Otherwise it may be a stale node's.
   bool certain() const { return certain_; }
   // Says why it is not.
   std::string doubt() const;
-  // These only move forward.
+  // What the nodes have said of the input log, as far as this view has heard. It does not outlive a poll.
+  Finding finding() const;
+  // The run's nodes, if they are of a later generation than the setup's.
+  const std::optional<msg::Roster>& later_roster() const { return roster_; }
+  // These only move forward, short of a founding that gives ticks up.
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }
   const std::vector<NodeId>& members() const { return members_; }
@@ -61,17 +67,16 @@ class ClusterView {
   void survey(bool on);
   // Asks at the next poll.
   void refresh() { next_request_ = 0; }
-  // The same, of every node if none leads.
+  // The same, of all members, and of every node if none leads.
   void refresh_all();
   // The same, of all members, in case another has taken over.
   void look_for_leader() { asks_members_ = true; }
   // The progress has all that the run had saved, and any end that it had come to, at that local time.
   bool current_as_of(Nanos local) const;
   void ask(std::span<const NodeId> nodes, Outbox& out) const;
-  // As in Testimony.
-  void expect_end(Tick ordered_end) { ordered_end_ = ordered_end; }
+  void recall(const Recollection& folder) { folder_ = folder; }
   void turn_to_disks(const Progress& progress, const Placement& placement, std::vector<NodeId> members,
-                     std::vector<std::int64_t> entries_known);
+                     std::vector<Witness> witnesses);
 
   void heard(NodeId node, std::size_t bytes, Nanos now);
   void receive(NodeId node, msg::Status status, Nanos now);
@@ -82,6 +87,8 @@ class ClusterView {
  private:
   void check(const msg::Status& status) const;
   std::string weigh_testimony() const;
+  void follow_generation();
+  void follow_progress(const msg::Status& status);
   void follow_leader(NodeId node, const msg::Status& status);
 
   const Setup& setup_;
@@ -89,8 +96,11 @@ class ClusterView {
   Placement placement_;
   std::vector<NodeId> members_;
   std::vector<NodeView> nodes_;
-  std::vector<std::int64_t> entries_known_;  // by node
-  Tick ordered_end_ = kMaxTick;
+  std::vector<Witness> witnesses_;  // by node
+  Recollection folder_;
+  std::uint32_t generation_;  // of the progress
+  bool generations_differ_ = false;
+  std::optional<msg::Roster> roster_;
   RunClock clock_;
   NodeId leader_ = kNoNode;
   bool known_ = false;

@@ -198,11 +198,11 @@ void Checker::judge_state(ModuleId module) {
 }
 
 std::string Checker::exposure() const {
-  if (result_.from_disks) return {};
   if (!result_.progress.over()) {
     std::vector<NodeId> sound;
     for (const auto& [node, inventory] : inventories_) {
-      if (std::ranges::count(members_, node) > 0 && inventory.holding(kLogStream).reach >= 0)
+      if (std::ranges::count(members_, node) > 0 && inventory.holding(kLogStream).reach >= 0 &&
+          !inventory.witness.lost_log())
         sound.push_back(node);
     }
     if (std::cmp_greater_equal(machines(sound), kMembers)) return {};
@@ -211,6 +211,7 @@ std::string Checker::exposure() const {
            (lack.empty() ? "two members of its input log are on one machine"
                          : "its input log is missing on " + names(lack));
   }
+  if (result_.from_disks) return {};
   // The repair that follows a loss copies only what one disk alone can show to be saved.
   std::vector<archive::Disk> disks;
   for (const auto& [node, inventory] : inventories_) {
@@ -222,8 +223,25 @@ std::string Checker::exposure() const {
       holding.kept_pages.clear();
     }
   }
-  const archive::Assessment assessment = archive::assess(setup_.id, disks);
-  return assessment.copies == 2 ? "" : "the nodes count " + assessment.verdict();
+  std::vector<std::string> silent;
+  for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
+    if (!setup_.nodes[node].retired && !inventories_.contains(node))
+      silent.push_back(setup_.nodes[node].name);
+  }
+  const archive::Assessment assessment = archive::assess(setup_.id, disks, silent);
+  if (assessment.copies < 2) return "the nodes count " + assessment.verdict();
+  for (const archive::Disk& disk : disks) {
+    const auto order = assessment.orders.find(disk.machine.name);
+    if (order == assessment.orders.end()) continue;
+    const auto is_log = [](const archive::Transfer& transfer) {
+      return transfer.unit.kind == archive::RepairUnit::Kind::kInputLog;
+    };
+    if (order->second.admission.inventory != 0 ||
+        (disk.inventory.witness.lost_log() && std::ranges::any_of(order->second.transfers, is_log)))
+      return fmt::format("the input log on {} does not count yet, until the repair has checked it",
+                         disk.machine.name);
+  }
+  return {};
 }
 
 RecordCheck Checker::check_all(Nanos reading_time) {

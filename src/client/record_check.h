@@ -20,7 +20,7 @@ struct RecordCheck {
   std::vector<Shortage> shortages;
   // Damaged files, even where two good copies remain, and states that fewer than two machines hold.
   std::vector<std::string> problems;
-  // Why a cluster's run might not get over the loss of a machine, though all of it is on two. A run that has
+  // Why the run might not get over the loss of a machine, though all of it is on two. A run that has
   // only just begun or ended has such a reason for a moment.
   std::string exposure;
   std::vector<Tick> lost_snapshots;  // which is no problem: a fork recomputes them

@@ -17,8 +17,8 @@ constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 }  // namespace
 
-Refounder::Refounder(Host& host, const Setup& setup, Intent intent)
-    : host_(host), setup_(setup), intent_(intent) {
+Refounder::Refounder(Host& host, const Setup& setup, const Recollection& folder, Intent intent)
+    : host_(host), setup_(setup), folder_(folder), intent_(intent) {
   ask_all(Step::kLook);
 }
 
@@ -31,20 +31,22 @@ void Refounder::begin(Step step, Message request, const std::vector<NodeId>& nod
 
 void Refounder::ask_all(Step step) {
   holdings_.assign(setup_.nodes.size(), {});
-  begin(step, msg::HoldingsRequest{step == Step::kLeave}, silent());
-}
-
-std::vector<NodeId> Refounder::silent() const {
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < holdings_.size(); ++node) {
-    if (!holdings_[node] && !setup_.nodes[node].retired) nodes.push_back(node);
+    if (!setup_.nodes[node].retired && !unfit_.contains(node)) nodes.push_back(node);
   }
-  return nodes;
+  begin(step, msg::HoldingsRequest{step == Step::kLeave}, nodes);
 }
 
-const std::optional<Refounding>& Refounder::result() const {
+const Refounding& Refounder::result() const {
   if (!failure_.empty()) throw RunError(failure_);
   return plan_;
+}
+
+void Refounder::do_without(NodeId node, const std::string& reason) {
+  unfit_.insert(node);
+  holdings_[node].reset();
+  mishap_ = fmt::format("node {}: {}", setup_.nodes[node].name, reason);
 }
 
 void Refounder::receive(Peer from, ByteView message) {
@@ -55,63 +57,77 @@ void Refounder::receive(Peer from, ByteView message) {
   auto* holdings = std::get_if<msg::Holdings>(&envelope.message);
   const auto* answer = std::get_if<msg::Opened>(&envelope.message);
   if (holdings != nullptr && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
-    holdings_[from] = std::move(*holdings);
+    if (holdings->running || !holdings->witness.silent()) holdings_[from] = std::move(*holdings);
     awaited_.erase(awaited);
-  } else if (answer != nullptr && step_ >= Step::kSeed) {
-    if (!answer->refusal.empty())
-      failure_ = fmt::format("node {}: {}", setup_.nodes[from].name, answer->refusal);
+  } else if (answer != nullptr && step_ >= Step::kFirstSeed) {
+    if (!answer->refusal.empty()) do_without(from, answer->refusal);
+    if (!answer->refusal.empty() && !answer->disk_failed) failure_ = mishap_;
     awaited_.erase(awaited);
   }
 }
 
-void Refounder::seed() {
-  const auto name_of = [&](NodeId member) { return plan_->order->roster.nodes[member].name; };
-  std::vector<NodeId> nodes;
-  for (NodeId node = 0; node < holdings_.size(); ++node) {
-    if (holdings_[node] && std::ranges::count(plan_->end.members, setup_.nodes[node].name, name_of) > 0)
-      nodes.push_back(node);
-  }
-  begin(Step::kSeed, *plan_->order, nodes);
-}
-
-void Refounder::dismiss() {
+std::vector<NodeId> Refounder::answering() const {
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < holdings_.size(); ++node) {
     if (holdings_[node]) nodes.push_back(node);
   }
-  if (nodes.empty()) failure_ = "no node answers, so the run may still be going";
-  begin(Step::kDismiss, plan_->end, nodes);
+  return nodes;
+}
+
+// Those that answer, with the old members first.
+std::vector<NodeId> Refounder::new_members() const {
+  std::vector<NodeId> nodes;
+  for (const NodeId member : plan_.end.members) {
+    const auto found =
+        std::ranges::find(setup_.nodes, plan_.order->roster.nodes[member].name, &NodeSpec::name);
+    const NodeId node = found - setup_.nodes.begin();
+    if (found != setup_.nodes.end() && holdings_[node]) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void Refounder::plan(bool left) {
+  const auto running =
+      std::ranges::find_if(holdings_, [](const auto& found) { return found && found->running; });
+  if (running != holdings_.end()) {
+    plan_ = {.roster = (*running)->roster, .end = {{.saved = kMaxTick}}};
+    return intent_ == Intent::kStop ? ask_all(Step::kLeave) : void();
+  }
+  plan_ = plan_refounding(setup_, holdings_, folder_, intent_, host_.random());
+  failure_ = plan_.obstacle;
+  if (intent_ == Intent::kStop && answering().empty())
+    failure_ = mishap_.empty() ? "no node answers, so the run may still be going" : mishap_;
+  if (!mishap_.empty() && !plan_.needed.empty()) plan_.doubt += "; " + mishap_;
+  mishap_.clear();
+  if (!failure_.empty()) return;
+  if (!left) {
+    const bool needed = intent_ == Intent::kStop ? !plan_.over : plan_.order.has_value();
+    return needed ? ask_all(Step::kLeave) : plan_.order.reset();
+  }
+  if (plan_.order) return begin(Step::kFirstSeed, *plan_.order, {new_members().front()});
+  if (intent_ == Intent::kStop) begin(Step::kDismiss, plan_.end, answering());
 }
 
 void Refounder::decide() {
   const Step finished = std::exchange(step_, Step::kDone);
-  const auto running = [](const auto& holdings) { return holdings && holdings->running; };
+  if (finished == Step::kDismiss && answering().empty()) failure_ = mishap_;
   if (finished == Step::kDismiss || !failure_.empty()) return;
-  if (finished == Step::kSeed) {
-    plan_->roster = plan_->order->roster;
-    return intent_ == Intent::kStop ? dismiss() : void();
-  }
-  plan_.reset();
-  if (std::ranges::any_of(holdings_, running))
-    return intent_ == Intent::kStop ? ask_all(Step::kLeave) : void();
-  plan_ = plan_refounding(setup_, holdings_, intent_, host_.random());
-  failure_ = plan_->obstacle;
-  if (finished == Step::kLook) {
-    const bool needed = intent_ == Intent::kStop ? !plan_->over : plan_->order.has_value();
-    return needed ? ask_all(Step::kLeave) : plan_->order.reset();
-  }
-  if (plan_->order) return seed();
-  if (intent_ == Intent::kStop) dismiss();
+  if (finished <= Step::kLeave) return plan(finished == Step::kLeave);
+  if (!mishap_.empty()) return ask_all(Step::kLeave);
+  if (finished == Step::kFirstSeed) return begin(Step::kMark, msg::Refound{plan_.order->roster}, answering());
+  if (finished == Step::kMark) return begin(Step::kSeed, *plan_.order, new_members());
+  plan_.roster = plan_.order->roster;
+  if (intent_ == Intent::kStop) begin(Step::kDismiss, plan_.end, answering());
 }
 
 Nanos Refounder::poll() {
   if (done()) return kNever;
   Outbox out{host_, setup_.id, host_.now()};
   std::erase_if(awaited_, [&](const auto& entry) {
-    const bool given_up = out.due(std::min(entry.second.heard + kSilence, began_ + msg::kLongestLeave / 2));
-    if (given_up && step_ >= Step::kSeed)
-      failure_ =
-          fmt::format("node {} stopped answering: try the command again", setup_.nodes[entry.first].name);
+    const bool silent = out.due(entry.second.heard + kSilence);
+    const bool given_up = silent || out.due(began_ + msg::kLongestLeave / 2);
+    any_busy_ |= given_up && !silent;
+    if (given_up && step_ >= Step::kFirstSeed) do_without(entry.first, "it stopped answering");
     return given_up;
   });
   if (awaited_.empty()) {

@@ -1,6 +1,8 @@
 // Carries out control/refounding.h over a cluster's nodes, as a state machine.
 #pragma once
 
+#include <set>
+
 #include "client/outbox.h"
 #include "control/refounding.h"
 
@@ -9,13 +11,14 @@ namespace myelin {
 class Refounder final : public Actor {
  public:
   // `setup` has the cluster's outsiders too, and must outlive this.
-  Refounder(Host& host, const Setup& setup, Intent intent);
+  Refounder(Host& host, const Setup& setup, const Recollection& folder, Intent intent);
 
   bool done() const { return step_ == Step::kDone; }
-  // Once done. Nothing if the run is going on under a leader. Throws RunError if it could not be carried out.
-  const std::optional<Refounding>& result() const;
-  // The nodes that did not answer, though the cluster has them.
-  std::vector<NodeId> silent() const;
+  // Once done. It has only a roster, and no end, if the run is going on under a leader. Throws RunError if it
+  // could not be carried out.
+  const Refounding& result() const;
+  // A node that gave no holdings is there, and busy with its disk.
+  bool any_busy() const { return any_busy_; }
 
   void receive(Peer from, ByteView message) override;
   void disconnected(Peer /*peer*/) override {}
@@ -23,7 +26,8 @@ class Refounder final : public Actor {
 
  private:
   // It first looks without disturbing, since most runs need nothing more.
-  enum class Step : std::uint8_t { kLook, kLeave, kSeed, kDismiss, kDone };
+  // The second seed makes the new log the run's, so all who answer have stopped using the old one by then.
+  enum class Step : std::uint8_t { kLook, kLeave, kFirstSeed, kMark, kSeed, kDismiss, kDone };
   struct Awaited {
     Nanos heard = 0;
     Nanos ask_at = 0;
@@ -32,11 +36,14 @@ class Refounder final : public Actor {
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
   void ask_all(Step step);
   void decide();
-  void seed();
-  void dismiss();
+  void plan(bool left);
+  std::vector<NodeId> answering() const;
+  std::vector<NodeId> new_members() const;
+  void do_without(NodeId node, const std::string& reason);
 
   Host& host_;
   const Setup& setup_;
+  Recollection folder_;
   Intent intent_;
   Step step_ = Step::kLook;
   Message request_;
@@ -44,7 +51,10 @@ class Refounder final : public Actor {
   Nanos ping_at_ = 0;
   std::map<NodeId, Awaited> awaited_;
   std::vector<std::optional<msg::Holdings>> holdings_;
-  std::optional<Refounding> plan_;
+  Refounding plan_;
+  std::set<NodeId> unfit_;  // they failed at an order, and count as silent
+  std::string mishap_;      // the last such failure, until there is a new plan
+  bool any_busy_ = false;
   std::string failure_;
 };
 

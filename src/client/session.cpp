@@ -9,6 +9,7 @@
 #include "client/disk_host.h"
 #include "client/key_file.h"
 #include "client/present_cluster.h"
+#include "client/recollection.h"
 
 namespace myelin {
 namespace {
@@ -62,10 +63,10 @@ void Session::pick_host() {
   }
   const std::lock_guard lock(mutex_);
   client_ ? client_->move_to(*host) : void(client_.emplace(*host, folder_.setup()));
-  client_->cluster().expect_end(folder_.manifest().ordered_end());
+  client_->cluster().recall(recollection_of(folder_));
   if (stored) {
     const StoredRun& run = stored->run();
-    client_->cluster().turn_to_disks(run.progress(), run.placement(), run.members(), stored->entries_known());
+    client_->cluster().turn_to_disks(run.progress(), run.placement(), run.members(), stored->witnesses());
   }
   host_ = std::move(host);
 }

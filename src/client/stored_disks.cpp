@@ -14,14 +14,20 @@ StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nod
     disks.push_back(files_.emplace_back(open_files(folder.node_data(node))).get());
   }
   if (disks.empty()) throw RunError((folder.path() / run_file::kNodes).string() + " holds no node's data");
-  run_.emplace(folder.setup(), std::move(disks));
+  run_.emplace(folder.setup(), disks);
+  const std::vector<Witness> found = witnesses();
+  const auto may_lack_votes = [&](NodeId member) { return found[member].log < Witness::Log::kRestored; };
+  const auto has_more = [&](const Witness& log) { return log.readable > run_->progress().entries; };
+  if (std::ranges::any_of(run_->members(), may_lack_votes) && std::ranges::any_of(found, has_more))
+    run_.emplace(folder.setup(), disks, true);
 }
 
-std::vector<std::int64_t> StoredDisks::entries_known() const {
-  std::vector<std::int64_t> known;
-  known.reserve(disk_of_.size());
-  for (const auto& disk : disk_of_) known.push_back(disk ? run_->entries_known(*disk) : kCannotTell);
-  return known;
+std::vector<Witness> StoredDisks::witnesses() const {
+  std::vector<Witness> found;
+  found.reserve(disk_of_.size());
+  for (const auto& disk : disk_of_)
+    found.push_back(disk ? run_->witness(*disk) : Witness{Witness::Log::kNone});
+  return found;
 }
 
 }  // namespace myelin

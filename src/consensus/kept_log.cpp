@@ -1,6 +1,7 @@
 #include "consensus/kept_log.h"
 
 #include "base/errors.h"
+#include "consensus/log_copy.h"
 
 namespace myelin {
 namespace {
@@ -18,6 +19,7 @@ LogRecord as_copy(const consensus::LogState& state) {
 Bytes kept_file(const LogFile& log, const consensus::LogState& state) {
   LogRecord whole = as_copy(state);
   whole.marks.votes.clear();  // on two disks, one member's vote would pass for a commit
+  whole.marks.written_off.clear();
   return log.file_of(whole);
 }
 
@@ -33,7 +35,11 @@ std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Dige
 
 void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file) {
   const LogFile log(folder, salt);
-  MYELIN_WELL_FORMED(log.parse(file).state.has_value());
+  const auto kept = log.parse(file).state;
+  MYELIN_WELL_FORMED(kept.has_value());
+  // The next start of a member would write it over its own.
+  const auto own = log.load(files).state;
+  if (own && generation_of(own->epoch) != generation_of(kept->epoch)) copy_log_aside(files, folder);
   files.replace(log.kept_path(), file);
 }
 
@@ -43,6 +49,17 @@ void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std:
   if (!state || state->commit >= entries || state->end() < entries) return;
   state->commit = entries;
   files.replace(log.kept_path(), kept_file(log, *state));
+}
+
+void admit_log(Files& files, const std::string& folder, Digest salt, const consensus::Position& position,
+               std::vector<std::string> written_off) {
+  const LogFile log(folder, salt);
+  auto state = log.load(files).state;
+  if (!state || state->position() != position) return;
+  state->admit(consensus::Standing::kIntact);
+  state->written_off = std::move(written_off);
+  log.replace(files, {*state, state->suffix(-1)});
+  files.remove(log.kept_path());
 }
 
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {

@@ -16,6 +16,10 @@ void keep_log(Files& files, const std::string& folder, Digest salt, ByteView fil
 
 // For entries that the disk has, and that the caller knows to be committed.
 void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std::int64_t entries);
+// Makes the log the disk's own, if it is still at the position at which it was found to lack nothing. No
+// member may have it open.
+void admit_log(Files& files, const std::string& folder, Digest salt, const consensus::Position& position,
+               std::vector<std::string> written_off);
 // Leaves of a damaged log what is intact. No member may have it open. A read that fails changes nothing.
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
 // For a member that has just stored `state` whole. Otherwise every restart would find damage, and nobody

@@ -17,21 +17,15 @@ void remove_all_but(Files& files, const std::string& folder, const std::string& 
   }
 }
 
-// Under names that differ for different content, so that nothing is ever replaced there.
-void copy_aside(Files& files, const std::string& folder) {
-  for (const std::string& name : files.list(folder)) {
-    const Bytes file = files.read((folder + "/").append(name));
-    files.replace(fmt::format("{}-earlier/{:016x}-{}", folder, hash(file, 0), name), file);
-  }
-}
-
 }  // namespace
+
+std::uint32_t generation_of(const consensus::Epoch& epoch) { return epoch.number >> kEpochBits; }
 
 std::optional<LogCopy> read_log_copy(Files& files, const std::string& folder, Digest salt) {
   const std::optional<consensus::LogState> log = consensus::LogFile(folder, salt).load(files).state;
   if (!log || (log->standing == consensus::Standing::kBlank && log->end() == 0)) return std::nullopt;
   consensus::Suffix whole = log->suffix(-1);
-  return LogCopy{.generation = static_cast<std::uint32_t>(log->epoch.number >> kEpochBits),
+  return LogCopy{.generation = generation_of(log->epoch),
                  .members = log->epoch.members,
                  .position = log->position(),
                  .commit = log->commit,
@@ -48,15 +42,24 @@ void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log)
                                .ceiling = ballot,
                                .accepted = ballot,
                                .standing = consensus::Standing::kVoter,
-                               .commit = whole.end()};
+                               .commit = whole.end(),
+                               .predecessors = std::move(log.predecessors)};
   const consensus::LogFile file(folder, salt);
-  copy_aside(files, folder);
+  copy_log_aside(files, folder);
   file.replace(files, {marks, std::move(whole)});
   remove_all_but(files, folder, file.path());
 }
 
+// Under names that differ for different content, so that nothing is ever replaced there.
+void copy_log_aside(Files& files, const std::string& folder) {
+  for (const std::string& name : files.list(folder)) {
+    const Bytes file = files.read((folder + "/").append(name));
+    files.replace(fmt::format("{}-earlier/{:016x}-{}", folder, hash(file, 0), name), file);
+  }
+}
+
 void set_log_aside(Files& files, const std::string& folder) {
-  copy_aside(files, folder);
+  copy_log_aside(files, folder);
   remove_all_but(files, folder, {});
 }
 

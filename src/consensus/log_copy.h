@@ -14,14 +14,18 @@ struct LogCopy {
   LogIndex first = 0;  // the index of entries[0]
   Bytes snapshot;      // the state before it; empty at 0
   std::vector<Bytes> entries;
-  MYELIN_FIELDS(generation, members, position, commit, first, snapshot, entries)
+  std::vector<NodeId> predecessors;  // for seeding: the members of the generation before
+  MYELIN_FIELDS(generation, members, position, commit, first, snapshot, entries, predecessors)
 };
+
+std::uint32_t generation_of(const consensus::Epoch& epoch);
 
 // These throw DiskError. Nothing if the disk has no log.
 std::optional<LogCopy> read_log_copy(Files& files, const std::string& folder, Digest salt);
 // Makes this the disk's log, with every entry committed. The one that it had is set aside.
 void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log);
-// Moves its files to the folder `FOLDER-earlier`, where they stay until the run is deleted.
+// Into the folder `FOLDER-earlier`, where its files stay until the run is deleted.
+void copy_log_aside(Files& files, const std::string& folder);
 void set_log_aside(Files& files, const std::string& folder);
 
 }  // namespace myelin

@@ -30,6 +30,8 @@ void catch_up(LogState& own, LogState kept) {
     kept.standing = std::max(kept.standing, own.standing);
   }
   kept.ceiling = std::max(kept.ceiling, own.ceiling);
+  kept.torn = own.torn;
+  kept.restored = own.restored;
   own = std::move(kept);
 }
 
@@ -44,12 +46,14 @@ LogFile::LogFile(const std::string& folder, Digest salt)
 
 LoadedLog LogFile::load(Files& files, NodeId nodes) const {
   LoadedLog own = files.exists(path_) ? parse(files.read(path_), nodes) : LoadedLog{};
+  if (own.state && own.file != 0) own.state->restored |= own.file != files.identity(path_);
   if (!files.exists(kept_path_)) return own;
   LoadedLog kept = parse(files.read(kept_path_), nodes);
   kept.damaged |= own.damaged;
   kept.spoiled |= own.spoiled;
   if (!own.state) return kept;
   if (kept.state) catch_up(*own.state, std::move(*kept.state));
+  if (kept.damaged) own.state->standing = std::min(own.state->standing, Standing::kCopy);
   own.damaged = kept.damaged;
   own.spoiled = kept.spoiled;
   return own;
@@ -60,10 +64,13 @@ LoadedLog LogFile::parse(ByteView file, NodeId nodes) const {
   if (scanned.records.empty()) return {.damaged = true};
 
   LogState state;
+  Digest identity = 0;
   try {
     for (const ByteView bytes : scanned.records) {
       MYELIN_WELL_FORMED(bytes.size() >= marker_.size());
-      replay(decode<LogRecord>(bytes.subspan(marker_.size())), nodes, state);
+      auto record = decode<LogRecord>(bytes.subspan(marker_.size()));
+      if (record.file != 0) identity = record.file;
+      replay(std::move(record), nodes, state);
     }
   } catch (const DecodeError&) {
     return {.damaged = true};
@@ -75,9 +82,10 @@ LoadedLog LogFile::parse(ByteView file, NodeId nodes) const {
   const ByteView last = scanned.records.back();
   const ByteView rest(last.data() + last.size(), file.data() + file.size());
   const ByteView beyond = rest.subspan(std::min(rest.size(), spoiled_opening.size()));
-  return {.state = std::move(state),
-          .damaged = !std::ranges::search(beyond, marker_).empty(),
-          .spoiled = !scanned.whole && !scanned.torn};
+  const bool damaged = !std::ranges::search(beyond, marker_).empty();
+  if (damaged) state.standing = std::min(state.standing, Standing::kCopy);
+  state.torn |= !scanned.whole;
+  return {std::move(state), damaged, !scanned.whole && !scanned.torn, identity};
 }
 
 Bytes LogFile::file_of(const LogRecord& whole) const {
@@ -86,7 +94,12 @@ Bytes LogFile::file_of(const LogRecord& whole) const {
   return file;
 }
 
-void LogFile::replace(Files& files, const LogRecord& whole) const { files.replace(path_, file_of(whole)); }
+void LogFile::replace(Files& files, const LogRecord& whole) const {
+  files.replace(path_, file_of(whole));
+  if (const Digest identity = files.identity(path_); identity != 0)
+    extend(files,
+           {whole.marks, {.from = whole.suffix.end(), .successors = whole.suffix.successors}, identity});
+}
 
 void LogFile::extend(Files& files, const LogRecord& change) const {
   Bytes tail;

@@ -10,13 +10,15 @@ namespace myelin::consensus {
 struct LogRecord {
   Marks marks;
   Suffix suffix;
-  MYELIN_FIELDS(marks, suffix)
+  Digest file = 0;  // in the second record: which file this is, so that a copy shows
+  MYELIN_FIELDS(marks, suffix, file)
 };
 
 struct LoadedLog {
   std::optional<LogState> state;  // up to the first damage
   bool damaged = false;           // more is unreadable than a crash explains
   bool spoiled = false;           // more than a write that was cut short explains
+  Digest file = 0;
 };
 
 // All calls block, and throw DiskError.

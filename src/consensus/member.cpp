@@ -38,8 +38,8 @@ Member::Member(Host& host, LogUser& user, LogOptions options)
 void Member::start(LoadedLog loaded) {
   if (loaded.damaged) spdlog::warn("input log: the file of node {} is damaged", options_.self);
   if (loaded.state) log_ = std::move(*loaded.state);
-  log_.standing = std::min(log_.standing, loaded.damaged ? Standing::kCopy : Standing::kIntact);
-  if (options_.founding && is_member()) log_.standing = Standing::kVoter;
+  log_.standing = std::min(log_.standing, Standing::kIntact);
+  if (options_.founding && is_member()) log_.admit(Standing::kVoter);
   promised_ = log_.ceiling;
   highest_round_ = promised_.round;
   started_ = true;
@@ -152,8 +152,7 @@ void Member::enter(Epoch epoch) {
   const bool stays =
       is_member() && contains(old.members, options_.self) && log_.epoch.number == old.number + 1;
   if (!stays) log_.standing = std::min(log_.standing, Standing::kIntact);
-  // What it lost belongs to an earlier time as a member.
-  if (is_newcomer() && log_.standing == Standing::kCopy) log_.standing = Standing::kIntact;
+  log_.written_off.clear();
   spdlog::info("input log: node {} learns that the members are now {}", options_.self,
                fmt::join(members(), ", "));
   raise_ceiling(highest_round_);
@@ -238,11 +237,8 @@ void Member::set_patience(Nanos silence) {
 
 void Member::vouch() {
   vouched_until_ = host_.now() + kVouchLasts;
-  // A new member has no vote to forget.
-  const bool intact =
-      log_.standing == Standing::kIntact || (log_.standing == Standing::kBlank && is_newcomer());
-  if (!intact || !is_member()) return;
-  log_.standing = Standing::kVoter;
+  if (log_.standing != Standing::kIntact || !is_member()) return;
+  log_.admit(Standing::kVoter);
   disk_.touch();
   campaign_.reset();
   attempts_ = 0;

@@ -23,7 +23,7 @@ class Member final : public ReplicatedLog {
   const std::vector<NodeId>& members() const override { return log_.epoch.members; }
   NodeId leader() const override { return leader_; }
   bool voting() const override;
-  bool intact() const override { return started_ && log_.standing >= Standing::kIntact; }
+  const LogState* state() const override { return started_ ? &log_ : nullptr; }
   std::string disk_error() const override { return disk_.error(); }
 
   void compact(LogIndex next, Bytes snapshot) override;

@@ -10,6 +10,10 @@ namespace myelin {
 
 using LogIndex = std::int64_t;  // from 0
 
+namespace consensus {
+class LogState;
+}
+
 // What the log drives, and how it reaches the other members. None of these may call back into the log.
 class LogUser {
  public:
@@ -56,7 +60,7 @@ class ReplicatedLog {
   virtual const std::vector<NodeId>& members() const = 0;  // as far as this node knows
   virtual NodeId leader() const = 0;                       // a guess, or kNoNode
   virtual bool voting() const = 0;
-  virtual bool intact() const = 0;  // it has a log, and knows of no loss from it
+  virtual const consensus::LogState* state() const = 0;  // null until the disk has been read
   // While it is not empty, the member does not vote, and keeps trying to start a fresh file.
   virtual std::string disk_error() const = 0;
   bool disk_failed() const { return !disk_error().empty(); }
@@ -71,12 +75,12 @@ class ReplicatedLog {
   virtual bool owes_commit_mark() const = 0;
   // How long a leader may be silent before another takes over. Heartbeats follow from it.
   virtual void set_patience(Nanos silence) = 0;
-  // For a cold start without one member: the operator vouches that this disk, if not empty, is not old.
+  // For a cold start without one member: a command has found that this log, if intact, lacks nothing.
   virtual void vouch() = 0;
 };
 
-// For a founder's disk, before anything else of the run is on it: a member that then restarts has an empty
-// log, and not a lost one. Throws DiskError.
+// For the disk of a new run's node, before anything else of the run is on it: as a member it then has an
+// empty log, and not a lost one. Throws DiskError.
 void found_log(Files& files, const std::string& folder, Digest salt, const std::vector<NodeId>& founders);
 
 // What members' disks show to be committed, for reading a run while its nodes are down.
@@ -85,7 +89,8 @@ struct StoredLog {
   Bytes snapshot;      // the state before it; empty at 0
   std::vector<Bytes> entries;
   std::vector<NodeId> members;
-  std::vector<std::size_t> intact;    // the disks that have a log, and show no loss from it
+  // By disk: a blank one if it has none, and null if it cannot be read.
+  std::vector<std::shared_ptr<const consensus::LogState>> logs;
   std::vector<std::string> problems;  // damage, and disagreement between members
 
   // Members compact at different times, so a disk may still have entries before `first`.
@@ -97,7 +102,9 @@ struct StoredLog {
 };
 
 // Holds every entry that any member applied, given the disks of all members. While they run, the last entries
-// may be written on two disks but not yet synced.
-StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt);
+// may be written on two disks but not yet synced. Without a member's log, entries past the commit mark may
+// have had its vote: `to_the_end` takes them too, as the next leader will.
+StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt,
+                          bool to_the_end = false);
 
 }  // namespace myelin

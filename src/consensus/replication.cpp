@@ -47,11 +47,10 @@ void Member::handle(NodeId from, Append& append) {
 
 // The log is now that of the promised ballot's leader.
 void Member::accept_log(bool admitted) {
-  Standing earned = log_.standing == Standing::kBlank && is_newcomer() ? Standing::kIntact : Standing::kCopy;
   // In an epoch that may be over, admission says nothing about promises in the next: it lasts one ballot.
-  if (admitted && !log_.stopped()) earned = Standing::kVoter;
+  const Standing earned = admitted && !log_.stopped() ? Standing::kVoter : Standing::kCopy;
   if (earned > log_.standing) {
-    log_.standing = earned;
+    log_.admit(earned);
     disk_.touch();
     if (earned == Standing::kVoter) spdlog::info("input log: node {} has caught up and votes", options_.self);
   }

@@ -12,19 +12,21 @@ using consensus::LogState;
 struct Copy {
   std::size_t disk = 0;
   LogState log;
-  bool damaged = false;
 };
 
-std::vector<Copy> load_copies(std::span<Files* const> disks, const LogFile& file,
-                              std::vector<std::string>& problems) {
+std::vector<Copy> load_copies(std::span<Files* const> disks, const LogFile& file, StoredLog& stored) {
   std::vector<Copy> copies;
+  stored.logs.resize(disks.size());
   for (std::size_t disk = 0; disk < disks.size(); ++disk) {
     try {
       auto loaded = file.load(*disks[disk]);
-      if (loaded.damaged) problems.push_back(fmt::format("{} on disk {} is damaged", file.path(), disk));
-      if (loaded.state) copies.push_back({disk, std::move(*loaded.state), loaded.damaged});
+      if (loaded.damaged)
+        stored.problems.push_back(fmt::format("{} on disk {} is damaged", file.path(), disk));
+      stored.logs[disk] = std::make_shared<const LogState>(loaded.state.value_or(LogState()));
+      if (loaded.state) copies.push_back({disk, std::move(*loaded.state)});
     } catch (const DiskError& error) {
-      problems.push_back(fmt::format("{} on disk {} cannot be read: {}", file.path(), disk, error.what()));
+      stored.problems.push_back(
+          fmt::format("{} on disk {} cannot be read: {}", file.path(), disk, error.what()));
     }
   }
   return copies;
@@ -62,10 +64,11 @@ void found_log(Files& files, const std::string& folder, Digest salt, const std::
       .replace(files, {{.epoch = {.members = founders}, .standing = consensus::Standing::kVoter}});
 }
 
-StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt) {
+StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt,
+                          bool to_the_end) {
   StoredLog stored;
   stored.earlier.resize(disks.size());
-  const std::vector<Copy> copies = load_copies(disks, LogFile(folder, salt), stored.problems);
+  const std::vector<Copy> copies = load_copies(disks, LogFile(folder, salt), stored);
   if (copies.empty()) return stored;
   const auto greatest = [&](auto key) -> const Copy& {
     return *std::ranges::max_element(copies, {}, [&](const Copy& copy) { return key(copy.log); });
@@ -74,10 +77,8 @@ StoredLog read_stored_log(std::span<Files* const> disks, const std::string& fold
   const Copy& compacted = greatest([](const LogState& log) { return log.snapshot_next(); });
   stored.members = greatest([](const LogState& log) { return log.epoch.number; }).log.epoch.members;
 
-  LogIndex commit = 0;
+  LogIndex commit = to_the_end ? newest.log.end() : 0;
   for (const Copy& copy : copies) {
-    if (!copy.damaged && copy.log.standing >= consensus::Standing::kIntact)
-      stored.intact.push_back(copy.disk);
     commit = std::max(commit, copy.log.commit);
     for (const Copy& other : copies) {
       if (other.disk < copy.disk) commit = std::max(commit, committed_by_votes(copy.log, other.log));

@@ -213,7 +213,8 @@ bool Coordinator::ready_to_start() const {
 
 Entry Coordinator::next_saved_mark() {
   const Progress& progress = ledger_.progress();
-  if (progress.over() || stopping()) return {};
+  // A halted run waits to hear where it is to end.
+  if (progress.over() || stopping() || !context_.has_clock()) return {};
   Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr) add_usage(*save);

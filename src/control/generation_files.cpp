@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "consensus/log_copy.h"
+#include "control/stored_run.h"
 #include "store/layout.h"
 #include "store/module_files.h"
 #include "store/run_on_disk.h"
@@ -12,11 +13,7 @@ namespace myelin {
 namespace {
 
 std::optional<LogCopy> log_of(Files& files, RunId run) {
-  try {
-    return read_log_copy(files, layout::input_log(run), run);
-  } catch (const DiskError&) {
-    return std::nullopt;  // nor can a member vote with it
-  }
+  return read_log_copy(files, layout::input_log(run), run);
 }
 
 void check_not_superseded(std::uint32_t stored, std::uint32_t wanted) {
@@ -36,7 +33,20 @@ void store_roster(Files& files, RunId run, const msg::Roster& roster) {
 
 }  // namespace
 
-msg::Holdings read_holdings(Files& files, RunId run) {
+Witness read_witness(Files& files, RunId run, const std::shared_ptr<const Setup>& spare) {
+  try {
+    auto own = read_setup(files, run);
+    const auto setup = own ? std::make_shared<const Setup>(std::move(*own)) : spare;
+    if (setup) return StoredRun(setup, {&files}).witness(0);
+    // A log is not lost while it only waits for its setup to be repaired.
+    return {files.list(layout::input_log(run)).empty() ? Witness::Log::kNone : Witness::Log::kSilent};
+  } catch (const RunError& error) {
+    spdlog::warn("{}", error.what());
+    return {};
+  }
+}
+
+msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const Setup>& spare) {
   msg::Holdings holdings;
   const RunOnDisk disk = read_run_on_disk(files, run);
   for (const std::string& problem : disk.problems) spdlog::warn("{}", problem);
@@ -49,22 +59,25 @@ msg::Holdings read_holdings(Files& files, RunId run) {
     const Tick base = whole == tail.checkpoints().end() ? kMaxTick : std::max((*whole)->tick, tail.base());
     holdings.states.push_back({module, base, tail.reach()});
   }
+  holdings.witness = read_witness(files, run, spare);
+  if (!holdings.witness.has_log()) return holdings;
   try {
     if (const auto log = log_of(files, run)) holdings.log = encode(*log);
   } catch (const RunError& error) {
     spdlog::warn("{}", error.what());
   }
+  if (holdings.log.empty()) holdings.witness = {};
   return holdings;
 }
 
 // The roster comes first, since the log's entries may name its new nodes.
-void seed_member(Files& files, RunId run, const msg::Refound& order) {
+void obey_founding(Files& files, RunId run, const msg::Refound& order) {
   if (const auto log = log_of(files, run)) {
     check_not_superseded(log->generation, order.roster.generation);
     if (log->generation == order.roster.generation) return;
   }
   store_roster(files, run, order.roster);
-  seed_log(files, layout::input_log(run), run, decode<LogCopy>(order.log));
+  if (!order.log.empty()) seed_log(files, layout::input_log(run), run, decode<LogCopy>(order.log));
 }
 
 void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
@@ -75,8 +88,12 @@ void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
 }
 
 bool has_other_generation(Files& files, const Setup& setup) {
-  const auto log = log_of(files, setup.id);
-  return log && log->generation != setup.generation;
+  try {
+    const auto log = log_of(files, setup.id);
+    return log && log->generation != setup.generation;
+  } catch (const DiskError&) {
+    return true;
+  }
 }
 
 void dismiss(Files& files, RunId run, const msg::Dismiss& order) {

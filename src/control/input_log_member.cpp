@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/testimony.h"
 #include "platform/discard.h"
 #include "store/layout.h"
 
@@ -96,7 +97,7 @@ void InputLogMember::receive(NodeId from, msg::ClockProbe probe) {
 }
 
 void InputLogMember::receive(const msg::Resume& resume) {
-  if (resume.vouch) log_->vouch();
+  if (resume.vouch && resume.not_for != context_.self) log_->vouch();
   if (seat_) seat_->coordinator.receive(resume);
 }
 
@@ -106,8 +107,11 @@ void InputLogMember::receive(const msg::Stop& stop) {
 
 void InputLogMember::follow_membership() {
   const std::vector<NodeId>& members = log_->members();
-  if (std::ranges::find(members, context_.self) == members.end()) return seat_.reset();
-  context_.suggest_members(members, log_->leadership() != 0);
+  const bool is_member = std::ranges::count(members, context_.self) > 0;
+  // A former member's log tells who replaced it, unless a leader has told it of later entries.
+  if (is_member || ledger_.progress().entries == context_.progress.entries)
+    context_.suggest_members(members, log_->leadership() != 0);
+  if (!is_member) return seat_.reset();
   if (!seat_) seat_.emplace(context_, ledger_, *log_);
 }
 
@@ -159,8 +163,12 @@ void InputLogMember::poll() {
 }
 
 void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& status) const {
+  if (const consensus::LogState* log = log_->state()) {
+    // A leader will commit what is past the mark in a moment, and entries may be large.
+    const Progress* committed = context_.led() ? nullptr : &ledger_.progress();
+    status.witness = testify(*context_.run, *log, committed, status.progress);
+  }
   if (!seat_) return;
-  if (log_->intact()) status.entries_known = std::max(status.entries_known, status.progress.entries);
   if (log_->leader() != kNoNode) status.leader = log_->leader();
   seat_->coordinator.describe(request, status);
 }

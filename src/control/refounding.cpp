@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <numeric>
-
 #include "base/codec.h"
 #include "consensus/log_copy.h"
 #include "control/ledger.h"
@@ -21,50 +19,75 @@ using AllHoldings = std::vector<std::optional<msg::Holdings>>;
 
 class Planner {
  public:
-  Planner(const Setup& setup, const AllHoldings& holdings)
-      : present_(setup), holdings_(holdings), run_(setup) {
+  Planner(const Setup& setup, const AllHoldings& holdings, const Recollection& folder)
+      : present_(setup), holdings_(holdings), folder_(folder), run_(setup) {
+    static const Witness silence;
     rosters_.push_back({setup.generation, setup.roster()});
     for (NodeId node = 0; node < holdings.size(); ++node) {
-      silent_ += holdings[node] || setup.nodes[node].retired ? 0 : 1;
-      if (!holdings[node]) continue;
-      if (!holdings[node]->roster.nodes.empty()) rosters_.push_back(holdings[node]->roster);
-      if (!holdings[node]->log.empty()) logs_.push_back(decode<LogCopy>(holdings[node]->log));
-      const std::optional<Progress>& known = holdings[node]->known;
-      if (known && (!known_ || known->entries > known_->entries)) known_ = known;
+      if (!setup.nodes[node].retired)
+        testimony_.push_back({setup.nodes[node].name, holdings[node] ? &holdings[node]->witness : &silence});
     }
-    for (const msg::Roster& roster : rosters_) newest_ = std::max(newest_, roster.generation);
-    for (const LogCopy& log : logs_) newest_ = std::max(newest_, log.generation);
+    finding_ = weigh(testimony_, folder);
+    for (const auto& found : holdings) {
+      if (!found) continue;
+      if (!found->roster.nodes.empty()) rosters_.push_back(found->roster);
+      if (&found->witness == finding_.newest.witness) best_ = decode<LogCopy>(found->log);
+      if (found->known && found->roster.generation >= finding_.generation &&
+          (!known_ || found->known->entries > known_->entries))
+        known_ = found->known;
+      newest_ = std::max({newest_, found->roster.generation, found->witness.generation});
+    }
+    // Every node begins with an empty log.
+    if (best_ && best_->position.end == 0 && known_ && known_->entries > 0) best_.reset();
   }
 
   Refounding plan(Intent intent, std::uint64_t random) {
-    const LogCopy* best = best_log();
-    Refounding plan{.roster = roster_of(best == nullptr ? newest_ : best->generation)};
+    Refounding plan{.roster = roster_of(finding_.generation), .doubt = finding_.doubt};
     seat(plan.roster);
-    const Tick first = run_.options.first_tick;
-    plan.known_saved = known_ ? known_->saved : first;
-    plan.end = end_as_it_is(best, plan.roster);
-    if (best == nullptr) return plan;
+    if (!plan.doubt.empty()) plan.needed.assign(finding_.needed.begin(), finding_.needed.end());
+    plan.known_saved = known_ ? known_->saved : run_.options.first_tick;
+    if (folder_.generation >= finding_.generation)
+      plan.known_saved = std::max(plan.known_saved, folder_.saved);
+    plan.end = end_as_it_is(plan.roster);
+    const bool resumes = intent != Intent::kStop;
+    if (!best_) {
+      // Their data folders may be the wrong ones, and a stop must not call that a run of no ticks.
+      if ((resumes || rosters_.size() == 1) && plan.needed.empty())
+        plan.obstacle =
+            "no node has the input log: either the run ended before it began, or their data is lost";
+      return plan;
+    }
 
-    LogCopy log = *best;
+    LogCopy log = *best_;
     Ledger ledger = replay(log, log.position.end);
     const Tick saved = ledger.progress().saved;
     plan.over =
         replay(log, log.commit).progress().over() && ledger.progress().over() && plan.known_saved <= saved;
-    log.members = choose_members(run_, seats_, best->members);
+    if (!plan.needed.empty()) return plan;
+    log.predecessors = members_in(plan.roster);
+    log.members = choose_members(run_, seats_, log.predecessors);
     const std::string crowding = crowding_in(plan.roster);
-    if (intent == Intent::kResume && log.members.size() < kMembers && !crowding.empty())
-      plan.obstacle = crowding + ", which leaves fewer than three machines that answer";
-    // A stop needs no leader afterwards, so two copies of the log will do.
-    const auto answering =
-        std::ranges::count_if(log.members, [&](NodeId node) { return !seats_[node].silent(); });
-    if (log.members.size() < kMembers || answering < (intent == Intent::kStop ? 2 : 3) ||
-        may_be_outdated(*best, ledger.progress()))
-      return plan;
     const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
-    if (intent == Intent::kResume) {
-      if (place.moves.empty() && crowding.empty() && fits_the_cluster(*best, plan.roster)) return plan;
-      plan.obstacle = obstacle(*best, ledger);
+    const auto answers = [&](NodeId node) { return seats_[node].holdings != nullptr; };
+    const auto answering = std::ranges::count_if(log.members, answers);
+    if (resumes) {
+      const bool crowded = log.members.size() < kMembers && !crowding.empty();
+      // With fewer than three machines, new seats would gain nothing.
+      const bool fits =
+          answering < 3 || (place.moves.empty() && crowding.empty() && fits_the_cluster(log, plan.roster));
+      if (intent == Intent::kResume && !crowded && fits &&
+          can_go_on(testimony_, finding_, present_.generation))
+        return plan;
+      plan.obstacle = crowded ? crowding + ", which leaves fewer than three machines that answer"
+                              : obstacle(plan, ledger, intent);
+      if (plan.obstacle.empty() && answering < 2)
+        plan.obstacle = "the input log needs two machines that answer";
       if (!plan.obstacle.empty()) return plan;
+    }
+    if (answering < 2) return plan;
+    // An ended run needs no leader, so its third seat may be on any machine.
+    for (NodeId node = 0; log.members.size() < kMembers; ++node) {
+      if (std::ranges::count(log.members, node) == 0) log.members.push_back(node);
     }
     const auto append = [&](const Entry& entry) {
       ledger.apply(entry);
@@ -130,68 +153,32 @@ class Planner {
     return ledger;
   }
 
-  // An attempt that died halfway leaves a later generation, which the earlier one may since have overtaken.
-  const LogCopy* best_log() {
-    std::map<std::uint32_t, const LogCopy*> by_generation;
-    for (const LogCopy& log : logs_) {
-      const LogCopy*& best = by_generation[log.generation];
-      if (best == nullptr || log.position > best->position) best = &log;
-    }
-    const LogCopy* best = nullptr;
-    std::pair<Tick, Tick> furthest;
-    for (const auto& [generation, log] : by_generation) {
-      run_.nodes = roster_of(generation).nodes;
-      const Progress progress = replay(*log, log->position.end).progress();
-      const std::pair reached(progress.saved, std::reduce(progress.sealed.begin(), progress.sealed.end()));
-      // A founding that was cut short can leave a log without its list of nodes. It then adds nothing.
-      const bool has_roster = roster_of(generation).generation == generation;
-      if (reached < furthest || (reached == furthest && best != nullptr && !has_roster)) continue;
-      furthest = reached;
-      best = log;
-    }
-    return best;
-  }
-
-  std::size_t members_with(const LogCopy& log) const {
-    return std::ranges::count_if(log.members, [&](NodeId node) {
-      MYELIN_WELL_FORMED(node < seats_.size());
-      return seats_[node].holdings != nullptr && !seats_[node].holdings->log.empty();
-    });
-  }
-
-  // Whether a silent node may have committed entries that this log lacks.
-  bool may_be_outdated(const LogCopy& log, const Progress& progress) const {
-    if (silent_ == 0) return false;
-    if (known_ && known_->saved > progress.saved) return true;
-    if (members_with(log) >= 2) return false;
-    const bool member_silent =
-        std::ranges::any_of(log.members, [&](NodeId node) { return seats_[node].silent(); });
-    return silent_ > 1 || (member_silent && !progress.over());
+  std::vector<NodeId> members_in(const msg::Roster& roster) const {
+    std::vector<NodeId> members;
+    for (const std::string& name : finding_.members)
+      members.push_back(std::ranges::find(roster.nodes, name, &NodeSpec::name) - roster.nodes.begin());
+    check_members(members, roster.nodes.size());
+    return members;
   }
 
   bool fits_the_cluster(const LogCopy& log, const msg::Roster& roster) const {
-    const bool any_retired =
-        std::ranges::any_of(log.members, [&](NodeId node) { return seats_[node].retired; });
-    return log.generation == newest_ && roster.nodes.size() == run_.nodes.size() && members_with(log) >= 2 &&
-           !any_retired && !half_founded(log);
+    const auto retired = [&](NodeId node) { return seats_[node].retired; };
+    // A member that missed the founding may lack the log, and no leader has been there to give it.
+    const bool unled = log.generation != 0 && !finding_.newest.witness->had_a_leader();
+    return roster.nodes.size() == run_.nodes.size() && std::ranges::none_of(log.predecessors, retired) &&
+           !unled;
   }
 
-  // Its first ballot has not begun, so no member has more of it.
-  static bool half_founded(const LogCopy& log) {
-    return log.generation != 0 && log.position.ballot.round == 0;
-  }
-
-  // Only a stop may give up what the lost disks might have had.
-  std::string obstacle(const LogCopy& log, const Ledger& ledger) const {
+  // Only a stop, or the operator's word, may give up what the lost disks might have had.
+  std::string obstacle(const Refounding& plan, const Ledger& ledger, Intent intent) const {
     const Tick saved = ledger.progress().saved;
-    if (known_ && known_->saved > saved) {
+    if (plan.known_saved > saved) {
       return fmt::format("the input log of ticks {} to {} is lost; `myelin stop` ends the run before them",
-                         saved, known_->saved - 1);
+                         saved, plan.known_saved - 1);
     }
-    if (!ledger.progress().over() && members_with(log) < 2 && !half_founded(log)) {
+    if (!plan.doubt.empty() && intent == Intent::kResume && !plan.over) {
       return "the input log needs two of its three members to have it on disk, and their data is lost; "
-             "`myelin stop` "
-             "ends the run with what is left";
+             "`myelin stop` ends the run with what is left";
     }
     for (ModuleId module = 0; module < run_.model.part_count() && saved > run_.options.first_tick; ++module) {
       const auto& holders = ledger.placement().holders[module];
@@ -204,12 +191,11 @@ class Planner {
     return {};
   }
 
-  msg::Dismiss end_as_it_is(const LogCopy* log, const msg::Roster& roster) const {
+  msg::Dismiss end_as_it_is(const msg::Roster& roster) const {
     msg::Dismiss end{known_.value_or(initial_progress(run_)), initial_placement(run_), run_.plan.members};
-    if (log != nullptr) {
-      check_members(log->members, roster.nodes.size());
-      const Ledger ledger = replay(*log, log->commit);
-      end = {ledger.progress(), ledger.placement(), log->members};
+    if (best_) {
+      const Ledger ledger = replay(*best_, best_->commit);
+      end = {ledger.progress(), ledger.placement(), members_in(roster)};
       for (ModuleId module = end.progress.last_digests.size(); module < run_.model.part_count(); ++module)
         end.progress.last_digests.push_back(ledger.digests_for(module, kNoNode).newest);
       // Those entries are on the silent members, who may come back.
@@ -223,20 +209,38 @@ class Planner {
 
   const Setup& present_;
   const AllHoldings& holdings_;
+  const Recollection& folder_;
   Setup run_;
   std::vector<Seat> seats_;  // by node of `run_`
   std::vector<msg::Roster> rosters_;
-  std::vector<LogCopy> logs_;
+  std::vector<Testimony> testimony_;
+  Finding finding_;
+  std::optional<LogCopy> best_;
   std::optional<Progress> known_;
-  std::uint32_t newest_ = 0;  // generation
-  std::size_t silent_ = 0;
+  std::uint32_t newest_ = present_.generation;
 };
 
 }  // namespace
 
-Refounding plan_refounding(const Setup& setup, const AllHoldings& holdings, Intent intent,
-                           std::uint64_t random) {
-  return Planner(setup, holdings).plan(intent, random);
+bool can_go_on(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation) {
+  std::size_t answering = 0;
+  std::size_t with_log = 0;
+  std::size_t voters = 0;
+  for (const auto& [name, witness] : nodes) {
+    generation = std::max({generation, witness->generation, witness->founded});
+    if (witness->silent() || std::ranges::count(finding.members, name) == 0) continue;
+    ++answering;
+    if (!witness->has_log() || witness->generation != finding.generation) continue;
+    ++with_log;
+    voters += std::ranges::count(finding.voters, name);
+  }
+  return finding.doubt.empty() && generation == finding.generation &&
+         (voters >= 2 || (answering == kMembers && with_log >= 2));
+}
+
+Refounding plan_refounding(const Setup& setup, const AllHoldings& holdings, const Recollection& folder,
+                           Intent intent, std::uint64_t random) {
+  return Planner(setup, holdings, folder).plan(intent, random);
 }
 
 }  // namespace myelin

@@ -2,11 +2,16 @@
 // with the cluster's added nodes, and with each module placed where its state now lies.
 #pragma once
 
+#include "control/quorum.h"
 #include "protocol/refounding_messages.h"
 
 namespace myelin {
 
-enum class Intent : std::uint8_t { kResume, kStop };
+enum class Intent : std::uint8_t {
+  kResume,
+  kResumeWithWhatIsLeft,  // the operator has given a node up, and with it what only that one has
+  kStop,
+};
 
 struct Refounding {
   msg::Roster roster;                 // that the nodes have, which is the order's only once it is carried out
@@ -17,11 +22,17 @@ struct Refounding {
   bool over = false;     // the log says so already, and no node knows of more
   Tick known_saved = 0;  // the furthest that any node has seen
   std::string obstacle;  // to a resume
+  // The silent nodes without which the log is not known to be the run's, and why.
+  std::vector<std::string> needed;
+  std::string doubt;
 };
+
+// Whether the members can elect a leader with the logs that they have. `generation` is the folder's.
+bool can_go_on(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation);
 
 // `holdings` are by node of `setup`, which has the cluster's outsiders too, and are empty for silent ones.
 // `random` tells this attempt from any other. Throws DecodeError.
 Refounding plan_refounding(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings,
-                           Intent intent, std::uint64_t random);
+                           const Recollection& folder, Intent intent, std::uint64_t random);
 
 }  // namespace myelin

@@ -38,9 +38,10 @@ std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> sea
                                    const std::vector<NodeId>& old) {
   std::vector<NodeId> nodes = answering(seats);
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-    return std::pair(std::ranges::count(old, node) == 0, seats[node].holdings->log.empty());
+    return std::pair(std::ranges::count(old, node) == 0, seats[node].holdings->witness.end() == 0);
   });
   std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].silent(); });
+  std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].retired; });
   return first_apart(setup, nodes, kMembers);
 }
 

@@ -6,6 +6,7 @@
 #include "consensus/replicated_log.h"
 #include "control/generation_files.h"
 #include "control/ledger.h"
+#include "control/testimony.h"
 #include "protocol/checks.h"
 #include "store/chunks.h"
 #include "store/layout.h"
@@ -30,12 +31,15 @@ std::optional<Outcome> outcome_if_readable(Files& files, RunId run) {
   }
 }
 
+// A run that was ended without its members has no entry that says so.
+auto age(const Progress& progress) { return std::pair(progress.entries, progress.over()); }
+
 }  // namespace
 
 struct StoredRun::State {
   struct Disk {
     Files* files = nullptr;
-    std::int64_t entries_known = kCannotTell;
+    Witness witness;
     std::array<std::once_flag, 2> recovered;  // by extent
     std::array<RecoveredLog, 2> logs;
   };
@@ -86,10 +90,10 @@ struct StoredRun::State {
   std::vector<std::vector<SavedDigest>> digests;  // by module
 };
 
-StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks)
+StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks, bool to_the_end)
     : state_(std::make_unique<State>(std::move(setup), std::vector<State::Disk>(disks.size()))) {
   const Setup& run = *state_->setup;
-  StoredLog& log = state_->input_log = read_stored_log(disks, layout::input_log(run.id), run.id);
+  StoredLog& log = state_->input_log = read_stored_log(disks, layout::input_log(run.id), run.id, to_the_end);
   Ledger ledger(run);
   if (log.first > 0) ledger.restore(log.snapshot);
   auto& digests = state_->digests;
@@ -110,20 +114,17 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
   for (std::size_t index = 0; index < disks.size(); ++index) {
     state_->disks[index].files = disks[index];
     auto outcome = outcome_if_readable(*disks[index], run.id);
+    if (const auto own = std::move(log.logs[index])) {
+      Progress known = own->end() > 0 ? ledger.progress() : initial_progress(run);
+      if (outcome && age(outcome->progress) > age(known)) known = outcome->progress;
+      state_->disks[index].witness = testify(run, *own, &ledger.progress(), known);
+    }
     if (!outcome) continue;
-    // Nodes have stored an empty one on leaving a run of which they had heard nothing.
-    if (outcome->progress.entries > 0) state_->disks[index].entries_known = outcome->progress.entries;
     for (const auto& [module, confirmed] : outcome->confirmed) {
       MYELIN_WELL_FORMED(module < digests.size());
       digests[module].push_back(confirmed);
     }
-    // A run that was ended without its members has no entry that says so.
-    const auto age = [](const Progress& progress) { return std::pair(progress.entries, progress.over()); };
     if (age(outcome->progress) > age(progress())) state_->outcome = std::move(*outcome);
-  }
-  for (const std::size_t disk : log.intact) {
-    std::int64_t& known = state_->disks[disk].entries_known;
-    known = std::max(known, ledger.progress().entries);
   }
   check_progress(run, progress());
   check_placement(run, placement());
@@ -137,7 +138,8 @@ StoredRun::~StoredRun() = default;
 const Progress& StoredRun::progress() const { return state_->outcome.progress; }
 const Placement& StoredRun::placement() const { return state_->outcome.placement; }
 const std::vector<NodeId>& StoredRun::members() const { return state_->outcome.members; }
-std::int64_t StoredRun::entries_known(std::size_t disk) const { return state_->disks.at(disk).entries_known; }
+const Setup& StoredRun::setup() const { return *state_->setup; }
+const Witness& StoredRun::witness(std::size_t disk) const { return state_->disks.at(disk).witness; }
 const std::vector<SavedDigest>& StoredRun::digests(ModuleId module) const {
   return state_->digests.at(module);
 }

@@ -10,15 +10,16 @@ namespace myelin {
 
 class StoredRun {
  public:
-  // `disks` are any of the run's nodes' folders, and must outlive this. Throws RunError.
-  StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks);
+  // `disks` are any of the run's nodes' folders, and must outlive this. `to_the_end` is as for
+  // read_stored_log. Throws RunError.
+  StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks, bool to_the_end = false);
   ~StoredRun();
 
   const Progress& progress() const;
   const Placement& placement() const;
   const std::vector<NodeId>& members() const;
-  // As in msg::Status.
-  std::int64_t entries_known(std::size_t disk) const;
+  const Setup& setup() const;
+  const Witness& witness(std::size_t disk) const;
   // Those that the disks know to be saved, in no order.
   const std::vector<SavedDigest>& digests(ModuleId module) const;
 

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "client/chunk_reader.h"
 #include "client/connection.h"
+#include "client/stored_disks.h"
 #include "fork/snapshot_search.h"
 #include "launch/interrupts.h"
 #include "launch/partial_folder.h"
@@ -41,12 +42,18 @@ std::vector<Extent> extents(const Setup& setup, const Outcome& outcome) {
   return all;
 }
 
-Outcome outcome_of(const RunFolder& run) {
+// `setup` gets the nodes that the outcome counts by, of which the run's folder may not know.
+Outcome outcome_of(const RunFolder& run, Setup& setup) {
   Connection connection(run);
   connection.certain_progress();
   Outcome outcome;
   connection.with_client([&](Client& client) {
     outcome = {client.cluster().progress(), client.cluster().placement(), client.cluster().members()};
+    if (const auto& roster = client.cluster().later_roster()) {
+      setup.generation = roster->generation;
+      setup.nodes = roster->nodes;
+      setup.stored_nodes.clear();
+    }
   });
   if (outcome.progress.over()) return outcome;
   throw InputError(run.path().string() +
@@ -174,8 +181,8 @@ void check_new_folder(const fs::path& out) {
 Gathered gather(const RunFolder& run, const fs::path& out) {
   check_new_folder(out);
   if (run.owns(out)) throw InputError(out.string() + " is among the run's own files");
-  const Setup& setup = *run.setup();
-  const Outcome outcome = outcome_of(run);
+  Setup setup = *run.setup();
+  const Outcome outcome = outcome_of(run, setup);
   PartialFolder partial(out);
   RunManifest manifest{
       .options = {{kGatheredOption, "yes"}, {kEndOption, std::to_string(outcome.progress.saved)}}};
@@ -204,6 +211,12 @@ Gathered check_gathered(const RunFolder& folder) {
   Gathered check;
   const std::optional<Outcome> outcome = check_outcomes(folder, check.problems);
   if (!outcome) return check;
+  try {
+    const StoredDisks as_readers_open_it(folder);
+  } catch (const RunError& error) {
+    check.problems.push_back(fmt::format("the run cannot be read: {}", error.what()));
+    return check;
+  }
   for (NodeId node = 0; node < setup.nodes.size(); ++node)
     note_damaged_snapshots(*open_files(folder.node_data(node)), setup, check.problems);
   check.ticks = outcome->progress.saved - setup.options.first_tick;

@@ -3,16 +3,21 @@
 #include <fmt/format.h>
 
 #include <random>
+#include <thread>
 
 #include "archive/offline_repair.h"
 #include "base/errors.h"
 #include "client/connection.h"
 #include "client/key_file.h"
+#include "client/recollection.h"
 #include "client/refounder.h"
 #include "control/generation_files.h"
 #include "launch/child.h"
+#include "launch/interrupts.h"
 #include "launch/local_processes.h"
 #include "launch/settling.h"
+#include "launch/supervisor.h"
+#include "launch/this_machine.h"
 
 namespace myelin {
 namespace {
@@ -20,20 +25,38 @@ namespace {
 constexpr Nanos kTimeToLead = 3 * kSecond;
 constexpr Nanos kTimeToStop = 10 * kSecond;
 
+constexpr Nanos kTimeToBoot = 10 * kSecond;
+constexpr Nanos kTimeToReadDisks = 300 * kSecond;
+
+Setup without(const RunFolder& folder, const GoneNodes& gone) {
+  Setup setup = *folder.setup();
+  if (folder.manifest().local && !gone.empty()) throw InputError("--without is for a run on a cluster");
+  for (const std::string& name : gone) {
+    const auto node = std::ranges::find(setup.nodes, name, &NodeSpec::name);
+    if (node == setup.nodes.end()) throw InputError("the run's cluster has no node " + name);
+    node->retired = true;
+  }
+  return setup;
+}
+
 class Refounded final : public Actor {
  public:
-  Refounded(const RunFolder& folder, Intent intent)
-      : setup_(folder.setup()),
-        host_(PosixHost::open({.nodes = folder.addresses(), .key = read_key(folder.key_file())})),
-        refounder_(*host_, *setup_, intent) {
+  Refounded(const RunFolder& folder, const Setup& setup, Intent intent)
+      : host_(PosixHost::open({.nodes = folder.addresses(), .key = read_key(folder.key_file())})),
+        refounder_(*host_, setup, recollection_of(folder), intent) {
     host_->run(*this);
   }
 
-  const std::optional<Refounding>& plan() const { return refounder_.result(); }
-  std::vector<std::string> silent() const {
-    std::vector<std::string> names;
-    for (const NodeId node : refounder_.silent()) names.push_back(setup_->nodes[node].name);
-    return names;
+  const Refounding& plan() const { return refounder_.result(); }
+  bool any_busy() const { return refounder_.any_busy(); }
+  std::string connection_errors(const Setup& setup) const {
+    std::string lines;
+    for (NodeId node = 0; node < setup.nodes.size(); ++node) {
+      const std::string error = host_->connection_error(node);
+      if (!error.empty() && std::ranges::count(plan().needed, setup.nodes[node].name) > 0)
+        lines += fmt::format("\n  {}: {}", setup.nodes[node].name, error);
+    }
+    return lines;
   }
 
  private:
@@ -45,13 +68,28 @@ class Refounded final : public Actor {
     return wake;
   }
 
-  std::shared_ptr<const Setup> setup_;
   std::unique_ptr<PosixHost> host_;
   Refounder refounder_;
 };
 
+// For a run that is known to have these nodes and this saved mark.
+void bring_up_to_date(RunFolder& folder, const msg::Roster& roster, Tick saved) {
+  if (recollection_of(folder).saved > saved) remember_saved(folder, saved);
+  folder.adopt(roster);
+}
+
+std::string way_out(const char* command, const RunFolder& folder, GoneNodes gone, const Refounding& plan) {
+  gone.insert(gone.end(), plan.needed.begin(), plan.needed.end());
+  const bool one = plan.needed.size() == 1;
+  return fmt::format(
+      "start {0} and {1} again. Only if {2} gone for good, give up what only {3} with `myelin {1} {4} "
+      "--without {5}`",
+      one ? "it" : "them", command, one ? "it is" : "they are", one ? "it has" : "they have",
+      folder.path().string(), fmt::join(gone, " --without "));
+}
+
 // Nothing if the run has no leader to end it.
-std::optional<Tick> stop_through_log(const RunFolder& folder) {
+std::optional<Tick> stop_through_log(RunFolder& folder) {
   Connection connection(folder);
   connection.with_client([](Client& client) { client.commands().stop(); });
   const auto answered = [](const ClusterView& view) { return view.ended() || view.leader() != kNoNode; };
@@ -61,11 +99,16 @@ std::optional<Tick> stop_through_log(const RunFolder& folder) {
   connection.wait_until(&ClusterView::ended, kTimeToStop);
   // Without a leader, the end may be that of an earlier stop which left the log as it was.
   const auto confirmed = [&](const ClusterView& view) {
-    return view.ended() && view.progress().over() && (folder.manifest().local || view.leader() != kNoNode);
+    return view.ended() && view.certain() && view.progress().over() &&
+           (folder.manifest().local || view.leader() != kNoNode);
   };
   if (!connection.wait_until(confirmed, 0)) return std::nullopt;
   await_all_told(connection);
-  return connection.progress().saved;
+  std::optional<msg::Roster> roster;
+  connection.with_client([&](Client& client) { roster = client.cluster().later_roster(); });
+  const Tick saved = connection.progress().saved;
+  if (roster) bring_up_to_date(folder, *roster, saved);
+  return saved;
 }
 
 Stopped stopped_as(const Refounding& plan) {
@@ -78,30 +121,85 @@ Stopped stopped_as(const Refounding& plan) {
   return stopped;
 }
 
-Stopped stop_on_disks(RunFolder& folder) {
-  const RunClaim claim(folder.path());
-  end_orphans(LocalProcesses::logs_of(folder));
-  if (folder.any_node_running()) throw RunError("a node of the run is still running, but does not answer");
-  const RunId run = folder.setup()->id;
-  std::vector<std::unique_ptr<Files>> disks;
-  std::vector<std::optional<msg::Holdings>> holdings;
-  holdings.reserve(folder.setup()->nodes.size());
-  for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node)
-    holdings.emplace_back(read_holdings(*disks.emplace_back(open_files(folder.node_data(node))), run));
-  const Refounding plan = plan_refounding(*folder.setup(), holdings, Intent::kStop, std::random_device()());
-  if (plan.order) {
-    for (const NodeId member : plan.end.members) seed_member(*disks[member], run, *plan.order);
+// The data folders of a local run, whose folder the caller has claimed.
+class LocalDisks {
+ public:
+  explicit LocalDisks(RunFolder& folder) : folder_(folder), setup_(folder.setup()) {
+    end_orphans(LocalProcesses::logs_of(folder));
+    if (folder.any_node_running()) throw RunError("a node of the run is still running, but does not answer");
+    for (NodeId node = 0; node < setup_->nodes.size(); ++node)
+      disks_.push_back(open_files(folder.node_data(node)));
   }
-  if (plan.order) folder.adopt(plan.order->roster);
-  for (const auto& disk : disks) dismiss(*disk, run, plan.end);
-  return stopped_as(plan);
-}
+
+  // It reads only the input logs, which is all that most runs need.
+  bool can_go_on_to(Tick end) const {
+    std::vector<Witness> witnesses(disks_.size());
+    std::vector<Testimony> nodes;
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      witnesses[node] = read_witness(*disks_[node], setup_->id, setup_);
+      nodes.push_back({setup_->nodes[node].name, &witnesses[node]});
+    }
+    const Finding finding = weigh(nodes, recollection_of(folder_));
+    // The next leader will commit all that the newest log has.
+    if (const Witness* log = finding.newest.witness)
+      check_not_past(*setup_, {.saved = log->saved_at_end}, end);
+    return finding.generation == setup_->generation && can_go_on(nodes, finding, setup_->generation);
+  }
+
+  Refounding refound(Intent intent) {
+    std::vector<std::optional<msg::Holdings>> holdings(disks_.size());
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      holdings[node] = read_holdings(*disks_[node], setup_->id, setup_);
+      if (holdings[node]->witness.silent()) holdings[node].reset();
+    }
+    Refounding plan =
+        plan_refounding(*setup_, holdings, recollection_of(folder_), intent, std::random_device()());
+    if (!plan.obstacle.empty()) throw RunError(plan.obstacle);
+    if (!plan.needed.empty())
+      throw RunError(
+          fmt::format("the input log of {} cannot be read: mend that, or move the node's data folder away",
+                      fmt::join(plan.needed, ", ")));
+    if (intent == Intent::kStop && plan.over) return plan;
+    for (const NodeId member : plan.end.members) {
+      if (plan.order && holdings[member]) obey_founding(*disks_[member], setup_->id, *plan.order);
+    }
+    folder_.adopt(plan.order ? plan.order->roster : plan.roster);
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      if (intent == Intent::kStop && holdings[node]) dismiss(*disks_[node], setup_->id, plan.end);
+    }
+    return plan;
+  }
+
+ private:
+  RunFolder& folder_;
+  std::shared_ptr<const Setup> setup_;
+  std::vector<std::unique_ptr<Files>> disks_;
+};
 
 }  // namespace
 
-void fit_to_cluster(RunFolder& folder) {
-  const Refounded refounded(folder, Intent::kResume);
-  if (refounded.plan()) folder.adopt(refounded.plan()->roster);
+void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end) {
+  const Setup setup = without(folder, gone);
+  if (folder.manifest().local) {
+    if (LocalDisks disks(folder); !disks.can_go_on_to(end)) disks.refound(Intent::kResume);
+    return;
+  }
+  for (const Nanos began = monotonic_now();; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    const Refounded refounded(folder, setup, gone.empty() ? Intent::kResume : Intent::kResumeWithWhatIsLeft);
+    const Refounding& plan = refounded.plan();
+    if (plan.needed.empty()) {
+      // The nodes would take the folder's word for it, and leave the run.
+      if (plan.roster.generation < setup.generation)
+        throw RunError(
+            "the run is going on with an older input log than this folder names: `myelin stop` it first");
+      return bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
+    }
+    if (interrupted() || monotonic_now() - began > (refounded.any_busy() ? kTimeToReadDisks : kTimeToBoot)) {
+      throw RunError(fmt::format("cannot tell whether the run saved more than the ticks before {}: {}{}\n{}",
+                                 plan.end.progress.saved, plan.doubt, refounded.connection_errors(setup),
+                                 way_out("resume", folder, gone, plan)));
+    }
+  }
 }
 
 bool repair_local_run(const RunFolder& folder, bool read_chunks) {
@@ -114,21 +212,22 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
   return archive::repair_offline(folder.setup()->id, disks, read_chunks);
 }
 
-Stopped stop_run(RunFolder folder) {
+Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
+  const Setup setup = without(folder, gone);
   if (const std::optional<Tick> saved = stop_through_log(folder)) return {*saved};
-  if (folder.manifest().local) return stop_on_disks(folder);
-  const Refounded refounded(folder, Intent::kStop);
-  const Refounding& plan = refounded.plan().value();
-  folder.adopt(plan.roster);
-  Stopped stopped = stopped_as(plan);
-  if (const std::vector<std::string> silent = refounded.silent();
-      !silent.empty() && !plan.order && !plan.over) {
-    stopped.caveat = fmt::format(
-        "{} did not answer, and may hold later ticks: start them or take them out of the cluster file, and "
-        "stop again",
-        fmt::join(silent, ", "));
+  if (folder.manifest().local) {
+    const RunClaim claim(folder.path());
+    return stopped_as(LocalDisks(folder).refound(Intent::kStop));
   }
-  return stopped;
+  const Refounded refounded(folder, setup, Intent::kStop);
+  const Refounding& plan = refounded.plan();
+  if (!plan.needed.empty()) {
+    return {plan.end.progress.saved,
+            fmt::format("{} did not answer, and may hold later ticks: {}", fmt::join(plan.needed, ", "),
+                        way_out("stop", folder, gone, plan))};
+  }
+  bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
+  return stopped_as(plan);
 }
 
 }  // namespace myelin

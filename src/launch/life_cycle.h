@@ -5,9 +5,13 @@
 
 namespace myelin {
 
-// Before a cluster's run is resumed: fits it to the cluster's present nodes and to where its copies lie.
-// Throws RunError.
-void fit_to_cluster(RunFolder& folder);
+// Names of a cluster's nodes that the operator has given up.
+using GoneNodes = std::vector<std::string>;
+
+// Before a run is resumed: makes sure of its input log, and fits a cluster's run to the present nodes and to
+// where its copies lie. The caller has claimed the folder. Throws RunError, and InputError if the run is past
+// that end.
+void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end);
 
 // Repairs the data folders of a local run, unless a node has one open. The caller has claimed
 // the folder. Throws RunError.
@@ -21,6 +25,6 @@ struct Stopped {
 
 // Ends the run, through its input log if that has a leader, and otherwise with what the disks hold. Throws
 // RunError.
-Stopped stop_run(RunFolder folder);
+Stopped stop_run(RunFolder folder, const GoneNodes& gone = {});
 
 }  // namespace myelin

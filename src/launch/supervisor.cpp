@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "base/members.h"
 #include "base/text.h"
 #include "client/archive_survey.h"
 #include "client/figures.h"
 #include "client/key_file.h"
+#include "client/recollection.h"
 #include "launch/interrupts.h"
 #include "launch/settling.h"
 #include "launch/this_machine.h"
@@ -18,6 +20,8 @@ namespace {
 constexpr Nanos kLookPeriod = 20 * kMillisecond;
 constexpr Nanos kSurveyPeriod = 500 * kMillisecond;  // a survey takes time from every node's ticks
 constexpr Nanos kVouchAfter = 3 * kSecond;
+constexpr Nanos kVouchLocallyAfter = 30 * kSecond;
+constexpr Nanos kMarkPeriod = kSecond;
 constexpr Nanos kTimeToReach = 8 * kSecond;  // for a cluster's nodes, which may be starting too
 constexpr Nanos kTimeToLead = 20 * kSecond;
 constexpr Nanos kTimeToSaveSteps = kSecond;
@@ -34,12 +38,6 @@ std::string stranded_module(const ClusterView& view, const Setup& setup) {
     if (std::ranges::none_of(view.placement().holders[module], up)) return setup.model.part_name(module);
   }
   return {};
-}
-
-// A member that has restarted cannot tell while it is still reading its disk, which may take long.
-bool lacks_log(const msg::Status& member) {
-  return member.role >= msg::Status::Role::kWorker ? member.entries_known < 0
-                                                   : member.entries_known == kLacksRun;
 }
 
 }  // namespace
@@ -82,6 +80,7 @@ bool Supervisor::run(std::function<void()> on_root) {
   if (interrupted()) stop();
   withdraw();
   const Progress& progress = last_.progress;
+  if (under_way_ && last_.led) remember_mark();
   if (progress.over()) await_all_told(connection_);
   // A cluster's nodes go on repairing after the command has ended.
   if (progress.phase == Phase::kFinished && folder_.manifest().local) await_repairs(connection_);
@@ -119,6 +118,7 @@ void Supervisor::follow() {
     steer();
     if (startup_pending_ && under_way_ && last_.progress.phase != Phase::kPreparing) record_startup();
     if (under_way_ && last_.progress.over()) return;
+    if (under_way_ && last_.led && monotonic_now() >= next_mark_) remember_mark();
     print_notes();
     report();
   }
@@ -139,10 +139,16 @@ void Supervisor::look() {
       const Progress& leaders = view.nodes()[view.leader()].status->progress;
       if (leaders.over() && leaders.clock == last_.progress.clock) last_.progress = leaders;
     }
+    const auto voters = last_.led ? std::vector<std::string_view>() : view.finding().voters;
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
+      if (!node.reachable || std::ranges::count(voters, setup_.nodes[member].name) == 0)
+        last_.unproven.push_back(member);
+      last_.any_disk_failed |=
+          (node.opened && node.opened->disk_failed) || (node.status && !node.status->trouble.empty());
+      if (node.opened && node.opened->disk_failed) continue;  // it is as good as dead
       last_.members_reachable += node.reachable ? 1 : 0;
-      last_.members_without_log += node.reachable && node.status && lacks_log(*node.status) ? 1 : 0;
+      last_.members_without_log += node.reachable && node.status && node.status->witness.lost_log() ? 1 : 0;
       last_.members_opening += node.reachable && !node.opened ? 1 : 0;
       last_.members_opened += node.opened && node.opened->refusal.empty() ? 1 : 0;
     }
@@ -154,7 +160,12 @@ void Supervisor::look() {
       const std::optional<msg::Opened>& opened = view.nodes()[node].opened;
       last_.may_have_setup |= opened ? opened->refusal.empty() : view.nodes()[node].reachable;
       if (!opened || opened->refusal.empty()) continue;
-      last_.refusal = fmt::format("node {} refuses the run: {}", setup_.nodes[node].name, opened->refusal);
+      const std::string& name = setup_.nodes[node].name;
+      if (opened->disk_failed) {
+        last_.disk_errors += fmt::format("\n  {}: {}", name, opened->refusal);
+      } else {
+        last_.refusal = fmt::format("node {} refuses the run: {}", name, opened->refusal);
+      }
     }
   });
 }
@@ -165,7 +176,8 @@ void Supervisor::check_start() {
   const bool may_take_root = !took_root_ && last_.members_opening > 0 && now - began_ < kTimeToReach;
   if (!last_.refusal.empty() && !may_take_root) throw RunError(last_.refusal);
   // Opening a large run takes as long as it takes, and tending notices local nodes that cannot start.
-  const bool starting = folder_.manifest().local && last_.members_reachable < kQuorum;
+  const bool starting =
+      folder_.manifest().local && last_.members_reachable < kQuorum && last_.disk_errors.empty();
   if (last_.led || starting || last_.members_opened < last_.members_reachable) hopeful_ = now;
   if (now - hopeful_ < (last_.members_reachable < kQuorum ? kTimeToReach : kTimeToLead)) return;
   std::string message = "the input log needs two of its three members";
@@ -176,7 +188,7 @@ void Supervisor::check_start() {
     const std::string error = connection_.connection_error(node);
     if (!error.empty()) message += fmt::format("\n  {}: {}", setup_.nodes[node].name, error);
   }
-  throw RunError(message);
+  throw RunError(message + last_.disk_errors);
 }
 
 void Supervisor::check_going() {
@@ -190,25 +202,15 @@ void Supervisor::check_going() {
 // Decides from the log's state alone, so it does not matter how much an earlier command got done.
 void Supervisor::steer() {
   const Progress& progress = last_.progress;
-  const auto resume = [&](bool vouch) {
-    const msg::Resume order{.after_clock = progress.clock,
-                            .end = end_,
-                            .vouch = vouch,
-                            .even_if_over = last_.led && progress.over()};
-    if (ordered_ && ordered_->fields() == order.fields()) return;
-    ordered_ = order;
-    connection_.with_client([&](Client& client) { client.commands().resume(order); });
+  const auto resume = [&] {
+    order({.after_clock = progress.clock, .end = end_, .even_if_over = progress.over()});
   };
-  if (!last_.led) {
-    // A local member is never gone: it may only be slow to start, with the one good disk.
-    const bool one_gone = !folder_.manifest().local && last_.members_reachable == kQuorum &&
-                          last_.members_opened >= kQuorum && monotonic_now() - began_ > kVouchAfter;
-    if (mode_ != Mode::kResume || under_way_ || !one_gone) return;
-    if (!ordered_) line_.note("one member of the input log does not answer, so the other two go on alone");
-    return resume(true);
-  }
+  if (!last_.led) return vouch();
   if (!first_) first_ = progress;
-  if (last_.halted) return resume(false);
+  if (last_.halted) {
+    check_not_past(setup_, progress, end_);
+    return resume();
+  }
   // A leader without a clock takes a moment to find that nobody else has one.
   if (under_way_ || !(last_.clocked || progress.over())) return;
 
@@ -222,10 +224,40 @@ void Supervisor::steer() {
       log_ = client.read({.stream = kLogStream, .from = mode_ == Mode::kFound ? 0 : first_->entries});
     });
   } else if (progress.over()) {
-    resume(false);
+    resume();
   } else {
     // A cluster is still running it, towards another end.
     connection_.with_client([](Client& client) { client.commands().stop(); });
+  }
+}
+
+// The wait only spares the run a start without its third member. The rule says whether that is safe.
+void Supervisor::vouch() {
+  // Copying a local run's folder hides which of its disks is old, and its nodes are seldom more than slow.
+  const Nanos wait = folder_.manifest().local && !last_.any_disk_failed ? kVouchLocallyAfter : kVouchAfter;
+  if (mode_ != Mode::kResume || under_way_ || monotonic_now() - began_ < wait) return;
+  const bool safe = last_.unproven.size() <= kMembers - kQuorum && last_.members_opened >= kQuorum;
+  if (!safe && !(ordered_ && ordered_->vouch)) return;
+  if (!ordered_) line_.note("one member of the input log does not take part, so the other two go on alone");
+  order({.after_clock = last_.progress.clock,
+         .end = end_,
+         .vouch = safe,
+         .even_if_over = false,
+         .not_for = last_.unproven.empty() ? kNoNode : last_.unproven.front()});
+}
+
+void Supervisor::order(const msg::Resume& resume) {
+  if (ordered_ && ordered_->fields() == resume.fields()) return;
+  ordered_ = resume;
+  connection_.with_client([&](Client& client) { client.commands().resume(resume); });
+}
+
+void Supervisor::remember_mark() {
+  next_mark_ = monotonic_now() + kMarkPeriod;
+  try {
+    remember_saved(folder_, last_.progress.saved);
+  } catch (const DiskError&) {
+    return;  // the run does not depend on it
   }
 }
 

@@ -33,8 +33,11 @@ class Supervisor {
     std::size_t members_opening = 0;
     std::size_t members_opened = 0;
     std::size_t members_without_log = 0;
-    bool may_have_setup = false;  // any node
+    std::vector<NodeId> unproven;  // members that need the other two to vote
+    bool any_disk_failed = false;  // a member's
+    bool may_have_setup = false;   // any node
     std::string refusal;
+    std::string disk_errors;  // a line for each node that cannot open the run
   };
 
   void follow();
@@ -42,7 +45,10 @@ class Supervisor {
   void check_start();
   void check_going();
   void steer();
+  void vouch();
+  void order(const msg::Resume& resume);
   void remember_end();
+  void remember_mark();
   void await_steps();
   void stop();
   void withdraw();
@@ -70,6 +76,7 @@ class Supervisor {
   bool startup_pending_;
   bool prepared_before_ = mode_ == Mode::kResume;
   Nanos next_survey_ = 0;
+  Nanos next_mark_ = 0;
   std::string trouble_;
   std::string stranded_;
   std::shared_ptr<RecordStream> log_;

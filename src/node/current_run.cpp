@@ -53,7 +53,8 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   if (RefoundingServer::takes(message)) {
     // A resume goes by what the disk holds, and asks again.
     if (current && outdated_ && !joining_ && !running()) return reload(run);
-    if (!joining_) refounding_.receive(from, run, message, current && running() && participant_->led());
+    const bool led = current && running() && participant_->led();
+    if (!joining_) refounding_.receive(from, run, message, led ? participant_->blueprint().get() : nullptr);
     return;
   }
   if (!current) return hear_of_other_run(from, envelope);
@@ -98,7 +99,7 @@ Nanos CurrentRun::poll() {
 }
 
 archive::OpenRun CurrentRun::open() const {
-  if (participant_) return {participant_->id(), running()};
+  if (participant_) return {participant_->id(), running() || claimed()};
   // A command that has taken the node out of a run is about to change that run's files.
   return {refounding_.left(), refounding_.left() != 0};
 }
@@ -109,9 +110,10 @@ void CurrentRun::claim_for(const Asker& asker) {
   if (is_client(asker.peer)) claim_ = {asker.peer, host_.now()};
 }
 
-void CurrentRun::reply(const Asker& asker, std::string refusal) {
+void CurrentRun::reply(const Asker& asker, std::string refusal, bool disk_failed) {
   if (is_client(asker.peer))
-    host_.send(asker.peer, Channel::kUrgent, encode_envelope({asker.run, msg::Opened{std::move(refusal)}}));
+    host_.send(asker.peer, Channel::kUrgent,
+               encode_envelope({asker.run, msg::Opened{std::move(refusal), disk_failed}}));
 }
 
 void CurrentRun::receive(OpenRequest request) {
@@ -142,7 +144,11 @@ void CurrentRun::receive(OpenRequest request) {
   claim_for(asker);
   request.open.founding = request.open.founding && is_client(asker.peer);
   join(asker, [identity = identity_, request = std::move(request)](Files& files) {
-    return join_opened(files, identity, request.asker.run, request.open, request.generation);
+    try {
+      return join_opened(files, identity, request.asker.run, request.open, request.generation);
+    } catch (const DiskError& error) {
+      return Joined{.disk_error = error.what()};
+    }
   });
 }
 
@@ -202,7 +208,8 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
   joining_ = true;
   outdated_ = false;
   lifeline_.on_disk(
-      host_, DiskLane::kArchive, std::move(work), [this, asker](Joined joined, const std::string& error) {
+      host_, DiskLane::kArchive, std::move(work), [this, asker](Joined joined, const std::string& failure) {
+        const std::string error = failure + joined.disk_error;
         if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
         stored_.forget();
         if (joined.declined.run != 0) declined_ = joined.declined;
@@ -216,7 +223,7 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
           participant_.emplace(*run_host_, *run_host_->in_run(identity_.id), std::move(joined.run),
                                std::move(joined.log), joined.founding, stored_);
         }
-        if (asker) reply(*asker, error);
+        if (asker) reply(*asker, error, !joined.disk_error.empty());
         end_joining();
       });
 }

@@ -27,6 +27,8 @@ class CurrentRun {
   Participant* in(RunId run) { return participant_ && participant_->id() == run ? &*participant_ : nullptr; }
   // It is reading or writing a run's files in order to take part.
   bool joining() const { return joining_; }
+  // The run that a command has taken the node out of, or 0.
+  RunId left() const { return refounding_.left(); }
   archive::OpenRun open() const;
 
  private:
@@ -53,7 +55,7 @@ class CurrentRun {
   void receive(OpenRequest request);
   bool claimed() const;
   void claim_for(const Asker& asker);
-  void reply(const Asker& asker, std::string refusal);
+  void reply(const Asker& asker, std::string refusal, bool disk_failed = false);
   void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists);
   void supersede(const OpenRequest& request);
   void reload(RunId run);

@@ -86,7 +86,7 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
   const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };
   const bool member = std::ranges::count(setup.plan.members, identity.names[identity.id], name_of) > 0;
   const bool founding = open.founding && is_untouched(files, setup, member);
-  if (founding && member && !setup.options.forked_at)
+  if (founding && !(member && setup.options.forked_at))
     found_log(files, layout::input_log(run), run, setup.plan.members);
   write_setup(files, run, open.setup_file);
   write_list_pieces(files, run, open.lists);

@@ -19,6 +19,7 @@ struct Joined {
   bool founding = false;
   Tenure tenure;
   RunGeneration declined;  // in which this node must take no part
+  std::string disk_error;  // that keeps it from taking part
 };
 
 // All throw RunError. The first is for the run that the disk names as current.

@@ -70,8 +70,9 @@ class NodeActor final : public Node {
                        .request_sent = request.sent,
                        .threads = identity_.threads,
                        .survey = request.with_survey ? surveyor_.last() : std::nullopt,
-                       .surveying = surveyor_.busy()};
-    if (is_past(run)) return stored_.describe(to, run, std::move(status));
+                       .surveying = surveyor_.busy(),
+                       .awaits_order = run != 0 && current_.left() == run};
+    if (is_past(run)) return stored_.describe(to, run, request.generation, std::move(status));
     if (current_.in(run) != nullptr) participant->describe(request, status);
     host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(status)}));
   }

@@ -22,7 +22,7 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
   lifeline_.on_disk(
       host, DiskLane::kArchive, [run = id()](Files& files) { return read_outcome(files, run); },
       [this](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
-        recalled_entries_ = outcome ? outcome->progress.entries : kCannotTell;
+        recalled_entries_ = outcome ? outcome->progress.entries : 0;
       });
 }
 
@@ -323,9 +323,13 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.members = context_.members;
   status.leader = reporter_.leader();
   status.trouble = trouble();
-  status.entries_known = reporter_.informed() ? progress().entries : recalled_entries_.value_or(kCannotTell);
+  const Blueprint& run = *context_.run;
+  if (run.generation > request.generation) status.roster = {run.generation, run.nodes};
+  status.witness = {.generation = run.generation};
   member_.describe(request, status);
-  if (!reporter_.informed() && !recalled_entries_) status.entries_known = kCannotTell;
+  if (reporter_.informed()) return;
+  status.witness.entries = std::max(status.witness.entries, recalled_entries_.value_or(0));
+  if (!recalled_entries_) status.witness.log = Witness::Log::kSilent;
 }
 
 }  // namespace myelin

@@ -27,18 +27,20 @@ void RefoundingServer::send(Peer to, RunId run, Message message) {
   host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(message)}));
 }
 
-void RefoundingServer::receive(Peer from, RunId run, Message& message, bool running) {
+void RefoundingServer::receive(Peer from, RunId run, Message& message, const Setup* running) {
   if (busy_) return;
   if (auto* order = std::get_if<msg::Refound>(&message))
     return obey(from, run,
-                [run, order = std::move(*order)](Files& files) { seed_member(files, run, order); });
+                [run, order = std::move(*order)](Files& files) { obey_founding(files, run, order); });
   if (auto* order = std::get_if<msg::Dismiss>(&message)) {
     obey(from, run, [run, order = std::move(*order)](Files& files) { dismiss(files, run, order); });
     if (left_ == run) left_until_ = host_.now() + kTimeToDismissAll;
     return;
   }
-  if (!std::get<msg::HoldingsRequest>(message).leave)
-    return running ? send(from, run, msg::Holdings{.running = true}) : tell_holdings(from, run, false);
+  if (!std::get<msg::HoldingsRequest>(message).leave) {
+    if (running == nullptr) return tell_holdings(from, run, false);
+    return send(from, run, msg::Holdings{.running = true, .roster = {running->generation, running->nodes}});
+  }
   leave_(run);
   left_ = run;
   left_until_ = host_.now() + msg::kLongestLeave;
@@ -70,13 +72,17 @@ void RefoundingServer::obey(Peer from, RunId run, std::function<void(Files&)> or
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
       [order = std::move(order)](Files& files) {
-        order(files);
-        return true;
+        try {
+          order(files);
+          return msg::Opened{};
+        } catch (const DiskError& error) {
+          return msg::Opened{error.what(), true};
+        }
       },
-      [this, from, run](bool /*done*/, const std::string& error) {
+      [this, from, run](const msg::Opened& answer, const std::string& error) {
         busy_ = false;
         changed_();
-        send(from, run, msg::Opened{error});
+        send(from, run, error.empty() ? answer : msg::Opened{error});
       });
 }
 

@@ -19,8 +19,8 @@ class RefoundingServer {
       : host_(host), threads_(threads), leave_(std::move(leave)), changed_(std::move(changed)) {}
 
   static bool takes(const Message& message);
-  // `running` is whether the node sees that run going on under a leader.
-  void receive(Peer from, RunId run, Message& message, bool running);
+  // `running` is that run, if the node sees it going on under a leader.
+  void receive(Peer from, RunId run, Message& message, const Setup* running);
   // For a node that still steers a run which this one is not in.
   void tell_of_end(Peer to, RunId run);
   // The same for one that this node is in.

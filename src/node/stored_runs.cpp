@@ -71,10 +71,12 @@ void StoredRuns::answer(Peer client, RunId run,
       });
 }
 
-void StoredRuns::describe(Peer client, RunId run, msg::Status status) {
-  answer(client, run, [status = std::move(status)](const StoredRun* stored) mutable {
-    status.entries_known = stored == nullptr ? kLacksRun : stored->entries_known(0);
+void StoredRuns::describe(Peer client, RunId run, std::uint32_t generation, msg::Status status) {
+  answer(client, run, [generation, status = std::move(status)](const StoredRun* stored) mutable {
+    status.witness = stored == nullptr ? Witness{Witness::Log::kNone} : stored->witness(0);
     if (stored != nullptr) {
+      if (const Setup& setup = stored->setup(); setup.generation > generation)
+        status.roster = {setup.generation, setup.nodes};
       status.role = msg::Status::Role::kArchive;
       status.progress = stored->progress();
       status.placement = stored->placement();

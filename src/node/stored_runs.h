@@ -14,7 +14,7 @@ class StoredRuns {
   explicit StoredRuns(Host& host) : host_(host) {}
 
   // `status` says who this node is.
-  void describe(Peer client, RunId run, msg::Status status);
+  void describe(Peer client, RunId run, std::uint32_t generation, msg::Status status);
   void read(Peer client, RunId run, const msg::Read& read);
   // The same read, as a job for DiskLane::kArchive.
   std::function<msg::Items(Files&)> reading(RunId run, const msg::Read& read) const;

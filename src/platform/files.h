@@ -41,6 +41,8 @@ class Files {
   virtual void evict(const std::string& /*path*/) {}
   // 0 for a missing file.
   virtual std::int64_t size(const std::string& path) { return exists(path) ? std::ssize(read(path)) : 0; }
+  // Tells a file from any copy of it, also one that has taken its place. 0 if this disk cannot.
+  virtual Digest identity(const std::string& /*path*/) { return 0; }
   // Of the files directly in it.
   std::int64_t size_of_folder(const std::string& folder) {
     std::int64_t bytes = 0;

@@ -72,10 +72,6 @@ struct NodeHealth {
   MYELIN_FIELDS(up, trouble, voting, copies, log_gap)
 };
 
-// For msg::Status::entries_known.
-inline constexpr std::int64_t kCannotTell = -1;
-inline constexpr std::int64_t kLacksRun = -2;
-
 namespace msg {
 
 // --- Feeds: between nodes, and from a module's computing holders to an actuator's client.
@@ -396,7 +392,8 @@ struct Open {
 // To a client, once the setup is on disk or is refused.
 struct Opened {
   std::string refusal;
-  MYELIN_FIELDS(refusal)
+  bool disk_failed = false;  // that is why, so the others may do without this node
+  MYELIN_FIELDS(refusal, disk_failed)
 };
 
 // To every node, again until Progress::clock differs from `after_clock`. The log's leader then resumes a
@@ -404,10 +401,11 @@ struct Opened {
 struct Resume {
   std::uint64_t after_clock = 0;
   Tick end = 0;
-  bool vouch = false;  // a member is gone for good: let the other two vote with the disks they have
+  bool vouch = false;  // the members' logs have been weighed: they may vote without hearing the third
   // False if the sender has not seen the run over: a run that kept its clock may have been stopped since.
   bool even_if_over = true;
-  MYELIN_FIELDS(after_clock, end, vouch, even_if_over)
+  NodeId not_for = kNoNode;  // the member whose log is not vouched for
+  MYELIN_FIELDS(after_clock, end, vouch, even_if_over, not_for)
 };
 
 // To the members, again until the run is over.
@@ -421,7 +419,8 @@ struct StatusRequest {
   std::int64_t placement_version = -1;
   bool with_health = false;
   bool with_survey = false;  // a node that is in no run then makes one, for a later answer
-  MYELIN_FIELDS(sent, placement_version, with_health, with_survey)
+  std::uint32_t generation = UINT32_MAX;
+  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation)
 };
 
 // From any node, as far as it knows.
@@ -446,12 +445,12 @@ struct Status {
   std::uint32_t threads = 0;         // for computing
   std::optional<NodeSurvey> survey;  // its last, if asked for
   bool surveying = false;
-  // The most entries that it has ever known of, which damage may have put beyond `progress`. kCannotTell
-  // while it opens the run, or if it has lost all trace of that.
-  std::int64_t entries_known = kCannotTell;
-  std::string trouble;  // with its own disk
+  Witness witness;               // damage may have put its entries beyond `progress`
+  std::string trouble;           // with its own disk
+  std::optional<Roster> roster;  // if it is of a later generation than the asker's
+  bool awaits_order = false;     // a command has taken it out of the run, and may bring it back
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
-                threads, survey, surveying, entries_known, trouble)
+                threads, survey, surveying, witness, trouble, roster, awaits_order)
 };
 
 // About stored runs: see archive/messages.h.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/state.h"
+#include "protocol/witness.h"
 
 namespace myelin::msg {
 
@@ -34,19 +35,20 @@ struct Roster {
 // What one node has to go on from.
 struct Holdings {
   bool left = false;
-  bool running = false;  // under a leader: the rest is then left out
+  bool running = false;  // under a leader: all after the roster is then left out
   std::uint32_t threads = 0;
   Roster roster;                  // without nodes if it lacks the run's setup
   std::optional<Progress> known;  // the newest that it has stored
   Bytes log;                      // a LogCopy, if it has one
   std::vector<StateSpan> states;
-  MYELIN_FIELDS(left, running, threads, roster, known, log, states)
+  Witness witness;
+  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness)
 };
 
-// To each new member, which must have left the run. Answered by Opened.
+// To a node that has left the run. Answered by Opened.
 struct Refound {
   Roster roster;
-  Bytes log;  // a LogCopy
+  Bytes log;  // a LogCopy for a new member; without one, the node only stops voting with its old log
   MYELIN_FIELDS(roster, log)
 };
 

@@ -78,8 +78,8 @@ class History(Lab):
         if attempt(self.cli, *arguments).returncode != 0:
             raise Refused
 
-    def resume(self, ticks):
-        self.order("resume", "run", "--ticks", ticks)
+    def resume(self, ticks, *options):
+        self.order("resume", "run", "--ticks", ticks, *options)
 
     def go_on(self, ticks):
         """Waits for so many more saved ticks, and gives the saved mark."""
@@ -216,7 +216,7 @@ def machine_listed_again(cli):
     history.kill()
     history.relist(0, 1, 3, 4)
     history.start(1, 3, 4)
-    history.resume(3000)
+    history.resume(3000, "--without", "n0")
     history.kill()
     history.relist(0, 1, 2, 3, 4)
     history.start(1, 3, 4)

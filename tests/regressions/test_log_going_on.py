@@ -6,7 +6,6 @@ import signal
 import time
 
 import myelin
-import pytest
 from bad_disks import flip_at_share, with_fault
 from commands import (
     ENDLESS,
@@ -32,7 +31,7 @@ from stale_nodes import (
     readable_record,
     record,
 )
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def test_stop_of_an_ended_run_does_not_spoil_a_later_resume(cli):
@@ -73,7 +72,6 @@ def test_resume_through_a_stopped_copy_keeps_a_live_runs_log(cli):
         assert after.stdout == before, after.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the log is founded anew on one stale member")
 def test_resume_does_not_found_the_log_on_a_stale_end(cli):
     lab = Lab(cli, 4).start()
     cli(
@@ -106,7 +104,6 @@ def test_resume_does_not_found_the_log_on_a_stale_end(cli):
         assert after == before
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="after 3 s an old disk may vote")
 def test_resume_does_not_let_an_old_disk_outvote_a_slow_machine(cli):
     lab = Lab(cli).start()
     cli.start("run", cli.write(rover_ring(3, 256)), "--out", "run", "--ticks", 60000, "--rover", *ON_CLUSTER)
@@ -134,7 +131,6 @@ def test_resume_does_not_let_an_old_disk_outvote_a_slow_machine(cli):
         assert after == before
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a damaged log passes for a witness")
 def test_stop_does_not_trust_a_damaged_input_log(cli):
     lab = Lab(cli).start()
     cli.start("run", cli.write(rover_ring()), "--out", "run", "--ticks", ENDLESS, "--rover", *ON_CLUSTER)
@@ -161,7 +157,6 @@ def test_stop_does_not_trust_a_damaged_input_log(cli):
         assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="entries past the commit mark are dropped")
 def test_stop_on_the_two_machines_left_keeps_saved_ticks_or_says_so(cli):
     lab = Lab(cli)
     for trial in range(4):
@@ -180,9 +175,6 @@ def test_stop_on_the_two_machines_left_keeps_saved_ticks_or_says_so(cli):
             lab.lose_disk(index)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a half-written generation blocks every later one"
-)
 def test_a_local_run_resumes_after_an_interrupted_stop(cli):
     cli.start("run", cli.write(ring()), "--out", "crashed", "--ticks", ENDLESS, "--threads", 1)
     cli.wait_for_saved("crashed", 500)
@@ -202,7 +194,6 @@ def test_a_local_run_resumes_after_an_interrupted_stop(cli):
             assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the saved mark moves before the refusal")
 def test_a_refused_resume_leaves_the_saved_mark_alone(cli):
     model = cli.write(ring())
     for trial in range(12):  # it takes blocks that are synced but not yet saved
@@ -217,7 +208,6 @@ def test_a_refused_resume_leaves_the_saved_mark_alone(cli):
             assert resume.returncode != 2 or after == before, resume.stderr
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="an emptied member has no vote to forget")
 def test_an_emptied_member_does_not_pass_for_a_newcomer(cli):
     lab = Lab(cli, 4)
     begin_on_first_three(lab, ENDLESS)
@@ -248,9 +238,6 @@ def test_an_emptied_member_does_not_pass_for_a_newcomer(cli):
         assert after == before
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="synced entries that read as zeros pass for a torn write"
-)
 def test_zeros_at_the_end_of_one_input_log_lose_no_step(cli):
     lab = Lab(cli).start()
     model = cli.write(rover_ring(3))
@@ -287,9 +274,6 @@ def test_zeros_at_the_end_of_one_input_log_lose_no_step(cli):
         assert logged >= saved
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="`verify` counts a member that the repair refilled"
-)
 def test_a_verified_run_resumes_without_one_machine_after_a_repair(cli):
     lab = finished_at_1000(cli, 3)
     cli("run", "model.toml", "--out", "other", "--ticks", 100, *ON_CLUSTER)
@@ -308,9 +292,6 @@ def test_a_verified_run_resumes_without_one_machine_after_a_repair(cli):
         assert resume.returncode == 0 or "lost" not in resume.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="`verify` passes with two members of the input log"
-)
 def test_a_verified_local_run_survives_the_next_loss(cli):
     cli.start("run", cli.write(ring(3)), "--out", "run", "--ticks", ENDLESS, "--threads", 1)
     cli.wait_for_saved("run", 1500)

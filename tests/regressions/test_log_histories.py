@@ -12,8 +12,8 @@ import log_histories as histories
 import pytest
 from bad_disks import flip_at_share
 from commands import attempt, begin, ends_within, finish, run_id, saved_if_any, within
-from log_histories import TICK_COLUMN, Given, Refused
-from verdict import BrokenPromise, promise
+from log_histories import TICK_COLUMN, Given
+from verdict import promise
 
 
 def intact(lab):
@@ -159,15 +159,9 @@ SITUATIONS = [
 ]
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="readers, founding and the repair each have their own rule"
-)
 @pytest.mark.parametrize(("history", "away", "loss", "actions"), SITUATIONS)
 def test_no_command_takes_back_what_clients_were_given(cli, history, away, loss, actions):
-    try:
-        lab, given = history(cli)
-    except Refused:
-        return
+    lab, given = history(cli)
     lab.cut_power()
     loss(lab)
     lab.start_all_but(*away)

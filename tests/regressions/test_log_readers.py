@@ -8,7 +8,6 @@ import time
 from pathlib import Path
 
 import myelin
-import pytest
 from bad_disks import flip_at_share, with_fault
 from commands import (
     ENDLESS,
@@ -28,7 +27,7 @@ from models import cells
 from robots import LOCKSTEP, spike_count
 from small_models import pacemaker, placed, poisson_module, ring, touch
 from stale_nodes import cut_power_after_a_save, extend, finished_at_1000
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def rows_in(text):
@@ -60,9 +59,6 @@ def expect_gathered_or_refused(cli, run):
         assert read.stdout == whole.stdout, read.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a stale end and the repair's copy of it pass for a quorum"
-)
 def test_the_repair_does_not_turn_a_stale_end_into_the_whole_run(cli):
     lab = Lab(cli).start()
     cli.run(cli.write(pacemaker()), "run", 2000, *ON_CLUSTER)
@@ -86,7 +82,6 @@ def test_the_repair_does_not_turn_a_stale_end_into_the_whole_run(cli):
         assert verify.returncode != 0 or "4000" in verify.stdout
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="readers go by the commit mark alone")
 def test_a_power_cut_does_not_shorten_the_record(cli):
     lab = Lab(cli)
     for trial in range(4):
@@ -102,7 +97,6 @@ def test_a_power_cut_does_not_shorten_the_record(cli):
             lab.lose_disk(index)
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="readers go by the commit mark alone")
 def test_a_crashed_run_reads_no_shorter_without_one_data_folder(cli):
     model = cli.write(ring())
     for _ in range(25):  # it takes a crash between a save's second sync and the next write
@@ -121,7 +115,6 @@ def test_a_crashed_run_reads_no_shorter_without_one_data_folder(cli):
         shutil.rmtree("run")
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a follower takes a halted run for ended")
 def test_a_follower_goes_on_or_fails_when_all_nodes_restart(cli):
     ticks = 25000
     lab = Lab(cli).start()
@@ -144,7 +137,6 @@ def test_a_follower_goes_on_or_fails_when_all_nodes_restart(cli):
     command.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a follower takes one node's word for the end")
 def test_a_follower_does_not_believe_one_node_that_the_run_is_over(cli, wired):
     lab = wired(3).start()
     model = cli.write(placed("clock", (0, 1), cells("p", 1, "SpikeSourcePoisson", rate=1000.0)))
@@ -169,7 +161,6 @@ def test_a_follower_does_not_believe_one_node_that_the_run_is_over(cli, wired):
         assert followed.returncode != 0 or rows_in(followed.stdout) == saved
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the gathered folder mixes two lists of nodes")
 def test_a_gather_through_a_copied_folder_can_be_read(cli):
     lab = Lab(cli, 4)
     lab.relist(0, 1, 2)
@@ -203,7 +194,6 @@ def test_a_stop_that_reaches_only_a_stale_node_does_not_spoil_gather(cli):
     expect_gathered_or_refused(cli, "run")
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="saved() asks a node that has yet to hear")
 def test_the_saved_mark_is_never_behind_a_reader():
     model = myelin.Model(seed=1)
     clock = model.module("m", nodes=["node1", "node2"])
@@ -215,7 +205,6 @@ def test_the_saved_mark_is_never_behind_a_reader():
         assert [(saved, read) for saved, read in marks if saved < read] == []
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a retired member is not waited for")
 def test_retiring_a_dead_machine_does_not_let_stale_nodes_vouch(cli):
     lab = finished_at_1000(cli, 4)
     lab.kill(2, 3)
@@ -230,7 +219,6 @@ def test_retiring_a_dead_machine_does_not_let_stale_nodes_vouch(cli):
     expect_whole_or_refused(cli, "run", spikes, 3000)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a former member names the founders")
 def test_a_former_member_does_not_vouch_for_a_stale_end(cli):
     lab = finished_at_1000(cli, 4)
     lab.kill(2)
@@ -246,7 +234,6 @@ def test_a_former_member_does_not_vouch_for_a_stale_end(cli):
     expect_whole_or_refused(cli, "run", spikes, 5000)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="stale nodes outvote the silent members")
 def test_an_older_copy_of_the_folder_does_not_believe_stale_nodes(cli):
     lab = finished_at_1000(cli, 5)
     shutil.copytree("run", "copy")
@@ -263,9 +250,6 @@ def test_an_older_copy_of_the_folder_does_not_believe_stale_nodes(cli):
         assert verify.returncode != 0 or "3000" in verify.stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="an old outcome makes a damaged member a witness"
-)
 def test_an_old_outcome_does_not_vouch_for_a_damaged_log(cli):
     lab = finished_at_1000(cli, 3)
     lab.kill(2)
@@ -283,9 +267,6 @@ def test_an_old_outcome_does_not_vouch_for_a_damaged_log(cli):
             assert read.stdout.startswith(spikes)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="two members of the former generation pass for a quorum"
-)
 def test_a_machine_that_is_listed_again_does_not_outvote_a_resume(cli):
     lab = finished_at_1000(cli, 5, homes=(1, 2))
     lab.kill()
@@ -303,11 +284,6 @@ def test_a_machine_that_is_listed_again_does_not_outvote_a_resume(cli):
     expect_whole_or_refused(cli, "run", spikes, 3000)
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=BrokenPromise,
-    reason="nodes that are still reading their disks pass for having no copy",
-)
 def test_a_lagging_follower_waits_for_nodes_that_are_starting(cli):
     lab = Lab(cli).start()
     model = cli.write("".join(poisson_module(name, 20000, 40.0) for name in "abc"))
@@ -330,9 +306,6 @@ def test_a_lagging_follower_waits_for_nodes_that_are_starting(cli):
     run.close(flush=False)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="a fork can be connected to before it has its past"
-)
 def test_a_new_fork_is_not_behind_its_fork_point(cli):
     with myelin.start(cli.write(touch()), "parent", 5000, **LOCKSTEP) as job, job.connect() as run:
         run.step(5000, {"touch": [1] * 4})

@@ -37,7 +37,6 @@ def with_two_finished_runs(cli, size):
     return lab
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="any node's refusal fails the command")
 def test_one_full_disk_blocks_neither_run_nor_resume(cli):
     lab = with_two_finished_runs(cli, 5)
     full = lab.others(*lab.with_role("first", "input_log"))[0]
@@ -51,7 +50,6 @@ def test_one_full_disk_blocks_neither_run_nor_resume(cli):
         assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="any node's refusal fails the command")
 def test_one_full_disk_does_not_block_the_stop_of_a_halted_run(cli):
     lab = Lab(cli).start()
     start_run(cli, ring())
@@ -68,9 +66,6 @@ def test_one_full_disk_does_not_block_the_stop_of_a_halted_run(cli):
         assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="that node dies each time, and its data is called lost"
-)
 @pytest.mark.usefixtures("ordinary_user")
 def test_one_unreadable_input_log_does_not_block_resume(cli):
     cli("run", cli.write(ring()), "--out", "run", "--ticks", 1000, *QUICK)
@@ -100,7 +95,6 @@ def test_a_hung_disk_in_an_unpaced_run_is_replaced_or_named(cli):
         assert has_gone_on or f"n{hung}" in str([status["waiting"], status["degraded"]])
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="it waits for every member that answers")
 def test_resume_does_not_wait_for_ever_for_a_hung_disk(cli):
     lab = with_two_finished_runs(cli, 4)
     hang_disk(lab, lab.with_role("first", "input_log")[0])

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/hash.h"
 #include "platform/posix/descriptor.h"
 #include "platform/posix/descriptor_budget.h"
 
@@ -114,6 +116,15 @@ class PosixFiles final : public Files {
     std::error_code missing;
     const std::uintmax_t bytes = fs::file_size(locate(path), missing);
     return missing ? 0 : static_cast<std::int64_t>(bytes);
+  }
+
+  // Numbers of inodes are used again, but no program can set the time of birth.
+  Digest identity(const std::string& path) override {
+    struct statx found{};
+    if (::statx(AT_FDCWD, locate(path).c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0)
+      fail_disk("find", locate(path), {errno, std::generic_category()});
+    return hash(bytes_of(std::vector<std::int64_t>{found.stx_btime.tv_sec, found.stx_btime.tv_nsec}),
+                found.stx_ino);
   }
 
   void append(const std::string& path, ByteView bytes) override {

@@ -158,7 +158,7 @@ void Site::log_view() const {
     const auto& status = view().nodes()[node].status;
     if (!status) continue;
     spdlog::info("**   node {} is {}: role {}, {} entries, once knew {}", node, setup_->nodes[node].name,
-                 static_cast<int>(status->role), status->progress.entries, status->entries_known);
+                 static_cast<int>(status->role), status->progress.entries, status->witness.entries);
   }
 }
 
@@ -173,13 +173,14 @@ void Site::await(const char* what, const std::function<bool()>& done) {
 }
 
 std::optional<Refounding> Site::refound(Intent intent, Nanos time) {
-  const auto& refounder = static_cast<Refounder&>(
-      command(stored_, [&](Host& host) { return std::make_unique<Refounder>(host, *setup_, intent); }));
+  const auto& refounder = static_cast<Refounder&>(command(stored_, [&](Host& host) {
+    return std::make_unique<Refounder>(host, *setup_, Recollection{stored_.generation}, intent);
+  }));
   if (!world_.run_until([&] { return refounder.done(); }, time)) return std::nullopt;
-  const std::optional<Refounding>& plan = refounder.result();
-  if (plan && time == kPatience) {
-    stored_.generation = plan->roster.generation;
-    stored_.nodes = plan->roster.nodes;
+  const Refounding& plan = refounder.result();
+  if (time == kPatience && plan.needed.empty() && plan.roster.generation > stored_.generation) {
+    stored_.generation = plan.roster.generation;
+    stored_.nodes = plan.roster.nodes;
   }
   return plan;
 }

@@ -84,7 +84,10 @@ class ClientTest : public ::testing::Test {
             .reading = {progress.clock, host.time + kRunClockAhead},
             .progress = progress,
             .members = setup->plan.members,
-            .entries_known = progress.entries};
+            .witness = {.log = Witness::Log::kOwn,
+                        .entries = progress.entries,
+                        .position = {0, 1, 0, 0, progress.entries},
+                        .members = {"n0", "n1", "n2"}}};
   }
   void announce(Tick saved, Phase phase = Phase::kRunning) {
     ++progress.entries;

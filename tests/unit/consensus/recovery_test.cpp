@@ -134,6 +134,7 @@ TEST_F(Recovery, ADiskThatIsDamagedBeforeAChangeOfMembersDoesNotPassForANewOne) 
 
 TEST(NewMember, CanBeVouchedForIfItHasTheLogButWasNeverAdmitted) {
   Cluster young(1, 4);
+  found_log(young[3].files(), kFolder, kSalt, {0, 1, 2});
   young.found();
   young.workload.entry_every = kNever;
   for (const NodeId node : {0, 1}) young.network().cut(3, node);
@@ -150,7 +151,7 @@ TEST(NewMember, CanBeVouchedForIfItHasTheLogButWasNeverAdmitted) {
   EXPECT_TRUE(young.commits(10, kSecond));
 }
 
-TEST_F(Recovery, TheOperatorCanVouchForAFormerMemberThatIsNewAgainThoughItsOldFileIsDamaged) {
+TEST_F(Recovery, AFormerMemberWhoseOldFileIsDamagedCountsOnlyOnceItIsAdmittedAgain) {
   replace_dead(2, 3);
   ASSERT_TRUE(becomes_healthy() && commits(10));
   flip_a_bit(2, 2000);
@@ -160,7 +161,21 @@ TEST_F(Recovery, TheOperatorCanVouchForAFormerMemberThatIsNewAgainThoughItsOldFi
   for (const NodeId node : {0, 2}) start(node);
   EXPECT_FALSE(commits(1, kSecond));
   for (const NodeId node : {0, 2}) vouch(node);
-  EXPECT_TRUE(commits(10, kSecond));
+  EXPECT_FALSE(commits(1, kSecond));
+  start(1);
+  EXPECT_TRUE(becomes_healthy() && commits(10));
+}
+
+TEST_F(Recovery, AnEmptiedMemberDoesNotPassForTheNewOneThatItOnceWas) {
+  machine(3).kill();
+  replace_dead(2, 3);
+  ASSERT_TRUE(commits(10));
+  lose_all_power();
+  wipe(3);
+  for (const NodeId node : {0, 3}) start(node);
+  ASSERT_TRUE(run_until([&] { return log(3).members()[2] == 3; }, kSecond));
+  for (const NodeId node : {0, 3}) vouch(node);
+  EXPECT_FALSE(commits(1, kSecond));
 }
 
 TEST_F(Recovery, AFailedDiskStopsVotingUntilItHasAFreshFile) {

@@ -16,7 +16,7 @@ struct HeldLog final : ReplicatedLog {
   bool replace_member(NodeId /*out*/, NodeId /*in*/) override { return false; }
   const std::vector<NodeId>& members() const override { return nodes; }
   bool voting() const override { return true; }
-  bool intact() const override { return true; }
+  const consensus::LogState* state() const override { return nullptr; }
   std::string disk_error() const override { return {}; }
   void store_commit_mark() override {}
   bool owes_commit_mark() const override { return false; }

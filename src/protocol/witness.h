@@ -1,0 +1,55 @@
+// What one node can say of a run's input log. control/quorum.h weighs it.
+#pragma once
+
+#include <string>
+#include <tuple>
+
+#include "base/types.h"
+
+namespace myelin {
+
+struct Witness {
+  enum class Log : std::uint8_t {
+    kSilent,    // it has not answered, or cannot tell yet, or cannot read its disk
+    kNone,      // it has no log
+    kPartial,   // its log is damaged, or is a copy of another's
+    kTorn,      // the file ended in a write that was cut short, or else has lost its end
+    kRestored,  // the file is a copy of the one that the node wrote, and may be an old one
+    kOwn,
+  };
+  // A ballot's epoch, round, node and incarnation, and a length, as in consensus::Position.
+  using Position = std::tuple<std::uint64_t, std::uint64_t, NodeId, std::uint64_t, std::int64_t>;
+
+  Log log = Log::kSilent;
+  std::uint32_t generation = 0;  // of its log, or else of its setup
+  std::uint32_t founded = 0;     // of its setup
+  // The most that it knows to be committed, also by an outcome.
+  std::int64_t entries = 0;
+  Tick saved = 0;
+  bool over = false;
+
+  // The rest is of its log. Nodes go by their names, since the asker may know another generation's numbers.
+  Position position;
+  std::int64_t commit = 0;
+  std::uint64_t epoch = 0;
+  Position epoch_start;
+  std::vector<std::string> members;
+  std::vector<std::string> successors;    // while a change of members is under way
+  std::vector<std::string> predecessors;  // of a generation that has not had a leader
+  std::vector<std::string> written_off;
+  // If the entries past the commit mark count too: the saved mark, the sum of the seals, and the number of
+  // entries up to the last one that changes what readers get.
+  Tick saved_at_end = 0;
+  Tick sealed_at_end = 0;
+  std::int64_t readable = 0;
+  MYELIN_FIELDS(log, generation, founded, entries, saved, over, position, commit, epoch, epoch_start, members,
+                successors, predecessors, written_off, saved_at_end, sealed_at_end, readable)
+
+  bool silent() const { return log == Log::kSilent; }
+  bool has_log() const { return log > Log::kNone; }
+  bool lost_log() const { return log == Log::kNone || log == Log::kPartial; }
+  std::int64_t end() const { return std::get<4>(position); }
+  bool had_a_leader() const { return std::get<1>(position) > 0; }
+};
+
+}  // namespace myelin

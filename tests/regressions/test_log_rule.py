@@ -1,0 +1,111 @@
+"""Where the rule for the input log must refuse, where it must not, and the operator's word."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from commands import await_verified, kill, saved_if_any
+from lab import ON_CLUSTER, Lab
+from small_models import ring
+from stale_nodes import begin_on_first_three, extend, finished_at_1000, readable_record
+
+
+def advice_in(refusal):
+    """The words after `myelin` in the command that it says to type."""
+    return refusal.stderr.split("`")[-2].split()[1:]
+
+
+def test_a_restored_disk_is_recognised_though_no_command_saw_the_later_ticks(cli):
+    lab = Lab(cli)
+    kill(begin_on_first_three(lab, 60000))
+    lab.kill(2)
+    shutil.copytree(lab.data(0), "backup", ignore=shutil.ignore_patterns(".*", "module-log"))
+    end = saved_if_any(cli, "run") + 2000
+    cli.wait_for_saved("run", end + 100)
+    before = readable_record(cli, "run", end)
+    lab.cut_power()
+    lab.lose_disk(0)
+    shutil.move("backup", lab.data(0))
+    for _ in range(2):  # the second start finds a file that the first has written
+        lab.cut_power()
+        lab.start(0, 2)
+        assert "n0 may have" in cli("resume", "run", status=1).stderr
+    lab.start(1)
+    assert readable_record(cli, "run", end) == before
+
+
+def test_the_command_that_a_refusal_names_goes_on_without_a_machine(cli):
+    lab = finished_at_1000(cli, 3)
+    before = readable_record(cli, "run", 1000)
+    lab.cut_power()
+    lab.lose_disk(1)
+    lab.start(0, 1)
+    advice = advice_in(cli("resume", "run", "--ticks", 1500, status=1))
+    assert advice == ["resume", str(Path("run").resolve()), "--without", "n2"]
+    cli(*advice, "--ticks", 1500)
+    assert cli.status("run")["saved_ticks"] == 1500
+    assert readable_record(cli, "run", 1000) == before
+    assert list(lab.data(0).glob("*/input-log-earlier/*-input.log"))
+
+
+def test_a_name_that_the_cluster_lacks_is_refused(cli):
+    finished_at_1000(cli, 3)
+    for command in ("resume", "stop"):
+        assert "no node n7" in cli(command, "run", "--without", "n7", status=2).stderr
+
+
+@pytest.mark.parametrize("silent", [1, 2, 3])
+def test_a_verified_run_reads_and_resumes_without_any_machine_after_one_was_replaced(cli, silent):
+    lab = Lab(cli, 4)
+    lab.relist(0, 1, 2)
+    lab.start()
+    digest = cli.digest(cli.run(cli.write(ring()), "run", 1000, *ON_CLUSTER))
+    lab.kill()
+    lab.relist(1, 2, 3)
+    lab.start()
+    await_verified(cli, "run")
+    lab.kill(silent)
+    assert cli.digest("run") == digest
+    cli("resume", "run", "--ticks", 1500)
+    assert cli("digest", "run", "--to", 1000).stdout == digest
+
+
+def test_a_node_that_is_moved_with_its_folder_counts_again(cli):
+    lab = Lab(cli).start()
+    digest = cli.digest(cli.run(cli.write(ring()), "run", 1000, *ON_CLUSTER))
+    cli.run("model.toml", "next", 100, *ON_CLUSTER)
+    lab.kill(0)
+    shutil.copytree(lab.data(0), "moved")
+    lab.lose_disk(0)
+    shutil.move("moved", lab.data(0))
+    lab.start(0)
+    await_verified(cli, "run")
+    lab.kill(1)
+    assert cli.digest("run") == digest
+
+
+def test_stop_does_not_end_a_run_that_no_node_has(cli):
+    lab = finished_at_1000(cli, 3)
+    lab.cut_power()
+    for index in lab.listed:
+        lab.lose_disk(index)
+    lab.start()
+    manifest = json.loads(Path("run/run.json").read_text())
+    for command in ("resume", "stop"):
+        assert "no node has the input log" in cli(command, "run", status=1).stderr
+    assert json.loads(Path("run/run.json").read_text()) == manifest
+
+
+def test_gather_through_an_older_folder_needs_no_stop(cli):
+    lab = Lab(cli, 4)
+    lab.relist(0, 1, 2)
+    lab.start()
+    cli.run(cli.write(ring()), "run", 1000, *ON_CLUSTER)
+    shutil.copytree("run", "older")
+    lab.kill()
+    lab.relist(0, 1, 3)
+    lab.start()
+    extend(cli, 2000)
+    cli("gather", "older", "--out", "gathered")
+    assert cli.digest("gathered") == cli.digest("run")
