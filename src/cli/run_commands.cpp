@@ -121,7 +121,10 @@ void resume(Arguments& arguments) {
     const Progress progress = Connection(folder).progress();
     check_not_past(setup, progress, end);
     at_end = progress.saved == end;
-    const auto unread = [](const auto& range) { return range["copies"].is_null(); };
+    // The repair reads what `status` had no time for. What is uncounted from the first tick on is in doubt.
+    const auto unread = [&](const auto& range) {
+      return range["copies"].is_null() && range["from"] != setup.options.first_tick;
+    };
     if (at_end && std::ranges::all_of(run_status(folder)["short_of_copies"], unread)) {
       const RunClaim claim(folder.path());
       repair_local_run(folder, true);
