@@ -79,7 +79,7 @@ void Datagrams::check_silence(Nanos now) {
   check_silence_at_ = kNever;
   for (NodeId node = 0; node < paths_.size(); ++node) {
     if (path_to(node) == nullptr || !path_to(node)->packets.listening()) continue;
-    path_to(node)->packets.check_silence(overflow_to(node).messages);
+    path_to(node)->packets.check_arrivals(overflow_to(node).messages);
     check_silence_at_ = now + PacketPath::kListenTime;
   }
 }

@@ -10,9 +10,22 @@ namespace myelin::posix {
 namespace {
 
 struct Notice {
-  std::uint32_t arrived_bytes = 0;  // of a probe; 0 once nothing arrives
-  MYELIN_FIELDS(arrived_bytes)
+  enum class Kind : std::uint8_t { kProbeArrived, kNoLargerArrives, kTooManyLost };
+  Kind kind = Kind::kProbeArrived;
+  std::uint32_t bytes = 0;
+  MYELIN_FIELDS(kind, bytes)
 };
+
+void tell(SendQueue& stream, Notice::Kind kind, std::size_t bytes = 0) {
+  stream.push(encode(Notice{kind, static_cast<std::uint32_t>(bytes)}), Addressee::kTransport);
+}
+
+// Fewer may be strays.
+constexpr std::int64_t kTellingPackets = 8;
+constexpr std::int64_t kTellingPiecedMessages = 4;
+// With more, asking again gets nowhere, since the answer is as likely to be lost. Repeats are counted in.
+constexpr double kBearablePacketLoss = 0.2;
+constexpr double kBearablePiecedLoss = 0.5;
 
 std::size_t packet_bytes(ByteView message) { return kPacketOverhead + sizeof(PacketLength) + message.size(); }
 
@@ -38,6 +51,8 @@ void PacketPath::send(Bytes message, SendQueue& stream, Nanos now, const AddPack
   // Rare messages stay on the connection: the other side would take each pause for a failure.
   const bool frequent = last_sent_.exchange(now) > now - kListenTime / 2;
   const std::size_t bytes = packet_bytes(message);
+  // A probe would soon get through by luck.
+  if (std::exchange(too_lossy_, false)) next_probe_ = now + kLongestProbeGap;
   if (!send_packets(message, now, add_packet)) stream.push(std::move(message));
   if (bytes > proven_bytes_ && frequent && now >= next_probe_) probe(bytes, now, add_packet);
 }
@@ -76,7 +91,7 @@ void PacketPath::probe(std::size_t needed_bytes, Nanos now, const AddPacket& add
   const std::size_t largest = largest_bytes_;
   const bool takes_pieces = needed_bytes <= kMostPiecedBytes && proven_bytes_ < largest;
   if (largest <= kPacketOverhead || (needed_bytes > largest && !takes_pieces)) return;
-  const std::size_t bytes = proven_bytes_ == 0 ? std::min(kSmallProbeBytes, largest) : largest;
+  const std::size_t bytes = proven_bytes_ < kSmallProbeBytes ? std::min(kSmallProbeBytes, largest) : largest;
   sealer_.seal(PacketKind::kProbe, Bytes(bytes - kPacketOverhead), add_packet(bytes));
   probe_gap_ = std::min(2 * probe_gap_, kLongestProbeGap);
 }
@@ -91,11 +106,17 @@ void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream, Nano
   if (!body) return;
   heard_ = true;
   if (opener_.take_loss()) repetition_.note_loss(now);
-  if (peek_header(packet).value().kind == PacketKind::kProbe) {
-    listening_ = true;
-    stream.push(encode(Notice{static_cast<std::uint32_t>(packet.size())}), Addressee::kTransport);
-    return;
+  const PacketHeader header = peek_header(packet).value();
+  if (header.kind == PacketKind::kProbe) {
+    if (!std::exchange(listening_, true)) {
+      packets_.forgive();
+      pieces_.messages().forgive();
+    }
+    return tell(stream, Notice::Kind::kProbeArrived, packet.size());
   }
+  packets_.see(static_cast<std::int64_t>(header.number & INT64_MAX));
+  packets_.count_arrival();
+  largest_arrived_ = std::max(largest_arrived_, packet.size());
   if (is_piece(*body)) {
     if (const auto whole = pieces_.add(*body)) deliver_(*whole);
     return;
@@ -104,17 +125,36 @@ void PacketPath::receive(std::span<std::uint8_t> packet, SendQueue& stream, Nano
 }
 
 void PacketPath::receive_notice(ByteView notice) {
-  const std::size_t arrived = decode<Notice>(notice).arrived_bytes;
-  MYELIN_WELL_FORMED(arrived <= kMaxPacketBytes);
-  proven_bytes_ = arrived == 0 ? 0 : std::max(proven_bytes_.load(), arrived);
-  if (arrived == 0) return;
+  const auto [kind, bytes] = decode<Notice>(notice);
+  MYELIN_WELL_FORMED(kind <= Notice::Kind::kTooManyLost && bytes <= kMaxPacketBytes);
+  too_lossy_ = kind == Notice::Kind::kTooManyLost;
+  if (kind != Notice::Kind::kProbeArrived) {
+    proven_bytes_ = std::min<std::size_t>(proven_bytes_, bytes);
+    return;
+  }
+  proven_bytes_ = std::max<std::size_t>(proven_bytes_, bytes);
   probe_gap_ = kFirstProbeGap;
   next_probe_ = 0;
 }
 
-void PacketPath::check_silence(SendQueue& stream) {
-  if (std::exchange(heard_, false) || !std::exchange(listening_, false)) return;
-  stream.push(encode(Notice{}), Addressee::kTransport);
+void PacketPath::check_arrivals(SendQueue& stream) {
+  if (!listening_) return;
+  if (std::exchange(heard_, false)) return judge_losses(stream);
+  listening_ = false;
+  tell(stream, Notice::Kind::kNoLargerArrives);
+}
+
+void PacketPath::judge_losses(SendQueue& stream) {
+  const std::optional<double> lost = packets_.judge(kTellingPackets);
+  const std::optional<double> pieced_lost = pieces_.messages().judge(kTellingPiecedMessages);
+  if (lost > kBearablePacketLoss || pieced_lost > kBearablePiecedLoss) {
+    listening_ = false;
+    tell(stream, Notice::Kind::kTooManyLost);
+  } else if (lost) {
+    // The few may be all the large ones, and a run can stand still for those while small ones flow.
+    tell(stream, Notice::Kind::kNoLargerArrives, largest_arrived_);
+  }
+  if (packets_.clean()) largest_arrived_ = 0;
 }
 
 }  // namespace myelin::posix

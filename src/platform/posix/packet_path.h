@@ -11,7 +11,8 @@ namespace myelin::posix {
 // The datagrams to and from one node, for the life of one urgent connection. It knows no socket or clock.
 //
 // A size of packet is used once the other side has said, in a notice over the connection, that a probe of
-// that size arrived. When packets stop arriving it says that too. While they flow, nothing else is sent.
+// that size arrived. It also says when packets stop arriving, or many are lost. While they flow, nothing else
+// is sent.
 class PacketPath {
  public:
   static constexpr std::size_t kSmallProbeBytes = 1200;  // passes any tunnel
@@ -34,7 +35,7 @@ class PacketPath {
   void receive(std::span<std::uint8_t> packet, SendQueue& stream, Nanos now);
   void receive_notice(ByteView notice);
   // Call it every kListenTime while listening().
-  void check_silence(SendQueue& stream);
+  void check_arrivals(SendQueue& stream);
   // The route has turned out narrower than it was.
   void narrow();
 
@@ -49,6 +50,7 @@ class PacketPath {
   bool send_packets(ByteView message, Nanos now, const AddPacket& add_packet);
   void send_body(ByteView body, Nanos now, const AddPacket& add_packet);
   void probe(std::size_t needed_bytes, Nanos now, const AddPacket& add_packet);
+  void judge_losses(SendQueue& stream);
 
   const std::function<void(ByteView)> deliver_;
   Repetition& repetition_;
@@ -59,11 +61,14 @@ class PacketPath {
   std::atomic<Nanos> last_sent_ = -kNever;
   Nanos next_probe_ = 0;
   Nanos probe_gap_ = kFirstProbeGap;
+  bool too_lossy_ = false;  // and the next probe has yet to be put off for it
 
   PacketOpener opener_;
   PieceAssembly pieces_;
-  bool listening_ = false;  // the other side believes that its packets arrive
-  bool heard_ = false;      // since the last check
+  LossTally packets_;
+  std::size_t largest_arrived_ = 0;  // since the first loss that awaits judgement
+  bool listening_ = false;           // the other side believes that its packets arrive
+  bool heard_ = false;               // since the last check
 };
 
 }  // namespace myelin::posix

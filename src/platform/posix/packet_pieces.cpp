@@ -28,6 +28,9 @@ std::optional<Bytes> PieceAssembly::add(ByteView body) {
   PieceHeader header;
   std::memcpy(&header, &body[kPieceMark.size()], sizeof header);
   const ByteView piece = body.subspan(kPieceOverhead);
+  // The number wraps round.
+  const std::int64_t newest = messages_.newest();
+  messages_.see(newest + static_cast<std::int32_t>(header.message - static_cast<std::uint32_t>(newest)));
   auto partial = std::ranges::find(partials_, header.message, &Partial::message);
   if (partial == partials_.end()) {
     if (partials_.size() == kMostPartials) partials_.pop_front();
@@ -37,6 +40,7 @@ std::optional<Bytes> PieceAssembly::add(ByteView body) {
   std::ranges::copy(piece, partial->bytes.begin() + header.offset);
   partial->arrived += piece.size();
   if (partial->arrived < header.total) return std::nullopt;
+  messages_.count_arrival();
   Bytes whole = std::move(partial->bytes);
   partials_.erase(partial);
   return whole;

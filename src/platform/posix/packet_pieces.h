@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "platform/posix/loss_tally.h"
 #include "platform/posix/packet.h"
 
 namespace myelin::posix {
@@ -23,6 +24,7 @@ class PieceAssembly {
  public:
   // Gives the message that this body completes. Throws DecodeError.
   std::optional<Bytes> add(ByteView body);
+  LossTally& messages() { return messages_; }
 
  private:
   struct Partial {
@@ -32,6 +34,7 @@ class PieceAssembly {
   };
 
   std::deque<Partial> partials_;  // the oldest first, which may have lost a piece
+  LossTally messages_;
 };
 
 }  // namespace myelin::posix

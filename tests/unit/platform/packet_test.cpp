@@ -1,4 +1,6 @@
 // Packets and their path, with no socket.
+#include <random>
+
 #include "platform/posix/packet_path.h"
 #include "unit/platform/harness.h"
 
@@ -76,7 +78,7 @@ class Path : public testing::Test {
         ++packets_sent;
         if (packet.size() <= passes && !lost(packets_sent)) receiver.receive(packet, back, now);
       }
-      if (now % PacketPath::kListenTime == 0) receiver.check_silence(back);
+      if (now % PacketPath::kListenTime == 0) receiver.check_arrivals(back);
       drain(back, [&](ByteView notice) {
         ++notices;
         sender.receive_notice(notice);
@@ -188,6 +190,33 @@ TEST_F(Path, AStrayLossCausesRepeatsForThreeSeconds) {
   lost = [](int packet) { return packet == 100; };
   run_for(10 * kSecond, {Bytes(100)});
   EXPECT_NEAR(repetition.packets.load(), 3000, 2);
+}
+
+TEST_F(Path, LargePacketsThatBeginToBeDroppedAreGivenUpHoweverManySmallOnesFlow) {
+  std::vector messages(20, Bytes(100));
+  const Bytes large(1400);
+  messages.push_back(large);
+  for (const std::size_t narrowed : {1300, 600}) {
+    run_for(kSecond, messages);
+    passes = narrowed;
+    run_for(kSecond, messages);
+    run_for(kSecond, messages);
+    EXPECT_EQ(streamed + delivered.size(), 1000 * messages.size());
+  }
+}
+
+TEST_F(Path, MessagesTakeTheStreamWhileMostOfThemAreLostAndPacketsAfterwards) {
+  std::mt19937 random(1);
+  for (const auto& [bytes, percent] : {std::pair(100, 80U), {12'000, 50U}, {30'000, 30U}}) {
+    const Bytes message(bytes);
+    lost = [&, share = percent](int) { return random() % 100 < share; };
+    run_for(10 * kSecond, {message});
+    EXPECT_GT(streamed + delivered.size(), 9000) << bytes;
+    lost = [](int) { return false; };
+    run_for(9 * kSecond, {message});
+    run_for(100 * kMillisecond, {message});
+    EXPECT_THAT(delivered, SizeIs(100));
+  }
 }
 
 TEST_F(Path, RareMessagesCauseNoProbes) {
