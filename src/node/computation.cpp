@@ -12,8 +12,11 @@ namespace myelin {
 bool has_room(const Tail& tail, Tick saved, bool learns) {
   constexpr Tick kMaxTicks = 8 * kChunkTicks;
   constexpr std::size_t kMaxBytes = 256 << 20;
-  // Its checkpoints may be further apart than that, and it must always get to the next.
-  const Tick start = learns ? std::max(tail.start(), saved) : tail.start();
+  // It must always get to a checkpoint behind which it can be pruned. Those of a module that learns may be
+  // further apart than that, and a holder that does not compute is given them only along with new blocks.
+  const CheckpointPtr newest = tail.checkpoint_by(tail.end() - kLongestReach);
+  const bool prunable = !learns && newest && newest->tick >= tail.start() + kChunkTicks;
+  const Tick start = prunable ? tail.start() : std::max(tail.start(), saved);
   return tail.end() - start < kMaxTicks && (tail.bytes() < kMaxBytes || tail.end() < saved + kFeedHistory);
 }
 

@@ -80,6 +80,25 @@ TEST_F(CopyTest, AFullTailFetchesOnlyUntilItIsConfirmed) {
   EXPECT_FALSE(fetch_at(20));
 }
 
+TEST_F(CopyTest, AStandbyFetchesOnUntilItHasACheckpointBehindWhichItCanPrune) {
+  context.placement.holders[0] = {{1, true}, {0, false}};
+  Tail& tail = log.tail(0);
+  for (Digest from = 0; has_room(tail, 0, false); ++from)
+    tail.extend(std::make_shared<Block>(Block{.from = tail.end(), .previous = from, .digest = from + 1}));
+  const auto checkpoint_at = [&](Tick tick) {
+    return std::make_shared<Checkpoint>(Checkpoint{0, tick, tail.block_at(tick - 1)->digest, Bytes(1)});
+  };
+  Tail prunable = tail;
+  prunable.add(checkpoint_at(kChunkTicks));
+  EXPECT_FALSE(has_room(prunable, tail.end(), false));
+
+  context.progress.saved = tail.end();
+  copy->hear({.compared = {tail.end(), tail.block_at(tail.end() - 1)->digest}});
+  EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).from, tail.end());
+  tail.add(checkpoint_at(tail.end()));
+  EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).from, tail.end()) << "that one is too new to be its base";
+}
+
 TEST_F(CopyTest, AForkComparesInheritedBlocksOnlyAtTheirEnds) {
   myelin::Setup fork = *context.run;
   fork.options.forked_at = 1000;
