@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/copy.h"
+#include "node/leaving_answers.h"
 
 namespace myelin {
 
@@ -18,6 +19,7 @@ class FileServer {
   RunContext& context_;
   std::map<ModuleId, Copy>& copies_;
   std::set<std::pair<NodeId, FileId>> reading_;  // nodes ask again, so one request of each is enough
+  std::map<std::pair<NodeId, Channel>, LeavingAnswers<FileId>> leaving_;
   Lifeline lifeline_;
 };
 

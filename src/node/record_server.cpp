@@ -73,7 +73,7 @@ void RecordServer::poll() {
     auto& entry = next == readers_.end() ? *readers_.begin() : *next;
     auto& [peer, reader] = entry;
     turn_ = peer;
-    if (!has_work(entry) || context_.host.backlog(peer, Channel::kBulk) > kMaxBacklog) continue;
+    if (!has_work(entry) || context_.host.backlog(peer, Channel::kPast) > kMaxBacklog) continue;
     for (; has_work(entry) && cost_ < kCostOfOnePoll; reader.ready.pop_front())
       answer(peer, reader, reader.ready.front());
   }
@@ -86,7 +86,8 @@ void RecordServer::poll() {
 void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   msg::Items answer = empty_answer(read);
   cost_ += kCostOfAnAnswer;
-  if (read.from >= answer.limit) return context_.send(peer, std::move(answer), Channel::kBulk);
+  if (reader.leaving.has({read.stream, read.from}, context_.host.backlog(peer, Channel::kPast))) return;
+  if (read.from >= answer.limit) return context_.send(peer, std::move(answer), Channel::kPast);
   const bool chunk_is_saved = round_down(read.from, kChunkPositions) + kChunkPositions <= answer.limit;
   std::optional<std::vector<Bytes>> items;
   if (read.stream == kLogStream) {
@@ -106,7 +107,7 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   }
   answer.items = std::move(*items);
   for (const Bytes& item : answer.items) cost_ += item.size();
-  context_.send(peer, std::move(answer), Channel::kBulk);
+  context_.send(peer, std::move(answer), Channel::kPast);
 }
 
 // `none` is the answer if the disk has nothing either, which is damage if a chunk is `expected`.
@@ -133,14 +134,19 @@ void RecordServer::answer_from_disk(Peer peer, const msg::Read& read, msg::Items
         return stored.items.empty() ? Bytes{} : encode_envelope({run, std::move(stored)});
       },
       [this, peer, none = std::move(none), expected](Bytes message, const std::string& error) {
-        if (const auto asker = readers_.find(peer); asker != readers_.end()) asker->second.on_disk = false;
-        if (!message.empty()) return context_.send_encoded(peer, std::move(message), Channel::kBulk);
+        if (const auto asker = readers_.find(peer); asker != readers_.end()) {
+          asker->second.on_disk = false;
+          // A client's streams may each have asked for it.
+          if (!is_client(peer) && !message.empty())
+            asker->second.leaving.add({none.stream, none.from}, message.size());
+        }
+        if (!message.empty()) return context_.send_encoded(peer, std::move(message), Channel::kPast);
         if (expected) doubt(none);
         msg::Items answer = none;
         answer.error = error;
         // A member that has restarted may yet learn that these entries are committed.
         if (answer.stream == kLogStream) answer.limit = member_.entries();
-        context_.send(peer, std::move(answer), Channel::kBulk);
+        context_.send(peer, std::move(answer), Channel::kPast);
       });
 }
 

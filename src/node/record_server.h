@@ -5,6 +5,7 @@
 
 #include "control/input_log_member.h"
 #include "node/copy.h"
+#include "node/leaving_answers.h"
 #include "node/stored_runs.h"
 
 namespace myelin {
@@ -25,6 +26,7 @@ class RecordServer {
     std::map<StreamId, std::int64_t> waiting;  // for their positions to be saved
     std::deque<msg::Read> ready;
     bool on_disk = false;
+    LeavingAnswers<std::pair<StreamId, std::int64_t>> leaving;  // chunks, to a node
   };
 
   // The archive may then have given the disk what this node never had in memory.

@@ -9,9 +9,18 @@
 
 namespace myelin {
 
-// Separate connections, so that nothing urgent queues behind a checkpoint. The last is for what nobody waits
-// for: all of a node's trickles together are so slow and even that no frame queues behind them.
-enum class Channel : std::uint8_t { kUrgent, kBulk, kTrickle };
+// Separate connections, so that no kind of transfer queues behind another.
+enum class Channel : std::uint8_t {
+  kUrgent,
+  kBulk,
+  // For what nobody waits for: all of a node's trickles together are so slow and even that no frame queues
+  // behind them.
+  kTrickle,
+  kInputLog,  // its large entries and snapshots
+  kFiles,     // pages and synapse lists
+  kPast,      // old chunks and snapshots. It gives way while the node has the run's present to send
+};
+inline constexpr std::size_t kChannels = static_cast<std::size_t>(Channel::kPast) + 1;
 inline constexpr std::size_t kTrickleBytesPerTick = 8 << 10;
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;

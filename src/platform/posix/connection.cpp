@@ -10,6 +10,9 @@ namespace {
 constexpr auto kOpeningTime = std::chrono::seconds(5);
 constexpr int kMessagesPerSlice = 64;
 constexpr std::size_t kSmallReadBytes = 4 << 10;
+// Not nothing, since a run that is not paced may keep its connections full for good.
+constexpr std::size_t kBytesWhileGivingWay = 8 << 10;
+constexpr auto kGapWhileGivingWay = std::chrono::milliseconds(8);
 
 }  // namespace
 
@@ -150,11 +153,17 @@ void Connection::flush() {
 
 void Connection::write() {
   if (awaiting_room_ || tls_lent_ || !socket_.is_open()) return;
+  if (others_wait_ && others_wait_())
+    return write_slice_at(Clock::now() + kGapWhileGivingWay, kBytesWhileGivingWay);
   if (next_turn_ == nullptr) return write_slice(kSliceBytes);
   const std::size_t bytes = std::min(backlog(), kTrickleBytesPerTick);
   if (bytes == 0) return;
   const Clock::time_point turn = std::max(*next_turn_, Clock::now());
   *next_turn_ = turn + std::chrono::nanoseconds(kTickLength * bytes / kTrickleBytesPerTick);
+  write_slice_at(turn, bytes);
+}
+
+void Connection::write_slice_at(Clock::time_point turn, std::size_t bytes) {
   awaiting_room_ = true;
   deadline_.expires_at(turn);
   deadline_.async_wait([self = shared_from_this(), bytes](std::error_code) {

@@ -35,6 +35,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                  OnMessage on_notice = nullptr);
   // From now on it sends in small slices, and takes turns with the connections that share `next_turn`.
   void trickle(Clock::time_point& next_turn) { next_turn_ = &next_turn; }
+  // From now on it sends only a little while that holds. A link that is full would be shared equally.
+  void give_way(std::function<bool()> others_wait) { others_wait_ = std::move(others_wait); }
   bool established() const { return on_message_ != nullptr; }
 
   Socket& socket() { return socket_; }
@@ -58,6 +60,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void digest();
   bool deliver_some();
   void write();
+  void write_slice_at(Clock::time_point turn, std::size_t bytes);
   void write_slice(std::size_t bytes);
 
   Socket socket_;
@@ -71,6 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Tolerance tolerance_ = kUrgentTolerance;
 
   Clock::time_point* next_turn_ = nullptr;
+  std::function<bool()> others_wait_;
 
   SendQueue queue_;
   MessageReader reader_;

@@ -26,7 +26,8 @@ Network::Network(asio::io_context& io, const HostOptions& options, std::uint64_t
                .incarnation = random_(),
                .received = std::move(received),
                .disconnected = std::move(disconnected),
-               .note_error = std::bind_front(&Network::note_error, this)},
+               .note_error = std::bind_front(&Network::note_error, this),
+               .has_present_to_send = std::bind_front(&Network::has_present_to_send, this)},
       links_(addresses_.size()),
       delay_timer_(io),
       errors_(addresses_.size()) {
@@ -103,6 +104,16 @@ std::size_t Network::backlog(Peer to, Channel channel) {
   return client == clients_.end() ? 0 : client->second->backlog();
 }
 
+bool Network::has_present_to_send() const {
+  return std::ranges::any_of(links_, [](const auto& to_node) {
+    return std::ranges::any_of(std::array{Channel::kUrgent, Channel::kBulk, Channel::kInputLog},
+                               [&](Channel channel) {
+                                 const auto& link = to_node[static_cast<std::size_t>(channel)];
+                                 return link && link->awaits_the_wire();
+                               });
+  });
+}
+
 void Network::impair_links(const LinkConditions& conditions) {
   MYELIN_CHECK(conditions.delay >= 0 && conditions.jitter >= 0 && conditions.loss >= 0 &&
                conditions.loss <= 1);
@@ -125,7 +136,7 @@ void Network::answer(const std::shared_ptr<Connection>& connection, const Greeti
     return;
   }
   const NodeId node = caller - addresses_.begin();
-  MYELIN_WELL_FORMED(node != station_.self && greeting.channel <= Channel::kTrickle);
+  MYELIN_WELL_FORMED(node != station_.self && greeting.channel <= Channel::kPast);
   link(node, greeting.channel).answer(connection, greeting);
 }
 

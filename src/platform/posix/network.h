@@ -33,6 +33,7 @@ class Network {
 
  private:
   PeerLink& link(NodeId node, Channel channel);
+  bool has_present_to_send() const;
   void await_delayed();
   void answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting);
   void admit_client(const std::shared_ptr<Connection>& connection);
@@ -41,7 +42,8 @@ class Network {
   std::vector<Address> addresses_;
   std::mt19937_64 random_;
   Station station_;
-  std::vector<std::array<std::unique_ptr<PeerLink>, 3>> links_;  // by node and channel, made when first used
+  std::vector<std::array<std::unique_ptr<PeerLink>, kChannels>>
+      links_;  // by node and channel, made when first used
   std::unordered_map<Peer, std::shared_ptr<Connection>> clients_;
   Peer next_client_ = kFirstClient;
   std::optional<Listener> listener_;

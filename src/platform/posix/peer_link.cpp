@@ -11,7 +11,9 @@ PeerLink::PeerLink(Station& station, NodeId node, Channel channel, const Address
       node_(node),
       address_(address),
       channel_(channel),
-      tolerance_(channel == Channel::kUrgent ? kUrgentTolerance : kBulkTolerance),
+      tolerance_(channel == Channel::kUrgent     ? kUrgentTolerance
+                 : channel == Channel::kInputLog ? kInputLogTolerance
+                                                 : kBulkTolerance),
       dialer_(
           station.io, address, [this](Socket socket) { call(std::move(socket)); },
           [this](const std::string& reason) { fail(reason); }) {}
@@ -122,6 +124,7 @@ void PeerLink::adopt(std::shared_ptr<Connection> connection, const Greeting& gre
                                            Datagrams& datagrams) { datagrams.receive_notice(node, kept); });
       });
   if (channel_ == Channel::kTrickle) connection_->trickle(station_.next_trickle);
+  if (channel_ == Channel::kPast) connection_->give_way(station_.has_present_to_send);
   if (station_.ticks != nullptr && channel_ == Channel::kUrgent) open_path(side);
   station_.note_error(node_, "");
   transmit(unconnected_);

@@ -20,6 +20,7 @@ struct Station {
   std::function<void(Peer, ByteView)> received;
   std::function<void(Peer)> disconnected;
   std::function<void(NodeId, const std::string&)> note_error;  // empty once connected
+  std::function<bool()> has_present_to_send;
   std::uint64_t greetings = 0;
   TickLoop* ticks = nullptr;  // null in a client
   Clock::time_point next_trickle{};
@@ -40,6 +41,7 @@ class PeerLink {
   // Sends what was pushed, or with `due` holds it for release(). It never overtakes earlier messages.
   void flush(std::optional<Clock::time_point> due);
   void release(Clock::time_point time);
+  bool awaits_the_wire() const { return connection_ && connection_->backlog() > 0; }
   std::size_t backlog() const;
   std::uint64_t bytes_received() const { return connection_ ? connection_->bytes_received() : 0; }
 

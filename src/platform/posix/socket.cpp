@@ -43,7 +43,7 @@ void tune(Socket& socket, const Tolerance& tolerance) {
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
   if (tolerance.bytes_per_second == 0 || remote_address(socket).is_loopback()) return;
-  set_option(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, tolerance.bytes_per_second);
+  if (tolerance.paced) set_option(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, tolerance.bytes_per_second);
   limit_bytes_in_flight(descriptor, tolerance.bytes_per_second);
 }
 

@@ -22,7 +22,8 @@ using Timer = asio::basic_waitable_timer<Clock, asio::wait_traits<Clock>, Execut
 struct Tolerance {
   std::chrono::milliseconds silence;  // with data or a keep-alive probe unanswered
   std::size_t backlog_bytes;
-  int bytes_per_second = 0;  // between machines; 0 for no limit
+  int bytes_per_second = 0;  // between machines, with little more in flight than that needs; 0 for no limit
+  bool paced = true;         // or else it may go faster, where the round trip is short
 };
 
 // Sent at once, a new holder's blocks or a reader's chunks would queue ahead of the frames on the same wire.
@@ -31,6 +32,8 @@ inline constexpr int kBulkBytesPerSecond = 25'000'000;
 // Dialling again finds a healed network sooner than TCP's doubling waits do.
 inline constexpr Tolerance kUrgentTolerance{std::chrono::seconds(1), 64 << 20};
 inline constexpr Tolerance kBulkTolerance{std::chrono::seconds(3), 256 << 20, kBulkBytesPerSecond};
+// The input log must keep up with its sensors, and a member that returns must gain on them.
+inline constexpr Tolerance kInputLogTolerance{std::chrono::seconds(3), 256 << 20, kBulkBytesPerSecond, false};
 // A reader of the record may stop to think.
 inline constexpr Tolerance kClientTolerance{std::chrono::seconds(30), 64 << 20, kBulkBytesPerSecond};
 

@@ -122,7 +122,7 @@ TEST_F(Refusal, BadGreetings) {
         encode(std::tuple(2, 1, 0, 0, 0, 0, std::string("1"), std::string("0"))),  // as 0.1.0 greets
         encode(Greeting{.from = 0, .from_name = "0", .to_name = "0"}),
         encode(Greeting{.from = 1, .from_name = "3", .to_name = "0"}),
-        encode(Greeting{.from = 1, .channel = Channel{3}, .from_name = "1", .to_name = "0"})}) {
+        encode(Greeting{.from = 1, .channel = Channel{kChannels}, .from_name = "1", .to_name = "0"})}) {
     KeyHolder caller(options(kNoNode));
     caller.write(greeting);
     caller.write(text("smuggled"));

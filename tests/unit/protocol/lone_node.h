@@ -48,10 +48,11 @@ class LoneNode : private Host, private TickHost {
   Nanos now() override { return world_.now(); }
   std::uint64_t random() override { return world_.random().next(); }
   Nanos cpu_used() override { return 0; }
-  void send(Peer to, Channel /*channel*/, Bytes message) override {
+  void send(Peer to, Channel channel, Bytes message) override {
+    if (stuck) (*stuck)[channel] += message.size();
     sent.emplace_back(to, decode_envelope(message).message);
   }
-  std::size_t backlog(Peer to, Channel /*channel*/) override { return backlogs[to]; }
+  std::size_t backlog(Peer to, Channel channel) override { return stuck ? (*stuck)[channel] : backlogs[to]; }
   void impair_links(const LinkConditions& /*conditions*/) override {}
   std::shared_ptr<TickHost> tick_host() override {
     return {std::shared_ptr<void>(), static_cast<TickHost*>(this)};
@@ -82,6 +83,7 @@ class LoneNode : private Host, private TickHost {
   std::vector<std::pair<Peer, Message>> datagrams;
   std::vector<std::int64_t> ranks;  // of the jobs
   std::map<Peer, std::size_t> backlogs;
+  std::optional<std::map<Channel, std::size_t>> stuck;  // in their place: all that has been sent
 };
 
 }  // namespace myelin::testing
