@@ -10,6 +10,14 @@ constexpr std::size_t kUnpacedSummaries = 128;
 constexpr std::size_t kStalledSummaries = 2;
 constexpr Nanos kStall = 100 * kMillisecond;
 
+// A node's report counts only at the move after next. So where moves are rare, because of far links or a slow
+// disk, it must name all that the clock adds in two of their gaps, and as much again to catch up.
+std::size_t paced_summaries(const SavingRhythm& rhythm, Nanos now) {
+  const Nanos gap = rhythm.usual_gap();
+  if (now > rhythm.last_move() + std::max(kStall, 3 * gap)) return kStalledSummaries;
+  return std::clamp<std::size_t>(4 * gap / (kBlockTicks * kTickLength), kPacedSummaries, kUnpacedSummaries);
+}
+
 BlockSummary summarize(const RunContext& context, const Block& block, Tick from, Tick to) {
   BlockSummary summary{.from = from, .to = to, .digest = block.digest_at(to)};
   if (block.clock == context.progress.clock) summary.finished = block.finished;
@@ -25,9 +33,9 @@ BlockSummary summarize(const RunContext& context, const Block& block, Tick from,
 }  // namespace
 
 std::vector<BlockSummary> summarize_unsaved(const RunContext& context, const Tail& tail, Tick durable,
-                                            Nanos saved_at, std::size_t most) {
-  const std::size_t when_paced = context.now > saved_at + kStall ? kStalledSummaries : kPacedSummaries;
-  most = std::min(most, context.run->options.paced ? when_paced : kUnpacedSummaries);
+                                            const SavingRhythm& rhythm, std::size_t most) {
+  most =
+      std::min(most, context.run->options.paced ? paced_summaries(rhythm, context.now) : kUnpacedSummaries);
   const Tick stop = std::min(durable, saving_end(context.run->options, context.progress));
   std::vector<BlockSummary> summaries;
   for (Tick from = std::max(context.progress.saved, tail.base()); from < stop && summaries.size() < most;

@@ -12,7 +12,7 @@ Confirmation::Confirmation(RunContext& context, ModuleLog& log, ModuleId module)
       heard_(context.run->options.first_tick) {}
 
 void Confirmation::hear(const msg::Source& source) {
-  if (source.newest.tick > heard_) heard_at_ = context_.now;
+  if (source.newest.tick > heard_) rhythm_.note_move(context_.now);
   heard_ = std::max(heard_, source.newest.tick);
   // An old tail never reaches the newest, yet may have the only other copy of what it was compared for.
   expect(source.compared);

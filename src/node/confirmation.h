@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/saving_rhythm.h"
 #include "store/module_log.h"
 
 namespace myelin {
@@ -23,7 +24,7 @@ class Confirmation {
   bool finished() const { return wrong_ || confirmed_.tick >= context_.progress.saved; }
   // The newest saved mark whose digests have come from the input log, and when.
   Tick heard() const { return heard_; }
-  Nanos heard_at() const { return heard_at_; }
+  const SavingRhythm& rhythm() const { return rhythm_; }
 
  private:
   RunContext& context_;
@@ -32,7 +33,7 @@ class Confirmation {
   SavedDigest confirmed_;
   std::map<Tick, Digest> expected_;  // at saved marks that the tail has yet to reach
   Tick heard_;
-  Nanos heard_at_ = context_.now;
+  SavingRhythm rhythm_{context_.now};
   bool wrong_ = false;
 };
 

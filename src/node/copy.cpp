@@ -233,7 +233,7 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .unread = log_.awaits_unread()}};
   if (log_.error().empty() && !confirmation_.wrong() && files_lacking() == 0) {
     report.blocks =
-        summarize_unsaved(context_, tail(), report.status.durable, confirmation_.heard_at(), most_blocks);
+        summarize_unsaved(context_, tail(), report.status.durable, confirmation_.rhythm(), most_blocks);
   }
   return report;
 }
