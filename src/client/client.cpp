@@ -1,5 +1,8 @@
 #include "client/client.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/errors.h"
 
 namespace myelin {
@@ -24,6 +27,11 @@ std::shared_ptr<RecordStream> Client::read(RecordStream::Request request) {
 
 std::shared_ptr<ActuatorStream> Client::actuator(std::uint32_t actuator, Tick from) {
   return actuators_.emplace_back(std::make_shared<ActuatorStream>(*setup_, cluster_, actuator, from));
+}
+
+void Client::miss_leader() {
+  cluster_.look_for_leader();
+  misses_leader_ = true;
 }
 
 void Client::move_to(Host& host) {
@@ -85,6 +93,9 @@ Nanos Client::poll() {
   Outbox out{*host_, setup_->id, host_->now()};
   cluster_.poll(out);
   poll_sensors(out);
+  // In a paced run the other members bear witness to them.
+  const bool offers_wait = !setup_->options.paced && std::ranges::any_of(sensors_, &SensorSender::unanswered);
+  if (std::exchange(misses_leader_, false) || offers_wait) plea_.poll(cluster_, out);
   commands_.poll(out);
   inspections_.poll(out);
   std::erase_if(actuators_, [&](const auto& actuator) {

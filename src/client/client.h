@@ -5,6 +5,7 @@
 #include "client/actuator_stream.h"
 #include "client/commands.h"
 #include "client/inspections.h"
+#include "client/leader_plea.h"
 #include "client/sensor_sender.h"
 
 namespace myelin {
@@ -20,6 +21,9 @@ class Client final : public Actor {
   // A stream ends when its owner drops it, and must not be used after the client is gone.
   std::shared_ptr<RecordStream> read(RecordStream::Request request);
   std::shared_ptr<ActuatorStream> actuator(std::uint32_t actuator, Tick from = msg::kFromNow);
+
+  // A step waits, which only the leader can take.
+  void miss_leader();
 
   // Goes on over another host's connections.
   void move_to(Host& host);
@@ -39,6 +43,8 @@ class Client final : public Actor {
   Commands commands_;
   Inspections inspections_;
   std::vector<SensorSender> sensors_;
+  LeaderPlea plea_;
+  bool misses_leader_ = false;
   std::multimap<StreamId, std::shared_ptr<RecordStream>> streams_;
   std::vector<std::shared_ptr<ActuatorStream>> actuators_;
 };

@@ -348,7 +348,7 @@ Nanos Steps::watch_leader(Nanos now) {
     waiting_since_ = now;
     next_look_ = now + kUsualWait;
   } else if (now >= next_look_) {
-    client_.cluster().look_for_leader();
+    client_.miss_leader();
     has_news_ = true;
     next_look_ = now + (now - *waiting_since_) / 4;
   }

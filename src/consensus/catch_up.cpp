@@ -28,9 +28,15 @@ SuffixPart CatchUpSender::next(const LogState& log, Nanos now) {
   }
   for (; bytes < kPieceBytes && next_ < log.end(); ++next_)
     bytes += piece.entries.emplace_back(log.at(next_)).size();
+  sent_bytes_ += bytes;
   piece.last = !snapshot_ && next_ == log.end();
   if (piece.last) piece.successors = log.successors();
   return piece;
+}
+
+bool CatchUpSender::outrun() const {
+  constexpr std::size_t kSlackBytes = 16 * kPieceBytes;
+  return grown_bytes_ > sent_bytes_ / 2 + kSlackBytes;
 }
 
 std::optional<Suffix> CatchUpReceiver::add(const Ballot& ballot, SuffixPart piece) {

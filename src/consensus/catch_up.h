@@ -13,6 +13,12 @@ class CatchUpSender {
   // The last piece reaches the log's present end. The log may grow in between, but not otherwise change. If
   // it forgets what is yet to be sent, the pieces begin again.
   SuffixPart next(const LogState& log, Nanos now);
+  // The first entry that it has yet to send.
+  LogIndex needed() const { return next_; }
+
+  void note_growth(std::size_t bytes) { grown_bytes_ += bytes; }
+  // The log grows so fast that the pieces may never reach its end.
+  bool outrun() const;
 
  private:
   Nanos began_at_;
@@ -21,6 +27,8 @@ class CatchUpSender {
   std::size_t offset_ = 0;  // in the snapshot
   LogIndex from_;
   LogIndex next_;
+  std::size_t sent_bytes_ = 0;
+  std::size_t grown_bytes_ = 0;
 };
 
 class CatchUpReceiver {

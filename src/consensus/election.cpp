@@ -191,14 +191,15 @@ void Member::lead() {
   }
 }
 
-void Member::resign() {
+// Whoever hears of it stands before the others have run out of patience.
+void Member::resign(NodeId successor) {
   spdlog::info("input log: node {} stops leading", options_.self);
   reign_.reset();
   campaign_.reset();
   leader_ = kNoNode;
   quiet_since_ = now_;
   attempts_ = 1;
-  send_to_members(Resign{});
+  successor == kNoNode ? send_to_members(Resign{}) : send(successor, Resign{});
 }
 
 }  // namespace myelin::consensus

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kBulkyBytes = std::size_t{256} * 1024;
 // Entries kept behind a snapshot, so that a member that is only just behind does not need it.
 constexpr LogIndex kOverlap = 64;
+// And for one that is catching up.
+constexpr std::size_t kMostKeptBytes = std::size_t{512} << 20;
 
 }  // namespace
 
@@ -79,10 +81,13 @@ bool LogState::vote() {
   return true;
 }
 
-void LogState::compact(LogIndex next, Bytes snapshot) {
+void LogState::compact(LogIndex next, Bytes snapshot, LogIndex needed) {
   snapshot_next_ = next;
   snapshot_ = std::make_shared<const Bytes>(std::move(snapshot));
-  for (; first_ < next - kOverlap; ++first_) entries_.pop_front();
+  std::size_t bytes = 0;
+  for (LogIndex index = std::max(needed, first_); index < next; ++index) bytes += at(index).size();
+  const bool keeps = needed >= first_ && bytes <= kMostKeptBytes;
+  for (; first_ < std::min(next - kOverlap, keeps ? needed : next); ++first_) entries_.pop_front();
 }
 
 LogIndex LogState::take_changed() { return std::exchange(changed_from_, kUnchanged); }

@@ -58,7 +58,8 @@ class LogState : public Marks {
   void claim(const Ballot& ballot);
   // Votes for the whole log. False if it already had.
   bool vote();
-  void compact(LogIndex next, Bytes snapshot);
+  // Keeps the entries from `needed` on in memory, unless they are too many.
+  void compact(LogIndex next, Bytes snapshot, LogIndex needed = INT64_MAX);
 
   // The first entry that changed since the last call.
   LogIndex take_changed();

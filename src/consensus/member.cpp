@@ -190,6 +190,9 @@ std::uint64_t Member::leadership() const {
 
 void Member::propose(Bytes entry) {
   MYELIN_CHECK(leadership() != 0 && !entry.empty());
+  for (Follower& follower : reign_->followers) {
+    if (follower.catch_up) follower.catch_up->note_growth(entry.size());
+  }
   log_.add(std::move(entry));
   log_.vote();
 }
@@ -218,7 +221,7 @@ void Member::compact(LogIndex next, Bytes snapshot) {
   MYELIN_CHECK(next <= applied_);
   if (next <= log_.snapshot_next()) return;
   LogState before = log_;
-  log_.compact(next, std::move(snapshot));
+  log_.compact(next, std::move(snapshot), needed_by_followers());
   discard(host_, std::move(before));
   const auto turn = std::ranges::find(members(), options_.self) - members().begin();
   disk_.rewrite_by(host_.now() + turn * kRewriteStagger);

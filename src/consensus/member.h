@@ -19,6 +19,8 @@ class Member final : public ReplicatedLog {
   std::uint64_t leadership() const override;
   void propose(Bytes entry) override;
   bool replace_member(NodeId out, NodeId in) override;
+  void hand_over(NodeId to) override;
+  bool outruns_a_member() const override;
 
   const std::vector<NodeId>& members() const override { return log_.epoch.members; }
   NodeId leader() const override { return leader_; }
@@ -106,7 +108,7 @@ class Member final : public ReplicatedLog {
   void begin_campaign();
   bool campaign_won() const;
   void lead();
-  void resign();
+  void resign(NodeId successor = kNoNode);
   void raise_ceiling(std::uint64_t round);
   bool ceiling_covers(const Ballot& ballot) const {
     return !disk_.failed() && disk_.synced().ceiling >= ballot;
@@ -116,6 +118,8 @@ class Member final : public ReplicatedLog {
   void handle(NodeId from, Append& append);
   void handle(NodeId from, Status& status);
   void accept_log(bool admitted);
+  bool answers(const Follower& follower) const;
+  LogIndex needed_by_followers() const;
   bool should_hand_over();
   Nanos poll_leader();
   Nanos feed(Follower& follower);

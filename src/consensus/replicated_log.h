@@ -56,6 +56,10 @@ class ReplicatedLog {
   // Only with leadership(), which it ends. `in` is admitted once it has caught up. Does nothing and returns
   // false unless `out` is a member, `in` is not, and both members that stay are voting.
   virtual bool replace_member(NodeId out, NodeId in) = 0;
+  // Lets that member lead, if this one does and that one votes, and not more often than every few seconds.
+  virtual void hand_over(NodeId to) = 0;
+  // A member is catching up, and may never be done unless proposals that can wait do so.
+  virtual bool outruns_a_member() const = 0;
 
   virtual const std::vector<NodeId>& members() const = 0;  // as far as this node knows
   virtual NodeId leader() const = 0;                       // a guess, or kNoNode

@@ -13,6 +13,8 @@ constexpr Nanos kCatchUpWait = 250 * kMillisecond;
 constexpr Nanos kBacklogWait = kMillisecond;
 // If every member is slow, handing over does not help.
 constexpr Nanos kHandOverGap = 5 * kSecond;
+// Nothing is kept or held back for a follower that has been silent for longer.
+constexpr Nanos kAnswerTime = kSecond;
 constexpr std::size_t kMostBacklog = std::size_t{256} * 1024;
 
 }  // namespace
@@ -100,6 +102,38 @@ void Member::handle(NodeId from, Status& status) {
   follower.rewound_at = follower.heartbeat_at = now_;
 }
 
+bool Member::answers(const Follower& follower) const {
+  const auto contact = contacts_.find(follower.node);
+  return contact != contacts_.end() &&
+         contact->second.heard_at > now_ - kAnswerTime - patience_with(follower.node);
+}
+
+// Otherwise a catch-up that takes longer than a compaction would begin again for ever.
+LogIndex Member::needed_by_followers() const {
+  LogIndex needed = log_.end();
+  if (!reign_) return needed;
+  for (const Follower& follower : reign_->followers) {
+    if (answers(follower))
+      needed = std::min(needed, follower.catch_up ? follower.catch_up->needed() : follower.next);
+  }
+  return needed;
+}
+
+bool Member::outruns_a_member() const {
+  return reign_ && std::ranges::any_of(reign_->followers, [this](const Follower& follower) {
+           return follower.catch_up && follower.catch_up->outrun() && answers(follower);
+         });
+}
+
+void Member::hand_over(NodeId to) {
+  now_ = host_.now();
+  if (!reign_ || now_ < may_hand_over_at_) return;
+  const auto follower = std::ranges::find(reign_->followers, to, &Follower::node);
+  if (follower == reign_->followers.end() || now_ - follower->supported_at >= patience_with(to)) return;
+  may_hand_over_at_ = now_ + kHandOverGap;
+  resign(to);
+}
+
 // A slow leader delays every commit, but may never be silent for long enough to be deposed.
 bool Member::should_hand_over() {
   if (now_ < reign_->poll_at) return false;
@@ -160,7 +194,7 @@ Nanos Member::feed(Follower& follower) {
 // One in each poll, with heartbeats and ticks in between.
 Nanos Member::send_piece(Follower& follower) {
   if (!follower.catch_up) return kNever;
-  if (host_.backlog(follower.node, Channel::kBulk) > kMostBacklog) return now_ + kBacklogWait;
+  if (host_.backlog(follower.node, Channel::kInputLog) > kMostBacklog) return now_ + kBacklogWait;
   SuffixPart piece = follower.catch_up->next(log_, now_);
   if (piece.last) {
     follower.catch_up.reset();
@@ -172,7 +206,7 @@ Nanos Member::send_piece(Follower& follower) {
               .admitted = follower.admitted,
               .patience = patience_,
               .piece = std::move(piece)},
-       Channel::kBulk);
+       Channel::kInputLog);
   return follower.catch_up ? now_ + 1 : kNever;
 }
 

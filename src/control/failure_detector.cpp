@@ -127,7 +127,8 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
   Entry& entry = nodes_[node];
   entry.due = due_at(report.reading, due);
   entry.meter.see(report, context_.now);
-  Slowness::Evidence evidence{.due = due, .usual_service_ms = usual_service_ms_};
+  Slowness::Evidence evidence{
+      .due = due, .usual_service_ms = usual_service_ms_, .usual_round_trip = usual_round_trip_ / kTickLength};
   for (const auto& [own, blocks] : report.copies) {
     const NodeId twin = context_.placement.twin(own.module, node);
     if (twin == kNoNode) continue;
@@ -175,6 +176,16 @@ void FailureDetector::compare_service_times() {
   std::ranges::sort(times);
   // Of two nodes, the quicker is the usual one.
   usual_service_ms_ = times.empty() ? 0 : times[(times.size() - 1) / 2];
+}
+
+void FailureDetector::compare_round_trips() {
+  std::vector<Nanos> times;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (up(node)) times.push_back(report(node)->round_trip);
+  }
+  std::ranges::sort(times);
+  // The leader's own is none.
+  usual_round_trip_ = times.empty() ? 0 : times[times.size() / 2];
 }
 
 void FailureDetector::find_slow_nodes() {
@@ -226,13 +237,16 @@ std::size_t FailureDetector::most_failures() const {
 
 void FailureDetector::review() {
   compare_service_times();
+  compare_round_trips();
   if (due_tick()) find_slow_nodes();
   find_suspects();
+  links_.review(*this);
   name_troubles();
 }
 
 void FailureDetector::review_as_noted(const Ledger& ledger) {
   compare_service_times();
+  compare_round_trips();
   for (NodeId node = 0; Entry & entry : nodes_) {
     entry.overdue = entry.suspected = false;
     if (!ledger.standing(node++).slow) {
@@ -242,6 +256,7 @@ void FailureDetector::review_as_noted(const Ledger& ledger) {
       count_as_slow(entry);
     }
   }
+  links_.review_as_noted(*this, ledger);
   name_troubles();
 }
 
@@ -253,6 +268,8 @@ void FailureDetector::name_troubles() {
       trouble = "silent";
     } else if (entry.report && !entry.report->trouble.empty()) {
       trouble = entry.report->trouble;
+    } else if (const NodeId other = links_.blamed_for(node); other != kNoNode) {
+      trouble = "it cannot reach " + context_.run->nodes[other].name;
     } else if (is_slow(entry)) {
       trouble = kTooSlow;
     }

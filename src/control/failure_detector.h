@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/broken_links.h"
 #include "control/ledger.h"
 #include "control/service_meter.h"
 #include "control/slowness.h"
@@ -52,6 +53,7 @@ class FailureDetector {
   // For how long that has been so, or not so.
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
+  bool link_broken(NodeId one, NodeId other) const { return links_.broken(one, other); }
   // Empty in an unpaced run.
   const ServiceMeter& meter(NodeId node) const { return nodes_[node].meter; }
   // The share of its threads that its computing copies need, once all of them are live.
@@ -96,6 +98,7 @@ class FailureDetector {
   Sighting sighting(ModuleId module, NodeId node) const;
   std::string describe(Slowness::Verdict verdict) const;
   void compare_service_times();
+  void compare_round_trips();
   void find_slow_nodes();
   bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
   void count_as_slow(Entry& entry) const;
@@ -107,7 +110,9 @@ class FailureDetector {
   Nanos reviewed_ = context_.now;
   Nanos patient_until_;          // with nodes that have yet to be heard
   double usual_service_ms_ = 0;  // the median of the nodes that compute
+  Nanos usual_round_trip_ = 0;
   std::vector<Entry> nodes_;
+  BrokenLinks links_{context_};
 };
 
 }  // namespace myelin

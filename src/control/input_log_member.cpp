@@ -105,6 +105,12 @@ void InputLogMember::receive(const msg::Stop& stop) {
   if (seat_) seat_->coordinator.receive(stop);
 }
 
+void InputLogMember::receive(Peer from, const msg::HandOver& plea) {
+  if (!seat_ || plea.leader == kNoNode || plea.leader != log_->leader()) return;
+  if (!is_client(from)) return log_->hand_over(from);
+  if (plea.leader != context_.self) context_.send(plea.leader, plea);
+}
+
 void InputLogMember::follow_membership() {
   const std::vector<NodeId>& members = log_->members();
   const bool is_member = std::ranges::count(members, context_.self) > 0;
@@ -152,7 +158,8 @@ void InputLogMember::poll() {
   if (log_->leadership() != 0) context_.keep_clock();
   if (seat_) {
     seat_->coordinator.poll();
-    seat_->sealers.poll();
+    // Only a paced run cannot wait.
+    if (run.options.paced || !log_->outruns_a_member()) seat_->sealers.poll();
     rereader_.poll(recent_);
     chunk_store_.poll(context_.members);
   }

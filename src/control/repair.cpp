@@ -259,12 +259,13 @@ NodeId best_source(const RunContext& context, const FailureDetector& detector, M
     if (context.placement.homes(context.run->plan, module)[slot] == node)
       leaving = context.placement.staying(module)[slot];
   }
-  std::tuple<bool, bool, bool, bool, Tick> best_merit;
+  std::tuple<bool, bool, bool, bool, bool, Tick> best_merit;
   for (const Holder& holder : context.placement.holders[module]) {
     const CopyStatus* status = detector.status(module, holder.node);
     if (holder.node == node || status == nullptr) continue;
     const bool current = detector.has_saved_state(module, holder.node);
-    const std::tuple merit(current, current && holder.node == leaving && !detector.suspected(leaving),
+    const std::tuple merit(!detector.link_broken(node, holder.node), current,
+                           current && holder.node == leaving && !detector.suspected(leaving),
                            current && status->live, detector.healthy(holder.node), status->held);
     if (best != kNoNode && merit <= best_merit) continue;
     best = holder.node;

@@ -25,8 +25,10 @@ Slowness::Slowness(const RunOptions& options)
       allowed_lag_(std::max(options.lead, kDefaultLead) / kTickLength),
       patience_(has_twins_ ? kLongPatience : kPatience) {}
 
-bool Slowness::trails_in_saving(const Copy& copy, Tick due) {
-  const Tick durable = copy.own.status->durable;
+bool Slowness::trails_in_saving(const Copy& copy, const Evidence& evidence) {
+  const Tick due = evidence.due;
+  // Where all links are long, a block takes that to be fetched and reported, by no fault of this node.
+  const Tick durable = copy.own.status->durable + 2 * evidence.usual_round_trip;
   const CopyStatus* twin = copy.twin.status;
   return twin != nullptr && twin->durable + kFarBehind > due && durable + kFarBehind <= due &&
          durable + kFarBehind / 2 <= twin->durable;
@@ -71,7 +73,8 @@ void Slowness::see(const Evidence& evidence) {
     Charges& charges = charges_[module] = old != before.end() ? old->second : Charges{due + kLongPatience};
     // A node that was away is judged by its silence, and has time left to catch up when it is back.
     if (old != before.end()) charges.saves_until += gap - elapsed;
-    if (!trails_in_saving(copy, due)) charges.saves_until = std::max(charges.saves_until, due + kPatience);
+    if (!trails_in_saving(copy, evidence))
+      charges.saves_until = std::max(charges.saves_until, due + kPatience);
     const bool slow = has_twins_
                           ? slower_than_twin(copy, evidence)
                           : copy.own.status->live && slower_than_before(copy, evidence, elapsed, charges);

@@ -27,6 +27,7 @@ class Slowness {
     std::vector<Copy> copies;     // those that are meant to stay
     Tick due = 0;                 // now
     double usual_service_ms = 0;  // of the median node
+    Tick usual_round_trip = 0;    // likewise, to the leader
   };
   struct Verdict {
     enum class Kind : std::uint8_t { kSaves, kComputes, kHoldsUpTheRun };
@@ -52,7 +53,7 @@ class Slowness {
     double usual_service_ms = 0;  // 0 until it has been on time
   };
 
-  static bool trails_in_saving(const Copy& copy, Tick due);
+  static bool trails_in_saving(const Copy& copy, const Evidence& evidence);
   bool slower_than_twin(const Copy& copy, const Evidence& evidence) const;
   static bool slower_than_before(const Copy& copy, const Evidence& evidence, Tick elapsed, Charges& charges);
 

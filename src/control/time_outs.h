@@ -18,5 +18,9 @@ inline constexpr Nanos kOverdueTime = 2 * kReportGap;
 // If it does not answer, a third holder stores its modules' blocks. This is over a report's gap and a host's
 // longest usual stall, and leaves half of the 300 ms that readers may wait.
 inline constexpr Nanos kSuspicionTime = 3 * kReportGap;
+// A node whose connection to another has failed tries it again this often.
+inline constexpr Nanos kLinkProbeGap = 500 * kMillisecond;
+// Until then the failure may date from before the other node came back.
+inline constexpr Nanos kLinkTimeOut = 4 * kLinkProbeGap;
 
 }  // namespace myelin

@@ -45,6 +45,7 @@ void Participant::receive(Peer from, Message& message) {
                  [&](msg::Offers& offers) { member_.receive(from, offers); },
                  [&](const msg::Resume& resume) { member_.receive(resume); },
                  [&](const msg::Stop& stop) { member_.receive(stop); },
+                 [&](const msg::HandOver& plea) { member_.receive(from, plea); },
                  [&](const auto& /*between_nodes*/) {
                    MYELIN_WELL_FORMED(!is_client(from));
                    from_node(from, message);
@@ -68,6 +69,7 @@ void Participant::from_node(NodeId from, Message& message) {
                    reports.to_relay ? reporter_.relay(from, reports) : member_.receive(from, reports);
                  },
                  [&](const msg::ClockProbe& probe) { member_.receive(from, probe); },
+                 [&](const msg::LinkProbe& probe) { reporter_.links().receive(from, probe); },
                  [&](const msg::StatePiece& piece) { to_tail(piece); },
                  [&](const msg::Invite& invite) { reporter_.invited(from, invite); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
@@ -100,7 +102,7 @@ void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
 
 void Participant::disconnected(Peer peer) {
   context_.update_now();
-  if (!is_client(peer)) return;
+  if (!is_client(peer)) return reporter_.links().disconnected(peer);
   port_.post([peer](Scheduler& scheduler) { scheduler.forget(peer); });
   server_.forget(peer);
 }

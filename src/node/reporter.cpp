@@ -183,6 +183,8 @@ void Reporter::send(msg::Report report) {
   report.usage = usage_;
   report.placement_version = context_.placement.version;
   report.failure = context_.failure;
+  links_.probe();
+  report.unreached = links_.unreached();
   const bool preparing = context_.progress.phase == Phase::kPreparing;
   if (context_.now > heard_ + (preparing ? kTimeOutWhilePreparing : kFailureTimeOut))
     report.trouble = "it hears no leader";

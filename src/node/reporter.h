@@ -6,6 +6,7 @@
 #include "control/branches.h"
 #include "control/relay_tree.h"
 #include "node/gathering.h"
+#include "node/link_watch.h"
 #include "node/tick_port.h"
 
 namespace myelin {
@@ -30,6 +31,7 @@ class Reporter {
   // The leader has answered this process, so the placement is not one from an old disk.
   bool informed() const { return informed_; }
   NodeId leader() const { return leader_; }
+  LinkWatch& links() { return links_; }
 
  private:
   struct Child {
@@ -73,6 +75,7 @@ class Reporter {
   Branches branches_;
   std::map<NodeId, Child> children_;
   Gathering gathering_{context_};
+  LinkWatch links_{context_};
 
   NodeUsage usage_;
   bool counting_ = false;

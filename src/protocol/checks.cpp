@@ -163,6 +163,8 @@ void check(const Blueprint& run, const msg::CopyReport& copy) {
 void check(const Blueprint& run, const msg::Report& report) {
   MYELIN_WELL_FORMED(is_time(report.sent) && is_time(report.reading.time) && is_time(report.round_trip));
   MYELIN_WELL_FORMED(is_node(run, report.usage.node) && is_time(report.transit));
+  for (const NodeId node : report.unreached)
+    MYELIN_WELL_FORMED(is_node(run, node) && node != report.usage.node);
   ModuleId least = 0;
   for (const msg::CopyReport& copy : report.copies) {
     check(run, copy);

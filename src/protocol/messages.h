@@ -241,11 +241,12 @@ struct Report {
   bool voting = false;
   std::vector<CopyReport> copies;
   std::int64_t log_gap = 0;
-  std::int64_t serial = 0;  // counts the reports of one process, which may overtake each other
-  Nanos transit = 0;        // how long a bulletin takes from the leader to this node
-  std::int64_t memory = 0;  // the bytes that the node may use, or 0 if it does not know
+  std::int64_t serial = 0;        // counts the reports of one process, which may overtake each other
+  Nanos transit = 0;              // how long a bulletin takes from the leader to this node
+  std::int64_t memory = 0;        // the bytes that the node may use, or 0 if it does not know
+  std::vector<NodeId> unreached;  // its connections to these have failed, and they have not answered since
   MYELIN_FIELDS(sent, reading, round_trip, usage, placement_version, trouble, failure, voting, copies,
-                log_gap, serial, transit, memory)
+                log_gap, serial, transit, memory, unreached)
 };
 
 // Stands for a report.
@@ -344,6 +345,12 @@ struct ClockProbe {
   MYELIN_FIELDS(asker, sent, reading)
 };
 
+// To a node whose connection has failed, again until it answers.
+struct LinkProbe {
+  bool is_answer = false;
+  MYELIN_FIELDS(is_answer)
+};
+
 struct Consensus {
   Bytes message;
   MYELIN_FIELDS(message)
@@ -414,6 +421,12 @@ struct Stop {
   MYELIN_FIELDS(clock)
 };
 
+// From a client that cannot reach the leader to the other members, who pass it on: let one of them lead.
+struct HandOver {
+  NodeId leader = 0;
+  MYELIN_FIELDS(leader)
+};
+
 struct StatusRequest {
   Nanos sent = 0;
   std::int64_t placement_version = -1;
@@ -468,7 +481,7 @@ using Message =
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
                  msg::FileRequest, msg::FileCopy, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
                  msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
-                 msg::Archive, msg::Ping>;
+                 msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver>;
 
 struct Envelope {
   RunId run = 0;

@@ -2,13 +2,12 @@
 
 import time
 
-import pytest
 from commands import in_background, saved_if_any, status_if_any, within
 from harness import wait_until
 from models import cells, projection
 from robots import connect_from, start_run
 from small_models import placed, touch
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def busy_pair():
@@ -27,9 +26,6 @@ def expect_saving_to_go_on(cli, ticks):
         assert within(40, lambda: saved_if_any(cli, "run") >= goal)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="the probes are small, so the path passes for sound"
-)
 def test_losing_large_packets_does_not_stop_the_run(cli, wired):
     lab = wired(4).start()
     start_run(cli, busy_pair())
@@ -38,9 +34,6 @@ def test_losing_large_packets_does_not_stop_the_run(cli, wired):
     expect_saving_to_go_on(cli, 3000)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a frame of several packets seldom arrives whole"
-)
 def test_link_loss_does_not_stop_the_run(cli, wired):
     wired(4).start()
     start_run(cli, busy_pair(), "--copies", 1, "--link-loss", 50)
@@ -48,7 +41,6 @@ def test_link_loss_does_not_stop_the_run(cli, wired):
     expect_saving_to_go_on(cli, 3000)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="only a paced run blames a link")
 def test_one_broken_link_does_not_stop_an_unpaced_run_with_one_copy(cli, wired):
     lab = wired(3).start()
     model = ""
@@ -64,8 +56,7 @@ def test_one_broken_link_does_not_stop_an_unpaced_run_with_one_copy(cli, wired):
     expect_saving_to_go_on(cli, 1000)
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="only the leader takes steps")
-def test_a_robot_that_is_cut_from_the_leader_steps_on_or_fails(cli, wired):
+def test_a_robot_that_is_cut_from_the_leader_steps_on(cli, wired):
     lab = wired(3).start()
     start_run(cli, touch(), "--pace", "lockstep")
     run = connect_from(lab, "robot")
@@ -86,4 +77,4 @@ def test_a_robot_that_is_cut_from_the_leader_steps_on_or_fails(cli, wired):
             break
     run.close(flush=False)
     with promise():
-        assert has_ended
+        assert has_ended and not stepping.exception()

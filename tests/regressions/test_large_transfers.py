@@ -104,9 +104,6 @@ def bytes_sent_in_the_longest_pause(lab, ticks):
     )
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="large entries of the input log wait behind old chunks"
-)
 def test_copying_old_ticks_does_not_freeze_a_camera_run(cli, wired):
     pixels = 320 * 240
     lab = wired(3).start()
@@ -122,7 +119,6 @@ def test_copying_old_ticks_does_not_freeze_a_camera_run(cli, wired):
         assert sent <= MOST_BYTES_IN_A_PAUSE
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a standby's new blocks wait behind old chunks")
 def test_copying_old_ticks_does_not_stop_saving(cli, wired):
     lab = wired(3).start()
     start_run(cli, probed_modules(12, 250), "--copies", 1)
@@ -150,9 +146,6 @@ def step_for_ever(rates):
                 run.step(2, {"camera": pair}, confirm=False)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="its snapshot begins again whenever the leader compacts"
-)
 def test_a_restarted_member_catches_up_beside_a_wide_sensor(cli, wired, quick_disk):
     rates = 28000  # the robot must send over 13 MB of them a second
     lab = wired(3)

@@ -199,6 +199,53 @@ TEST_F(Recovery, ANewMemberCatchesUpFromALargeSnapshot) {
   EXPECT_TRUE(commits(10));
 }
 
+TEST_F(Recovery, AMemberCatchesUpThoughTheLogIsCompactedSoonerThanItsSnapshotTravels) {
+  workload.entry_bytes = 10'000;
+  workload.snapshot_bytes = 20'000'000;
+  workload.compact_every = 300;
+  network().wires.per_kilobyte = 40 * kMicrosecond;
+  const NodeId member = (leader() + 1) % 3;
+  machine(member).kill();
+  ASSERT_TRUE(commits(1000));
+  start(member);
+  ASSERT_TRUE(becomes_healthy());
+  ASSERT_TRUE(commits(1000));
+  EXPECT_LE(app(member).restores(), 2) << "from its disk, and from the leader";
+  EXPECT_GT(app(member).applied(), history.size() - 100);
+}
+
+TEST_F(Recovery, ALeaderKnowsWhileItOutrunsAMemberThatAnswers) {
+  const NodeId first = leader();
+  const NodeId member = (first + 1) % 3;
+  workload.snapshot_bytes = 40'000'000;
+  machine(member).kill();
+  ASSERT_TRUE(commits(5000));
+  EXPECT_FALSE(log(first).outruns_a_member());
+  workload.entry_bytes = 20'000;
+  network().wires.per_kilobyte = 40 * kMicrosecond;
+  start(member);
+  run_for(1200 * kMillisecond);
+  EXPECT_TRUE(log(first).outruns_a_member());
+  workload.entry_bytes = 0;
+  ASSERT_TRUE(becomes_healthy());
+  EXPECT_FALSE(log(first).outruns_a_member());
+}
+
+TEST_F(Recovery, TheLeadGoesToTheMemberThatAsksForItButNotToOneThatIsGone) {
+  for (const NodeId step : {2, 2, 1, 1}) {
+    const NodeId next = (leader() + step) % 3;
+    run_for(6 * kSecond);
+    log(leader()).hand_over(next);
+    run_for(100 * kMillisecond);
+    EXPECT_EQ(leader(), next);
+  }
+  const NodeId last = leader();
+  machine((last + 1) % 3).kill();
+  run_for(6 * kSecond);
+  log(last).hand_over((last + 1) % 3);
+  EXPECT_NE(log(last).leadership(), 0);
+}
+
 TEST_F(Recovery, ANewMemberThatNeverStartsIsReplacedInTurn) {
   machine(3).kill();
   replace_dead(2, 3);

@@ -73,6 +73,7 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
     std::uint64_t events = 30'000'000;
     double computed = 0;
     HopStages stages;
+    Nanos round_trip = 0;
 
     // By its own doing.
     void slow_down() {
@@ -114,7 +115,8 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
                                 .durable = held,
                                 .held = held,
                                 .tick_cost = live ? cost : 0};
-        detector.receive(node++, {.usage = {.stages = pace.stages},
+        detector.receive(node++, {.round_trip = pace.round_trip,
+                                  .usage = {.stages = pace.stages},
                                   .copies = {{status, {{.activity = {.synaptic_events = pace.events}}}}}});
       }
       detector.review();
@@ -138,6 +140,16 @@ TEST_F(SlowNodeTest, OneThatHoldsUpSavingIsReplacedWithinASecond) {
   EXPECT_THAT(play(kSecond), ElementsAre(0));
   EXPECT_GE(repair_placement(context, detector).moves.at(0).holders.at(0).node, 2);
   EXPECT_EQ(note(), "n0 failed: too slow: it saves module eye later than the other holder");
+}
+
+TEST_F(SlowNodeTest, OneThatTrailsByItsRoundTripsIsBlamedOnlyIfTheOthersAreShorter) {
+  for (Pace& pace : paces) pace.round_trip = 200 * kMillisecond;
+  paces[1].speed = 0;
+  play(400 * kMillisecond);
+  paces[1].speed = 1;
+  EXPECT_THAT(play(3 * kSecond), IsEmpty());
+  for (const NodeId node : {0, 2, 3}) paces[node].round_trip = 0;
+  EXPECT_THAT(play(kSecond), ElementsAre(1));
 }
 
 TEST_F(SlowNodeTest, OneThatTakesItsTwinsBlocksHasLongerToCatchUp) {
