@@ -110,7 +110,10 @@ void SampleSealer::take(Peer from, const msg::Offers& offers, msg::Offer offer) 
     return answers_[from].answers.push_back(std::move(*answer));
   if (offers.clock != 0 && offers.clock != clock_) return;
   const bool over = ledger_.progress().over();
-  if (tick >= offers_end() && (over || tick >= sealed())) {
+  // The last seal may pass the end, and must not turn an earlier refusal into a marker.
+  const bool sealed_before =
+      tick < sealed() && tick >= inputs_end(context_.run->options, spec_, ledger_.progress().end);
+  if (tick >= offers_end() && (over || !sealed_before)) {
     if (log_.leadership() != 0) refuse(waiter, tick, fmt::format("the run ends before tick {}", tick));
     return;
   }

@@ -289,6 +289,18 @@ TEST_F(SampleSealerTest, LogsNothingOnceTheRunIsOver) {
   EXPECT_THAT(answers(), ElementsAre("9 the run ends before tick 9"));
 }
 
+TEST_F(SampleSealerTest, ARefusalPastTheEndHoldsOnceTheLastSealHasPassedIt) {
+  log.proposals = {entry::Prepare{1, 33}, entry::Start{}};
+  commit();
+  offer(34);
+  wait(100);
+  commit();
+  ASSERT_GT(sealed(), 34);
+  offer(34);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre(HasSubstr("the run ends before"), HasSubstr("the run ends before")));
+}
+
 struct WideSealerTest : SampleSealerTest {
   static constexpr std::size_t kChannels = 1 << 15;
   static myelin::Setup widened() {
