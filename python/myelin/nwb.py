@@ -4,7 +4,9 @@ import io
 import json
 import os
 import tempfile
+import threading
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import datetime
 from itertools import islice
@@ -49,20 +51,34 @@ def write(
     counts = window.counts()
     with tempfile.TemporaryDirectory(prefix=f"{target.name}.partial-", dir=target.parent) as scratch:
         partial = Path(scratch) / "run.nwb"
-        with _Disk(partial, "w+") as disk:
-            with disk.hdf5("w") as file, pynwb.NWBHDF5IO(file=file, mode="w") as writer:
-                writer.write(_layout(window, counts, metadata))
-            with disk.hdf5("r+") as file:
-                for name, rows in _contents(file, window, counts, Path(scratch)):
-                    _append(file[name], rows)
-                    disk.raise_failure()
-            os.fsync(disk.fileno())
+        # A signal's handler would raise inside HDF5's writes, which lose that. Handlers run on this thread.
+        given_up = threading.Event()
+        with ThreadPoolExecutor(1) as aside:
+            try:
+                aside.submit(_write_file, partial, window, counts, metadata, given_up).result()
+            finally:
+                given_up.set()
         partial.replace(target)
     folder = os.open(target.parent, os.O_RDONLY)
     try:
         os.fsync(folder)
     finally:
         os.close(folder)
+
+
+def _write_file(
+    path: Path, window: Window, counts: Ints, metadata: dict[str, Any], given_up: threading.Event
+) -> None:
+    with _Disk(path, "w+") as disk:
+        with disk.hdf5("w") as file, pynwb.NWBHDF5IO(file=file, mode="w") as writer:
+            writer.write(_layout(window, counts, metadata))
+        with disk.hdf5("r+") as file:
+            for name, rows in _contents(file, window, counts, path.parent):
+                if given_up.is_set():
+                    return
+                _append(file[name], rows)
+                disk.raise_failure()
+        os.fsync(disk.fileno())
 
 
 class _Disk(io.FileIO):

@@ -155,7 +155,7 @@ void recompute(Parent& parent, const Model& model, const Arguments& arguments, c
   if (!launch(model, {}, options, lineage)) throw RunError("no fork was made, and nothing of it is kept");
 }
 
-// A replay has no rover of its own, but repeats the drive of its source, if that is still there.
+// A replay has its source's drive only as far as it was first asked to go, and an older one not at all.
 RunFolder first_of_replays(RunFolder run) {
   try {
     for (int step = 0; step < 100 && !run.manifest().source.empty(); ++step) run = source_of(run);
@@ -205,6 +205,8 @@ void fork_run(Arguments& arguments) {
   lineage.inherit = [&, inherit = lineage.inherit](const Setup& setup, const NodeDisks& disks) {
     inherit(setup, disks);
     inherit_drive(driven, setup, options.out);
+    if (options.rover && arguments.at > options.first_tick && !exists(options.out / run_file::kRoverPath))
+      fmt::print(stderr, "the parent has no rover's path, so the rover begins at the arena's start\n");
     parent.reset();
     scratch.reset();
   };

@@ -24,6 +24,7 @@
 #include "launch/supervisor.h"
 #include "model/wording.h"
 #include "platform/posix/posix_files.h"
+#include "rover/inherited_drive.h"
 #include "rover/rover.h"
 #include "view/view_server.h"
 
@@ -265,6 +266,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
       plan();
     }
   }
+  if (lineage.replayed != nullptr && !lineage.forked_at) inherit_drive(*lineage.replayed, setup, options.out);
   const Tick end = setup.options.end;
   Supervisor supervisor(RunFolder::create(options.out, std::move(setup), manifest), Supervisor::Mode::kFound,
                         end);

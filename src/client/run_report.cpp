@@ -9,6 +9,7 @@
 #include "client/log_reader.h"
 #include "client/node_loads.h"
 #include "client/overrun_causes.h"
+#include "client/sample_tally.h"
 
 namespace myelin {
 namespace {
@@ -34,6 +35,36 @@ Json most_overruns(const Model& model, const std::vector<std::int64_t>& overruns
   for (const ModuleId module : modules) worst[model.modules[module].name] = overruns[module];
   return worst;
 }
+
+// A paced rover does not hear the answers to its last samples before a stop or an outage. The log has them.
+class RoversSamples {
+ public:
+  RoversSamples(const Setup& setup, Tick from)
+      : sensor_(std::ranges::find(setup.model.sensors, kRangeSensor, &Sensor::name) -
+                setup.model.sensors.begin()),
+        paced_(setup.options.paced),
+        tally_{.gap_from = std::max(from, setup.options.first_tick)} {}
+
+  void add(const entry::Seal& seal, Tick saved) {
+    if (seal.sensor != sensor_) return;
+    for (const Sample& sample : seal.accepted) {
+      if (sample.tick >= tally_.gap_from && sample.tick < saved) tally_.accept(sample.tick);
+    }
+  }
+
+  void describe(Tick saved, Json& rover) {
+    if (!paced_) return;
+    tally_.reach(saved);
+    rover["samples_accepted"] = tally_.accepted;
+    rover["longest_gap_ticks"] = tally_.longest_gap;
+    rover["accepted_up_to_tick"] = tally_.gap_from;
+  }
+
+ private:
+  std::size_t sensor_;
+  bool paced_;
+  SampleTally tally_;
+};
 
 }  // namespace
 
@@ -77,6 +108,10 @@ Json run_report(const RunFolder& folder) {
   LoggedTiming timing(setup);
   NodeLoads loads(setup);
   OverrunCauses causes(setup);
+  Json rover = read_figures(folder.path() / run_file::kRoverFigures);
+  if (rover["samples_sent"].is_null() || rover["samples_sent"] == 0)
+    rover = {};  // at most a drive was inherited
+  RoversSamples ranges(setup, rover.is_null() ? 0 : rover.value("from_tick", Tick{0}));
   double computed_once = 0;
   std::int64_t accepted = 0;
   std::int64_t late = 0;
@@ -86,6 +121,7 @@ Json run_report(const RunFolder& folder) {
     if (const auto* seal = std::get_if<entry::Seal>(&*entry)) {
       accepted += std::ranges::count_if(seal->accepted, is_saved);
       late += std::ranges::count_if(seal->late, is_saved);
+      ranges.add(*seal, log.progress().saved);
     }
     timing.add(*entry);
     loads.add(*entry);
@@ -109,7 +145,7 @@ Json run_report(const RunFolder& folder) {
                  {"inputs_late", late},
                  {"lateness_ms", timing.lateness().summary()},
                  {"publish_lag_ms", timing.publish_lag().summary()}};
-  Json rover = read_figures(folder.path() / run_file::kRoverFigures);
+  if (!rover.is_null()) ranges.describe(log.progress().saved, rover);
   if (constexpr const char* kLateness = "actuator_lateness_ms"; rover.contains(kLateness)) {
     report[kLateness] = rover[kLateness];
     rover.erase(kLateness);

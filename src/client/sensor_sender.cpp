@@ -242,7 +242,8 @@ void SensorSender::poll(Outbox& out, std::optional<Tick> held_from) {
   const NodeId leader = cluster_.leader();
   const bool taken_over = leader != kNoNode && std::exchange(leader_, leader) != leader;
   if (pending_.empty()) return;
-  if (cluster_.stored() || out.due(give_up_)) {
+  const bool outlived = one_clock_ && clock_ != 0 && cluster_.progress().clock != clock_;
+  if (cluster_.stored() || outlived || out.due(give_up_)) {
     give_up_ = kNever;
     fresh_.clear();
     for (Seat& seat : seats_) seat.queue.clear();

@@ -21,6 +21,8 @@ class SensorSender {
 
   // Goes out at the next poll. `done` is called once, from receive() or poll(), and may offer more.
   void offer(msg::Offer offer, Done done, bool replayed = false);
+  // From now on, offers that have no answer when a new clock begins get nothing, and are not made again.
+  void keep_to_one_clock() { one_clock_ = true; }
   std::size_t unanswered() const { return pending_.size(); }
 
   void receive(NodeId from, const msg::Answers& answers);
@@ -73,6 +75,7 @@ class SensorSender {
   std::uint32_t sensor_;
   bool intervenes_;
   bool paced_;
+  bool one_clock_ = false;
   std::map<Id, Pending> pending_;
   std::uint64_t calls_ = 0;
   std::set<Id> fresh_;  // those that have not been let out yet

@@ -63,6 +63,11 @@ class Stint {
   void drive_by_the_clock() {
     const Tick from = progress_.sealed[sensor_];
     rover_.go_on_at(from);
+    // Under a new clock, the next stint drives those ticks anew.
+    connection_.with_client([&](Client& client) {
+      client.sensor(sensor_).keep_to_one_clock();
+      if (bumper_) client.sensor(*bumper_).keep_to_one_clock();
+    });
     connection_.on_actuator(
         kWheelsActuator, [this](const ActuatorValue& value) { rover_.take(value); }, from);
     // On the connection's thread, a sample waits for one thread to wake and not for two.

@@ -9,11 +9,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A replay has figures only if its source drove so.
 bool drives_in_lockstep(const Setup& setup) {
   const auto& sensors = setup.model.sensors;
   const auto range = std::ranges::find(sensors, kRangeSensor, &Sensor::name);
-  return range != sensors.end() &&
-         setup.options.sensor_modes[range - sensors.begin()] == SensorMode::kLockstep;
+  return range != sensors.end() && setup.options.sensor_modes[range - sensors.begin()] != SensorMode::kLive;
 }
 
 // A rover that is still driving writes once a second.
@@ -30,7 +30,7 @@ void await_path(const fs::path& run, Tick tick) {
 
 void inherit_drive(const RunFolder& parent, const Setup& fork, const fs::path& folder) {
   if (!is_regular_file(parent.path() / run_file::kRoverPath)) return;
-  const Tick at = fork.options.forked_at.value();
+  const Tick at = fork.options.forked_at.value_or(fork.options.end);
   await_path(parent.path(), at - 1);
   write_path(folder, read_path_between(parent.path(), 0, at));
   if (!drives_in_lockstep(*parent.setup()) || !drives_in_lockstep(fork)) return;

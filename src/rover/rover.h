@@ -10,7 +10,6 @@
 
 namespace myelin {
 
-inline constexpr const char* kRangeSensor = "range";
 inline constexpr const char* kBumperSensor = "bumper";
 inline constexpr const char* kWheelsActuator = "wheels";
 

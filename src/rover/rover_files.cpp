@@ -46,6 +46,23 @@ std::vector<Waypoint> read_waypoints(std::istream& rows, Tick last) {
   return path;
 }
 
+// From the last row before `from`, or a little earlier.
+std::vector<Waypoint> read_rows_around(const std::filesystem::path& run, Tick from, Tick to) {
+  constexpr std::streamoff kCloseEnough = 4096;
+  std::ifstream file(run / run_file::kRoverPath, std::ios::ate);
+  const auto seek_row_after = [&](std::streamoff offset) -> std::istream& {
+    file.clear();
+    return file.seekg(offset).ignore(kCloseEnough, '\n');
+  };
+  std::streamoff early = 0;
+  for (std::streamoff late = file.tellg(); late - early > kCloseEnough;) {
+    const std::streamoff middle = (early + late) / 2;
+    Tick tick = 0;
+    (seek_row_after(middle) >> tick && tick < from ? early : late) = middle;
+  }
+  return read_waypoints(seek_row_after(early), to);
+}
+
 std::string rows_of(std::span<const Waypoint> waypoints) {
   std::string rows;
   for (const Waypoint& point : waypoints) {
@@ -99,30 +116,17 @@ std::vector<Waypoint> read_path(const std::filesystem::path& run) {
 }
 
 std::vector<Waypoint> read_path_between(const std::filesystem::path& run, Tick from, Tick to) {
-  constexpr std::streamoff kCloseEnough = 4096;
-  std::ifstream file(run / run_file::kRoverPath, std::ios::ate);
-  const auto seek_row_after = [&](std::streamoff offset) -> std::istream& {
-    file.clear();
-    return file.seekg(offset).ignore(kCloseEnough, '\n');
-  };
-  std::streamoff early = 0;
-  for (std::streamoff late = file.tellg(); late - early > kCloseEnough;) {
-    const std::streamoff middle = (early + late) / 2;
-    Tick tick = 0;
-    (seek_row_after(middle) >> tick && tick < from ? early : late) = middle;
-  }
-  std::vector<Waypoint> path = read_waypoints(seek_row_after(early), to);
+  std::vector<Waypoint> path = read_rows_around(run, from, to);
   std::erase_if(path, [&](const Waypoint& point) { return point.tick < from; });
   return path;
 }
 
 std::vector<std::int64_t> collisions_by_period(const std::filesystem::path& run, Tick from, Tick to,
                                                Tick period) {
-  constexpr Tick kLongestLag = 3000;  // of the path behind a run that is still going
   std::vector<std::int64_t> counts;
   for (std::int64_t before = 0; from < to; from += period) {
     const Tick end = std::min(from + period, to);
-    const std::vector<Waypoint> last = read_path_between(run, end - kLongestLag, end);
+    const std::vector<Waypoint> last = read_rows_around(run, end, end);
     counts.push_back(last.empty() ? 0 : last.back().collisions - before);
     before += counts.back();
   }

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "client/histogram.h"
+#include "client/sample_tally.h"
 #include "rover/body.h"
-#include "rover/sample_tally.h"
 
 namespace myelin {
 

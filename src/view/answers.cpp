@@ -24,10 +24,14 @@ Json describe_learning(const RunFolder& folder, Tick saved) {
   constexpr Tick kMostPeriods = 24;
   if (std::ranges::none_of(folder.setup()->model.sensors, is_bumper)) return {};
   const Tick first = folder.setup()->options.first_tick;
-  // As in a replay. Zeros would say that it never collided.
+  // Zeros would say that it never collided.
   if (read_path_between(folder.path(), first, first + 30'000).empty()) return {};
   Tick period = 30'000;
   while (saved - first > kMostPeriods * period) period *= 2;
+  // A fork without a rover has only the path that it inherited.
+  while (saved > first + period &&
+         read_path_between(folder.path(), first + (saved - first - 1) / period * period, saved).empty())
+    saved = first + (saved - first - 1) / period * period;
   return {{"period_ticks", period},
           {"collisions", collisions_by_period(folder.path(), first, saved, period)}};
 }

@@ -3,7 +3,9 @@
 import collections
 import json
 import os
+import signal
 import subprocess
+import threading
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -241,3 +243,35 @@ def test_files_have_the_lesions_that_acted_and_each_neurons_place():
             [0.06, 0.07, "eye", "plain", 1, 1],
             [0.06, 0.1, "eye", "on", 0, 1],
         ]
+
+
+def test_a_signal_during_an_nwb_export_keeps_the_earlier_file(run, monkeypatch):
+    """It comes inside each of HDF5's writes in turn, where an exception may be lost."""
+    write, countdown, handled = myelin.nwb._Disk.write, 0, threading.Event()
+
+    def interrupt(*_):
+        handled.set()
+        raise KeyboardInterrupt
+
+    def write_with_signal(disk, data):
+        nonlocal countdown
+        countdown -= 1
+        if countdown == 0:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            handled.wait()
+        return write(disk, data)
+
+    monkeypatch.setattr(myelin.nwb._Disk, "write", write_with_signal)
+    myelin.nwb.write(run, "run.nwb")
+    writes = -countdown
+    Path("run.nwb").write_text("earlier")
+    before = signal.signal(signal.SIGUSR1, interrupt)
+    try:
+        for nth in range(writes, 0, -(writes // 10)):
+            countdown = nth
+            handled.clear()
+            with pytest.raises(KeyboardInterrupt):
+                myelin.nwb.write(run, "run.nwb")
+            assert [file.read_text() for file in Path().glob("run.nwb*")] == ["earlier"]
+    finally:
+        signal.signal(signal.SIGUSR1, before)

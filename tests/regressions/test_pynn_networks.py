@@ -287,3 +287,25 @@ def test_workers_that_share_a_folder_get_a_run_each():
         worker.join()
     assert counts == {0: 0, 1: 3}
     assert sorted(os.listdir("runs")) == ["run-0", "run-1"]
+
+
+def test_weights_can_be_set_after_their_bound_was_lowered():
+    drawn = sim.RandomDistribution("uniform", (0, 0.01), rng=sim.NumpyRNG(1))
+    rule = sim.STDPMechanism(sim.SpikePairRule(), sim.AdditiveWeightDependence(w_max=0.01), weight=drawn)
+    cells = sim.Population(10, sim.IF_cond_exp())
+    projection = sim.Projection(cells, cells, sim.AllToAllConnector(), rule)
+    halves = projection.get("weight", "array") * 0.49
+    projection.set(w_max=0.005)
+    projection.set(weight=halves)
+    sim.run(10)
+    np.testing.assert_allclose(projection.get("weight", "array"), halves, atol=1e-7)
+
+
+def test_a_comment_that_names_the_populations_is_no_header(tmp_path):
+    file = tmp_path / "synapses.txt"
+    file.write_text(
+        "# columns = ['i', 'j', 'weight', 'delay']\n# pre = layer_4, post = layer_23\n0 1 0.5 2\n"
+    )
+    cells = sim.Population(3, sim.IF_curr_exp())
+    loaded = sim.Projection(cells, cells, sim.FromFileConnector(str(file)))
+    assert loaded.get(["weight", "delay"], "list") == [(0, 1, 0.5, 2)]

@@ -22,6 +22,20 @@ def learner(cli):
     return cli.write(cli("demo", "--learn", "--print-model").stdout)
 
 
+def learning_curve(cli, run):
+    view = begin(cli, "view", run)
+    address = wait_until(
+        lambda: re.search(r"http://\S+(?=\s)", view.output.read_text() + view.stderr()), "it serves"
+    )
+
+    def state_once_read():
+        with urllib.request.urlopen(address[0] + "api/state") as answer:
+            state = json.load(answer)
+        return state if (state.get("learning") or {}).get("collisions") else None
+
+    return wait_until(state_once_read, "it has read the run")["learning"]["collisions"]
+
+
 def path_of(run):
     """Rows of a tick, x and y."""
     _, *rows = csv.reader(Path(run, "rover_path.csv").read_text().splitlines())
@@ -60,7 +74,7 @@ def test_the_rovers_time_does_not_run_backwards_after_a_crash(cli, learner):
     reported_gap = cli.report("run")["rover"]["longest_gap_ticks"]
     with promise():
         assert [(earlier, later) for earlier, later in itertools.pairwise(ticks) if later <= earlier] == []
-        assert reported_gap <= longest_gap + 50
+        assert reported_gap == longest_gap
 
 
 def test_the_view_of_a_replay_does_not_show_a_rover_that_never_collided(cli, learner):
@@ -68,16 +82,9 @@ def test_the_view_of_a_replay_does_not_show_a_rover_that_never_collided(cli, lea
     assert json.loads(Path("run/rover.json").read_text())["collisions"] > 0
     cli("replay", "run", "--out", "again", "--threads", 1)
 
-    view = begin(cli, "view", "again")
-    address = wait_until(
-        lambda: re.search(r"http://\S+(?=\s)", view.output.read_text() + view.stderr()), "it serves"
-    )
-    time.sleep(3)  # for it to read the run
-    with urllib.request.urlopen(address[0] + "api/state") as answer:
-        collisions = (json.load(answer).get("learning") or {}).get("collisions")
-
+    collisions = learning_curve(cli, "again")
     with promise():
-        assert not collisions or any(collisions)
+        assert any(collisions)
 
 
 def test_a_fork_inherits_its_parents_path_through_any_paces(cli, learner):
@@ -98,3 +105,16 @@ def test_a_fork_inherits_its_parents_path_through_any_paces(cli, learner):
     fork("resumed", "grandchild", 4321, 6000)
     for run in ("resumed", "grandchild"):
         assert (path(run, 5999), cli.digest(run)) == (path("whole", 5999), cli.digest("whole"))
+
+
+def test_a_replay_and_a_fork_without_a_rover_keep_the_drive(cli, learner):
+    cli("run", learner, "--out", "run", "--ticks", 13_000, "--rover", *QUICK)
+    digest, collisions = cli.digest("run"), learning_curve(cli, "run")
+    cli("fork", "run", "--at", 13_000, "--out", "blind", "--ticks", 62_000, *QUICK)
+    assert learning_curve(cli, "blind") == collisions != [0]
+
+    cli("replay", "run", "--out", "again", "--threads", 1)
+    assert "rover" not in cli.report("again")
+    Path("run").rename("moved")
+    cli("fork", "again", "--at", 12_000, "--out", "fork", "--ticks", 13_000, "--rover", *QUICK)
+    assert cli.digest("fork") == digest

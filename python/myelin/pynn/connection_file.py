@@ -54,7 +54,11 @@ def _names_in(comment: str) -> list[str] | None:
     words = _words(comment)
     names = {*words} & {*NAMES}
     # Beside these it may name a few parameters of plasticity, but not be prose.
-    is_names = len(names) > 1 and all(word in names or word == "U" or "_" in word for word in words)
+    is_names = (
+        len(names) > 1
+        and not {*comment} & {*"=:"}
+        and all(word in names or word == "U" or "_" in word for word in words)
+    )
     return words if is_names else None
 
 

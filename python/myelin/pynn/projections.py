@@ -1,6 +1,6 @@
 """Projections: a native rule where one means the same, and otherwise a list of synapses."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from copy import copy
 from dataclasses import replace
 from functools import partial
@@ -187,12 +187,20 @@ class Projection(Attributes):
     def change_shared(self, shared: dict[str, float]) -> None:
         """The engine clips and rounds the weights that it draws by these parameters."""
         self._list_if_moved()
-        if self.native and is_clipped(self.native.weight, rule_of(self.synapse_type, shared, 1)):
+        rule = rule_of(self.synapse_type, shared, 1)
+        if self.native and (is_clipped(self.native.weight, rule) or self._passes_bounds_of(rule)):
             self.columns()
             self.native = None
         elif self.native and isinstance(self.native.weight, dict):
             self._columns = None
         self.shared = shared
+
+    def _passes_bounds_of(self, rule: Mapping[str, Any] | None) -> bool:
+        """The engine could then no longer draw the weights, which the script may be about to replace."""
+        if not rule or "w_max" not in rule:
+            return False
+        sizes = np.abs(self.columns()["weight"])
+        return bool(np.any(sizes < abs(rule["w_min"])) or np.any(sizes > abs(rule["w_max"])))
 
     def _list_if_moved(self) -> None:
         if self.native and self._may_have_moved:

@@ -60,6 +60,20 @@ TEST_F(Sending, SamplesShareAMessageToEachMemberAndAreResentUntilAnswered) {
   EXPECT_THAT(told, ElementsAre(Told{1, Outcome::kAccepted}, Told{2, Outcome::kLate}));
 }
 
+TEST_F(Sending, OneThatKeepsToOneClockOffersNothingUnderTheNext) {
+  client.sensor(0).keep_to_one_clock();
+  offer(1, 1);
+  poll();
+  EXPECT_EQ(ticks_sent().size(), 3);
+  ++progress.clock;
+  ++progress.entries;
+  announce(0);
+  offer(2, 2);
+  pass(kSecond);
+  EXPECT_THAT(ticks_sent(), IsEmpty());
+  EXPECT_THAT(told, ElementsAre(Told{1, std::nullopt}, Told{2, std::nullopt}));
+}
+
 TEST_F(Sending, TwoSamplesForOneTickGetTheirOwnAnswers) {
   offer(5, 1);
   offer(5, 2);

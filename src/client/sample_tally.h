@@ -6,6 +6,8 @@
 
 namespace myelin {
 
+inline constexpr const char* kRangeSensor = "range";  // the rover's
+
 // What became of a sensor's samples. Ticks are told in ascending order, and one that is skipped had none.
 struct SampleTally {
   std::int64_t sent = 0;
