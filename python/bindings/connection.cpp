@@ -68,7 +68,7 @@ Receipt silence(const OpenConnection& link, const std::string& group, const Indi
 
 void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples,
                 const std::map<std::string, std::vector<std::optional<Sample>>>& series,
-                const std::vector<std::string>& elsewhere, bool confirm, std::optional<Tick> again_from) {
+                const std::vector<std::string>& elsewhere, bool confirm, std::optional<CutStep> again) {
   NamedValues same;
   for (const auto& [sensor, values] : samples) same[sensor] = flat(values);
   NamedSeries by_tick;
@@ -77,7 +77,7 @@ void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::stri
     for (const std::optional<Sample>& row : rows)
       each.push_back(row ? std::optional(flat(*row)) : std::nullopt);
   }
-  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere, confirm, again_from);
+  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere, confirm, again);
 }
 
 py::object finish_step(const OpenConnection& link, double timeout) {
@@ -163,6 +163,9 @@ py::object next_value(ActuatorReader& reader, double timeout) {
 
 void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
+  py::class_<CutStep>(module, "CutStep")
+      .def_readonly("begin", &CutStep::begin)
+      .def_readwrite("logged_to", &CutStep::logged_to);
   py::class_<OpenConnection>(module, "Connection")
       .def(py::init(&open_connection))
       .def("give_warnings", [](const OpenConnection& link) { link.get()->give_warnings(); })
@@ -180,6 +183,8 @@ void bind_connection(py::module_& module) {
       .def("supplied", supplied)
       .def("catch_up", catch_up)
       .def("outdated", [](const OpenConnection& link) { return link.get()->outdated(); })
+      .def("go_on_from", [](const OpenConnection& link,
+                            const OpenConnection& outdated) { link.get()->go_on_from(*outdated.get()); })
       .def("tick", [](const OpenConnection& link) { return link.get()->tick(); })
       .def("ended", [](const OpenConnection& link) { return link.get()->ended(); })
       .def("seen_ended",
@@ -193,7 +198,7 @@ void bind_connection(py::module_& module) {
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)
       .def("mid_step", [](const OpenConnection& link) { return link.get()->mid_step(); })
-      .def("cut_short_from", [](const OpenConnection& link) { return link.get()->cut_short_from(); })
+      .def("cut_step", [](const OpenConnection& link) { return link.get()->cut_step(); })
       .def("stepped", [](const OpenConnection& link) { return link.get()->stepped(); })
       .def("wait_until_steps_saved", wait_until_steps_saved)
       .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {

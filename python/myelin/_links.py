@@ -2,13 +2,14 @@
 
 import atexit
 import contextlib
+import multiprocessing.util
 import os
 import sys
 import threading
 import warnings
 
 from . import _core
-from ._core import RunError
+from ._core import InputError, RunError
 from ._waiting import in_slices, in_thread
 from ._weak import WeakBag
 
@@ -31,7 +32,9 @@ class Links:
         if self._all[-1].outdated():
             with self._following:
                 if self._all[-1].outdated():
-                    self._all.append(_core.Connection(self.folder))
+                    link = _core.Connection(self.folder)
+                    link.go_on_from(self._all[-1])
+                    self._all.append(link)
         return self._all[-1]
 
     def for_input(self) -> _core.Connection:
@@ -63,6 +66,13 @@ class Links:
         for link in self._all:
             if link is not but:
                 in_slices(link.wait_until_steps_saved)
+
+    def finish_step(self) -> None:
+        """The one that Ctrl-C or an error came in, if any. Raises RunError if it failed."""
+        for link in self._all:
+            if link.mid_step():
+                with contextlib.suppress(InputError):
+                    in_slices(link.finish_step)
 
     def flush(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -113,3 +123,26 @@ def close_all() -> None:
             stack.callback(links.close, flush=False)
         for links in open_links():
             links.close_unasked(flush=not failed)
+
+
+def _close_after_threads() -> None:
+    others = set(threading.enumerate()) - {threading.main_thread(), threading.current_thread()}
+    busy = [thread for thread in others if not thread.daemon]
+    if not busy:
+        close_all()
+    elif threading.current_thread() is threading.main_thread():
+        # Some, such as a pool's, end only once the main thread has.
+        threading.Thread(target=_close_after_threads).start()
+    else:
+        busy[0].join()
+        _close_after_threads()
+
+
+def _close_as_worker_ends(_: object = None) -> None:
+    """A process of `multiprocessing` runs no `atexit` handlers."""
+    multiprocessing.util.Finalize(None, _close_after_threads, exitpriority=0)
+
+
+multiprocessing.util.register_after_fork(_every, _close_as_worker_ends)
+if multiprocessing.parent_process() is not None:
+    _close_as_worker_ends()

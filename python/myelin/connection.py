@@ -1,6 +1,5 @@
 """A program's way into a run, whether it is live or over."""
 
-import contextlib
 import json
 import operator
 import os
@@ -224,22 +223,46 @@ class Connection:
         self._links.await_steps(but=link)
         failed = self._failed_step
         if failed is None or failed.arguments != arguments():
-            if link.mid_step():  # Ctrl-C or an error came in the last one
-                with contextlib.suppress(InputError):
-                    in_slices(link.finish_step)
             failed = self._failed_step = None
+            self._links.finish_step()
         elif failed.link.mid_step():
             link = failed.link
         if not link.mid_step():
-            again_from = None if failed is None else failed.link.cut_short_from()
-            link.begin_step(ticks, same, series, elsewhere, confirm, again_from)
+            again = None if failed is None else failed.link.cut_step()
+            if again is not None and self._is_in_ended_run(again, ticks, same, series):
+                again.logged_to = again.begin + ticks
+            link.begin_step(ticks, same, series, elsewhere, confirm, again)
         try:
             values = in_slices(link.finish_step)
         except RunError:
             self._failed_step = _FailedStep(arguments(), link)
             raise
+        except KeyboardInterrupt:
+            self._failed_step = None
+            raise
         self._failed_step = None
         return values or {}
+
+    def _is_in_ended_run(
+        self,
+        step: _core.CutStep,
+        ticks: int,
+        same: dict[str, _arrays.Sample],
+        series: dict[str, list[_arrays.Sample | None]],
+    ) -> bool:
+        """A run at rest answers no offers, so only its log can tell of those that were left unanswered."""
+        rest = range(max(step.begin, step.logged_to), step.begin + ticks)
+        link = self._links.known()
+        if not (step.logged_to < rest.stop and link.ended() and _progress(link)["saved"] >= rest.stop):
+            return False
+        missing = len(same) * len(rest)
+        missing += sum(one is not None for each in series.values() for one in each[rest.start - step.begin :])
+        for index, tick, status, values in self._logged():
+            if tick in rest and index < len(self.info.sensors) and status == "accepted":
+                name = self.info.sensors[index].name
+                own = series[name][tick - step.begin] if name in series else same.get(name)
+                missing -= own is not None and np.array_equal(np.ravel(own), values)
+        return missing == 0
 
     def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""

@@ -138,12 +138,17 @@ void Connection::flush(const std::function<void()>& pause) {
   Standstill standstill(setup().options);
   std::size_t left = 0;
   const auto waits = [&](Client& client, Nanos now) {
-    return (left > 0 || (steps_ && !steps_->saved())) && !standstill.too_long(client.cluster(), left, now);
+    const bool mid_step = steps_ && !steps_->ready() && steps_->unlogged_from();
+    return (left > 0 || (steps_ && !steps_->saved())) &&
+           !standstill.too_long(client.cluster(), mid_step ? steps_->open_offers() : left, mid_step, now);
   };
   for (left = unanswered(); session_->look(waits); left = unanswered()) pause();
   if (left > 0) {
     warn_(fmt::format("closing with {} samples unanswered, which the input log may or may not have", left));
   }
+  if (const auto tick =
+          session_->look([&](Client&, Nanos) { return steps_ ? steps_->unlogged_from() : std::nullopt; }))
+    warn_(fmt::format("a step has not returned, and the input log may lack it from tick {} on", *tick));
   session_->look([&](Client&, Nanos) {
     if (steps_ == nullptr) return;
     steps_->report_loss();
@@ -206,6 +211,13 @@ void Connection::catch_up() {
 }
 
 bool Connection::outdated() { return session_->outdated(); }
+
+void Connection::go_on_from(Connection& outdated) {
+  const Steps* earlier = outdated.session_->look([&](Client&, Nanos) { return outdated.steps_; });
+  if (earlier == nullptr) return;
+  if (const auto place = outdated.session_->look([&](Client&, Nanos) { return earlier->place(); }))
+    session_->change([&](Client& client) { steps(client).go_on_from(*place); });
+}
 
 std::optional<Nanos> Connection::time_until(Tick tick) {
   return once_known(*session_, [&](const ClusterView& cluster, Nanos now) -> std::optional<Nanos> {
@@ -305,7 +317,7 @@ Steps& Connection::steps(Client& client) {
 
 void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
                             const std::vector<std::string>& elsewhere, bool confirm,
-                            std::optional<Tick> again_from) {
+                            std::optional<CutStep> again) {
   const DefaultFloatMode mode;
   if (!setup().options.lockstep)
     throw InputError("only a run that was started with pace=\"lockstep\" or --pace lockstep takes steps");
@@ -336,16 +348,15 @@ void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
   }
   for (const std::string& name : elsewhere) supplies[index_of(name)].elsewhere = true;
   give_warnings();
-  session_->change(
-      [&](Client& client) { steps(client).begin(ticks, std::move(supplies), confirm, again_from); });
+  session_->change([&](Client& client) { steps(client).begin(ticks, std::move(supplies), confirm, again); });
 }
 
 bool Connection::mid_step() {
   return session_->look([&](Client&, Nanos) { return steps_ != nullptr && steps_->under_way(); });
 }
 
-std::optional<Tick> Connection::cut_short_from() {
-  return session_->look([&](Client&, Nanos) { return steps_ ? steps_->cut_short_from() : std::nullopt; });
+std::optional<CutStep> Connection::cut_step() {
+  return session_->look([&](Client&, Nanos) { return steps_ ? steps_->cut_step() : std::nullopt; });
 }
 
 std::optional<NamedValues> Connection::finish_step(Nanos timeout) {

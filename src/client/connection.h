@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "client/interventions.h"
 #include "client/run_folder.h"
+#include "client/step_place.h"
 
 namespace myelin {
 
@@ -86,6 +87,8 @@ class Connection {
   void catch_up();
   // The run was at rest on its disks, and has been started again since. That takes a new connection.
   bool outdated();
+  // Before any input: its steps follow those of that connection.
+  void go_on_from(Connection& outdated);
 
   // Never blocks. Throws InputError for an unknown sensor, a malformed sample, or a run that takes none.
   Receipt send(const std::string& sensor, Tick tick, std::vector<float> values);
@@ -114,15 +117,15 @@ class Connection {
     return *finish_step();
   }
   // The same in two halves. The second gives nothing if the time runs out, and may be called again while
-  // mid_step() holds, also after RunError. `again_from` repeats a step from its cut_short_from(), after a
-  // resume: the input log takes what it lacks of it.
+  // mid_step() holds, also after RunError. `again` repeats a cut_step() after a resume:
+  // the input log takes what it lacks of it.
   void begin_step(Tick ticks, NamedValues samples, NamedSeries series = {},
                   const std::vector<std::string>& elsewhere = {}, bool confirm = true,
-                  std::optional<Tick> again_from = {});
+                  std::optional<CutStep> again = {});
   std::optional<NamedValues> finish_step(Nanos timeout = kNever);
   bool mid_step();
-  // Where the last step began, if the run ended in it.
-  std::optional<Tick> cut_short_from();
+  // The last step, if the run ended in it.
+  std::optional<CutStep> cut_step();
   // Where this connection's steps have got to, if it has taken any.
   std::optional<Tick> stepped();
   // Until their ticks are saved and published, or the run has ended. False if the time runs out.

@@ -9,8 +9,9 @@ class Standstill {
  public:
   explicit Standstill(const RunOptions& options) : lockstep_(options.lockstep) {}
 
-  // To be asked every few milliseconds.
-  bool too_long(const ClusterView& cluster, std::size_t unanswered, Nanos now);
+  // To be asked every few milliseconds. `mid_step` is for a step that has not returned. That may be endless,
+  // so it is no progress, and `unanswered` must leave it out.
+  bool too_long(const ClusterView& cluster, std::size_t unanswered, bool mid_step, Nanos now);
 
  private:
   bool lockstep_;

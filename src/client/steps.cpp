@@ -66,12 +66,32 @@ Tick Steps::first_open_tick(const Setup& setup, const ClusterView& cluster) {
   return std::max(tick, progress.saved);
 }
 
-Tick Steps::next() const {
-  return (placed_ ? end_ : first_open_tick(setup_, client_.cluster())) + queued_ticks_;
+// Of the sensors that are this connection's to close.
+Tick Steps::first_open_tick_but(const std::vector<bool>& elsewhere) const {
+  const std::vector<Tick>& sealed = client_.cluster().progress().sealed;
+  Tick tick = kNoEnd;
+  for (std::uint32_t sensor = 0; sensor < sealed.size(); ++sensor) {
+    if (is_awaited(setup_, sensor) && !elsewhere[sensor]) tick = std::min(tick, sealed[sensor]);
+  }
+  return tick;
 }
 
+Tick Steps::find_place() const {
+  const Tick open = first_open_tick(setup_, client_.cluster());
+  if (!place_) return open;
+  return std::max(std::min(place_->least, first_open_tick_but(place_->elsewhere)),
+                  std::min(place_->most, open));
+}
+
+Tick Steps::next() const { return (placed_ ? end_ : find_place()) + queued_ticks_; }
+
 void Steps::offer(std::uint32_t sensor, Sample sample, SensorSender::Done done) {
-  calls_.emplace_back(Offer{sensor, {std::move(sample)}, std::move(done)});
+  const auto answered = [this, done = std::move(done)](const std::optional<msg::Answer>& answer) {
+    --open_offers_;
+    done(answer);
+  };
+  ++open_offers_;
+  calls_.emplace_back(Offer{sensor, {std::move(sample)}, answered});
 }
 
 std::size_t Steps::held_back() const {
@@ -80,7 +100,7 @@ std::size_t Steps::held_back() const {
   return count;
 }
 
-void Steps::begin(Tick ticks, std::vector<Supply> supplies, bool confirm, std::optional<Tick> again_from) {
+void Steps::begin(Tick ticks, std::vector<Supply> supplies, bool confirm, std::optional<CutStep> again) {
   if (under_way() && stage_ != Stage::kOwed) throw InputError("the last step has not ended");
   stage_ = Stage::kNone;
   report_loss();
@@ -88,7 +108,7 @@ void Steps::begin(Tick ticks, std::vector<Supply> supplies, bool confirm, std::o
   confirm_ = confirm;
   waiting_since_.reset();
   queued_ticks_ = ticks;
-  calls_.emplace_back(Step{ticks, std::move(supplies), again_from});
+  calls_.emplace_back(Step{ticks, std::move(supplies), again});
 }
 
 // Only the leader answers offers, so its word has every sample that any connection has a receipt for.
@@ -104,6 +124,23 @@ bool Steps::view_is_current(std::optional<Nanos>& asked, Nanos now) {
                        (cluster.ended() && now > *asked + kWaitAfterEnd);
   if (current) asked.reset();
   return current;
+}
+
+void Steps::take_place() {
+  start_at(find_place());
+  for (std::uint32_t sensor = 0; place_ && sensor < inputs_.size(); ++sensor) {
+    Input& input = inputs_[sensor];
+    input.sent = input.sent || (input.sealed > end_ && input.sealed == place_->sent_to[sensor]);
+  }
+  // A run that has ended does not say where it would go on.
+  if (!client_.cluster().ended()) remember_place(end_, end_);
+}
+
+void Steps::remember_place(Tick least, Tick most) {
+  if (!place_)
+    place_ = {.elsewhere = std::vector<bool>(inputs_.size()), .sent_to = std::vector<Tick>(inputs_.size())};
+  place_->least = least;
+  place_->most = most;
 }
 
 void Steps::start_at(Tick tick) {
@@ -150,7 +187,7 @@ bool Steps::take_next_call(Nanos now) {
     if (!asked_) calls_asked_for_ = calls_.size();
     if (!view_is_current(asked_, now)) return false;
   }
-  if (!placed_) start_at(first_open_tick(setup_, client_.cluster()));
+  if (!placed_) take_place();
   // Nothing overtakes a step.
   if (offer != nullptr && !supplied() && !inputs_[offer->sensor].supply.elsewhere &&
       (stage_ == Stage::kRunning || offer->offer.sample.tick < std::min(unconfirmed_end_, end_)))
@@ -172,6 +209,7 @@ void Steps::accept(Offer call) {
   } else if (tick < client_.cluster().progress().end) {
     inputs_[call.sensor].add(tick);
     inputs_[call.sensor].sent = true;
+    if (place_) place_->sent_to[call.sensor] = std::max(place_->sent_to[call.sensor], tick + 1);
     inputs_[call.sensor].early.emplace(tick, std::move(call));
     return;
   }
@@ -181,18 +219,22 @@ void Steps::accept(Offer call) {
 // If not, the refusal says why.
 bool Steps::may_take(const Step& step) {
   const Progress& progress = client_.cluster().progress();
-  const Tick from = step.again_from.value_or(end_);
+  const Tick from = step.again ? step.again->begin : end_;
   if (step.ticks > progress.end - from) {
     refusal_ = fmt::format("a step of {} ticks from tick {} passes the run's end, at tick {}", step.ticks,
                            from, progress.end);
     return false;
   }
   // The log takes the same samples again, and tells if it has others.
-  if (step.again_from) return true;
+  if (step.again) return true;
   for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor) {
     const Supply& supply = step.supplies[sensor];
-    for (Tick tick = end_; has_samples(supply) && tick < end_ + step.ticks; ++tick) {
-      const bool taken = inputs_[sensor].has(tick) || tick < progress.sealed[sensor];
+    const Input& input = inputs_[sensor];
+    // The step may be endless.
+    const Tick free =
+        std::max(input.later.empty() ? input.supplied : *input.later.rbegin() + 1, progress.sealed[sensor]);
+    for (Tick tick = end_; has_samples(supply) && tick < std::min(free, end_ + step.ticks); ++tick) {
+      const bool taken = input.has(tick) || tick < progress.sealed[sensor];
       if (!taken || !has_sample(supply, tick - end_)) continue;
       refusal_ =
           fmt::format("tick {} of sensor {} has already been supplied, by send() or by another connection",
@@ -221,6 +263,7 @@ void Steps::move_past_others(const Step& step, std::uint32_t sensor, Tick tick) 
     start_at(from);
     skipped_from_ = from;
     begin_ = offered_ = end_ = free;
+    remember_place(free, free);
     refusal_ += fmt::format(": the next step begins at tick {}", free);
   } else if (tick < sealed[sensor]) {
     refusal_ += fmt::format(": its first open tick is {}", sealed[sensor]);
@@ -229,15 +272,22 @@ void Steps::move_past_others(const Step& step, std::uint32_t sensor, Tick tick) 
 
 void Steps::admit(Step step) {
   queued_ticks_ = 0;
-  const Tick again_from = step.again_from.value_or(0);
-  // Earlier steps were lost too, or another connection has gone on.
-  if (!client_.cluster().ended() && (end_ < again_from || end_ > again_from + step.ticks))
-    step.again_from.reset();
+  std::vector<bool> elsewhere;
+  elsewhere.reserve(step.supplies.size());
+  for (const Supply& supply : step.supplies) elsewhere.push_back(supply.elsewhere);
+  const Tick open = first_open_tick_but(elsewhere);
+  // Earlier steps were lost too.
+  if (step.again && !client_.cluster().ended() && open < step.again->closes_from) step.again.reset();
   stage_ = may_take(step) ? Stage::kRunning : Stage::kOver;
   if (stage_ == Stage::kOver) return;
-  again_ = step.again_from.has_value();
-  if (again_) {
-    offered_ = end_ = again_from;
+  again_ = step.again.has_value();
+  closes_from_ = std::exchange(skipped_from_, std::nullopt).value_or(end_);
+  offered_ = std::min(offered_, closes_from_);
+  if (step.again) {
+    // Not from its beginning: the log cannot answer for old ticks, nor for any once the run is over.
+    closes_from_ = step.again->closes_from;
+    offered_ = std::max(closes_from_, std::min(step.again->logged_to, open));
+    end_ = step.again->begin;
     actuators_.clear();
   }
   if (actuators_.empty()) {
@@ -246,10 +296,12 @@ void Steps::admit(Step step) {
       actuators_.push_back(client_.actuator(actuator, end_));
   }
   ++admitted_;
-  cut_short_from_.reset();
-  offered_ = std::min(offered_, std::exchange(skipped_from_, std::nullopt).value_or(offered_));
+  cut_step_.reset();
+  unaccepted_ = kNoEnd;
   begin_ = std::exchange(end_, end_ + step.ticks);
   stepped_ = end_;
+  remember_place(end_, end_);
+  place_->elsewhere = std::move(elsewhere);
   if (!confirm_) unconfirmed_end_ = end_;
   for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor)
     inputs_[sensor].supply = std::move(step.supplies[sensor]);
@@ -319,7 +371,9 @@ void Steps::offer_more() {
       const auto answered = [this, sensor, values, step = admitted_,
                              tick = offered_](const std::optional<msg::Answer>& answer) {
         values_under_way_ -= values;
-        losses_.note(step, loss_of(setup_.model.sensors[sensor], tick, answer));
+        const std::string loss = loss_of(setup_.model.sensors[sensor], tick, answer);
+        losses_.note(step, loss);
+        if (step == admitted_ && !loss.empty()) unaccepted_ = std::min(unaccepted_, tick);
       };
       values_under_way_ += values;
       input.add(offered_);
@@ -369,7 +423,8 @@ bool Steps::lost_place(Nanos now) {
 
 void Steps::cut_short(std::string failure) {
   failure_ = std::move(failure);
-  cut_short_from_ = begin_;
+  cut_step_ = {closes_from_, begin_, logged_to()};
+  remember_place(begin_, end_);
   stage_ = Stage::kOver;
   leave_place();
 }
@@ -426,6 +481,17 @@ void Steps::report_loss() {
 
 bool Steps::ends_early() const {
   return client_.cluster().ended() && client_.cluster().progress().saved < end_;
+}
+
+Tick Steps::logged_to() const {
+  return std::min({offered_, unaccepted_, unanswered_.empty() ? kNoEnd : *unanswered_.begin()});
+}
+
+std::optional<Tick> Steps::unlogged_from() const {
+  if (stage_ == Stage::kQueued) return next() - queued_ticks_;
+  if (!under_way() || !refusal_.empty() || !place_) return std::nullopt;
+  const Tick tick = cut_step_ ? cut_step_->logged_to : placed_ ? logged_to() : unaccepted_;
+  return tick < place_->most ? std::optional(tick) : std::nullopt;
 }
 
 bool Steps::answered_before(Tick tick) const { return unanswered_.empty() || *unanswered_.begin() >= tick; }

@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "client/step_losses.h"
+#include "client/step_place.h"
 
 namespace myelin {
 
@@ -28,15 +29,20 @@ class Steps {
   Tick next() const;
   // Where the last that was not refused ends.
   std::optional<Tick> stepped() const { return stepped_; }
+  // A local run needs a new connection after each resume, which goes on from the old one's place.
+  const std::optional<StepPlace>& place() const { return place_; }
+  void go_on_from(StepPlace place) { place_ = std::move(place); }
 
   // A sample or an intervention.
   void offer(std::uint32_t sensor, Sample sample, SensorSender::Done done);
   // The calls that the client has not been given yet.
   std::size_t held_back() const;
+  // Those of offer() that have no answer, held back or not.
+  std::size_t open_offers() const { return open_offers_; }
 
   // By sensor. Throws InputError unless the last has been taken. Without `confirm`, it asks the input log
-  // nothing first, and is ready before its samples are answered. `again_from` is an earlier cut_short_from().
-  void begin(Tick ticks, std::vector<Supply> supplies, bool confirm, std::optional<Tick> again_from);
+  // nothing first, and is ready before its samples are answered. `again` is an earlier cut_step().
+  void begin(Tick ticks, std::vector<Supply> supplies, bool confirm, std::optional<CutStep> again);
   // Its values have not been taken.
   bool under_way() const { return stage_ != Stage::kNone; }
   // Returns when the client next needs a poll, and this a call.
@@ -45,8 +51,10 @@ class Steps {
   // Once ready. Throws InputError if the step was refused, which supplies nothing, and RunError if it failed.
   // If only an earlier one did, the next call gives the values.
   Values take();
-  // Where the last step began, if the run ended in it.
-  std::optional<Tick> cut_short_from() const { return cut_short_from_; }
+  // The last step, if the run ended in it.
+  std::optional<CutStep> cut_step() const { return cut_step_; }
+  // Of a step that is under way: the first tick for which the input log has not accepted its offers.
+  std::optional<Tick> unlogged_from() const;
 
   // Asks until the ticks of the steps that have been taken are saved, or the run has ended.
   void watch_saving();
@@ -67,7 +75,7 @@ class Steps {
   struct Step {
     Tick ticks = 0;
     std::vector<Supply> supplies;
-    std::optional<Tick> again_from;
+    std::optional<CutStep> again;
   };
   struct Input {
     Tick sealed = 0;
@@ -84,6 +92,10 @@ class Steps {
   };
 
   bool view_is_current(std::optional<Nanos>& asked, Nanos now);
+  Tick first_open_tick_but(const std::vector<bool>& elsewhere) const;
+  Tick find_place() const;
+  void take_place();
+  void remember_place(Tick least, Tick most);
   void start_at(Tick tick);
   void leave_place();
   bool needs_current_view(const Step* step) const;
@@ -101,6 +113,7 @@ class Steps {
   bool lost_place(Nanos now);
   void cut_short(std::string failure);
   void conclude();
+  Tick logged_to() const;
   bool answered_before(Tick tick) const;
   bool ends_early() const;
   bool supplied() const;
@@ -110,6 +123,8 @@ class Steps {
   const Setup& setup_;
   Client& client_;
   std::deque<std::variant<Offer, Step>> calls_;
+  std::size_t open_offers_ = 0;
+  std::optional<StepPlace> place_;
   std::optional<Nanos> asked_;            // for a current view, for the next call
   std::size_t calls_asked_for_ = 0;       // those that had been made by then
   std::optional<Nanos> asked_for_holes_;  // the same, after a refusal
@@ -123,15 +138,17 @@ class Steps {
   std::vector<Input> inputs_;  // by sensor
   std::multiset<Tick> unanswered_;
   std::size_t values_under_way_ = 0;  // of the step
+  Tick closes_from_ = 0;
   Tick begin_ = 0;
   Tick offered_ = 0;
   Tick end_ = 0;
+  Tick unaccepted_ = kNoEnd;          // the first of the step's offers that had another answer
   std::optional<Tick> skipped_from_;  // the next step also closes the ticks from here
   Tick unconfirmed_end_ = 0;          // of the last step that did not wait for its answers
   Tick taken_end_ = 0;                // of the last that was taken
   Tick in_doubt_ = kNoEnd;            // the first for which the log may or may not have an input
   std::optional<Tick> stepped_;
-  std::optional<Tick> cut_short_from_;
+  std::optional<CutStep> cut_step_;
 
   Stage stage_ = Stage::kNone;
   bool confirm_ = true;

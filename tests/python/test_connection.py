@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import myelin
 import numpy as np
@@ -147,17 +148,28 @@ def test_mistakes_are_named(run):
             call()
 
 
-def test_a_poll_does_not_wait_for_a_thread_that_is_iterating(run):
-    stream = run.spikes(start=FOR_EVER - 1)
-    with ThreadPoolExecutor() as pool:
-        iterating = pool.submit(next, stream)
-        wait_until(iterating.running, "it iterates")
-        try:
-            for _ in range(100):
-                assert pool.submit(stream.poll).result(PATIENCE_S / 2) is None
-            assert iterating.running()
-        finally:
-            run.close()
+def test_a_poll_does_not_wait_for_a_thread_that_is_iterating(monkeypatch):
+    entered = threading.Event()
+    with myelin.start(loop_model(), "run", 1000, pace="lockstep") as job, job.connect() as run:
+        stream = run.actuator("muscle", start=100)
+        # The iterating thread then keeps its turn until the step gives it an item.
+        monkeypatch.setattr(myelin._waiting, "_SLICE_S", 10 * PATIENCE_S)
+        source = stream._source
+
+        def peek(timeout):
+            entered.set()
+            return source.peek(timeout)
+
+        stream._source = SimpleNamespace(peek=peek)
+        with ThreadPoolExecutor() as pool:
+            iterating = pool.submit(next, stream)
+            entered.wait()
+            try:
+                for _ in range(100):
+                    assert pool.submit(stream.poll).result(PATIENCE_S / 2) is None
+            finally:
+                run.step(101)
+            assert iterating.result()[0] == 100
 
 
 def test_closing_wakes_threads_that_wait(run):

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -106,6 +107,135 @@ def test_a_step_that_a_stop_cut_short_is_finished_by_the_same_call(machines, aga
                 np.testing.assert_array_equal(values, next(run.actuator("muscle", start=59))[1])
             run.step(5, {"light": [60, 0]})
             assert logged(run) == {tick: min(tick, 60) for tick in range(65)}
+
+
+def stop_in_step(job, step, once):
+    with ThreadPoolExecutor() as pool:
+        stepping = pool.submit(step)
+        wait_until(once, "the step has got that far")
+        job.stop()
+        with pytest.raises(myelin.RunError, match="before the step did"):
+            stepping.result()
+
+
+def resumed(job, run):
+    job.stop()
+    wait_until(run.ended, "the connection knows")
+    return myelin.start_resume("run")
+
+
+def muscle_at(run, tick):
+    return next(run.actuator("muscle", start=tick))[1]
+
+
+def test_a_step_is_finished_though_the_log_has_forgotten_its_beginning(machines):
+    def step():
+        return run.step(80_000, {"light": [1, 0]}, elsewhere="touch")
+
+    job = myelin.start(two_senses(), "run", 10**6, pace="lockstep", **machines)
+    with job.connect() as run, job.connect() as other, ThreadPoolExecutor() as pool:
+        stop_in_step(job, step, once=lambda: other.step(70_000, elsewhere="light"))
+        with myelin.start_resume("run"):
+            stepping = pool.submit(other.step, 10_000, elsewhere="light")
+            step()
+            assert run.tick() == 80_000
+            stepping.result()
+            assert logged(run) == dict.fromkeys(range(80_000), 1)
+
+
+def test_a_step_is_finished_though_the_other_robot_is_behind_its_beginning(machines):
+    def step():
+        return run.step(20, {"light": [2, 0]}, elsewhere="touch")
+
+    job = myelin.start(two_senses(), "run", 1000, pace="lockstep", **machines)
+    with job.connect() as run, job.connect() as other, ThreadPoolExecutor() as pool:
+        run.step(5, {"light": [1, 0]}, elsewhere="touch")
+        stop_in_step(job, step, once=lambda: len(logged(other)) == 25)
+        with myelin.start_resume("run"):
+            stepping = pool.submit(step)
+            wait_until(lambda: stepping.done() or run.stepped == 25, "it has begun again")
+            other.step(25, elsewhere="light")
+            np.testing.assert_array_equal(stepping.result()["muscle"], muscle_at(run, 24))
+            assert logged(run) == dict.fromkeys(range(5), 1) | dict.fromkeys(range(5, 25), 2)
+
+
+def test_a_last_step_is_finished_though_the_run_is_over_by_then():
+    def step():
+        return run.step(60, {"light": [1, 0]}, elsewhere="touch")
+
+    job = myelin.start(two_senses(), "run", 60, pace="lockstep")
+    with job.connect() as run, job.connect() as other:
+        stop_in_step(job, step, once=lambda: 59 in logged(other))
+        with myelin.start_resume("run"):
+            other.step(60)
+        np.testing.assert_array_equal(step()["muscle"], muscle_at(run, 59))
+
+
+@pytest.mark.parametrize("has_them", [True, False])
+def test_a_step_without_answers_is_finished_if_the_stored_log_has_its_samples(cli, has_them):
+    frames = [[tick, 0] if tick % 7 else None for tick in range(1000)]
+    with killable_run(cli) as run:
+        run.wait_until_running()
+        cli.end_all()
+        with pytest.raises(myelin.RunError, match="before the step did"):
+            run.step(1000, {"light": frames})
+        with myelin.start_resume("run") as job, job.connect() as other:
+            other.step(1000, {"light": frames if has_them else [*frames[:-1], [0, 0]]})
+        if has_them:
+            np.testing.assert_array_equal(run.step(1000, {"light": frames})["muscle"], muscle_at(run, 999))
+        else:
+            with pytest.raises(myelin.RunError, match="may lack"):
+                run.step(1000, {"light": frames})
+
+
+@pytest.mark.parametrize("before", [0, 60])
+def test_steps_through_sent_samples_follow_each_other_across_resumes(machines, before):
+    job = myelin.start(loop_model(), "run", 1000, pace="lockstep", **machines)
+    with job.connect() as run:
+        receipts = [run.send("light", tick, [tick % 50, 0]) for tick in range(500)]
+        assert {each.result(60) for each in receipts} == {"accepted"}
+        if before:
+            run.step(before)
+        for tick in (before, before + 20):
+            job = resumed(job, run)
+            assert run.tick() == tick
+            with pytest.raises(myelin.InputError, match="already been supplied"):
+                run.step(20, {"light": [1, 1]})
+            np.testing.assert_array_equal(run.step(20)["muscle"], muscle_at(run, tick + 19))
+            assert run.tick() == tick + 20
+        job.stop()
+
+
+@pytest.mark.parametrize("samples", [None, {"light": [2, 0]}])
+def test_a_robot_that_is_ahead_of_another_stays_there_across_a_resume(machines, samples):
+    job = myelin.start(two_senses(), "run", 1000, pace="lockstep", **machines)
+    with job.connect() as run:
+        run.step(4, {"light": [1, 0]}, elsewhere="touch")
+        job = resumed(job, run)
+        assert run.tick() == 4
+        run.step(4, samples, elsewhere="touch")
+        assert run.tick() == 8
+        job.stop()
+
+
+@pytest.mark.parametrize("then", ["step", "close"])
+def test_the_loss_of_a_step_that_ctrl_c_left_running_is_told(machines, then):
+    job = myelin.start(loop_model(), "run", 10**12, pace="lockstep", **machines)
+    run = job.connect()
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.Thread(target=lambda: (muscle_at(run, 100), os.kill(os.getpid(), signal.SIGINT))).start()
+    with pytest.raises(KeyboardInterrupt):
+        run.step(10**11, {"light": [1, 0]})
+    signal.signal(signal.SIGINT, before)
+    job = resumed(job, run)
+    if then == "step":
+        with pytest.raises(myelin.RunError, match="step"):
+            run.step(5, {"light": [2, 0]})
+        run.close()
+    else:
+        with pytest.warns(RuntimeWarning, match="a step has not returned"):
+            run.close()
+    job.stop()
 
 
 @pytest.mark.parametrize("fills_gap", [True, False])

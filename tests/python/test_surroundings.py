@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -53,6 +54,63 @@ for tick in range(20_000):
     assert (result.returncode, result.stderr) == (0, "")
     with myelin.start_resume("run") as job, job.connect() as run:
         assert len(list(run.inputs())) == 20_000
+
+
+WORKER = """
+import multiprocessing, sys, threading, myelin
+
+class Surgeon(multiprocessing.get_context(sys.argv[1]).Process):
+    def run(self):
+        self.brain = myelin.connect("run")
+        threading.Thread(target=self.later).start() if sys.argv[2] == "thread" else self.operate()
+
+    def later(self):
+        threading.main_thread().join()
+        self.operate()
+
+    def operate(self):
+        self.receipts = [self.brain.silence("motor", tick) for tick in range(500, 700)]
+        self.brain.silence("motor", 5000)
+
+if __name__ == "__main__":
+    Surgeon().start()
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+@pytest.mark.parametrize("sender", ["main", "thread"])
+def test_a_worker_process_delivers_its_input_as_it_ends(method, sender):
+    Path("worker.py").write_text(WORKER)
+    with myelin.start(lesion_model(), "run", 1000, pace="lockstep") as job, job.connect() as run:
+        command = [sys.executable, "worker.py", method, sender]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
+        assert "the run ends before tick 5000" in result.stderr
+        assert [each.tick for each in run.interventions()] == list(range(500, 700))
+
+
+@pytest.mark.parametrize("how", ["end", "close", "thread"])
+def test_a_script_ends_without_the_rest_of_an_endless_step(how):
+    result = script(f"""
+import threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+run = myelin.start(loop_model(), "run", 10**12, pace="lockstep").connect()
+under_way = run.actuator("muscle", start=100)
+step = lambda: run.step(10**12, {{"light": [1, 0]}})
+if "{how}" == "thread":
+    threading.Thread(target=step, daemon=True).start()
+    next(under_way)
+else:
+    threading.Thread(target=lambda: (next(under_way), os.kill(os.getpid(), signal.SIGINT))).start()
+    try:
+        step()
+    except KeyboardInterrupt:
+        pass
+if "{how}" == "close":
+    run.close()
+""")
+    assert result.returncode == 0 and "a step has not returned" in result.stderr, result.stderr
+    with myelin.connect("run") as run:
+        assert run.ended()
 
 
 def test_input_that_is_refused_as_its_script_ends_is_warned_of():
