@@ -30,7 +30,8 @@ struct Contents {
 struct OpenRun {
   RunId run = 0;
   bool live = false;  // in progress, and so the business of its own leader
-  MYELIN_FIELDS(run, live)
+  bool led = true;    // a node that has no leader may have missed the end
+  MYELIN_FIELDS(run, live, led)
 
   bool is_live(RunId id) const { return live && run == id; }
 };

@@ -26,7 +26,7 @@ void Service::handle(Peer from, RunId run, Message message) {
                  [&](Order& order) { fetcher_.receive(run, std::move(order)); },
                  [&](const PartRequest& request) { supplier_.receive(from, run, request); },
                  [&](const Part& part) { fetcher_.receive(from, run, part); },
-                 [&](const Delete& /*request*/) { erase(run); },
+                 [&](const Delete& /*request*/) { erase(run, !is_client(from)); },
                  [&](ForkCall& call) { forks_.receive(from, run, std::move(call)); },
                  [](const ForkReply& /*for_a_command*/) {},
              },
@@ -58,8 +58,10 @@ void Service::send_inventory(Peer to, RunId run, const InventoryRequest& request
        : index_.look(run, answer);
 }
 
-void Service::erase(RunId run) {
-  if (run == 0 || index_.deleted(run) || context_.open.is_live(run)) return;
+// Once the others have deleted a run, its deletion is all that they can tell of its end.
+void Service::erase(RunId run, bool done_elsewhere) {
+  if (run == 0 || index_.deleted(run)) return;
+  if (context_.open.is_live(run) && (context_.open.led || !done_elsewhere)) return;
   hooks_.leave(run);
   index_.erase(run);
 }
@@ -74,6 +76,7 @@ void Service::hear(RunId run, const msg::Inspect& request, const Inventory& foun
 Nanos Service::poll(OpenRun open, Stage stage) {
   context_.now = context_.host.now();
   if (open.live) stage = {-1, false};
+  context_.open.led = open.led;
   if (open.run != context_.open.run || stage != stage_) {
     index_.expire(context_.open.run);
     index_.expire(open.run);

@@ -25,7 +25,7 @@ class Service {
   void handle(Peer from, RunId run, Message message);
   void send_catalog(Peer to, const CatalogRequest& request);
   void send_inventory(Peer to, RunId run, const InventoryRequest& request);
-  void erase(RunId run);
+  void erase(RunId run, bool done_elsewhere);
 
   Context context_;
   const NodeHooks hooks_;

@@ -114,6 +114,8 @@ RunManifest manifest_for(const Setup& setup, const LaunchOptions& options, const
   if (options.rover) manifest.options[kRoverOption] = "on";
   if (replayed != nullptr) {
     manifest.source = replayed->path();
+    manifest.options[kSourceNearbyOption] =
+        replayed->path().lexically_relative(fs::weakly_canonical(fs::absolute(options.out)));
     manifest.options[kSourceIdOption] = std::to_string(replayed->setup()->id);
   }
   return manifest;

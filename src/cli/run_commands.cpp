@@ -132,7 +132,7 @@ void resume(Arguments& arguments) {
       return;
     }
   }
-  if (!folder.manifest().source.empty() && !setup.model.sensors.empty()) {
+  if (!at_end && !folder.manifest().source.empty() && !setup.model.sensors.empty()) {
     start_nodes_again(source_of(folder));
     check_inputs_reach(setup, Connection(source_of(folder)).certain_progress(), end);
     check_extensible(folder);

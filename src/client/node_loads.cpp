@@ -49,7 +49,7 @@ void NodeLoads::add(const Entry& entry) {
     add_stages(load.stages, usage, load.last);
     load.last = usage;
     load.peak_memory = std::max(load.peak_memory, usage.peak_memory);
-    ticks_ = save->to - setup_.options.first_tick;
+    ticks_ = save->to - setup_.options.forked_at.value_or(setup_.options.first_tick);
   }
 }
 

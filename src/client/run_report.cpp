@@ -130,6 +130,7 @@ Json run_report(const RunFolder& folder) {
 
   const Totals& totals = log.progress().totals;
   const Tick ticks = log.progress().saved - setup.options.first_tick;
+  const Tick own_ticks = log.progress().saved - setup.options.forked_at.value_or(setup.options.first_tick);
   Json report = {{"ticks", ticks},
                  {"startup_s", read_figures(folder.path() / run_file::kStartup)["startup_s"]},
                  {"wall_s", to_seconds(totals.wall)},
@@ -140,7 +141,7 @@ Json run_report(const RunFolder& folder) {
                  {"messages", totals.usage.messages},
                  {"null_frames", totals.usage.null_frames},
                  {"overrun_ticks", totals.overrun_ticks},
-                 {"computed_once", computed_once / setup.model.part_count() / std::max<Tick>(ticks, 1)},
+                 {"computed_once", computed_once / setup.model.part_count() / std::max<Tick>(own_ticks, 1)},
                  {"inputs_accepted", accepted},
                  {"inputs_late", late},
                  {"lateness_ms", timing.lateness().summary()},

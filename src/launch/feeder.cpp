@@ -167,11 +167,17 @@ void check_extensible(const RunFolder& replay) {
 }
 
 RunFolder source_of(const RunFolder& replay) {
-  RunFolder source = RunFolder::open(replay.manifest().source);
-  if (std::to_string(source.setup()->id) != replay.manifest().options.at(kSourceIdOption)) {
-    throw InputError(source.path().string() + " no longer holds the run that is being replayed");
+  const auto& options = replay.manifest().options;
+  std::vector<std::filesystem::path> places{replay.manifest().source};
+  // The two may have been moved together.
+  if (options.contains(kSourceNearbyOption))
+    places.push_back(replay.path() / options.at(kSourceNearbyOption));
+  for (const std::filesystem::path& place : places) {
+    if (!RunFolder::holds_run(place)) continue;
+    RunFolder source = RunFolder::open(place);
+    if (std::to_string(source.setup()->id) == options.at(kSourceIdOption)) return source;
   }
-  return source;
+  throw InputError(replay.manifest().source + " no longer holds the run that is being replayed");
 }
 
 void feed_replay(const RunFolder& replay) {

@@ -9,7 +9,8 @@
 namespace myelin {
 
 // Keys of RunManifest::options.
-inline constexpr const char* kSourceIdOption = "source_id";  // of a replay
+inline constexpr const char* kSourceIdOption = "source_id";          // of a replay
+inline constexpr const char* kSourceNearbyOption = "source_nearby";  // the way to it from the replay's folder
 
 class LocalProcesses {
  public:

@@ -7,8 +7,11 @@
 #include <fstream>
 #include <iostream>
 
+#include "base/errors.h"
+#include "base/text.h"
 #include "client/figures.h"
 #include "launch/this_machine.h"
+#include "platform/posix/posix_files.h"
 
 namespace myelin {
 namespace {
@@ -105,7 +108,13 @@ void ProgressLine::note(const std::string& text) {
 
 void ProgressLine::record(const std::string& text) const {
   const std::string stamp = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)));
-  std::ofstream(run_log_, std::ios::app) << stamp << ' ' << text << '\n';
+  try {
+    const std::unique_ptr<Files> files = open_existing_files(run_log_.parent_path());
+    files->append(run_log_.filename(), bytes_of(fmt::format("{} {}\n", stamp, text)));
+    files->sync(run_log_.filename());
+  } catch (const DiskError&) {
+    return;  // the input log has the events too
+  }
 }
 
 void ProgressLine::show(std::string line) {

@@ -99,7 +99,7 @@ Nanos CurrentRun::poll() {
 }
 
 archive::OpenRun CurrentRun::open() const {
-  if (participant_) return {participant_->id(), running() || claimed()};
+  if (participant_) return {participant_->id(), running() || claimed(), participant_->led() || claimed()};
   // A command that has taken the node out of a run is about to change that run's files.
   return {refounding_.left(), refounding_.left() != 0};
 }
@@ -215,6 +215,7 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
         if (joined.declined.run != 0) declined_ = joined.declined;
         if (joined.run) {
           if (participant_) leave(participant_->id());
+          if (joined.founding) host_.forget_peak_memory();
           tenure_ = std::move(joined.tenure);
           joined_at_ = host_.now();
           founder_ = joined.founding;

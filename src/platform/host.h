@@ -48,6 +48,7 @@ class Host {
   virtual Nanos cpu_used() = 0;
   // The most bytes that this process has had resident, where there is one to ask.
   virtual std::int64_t peak_memory() { return 0; }
+  virtual void forget_peak_memory() {}
   // The bytes that it may use, or 0 if that is not known.
   virtual std::int64_t memory_limit() { return 0; }
   // From now on buffers of a megabyte keep passing between threads, and must not pile up once they are freed.

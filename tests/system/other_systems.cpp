@@ -12,6 +12,15 @@
 
 #define REAL(name) reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name))
 
+namespace {
+
+void note_sync(int file) {
+  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file));
+  std::ofstream("synced.txt", std::ios::app) << path.string() + "\n";
+}
+
+}  // namespace
+
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
@@ -37,9 +46,13 @@ int flock(int /*file*/, int /*operation*/) {
 }
 
 int fsync(int file) {
-  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file));
-  std::ofstream("synced.txt", std::ios::app) << path.string() + "\n";
+  note_sync(file);
   return REAL(fsync)(file);
+}
+
+int fdatasync(int file) {
+  note_sync(file);
+  return REAL(fdatasync)(file);
 }
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

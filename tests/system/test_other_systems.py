@@ -77,3 +77,9 @@ def test_a_client_that_loses_a_node_looks_up_no_other_nodes_name(myelin):
     cluster.kill(3)
     myelin.wait_for_saved("run", myelin.status("run")["tick"] + 3000)
     assert look_ups() == before
+
+
+def test_the_run_log_and_the_rovers_path_are_synced(myelin):
+    myelin.run(myelin.write(noisy_ring()), "run", 200, "--rover")
+    synced = (myelin.folder / "synced.txt").read_text().splitlines()
+    assert {str(myelin.folder / "run" / name) for name in ("run.log", "rover_path.csv")} <= set(synced)

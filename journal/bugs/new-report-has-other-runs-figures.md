@@ -1,0 +1,7 @@
+# `report` has figures of other runs
+
+- **Found by** a model, as tester `tools`.
+- **How it showed.** `peak_mb` was 123 for a run of 21, after a large one on the same nodes. A fork's `computed_once` was 0.09 with one copy.
+- **Cause.** The peak was the process's. The fork's figures were divided by its inherited ticks too.
+- **Fix.** A node resets its peak when it founds a run, and a fork's figures go by its own ticks.
+- **Test.** `test_other_runs.py::test_a_report_has_only_the_runs_own_figures`.
