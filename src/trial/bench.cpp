@@ -34,6 +34,7 @@ constexpr Tick kLearningLeadIn = 640;
 // A holder has the newest checkpoint, the one before, and room for the next.
 constexpr double kCheckpointsHeld = 3;
 constexpr int kShrinkings = 3;
+constexpr double kBenchBytes = 3e6;  // that even the smallest module takes here, so they are not scaled up
 
 double resident_bytes() {
   malloc_trim(0);
@@ -347,7 +348,7 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   // Not all of the least grows with the targets, so only the rest is scaled.
   const double rest =
       bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes()) - bytes_of_module(rig.model);
-  timings.bytes = least + std::max(rest, 0.0) / scale;
+  timings.bytes = least + std::clamp(rest, 0.0, kBenchBytes) + std::max(rest - kBenchBytes, 0.0) / scale;
   // A node has its lists as well, until the module is built.
   for (const std::uint32_t index : setting.wiring.modules[module].projections)
     timings.bytes += static_cast<double>(bytes_of(setting.model.projections[index].list.packed).size());
