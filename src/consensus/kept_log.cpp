@@ -38,7 +38,12 @@ void keep_log(Files& files, const std::string& folder, Digest salt, ByteView fil
   const auto kept = log.parse(file).state;
   MYELIN_WELL_FORMED(kept.has_value());
   // The next start of a member would write it over its own.
-  const auto own = log.load(files).state;
+  std::optional<consensus::LogState> own;
+  try {
+    own = log.load(files).state;
+  } catch (const DiskError&) {
+    own.reset();  // the repair sets a log aside that stays unreadable, and this disk needs its copy meanwhile
+  }
   if (own && generation_of(own->epoch) != generation_of(kept->epoch)) copy_log_aside(files, folder);
   files.replace(log.kept_path(), file);
 }
