@@ -34,6 +34,7 @@ constexpr Tick kLearningLeadIn = 640;
 // A holder has the newest checkpoint, the one before, and room for the next.
 constexpr double kCheckpointsHeld = 3;
 constexpr int kShrinkings = 3;
+constexpr auto kGrace = std::chrono::seconds(5);
 constexpr double kBenchBytes = 3e6;  // that even the smallest module takes here, so they are not scaled up
 
 double resident_bytes() {
@@ -150,9 +151,9 @@ class Bench {
     while (tick() < end && Clock::now() < deadline_) step(stretch);
   }
 
-  // Goes on to `least` whatever the time.
+  // Goes on to `least` for a while after the deadline.
   void warm_up(Tick least, Tick end, const Stretch& stretch) {
-    while (tick() < (Clock::now() < deadline_ ? end : least)) {
+    while (tick() < (Clock::now() < deadline_ ? end : least) && Clock::now() - kGrace < deadline_) {
       take_in(stretch);
       engine_->step(intake_, output_, setting_.parallel);
     }

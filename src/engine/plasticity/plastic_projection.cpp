@@ -40,8 +40,10 @@ PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index
       visits_(context(part), *rule_) {
   const Group own = clipped(part.model.projections[index].to, part.layout.own_neurons());
   needs_preview_ = feels_input_at_once(part.model, own);
-  // Of the whole projection, so that its events are counted in the same tick however it is split.
-  has_late_targets_ = std::ranges::any_of(part.model.projections[index].to.ranges, [&](NeuronRange range) {
+  // Of the whole projection, so that its events are counted in the same tick however it is split. A run
+  // of numerics 1 must go on counting as it began.
+  const Group& counted = part.numerics == 1 ? own : part.model.projections[index].to;
+  has_late_targets_ = std::ranges::any_of(counted.ranges, [&](NeuronRange range) {
     return responds_next_tick(population_of(part.model.modules[own.module], range.first).cell);
   });
 }

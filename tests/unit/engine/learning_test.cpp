@@ -303,6 +303,7 @@ void expect_the_same_bits(const Model& model, Tick first_tick, Tick ticks, Tick 
     ASSERT_EQ(joined(split.run, &TickOutput::fired), joined(plain.run, &TickOutput::fired));
     ASSERT_EQ(joined(split.run, &TickOutput::probes), joined(plain.run, &TickOutput::probes));
     ASSERT_EQ(events_of(divided.run), events_of(plain.run));
+    if (numerics == 1) continue;  // which counts them by part
     ASSERT_EQ(events_of(split.run), events_of(plain.run));
   }
   EXPECT_TRUE(divided.run.engine(1)->save({}) == plain.run.engine(1)->save({}));
@@ -312,6 +313,22 @@ void expect_the_same_bits(const Model& model, Tick first_tick, Tick ticks, Tick 
 TEST_P(EachRule, GivesTheSameBitsHoweverItIsComputed) {
   expect_the_same_bits(small_network(rule()), 0, 2200, 20);
   expect_the_same_bits(small_network(rule()), (Tick{1} << 50) / 2000 * 2000 + 100, 600, 20);
+}
+
+TEST(OlderRuns, CountAPartsEventsInTheTickThatTheyAlwaysDid) {
+  const Model model =
+      seeded(module("a") + population("in", 5, "SpikeSourcePoisson", "rate = 1000") + module("b") +
+             population("soon", 640, "IF_curr_delta", "") + population("late", 640, "IF_curr_exp", "") +
+             projection("a.in", "b", "'all_to_all'", 0.001, 2) + learns(kRules.at("Additive")));
+  const Model cut = in_parts(model);
+  const auto first_events = [&](std::uint32_t numerics) {
+    Recording split(cut, {.numerics = numerics});
+    for (int tick = 0; tick < 10 && events_of(split.run) == 0; ++tick) split.step();
+    return events_of(split.run);
+  };
+  EXPECT_EQ(first_events(2), 5 * 1280);
+  EXPECT_GT(first_events(1), 0);
+  EXPECT_LE(first_events(1), 5 * 640);
 }
 
 // Several strips, of one band and of more, and work for several threads.
@@ -524,7 +541,7 @@ TEST(Tsodyks, SendsAListedWeightWhateverOthersThereAre) {
 
 TEST(Tsodyks, FacilitatesSlowlyAtAHighRate) {
   const Model model =
-      seeded(module("a") + population("in", 1, "SpikeSourcePoisson", "rate = 1000") + module("b") +
+      seeded(module("a") + population("in", 5, "SpikeSourcePoisson", "rate = 1000") + module("b") +
              population("t", 1, "IF_curr_delta", "tau_m = 1e-6, v_rest = 0, v_thresh = 9") + probe("b.t") +
              projection("a.in", "b.t", "'one_to_one'", 1, 1) +
              learns("rule = 'tsodyks', U = 1e-5, tau_rec = 0.1, tau_facil = 1e5"));
