@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <exception>
+
 #include "archive/admission.h"
 #include "archive/disk_scan.h"
 #include "archive/inspection.h"
@@ -24,15 +26,8 @@ void carry_out(RunId run, const Order& order, const Inventory& found, Files& fil
   if (order.admission.inventory != 0) admit(files, run, found, order.admission);
 }
 
-}  // namespace
-
-bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks) {
-  std::vector<Disk> found;
-  for (const auto& [machine, files] : disks) {
-    if (is_current_run_damaged(*files)) files->remove(layout::kCurrent);
-    found.push_back(
-        {.machine = machine, .open = true, .inventory = {.damaged = find_damaged(*files, run, read_chunks)}});
-  }
+bool repair(RunId run, const std::vector<OfflineDisk>& disks, std::vector<Disk> found,
+            const std::vector<std::string>& silent) {
   for (;;) {
     bool changed = false;
     for (std::size_t index = 0; index < disks.size(); ++index) {
@@ -40,7 +35,11 @@ bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_
       changed |= encode_inventory(now) != encode_inventory(found[index].inventory);
       found[index].inventory = std::move(now);
     }
-    const Assessment assessment = assess(run, found);
+    Assessment assessment = assess(run, found, silent);
+    // A disk that is left out may have what mends the damage.
+    if (!silent.empty()) {
+      for (auto& [name, order] : assessment.orders) order = {.transfers = std::move(order.transfers)};
+    }
     if (!changed || assessment.orders.empty()) return assessment.copies > 0;
     for (std::size_t index = 0; index < disks.size(); ++index) {
       const auto order = assessment.orders.find(disks[index].machine.name);
@@ -53,6 +52,29 @@ bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_
       }
     }
   }
+}
+
+}  // namespace
+
+bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks) {
+  std::vector<OfflineDisk> listed;
+  std::vector<Disk> found;
+  std::vector<std::string> silent;
+  std::exception_ptr failure;
+  for (const auto& [machine, files] : disks) {
+    try {
+      if (is_current_run_damaged(*files)) files->remove(layout::kCurrent);
+      Inventory inventory{.damaged = find_damaged(*files, run, read_chunks)};
+      found.push_back({.machine = machine, .open = true, .inventory = std::move(inventory)});
+      listed.push_back({machine, files});
+    } catch (const DiskError&) {
+      failure = std::current_exception();
+      silent.push_back(machine.name);
+    }
+  }
+  const bool has_everything = !listed.empty() && repair(run, listed, std::move(found), silent);
+  if (failure) std::rethrow_exception(failure);
+  return has_everything;
 }
 
 }  // namespace myelin::archive

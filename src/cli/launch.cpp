@@ -19,6 +19,7 @@
 #include "launch/interrupts.h"
 #include "launch/known_clusters.h"
 #include "launch/life_cycle.h"
+#include "launch/mending.h"
 #include "launch/received_folder.h"
 #include "launch/remote_nodes.h"
 #include "launch/supervisor.h"
@@ -278,9 +279,8 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     fmt::print(stderr, "watch it at {}\n", view->url());
   }
   const bool complete = supervisor.run([&] { undo.keep = true; });
-  // Its nodes have ended, perhaps before they had written and copied every snapshot.
-  if (undo.keep && !options.snapshots.empty() && !impatient() && RunFolder::holds_run(options.out))
-    repair_local_run(RunFolder::open(options.out), false);
+  if (undo.keep && !options.snapshots.empty() && RunFolder::holds_run(options.out))
+    secure_snapshots(RunFolder::open(options.out));
   return complete;
 }
 

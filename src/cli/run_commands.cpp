@@ -142,7 +142,9 @@ void resume(Arguments& arguments) {
   start_nodes_again(folder);
   fit_to_nodes(folder, arguments.options.without, end);
   const auto go_on = [&] {
-    exit_unless(Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run());
+    const bool complete = Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run();
+    if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);
+    exit_unless(complete);
   };
   try {
     go_on();

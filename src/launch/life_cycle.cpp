@@ -15,6 +15,7 @@
 #include "launch/child.h"
 #include "launch/interrupts.h"
 #include "launch/local_processes.h"
+#include "launch/mending.h"
 #include "launch/settling.h"
 #include "launch/supervisor.h"
 #include "launch/this_machine.h"
@@ -217,7 +218,9 @@ Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
   if (const std::optional<Tick> saved = stop_through_log(folder)) return {*saved};
   if (folder.manifest().local) {
     const RunClaim claim(folder.path());
-    return stopped_as(LocalDisks(folder).refound(Intent::kStop));
+    const Refounding plan = LocalDisks(folder).refound(Intent::kStop);
+    secure_snapshots(folder);
+    return stopped_as(plan);
   }
   const Refounded refounded(folder, setup, Intent::kStop);
   const Refounding& plan = refounded.plan();

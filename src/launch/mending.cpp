@@ -1,5 +1,7 @@
 #include "launch/mending.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "client/certain_progress.h"
@@ -32,6 +34,15 @@ bool mend_after(const RunError& failure, const RunFolder& folder) {
   if (interrupted() || std::string_view(failure.what()).find(kNoGoodCopy) == std::string_view::npos)
     return false;
   return folder.manifest().local ? repair_local_run(folder, true) : await_mending(folder);
+}
+
+void secure_snapshots(const RunFolder& folder) {
+  if (folder.setup()->options.snapshots.empty() || impatient()) return;
+  try {
+    repair_local_run(folder, false);
+  } catch (const RunError& error) {
+    spdlog::warn("snapshots may be short of copies, which `myelin verify` tells: {}", error.what());
+  }
 }
 
 }  // namespace myelin

@@ -9,4 +9,8 @@ namespace myelin {
 // not the failure, or nothing came of it. The caller has claimed the folder.
 bool mend_after(const RunError& failure, const RunFolder& folder);
 
+// The nodes of a local run may have ended before they had written and copied every snapshot. The caller has
+// claimed the folder. A bad disk is reported and is no failure, since a snapshot can be recomputed.
+void secure_snapshots(const RunFolder& folder);
+
 }  // namespace myelin

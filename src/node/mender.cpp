@@ -1,6 +1,5 @@
 #include "node/mender.h"
 
-#include "store/module_files.h"
 #include "store/patience.h"
 
 namespace myelin {
@@ -46,17 +45,10 @@ void Mender::poll() {
   fetcher_.poll();
 }
 
-// The next inspection shows whether it worked.
+// The next inspection shows whether it worked. A file that nobody has whole stays, since the archive may put
+// its damaged copies together.
 void Mender::hear(const FileFetcher::Attempt& attempt) {
   if (attempt.asked_all) fetcher_.give_up();
-  if (!attempt.holders_lack_it) return;
-  lifeline_.on_disk(
-      context_.host, DiskLane::kArchive,
-      [run = context_.run->id, id = attempt.id](Files& files) {
-        drop_if_damaged(files, run, id);
-        return true;
-      },
-      [](bool /*dropped*/, const std::string& /*error*/) {});
 }
 
 }  // namespace myelin

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <functional>
 #include <utility>
@@ -84,15 +85,27 @@ std::vector<std::size_t> seams(ByteView one, ByteView other, std::size_t size) {
 // The record with which `own` begins, with its start taken from `other`. Records that are equal only in their
 // first part have different headers, so `other` gives that only where it must.
 std::optional<Bytes> mend_record(ByteView own, ByteView other, Digest salt) {
+  constexpr std::size_t kMostStretches = 11;  // the one before the first difference, and ten more
   for (const ByteView header : {own, other}) {
     const std::optional<std::size_t> size = framed_size(header, salt);
     if (!size || own.size() < *size) continue;
     Bytes record(own.begin(), own.begin() + static_cast<std::ptrdiff_t>(*size));
-    for (const std::size_t seam : seams(own, other, *size)) {
-      std::ranges::copy(other.first(seam), record.begin());
+    const auto is_mended_by = [&](ByteView copy, std::size_t begin, std::size_t end) {
+      std::ranges::copy(copy.subspan(begin, end - begin), record.data() + begin);
       std::ranges::copy(header.first(sizeof(RecordHeader)), record.begin());
-      if (hash(from(record, sizeof(RecordHeader)), salt) == peek<RecordHeader>(header).checksum)
-        return record;
+      return hash(from(record, sizeof(RecordHeader)), salt) == peek<RecordHeader>(header).checksum;
+    };
+    const std::vector<std::size_t> places = seams(own, other, *size);
+    for (const std::size_t seam : places) {
+      if (is_mended_by(other, 0, seam)) return record;
+    }
+    // The damage may alternate between the copies. A Gray code goes through every choice of a copy for each
+    // stretch, and changes one stretch at a time.
+    const std::size_t stretches = places.size() - 1;
+    for (unsigned step = 1; stretches <= kMostStretches && step < 1U << stretches; ++step) {
+      const auto at = static_cast<std::size_t>(std::countr_zero(step));
+      const bool from_own = ((step ^ (step >> 1)) >> at & 1U) != 0;
+      if (is_mended_by(from_own ? own : other, places[at], places[at + 1])) return record;
     }
   }
   return std::nullopt;

@@ -1,0 +1,160 @@
+"""Damaged copies are kept until they have mended each other, and a bad disk or a stop spoils no run."""
+
+import re
+from pathlib import Path
+
+import myelin
+import pytest
+from bad_disks import flip_at_share
+from commands import ENDLESS, QUICK, WHOLE, attempt, await_verified, begin, finish, retry, run_id, within
+from harness import wait_until
+from lab import ON_CLUSTER, Lab
+from robots import start_run
+from small_models import paged_learner, ring, sensor
+from verdict import promise
+
+MANY_SNAPSHOTS = [f"--snapshot-at={tick}" for tick in range(100, 3000, 100)]
+
+
+def set_mode(paths, mode):
+    assert paths
+    for path in paths:
+        path.chmod(mode)
+
+
+def crash_local_run(cli, *options):
+    cli.start("run", cli.write(ring(3)), "--out", "run", "--ticks", ENDLESS, *QUICK, *options)
+    cli.wait_for_saved("run", 2000)
+    cli.end_all()
+    return cli.status("run")["saved_ticks"]
+
+
+def remove_a_snapshots_copy():
+    """As if the nodes had ended before they had made it."""
+
+    def copies():
+        return list(Path().glob("run/nodes/*/*/snapshots/0/0000"))
+
+    wait_until(lambda: len(copies()) >= 2, "the first snapshot is written")
+    min(copies()).unlink()
+
+
+def test_verify_on_a_live_run_keeps_both_damaged_copies_of_a_page_for_mending(cli):
+    Lab(cli).start()
+    model = paged_learner() + sensor("x", "m.c", channels=4)
+    start_run(cli, model, "--pace", "lockstep", *WHOLE, "--snapshot-at", 9600)
+    with myelin.connect("run") as run:
+        for _ in range(100):
+            run.step(100, {"x": [0.1] * 4})
+    cli.wait_for_saved("run", 10_000)
+    await_verified(cli, "run")
+    name = max(page.name for page in Path().glob("data*/*/kept-pages/0/*"))
+    copies = list(Path().glob(f"data*/*/kept-pages/0/{name}"))
+    assert len(copies) >= 2
+    whole = copies[0].read_bytes()
+    for index, copy in enumerate(copies):
+        flip_at_share(copy, 0.3 + 0.2 * index)
+
+    cli("verify", "run", status=1)
+    with promise():
+        assert not within(6, lambda: not all(copy.exists() for copy in copies))
+
+    cli("stop", "run")
+    await_verified(cli, "run")
+    with promise():
+        assert sum(copy.exists() and copy.read_bytes() == whole for copy in copies) >= 2
+
+
+@pytest.mark.parametrize("places", [3, 10])
+def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
+    cli("run", cli.write(paged_learner()), "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE)
+    name = min(page.name for page in Path().glob("run/nodes/*/*/pages/0/*"))
+    copies = list(Path().glob(f"run/nodes/*/*/pages/0/{name}"))
+    assert len(copies) == 2
+    for place in range(places):
+        flip_at_share(copies[place % 2], 0.3 + 0.04 * place)
+
+    resume = attempt(cli, "resume", "run", "--ticks", 11_000)
+
+    with promise():
+        assert resume.returncode == 0, resume.stderr
+
+
+@pytest.mark.usefixtures("ordinary_user")
+def test_one_bad_disk_does_not_fail_a_finished_run_with_a_snapshot(cli):
+    model = cli.write(ring(3) + sensor("x", "m0", channels=4))
+    options = ["--ticks", 2000, "--pace", "lockstep", "--threads", 1, "--snapshot-at", 500]
+    command = begin(cli, "run", model, "--out", "run", *options)
+    cli.wait_for_saved("run", 0)
+    with myelin.connect("run") as run:
+        run.step(1000, {"x": [0.1] * 4})
+        cli.wait_for_saved("run", 1000)
+        bad = [Path("run/nodes/node2", run_id(cli, "run"))]
+        set_mode(bad, 0)
+        run.step(1000, {"x": [0.1] * 4})
+    result = finish(command)
+    set_mode(bad, 0o755)
+
+    assert cli.status("run")["saved_ticks"] == 2000
+    with promise():
+        assert result.returncode == 0, result.stderr
+
+
+def test_a_crashed_local_run_has_its_snapshots_twice_once_stopped(cli):
+    crash_local_run(cli, *MANY_SNAPSHOTS)
+    for copy in list(Path().glob("run/nodes/*/*/snapshots/0/0000"))[1:]:
+        copy.unlink()  # as if the crash had come before it
+
+    cli("stop", "run")
+
+    verify = attempt(cli, "verify", "run")
+    with promise():
+        assert verify.returncode == 0, verify
+
+
+def test_a_resume_that_is_stopped_leaves_its_snapshots_twice(cli):
+    saved = crash_local_run(cli, *MANY_SNAPSHOTS)
+    resume = begin(cli, "resume", "run")
+    cli.wait_for_saved("run", saved + 2000)
+    remove_a_snapshots_copy()
+
+    cli("stop", "run")
+    assert finish(resume).returncode is not None
+
+    verify = attempt(cli, "verify", "run")
+    with promise():
+        assert verify.returncode == 0, verify
+
+
+@pytest.mark.usefixtures("ordinary_user")
+@pytest.mark.parametrize("nodes", ["node1", "node[01]"])
+def test_a_local_run_resumes_after_a_stop_that_could_not_read_its_logs(cli, nodes):
+    saved = crash_local_run(cli)
+    logs = list(Path().glob(f"run/nodes/{nodes}/*/input-log/input.log"))
+    set_mode(logs, 0)
+    attempt(cli, "stop", "run")
+    set_mode(list(Path().glob("run/nodes/*/*/input-log/*")), 0o644)
+
+    resume = attempt(cli, "resume", "run", "--ticks", saved + 5000)
+
+    with promise():
+        assert resume.returncode == 0, resume.stderr
+
+
+@pytest.mark.usefixtures("ordinary_user")
+def test_stop_does_not_take_unreadable_logs_for_none(cli):
+    lab = Lab(cli).start()
+    cli.start("run", cli.write(ring(3)), "--out", "run", "--ticks", ENDLESS, *ON_CLUSTER)
+    cli.wait_for_saved("run", 1000)
+    lab.cut_power()
+    set_mode([lab.input_log(index) for index in lab.listed], 0)
+    lab.start()
+
+    stop = attempt(cli, "stop", "run")
+    set_mode(list(Path().glob("data*/*/input-log/*")), 0o644)
+
+    assert stop.returncode is not None
+    with promise():
+        if stop.returncode == 0 and "may hold later ticks" not in stop.stderr:
+            assert int(re.findall(r"saved tick (\d+)", stop.stderr)[0]) >= 1000
+        assert retry(cli, "digest", "run", "--to", 1000).returncode == 0
