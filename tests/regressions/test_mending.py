@@ -11,9 +11,10 @@ from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from robots import start_run
 from small_models import paged_learner, ring, sensor
-from verdict import promise
+from verdict import BrokenPromise, promise
 
 MANY_SNAPSHOTS = [f"--snapshot-at={tick}" for tick in range(100, 3000, 100)]
+TOO_MANY_PLACES = pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="only ten places are searched")
 
 
 def set_mode(paths, mode):
@@ -65,7 +66,7 @@ def test_verify_on_a_live_run_keeps_both_damaged_copies_of_a_page_for_mending(cl
         assert sum(copy.exists() and copy.read_bytes() == whole for copy in copies) >= 2
 
 
-@pytest.mark.parametrize("places", [3, 10])
+@pytest.mark.parametrize("places", [3, 10, pytest.param(14, marks=TOO_MANY_PLACES)])
 def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
     cli("run", cli.write(paged_learner()), "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE)
     name = min(page.name for page in Path().glob("run/nodes/*/*/pages/0/*"))
