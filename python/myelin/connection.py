@@ -27,6 +27,7 @@ from .rules import Synapses
 from .streams import Stream, WholeOrError
 
 T = TypeVar("T")
+Batch = TypeVar("Batch", SpikeBatch, ValueBatch)
 Reader = TypeVar("Reader", _core.Stream, _core.InputReader, _core.SavedSynapses)
 Modules = str | Iterable[str] | None
 
@@ -59,6 +60,23 @@ class _FailedStep(NamedTuple):
     link: _core.Connection
 
 
+class _ReadMark:
+    """How far a connection's readers have got."""
+
+    def __init__(self) -> None:
+        self.stop = 0
+        self._raising = threading.Lock()
+
+    def noting(self, make: Callable[..., Batch]) -> Callable[..., Batch]:
+        def noted(*parts: object) -> Batch:
+            batch = make(*parts)
+            with self._raising:
+                self.stop = max(self.stop, batch.stop)
+            return batch
+
+        return noted
+
+
 class Connection:
     """Any thread may use it. Every call that waits releases the GIL and hears Ctrl-C."""
 
@@ -73,6 +91,7 @@ class Connection:
         self._recomputing = threading.Lock()
         self._states: dict[int, _core.SavedSynapses] = {}  # by module
         self._readers: WeakBag[Any] = WeakBag()
+        self._read = _ReadMark()
         self._when_freed = weakref.finalize(self, self._links.close_unasked)
         self._when_freed.atexit = False
 
@@ -106,7 +125,10 @@ class Connection:
     def saved(self) -> int:
         """Every tick before this one is saved."""
         self._await_steps()
-        return _progress(self._links.current())["saved"]
+        link = self._links.current()
+        saved = _progress(link)["saved"]
+        # In an outage the last status may be older than what a reader has had.
+        return saved if link.ended() else max(saved, self._read.stop)
 
     def end(self) -> int:
         """The run is to have every tick before this one."""
@@ -276,7 +298,9 @@ class Connection:
     ) -> Stream[SpikeBatch]:
         """Saved ticks, without gaps, until the run ends. Without `follow`, only what is saved now."""
         selection = _selection(modules, start, stop, follow)
-        return Stream(self._keep(lambda: _core.spikes(self._folder, selection)), SpikeBatch)
+        return Stream(
+            self._keep(lambda: _core.spikes(self._folder, selection)), self._read.noting(SpikeBatch)
+        )
 
     def probes(
         self, modules: Modules = None, start: int = 0, stop: int | None = None, follow: bool = True
@@ -393,7 +417,9 @@ class Connection:
         return reader
 
     def _values(self, selection: _core.Selection, probes: bool) -> Stream[ValueBatch]:
-        return Stream(self._keep(lambda: _core.values(self._folder, selection, probes)), ValueBatch)
+        return Stream(
+            self._keep(lambda: _core.values(self._folder, selection, probes)), self._read.noting(ValueBatch)
+        )
 
 
 def connect(run: str | os.PathLike[str]) -> Connection:

@@ -6,6 +6,10 @@ namespace myelin::consensus {
 namespace {
 
 constexpr std::size_t kPieceBytes = std::size_t{256} * 1024;
+constexpr Nanos kLeastAllowance = 2 * kSecond;
+constexpr Nanos kMostAllowance = 20 * kSecond;
+constexpr Nanos kLongestTurn = kSecond;  // after longer, the follower was silent or another member led
+constexpr Nanos kRenewalTime = 60 * kSecond;
 
 }  // namespace
 
@@ -37,6 +41,21 @@ SuffixPart CatchUpSender::next(const LogState& log, Nanos now) {
 bool CatchUpSender::outrun() const {
   constexpr std::size_t kSlackBytes = 16 * kPieceBytes;
   return grown_bytes_ > sent_bytes_ / 2 + kSlackBytes;
+}
+
+void CatchUpAllowance::observe(const CatchUpSender* sender, Incarnation follower, Nanos now) {
+  if (follower != follower_ || now - kRenewalTime > observed_at_) *this = {};
+  follower_ = follower;
+  const bool was_catching_up = std::exchange(catching_up_, sender != nullptr);
+  if (sender == nullptr) return;
+  if (was_catching_up)
+    (sender->outrun() ? outrun_for_ : kept_up_for_) += std::min(now - observed_at_, kLongestTurn);
+  observed_at_ = now;
+}
+
+// A link that is as fast as the log grows is outrun for half of the time.
+bool CatchUpAllowance::spent() const {
+  return outrun_for_ > std::min(kLeastAllowance + 2 * kept_up_for_, kMostAllowance);
 }
 
 std::optional<Suffix> CatchUpReceiver::add(const Ballot& ballot, SuffixPart piece) {

@@ -31,6 +31,21 @@ class CatchUpSender {
   std::size_t grown_bytes_ = 0;
 };
 
+// How long proposals may wait for a follower's catch-ups. One on a bad link must not set the pace for good.
+class CatchUpAllowance {
+ public:
+  // `sender` is null while the follower is not catching up.
+  void observe(const CatchUpSender* sender, Incarnation follower, Nanos now);
+  bool spent() const;
+
+ private:
+  Incarnation follower_ = 0;
+  Nanos observed_at_ = kNever;  // in a catch-up, last
+  bool catching_up_ = false;
+  Nanos outrun_for_ = 0;
+  Nanos kept_up_for_ = 0;
+};
+
 class CatchUpReceiver {
  public:
   // The suffix, if this piece completes it and none was lost.

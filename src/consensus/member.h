@@ -41,6 +41,7 @@ class Member final : public ReplicatedLog {
     std::optional<Nanos> heard_at;
     Nanos round_trip = 0;
     Nanos sampled_at = 0;
+    CatchUpAllowance allowance;  // outlasts a reign
   };
 
   struct Answer {

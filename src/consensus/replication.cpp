@@ -119,9 +119,12 @@ LogIndex Member::needed_by_followers() const {
   return needed;
 }
 
+// One that votes needs no help: if its vote is ever needed, commits wait for it by themselves.
 bool Member::outruns_a_member() const {
   return reign_ && std::ranges::any_of(reign_->followers, [this](const Follower& follower) {
-           return follower.catch_up && follower.catch_up->outrun() && answers(follower);
+           if (!follower.catch_up || !follower.catch_up->outrun() || !answers(follower)) return false;
+           const Contact& contact = contacts_.at(follower.node);
+           return contact.last.standing != Standing::kVoter && !contact.allowance.spent();
          });
 }
 
@@ -193,6 +196,11 @@ Nanos Member::feed(Follower& follower) {
 
 // One in each poll, with heartbeats and ticks in between.
 Nanos Member::send_piece(Follower& follower) {
+  if (answers(follower)) {
+    Contact& contact = contacts_.at(follower.node);
+    contact.allowance.observe(follower.catch_up ? &*follower.catch_up : nullptr, contact.last.incarnation,
+                              now_);
+  }
   if (!follower.catch_up) return kNever;
   if (host_.backlog(follower.node, Channel::kInputLog) > kMostBacklog) return now_ + kBacklogWait;
   SuffixPart piece = follower.catch_up->next(log_, now_);

@@ -1,13 +1,16 @@
 """Lost packets and one broken link do not stop a run, or a robot."""
 
+import itertools
 import time
 
-from commands import in_background, saved_if_any, status_if_any, within
-from harness import wait_until
+import numpy as np
+import pytest
+from commands import WHOLE, in_background, saved_if_any, status_if_any, within
+from harness import PATIENCE_S, wait_until
 from models import cells, projection
 from robots import connect_from, start_run
-from small_models import placed, touch
-from verdict import promise
+from small_models import camera, placed, touch
+from verdict import BrokenPromise, promise
 
 
 def busy_pair():
@@ -78,3 +81,55 @@ def test_a_robot_that_is_cut_from_the_leader_steps_on(cli, wired):
     run.close(flush=False)
     with promise():
         assert has_ended and not stepping.exception()
+
+
+def test_a_followers_bad_link_does_not_hold_up_a_robot_with_a_wide_sensor(cli, wired):
+    rates = 28000
+    lab = wired(3).start()
+    start_run(cli, camera(rates), *WHOLE, "--pace", "lockstep")
+    run = connect_from(lab, "robot")
+    frames = np.random.default_rng(1).random((4, rates), np.float32)
+    run.step(4, {"camera": frames})
+    nodes = cli.wait_for_saved("run", 1)["nodes"]
+    follower = min(lab.others(lab.leader("run")), key=lambda index: len(nodes[index]["modules"]))
+    lab.network.drop(lab.listed, [follower], only="meta length > 1300")
+
+    # Far more than a catch-up may fall behind by, and none of it can reach the follower.
+    stepping = in_background(lambda: [run.step(4, {"camera": frames}) for _ in range(300)])
+    has_ended = within(PATIENCE_S, stepping.done)
+    run.close(flush=False)
+    with promise():
+        assert has_ended and not stepping.exception()
+
+
+def test_in_an_outage_the_saved_mark_is_not_behind_its_own_reader(cli, wired):
+    lab = wired(3).start()
+    start_run(cli, touch())
+    with connect_from(lab, "robot") as run, lab.network.on("robot"):
+        spikes, read = run.spikes(), 0
+        for _ in range(10):
+            goal = run.saved() + 500
+            while read < goal:
+                read = next(spikes).stop
+            lab.network.cut(["robot"], lab.listed)
+            while batch := spikes.poll(0.3):
+                read = batch.stop
+            with promise():
+                assert run.saved() >= read
+            lab.network.heal()
+
+
+@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the leader judges by what reaches itself")
+def test_a_last_holder_that_is_cut_only_from_the_leader_carries_the_run(cli, wired):
+    lab = wired(5).start()
+    pairs = itertools.combinations(range(5), 2)
+    source = cells("p", 16, "SpikeSourcePoisson")
+    start_run(cli, "".join(placed(f"m{one}{other}", (one, other), source) for one, other in pairs))
+    nodes = cli.wait_for_saved("run", 1000)["nodes"]
+    holder, twin, *_ = (index for index in lab.listed if "input" not in " ".join(nodes[index]["roles"]))
+    leader = lab.leader("run")
+    lab.kill(twin)
+    lab.kill(holder)
+    lab.network.cut([holder], [leader])
+    lab.start(holder)
+    expect_saving_to_go_on(cli, 3000)

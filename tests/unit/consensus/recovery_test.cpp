@@ -231,6 +231,23 @@ TEST_F(Recovery, ALeaderKnowsWhileItOutrunsAMemberThatAnswers) {
   EXPECT_FALSE(log(first).outruns_a_member());
 }
 
+TEST_F(Recovery, ALeaderStopsWaitingForAMemberThatItOutrunsForGood) {
+  const NodeId first = leader();
+  const NodeId member = (first + 1) % 3;
+  workload.snapshot_bytes = 40'000'000;
+  machine(member).kill();
+  ASSERT_TRUE(commits(5000));
+  workload.entry_bytes = 20'000;
+  network().wires.per_kilobyte = 40 * kMicrosecond;
+  start(member);
+  run_for(1200 * kMillisecond);
+  ASSERT_TRUE(log(first).outruns_a_member());
+  run_for(4500 * kMillisecond);
+  ASSERT_EQ(leader(), first);
+  ASSERT_FALSE(log(member).voting());
+  EXPECT_FALSE(log(first).outruns_a_member());
+}
+
 TEST_F(Recovery, TheLeadGoesToTheMemberThatAsksForItButNotToOneThatIsGone) {
   for (const NodeId step : {2, 2, 1, 1}) {
     const NodeId next = (leader() + step) % 3;
