@@ -114,11 +114,14 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
   if (to_end) end.emplace(run, out);
   out.write(kHeader);
   Repeats repeats(model);
-  // One for a far tick must not hold up the samples that are logged after it.
-  std::multimap<Tick, Input> interventions;
-  const auto write_interventions_before = [&](Tick tick) {
-    while (!interventions.empty() && interventions.begin()->first < tick) {
-      const Input input = std::move(interventions.extract(interventions.begin()).mapped());
+  // One for a far tick must not hold up those that are logged after it, as far as memory allows.
+  constexpr std::size_t kMostUnsavedValues = std::size_t{1} << 26;
+  std::multimap<Tick, Input> unsaved;
+  std::size_t unsaved_values = 0;
+  const auto write_before = [&](Tick tick) {
+    while (!unsaved.empty() && (unsaved.begin()->first < tick || unsaved_values > kMostUnsavedValues)) {
+      const Input input = std::move(unsaved.extract(unsaved.begin()).mapped());
+      unsaved_values -= input.sample.values.size();
       if (!end || end->is_after(input.sample.tick)) write_row(input);
     }
   };
@@ -130,18 +133,19 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
         for (const Sample& sample : late ? seal->late : seal->accepted) {
           Input input{seal->sensor, sample, late};
           repeats.fill_in(input);
-          if (model.sensors[seal->sensor].takes_interventions()) {
-            interventions.emplace(sample.tick, std::move(input));
-          } else if (!end || end->is_after(sample.tick)) {
+          if (end || model.sensors[seal->sensor].takes_interventions()) {
+            unsaved_values += input.sample.values.size();
+            unsaved.emplace(sample.tick, std::move(input));
+          } else {
             write_row(input);
           }
         }
       }
     }
     const auto* save = std::get_if<entry::Save>(&entry);
-    write_interventions_before(!end ? kNoEnd : save != nullptr ? save->to : saved);
+    write_before(!end ? kNoEnd : save != nullptr ? save->to : saved);
   });
-  write_interventions_before(kNoEnd);
+  write_before(kNoEnd);
 }
 
 void export_overruns_csv(const RunFolder& run, const Selection& selection, Output& out) {

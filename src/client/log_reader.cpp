@@ -42,16 +42,20 @@ InputReader::InputReader(const RunFolder& folder)
     : setup_(folder.setup()), waiting_(setup_->model.sensors.size()) {
   const std::vector<Tick> sealed = initial_progress(*setup_).sealed;
   passes_.push_back({Lag::kLittle, LogReader(folder, false), sealed});
-  if (progress().totals.inputs_late > 0) passes_.push_back({Lag::kUsual, passes_[0].log.branch(), sealed});
+  if (progress().totals.inputs_late > 0) {
+    for (const Lag lag : {Lag::kSome, Lag::kUsual}) passes_.push_back({lag, passes_[0].log.branch(), sealed});
+  }
   if (progress().totals.stragglers > 0) passes_.push_back({Lag::kAny, passes_[0].log.branch(), sealed});
 }
 
 // The first tick with no more than that lag, in an entry that goes on from that seal.
 Tick InputReader::Pass::oldest(Lag of, Tick seal) const {
   constexpr Tick kLittle = 256;
+  constexpr Tick kSome = 4096;
   // Older runs have no count of stragglers. Their markers could wait this long in the leader's memory.
   constexpr Tick kMargin = 2 * msg::kMaxTicksAhead;
   if (of == Lag::kLittle) return seal - kLittle;
+  if (of == Lag::kSome) return seal - kSome;
   return of == Lag::kUsual ? msg::oldest_usual_marker(seal - kMargin, saved) : INT64_MIN;
 }
 

@@ -65,7 +65,7 @@ class InputReader {
  private:
   // A marker may be logged at any time after its tick's seal. So each pass through the log takes the inputs
   // that lag by so much, and the later ones go ahead: the samples in between need not wait in memory.
-  enum class Lag : std::uint8_t { kLittle, kUsual, kAny };
+  enum class Lag : std::uint8_t { kLittle, kSome, kUsual, kAny };
   struct Pass {
     Lag lag;
     LogReader log;

@@ -61,6 +61,7 @@ void SensorSender::receive(NodeId from, const msg::Answers& answers) {
       if (answer.outcome == Outcome::kAccepted && !(intervenes_ && pending.offer.kind != Kind::kNothing))
         answered_to_ = std::max(answered_to_, answer.tick);
     }
+    if (!answered.empty()) wake_followers(answer);
     for (const Id& id : answered) finish(id)(answer);
   }
 }
@@ -86,11 +87,25 @@ Tick SensorSender::first_confirmed(Nanos now) const {
 // A second sample for a tick waits for the first's answer, or it might get there before it.
 bool SensorSender::follows_another(Id id) {
   const Pending& own = pending_.at(id);
-  if (intervenes_ || own.offer.kind == Kind::kNothing) return false;
+  if (intervenes_ || own.tick_decided || own.offer.kind == Kind::kNothing) return false;
   return std::ranges::any_of(of_tick(id.first), [&](const auto& other) {
     return other.first < id && other.second.offer.kind != Kind::kNothing &&
            other.second.fingerprint != own.fingerprint;
   });
+}
+
+// Once the log has a sample for the tick, the order of the others does not matter.
+void SensorSender::wake_followers(const msg::Answer& answer) {
+  const bool logged = answer.outcome == Outcome::kAccepted || answer.outcome == Outcome::kLate;
+  const bool decided =
+      logged && std::ranges::any_of(of_tick(answer.tick), [&](const auto& other) {
+        return other.second.fingerprint == answer.fingerprint && other.second.offer.kind != Kind::kNothing;
+      });
+  for (auto& [id, pending] : of_tick(answer.tick)) {
+    if (pending.sent != kNever) continue;
+    pending.tick_decided |= decided;
+    fresh_.insert(id);
+  }
 }
 
 // A member that is new or has restarted holds nothing, nor does any under a new clock.
@@ -123,9 +138,9 @@ void SensorSender::release(Outbox& out, std::optional<Tick> held_from) {
     if (!is_intervention && id.first > horizon(out.now)) {
       pending.found_far_ahead = std::min(pending.found_far_ahead, out.now);
       if (cluster_.known() && cluster_.current_as_of(pending.found_far_ahead)) refused.push_back(id);
-    } else if (is_intervention || ((!held_from || id.first < *held_from) && !follows_another(id))) {
+    } else if (is_intervention || !held_from || id.first < *held_from) {
       fresh_.erase(id);
-      let_out(id, out.now);
+      if (!follows_another(id)) let_out(id, out.now);
     }
   }
   for (const Id& id : refused) {
@@ -209,14 +224,20 @@ void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
 void SensorSender::resend_early(Outbox& out) {
   const auto first = pending_.lower_bound({first_confirmed(out.now), 0});
   const Tick last = intervenes_ ? kMaxTick : horizon(out.now);
+  // One walk for all seats, since a long plan makes it slow and `send` waits meanwhile.
+  std::array<bool, kMembers> doubts{};
+  for (auto next = first; next != pending_.end() && next->first.first <= last; ++next) {
+    const Pending& pending = next->second;
+    for (std::size_t index = 0; pending.sent != kNever && index < kMembers; ++index) {
+      if (pending.copies[index] == kHeld) continue;
+      Seat& seat = seats_[index];
+      pending.copies[index] < seat.confirmed ? void(seat.queue.insert(next->first))
+                                             : void(doubts[index] = true);
+    }
+  }
   for (std::size_t index = 0; index < kMembers; ++index) {
     Seat& seat = seats_[index];
-    bool in_doubt = false;
-    for (auto next = first; next != pending_.end() && next->first.first <= last; ++next) {
-      const Pending& pending = next->second;
-      if (pending.sent == kNever || pending.copies[index] == kHeld) continue;
-      pending.copies[index] < seat.confirmed ? void(seat.queue.insert(next->first)) : void(in_doubt = true);
-    }
+    const bool in_doubt = doubts[index];
     seat.awaited_since = in_doubt ? std::min(seat.awaited_since, out.now) : kNever;
     if (!in_doubt || seat.node == kNoNode) continue;
     if (seat.queue.empty())

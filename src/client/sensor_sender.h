@@ -43,6 +43,7 @@ class SensorSender {
     Nanos found_far_ahead = kNever;
     Nanos sent = kNever;                   // when it was last let out
     std::array<Nanos, kMembers> copies{};  // by seat: when it last went there, or kHeld
+    bool tick_decided = false;             // another sample for its tick is in the log
   };
   // An early sample has no answer until its tick. So each member says which it holds, and gets the others
   // again.
@@ -62,6 +63,7 @@ class SensorSender {
   Tick first_early(Nanos now) const;
   Tick first_confirmed(Nanos now) const;
   bool follows_another(Id id);
+  void wake_followers(const msg::Answer& answer);
   void follow_members();
   void let_out(Id id, Nanos now);
   void release(Outbox& out, std::optional<Tick> held_from);
@@ -78,7 +80,7 @@ class SensorSender {
   bool one_clock_ = false;
   std::map<Id, Pending> pending_;
   std::uint64_t calls_ = 0;
-  std::set<Id> fresh_;  // those that have not been let out yet
+  std::set<Id> fresh_;  // those that have not been let out yet, but for those that wait for another's answer
   std::array<Seat, kMembers> seats_;
   std::uint64_t clock_ = 0;          // under which the seats hold what they do
   std::uint64_t offered_under_ = 0;  // the clock that the newest message named

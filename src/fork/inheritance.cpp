@@ -29,6 +29,39 @@ BlockPtr untimed(Block block) {
   return std::make_shared<Block>(std::move(block));
 }
 
+// Finds where the parent's log has no more to say of the ticks before `at`, so that damage after it is no
+// harm.
+class PastEnd {
+ public:
+  PastEnd(const Progress& parent, Tick at) : totals_(parent.totals), at_(at), sealed_(parent.sealed.size()) {}
+
+  void take(const Entry& entry) {
+    if (const auto* save = std::get_if<entry::Save>(&entry)) saved_ = save->from;
+    if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
+      sealed_.at(seal->sensor) = seal->to;
+      late_ += std::ssize(seal->late);
+    }
+  }
+
+  bool passed() const {
+    // Older runs have no count of stragglers, and their markers came up to this much later.
+    constexpr Tick kMargin = 2 * msg::kMaxTicksAhead;
+    const auto has_markers = [&](Tick sealed) {
+      return late_ == totals_.inputs_late ||
+             (totals_.stragglers == 0 && msg::oldest_usual_marker(sealed - kMargin, saved_) >= at_);
+    };
+    return saved_ >= at_ &&
+           std::ranges::all_of(sealed_, [&](Tick sealed) { return sealed >= at_ && has_markers(sealed); });
+  }
+
+ private:
+  Totals totals_;
+  Tick at_;
+  std::vector<Tick> sealed_;
+  Tick saved_ = 0;  // before the last Save
+  std::int64_t late_ = 0;
+};
+
 class PastWriter {
  public:
   PastWriter(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent)
@@ -63,9 +96,11 @@ class PastWriter {
   void take_log(const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
     InheritedLog log(fork_, snapshots,
                      [&](archive::ForkRequest request) { store(fork_.plan.members, std::move(request)); });
+    PastEnd end(parent_.progress, fork_.options.forked_at.value());
     parent_.for_each_entry([&](Entry entry) {
+      end.take(entry);
       log.take(std::move(entry));
-      return true;
+      return !end.passed();
     });
     log.finish(planned);
   }

@@ -16,7 +16,7 @@ class InheritedLog {
   // `fork` and the snapshots that it starts from must outlive this.
   InheritedLog(const Setup& fork, const std::vector<Snapshot>& snapshots, Store store);
 
-  // The parent's entries, in order. It takes all, since a late marker may come at any time.
+  // The parent's entries, in order. They must reach to the last marker for a tick before the fork.
   void take(Entry entry);
   // `planned` has the interventions that the fork's own ticks begin with.
   void finish(std::span<const entry::Seal> planned);

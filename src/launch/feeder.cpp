@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
+#include <span>
 
 #include "base/errors.h"
 #include "client/connection.h"
@@ -17,10 +19,19 @@ namespace {
 constexpr Tick kBatchesInFlight = 4;
 constexpr Tick kMostBatchTicks = 1024;
 constexpr Tick kBatchValues = 1 << 18;
+constexpr Tick kValuesInFlight = kBatchesInFlight * kBatchValues;
 constexpr Nanos kTimeToGiveUp = 60 * kSecond;
 static_assert((kBatchesInFlight + 1) * kMostBatchTicks < msg::kMaxTicksAhead);
 
-using Batch = std::vector<std::pair<std::uint32_t, msg::Offer>>;  // with their sensors
+using SensorOffer = std::pair<std::uint32_t, msg::Offer>;
+using Batch = std::vector<SensorOffer>;
+
+Tick tick_of(const SensorOffer& offer) { return offer.second.sample.tick; }
+Tick values_in(std::span<const SensorOffer> offers) {
+  Tick values = 0;
+  for (const auto& [sensor, offer] : offers) values += std::ssize(offer.sample.values);
+  return values;
+}
 
 InputReader inputs_of(const RunFolder& replay) {
   const RunFolder source = source_of(replay);
@@ -48,10 +59,14 @@ class Feeder {
     for (Tick from = std::ranges::min(start.sealed); from < stop;) {
       Batch batch = read(from, std::min(from + kMostBatchTicks, stop), start.sealed);
       const auto has_room = [&](const ClusterView&) {
-        return unanswered_ < window && unanswered_values_ < kBatchesInFlight * kBatchValues;
+        return unanswered_ < window && unanswered_values_ < kValuesInFlight;
       };
       if (!await(has_room)) return;
-      send(batch, start.end);
+      // The last tick alone may have as many interventions as can wait.
+      const auto rest = values_in(batch) > kValuesInFlight
+                            ? std::ranges::lower_bound(batch, from - 1, {}, tick_of)
+                            : batch.end();
+      if (!feed({batch.begin(), rest}, start.end) || !feed({rest, batch.end()}, start.end)) return;
     }
     const auto has_all = [&](const ClusterView& view) {
       return unanswered_ == 0 && view.progress().saved >= start.end;
@@ -94,17 +109,58 @@ class Feeder {
     return {std::move(input.sample)};
   }
 
-  void send(Batch& batch, Tick end) {
+  bool intervenes(const SensorOffer& offer) const {
+    return sensors_[offer.first].takes_interventions() && offer.second.kind != msg::Offer::Kind::kNothing;
+  }
+
+  // A refused intervention would not keep its tick open, so the other offers wait until all are logged.
+  // False if the replay is over first.
+  bool feed(std::span<SensorOffer> offers, Tick end) {
+    const auto others =
+        std::ranges::stable_partition(offers, [&](const auto& one) { return intervenes(one); });
+    const auto logged = [&](const ClusterView&) { return unanswered_interventions_ == 0; };
+    for (std::span rest(offers.begin(), others.begin()); !rest.empty();) {
+      if (rest.data() == offers.data() && !await_room_to_wait(rest, end)) return false;
+      // Until it has answered them, a member may count them twice.
+      const std::size_t count = values_in(rest) > kValuesInFlight ? 1 : rest.size();
+      send(rest.first(count), end);
+      rest = rest.subspan(count);
+      if (!await(logged)) return false;
+    }
+    send({others.begin(), others.end()}, end);
+    return true;
+  }
+
+  // The log lets only so many interventions wait for their ticks' seals, which slow modules hold back.
+  bool await_room_to_wait(std::span<const SensorOffer> interventions, Tick end) {
+    const Tick last = tick_of(interventions.back());
+    const Tick values = values_in(interventions);
+    const bool will_be_sealed = last < std::min(end, std::ranges::min(decided_));
+    const bool has_room = await([&](const ClusterView& view) {
+      const Tick sealed = std::ranges::min(view.progress().sealed);
+      for (; !unsealed_.empty() && unsealed_.front().first < sealed; unsealed_.pop_front())
+        unsealed_values_ -= unsealed_.front().second;
+      return unsealed_.empty() || (will_be_sealed && unsealed_values_ + values <= kValuesInFlight);
+    });
+    if (will_be_sealed) unsealed_values_ += unsealed_.emplace_back(last, values).second;
+    return has_room;
+  }
+
+  void send(std::span<SensorOffer> offers, Tick end) {
     connection_.with_client([&](Client& client) {
-      for (auto& [sensor, offer] : batch) {
+      for (SensorOffer& next : offers) {
+        const Tick interventions = intervenes(next) ? 1 : 0;
+        auto& [sensor, offer] = next;
         const Tick values = std::ssize(offer.sample.values);
-        const auto answered = [this, end, values](const std::optional<msg::Answer>& answer) {
+        const auto answered = [this, end, values, interventions](const std::optional<msg::Answer>& answer) {
           --unanswered_;
+          unanswered_interventions_ -= interventions;
           unanswered_values_ -= values;
           if (answer && answer->tick < end && answer->outcome == msg::Answer::Outcome::kError)
             refusal_ = answer->error;
         };
         ++unanswered_;
+        unanswered_interventions_ += interventions;
         unanswered_values_ += values;
         client.sensor(sensor).offer(std::move(offer), answered, true);
       }
@@ -128,8 +184,11 @@ class Feeder {
 
   InputReader inputs_;
   std::optional<Input> next_;
-  std::vector<Tick> decided_;  // by sensor
-  // These three belong to the connection's client.
+  std::vector<Tick> decided_;                   // by sensor
+  std::deque<std::pair<Tick, Tick>> unsealed_;  // the last tick and the values of each batch's interventions
+  Tick unsealed_values_ = 0;
+  // These four belong to the connection's client.
+  Tick unanswered_interventions_ = 0;
   Tick unanswered_ = 0;
   Tick unanswered_values_ = 0;
   std::string refusal_;

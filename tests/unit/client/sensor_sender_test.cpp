@@ -92,6 +92,16 @@ TEST_F(Sending, ASecondSampleForATickWaitsForTheAnswerToTheFirst) {
   EXPECT_THAT(take_sent<msg::Offers>().at(0).second.offers.at(0).sample.values, ElementsAre(2));
 }
 
+TEST_F(Sending, OnceATickHasItsSampleAllOthersForItGoTogether) {
+  for (const float value : {1.F, 2.F, 3.F, 4.F}) offer(5, value);
+  poll();
+  EXPECT_THAT(ticks_sent()[0], ElementsAre(5));
+  answer(0, 5, 1, Outcome::kError);
+  EXPECT_THAT(ticks_sent()[0], ElementsAre(5));
+  answer(0, 5, 2, Outcome::kAccepted);
+  EXPECT_THAT(ticks_sent()[0], ElementsAre(5, 5));
+}
+
 TEST_F(Sending, EarlySamplesGoAgainOnlyToAMemberThatLacksThem) {
   for (const Tick tick : {7000, 7001}) offer(tick, 1);
   poll();
