@@ -176,7 +176,8 @@ Nanos Runner::feed_from_log(Tick tick, Nanos now) {
   while (!logged_.empty() && logged_.front()->to() <= tick) logged_.pop_front();
   for (const BlockPtr& block : logged_) {
     if (block->to() <= fed_until_) continue;
-    if (block->from > tick + 2 * kBlockTicks) return now + kTickLength;
+    // The pipeline hands a block over before it shows its new tick, so the one that follows may come first.
+    if (block->from > std::min(std::max(tick, fed_until_), tick + 2 * kBlockTicks)) return now + kTickLength;
     if (listening_from_ < tick) inlets_.need_from(module_, listening_from_ = tick);
     if (const std::string failure = Stepper::failure_of([&] { inlets_.take_logged(*block); });
         !failure.empty()) {

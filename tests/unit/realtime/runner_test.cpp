@@ -52,6 +52,14 @@ TEST_F(RunnerTest, LoggedTicksAreComputedThoughTheirTailWasStrandedForAWhile) {
   EXPECT_EQ(failure, "");
 }
 
+TEST_F(RunnerTest, ALoggedBlockThatIsAheadOfThePipelineWaitsForIt) {
+  order(logged(0, 1));
+  order(logged(2, 3));
+  run_for(100 * kMillisecond, [] {});
+  EXPECT_THAT(computed, ::testing::ElementsAre(0));
+  EXPECT_EQ(failure, "");
+}
+
 TEST_F(RunnerTest, ALoggedBlockWithoutItsIntakeIsAFailureAndNoTickOfItIsComputed) {
   order({.logged = {testing::block_at(0)}, .logged_end = kBlockTicks});
   run_for(100 * kMillisecond, [] {});
