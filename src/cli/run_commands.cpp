@@ -153,7 +153,11 @@ void resume(Arguments& arguments) {
     go_on();
   }
   // Nodes that went on have checked the chunks, but have not stayed long enough for the rest.
-  repair_local_run(folder, at_end);
+  if (at_end) {
+    repair_local_run(folder, true);
+  } else {
+    repair_after_nodes(folder);
+  }
 }
 
 void stop(Arguments& arguments) {

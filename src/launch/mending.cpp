@@ -36,13 +36,17 @@ bool mend_after(const RunError& failure, const RunFolder& folder) {
   return folder.manifest().local ? repair_local_run(folder, true) : await_mending(folder);
 }
 
-void secure_snapshots(const RunFolder& folder) {
-  if (folder.setup()->options.snapshots.empty() || impatient()) return;
+void repair_after_nodes(const RunFolder& folder) {
   try {
     repair_local_run(folder, false);
   } catch (const RunError& error) {
-    spdlog::warn("snapshots may be short of copies, which `myelin verify` tells: {}", error.what());
+    spdlog::warn("the run or its snapshots may be short of copies, which `myelin verify` tells: {}",
+                 error.what());
   }
+}
+
+void secure_snapshots(const RunFolder& folder) {
+  if (!folder.setup()->options.snapshots.empty() && !impatient()) repair_after_nodes(folder);
 }
 
 }  // namespace myelin

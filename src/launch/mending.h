@@ -9,8 +9,10 @@ namespace myelin {
 // not the failure, or nothing came of it. The caller has claimed the folder.
 bool mend_after(const RunError& failure, const RunFolder& folder);
 
-// The nodes of a local run may have ended before they had written and copied every snapshot. The caller has
-// claimed the folder. A bad disk is reported and is no failure, since a snapshot can be recomputed.
+// For a local run whose nodes have ended, and whose folder the caller has claimed. A bad disk is reported and
+// is no failure, since what is saved does not depend on this repair.
+void repair_after_nodes(const RunFolder& folder);
+// Likewise, if it has snapshots: the nodes may have ended before they had written and copied them all.
 void secure_snapshots(const RunFolder& folder);
 
 }  // namespace myelin

@@ -6,7 +6,19 @@ from pathlib import Path
 import myelin
 import pytest
 from bad_disks import flip_at_share
-from commands import ENDLESS, QUICK, WHOLE, attempt, await_verified, begin, finish, retry, run_id, within
+from commands import (
+    ENDLESS,
+    QUICK,
+    WHOLE,
+    attempt,
+    await_verified,
+    begin,
+    finish,
+    retry,
+    run_id,
+    status_if_any,
+    within,
+)
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from robots import start_run
@@ -28,6 +40,10 @@ def crash_local_run(cli, *options):
     cli.wait_for_saved("run", 2000)
     cli.end_all()
     return cli.status("run")["saved_ticks"]
+
+
+def await_running(cli):
+    wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "the run is under way")
 
 
 def remove_a_snapshots_copy():
@@ -82,11 +98,17 @@ def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
 
 
 @pytest.mark.usefixtures("ordinary_user")
-def test_one_bad_disk_does_not_fail_a_finished_run_with_a_snapshot(cli):
+@pytest.mark.parametrize("resumed", [False, True])
+def test_one_bad_disk_does_not_fail_a_finished_run_with_a_snapshot(cli, resumed):
     model = cli.write(ring(3) + sensor("x", "m0", channels=4))
     options = ["--ticks", 2000, "--pace", "lockstep", "--threads", 1, "--snapshot-at", 500]
     command = begin(cli, "run", model, "--out", "run", *options)
-    cli.wait_for_saved("run", 0)
+    await_running(cli)
+    if resumed:
+        cli("stop", "run")
+        finish(command)
+        command = begin(cli, "resume", "run")
+        await_running(cli)
     with myelin.connect("run") as run:
         run.step(1000, {"x": [0.1] * 4})
         cli.wait_for_saved("run", 1000)
