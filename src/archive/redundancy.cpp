@@ -160,7 +160,10 @@ class Assessor {
     Disks having;
     Disks wanting = homes;
     for (const Disk* disk : known) {
-      if (disk->inventory.holds(unit)) having.push_back(disk);
+      // Until it has the run's setup, a disk that missed a founding may have ticks that were given up.
+      const bool behind =
+          unit.is_immutable() && disk->inventory.setup >= 0 && disk->inventory.setup < newest_.setup;
+      if (disk->inventory.holds(unit) && !behind) having.push_back(disk);
       if (std::ranges::binary_search(disk->inventory.damaged, unit)) wanting.push_back(disk);
     }
     if (const unsigned copies = machines_of(having); copies < result.copies) {

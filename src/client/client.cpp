@@ -42,6 +42,7 @@ void Client::move_to(Host& host) {
 }
 
 void Client::receive_items(NodeId node, msg::Items items) {
+  cluster_.leave_out_what_was_given_up(items);
   if (items.over && !cluster_.ended()) cluster_.refresh();
   for (const auto& actuator : actuators_) actuator->receive(node, items);
   auto [first, last] = streams_.equal_range(items.stream);

@@ -113,6 +113,13 @@ void ClusterView::turn_to_disks(const Progress& progress, const Placement& place
   certain_ = heard_the_end || weigh_testimony().empty();
 }
 
+void ClusterView::leave_out_what_was_given_up(msg::Items& items) const {
+  if (items.generation >= generation_) return;
+  const Founding kept =
+      inherited(roster_ ? roster_->foundings : setup_.foundings, items.generation, generation_);
+  items.limit = std::min(items.limit, items.stream == kLogStream ? kept.entries : kept.saved);
+}
+
 void ClusterView::heard(NodeId node, std::size_t bytes, Nanos now) {
   nodes_[node].reachable = !stored_;
   if (bytes >= kLargeMessage) nodes_[node].loaded = now;

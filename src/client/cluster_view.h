@@ -78,6 +78,8 @@ class ClusterView {
   void turn_to_disks(const Progress& progress, const Placement& placement, std::vector<NodeId> members,
                      std::vector<Witness> witnesses);
 
+  // From the answer of a node that has missed a founding.
+  void leave_out_what_was_given_up(msg::Items& items) const;
   void heard(NodeId node, std::size_t bytes, Nanos now);
   void receive(NodeId node, msg::Status status, Nanos now);
   void receive(NodeId node, msg::Opened opened) { nodes_[node].opened = std::move(opened); }

@@ -35,7 +35,7 @@ void DiskHost::post(std::function<void()> task) {
 
 msg::Items DiskHost::answer(NodeId node, const msg::Read& request) const {
   if (const auto disk = disks_.disk_of(node)) return disks_.run().read(*disk, request);
-  return {.stream = request.stream, .from = request.from};
+  return {.stream = request.stream, .from = request.from, .generation = disks_.run().setup().generation};
 }
 
 msg::Inspection DiskHost::answer(NodeId node, const msg::Inspect& request) const {

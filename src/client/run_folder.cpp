@@ -167,9 +167,7 @@ void RunFolder::write_manifest(RunManifest manifest) {
 void RunFolder::adopt(const msg::Roster& roster) {
   if (roster.generation <= setup_->generation) return;
   Setup setup = *setup_;
-  setup.generation = roster.generation;
-  setup.nodes = roster.nodes;
-  setup.stored_nodes.clear();
+  roster.put_into(setup);
   write_setups(path_, setup);
   *this = open(path_);
 }

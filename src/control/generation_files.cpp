@@ -24,8 +24,7 @@ void store_roster(Files& files, RunId run, const msg::Roster& roster) {
   std::optional<Setup> setup = read_setup(files, run);
   if (!setup || setup->generation == roster.generation) return;
   check_not_superseded(setup->generation, roster.generation);
-  setup->generation = roster.generation;
-  setup->nodes = roster.nodes;
+  roster.put_into(*setup);
   // It may count entries that the new log does not have.
   files.remove(layout::outcome(run));
   files.replace(layout::setup(run), setup_file(*setup));
@@ -51,7 +50,7 @@ msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const
   const RunOnDisk disk = read_run_on_disk(files, run);
   for (const std::string& problem : disk.problems) spdlog::warn("{}", problem);
   if (disk.outcome) holdings.known = disk.outcome->progress;
-  if (disk.setup) holdings.roster = {disk.setup->generation, disk.setup->nodes};
+  if (disk.setup) holdings.roster = msg::Roster::of(*disk.setup);
   for (const auto& [module, tail] : disk.module_log.tails) {
     const auto whole = std::ranges::find_if(tail.checkpoints(), [&](const CheckpointPtr& checkpoint) {
       return has_pages(files, *disk.setup, *checkpoint);
@@ -80,9 +79,36 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
   if (!order.log.empty()) seed_log(files, layout::input_log(run), run, decode<LogCopy>(order.log));
 }
 
+void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster) {
+  const Founding kept = inherited(roster.foundings, old.generation, roster.generation);
+  std::vector<std::string> paths;
+  for (const auto& [stream, starts] : list_chunks(files, old.id)) {
+    for (const std::int64_t start : starts) {
+      if (start + kChunkPositions > (stream == kLogStream ? kept.entries : kept.saved))
+        paths.push_back(layout::chunk(old.id, stream, start));
+    }
+  }
+  for (std::uint32_t number = 0; number < old.options.snapshots.size(); ++number) {
+    for (ModuleId module = 0; old.options.snapshots[number] > kept.saved && module < old.model.part_count();
+         ++module) {
+      if (const std::string path = layout::snapshot(old.id, module, number); files.exists(path))
+        paths.push_back(path);
+    }
+  }
+  for (const std::string& path : paths)
+    files.rename(path, fmt::format("{}.given-up-{}", path, old.generation));
+  if (!paths.empty()) {
+    spdlog::warn(
+        "run {} went on from tick {} without this node, which keeps its own later ticks as `*.given-up-{}`",
+        layout::run_folder(old.id), kept.saved, old.generation);
+  }
+}
+
 void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
   const auto log = log_of(files, run);
   if (log) check_not_superseded(log->generation, roster.generation);
+  if (const auto old = read_setup(files, run); old && old->generation < roster.generation)
+    set_aside_what_was_given_up(files, *old, roster);
   store_roster(files, run, roster);
   if (log && log->generation < roster.generation) set_log_aside(files, layout::input_log(run));
 }

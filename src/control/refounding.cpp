@@ -22,7 +22,7 @@ class Planner {
   Planner(const Setup& setup, const AllHoldings& holdings, const Recollection& folder)
       : present_(setup), holdings_(holdings), folder_(folder), run_(setup) {
     static const Witness silence;
-    rosters_.push_back({setup.generation, setup.roster()});
+    rosters_.push_back(msg::Roster::of(setup));
     for (NodeId node = 0; node < holdings.size(); ++node) {
       if (!setup.nodes[node].retired)
         testimony_.push_back({setup.nodes[node].name, holdings[node] ? &holdings[node]->witness : &silence});
@@ -96,7 +96,11 @@ class Planner {
     if (!place.moves.empty()) append(place);
     if (intent == Intent::kStop && !ledger.progress().over()) append(entry::Stop{});
     log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
-    plan.order = {{log.generation, run_.nodes}, encode(log)};
+    std::vector<Founding> foundings = plan.roster.foundings;
+    std::erase_if(foundings,
+                  [&](const Founding& attempt) { return attempt.generation > finding_.generation; });
+    foundings.push_back({log.generation, log.position.end, saved});
+    plan.order = {{log.generation, run_.nodes, std::move(foundings)}, encode(log)};
     plan.end = {ledger.progress(), ledger.placement(), log.members, plan.order->roster};
     return plan;
   }

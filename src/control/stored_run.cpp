@@ -148,6 +148,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   const auto [stream, from, known] = request;
   const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
+  answer.generation = state_->setup->generation;
   if (from < 0 || from >= answer.limit) return answer;
   if (stream != kLogStream && stream >= state_->digests.size()) return answer;
   try {

@@ -49,11 +49,7 @@ Outcome outcome_of(const RunFolder& run, Setup& setup) {
   Outcome outcome;
   connection.with_client([&](Client& client) {
     outcome = {client.cluster().progress(), client.cluster().placement(), client.cluster().members()};
-    if (const auto& roster = client.cluster().later_roster()) {
-      setup.generation = roster->generation;
-      setup.nodes = roster->nodes;
-      setup.stored_nodes.clear();
-    }
+    if (const auto& roster = client.cluster().later_roster()) roster->put_into(setup);
   });
   if (outcome.progress.over()) return outcome;
   throw InputError(run.path().string() +

@@ -164,6 +164,9 @@ class LocalDisks {
     for (const NodeId member : plan.end.members) {
       if (plan.order && holdings[member]) obey_founding(*disks_[member], setup_->id, *plan.order);
     }
+    for (NodeId node = 0; plan.order && node < disks_.size(); ++node) {
+      if (holdings[node]) obey_founding(*disks_[node], setup_->id, {plan.order->roster});
+    }
     folder_.adopt(plan.order ? plan.order->roster : plan.roster);
     for (NodeId node = 0; node < disks_.size(); ++node) {
       if (intent == Intent::kStop && holdings[node]) dismiss(*disks_[node], setup_->id, plan.end);

@@ -39,6 +39,9 @@ bool CurrentRun::admits(Peer from, const Envelope& envelope) {
     if (generation < own.generation) refounding_.tell_of_end(from, run);
     return false;
   }
+  // Its record may go on past the founding with other ticks.
+  const auto* items = std::get_if<msg::Items>(&message);
+  if (items != nullptr && items->generation < own.generation) return false;
   check_message(own, message);
   return true;
 }

@@ -82,7 +82,7 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
   Setup setup = check_opened(files, identity, run, open);
   if (must_stand_aside(setup, identity)) return {.declined = {run, setup.generation}};
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
-  enter_generation(files, run, {setup.generation, setup.nodes});
+  enter_generation(files, run, msg::Roster::of(setup));
   const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };
   const bool member = std::ranges::count(setup.plan.members, identity.names[identity.id], name_of) > 0;
   const bool founding = open.founding && is_untouched(files, setup, member);

@@ -326,7 +326,7 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.leader = reporter_.leader();
   status.trouble = trouble();
   const Blueprint& run = *context_.run;
-  if (run.generation > request.generation) status.roster = {run.generation, run.nodes};
+  if (run.generation > request.generation) status.roster = msg::Roster::of(run);
   status.witness = {.generation = run.generation};
   member_.describe(request, status);
   if (reporter_.informed()) return;

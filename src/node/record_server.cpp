@@ -24,13 +24,12 @@ RecordServer::RecordServer(RunContext& context, InputLogMember& member, std::map
 
 msg::Items RecordServer::empty_answer(const msg::Read& read) const {
   const Progress& progress = context_.progress;
-  if (read.stream != kLogStream)
-    return {read.stream, read.from, {}, std::max(progress.saved, read.known.tick), progress.over()};
-  return {read.stream,
-          read.from,
-          {},
-          std::max(member_.entries(), read.known.tick),
-          progress.over() && member_.entries() == progress.entries};
+  const bool of_log = read.stream == kLogStream;
+  return {.stream = read.stream,
+          .from = read.from,
+          .limit = std::max(of_log ? member_.entries() : progress.saved, read.known.tick),
+          .over = progress.over() && (!of_log || member_.entries() == progress.entries),
+          .generation = context_.run->generation};
 }
 
 bool RecordServer::answerable(const msg::Read& read) const {

@@ -39,7 +39,7 @@ void RefoundingServer::receive(Peer from, RunId run, Message& message, const Set
   }
   if (!std::get<msg::HoldingsRequest>(message).leave) {
     if (running == nullptr) return tell_holdings(from, run, false);
-    return send(from, run, msg::Holdings{.running = true, .roster = {running->generation, running->nodes}});
+    return send(from, run, msg::Holdings{.running = true, .roster = msg::Roster::of(*running)});
   }
   leave_(run);
   left_ = run;

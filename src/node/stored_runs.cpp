@@ -76,7 +76,7 @@ void StoredRuns::describe(Peer client, RunId run, std::uint32_t generation, msg:
     status.witness = stored == nullptr ? Witness{Witness::Log::kNone} : stored->witness(0);
     if (stored != nullptr) {
       if (const Setup& setup = stored->setup(); setup.generation > generation)
-        status.roster = {setup.generation, setup.nodes};
+        status.roster = msg::Roster::of(setup);
       status.role = msg::Status::Role::kArchive;
       status.progress = stored->progress();
       status.placement = stored->placement();

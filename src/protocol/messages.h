@@ -178,7 +178,8 @@ struct Items {
   std::int64_t limit = 0;  // the saved mark, or the number of entries: positions from here on do not count
   bool over = false;
   std::string error;  // why there are none, if its disk could not be read: it may have them all the same
-  MYELIN_FIELDS(stream, from, items, limit, over, error)
+  std::uint32_t generation = 0;  // of the sender's setup
+  MYELIN_FIELDS(stream, from, items, limit, over, error, generation)
 };
 
 // --- Holders of one module, among themselves.

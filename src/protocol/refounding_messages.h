@@ -29,7 +29,14 @@ struct StateSpan {
 struct Roster {
   std::uint32_t generation = 0;
   std::vector<NodeSpec> nodes;
-  MYELIN_FIELDS(generation, nodes)
+  std::vector<Founding> foundings;
+  MYELIN_FIELDS(generation, nodes, foundings)
+
+  static Roster of(const Setup& setup) { return {setup.generation, setup.roster(), setup.foundings}; }
+  void put_into(Setup& setup) const {
+    std::tie(setup.generation, setup.nodes, setup.foundings) = fields();
+    setup.stored_nodes.clear();
+  }
 };
 
 // What one node has to go on from.

@@ -61,6 +61,15 @@ void check_fit(const Setup& setup) {
 
 }  // namespace
 
+Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std::uint32_t to) {
+  Founding least;
+  for (const auto& [generation, entries, saved] : foundings) {
+    if (generation > from && generation <= to)
+      least = {generation, std::min(least.entries, entries), std::min(least.saved, saved)};
+  }
+  return least;
+}
+
 Setup without_lists(Setup setup) {
   if (!setup.lists_apart) return setup;
   for (Projection& projection : setup.model.projections)

@@ -70,6 +70,18 @@ inline Tick inputs_end(const RunOptions& options, const Sensor& sensor, Tick end
   return std::max(end, computed_end(options, end) - sensor.delay);
 }
 
+// What a generation of the input log took over. A node that missed it may have later ticks, which were given
+// up.
+struct Founding {
+  std::uint32_t generation = 0;
+  std::int64_t entries = INT64_MAX;
+  Tick saved = kMaxTick;
+  MYELIN_FIELDS(generation, entries, saved)
+};
+
+// How much of the history of generation `from` is also that of `to`.
+Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std::uint32_t to);
+
 struct Setup {
   RunId id = 0;
   std::uint32_t numerics = 0;
@@ -82,10 +94,11 @@ struct Setup {
   bool lists_apart = false;
   // Rises each time that the input log is founded anew, which may add nodes at the end.
   std::uint32_t generation = 0;
+  std::vector<Founding> foundings;
   // In a client that has fitted `nodes` to the cluster file: the run's own, as they are stored. The rest of
   // `nodes` are the cluster's outsiders, which may hold copies of its record.
   std::vector<NodeSpec> stored_nodes;
-  MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart, generation)
+  MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart, generation, foundings)
 
   const std::vector<NodeSpec>& roster() const { return stored_nodes.empty() ? nodes : stored_nodes; }
   NodeId own_nodes() const { return roster().size(); }

@@ -49,6 +49,29 @@ def test_the_command_that_a_refusal_names_goes_on_without_a_machine(cli):
     assert list(lab.data(0).glob("*/input-log-earlier/*-input.log"))
 
 
+@pytest.mark.parametrize("then", ["latest", "followed by another"])
+def test_a_machine_that_was_given_up_and_comes_back_changes_no_tick(cli, then):
+    lab = finished_at_1000(cli, 3)
+    lab.kill(2)
+    extend(cli, 4500)
+    lab.cut_power()
+    lab.lose_disk(1)
+    lab.start(1, 2)
+    assert "ticks 1000 to 4499" in cli("stop", "run", "--without", "n0").stderr
+    extend(cli, 4500)
+    before = readable_record(cli, "run", 4500)
+    if then != "latest":
+        cli.run("model.toml", "next", 100, *ON_CLUSTER)
+
+    lab.start(0)
+    for _ in range(10):
+        assert readable_record(cli, "run", 4500) == before
+    await_verified(cli, "run")
+    assert list(lab.data(0).glob("*/record/*/*/*.given-up-0"))
+    lab.kill(2)
+    assert readable_record(cli, "run", 4500) == before
+
+
 def test_a_name_that_the_cluster_lacks_is_refused(cli):
     finished_at_1000(cli, 3)
     for command in ("resume", "stop"):

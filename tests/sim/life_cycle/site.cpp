@@ -179,8 +179,7 @@ std::optional<Refounding> Site::refound(Intent intent, Nanos time) {
   if (!world_.run_until([&] { return refounder.done(); }, time)) return std::nullopt;
   const Refounding& plan = refounder.result();
   if (time == kPatience && plan.needed.empty() && plan.roster.generation > stored_.generation) {
-    stored_.generation = plan.roster.generation;
-    stored_.nodes = plan.roster.nodes;
+    plan.roster.put_into(stored_);
   }
   return plan;
 }
