@@ -241,7 +241,12 @@ void ClusterView::poll(Outbox& out) {
   if (stored_) return;
   if (!certain_ && first_contact_ != kNever) {
     known_ = known_ || out.due(first_contact_ + kWaitForLeader);
-    const bool newest_had_a_say = known_ || leader_ != kNoNode || (progress_.over() && surveyed());
+    // Members that were given up and are listed again can elect a leader for their old end.
+    const auto has_spoken = [](const NodeView& node) {
+      return node.status ? !node.status->witness.silent() : node.disconnections > 0;
+    };
+    const bool newest_had_a_say =
+        known_ || (progress_.over() ? std::ranges::all_of(nodes_, has_spoken) : leader_ != kNoNode);
     certain_ = newest_had_a_say && weigh_testimony().empty();
     known_ = known_ || certain_;
   }

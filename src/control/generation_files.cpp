@@ -95,13 +95,14 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
         paths.push_back(path);
     }
   }
+  // Blocks past the mark that were never saved are the same in both histories, and may be the only copy.
+  const bool went_on = !paths.empty() || read_witness(files, old.id).saved > kept.saved;
+  if (!went_on) return;
+  set_log_aside(files, layout::module_log(old.id));
   for (const std::string& path : paths)
     files.rename(path, fmt::format("{}.given-up-{}", path, old.generation));
-  if (!paths.empty()) {
-    spdlog::warn(
-        "run {} went on from tick {} without this node, which keeps its own later ticks as `*.given-up-{}`",
-        layout::run_folder(old.id), kept.saved, old.generation);
-  }
+  spdlog::warn("run {} went on from tick {} without this node, which has set its own later ticks aside",
+               layout::run_folder(old.id), kept.saved);
 }
 
 void enter_generation(Files& files, RunId run, const msg::Roster& roster) {

@@ -94,6 +94,9 @@ Nanos CurrentRun::poll() {
   if (participant_ && !joining_ && participant_->worth_reloading()) reload(participant_->id());
   if (!participant_) return joining_ ? kNever : refounding_.left_until();
   if (participant_->in_progress()) claim_.reset();
+  // A retired member is the one that is lost, so the other two have all that is left.
+  const auto retired = std::bind_front(&RunHost::retired, &*run_host_);
+  if (!participant_->led() && std::ranges::any_of(participant_->members(), retired)) participant_->vouch();
   if (missed_end()) {
     Message stop = msg::Stop{tenure_.ended().clock};
     participant_->receive(*run_host_->in_run(identity_.id), stop);

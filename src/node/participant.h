@@ -23,10 +23,12 @@ class Participant {
   void repair(const msg::Inspection& found, const archive::Inventory& inventory);
   // So that the run can be read after the node has left it.
   void leave();
+  void vouch() { member_.vouch(); }
 
   RunId id() const { return context_.run->id; }
   const std::shared_ptr<const Blueprint>& blueprint() const { return context_.run; }
   const Progress& progress() const { return context_.progress; }
+  const std::vector<NodeId>& members() const { return context_.members; }
   bool in_progress() const { return context_.has_clock() && !progress().over(); }
   // It has heard from a leader lately.
   bool led() const { return context_.led(); }

@@ -29,6 +29,7 @@ class RunHost final : public Host {
       : host_(host), peers_(std::make_shared<RunPeers>(peers, run)) {}
 
   std::optional<Peer> in_run(Peer peer) const { return peers_->in_run(peer); }
+  bool retired(NodeId node) const { return peers_->in_cluster(node) == kNoNode; }
 
   // What is sent to a node that has left the cluster is lost.
   void send(Peer to, Channel channel, Bytes message) override;

@@ -72,6 +72,17 @@ def test_a_machine_that_was_given_up_and_comes_back_changes_no_tick(cli, then):
     assert readable_record(cli, "run", 4500) == before
 
 
+def test_a_halted_run_has_a_leader_again_once_its_lost_member_is_retired(cli):
+    lab = Lab(cli)
+    begin_on_first_three(lab, 60000)
+    saved = cli.wait_for_saved("run", 500)["saved_ticks"]
+    lab.cut_power()
+    lab.relist(0, 2)
+    lab.start()
+    lab.leader("run")
+    assert cli.status("run")["saved_ticks"] >= saved
+
+
 def test_a_name_that_the_cluster_lacks_is_refused(cli):
     finished_at_1000(cli, 3)
     for command in ("resume", "stop"):
