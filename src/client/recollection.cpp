@@ -11,7 +11,10 @@ constexpr const char* kSavedOption = "saved";
 
 Recollection recollection_of(const RunFolder& folder) {
   const RunManifest& manifest = folder.manifest();
-  Recollection known{.generation = folder.setup()->generation, .ordered_end = manifest.ordered_end()};
+  // Earlier releases listed no foundings, and their `stop` could leave a generation that no node has.
+  const Setup& setup = *folder.setup();
+  Recollection known{.generation = setup.foundings.empty() ? 0 : setup.generation,
+                     .ordered_end = manifest.ordered_end()};
   if (const auto found = manifest.options.find(kSavedOption); found != manifest.options.end())
     std::from_chars(found->second.data(), found->second.data() + found->second.size(), known.saved);
   return known;

@@ -4,7 +4,9 @@
 
 #include <utility>
 
+#include "base/codec.h"
 #include "base/errors.h"
+#include "consensus/log_copy.h"
 
 namespace myelin {
 namespace {
@@ -14,6 +16,13 @@ constexpr Nanos kAskGap = 500 * kMillisecond;
 // A node answers pings while its disk works on the request.
 constexpr Nanos kSilence = 2 * kSecond;
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
+
+// The old log can still go on without this one, so it must call nothing committed that was not.
+msg::Refound first_seed(const Refounding& plan) {
+  auto log = decode<LogCopy>(plan.order->log);
+  log.commit = plan.committed;
+  return {plan.order->roster, encode(log)};
+}
 
 }  // namespace
 
@@ -104,7 +113,7 @@ void Refounder::plan(bool left) {
     const bool needed = intent_ == Intent::kStop ? !plan_.over : plan_.order.has_value();
     return needed ? ask_all(Step::kLeave) : plan_.order.reset();
   }
-  if (plan_.order) return begin(Step::kFirstSeed, *plan_.order, {new_members().front()});
+  if (plan_.order) return begin(Step::kFirstSeed, first_seed(plan_), {new_members().front()});
   if (intent_ == Intent::kStop) begin(Step::kDismiss, plan_.end, answering());
 }
 

@@ -150,6 +150,10 @@ void RunFolder::upgrade_setups() const {
 }
 
 void RunFolder::write_manifest(RunManifest manifest) {
+  // The folder may have been renamed, and another run given its name.
+  const Json there = Json::parse(open_files(path_)->read_if_there(run_file::kManifest), nullptr, false);
+  if (there.contains("id") && there.at("id") != name_of(setup_->id))
+    throw DiskError(path_.string() + " now holds another run");
   Json options = Json::object();
   for (const auto& [name, value] : manifest.options) options[name] = exact(value);
   const Json json = {{"format", kFormatVersion},

@@ -25,9 +25,10 @@ std::optional<LogCopy> read_log_copy(Files& files, const std::string& folder, Di
   const std::optional<consensus::LogState> log = consensus::LogFile(folder, salt).load(files).state;
   if (!log || (log->standing == consensus::Standing::kBlank && log->end() == 0)) return std::nullopt;
   consensus::Suffix whole = log->suffix(-1);
+  // One that has had no leader is still of the ballot that it was founded from.
   return LogCopy{.generation = generation_of(log->epoch),
                  .members = log->epoch.members,
-                 .position = log->position(),
+                 .position = {log->accepted.round == 0 ? log->epoch.agreed_in : log->accepted, log->end()},
                  .commit = log->commit,
                  .first = whole.from,
                  .snapshot = whole.snapshot ? *whole.snapshot : Bytes{},
@@ -38,12 +39,13 @@ void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log)
   consensus::Suffix whole{.from = log.first, .entries = std::move(log.entries)};
   if (log.first > 0) whole.snapshot = std::make_shared<const Bytes>(std::move(log.snapshot));
   const consensus::Ballot ballot{.epoch = std::uint64_t{log.generation} << kEpochBits};
-  const consensus::Marks marks{.epoch = {ballot.epoch, std::move(log.members), whole.end()},
-                               .ceiling = ballot,
-                               .accepted = ballot,
-                               .standing = consensus::Standing::kVoter,
-                               .commit = whole.end(),
-                               .predecessors = std::move(log.predecessors)};
+  const consensus::Marks marks{
+      .epoch = {ballot.epoch, std::move(log.members), whole.end(), kNoNode, log.position.ballot},
+      .ceiling = ballot,
+      .accepted = ballot,
+      .standing = consensus::Standing::kVoter,
+      .commit = log.generation == 0 ? whole.end() : log.commit,
+      .predecessors = std::move(log.predecessors)};
   const consensus::LogFile file(folder, salt);
   copy_log_aside(files, folder);
   file.replace(files, {marks, std::move(whole)});

@@ -22,7 +22,7 @@ std::uint32_t generation_of(const consensus::Epoch& epoch);
 
 // These throw DiskError. Nothing if the disk has no log.
 std::optional<LogCopy> read_log_copy(Files& files, const std::string& folder, Digest salt);
-// Makes this the disk's log, with every entry committed. The one that it had is set aside.
+// Makes this the disk's log, and sets aside the one that it had. Of a fork's, every entry is committed.
 void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log);
 // Into the folder `FOLDER-earlier`, where its files stay until the run is deleted.
 void copy_log_aside(Files& files, const std::string& folder);

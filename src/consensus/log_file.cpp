@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "consensus/log_copy.h"
 #include "platform/record_file.h"
 
 namespace myelin::consensus {
@@ -20,6 +21,8 @@ void replay(LogRecord record, NodeId nodes, LogState& state) {
 
 // A log that supersedes the kept one has all that it committed.
 void catch_up(LogState& own, LogState kept) {
+  // Not so a founding that died halfway, after which the older generation went on.
+  if (generation_of(own.epoch) > generation_of(kept.epoch)) return;
   if (kept.commit <= own.commit && kept.epoch.number <= own.epoch.number) return;
   if (own.position() >= kept.position()) {
     own.commit = std::max(own.commit, std::min(kept.commit, own.end()));

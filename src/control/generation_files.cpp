@@ -73,7 +73,8 @@ msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const
 void obey_founding(Files& files, RunId run, const msg::Refound& order) {
   if (const auto log = log_of(files, run)) {
     check_not_superseded(log->generation, order.roster.generation);
-    if (log->generation == order.roster.generation) return;
+    const bool adds_nothing = order.log.empty() || decode<LogCopy>(order.log).commit <= log->commit;
+    if (log->generation == order.roster.generation && adds_nothing) return;
   }
   store_roster(files, run, order.roster);
   if (!order.log.empty()) seed_log(files, layout::input_log(run), run, decode<LogCopy>(order.log));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -27,6 +28,14 @@ struct Generation {
   }
   // Otherwise its founding may have died halfway, and the one before it may have gone on.
   bool established() const { return seeded >= 2 || newest.witness->had_a_leader(); }
+  bool overtaken_by(const Generation& older) const {
+    if (established() || !older.newest.witness->had_a_leader()) return false;
+    // Whatever the older one has committed since, it did under a later ballot. Earlier releases did not note
+    // it.
+    Witness::Position origin = newest.witness->epoch_start;
+    std::get<4>(origin) = INT64_MAX;
+    return std::get<1>(origin) > 0 ? older.newest.witness->position > origin : reach() < older.reach();
+  }
   std::pair<Tick, Tick> reach() const {
     return {newest.witness->saved_at_end, newest.witness->sealed_at_end};
   }
@@ -81,7 +90,11 @@ class Scales {
         finding_.generation = std::max(finding_.generation, node.witness->generation);
     }
     for (const auto& [number, logs] : generations) {
-      if (logs_ && !logs.established() && logs.reach() < logs_->reach()) continue;
+      if (logs_ && logs.overtaken_by(*logs_)) {
+        rivals_.emplace_back(logs.newest.witness->members);
+        continue;
+      }
+      rivals_.clear();
       logs_ = logs;
       finding_.generation = number;
     }
@@ -128,6 +141,7 @@ class Scales {
     const Witness& log = *logs_->newest.witness;
     return log.end() >= finding_.entries && log.position >= logs_->latest_epoch->epoch_start &&
            all_is_shown_of(finding_.members) && all_is_shown_of(log.successors) &&
+           std::ranges::all_of(rivals_, std::bind_front(&Scales::all_is_shown_of, this)) &&
            (logs_->established() || all_is_shown_of(log.predecessors));
   }
 
@@ -163,6 +177,7 @@ class Scales {
   const Recollection& folder_;
   Finding finding_;
   std::optional<Generation> logs_;
+  std::vector<Names> rivals_;  // the members of later foundings that seem to have died halfway
   std::vector<std::string_view> silent_;
   std::set<std::string> written_off_;
   std::uint32_t rumoured_ = 0;  // the latest generation in any node's setup

@@ -65,6 +65,11 @@ class Planner {
         replay(log, log.commit).progress().over() && ledger.progress().over() && plan.known_saved <= saved;
     if (!plan.needed.empty()) return plan;
     log.predecessors = members_in(plan.roster);
+    // Readers would go on waiting for a member that has been given up.
+    plan.over &= std::ranges::none_of(log.predecessors, [&](NodeId node) {
+      return seats_[node].retired && intent == Intent::kStop &&
+             std::ranges::count(finding_.newest.witness->written_off, run_.nodes[node].name) == 0;
+    });
     log.members = choose_members(run_, seats_, log.predecessors);
     const std::string crowding = crowding_in(plan.roster);
     const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
@@ -96,6 +101,7 @@ class Planner {
     if (!place.moves.empty()) append(place);
     if (intent == Intent::kStop && !ledger.progress().over()) append(entry::Stop{});
     log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
+    plan.committed = std::exchange(log.commit, log.first + std::ssize(log.entries));
     std::vector<Founding> foundings = plan.roster.foundings;
     std::erase_if(foundings,
                   [&](const Founding& attempt) { return attempt.generation > finding_.generation; });

@@ -5,10 +5,11 @@ import shutil
 from pathlib import Path
 
 import pytest
-from commands import await_verified, kill, saved_if_any
+from commands import attempt, await_verified, kill, saved_if_any, within
 from lab import ON_CLUSTER, Lab
 from small_models import ring
 from stale_nodes import begin_on_first_three, extend, finished_at_1000, readable_record
+from verdict import BrokenPromise, promise
 
 
 def advice_in(refusal):
@@ -143,3 +144,64 @@ def test_gather_through_an_older_folder_needs_no_stop(cli):
     extend(cli, 2000)
     cli("gather", "older", "--out", "gathered")
     assert cli.digest("gathered") == cli.digest("run")
+
+
+def test_stop_without_a_machine_makes_an_ended_run_readable(cli):
+    lab = finished_at_1000(cli, 3)
+    digest = cli.digest("run")
+    lab.cut_power()
+    lab.lose_disk(1)
+    lab.start(0, 1)
+    cli(*advice_in(cli("stop", "run")))
+    assert cli.digest("run") == digest
+
+
+def test_a_command_leaves_alone_another_run_that_has_taken_its_folders_name(cli):
+    command = begin_on_first_three(Lab(cli), 60000)
+    Path("run").rename("monday")
+    digest = cli.digest(cli.run(cli.write(ring()), "run", 100))
+    cli.wait_for_saved("monday", saved_if_any(cli, "monday") + 2500)
+    kill(command)
+    assert cli.digest("run") == digest
+
+
+@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="only a command undoes half a founding")
+def test_a_member_with_a_half_founded_log_rejoins_the_run(cli):
+    lab = Lab(cli)
+    begin_on_first_three(lab, 10**6)
+    lab.cut_power()
+    untouched = [lab.data(1), lab.data(2), Path("run")]
+    for folder in untouched:
+        shutil.copytree(folder, f"before-{folder.name}")
+    lab.start(0, 1)
+    cli("stop", "run")
+    lab.cut_power()
+    for folder in untouched:  # as if the stop had reached only n0
+        shutil.rmtree(folder)
+        shutil.move(f"before-{folder.name}", folder)
+    lab.start(1, 2)
+    cli.start("resume", "run")
+    cli.wait_for_saved("run", saved_if_any(cli, "run") + 500)
+    lab.start(0)
+    with promise():
+        assert within(15, lambda: cli.status("run")["nodes"][0]["trouble"] is None)
+
+
+@pytest.mark.xfail(
+    strict=False, raises=BrokenPromise, reason="a file that is overwritten stays the same file"
+)
+def test_a_backup_that_is_copied_over_a_nodes_files_is_recognised(cli):
+    lab = finished_at_1000(cli, 3)
+    restored = [lab.data(0), Path("run")]
+    for folder in restored:
+        shutil.copytree(folder, f"backup-{folder.name}")
+    lab.kill(2)
+    extend(cli, 1500)
+    digest = cli.digest("run")
+    lab.cut_power()
+    for folder in restored:
+        shutil.copytree(f"backup-{folder.name}", folder, dirs_exist_ok=True)
+    lab.start(0, 2)
+    read = attempt(cli, "digest", "run")
+    with promise():
+        assert read.returncode != 0 or read.stdout == digest

@@ -94,6 +94,9 @@ class ClientTest : public ::testing::Test {
     progress.saved = saved;
     progress.phase = phase;
     if (progress.over()) progress.end = saved;
+    for (NodeId node = 0; progress.over() && !client.cluster().certain() && node < setup->nodes.size();
+         ++node)
+      client.receive(node, encode_envelope({setup->id, status(msg::Status::Role::kWorker)}));
     if (!client.cluster().certain())
       client.receive(1, encode_envelope({setup->id, status(msg::Status::Role::kWorker)}));
     from(kLeader, status(msg::Status::Role::kLeader));

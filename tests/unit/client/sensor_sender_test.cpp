@@ -148,6 +148,7 @@ TEST_F(Sending, ASampleThatIsTooFarAheadIsRefusedWithoutACopyGoingOut) {
   offer(INT64_MAX, 2);
   poll();
   EXPECT_THAT(told, IsEmpty());
+  from(1, status(msg::Status::Role::kWorker));
   announce(0);
   EXPECT_THAT(told, ElementsAre(Told{1, Outcome::kError}, Told{2, Outcome::kError}));
   EXPECT_THAT(ticks_sent(), IsEmpty());

@@ -133,6 +133,15 @@ TEST_F(Quorum, AFoundingCountsOnceTwoHaveIt) {
   EXPECT_EQ(weighed({{"a", seed}, {"b", log_of(60)}, {"d", seed}}).newest.node, "a");
 }
 
+TEST_F(Quorum, ALoneSeedLosesToAnyLaterBallotOfTheOlderLog) {
+  Witness seed = seeded(50, {"a", "b", "c"});
+  seed.epoch_start = {0, 1, 0, 0, 50};
+  Witness later = log_of(49);
+  EXPECT_EQ(weighed({{"a", seed}, {"b", later}}).newest.node, "a");
+  later.position = {0, 2, 0, 0, 49};
+  EXPECT_EQ(weighed({{"a", seed}, {"b", later}}).newest.node, "b");
+}
+
 TEST_F(Quorum, AGenerationOfWhichOnlyTheNumberIsShownMayBeOnASilentNode) {
   Witness marked = log_of(50);
   marked.founded = 1;
