@@ -48,6 +48,16 @@ std::string loss_of(const Sensor& sensor, Tick tick, const std::optional<msg::An
                      is_in_doubt(answer) ? "may have lost" : "lost", tick, sensor.name, cause);
 }
 
+// If two members name it, no other has led meanwhile. The third may be behind a slow link.
+bool leader_is_seconded(const ClusterView& cluster, Nanos asked) {
+  const NodeId leader = cluster.leader();
+  const auto names_it = [&](NodeId member) {
+    const auto& status = cluster.nodes()[member].status;
+    return status && status->request_sent >= asked && status->leader == leader;
+  };
+  return leader != kNoNode && names_it(leader) && std::ranges::count_if(cluster.members(), names_it) >= 2;
+}
+
 }  // namespace
 
 void Steps::Input::add(Tick tick) {
@@ -121,6 +131,7 @@ bool Steps::view_is_current(std::optional<Nanos>& asked, Nanos now) {
   }
   const bool led = cluster.certain() && cluster.clocked();
   const bool current = cluster.stored() || ((led || cluster.ended()) && cluster.current_as_of(*asked)) ||
+                       (led && !cluster.ended() && leader_is_seconded(cluster, *asked)) ||
                        (cluster.ended() && now > *asked + kWaitAfterEnd);
   if (current) asked.reset();
   return current;
