@@ -541,7 +541,7 @@ TEST(Tsodyks, SendsAListedWeightWhateverOthersThereAre) {
 
 TEST(Tsodyks, FacilitatesSlowlyAtAHighRate) {
   const Model model =
-      seeded(module("a") + population("in", 5, "SpikeSourcePoisson", "rate = 1000") + module("b") +
+      seeded(module("a") + population("in", 1, "SpikeSourcePoisson", "rate = 1000") + module("b") +
              population("t", 1, "IF_curr_delta", "tau_m = 1e-6, v_rest = 0, v_thresh = 9") + probe("b.t") +
              projection("a.in", "b.t", "'one_to_one'", 1, 1) +
              learns("rule = 'tsodyks', U = 1e-5, tau_rec = 0.1, tau_facil = 1e5"));
