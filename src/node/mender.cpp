@@ -1,5 +1,6 @@
 #include "node/mender.h"
 
+#include "store/module_files.h"
 #include "store/patience.h"
 
 namespace myelin {
@@ -45,10 +46,18 @@ void Mender::poll() {
   fetcher_.poll();
 }
 
-// The next inspection shows whether it worked. A file that nobody has whole stays, since the archive may put
-// its damaged copies together.
+// The next inspection shows whether it worked. A page that nobody has whole stays, since a checkpoint may
+// need it, and the archive may put its damaged copies together.
 void Mender::hear(const FileFetcher::Attempt& attempt) {
   if (attempt.asked_all) fetcher_.give_up();
+  if (!attempt.holders_lack_it || attempt.id.kind != FileId::Kind::kSnapshot) return;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run->id, id = attempt.id](Files& files) {
+        drop_if_damaged(files, run, id);
+        return true;
+      },
+      [](bool /*dropped*/, const std::string& /*error*/) {});
 }
 
 }  // namespace myelin

@@ -7,7 +7,8 @@
 namespace myelin {
 
 // Replaces damaged files of a live run that no copy on this node looks after, such as the chunks that it got
-// as a substitute. They may yet be needed, so they are fetched and not dropped.
+// as a substitute. They may yet be needed, so they are fetched and not dropped. A snapshot's file goes only
+// if the module's holders lack it too.
 class Mender {
  public:
   explicit Mender(RunContext& context);
@@ -28,6 +29,7 @@ class Mender {
   std::optional<ChunkStore> chunk_store_;
   std::set<FileId> files_;
   FileFetcher fetcher_;
+  Lifeline lifeline_;
 };
 
 }  // namespace myelin

@@ -36,6 +36,10 @@ Bytes read_durable_file(Files& files, RunId run, const FileId& id) {
   return files.is_unsynced(path_of(run, id)) ? Bytes() : read_module_file(files, run, id);
 }
 
+void drop_if_damaged(Files& files, RunId run, const FileId& id) {
+  if (read_module_file(files, run, id).empty()) files.remove(path_of(run, id));
+}
+
 void write_module_file(Files& files, RunId run, const FileId& id, ByteView file) {
   MYELIN_WELL_FORMED(is_module_file(file, run, id));
   if (if_readable([&] { return read_durable_file(files, run, id); }).empty())

@@ -13,6 +13,8 @@ bool is_module_file(ByteView file, RunId run, const FileId& id);
 Bytes read_module_file(Files& files, RunId run, const FileId& id);
 // For counting it as a copy: none either if a power cut could take it.
 Bytes read_durable_file(Files& files, RunId run, const FileId& id);
+// Only if it is read, and found damaged.
+void drop_if_damaged(Files& files, RunId run, const FileId& id);
 // Leaves a good file alone. Throws DecodeError unless `file` is that one.
 void write_module_file(Files& files, RunId run, const FileId& id, ByteView file);
 

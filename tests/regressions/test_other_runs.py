@@ -42,8 +42,9 @@ def test_a_replay_moves_with_its_source_and_is_repaired_without_it(cli):
 def test_a_report_has_only_the_runs_own_figures(cli):
     Lab(cli).start()
     options = ["--copies", 1, *ON_CLUSTER]
-    cli.run(cli.write(ring(3, 400_000)), "large", 64, *options)
-    cli.run(cli.write(ring(3, 32)), "small", 4000, *options)
+    cli.run(cli.write(ring(3, 400_000)), "large", 1000, *options)
+    cli.run(cli.write(ring(3, 32)), "while_it_is_freed", 1000, *options)
+    cli.run("model.toml", "small", 4000, *options)
     large, small = (cli.report(run)["largest_node"]["peak_mb"] for run in ("large", "small"))
     assert small < large
     cli("fork", "small", "--at", 4000, "--ticks", 4400, "--out", "fork", "--pace", "off", *options)
