@@ -3,7 +3,6 @@
 - **Found by** a model, as tester `tools`.
 - **How it showed.** `peak_mb` was 123 for a run of 21, after a large one on the same nodes. A fork's `computed_once` was 0.09 with one copy.
 - **Cause.** The peak was the process's. The fork's figures were divided by its inherited ticks too.
-- **Fix.** A node resets its peak when it founds a run, and a fork's figures go by its own ticks.
-- **Test.** `test_other_runs.py::test_a_report_has_only_the_runs_own_figures`.
-- **What is left.** The very next run's peak includes what the node has not yet freed: 59 MB was seen. Nodes also sample their peak only now and then, so a run of 64 ticks can report too little.
-  The test first met both, and now has a longer large run and a run in between.
+- **Fix.** A fork's figures go by its own ticks. The memory is **not mended**. A node now resets its peak when it founds a run, but a small run still reported about 155 MB in three of six tries,
+  also with a run in between and with a reset at every joining. So the node seems to keep the memory itself, which was not traced.
+- **Test.** `test_other_runs.py::test_a_forks_rates_go_by_its_own_ticks`, and `test_a_report_does_not_have_an_earlier_runs_memory`, which is expected to fail.

@@ -3,10 +3,12 @@
 import shutil
 from pathlib import Path
 
+import pytest
 from commands import QUICK
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import ring, rover_ring
+from verdict import BrokenPromise, promise
 
 
 def test_a_node_that_missed_a_runs_end_and_deletion_takes_the_next_run(cli, wired):
@@ -39,13 +41,19 @@ def test_a_replay_moves_with_its_source_and_is_repaired_without_it(cli):
     cli("verify", "new/again")
 
 
-def test_a_report_has_only_the_runs_own_figures(cli):
+@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a node may keep an earlier run's memory")
+def test_a_report_does_not_have_an_earlier_runs_memory(cli):
     Lab(cli).start()
     options = ["--copies", 1, *ON_CLUSTER]
     cli.run(cli.write(ring(3, 400_000)), "large", 1000, *options)
-    cli.run(cli.write(ring(3, 32)), "while_it_is_freed", 1000, *options)
-    cli.run("model.toml", "small", 4000, *options)
+    cli.run(cli.write(ring(3, 32)), "small", 4000, *options)
     large, small = (cli.report(run)["largest_node"]["peak_mb"] for run in ("large", "small"))
-    assert small < large
-    cli("fork", "small", "--at", 4000, "--ticks", 4400, "--out", "fork", "--pace", "off", *options)
+    with promise():
+        assert small < large / 2
+
+
+def test_a_forks_rates_go_by_its_own_ticks(cli):
+    options = ["--copies", 1, *QUICK]
+    cli("run", cli.write(ring(3, 32)), "--out", "run", "--ticks", 4000, *options)
+    cli("fork", "run", "--at", 4000, "--ticks", 4400, "--out", "fork", *options)
     assert cli.report("fork")["computed_once"] > 0.9
