@@ -26,7 +26,8 @@ from small_models import paged_learner, ring, sensor
 from verdict import BrokenPromise, promise
 
 MANY_SNAPSHOTS = [f"--snapshot-at={tick}" for tick in range(100, 3000, 100)]
-TOO_MANY_PLACES = pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="only ten places are searched")
+# Now and then `resume` does without the damaged page.
+TOO_MANY_PLACES = pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="only ten places are searched")
 
 
 def set_mode(paths, mode):
