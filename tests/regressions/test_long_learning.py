@@ -4,12 +4,9 @@ import math
 
 import myelin
 import pytest
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="each change is a float, and always rounded alike"
-)
 def test_additive_stdp_does_not_drift_in_a_long_regular_train():
     model = myelin.Model(seed=1)
     module = model.module("m")

@@ -8,6 +8,7 @@ namespace myelin::engine {
 namespace {
 
 constexpr Tick kLongestPeriod = 1024;
+constexpr double kLeastSoftness = 0.01;
 
 double power(double share, double exponent) {
   if (exponent == 0) return 1;
@@ -18,6 +19,12 @@ double power(double share, double exponent) {
 Settling settling_of(const RuleContext& context) {
   return {lifetime_of_trace(context),
           std::min<Tick>(std::ceil(16 * context.plasticity.tau_plus), kLongestPeriod)};
+}
+
+// A kernel's steps are floats, and a regular train repeats their error. Bounds that are all but hard would
+// not forget it.
+bool suits_a_kernel(const RuleContext& context) {
+  return context.numerics == 1 || context.plasticity.mu_plus + context.plasticity.mu_minus >= kLeastSoftness;
 }
 
 bool suits_exponential_codes(const RuleContext& context, const Pairing& pairing, Tick period) {
@@ -37,13 +44,15 @@ class Stdp final : public PlasticityRule {
         spec_(context.plasticity),
         least_(context.synapses.least),
         full_(context.synapses.full),
-        pairing_(context, settling.period),
-        codes_(context, pairing_, settling.period,
-               suits_exponential_codes(context, pairing_, settling.period)) {}
+        pairing_(context, settling.period) {
+    if (suits_a_kernel(context))
+      codes_.emplace(context, pairing_, settling.period,
+                     suits_exponential_codes(context, pairing_, settling.period));
+  }
 
   void close(Tick tick) override {
     pairing_.close(tick);
-    codes_.close(tick);
+    if (codes_) codes_->close(tick);
   }
   double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, double& trace) override {
     return pairing_.fire(age, trace);
@@ -52,13 +61,15 @@ class Stdp final : public PlasticityRule {
   Bytes save() const override { return encode(pairing_.save()); }
   void load(ByteView saved, Tick tick) override {
     pairing_.load(decode<Bytes>(saved), tick);
-    codes_.restore(tick);
+    if (codes_) codes_->restore(tick);
   }
   void prefetch(std::uint32_t slot) const override { pairing_.prefetch(slot); }
 
+  bool has_kernel() const override { return codes_.has_value(); }
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
-    if (!codes_.are_exponential()) {
-      terms.rule = StdpTerms{codes_.fill_in(rows, terms), static_cast<float>(spec_.mu_plus),
+    const SpikeCodes& codes = codes_.value();
+    if (!codes.are_exponential()) {
+      terms.rule = StdpTerms{codes.fill_in(rows, terms), static_cast<float>(spec_.mu_plus),
                              static_cast<float>(spec_.mu_minus)};
       return;
     }
@@ -66,7 +77,7 @@ class Stdp final : public PlasticityRule {
     const Tick shift = 2 * pairing_.lead(rows.front().stretch.delay);
     const Tick usable =
         pairing_.untraced() - (rows.front().stretch.to - shift == pairing_.untraced() ? 0 : 1);
-    terms.rule = CodedTerms{spec_.mu_plus == 1, spec_.mu_minus == 1, codes_.code(usable) << kCodeShift};
+    terms.rule = CodedTerms{spec_.mu_plus == 1, spec_.mu_minus == 1, codes.code(usable) << kCodeShift};
     terms.records = pairing_.records().data();
     for (std::size_t index = 0; RowTerms & row : terms.rows) {
       const Stretch& stretch = rows[index++].stretch;
@@ -75,8 +86,8 @@ class Stdp final : public PlasticityRule {
       if (stretch.from == stretch.to) continue;
       const double share = spec_.a_plus * pairing_.source_trace(stretch);
       // Above 1 each pair needs a clip of its own. No record tells enough for a limit over all codes.
-      row.limits = share > 1 ? INT32_MAX : codes_.code(stretch.from - shift) << kCodeShift;
-      row.scale = share > 1 ? 0 : static_cast<float>(share / codes_.value(stretch.from - shift));
+      row.limits = share > 1 ? INT32_MAX : codes.code(stretch.from - shift) << kCodeShift;
+      row.scale = share > 1 ? 0 : static_cast<float>(share / codes.value(stretch.from - shift));
     }
   }
 
@@ -99,7 +110,7 @@ class Stdp final : public PlasticityRule {
   const double least_;
   const double full_;
   Pairing pairing_;
-  SpikeCodes codes_;
+  std::optional<SpikeCodes> codes_;
 };
 
 }  // namespace
