@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "base/errors.h"
-#include "client/key_file.h"
 
 namespace myelin {
 namespace {
@@ -45,13 +44,14 @@ int spawn(pid_t& child, std::vector<std::string> words, const std::filesystem::p
 
 }  // namespace
 
-LaunchCommand::LaunchCommand(const ClusterFile& cluster, NodeId node, LaunchOrder::Kind kind)
+LaunchCommand::LaunchCommand(const ClusterFile& cluster, NodeId node, const std::optional<KeyOffer>& key)
     : program_(cluster.launches[node].command.at(0)), output_(memory_file({})) {
   const NodeLaunch& launch = cluster.launches[node];
-  LaunchOrder order{.kind = kind, .name = cluster.nodes[node].name, .data = launch.data};
-  if (kind == LaunchOrder::Kind::kStart) {
+  LaunchOrder order{.kind = LaunchOrder::Kind::kStop, .name = cluster.nodes[node].name, .data = launch.data};
+  if (key) {
+    order.kind = LaunchOrder::Kind::kStart;
     order.nodes = cluster.nodes;
-    order.key = read_key(cluster.key_file);
+    order.ticket = key->ticket();
   }
   std::vector<std::string> words = launch.command;
   words.emplace_back(kLaunchedCommand);

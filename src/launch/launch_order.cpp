@@ -40,8 +40,11 @@ void obey_order() {
   const LaunchOrder order = read_order();
   const std::filesystem::path log = std::filesystem::path(order.data) / "logs/node.log";
   if (order.kind == LaunchOrder::Kind::kStop) return end_writers_in(log.parent_path(), kLaunchedCommand);
+  const auto self = std::ranges::find(order.nodes, order.name, &NodeSpec::name);
+  MYELIN_WELL_FORMED(self != order.nodes.end());
+  const Bytes key = await_key(*self, std::filesystem::absolute(order.data), order.ticket, kLaunchPatience);
   // Until it listens, errors go to whoever launched it. From then on it does not need that connection.
-  serve_node({.nodes = order.nodes, .key = order.key}, {.name = order.name, .data = order.data}, [&] {
+  serve_node({.nodes = order.nodes, .key = key}, {.name = order.name, .data = order.data}, [&] {
     create_directories(log.parent_path());
     write_output_to(log);
   });

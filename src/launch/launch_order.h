@@ -1,21 +1,22 @@
 // What a launch template passes to `myelin launched` on a node's machine. It all goes through standard
-// input, so no shell reads any of it, the key is on no command line, and that machine needs no files.
+// input, so no shell reads any of it, and that machine needs no files.
 #pragma once
 
-#include "client/cluster_file.h"
+#include "launch/key_handover.h"
 
 namespace myelin {
 
 inline constexpr const char* kLaunchedCommand = "launched";
+inline constexpr Nanos kLaunchPatience = 30 * kSecond;
 
 struct LaunchOrder {
   enum class Kind : std::uint8_t { kStart, kStop };
   Kind kind = Kind::kStart;
   std::vector<NodeSpec> nodes;
-  Bytes key;
+  KeyTicket ticket;
   std::string name;
   std::string data;
-  MYELIN_FIELDS(kind, nodes, key, name, data)
+  MYELIN_FIELDS(kind, nodes, ticket, name, data)
 };
 
 Bytes encode_order(const LaunchOrder& order);

@@ -20,14 +20,15 @@ using Kind = LaunchOrder::Kind;
 using Failures = std::map<NodeId, std::string>;
 
 constexpr std::size_t kLaunchesAtOnce = 128;
-constexpr Nanos kPatience = 30 * kSecond;
 
 // A start is done once the node answers, even if its command has returned, as one that detaches it does.
 void launch_together(const ClusterFile& cluster, std::span<const NodeId> nodes, Kind kind,
                      Failures& failures) {
+  std::optional<KeyOffer> key;
+  if (kind == Kind::kStart) key.emplace(cluster, nodes);
   std::map<NodeId, LaunchCommand> pending;
-  for (const NodeId node : nodes) pending.try_emplace(node, cluster, node, kind);
-  const Nanos deadline = monotonic_now() + kPatience;
+  for (const NodeId node : nodes) pending.try_emplace(node, cluster, node, key);
+  const Nanos deadline = monotonic_now() + kLaunchPatience;
   while (!pending.empty() && monotonic_now() < deadline && !interrupted()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
     const std::vector<Presence> roll = kind == Kind::kStart ? call_roll(cluster) : std::vector<Presence>();

@@ -201,3 +201,13 @@ def test_example_unit_is_valid(myelin, tmp_path):
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stderr
     assert "myelin-node.service" not in result.stderr
+
+
+def test_the_launcher_does_not_see_the_key(myelin, tmp_path):
+    write_script(myelin, '#!/bin/sh\ntee -a overheard | exec "$@"\n', "in-the-clear")
+    file = write_cluster(myelin, Cluster(myelin).addresses, ["./in-the-clear", str(myelin.program)])
+    myelin("cluster", "up", file)
+    assert len(pids(myelin, file)) == 3
+    overheard = (tmp_path / "overheard").read_bytes()
+    assert b"data/n2" in overheard
+    assert (tmp_path / "new.key").read_bytes().strip() not in overheard
