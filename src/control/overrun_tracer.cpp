@@ -12,8 +12,7 @@ using Kind = OverrunCause::Kind;
 
 }  // namespace
 
-OverrunTracer::OverrunTracer(const Blueprint& run)
-    : run_(run), calm_{.lateness_us = notable_lateness_us(run.options)} {
+OverrunTracer::OverrunTracer(const Blueprint& run) : run_(run) {
   for (const Link& link : run.wiring.links) depth_ = std::max(depth_, link.reach);
   depth_ += kBlockTicks + 1;
 }
@@ -50,11 +49,10 @@ void OverrunTracer::inherit(const entry::Save& save) {
   for (const TimeLoss& loss : save.losses) add_loss(inherited_.losses, loss.cause, loss.us);
 }
 
-const OverrunTracer::Step* OverrunTracer::find(ModuleId module, Tick tick) {
-  if (tick >= 0 && !steps_[module].empty() && slot(module, tick).tick == tick) return &slot(module, tick);
-  if (tick < known_from_ || tick >= known_to_) return nullptr;
-  calm_.tick = tick;
-  return &calm_;
+std::optional<OverrunTracer::Step> OverrunTracer::find(ModuleId module, Tick tick) {
+  if (tick >= 0 && !steps_[module].empty() && slot(module, tick).tick == tick) return slot(module, tick);
+  if (tick < known_from_ || tick >= known_to_) return std::nullopt;
+  return Step{tick, notable_lateness_us(run_.options)};
 }
 
 OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickTiming& timing) {
@@ -62,34 +60,33 @@ OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickT
   if (timing.node == kNoNode || step.lateness_us <= notable_lateness_us(run_.options)) return step;
 
   const FeedId feed = timing.waited_for;
-  const Step* parent = find(module, tick - 1);
-  if (parent == nullptr && tick > run_.options.first_tick && inherited_.tick == tick - 1)
-    parent = &inherited_;
+  std::optional<Step> parent = find(module, tick - 1);
+  if (!parent && tick > run_.options.first_tick && inherited_.tick == tick - 1) parent = inherited_;
   if (feed != kNoFeed && run_.feeds[feed].kind == Feed::Kind::kLink) {
-    const Step* sent = last_sent(run_.feeds[feed], tick, step.lateness_us - timing.compute_us);
+    std::optional<Step> sent = last_sent(run_.feeds[feed], tick, step.lateness_us - timing.compute_us);
     // A node that stalls between finishing a tick and sending its frame shows that only in its next tick.
-    if (const Step* next = sent != nullptr ? find(run_.feeds[feed].source, sent->tick + 1) : nullptr;
-        next != nullptr && next->lateness_us > sent->lateness_us + kTickUs &&
+    if (const auto next = sent ? find(run_.feeds[feed].source, sent->tick + 1) : std::nullopt;
+        next && next->lateness_us > sent->lateness_us + kTickUs &&
         next->losses.front().cause.kind == Kind::kStall)
       sent = next;
     // A frame that lay unread while this node was stalled was not held up by its link.
     const OverrunCause stall{Kind::kStall, 0, timing.node};
-    const bool lay_unread = sent != nullptr && parent != nullptr && parent->lateness_us > sent->lateness_us &&
+    const bool lay_unread = sent && parent && parent->lateness_us > sent->lateness_us &&
                             parent->losses.front().cause == stall && sent->losses.front().cause != stall;
-    if (sent != nullptr && !lay_unread) {
+    if (sent && !lay_unread) {
       parent = sent;
       step.link = feed;
     }
   }
   // With no tick before it, or none that was timed, it began with the whole lead.
   const std::int64_t on_time_us = -run_.options.lead / kMicrosecond;
-  if (parent == nullptr && tick > run_.options.first_tick) {
+  if (!parent && tick > run_.options.first_tick) {
     add_loss(step.losses, {}, step.lateness_us - on_time_us);
     return step;
   }
   std::int64_t lost_us =
-      step.lateness_us - (parent == nullptr ? on_time_us : std::max(parent->lateness_us, on_time_us));
-  if (parent != nullptr) {
+      step.lateness_us - (!parent ? on_time_us : std::max(parent->lateness_us, on_time_us));
+  if (parent) {
     step.parent = parent->tick;
     step.losses = parent->losses;
   }
@@ -112,11 +109,12 @@ OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickT
 }
 
 // A frame leaves with the last tick of its batch: the last that was finished before the receiver could begin.
-const OverrunTracer::Step* OverrunTracer::last_sent(const Feed& link, Tick tick, std::int64_t began_us) {
+std::optional<OverrunTracer::Step> OverrunTracer::last_sent(const Feed& link, Tick tick,
+                                                            std::int64_t began_us) {
   const Tick needed = tick - link.reach;
   for (Tick sent = needed + link.batch - 1; sent > needed; --sent) {
-    const Step* step = find(link.source, sent);
-    if (step != nullptr && step->lateness_us <= began_us + (tick - sent) * kTickUs) return step;
+    const auto step = find(link.source, sent);
+    if (step && step->lateness_us <= began_us + (tick - sent) * kTickUs) return step;
   }
   return find(link.source, needed);
 }
@@ -131,8 +129,8 @@ void OverrunTracer::find_loops(ModuleId module, Tick tick, entry::Save& save) {
   std::vector<Wait> path;
   std::map<std::vector<LinkId>, std::uint32_t> loops;
   Tick counted = tick;
-  for (const Step* step = find(module, tick);
-       step != nullptr && step->lateness_us > 0 && counted >= save.from; step = find(module, step->parent)) {
+  for (auto step = find(module, tick); step && step->lateness_us > 0 && counted >= save.from;
+       step = find(module, step->parent)) {
     if (step->link == kNoFeed) continue;
     path.push_back({module, step->link, step->tick});
     module = run_.feeds[step->link].source;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "protocol/run_context.h"
 #include "protocol/timings.h"
@@ -38,9 +39,9 @@ class OverrunTracer {
   static void win_back(TimeLosses& losses, std::int64_t us);
 
   Step& slot(ModuleId module, Tick tick) { return steps_[module][tick % depth_]; }
-  const Step* find(ModuleId module, Tick tick);
+  std::optional<Step> find(ModuleId module, Tick tick);
   Step trace(ModuleId module, Tick tick, const TickTiming& timing);
-  const Step* last_sent(const Feed& link, Tick tick, std::int64_t began_us);
+  std::optional<Step> last_sent(const Feed& link, Tick tick, std::int64_t began_us);
   void find_loops(ModuleId module, Tick tick, entry::Save& save);
 
   const Blueprint& run_;
@@ -49,7 +50,6 @@ class OverrunTracer {
   // This member has examined these ticks. Those of them without a step were not notable.
   Tick known_from_ = 0;
   Tick known_to_ = 0;
-  Step calm_;       // stands for the last of those that was asked for
   Step inherited_;  // stands for every module in the last saved tick
 };
 
