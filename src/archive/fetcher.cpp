@@ -73,6 +73,7 @@ void Fetcher::ask() {
 void Fetcher::give_up_on_source() {
   const std::string source = transfers_.front().source;
   std::erase_if(transfers_, [&](const Transfer& transfer) { return transfer.source == source; });
+  tidy_ = 0;  // what did not come might have mended the damage
   next();
 }
 
@@ -84,6 +85,7 @@ void Fetcher::receive(Peer from, RunId run, const Part& part) {
   if (part.state == Part::State::kWait) return;
   if (part.state != Part::State::kHere || called_off()) {
     transfers_.pop_front();
+    tidy_ = 0;
     return next();
   }
   MYELIN_WELL_FORMED(!part.bytes.empty() && part.size <= UINT32_MAX);

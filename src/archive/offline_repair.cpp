@@ -16,13 +16,15 @@ namespace {
 
 void carry_out(RunId run, const Order& order, const Inventory& found, Files& files,
                const std::vector<OfflineDisk>& disks) {
+  bool all_came = true;  // what did not might have mended the damage
   for (const auto& [source, unit] : order.transfers) {
     const auto from =
         std::ranges::find(disks, source, [](const OfflineDisk& disk) { return disk.machine.name; });
-    if (const auto file = if_readable([&, &wanted = unit] { return pack(*from->files, run, wanted); }))
-      install(files, run, unit, *file);
+    const auto file = if_readable([&, &wanted = unit] { return pack(*from->files, run, wanted); });
+    if (file) install(files, run, unit, *file);
+    all_came &= file.has_value();
   }
-  if (order.tidy != 0) tidy(files, run, found);
+  if (order.tidy != 0 && all_came) tidy(files, run, found);
   if (order.admission.inventory != 0) admit(files, run, found, order.admission);
 }
 

@@ -83,6 +83,36 @@ def test_verify_on_a_live_run_keeps_both_damaged_copies_of_a_page_for_mending(cl
         assert sum(copy.exists() and copy.read_bytes() == whole for copy in copies) >= 2
 
 
+@pytest.mark.usefixtures("ordinary_user")
+@pytest.mark.parametrize("where", [[], ON_CLUSTER], ids=["local", "cluster"])
+def test_a_damaged_page_is_kept_while_its_other_copy_cannot_be_read(cli, where):
+    if where:
+        Lab(cli).start()
+    model = cli.write(paged_learner())
+    cli("run", model, "--out", "run", "--ticks", 20_000, *QUICK, *WHOLE, "--snapshot-at", 9600, *where)
+    await_verified(cli, "run")
+    name = max(page.name for page in Path().glob("**/kept-pages/0/*"))
+    copies = list(Path().glob(f"**/kept-pages/0/{name}"))
+    assert len(copies) == 2
+    whole = copies[0].read_bytes()
+    for index, copy in enumerate(copies):
+        flip_at_share(copy, 0.3 + 0.2 * index)
+    set_mode(copies[:1], 0)
+
+    def repair():
+        attempt(cli, "verify" if where else "resume", "run")
+
+    repair()
+    with promise():
+        assert not within(4 if where else 0.1, lambda: not copies[1].exists())
+
+    set_mode(copies[:1], 0o644)
+    repair()
+    await_verified(cli, "run")
+    with promise():
+        assert [copy.read_bytes() for copy in copies] == [whole, whole]
+
+
 @pytest.mark.parametrize("places", [3, 10, pytest.param(14, marks=TOO_MANY_PLACES)])
 def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
     cli("run", cli.write(paged_learner()), "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE)
