@@ -221,7 +221,7 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
         if (joined.declined.run != 0) declined_ = joined.declined;
         if (joined.run) {
           if (participant_) leave(participant_->id());
-          if (joined.founding) host_.forget_peak_memory();
+          if (std::exchange(measured_, joined.run->id) != joined.run->id) host_.forget_peak_memory();
           tenure_ = std::move(joined.tenure);
           joined_at_ = host_.now();
           founder_ = joined.founding;

@@ -78,7 +78,10 @@ class AsioHost final : public PosixHost {
     mallopt(M_MMAP_THRESHOLD, 1'000'000);
     mallopt(M_TRIM_THRESHOLD, 2'000'000);
   }
-  void forget_peak_memory() override { std::ofstream("/proc/self/clear_refs") << "5"; }
+  void forget_peak_memory() override {
+    malloc_trim(0);  // or what has been freed would still count
+    std::ofstream("/proc/self/clear_refs") << "5";
+  }
   std::int64_t peak_memory() override {
     // Not getrusage, whose figure begins at that of the process which started this one.
     std::ifstream status("/proc/self/status");
