@@ -34,7 +34,7 @@ void Service::handle(Peer from, RunId run, Message message) {
 }
 
 void Service::send_catalog(Peer to, const CatalogRequest& request) {
-  if (!index_.contents() || context_.stuck()) return;
+  if (!index_.contents() || context_.stuck() || is_sending_much(context_.host, to)) return;
   if (!is_client(to)) coordinator_.heard(to);
   Catalog catalog{.version = index_.version(), .open = context_.open, .writable = fetcher_.writable()};
   if (request.known != catalog.version) catalog.contents = index_.contents();
@@ -44,6 +44,7 @@ void Service::send_catalog(Peer to, const CatalogRequest& request) {
 void Service::send_inventory(Peer to, RunId run, const InventoryRequest& request) {
   const bool live = context_.open.is_live(run);
   if (live && !is_client(to)) return;  // a coordinator would take the rest for lost
+  if (is_sending_much(context_.host, to)) return;
   if (const Bytes* seen = index_.inventory(run);
       !live && seen != nullptr && (seen->empty() || !request.afresh))
     return context_.send(to, run, InventoryAnswer{*seen});

@@ -123,8 +123,9 @@ Nanos ArchiveSurvey::poll() {
   if (due) ask_at_ = now + kRepeat;
   bool waiting = false;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    const Contact& contact = contacts_[node];
+    Contact& contact = contacts_[node];
     if (contact.down || (contact.catalog && done_(contact))) continue;
+    if (contact.inflow.flows(*host_, node)) contact.heard = now;
     if (now > contact.heard + kSilence) disconnected(node);
     waiting |= !contact.down;
     if (!due || contact.down) continue;

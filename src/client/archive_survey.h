@@ -28,6 +28,7 @@ class ArchiveSurvey : Actor {
     std::optional<archive::Inventory> inventory;
     Nanos heard = 0;
     bool down = false;
+    Inflow inflow;
   };
   using Test = std::function<bool(const Contact&)>;
 

@@ -122,7 +122,15 @@ void ClusterView::leave_out_what_was_given_up(msg::Items& items) const {
 
 void ClusterView::heard(NodeId node, std::size_t bytes, Nanos now) {
   nodes_[node].reachable = !stored_;
-  if (bytes >= kLargeMessage) nodes_[node].loaded = now;
+  nodes_[node].spoke = true;
+  if (bytes < kLargeMessage) return;
+  nodes_[node].delivered = now;
+  note_load(nodes_[node], now);
+}
+
+void ClusterView::note_load(NodeView& node, Nanos now) {
+  loaded_ = node.loaded = now;
+  if (node.status && node.status->role != Role::kStranger) last_contact_ = now;
 }
 
 void ClusterView::check(const msg::Status& status) const {
@@ -212,6 +220,13 @@ void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {
                                      roster_ ? roster_->generation : setup_.generation});
 }
 
+// Answers that pile up behind a transfer would take a slow link from it.
+void ClusterView::ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out) const {
+  std::erase_if(nodes,
+                [&](NodeId node) { return nodes_[node].loaded > nodes_[node].answered + kLeaderSilence; });
+  ask(nodes, out);
+}
+
 void ClusterView::refresh_all() {
   refresh();
   asks_members_ = true;
@@ -239,6 +254,11 @@ bool ClusterView::surveyed() const {
 
 void ClusterView::poll(Outbox& out) {
   if (stored_) return;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    NodeView& node = nodes_[id];
+    const bool spoke = std::exchange(node.spoke, false);
+    if (node.reachable && node.inflow.flows(out.host, id) && !spoke) note_load(node, out.now);
+  }
   if (!certain_ && first_contact_ != kNever) {
     known_ = known_ || out.due(first_contact_ + kWaitForLeader);
     // Members that were given up and are listed again can elect a leader for their old end.
@@ -260,8 +280,8 @@ void ClusterView::poll(Outbox& out) {
   }
   if (std::exchange(asks_members_, false)) ask(members_, out);
   if (!out.every(kRequestPeriod, next_request_)) return;
-  leaderless ? ask(members_, out) : ask({&leader_, 1}, out);
-  if (leader_ != kNoNode && out.now > nodes_[leader_].answered + kWaitForLeader) leader_ = kNoNode;
+  ask_those_not_loaded(leaderless ? members_ : std::vector{leader_}, out);
+  if (leader_ != kNoNode && out.now > nodes_[leader_].sign_of_life() + kWaitForLeader) leader_ = kNoNode;
 }
 
 }  // namespace myelin

@@ -11,10 +11,16 @@ namespace myelin {
 struct NodeView {
   std::optional<msg::Status> status;  // its latest
   Nanos answered = 0;                 // when that came
-  Nanos loaded = 0;                   // when a large message last did, behind which others may be queued
-  bool reachable = false;             // it has sent something since its connection last ended
+  Nanos loaded = 0;        // when bytes of a large message last did, behind which others may be queued
+  Nanos delivered = 0;     // when a whole one did
+  bool reachable = false;  // it has sent something since its connection last ended
   std::int64_t disconnections = 0;
   std::optional<msg::Opened> opened;  // its answer to Commands::open
+  Inflow inflow;
+  bool spoke = false;  // a whole message has come since the last poll
+
+  // Its status may be behind a transfer.
+  Nanos sign_of_life() const { return std::max(answered, loaded); }
 };
 
 class ClusterView {
@@ -45,6 +51,8 @@ class ClusterView {
            nodes_[leader_].status->reading.clock == progress_.clock;
   }
   const std::vector<NodeView>& nodes() const { return nodes_; }
+  // When any node was last sending something large, which may leave no room on the link for the others.
+  Nanos loaded() const { return loaded_; }
   // The leader's, by node. Empty unless surveying.
   std::span<const NodeHealth> health() const;
   // Every node has answered, or could not be reached.
@@ -89,6 +97,8 @@ class ClusterView {
  private:
   void check(const msg::Status& status) const;
   std::string weigh_testimony() const;
+  void note_load(NodeView& node, Nanos now);
+  void ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out) const;
   void follow_generation();
   void follow_progress(const msg::Status& status);
   void follow_leader(NodeId node, const msg::Status& status);
@@ -112,6 +122,7 @@ class ClusterView {
   bool asks_members_ = false;
   Nanos first_contact_ = kNever;
   Nanos last_contact_ = kNever;
+  Nanos loaded_ = 0;
   Nanos next_request_ = 0;
   Nanos next_round_ = 0;
 };

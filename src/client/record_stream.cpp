@@ -16,6 +16,7 @@ constexpr Nanos kSilence = 100 * kMillisecond;
 constexpr Nanos kSilenceWithBacklog = 500 * kMillisecond;
 constexpr Nanos kPauseBetweenRounds = 20 * kMillisecond;
 constexpr Nanos kLongestRound = 3 * kSecond;
+constexpr Nanos kLongestCrowding = 2 * kSecond;  // of one connection by the others on a full link
 constexpr int kMaxDoublings = 3;
 
 std::size_t memory_of(const ItemRange& piece) {
@@ -138,7 +139,9 @@ bool RecordStream::gave_up_on_asked(Outbox& out) {
   }
   expected_ = std::min(expected_, out.now);
   const Nanos silence = asked_for_backlog_ ? kSilenceWithBacklog : kSilence;
-  return out.due(std::max(expected_, node.loaded) + (silence << std::min(rounds_ / 2, kMaxDoublings)));
+  Nanos since = std::max(expected_, node.loaded);
+  if (asked_for_backlog_) since = std::clamp(cluster_.loaded(), since, since + kLongestCrowding);
+  return out.due(since + (silence << std::min(rounds_ / 2, kMaxDoublings)));
 }
 
 // A holder that is down may come back, and a live run repairs damage, so the want of a copy can pass.
@@ -163,17 +166,23 @@ void RecordStream::end_round(Outbox& out) {
   }
   next_round_ = out.now + kPauseBetweenRounds;
   // No one round uses up the patience, since this process may have been paused in it.
-  missed_for_ = missed_at_ == kNever ? 0 : missed_for_ + std::min(out.now - missed_at_, kLongestRound);
+  // Nor does one in which a node that may have the piece was busy giving others.
+  const bool busy = std::ranges::any_of(candidates(), [&](NodeId node) {
+    return !has_answered(node) && cluster_.nodes()[node].delivered > missed_at_;
+  });
+  missed_for_ =
+      missed_at_ == kNever || busy ? 0 : missed_for_ + std::min(out.now - missed_at_, kLongestRound);
   missed_at_ = out.now;
   if (missed_for_ < patience_for_a_copy()) return;
   const std::int64_t stop = std::min(round_down(next_, kChunkPositions) + kChunkPositions, limit());
-  error_ = (unread_.empty() ? "no node has a good copy of " : "no node can read a good copy of ") +
-           describe(request_.stream, next_, stop, setup_.model);
+  const char* verb = !unread_.empty() ? "can read" : "has";
+  if (!std::ranges::all_of(holders(), std::bind_front(&RecordStream::has_answered, this))) verb = "gives";
+  error_ =
+      fmt::format("no node {} a good copy of {}", verb, describe(request_.stream, next_, stop, setup_.model));
   for (const auto& [node, error] : unread_)
     error_ += fmt::format("; on {}, {}", setup_.nodes[node].name, error);
   for (const NodeId node : holders()) {
-    if (!lacking_.contains(node) && !unread_.contains(node))
-      error_ += fmt::format("; {} may, but does not give it", setup_.nodes[node].name);
+    if (!has_answered(node)) error_ += fmt::format("; {} may, but does not give it", setup_.nodes[node].name);
   }
 }
 

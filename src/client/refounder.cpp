@@ -15,6 +15,8 @@ constexpr Nanos kPingGap = 100 * kMillisecond;
 constexpr Nanos kAskGap = 500 * kMillisecond;
 // A node answers pings while its disk works on the request.
 constexpr Nanos kSilence = 2 * kSecond;
+constexpr Nanos kSilenceInTransfer = 10 * kSecond;  // the link is full then
+constexpr Nanos kReminderGap = msg::kLongestLeave / 12;
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 // The old log can still go on without this one, so it must call nothing committed that was not.
@@ -34,11 +36,15 @@ Refounder::Refounder(Host& host, const Setup& setup, const Recollection& folder,
 void Refounder::begin(Step step, Message request, const std::vector<NodeId>& nodes) {
   step_ = step;
   request_ = std::move(request);
+  auto* order = std::get_if<msg::Refound>(&request_);
+  new_log_ = order != nullptr ? Parcel(order->log) : Parcel();
+  if (order != nullptr) order->large_log = new_log_.name();
   began_ = ping_at_ = host_.now();
   for (const NodeId node : nodes) awaited_[node] = {began_, began_};
 }
 
 void Refounder::ask_all(Step step) {
+  fetching_ = false;
   holdings_.assign(setup_.nodes.size(), {});
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < holdings_.size(); ++node) {
@@ -65,14 +71,45 @@ void Refounder::receive(Peer from, ByteView message) {
   awaited->second.heard = host_.now();
   auto* holdings = std::get_if<msg::Holdings>(&envelope.message);
   const auto* answer = std::get_if<msg::Opened>(&envelope.message);
-  if (holdings != nullptr && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
+  if (holdings != nullptr && !fetching_ && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
     if (holdings->running || !holdings->witness.silent()) holdings_[from] = std::move(*holdings);
     awaited_.erase(awaited);
   } else if (answer != nullptr && step_ >= Step::kFirstSeed) {
     if (!answer->refusal.empty()) do_without(from, answer->refusal);
     if (!answer->refusal.empty() && !answer->disk_failed) failure_ = mishap_;
     awaited_.erase(awaited);
+  } else {
+    move_logs(from, envelope.message);
   }
+}
+
+void Refounder::move_logs(NodeId from, const Message& message) {
+  const Outbox out{host_, setup_.id, host_.now()};
+  if (const auto* request = std::get_if<msg::ParcelRequest>(&message)) {
+    if (auto piece = new_log_.answer(*request)) out.send(from, std::move(*piece));
+    began_ = out.now;
+  }
+  const auto* piece = std::get_if<msg::ParcelPiece>(&message);
+  if (piece == nullptr || !fetching_ || piece->parcel != old_log_.name()) return;
+  if (piece->bytes.empty()) return ask_all(step_);
+  if (old_log_.add(*piece, out.now)) began_ = out.now;
+  if (old_log_.whole()) awaited_.erase(from);
+}
+
+// False if the holdings have the log that a plan needs.
+bool Refounder::fetch_log() {
+  fetching_ = false;
+  if (std::ranges::any_of(holdings_, [](const auto& found) { return found && found->running; })) return false;
+  const NodeId source = source_of_log(setup_, holdings_, folder_);
+  if (source == kNoNode || holdings_[source]->large_log.size == 0) return false;
+  msg::Holdings& holdings = *holdings_[source];
+  if (old_log_.name() != holdings.large_log) old_log_ = ParcelAssembly(holdings.large_log);
+  if (old_log_.whole()) {
+    holdings.log = old_log_.bytes();
+    return false;
+  }
+  begin(step_, request_, {source});
+  return fetching_ = true;
 }
 
 std::vector<NodeId> Refounder::answering() const {
@@ -118,6 +155,7 @@ void Refounder::plan(bool left) {
 }
 
 void Refounder::decide() {
+  if (step_ <= Step::kLeave && fetch_log()) return;
   const Step finished = std::exchange(step_, Step::kDone);
   if (finished == Step::kDismiss && answering().empty()) failure_ = mishap_;
   if (finished == Step::kDismiss || !failure_.empty()) return;
@@ -132,23 +170,32 @@ void Refounder::decide() {
 Nanos Refounder::poll() {
   if (done()) return kNever;
   Outbox out{host_, setup_.id, host_.now()};
+  const bool transferring = fetching_ || new_log_.name().size != 0;
   std::erase_if(awaited_, [&](const auto& entry) {
-    const bool silent = out.due(entry.second.heard + kSilence);
+    const bool silent = out.due(entry.second.heard + (transferring ? kSilenceInTransfer : kSilence));
     const bool given_up = silent || out.due(began_ + msg::kLongestLeave / 2);
     any_busy_ |= given_up && !silent;
     if (given_up && step_ >= Step::kFirstSeed) do_without(entry.first, "it stopped answering");
+    if (given_up && fetching_) holdings_[entry.first].reset();
     return given_up;
   });
   if (awaited_.empty()) {
     decide();
     return out.now;
   }
+  // Or the nodes that have left the run would go back to it.
+  if (transferring && step_ != Step::kLook && out.every(kReminderGap, reminder_at_))
+    out.send(answering(), msg::ParcelRequest{});
   const bool ping = out.every(kPingGap, ping_at_);
   for (auto& [node, awaited] : awaited_) {
     // No run has the id 0, so the answer needs no disk.
     if (ping) host_.send(node, Channel::kUrgent, encode_envelope({0, msg::StatusRequest{}}));
-    if (out.every(kAskGap, awaited.ask_at) && host_.backlog(node, Channel::kUrgent) < kIdleBacklogBytes)
+    if (fetching_) {
+      for (const msg::ParcelRequest& request : old_log_.requests(out.now)) out.send(node, request);
+    } else if (out.every(kAskGap, awaited.ask_at) &&
+               host_.backlog(node, Channel::kUrgent) < kIdleBacklogBytes) {
       out.send(node, request_);
+    }
   }
   return out.wake;
 }

@@ -35,6 +35,8 @@ class Refounder final : public Actor {
 
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
   void ask_all(Step step);
+  bool fetch_log();
+  void move_logs(NodeId from, const Message& message);
   void decide();
   void plan(bool left);
   std::vector<NodeId> answering() const;
@@ -51,6 +53,10 @@ class Refounder final : public Actor {
   Nanos ping_at_ = 0;
   std::map<NodeId, Awaited> awaited_;
   std::vector<std::optional<msg::Holdings>> holdings_;
+  ParcelAssembly old_log_;
+  bool fetching_ = false;  // that, from the one node that is awaited
+  Parcel new_log_;
+  Nanos reminder_at_ = 0;
   Refounding plan_;
   std::set<NodeId> unfit_;  // they failed at an order, and count as silent
   std::string mishap_;      // the last such failure, until there is a new plan

@@ -17,16 +17,22 @@ constexpr unsigned kAttemptBits = 16;
 
 using AllHoldings = std::vector<std::optional<msg::Holdings>>;
 
+std::vector<Testimony> testimony_of(const Setup& setup, const AllHoldings& holdings) {
+  static const Witness silence;
+  std::vector<Testimony> testimony;
+  for (NodeId node = 0; node < holdings.size(); ++node) {
+    if (!setup.nodes[node].retired)
+      testimony.push_back({setup.nodes[node].name, holdings[node] ? &holdings[node]->witness : &silence});
+  }
+  return testimony;
+}
+
 class Planner {
  public:
   Planner(const Setup& setup, const AllHoldings& holdings, const Recollection& folder)
       : present_(setup), holdings_(holdings), folder_(folder), run_(setup) {
-    static const Witness silence;
     rosters_.push_back(msg::Roster::of(setup));
-    for (NodeId node = 0; node < holdings.size(); ++node) {
-      if (!setup.nodes[node].retired)
-        testimony_.push_back({setup.nodes[node].name, holdings[node] ? &holdings[node]->witness : &silence});
-    }
+    testimony_ = testimony_of(setup, holdings);
     finding_ = weigh(testimony_, folder);
     for (const auto& found : holdings) {
       if (!found) continue;
@@ -246,6 +252,15 @@ bool can_go_on(std::span<const Testimony> nodes, const Finding& finding, std::ui
   }
   return finding.doubt.empty() && generation == finding.generation &&
          (voters >= 2 || (answering == kMembers && with_log >= 2));
+}
+
+NodeId source_of_log(const Setup& setup, const AllHoldings& holdings, const Recollection& folder) {
+  const std::vector<Testimony> testimony = testimony_of(setup, holdings);
+  const Witness* newest = weigh(testimony, folder).newest.witness;
+  for (NodeId node = 0; node < holdings.size(); ++node) {
+    if (holdings[node] && &holdings[node]->witness == newest) return node;
+  }
+  return kNoNode;
 }
 
 Refounding plan_refounding(const Setup& setup, const AllHoldings& holdings, const Recollection& folder,

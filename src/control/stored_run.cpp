@@ -144,7 +144,7 @@ const std::vector<SavedDigest>& StoredRun::digests(ModuleId module) const {
   return state_->digests.at(module);
 }
 
-msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
+msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size_t answer_bytes) const {
   const auto [stream, from, known] = request;
   const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
@@ -152,7 +152,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   if (from < 0 || from >= answer.limit) return answer;
   if (stream != kLogStream && stream >= state_->digests.size()) return answer;
   try {
-    answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, stream, from);
+    answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, stream, from, answer_bytes);
     if (!answer.items.empty()) return answer;
   } catch (const DiskError& error) {
     answer.error = error.what();
@@ -184,7 +184,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request) const {
   // Last, since it reads the disk's whole log.
   if (compacted && has_other_generation(*state_->disks[disk].files, *state_->setup)) return answer;
   std::size_t bytes = 0;
-  for (LogIndex index = from; index < stop && bytes < kAnswerBytesFromDisk; ++index)
+  for (LogIndex index = from; index < stop && bytes < answer_bytes; ++index)
     bytes += answer.items.emplace_back(entries[index - first]).size();
   return answer;
 }

@@ -24,7 +24,8 @@ class StoredRun {
   const std::vector<SavedDigest>& digests(ModuleId module) const;
 
   // What a node with that disk would answer, without waiting. May be called from several threads.
-  msg::Items read(std::size_t disk, const msg::Read& request) const;
+  msg::Items read(std::size_t disk, const msg::Read& request,
+                  std::size_t answer_bytes = kAnswerBytesFromDisk) const;
 
   // The newest whole checkpoint at or before the saved mark, and the blocks from there on. Without a
   // checkpoint, that disk cannot rebuild the module's state.

@@ -109,9 +109,7 @@ class RemoteDisk final : public NodeDisk, Actor {
         backlog < std::exchange(backlog_, backlog))
       heard_ = now;
     // And their answers behind a large answer.
-    if (const std::uint64_t received = host_->bytes_received(0);
-        std::exchange(received_, received) != received)
-      heard_ = now;
+    if (inflow_.flows(*host_, 0)) heard_ = now;
     if (now > heard_ + kSilence) end("it does not answer");
     if (now < ping_at_) return ping_at_;
     host_->send(0, Channel::kUrgent, encode_envelope({0, msg::StatusRequest{}}));
@@ -136,7 +134,7 @@ class RemoteDisk final : public NodeDisk, Actor {
   Nanos heard_ = 0;
   Nanos ping_at_ = 0;
   std::size_t backlog_ = 0;
-  std::uint64_t received_ = 0;
+  Inflow inflow_;
 };
 
 }  // namespace

@@ -219,7 +219,7 @@ Gathered check_gathered(const RunFolder& folder) {
   for (const auto& [stream, from, to, home] : extents(setup, *outcome)) {
     const auto files = open_files(folder.node_data(home));
     for (std::int64_t start = from; start < to; start += kChunkPositions) {
-      const std::vector<Bytes> items = read_chunk(*files, setup.id, stream, start);
+      const std::vector<Bytes> items = read_chunk(*files, setup.id, stream, start, SIZE_MAX);
       for (const Bytes& item : items) check.bytes += item.size();
       const std::int64_t stop = std::min(start + kChunkPositions, to);
       if (reaches(items, stream, stop - start)) continue;

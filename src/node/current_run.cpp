@@ -85,6 +85,7 @@ void CurrentRun::disconnected(Peer peer) {
 }
 
 Nanos CurrentRun::poll() {
+  refounding_.forget_unused_logs();
   if (!joining_ && host_.now() >= refounding_.left_until()) {
     refounding_.come_back();
     if (!participant_) rejoin();

@@ -10,7 +10,7 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
     return position >= 0 && position < std::int64_t{1} << 62 && position % kChunkPositions == 0;
   };
   MYELIN_WELL_FORMED(request.of_logs() || (is_chunk_start(request.tick) && is_chunk_start(request.entry)));
-  if (!served_.insert(client).second) return;
+  if (is_sending_much(host_, client) || !served_.insert(client).second) return;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
       [run, request](Files& files) { return archive::inspect_disk(files, run, request); },

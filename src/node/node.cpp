@@ -43,10 +43,13 @@ class NodeActor final : public Node {
     current_.receive(from, envelope);
   }
 
-  void disconnected(Peer peer) override { current_.disconnected(peer); }
+  void disconnected(Peer peer) override {
+    current_.disconnected(peer);
+    stored_.disconnected(peer);
+  }
 
   Nanos poll() override {
-    const Nanos wake = std::min(current_.poll(), surveyor_.poll());
+    const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll()});
     const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
     return std::min(wake, archive_.poll(current_.open(), stage));
   }

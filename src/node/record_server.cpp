@@ -119,7 +119,7 @@ void RecordServer::answer_from_disk(Peer peer, const msg::Read& read, msg::Items
         msg::Items stored = answer;
         std::string error;
         try {
-          stored.items = read_chunk(files, run, answer.stream, answer.from);
+          stored.items = read_chunk(files, run, answer.stream, answer.from, kAnswerBytesOverNetwork);
         } catch (const DiskError& failure) {
           error = failure.what();
         }

@@ -9,6 +9,11 @@ namespace {
 constexpr Nanos kEndedGap = 200 * kMillisecond;
 constexpr Nanos kTimeToDismissAll = kSecond;
 
+bool is_about_a_parcel(const Message& message) {
+  return std::holds_alternative<msg::ParcelRequest>(message) ||
+         std::holds_alternative<msg::ParcelPiece>(message);
+}
+
 }  // namespace
 
 void after_writes(Host& host, const Lifeline& lifeline, std::function<void()> then) {
@@ -20,7 +25,8 @@ void after_writes(Host& host, const Lifeline& lifeline, std::function<void()> th
 
 bool RefoundingServer::takes(const Message& message) {
   return std::holds_alternative<msg::HoldingsRequest>(message) ||
-         std::holds_alternative<msg::Refound>(message) || std::holds_alternative<msg::Dismiss>(message);
+         std::holds_alternative<msg::Refound>(message) || std::holds_alternative<msg::Dismiss>(message) ||
+         is_about_a_parcel(message);
 }
 
 void RefoundingServer::send(Peer to, RunId run, Message message) {
@@ -28,10 +34,9 @@ void RefoundingServer::send(Peer to, RunId run, Message message) {
 }
 
 void RefoundingServer::receive(Peer from, RunId run, Message& message, const Setup* running) {
+  if (is_about_a_parcel(message)) return move_logs(from, run, message);
   if (busy_) return;
-  if (auto* order = std::get_if<msg::Refound>(&message))
-    return obey(from, run,
-                [run, order = std::move(*order)](Files& files) { obey_founding(files, run, order); });
+  if (auto* order = std::get_if<msg::Refound>(&message)) return found(from, run, std::move(*order));
   if (auto* order = std::get_if<msg::Dismiss>(&message)) {
     obey(from, run, [run, order = std::move(*order)](Files& files) { dismiss(files, run, order); });
     if (left_ == run) left_until_ = host_.now() + kTimeToDismissAll;
@@ -48,6 +53,37 @@ void RefoundingServer::receive(Peer from, RunId run, Message& message, const Set
   after_writes(host_, lifeline_, [this, from, run] { tell_holdings(from, run, true); });
 }
 
+void RefoundingServer::found(Peer from, RunId run, msg::Refound order) {
+  if (order.large_log.size != 0 && run != 0 && left_ == run) {
+    if (new_log_.name() != order.large_log) new_log_ = ParcelAssembly(order.large_log);
+    logs_kept_until_ = host_.now() + msg::kLongestLeave;
+    if (!new_log_.whole()) {
+      waiting_order_ = std::move(order);
+      for (const msg::ParcelRequest& request : new_log_.requests(host_.now())) send(from, run, request);
+      return;
+    }
+    order.log = std::move(std::exchange(new_log_, ParcelAssembly()).bytes());
+  }
+  obey(from, run, [run, order = std::move(order)](Files& files) { obey_founding(files, run, order); });
+}
+
+void RefoundingServer::move_logs(Peer from, RunId run, const Message& message) {
+  logs_kept_until_ = host_.now() + msg::kLongestLeave;
+  if (const auto* request = std::get_if<msg::ParcelRequest>(&message)) {
+    if (run != 0 && left_ == run) left_until_ = logs_kept_until_;
+    if (auto piece = own_log_.answer(*request)) send(from, run, std::move(*piece));
+  } else if (new_log_.add(std::get<msg::ParcelPiece>(message), host_.now()) && !busy_) {
+    found(from, run, waiting_order_);
+  }
+}
+
+void RefoundingServer::forget_unused_logs() {
+  if (host_.now() < logs_kept_until_) return;
+  own_log_ = {};
+  new_log_ = ParcelAssembly();
+  logs_kept_until_ = kNever;
+}
+
 void RefoundingServer::come_back() {
   left_ = 0;
   left_until_ = kNever;
@@ -56,8 +92,17 @@ void RefoundingServer::come_back() {
 void RefoundingServer::tell_holdings(Peer to, RunId run, bool left) {
   busy_ = true;
   lifeline_.on_disk(
-      host_, DiskLane::kArchive, [run](Files& files) { return read_holdings(files, run); },
-      [this, to, run, left](msg::Holdings holdings, const std::string& /*error*/) {
+      host_, DiskLane::kArchive,
+      [run](Files& files) {
+        msg::Holdings holdings = read_holdings(files, run);
+        Parcel log(holdings.log);
+        return std::pair(std::move(holdings), std::move(log));
+      },
+      [this, to, run, left](std::pair<msg::Holdings, Parcel> found, const std::string& /*error*/) {
+        auto& [holdings, log] = found;
+        holdings.large_log = log.name();
+        own_log_ = std::move(log);
+        logs_kept_until_ = host_.now() + msg::kLongestLeave;
         busy_ = false;
         if (left) changed_();
         holdings.left = left;

@@ -32,11 +32,14 @@ class RefoundingServer {
   Nanos left_until() const { return left_until_; }
   void come_back();
   bool busy() const { return busy_; }
+  void forget_unused_logs();
 
  private:
   void send(Peer to, RunId run, Message message);
   bool may_tell(Peer peer);
   void tell_holdings(Peer to, RunId run, bool left);
+  void found(Peer from, RunId run, msg::Refound order);
+  void move_logs(Peer from, RunId run, const Message& message);
   void obey(Peer from, RunId run, std::function<void(Files&)> order);
 
   Host& host_;
@@ -48,6 +51,10 @@ class RefoundingServer {
   bool busy_ = false;    // requests are dropped meanwhile, and come again
   std::set<Peer> told_;  // of an end, lately
   Nanos forget_told_at_ = INT64_MIN;
+  Parcel own_log_;  // as the last Holdings had it
+  ParcelAssembly new_log_;
+  msg::Refound waiting_order_;  // for that
+  Nanos logs_kept_until_ = kNever;
   Lifeline lifeline_;
 };
 

@@ -81,6 +81,11 @@ std::size_t RunHost::backlog(Peer to, Channel channel) {
   return peer == kNoNode ? 0 : host_.backlog(peer, channel);
 }
 
+std::uint64_t RunHost::bytes_received(Peer from, Channel channel) {
+  const Peer peer = peers_->in_cluster(from);
+  return peer == kNoNode ? 0 : host_.bytes_received(peer, channel);
+}
+
 std::shared_ptr<TickHost> RunHost::tick_host() {
   return std::make_shared<RunTickHost>(host_.tick_host(), peers_);
 }

@@ -34,6 +34,7 @@ class RunHost final : public Host {
   // What is sent to a node that has left the cluster is lost.
   void send(Peer to, Channel channel, Bytes message) override;
   std::size_t backlog(Peer to, Channel channel) override;
+  std::uint64_t bytes_received(Peer from, Channel channel) override;
   std::shared_ptr<TickHost> tick_host() override;
 
   Nanos now() override { return host_.now(); }

@@ -52,27 +52,26 @@ const StoredRun* StoredRuns::Cache::open(Files& files, RunId run) {
 
 void StoredRuns::forget() { cache_ = std::make_shared<Cache>(); }
 
-void StoredRuns::answer(Peer client, RunId run,
-                        std::function<std::optional<Message>(const StoredRun*)> make) {
-  // Clients ask again, so requests past these limits are dropped.
-  constexpr std::size_t kMaxQueued = 128;
-  constexpr std::size_t kMaxBacklog = 64 << 20;
-  if (queued_ >= kMaxQueued || host_.backlog(client, Channel::kBulk) > kMaxBacklog) return;
-  ++queued_;
+void StoredRuns::answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make,
+                        std::function<void()> done) {
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
       [cache = cache_, run, make = std::move(make)](Files& files) {
         auto message = make(cache->open(files, run));
         return message ? encode_envelope({run, std::move(*message)}) : Bytes{};
       },
-      [this, client](Bytes message, const std::string& /*error*/) {
-        --queued_;
+      [this, client, done = std::move(done)](Bytes message, const std::string& /*error*/) {
+        done();
         if (!message.empty()) host_.send(client, Channel::kBulk, std::move(message));
       });
 }
 
 void StoredRuns::describe(Peer client, RunId run, std::uint32_t generation, msg::Status status) {
-  answer(client, run, [generation, status = std::move(status)](const StoredRun* stored) mutable {
+  // Clients ask again.
+  constexpr std::size_t kMostAtOnce = 128;
+  if (describing_ >= kMostAtOnce) return;
+  ++describing_;
+  auto make = [generation, status = std::move(status)](const StoredRun* stored) mutable {
     status.witness = stored == nullptr ? Witness{Witness::Log::kNone} : stored->witness(0);
     if (stored != nullptr) {
       if (const Setup& setup = stored->setup(); setup.generation > generation)
@@ -83,19 +82,56 @@ void StoredRuns::describe(Peer client, RunId run, std::uint32_t generation, msg:
       status.members = stored->members();
     }
     return std::optional<Message>(std::move(status));
-  });
+  };
+  answer(client, run, std::move(make), [this] { --describing_; });
 }
 
 void StoredRuns::read(Peer client, RunId run, const msg::Read& read) {
-  answer(client, run, [read](const StoredRun* stored) {
-    return stored == nullptr ? std::nullopt : std::optional<Message>(stored->read(0, read));
-  });
+  constexpr std::size_t kMostWaiting = 16'384;
+  auto& waiting = readers_[client].waiting;
+  const auto same = [&](const auto& other) {
+    return other.first == run && other.second.stream == read.stream && other.second.from == read.from;
+  };
+  if (waiting.size() < kMostWaiting && std::ranges::none_of(waiting, same)) waiting.emplace_back(run, read);
+}
+
+void StoredRuns::answer_next(Peer client, Reader& reader) {
+  const auto& [run, read] = reader.waiting.front();
+  reader.on_disk = true;
+  answer(
+      client, run,
+      [read](const StoredRun* stored) -> std::optional<Message> {
+        if (stored == nullptr) return std::nullopt;
+        return stored->read(0, read, kAnswerBytesOverNetwork);
+      },
+      [this, client] {
+        const auto found = readers_.find(client);
+        if (found == readers_.end()) return;
+        found->second.on_disk = false;
+        found->second.waiting.pop_front();
+      });
+}
+
+// An answer is read only when the connection has room for it.
+Nanos StoredRuns::poll() {
+  constexpr Nanos kBacklogWait = 2 * kMillisecond;
+  Nanos wake = kNever;
+  std::erase_if(readers_, [](const auto& reader) { return reader.second.waiting.empty(); });
+  for (auto& [client, reader] : readers_) {
+    if (reader.on_disk) continue;
+    if (host_.backlog(client, Channel::kBulk) > kAnswerBytesOverNetwork) {
+      wake = host_.now() + kBacklogWait;
+    } else {
+      answer_next(client, reader);
+    }
+  }
+  return wake;
 }
 
 std::function<msg::Items(Files&)> StoredRuns::reading(RunId run, const msg::Read& read) const {
   return [cache = cache_, run, read](Files& files) {
     const StoredRun* stored = cache->open(files, run);
-    return stored == nullptr ? msg::Items{} : stored->read(0, read);
+    return stored == nullptr ? msg::Items{} : stored->read(0, read, kAnswerBytesOverNetwork);
   };
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <list>
+#include <map>
 
 #include "control/stored_run.h"
 #include "platform/lifeline.h"
@@ -20,6 +22,8 @@ class StoredRuns {
   std::function<msg::Items(Files&)> reading(RunId run, const msg::Read& read) const;
   // A run's files have been replaced.
   void forget();
+  void disconnected(Peer client) { readers_.erase(client); }
+  Nanos poll();
 
  private:
   // Used only on the archive's disk lane.
@@ -35,11 +39,19 @@ class StoredRuns {
     std::uint64_t failed_reads = 0;
   };
 
-  void answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make);
+  struct Reader {
+    std::deque<std::pair<RunId, msg::Read>> waiting;
+    bool on_disk = false;  // the first of them
+  };
+
+  void answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make,
+              std::function<void()> done);
+  void answer_next(Peer client, Reader& reader);
 
   Host& host_;
   std::shared_ptr<Cache> cache_ = std::make_shared<Cache>();
-  std::size_t queued_ = 0;
+  std::size_t describing_ = 0;
+  std::map<Peer, Reader> readers_;
   Lifeline lifeline_;
 };
 

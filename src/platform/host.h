@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <utility>
 
 #include "platform/files.h"
 #include "platform/tick_host.h"
@@ -60,6 +61,9 @@ class Host {
   virtual void send(Peer to, Channel channel, Bytes message) = 0;
   // Bytes given to send() that the network has not taken yet.
   virtual std::size_t backlog(Peer to, Channel channel) = 0;
+  // Grows as parts of a message come, so that a slow link need not pass for silence. A new connection
+  // counts from 0.
+  virtual std::uint64_t bytes_received(Peer /*from*/, Channel /*channel*/) { return 0; }
   // Applies to all later messages.
   virtual void impair_links(const LinkConditions& conditions) = 0;
   // How many packets were sent a second time, as a host may do while its network loses some.
@@ -73,6 +77,25 @@ class Host {
   virtual void compute(std::int64_t rank, std::function<void(Parallel&)> work,
                        std::function<void()> done) = 0;
   virtual void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) = 0;
+};
+
+// On a slow link a client asks again while a large answer is on its way, and must not get that twice.
+inline bool is_sending_much(Host& host, Peer to) {
+  constexpr std::size_t kMuch = 64 << 10;
+  return is_client(to) && host.backlog(to, Channel::kBulk) > kMuch;
+}
+
+// Follows Host::bytes_received of one connection.
+class Inflow {
+ public:
+  // Whether any have come since the last call.
+  bool flows(Host& host, Peer from, Channel channel = Channel::kUrgent) {
+    const std::uint64_t bytes = host.bytes_received(from, channel);
+    return bytes > std::exchange(bytes_, bytes);
+  }
+
+ private:
+  std::uint64_t bytes_ = 0;
 };
 
 // A state machine that a host drives.

@@ -56,14 +56,6 @@ bool is_unwritten(ByteView bytes, std::size_t size) {
 
 ByteView from(ByteView bytes, std::size_t offset) { return bytes.subspan(std::min(offset, bytes.size())); }
 
-// With its header, if that is intact.
-std::optional<std::size_t> framed_size(ByteView rest, Digest salt) {
-  if (rest.size() < sizeof(RecordHeader)) return std::nullopt;
-  const auto header = peek<RecordHeader>(rest);
-  if (header.size_check != check_of(header.size, salt)) return std::nullopt;
-  return sizeof header + header.size;
-}
-
 // Where to change from one copy to the other, in order: at either end, and before each place where they
 // differ.
 std::vector<std::size_t> seams(ByteView one, ByteView other, std::size_t size) {
@@ -159,15 +151,26 @@ ScannedFile scan_records(ByteView file, FileKind kind, Digest salt) {
   return scanned;
 }
 
+std::optional<std::size_t> framed_size(ByteView rest, Digest salt) {
+  if (rest.size() < sizeof(RecordHeader)) return std::nullopt;
+  const auto header = peek<RecordHeader>(rest);
+  if (header.size_check != check_of(header.size, salt)) return std::nullopt;
+  return sizeof header + header.size;
+}
+
+std::optional<ByteView> first_record(ByteView rest, Digest salt) {
+  const std::optional<std::size_t> size = framed_size(rest, salt);
+  if (!size || *size > rest.size()) return std::nullopt;
+  const ByteView record = from(rest.first(*size), sizeof(RecordHeader));
+  return hash(record, salt) == peek<RecordHeader>(rest).checksum ? std::optional(record) : std::nullopt;
+}
+
 std::vector<ByteView> salvage_records(ByteView file, Digest salt) {
   std::vector<ByteView> records;
   while (file.size() >= sizeof(RecordHeader)) {
-    const auto record = peek<RecordHeader>(file);
-    const ByteView rest = file.subspan(sizeof record);
-    const bool intact = record.size <= rest.size() && record.size_check == check_of(record.size, salt) &&
-                        hash(rest.first(record.size), salt) == record.checksum;
-    if (intact) records.push_back(rest.first(record.size));
-    file = intact ? rest.subspan(record.size) : file.subspan(1);
+    const std::optional<ByteView> record = first_record(file, salt);
+    if (record) records.push_back(*record);
+    file = file.subspan(record ? sizeof(RecordHeader) + record->size() : 1);
   }
   return records;
 }

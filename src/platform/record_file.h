@@ -38,6 +38,10 @@ struct ScannedFile {
 // Throws RunError for an intact header of a version that this release does not know.
 ScannedFile scan_records(ByteView file, FileKind kind, Digest salt);
 
+// Of the record with which `rest` begins: its length with its header if that is intact, and itself if it is.
+std::optional<std::size_t> framed_size(ByteView rest, Digest salt);
+std::optional<ByteView> first_record(ByteView rest, Digest salt);
+
 // Every record that is intact, also beyond damage. They point into the file's bytes.
 std::vector<ByteView> salvage_records(ByteView file, Digest salt);
 

@@ -19,6 +19,7 @@ constexpr std::int64_t positions_per_item(StreamId stream) { return stream == kL
 // thread, between ticks. One from disk costs reading the whole chunk.
 inline constexpr std::size_t kAnswerBytesFromMemory = 256 << 10;
 inline constexpr std::size_t kAnswerBytesFromDisk = 64 << 20;
+inline constexpr std::size_t kAnswerBytesOverNetwork = 2 << 20;  // a connection that ends costs no more
 
 // The published part of kBlockTicks ticks. The run's last block may reach past its end.
 struct RecordBlock {

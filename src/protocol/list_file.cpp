@@ -1,5 +1,7 @@
 #include "protocol/list_file.h"
 
+#include <map>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "model/list_pieces.h"
@@ -19,17 +21,22 @@ std::uint32_t list_pieces(const Setup& setup, ModuleId module) {
   return setup.lists_apart ? count_pieces(setup.model, setup.model.part(module).module) : 0;
 }
 
-std::vector<msg::ListPiece> list_files_for(const Setup& setup, NodeId node) {
-  std::vector<msg::ListPiece> files;
-  for (ModuleId module = 0; module < setup.plan.homes.size(); ++module) {
-    if (std::ranges::count(setup.plan.homes[module], node) == 0) continue;
-    for (std::uint32_t piece = 0, pieces = list_pieces(setup, module); piece < pieces; ++piece) {
-      const Bytes record = encode(cut_piece(setup.model, setup.model.part(module).module, piece));
-      files.push_back(
-          {module, piece, single_record_file(FileKind::kLists, record, salt_of(setup.id, module, piece))});
-    }
+std::vector<msg::ListPiece> list_pieces_for(const Setup& setup, NodeId node) {
+  std::map<ModuleId, std::vector<ModuleId>> parts_here;  // by module
+  for (ModuleId part = 0; part < setup.plan.homes.size(); ++part) {
+    if (std::ranges::count(setup.plan.homes[part], node) > 0)
+      parts_here[setup.model.part(part).module].push_back(part);
   }
-  return files;
+  std::vector<msg::ListPiece> pieces;
+  for (const auto& [module, parts] : parts_here) {
+    for (std::uint32_t piece = 0, count = list_pieces(setup, parts.front()); piece < count; ++piece)
+      pieces.push_back({parts, piece, encode(cut_piece(setup.model, module, piece))});
+  }
+  return pieces;
+}
+
+Bytes list_file(ByteView record, RunId run, ModuleId module, std::uint32_t piece) {
+  return single_record_file(FileKind::kLists, record, salt_of(run, module, piece));
 }
 
 bool is_list_file(ByteView file, RunId run, ModuleId module, std::uint32_t piece) {

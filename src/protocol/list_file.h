@@ -9,8 +9,9 @@ namespace myelin {
 std::uint32_t list_pieces(const Setup& setup, ModuleId module);
 
 // Those of the modules whose home the node is, from a setup that has its lists.
-std::vector<msg::ListPiece> list_files_for(const Setup& setup, NodeId node);
+std::vector<msg::ListPiece> list_pieces_for(const Setup& setup, NodeId node);
 
+Bytes list_file(ByteView record, RunId run, ModuleId module, std::uint32_t piece);
 bool is_list_file(ByteView file, RunId run, ModuleId module, std::uint32_t piece);
 
 // Adds the next piece to `lists`. Throws DecodeError.

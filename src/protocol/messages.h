@@ -383,10 +383,10 @@ struct FileCopy {
 // --- Commands.
 
 struct ListPiece {
-  ModuleId module = 0;
+  std::vector<ModuleId> parts;  // of one module. Each has a file of its own with this record
   std::uint32_t piece = 0;
-  Bytes file;
-  MYELIN_FIELDS(module, piece, file)
+  Bytes record;
+  MYELIN_FIELDS(parts, piece, record)
 };
 
 // Makes this the node's current run, unless another is in progress. Also the answer to SetupRequest.
@@ -482,7 +482,8 @@ using Message =
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
                  msg::FileRequest, msg::FileCopy, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
                  msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
-                 msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver>;
+                 msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver, msg::ParcelRequest,
+                 msg::ParcelPiece>;
 
 struct Envelope {
   RunId run = 0;

@@ -3,13 +3,14 @@
 
 #include <optional>
 
+#include "protocol/parcels.h"
 #include "protocol/state.h"
 #include "protocol/witness.h"
 
 namespace myelin::msg {
 
 // A node that was asked to leave goes back to the run after this long, unless a command has said what
-// follows.
+// follows. Any ParcelRequest begins that time anew.
 inline constexpr Nanos kLongestLeave = 60 * kSecond;
 
 struct HoldingsRequest {
@@ -49,14 +50,16 @@ struct Holdings {
   Bytes log;                      // a LogCopy, if it has one
   std::vector<StateSpan> states;
   Witness witness;
-  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness)
+  ParcelName large_log;  // on the wire, in place of `log`
+  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness, large_log)
 };
 
 // To a node that has left the run. Answered by Opened.
 struct Refound {
   Roster roster;
   Bytes log;  // a LogCopy for a new member; without one, the node only stops voting with its old log
-  MYELIN_FIELDS(roster, log)
+  ParcelName large_log;  // as in Holdings
+  MYELIN_FIELDS(roster, log, large_log)
 };
 
 // To a node that has left the run: it stores this as the run's end, and is free. Answered by Opened.

@@ -1,6 +1,7 @@
 #include "store/chunks.h"
 
 #include <deque>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/hash.h"
@@ -20,6 +21,26 @@ std::vector<ByteView> items_in(ByteView file, const std::string& path, StreamId 
   ScannedFile scanned = scan_records(file, FileKind::kChunk, salt_of(path));
   if (!scanned.whole || scanned.records.size() != items_per_chunk(stream)) return {};
   return std::move(scanned.records);
+}
+
+// Reading it all for each answer would take the square of its length.
+std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_t first,
+                               std::size_t answer_bytes, StreamId stream) {
+  const Digest salt = salt_of(path);
+  std::vector<Bytes> items;
+  std::size_t offset = file_header(FileKind::kChunk, salt).size();
+  for (std::size_t item = 0, bytes = 0; item < items_per_chunk(stream) && bytes < answer_bytes; ++item) {
+    const auto size = framed_size(files.read_part(path, offset, kRecordHeaderBytes), salt);
+    if (!size) return {};
+    if (item >= first) {
+      const Bytes framed = files.read_part(path, offset, *size);
+      const std::optional<ByteView> record = first_record(framed, salt);
+      if (!record) return {};
+      bytes += items.emplace_back(record->begin(), record->end()).size();
+    }
+    offset += *size;
+  }
+  return items;
 }
 
 }  // namespace
@@ -62,12 +83,15 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
 std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from,
                               std::size_t answer_bytes) {
   const std::string path = layout::chunk(run, stream, from);
+  const std::size_t first = from % kChunkPositions / positions_per_item(stream);
+  if (first > 0 && std::cmp_greater(files.size(path), answer_bytes))
+    return read_middle(files, path, first, answer_bytes, stream);
   const Bytes file = files.read_if_there(path);
   const std::vector<ByteView> all = items_in(file, path, stream);
   if (all.empty()) return {};
   std::vector<Bytes> items;
   std::size_t bytes = 0;
-  for (const ByteView item : std::span(all).subspan(from % kChunkPositions / positions_per_item(stream))) {
+  for (const ByteView item : std::span(all).subspan(first)) {
     bytes += items.emplace_back(item.begin(), item.end()).size();
     if (bytes >= answer_bytes) break;
   }

@@ -20,7 +20,8 @@ bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t star
 Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start);
 
 // The items from the one that holds `from` to the chunk's end, or as many as fill an answer. None if the
-// file is missing or damaged. Throws DiskError if it cannot be read.
+// file is missing or damaged. Past the start of a file that fills several answers, only damage to the
+// answer counts. Throws DiskError if it cannot be read.
 std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from,
                               std::size_t answer_bytes = kAnswerBytesFromDisk);
 

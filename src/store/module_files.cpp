@@ -47,8 +47,10 @@ void write_module_file(Files& files, RunId run, const FileId& id, ByteView file)
 }
 
 void write_list_pieces(Files& files, RunId run, const std::vector<msg::ListPiece>& pieces) {
-  for (const auto& [module, piece, file] : pieces)
-    write_module_file(files, run, {Kind::kList, module, piece}, file);
+  for (const auto& [parts, piece, record] : pieces) {
+    for (const ModuleId part : parts)
+      write_module_file(files, run, {Kind::kList, part, piece}, list_file(record, run, part, piece));
+  }
 }
 
 bool read_lists(Files& files, const Setup& setup, ModuleId module, SynapseLists* lists) {

@@ -28,7 +28,6 @@ def probed_modules(count, size, cell="IF_curr_delta", i_offset=0.8):
     return "".join(module(f"m{index}", population) + probe(f"m{index}") for index in range(count))
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the answers for all modules are queued at once")
 def test_a_busy_run_reads_after_its_cluster_has_gone_on(cli, wired):
     wired(3).start()
     model = probed_modules(18, 1200, "IF_curr_exp", {"uniform": [0.5, 1.0]})
@@ -42,9 +41,6 @@ def test_a_busy_run_reads_after_its_cluster_has_gone_on(cli, wired):
             assert (after.returncode, after.stdout) == (0, before), after.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a member's whole log is one message, which takes too long"
-)
 def test_a_halted_camera_run_can_be_stopped(cli, wired):
     pixels = 256 * 256
     lab = wired(3).start()
@@ -63,12 +59,7 @@ def test_a_halted_camera_run_can_be_stopped(cli, wired):
         assert stop.returncode == 0 and "tick 400" in stop.stderr, stop.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromise,
-    reason="a node is sent the whole list once for each part, in one message",
-)
-def test_a_split_module_with_a_long_synapse_list_runs_or_is_refused(cli):
+def test_a_split_module_with_a_long_synapse_list_runs(cli):
     neurons = 1 << 18
     rows = "".join(f"{row % 1000},{row * 7919 % neurons},4,5\n" for row in range(3_500_000))
     Path("synapses.csv").write_text("source,target,weight,delay\n" + rows)
@@ -80,8 +71,8 @@ def test_a_split_module_with_a_long_synapse_list_runs_or_is_refused(cli):
 
     cut = attempt(cli, "run", model, "--out", "cut", "--ticks", 64, "--split", "big=64", *QUICK)
     with promise():
-        assert cut.returncode in (0, 2), cut.stderr
-        assert cut.returncode == 2 or cli.digest("cut") == cli.digest("whole")
+        assert cut.returncode == 0, cut.stderr
+        assert cli.digest("cut") == cli.digest("whole")
 
 
 def bytes_sent_in_the_longest_pause(lab, ticks):
@@ -170,9 +161,6 @@ def test_a_restarted_member_catches_up_beside_a_wide_sensor(cli, wired, quick_di
         assert within(40, lambda: saved_if_any(cli, "run") > saved + 100)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="a reader sees a node at work only by whole messages"
-)
 def test_a_slow_link_does_not_pass_for_a_lost_record(cli, wired):
     lab = wired(3).start()
     model = cli.write("".join(poisson_module(f"m{index}", 200_000, 4.0) for index in range(8)))

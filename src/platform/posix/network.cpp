@@ -104,6 +104,12 @@ std::size_t Network::backlog(Peer to, Channel channel) {
   return client == clients_.end() ? 0 : client->second->backlog();
 }
 
+std::uint64_t Network::bytes_received(Peer from, Channel channel) {
+  if (!is_client(from)) return link(from, channel).bytes_received();
+  const auto client = clients_.find(from);
+  return client == clients_.end() ? 0 : client->second->bytes_received();
+}
+
 bool Network::has_present_to_send() const {
   return std::ranges::any_of(links_, [](const auto& to_node) {
     return std::ranges::any_of(std::array{Channel::kUrgent, Channel::kBulk, Channel::kInputLog},

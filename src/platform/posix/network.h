@@ -20,7 +20,7 @@ class Network {
   // Sends all that send() was given, in one write for each connection.
   void flush();
   std::size_t backlog(Peer to, Channel channel);
-  std::uint64_t bytes_received(NodeId from) { return link(from, Channel::kUrgent).bytes_received(); }
+  std::uint64_t bytes_received(Peer from, Channel channel);
   void impair_links(const LinkConditions& conditions);
   // A node's own address.
   Endpoint local() const;

@@ -96,7 +96,9 @@ class AsioHost final : public PosixHost {
     network_.send(to, channel, std::move(message));
   }
   std::size_t backlog(Peer to, Channel channel) override { return network_.backlog(to, channel); }
-  std::uint64_t bytes_received(NodeId from) override { return network_.bytes_received(from); }
+  std::uint64_t bytes_received(Peer from, Channel channel) override {
+    return network_.bytes_received(from, channel);
+  }
   void impair_links(const LinkConditions& conditions) override { network_.impair_links(conditions); }
   std::uint64_t repeated_packets() override { return ticks_ ? ticks_->repeated_packets() : 0; }
   std::string connection_error(NodeId node) override { return network_.connection_error(node); }

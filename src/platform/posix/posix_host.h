@@ -34,8 +34,6 @@ class PosixHost : public Host {
   // Drives the actor on this thread until stop(), and returns with no job running: disk jobs are finished,
   // waiting compute jobs dropped, and no more `done` is called. Only a client may run again.
   virtual void run(Actor& actor) = 0;
-  // For a client: changes as parts of a message come from that node, so that a slow link is not silence.
-  virtual std::uint64_t bytes_received(NodeId /*from*/) { return 0; }
   // The next three may be called from any thread.
   virtual void stop() = 0;
   // Runs `task` on the actor's thread, with a poll after it.

@@ -29,6 +29,8 @@ class ListStoreTest : public ::testing::Test, protected testing::LoneNode {
     context.clock.observe({1, 0}, context.now, context.now);
   }
 
+  Bytes file_of(std::uint32_t piece) const { return list_file(pieces.at(piece).record, whole.id, 0, piece); }
+
   // Only `giver` has the pieces, and `silent` never answers.
   void run(NodeId giver, NodeId silent = kNoNode) {
     run_for(kSecond, [&] {
@@ -36,7 +38,7 @@ class ListStoreTest : public ::testing::Test, protected testing::LoneNode {
       store.poll();
       for (const auto& [node, message] : std::exchange(sent, {})) {
         const FileId id = std::get<msg::FileRequest>(message).id;
-        msg::FileCopy answer{id, pieces.at(id.number).file};
+        msg::FileCopy answer{id, file_of(id.number)};
         if (node != giver) answer.file.clear();
         if (node != silent) store.receive(node, answer);
       }
@@ -44,7 +46,7 @@ class ListStoreTest : public ::testing::Test, protected testing::LoneNode {
   }
 
   const myelin::Setup whole = with_a_list_of_two_pieces();
-  const std::vector<msg::ListPiece> pieces = list_files_for(whole, 0);
+  const std::vector<msg::ListPiece> pieces = list_pieces_for(whole, 0);
   ListStore store{context, 0};
   std::shared_ptr<const SynapseLists> taken;
 };
@@ -61,7 +63,7 @@ TEST_F(ListStoreTest, CopiesFromWhicheverNodeHasThem) {
   store.doubt(1);
   EXPECT_EQ(store.lacking(), 1U);
   run(2);
-  EXPECT_EQ(files().read(path), pieces[1].file);
+  EXPECT_EQ(files().read(path), file_of(1));
 }
 
 TEST_F(ListStoreTest, WaitsForTheCommandUntilATickIsSaved) {

@@ -1,0 +1,54 @@
+#include "protocol/parcels.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/hash.h"
+
+namespace myelin {
+namespace {
+
+constexpr std::size_t kWidestWindow = 16;
+constexpr Nanos kStallTime = kSecond;
+
+}  // namespace
+
+Parcel::Parcel(Bytes& bytes) {
+  if (bytes.size() <= kParcelPieceBytes) return;
+  name_ = {hash(bytes), bytes.size()};
+  bytes_ = std::exchange(bytes, {});
+}
+
+std::optional<msg::ParcelPiece> Parcel::answer(const msg::ParcelRequest& request) const {
+  if (request.offset >= request.parcel.size) return std::nullopt;
+  if (request.parcel != name_) return msg::ParcelPiece{request.parcel, request.offset};
+  const ByteView rest = ByteView(bytes_).subspan(request.offset);
+  const ByteView piece = rest.first(std::min(rest.size(), kParcelPieceBytes));
+  return msg::ParcelPiece{name_, request.offset, {piece.begin(), piece.end()}};
+}
+
+bool ParcelAssembly::add(const msg::ParcelPiece& piece, Nanos now) {
+  if (piece.parcel != name_ || piece.offset != bytes_.size() || piece.bytes.empty()) return false;
+  MYELIN_WELL_FORMED(piece.bytes.size() == std::min(name_.size - piece.offset, kParcelPieceBytes));
+  append(bytes_, piece.bytes);
+  asked_ = std::max(asked_, bytes_.size());
+  window_ = std::min(window_ + 1, kWidestWindow);
+  stalls_at_ = now + kStallTime;
+  return true;
+}
+
+std::vector<msg::ParcelRequest> ParcelAssembly::requests(Nanos now) {
+  // The link may only be slow, so one piece is enough to ask for twice.
+  if (now >= stalls_at_) {
+    asked_ = bytes_.size();
+    window_ = 1;
+    stalls_at_ = now + kStallTime;
+  }
+  std::vector<msg::ParcelRequest> due;
+  for (; !whole() && asked_ < bytes_.size() + window_ * kParcelPieceBytes; asked_ += kParcelPieceBytes)
+    due.push_back({name_, asked_});
+  return due;
+}
+
+}  // namespace myelin
