@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "model/cells.h"
@@ -148,6 +149,9 @@ Distribution read_distribution(const Field& field, limits::Bounds bounds) {
   const std::vector<Field> pair = choice.items(uniform ? "[lo, hi]" : "[mean, sd]", 2);
   const Distribution distribution{uniform ? Kind::kUniform : bell, pair[0].called(field.label()).number(),
                                   pair[1].called(field.label()).number()};
+  // The engine takes these for 0, and would divide by it.
+  if (distribution.kind == Kind::kLognormal && std::fpclassify(distribution.a) == FP_SUBNORMAL)
+    choice.fail(fmt::format("{} cannot be lognormal with a mean so close to 0", field.label()));
   if (const auto fault = distribution_fault(distribution, bounds)) {
     choice.fail(fmt::format("{} {}", field.label(), *fault));
   }

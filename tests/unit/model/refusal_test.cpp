@@ -151,6 +151,7 @@ TEST(Refusal, ValuesOutOfRange) {
       {"[-60, 2]", "[-60, -2]", "standard deviation"},
       {"[-60, 2]", "[-inf, 2]", "finite"},
       {"[-0.02, 0.002]", "[0, 1]", "mean of 0"},
+      {"[-0.02, 0.002]", "[-5e-324, 0]", "mean so close to 0"},
       {"[-0.02, 0.002]", "[1e39, 1]", "weight must be from"},
       {"rate = 20.0", "rate = 1001", "rate must be from 0 to 1000"},
       {"4660.0", "-1", "rate must be"},
