@@ -283,7 +283,10 @@ RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_tim
   const ClusterView cluster = session.change([](Client& client) { return client.cluster(); });
   const auto only_lost_ones_left = [](Client& client) {
     const ClusterView& now = client.cluster();
-    const auto may_answer = [&](NodeId node) { return now.stored() || now.nodes()[node].reachable; };
+    const auto may_answer = [&](NodeId node) {
+      const NodeView& view = now.nodes()[node];
+      return now.stored() || (view.reachable && !(view.status && view.status->trouble == msg::kHungDisk));
+    };
     return std::ranges::none_of(client.inspections().awaited(), may_answer);
   };
   const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {

@@ -25,6 +25,10 @@ LogWriter::LogWriter(Host& host, const LogOptions& options, std::function<void(L
 }
 
 Nanos LogWriter::poll(LogState& state, Nanos now) {
+  if (busy_ && !hangs_ && host_.disk_overdue(DiskLane::kInputLog) > 0) {
+    hangs_ = true;
+    spdlog::error("input log: node {} stops voting: its disk does not answer", self_);
+  }
   if (busy_) return kNever;
   if (failed() && now < retry_at_) return retry_at_;
   if (loaded_) {
@@ -73,7 +77,9 @@ void LogWriter::write(LogState& state, bool whole) {
 
 bool LogWriter::finish(const std::string& error) {
   busy_ = false;
-  const bool had_failed = !std::exchange(error_, error).empty();
+  const bool had_failed = failed();
+  hangs_ = false;
+  error_ = error;
   if (failed() && !had_failed) spdlog::error("input log: node {} stops voting: {}", self_, error);
   if (!failed() && had_failed) spdlog::info("input log: the disk of node {} works again", self_);
   if (failed()) retry_at_ = host_.now() + kRetryAfter;

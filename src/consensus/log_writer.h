@@ -24,7 +24,7 @@ class LogWriter {
   void store_commit_mark(LogState& state) {
     if (owes_commit_mark(state)) write(state, true);
   }
-  bool failed() const { return !error_.empty(); }
+  bool failed() const { return !error_.empty() || hangs_; }
   const std::string& error() const { return error_; }
 
  private:
@@ -42,6 +42,7 @@ class LogWriter {
 
   Marks synced_;
   bool busy_ = false;
+  bool hangs_ = false;
   bool touched_ = false;
   bool appendable_ = false;  // this process wrote the file, and no write to it has failed
   std::string error_;

@@ -35,6 +35,7 @@ class NodeActor final : public Node {
       return archive_.receive(from, run, stored->message);
     if (const auto* ping = std::get_if<msg::Ping>(&message)) return surveyor_.receive(from, *ping);
     if (!current_.admits(from, envelope)) return;
+    if (is_client(from) && host_.disk_hangs() && !excuse_disk(from, run, message)) return;
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
     if (const auto* inspect = std::get_if<msg::Inspect>(&message))
       return inspections_.receive(from, run, *inspect);
@@ -64,6 +65,20 @@ class NodeActor final : public Node {
  private:
   bool is_past(RunId run) { return run != 0 && current_.in(run) == nullptr && !current_.joining(); }
 
+  // Commands do without a node that says this, as they do without a dead one. Returns whether the message
+  // still counts.
+  bool excuse_disk(Peer command, RunId run, const Message& message) {
+    const auto answer = [&](Message content) {
+      host_.send(command, Channel::kUrgent, encode_envelope({run, std::move(content)}));
+    };
+    if (const auto* request = std::get_if<msg::HoldingsRequest>(&message)) {
+      answer(msg::Holdings{.left = request->leave});
+    } else if (std::holds_alternative<msg::Open>(message) || RefoundingServer::takes(message)) {
+      answer(msg::Opened{msg::kHungDisk, true});
+    }
+    return !RefoundingServer::takes(message);
+  }
+
   void describe(Peer to, RunId run, const msg::StatusRequest& request) {
     const Participant* participant = current_.participant();
     if (request.with_survey && !current_.joining() && (participant == nullptr || !participant->in_progress()))
@@ -74,6 +89,7 @@ class NodeActor final : public Node {
                        .threads = identity_.threads,
                        .survey = request.with_survey ? surveyor_.last() : std::nullopt,
                        .surveying = surveyor_.busy(),
+                       .trouble = host_.disk_hangs() ? msg::kHungDisk : "",
                        .awaits_order = run != 0 && current_.left() == run};
     if (is_past(run)) return stored_.describe(to, run, request.generation, std::move(status));
     if (current_.in(run) != nullptr) participant->describe(request, status);

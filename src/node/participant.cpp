@@ -197,6 +197,7 @@ Tick Participant::synced() const {
 }
 
 std::string Participant::trouble() const {
+  if (context_.host.disk_hangs()) return msg::kHungDisk;
   if (!log_.error().empty()) return log_.error();
   for (const auto& [module, copy] : copies_) {
     if (!copy.error().empty() && copy.held()) return copy.error();

@@ -51,6 +51,7 @@ class RunHost final : public Host {
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
     host_.disk(lane, std::move(work), std::move(done));
   }
+  Nanos disk_overdue(DiskLane lane) override { return host_.disk_overdue(lane); }
 
  private:
   Host& host_;

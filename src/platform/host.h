@@ -77,6 +77,14 @@ class Host {
   virtual void compute(std::int64_t rank, std::function<void(Parallel&)> work,
                        std::function<void()> done) = 0;
   virtual void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) = 0;
+  // For how long that lane's call to the disk has been under way, beyond what even a slow disk takes.
+  virtual Nanos disk_overdue(DiskLane /*lane*/) { return 0; }
+  // The input log gives up a second sooner. So where all disks stall together, no leader is left to blame
+  // one.
+  bool disk_hangs() {
+    return std::max({disk_overdue(DiskLane::kInputLog), disk_overdue(DiskLane::kModuleLog),
+                     disk_overdue(DiskLane::kArchive)}) > kSecond;
+  }
 };
 
 // On a slow link a client asks again while a large answer is on its way, and must not get that twice.

@@ -434,8 +434,21 @@ struct StatusRequest {
   bool with_health = false;
   bool with_survey = false;  // a node that is in no run then makes one, for a later answer
   std::uint32_t generation = UINT32_MAX;
-  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation)
+  std::int64_t notes_from = INT64_MAX;  // an entry of the input log
+  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation, notes_from)
 };
+
+// What the input log has said of a failure, a recovery or a move.
+struct LoggedNote {
+  std::int64_t entry = 0;
+  Tick saved = 0;
+  std::string text;
+  MYELIN_FIELDS(entry, saved, text)
+};
+
+// Troubles that others act on.
+inline constexpr const char* kHearsNoLeader = "it hears no leader";
+inline constexpr const char* kHungDisk = "its disk does not answer";
 
 // From any node, as far as it knows.
 struct Status {
@@ -459,12 +472,14 @@ struct Status {
   std::uint32_t threads = 0;         // for computing
   std::optional<NodeSurvey> survey;  // its last, if asked for
   bool surveying = false;
-  Witness witness;               // damage may have put its entries beyond `progress`
-  std::string trouble;           // with its own disk
-  std::optional<Roster> roster;  // if it is of a later generation than the asker's
-  bool awaits_order = false;     // a command has taken it out of the run, and may bring it back
+  Witness witness;                // damage may have put its entries beyond `progress`
+  std::string trouble;            // with its own disk
+  std::optional<Roster> roster;   // if it is of a later generation than the asker's
+  bool awaits_order = false;      // a command has taken it out of the run, and may bring it back
+  std::vector<LoggedNote> notes;  // the first of those that were asked for
+  std::int64_t notes_to = 0;      // it has told all before this entry
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
-                threads, survey, surveying, witness, trouble, roster, awaits_order)
+                threads, survey, surveying, witness, trouble, roster, awaits_order, notes, notes_to)
 };
 
 // About stored runs: see archive/messages.h.

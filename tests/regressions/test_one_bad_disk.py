@@ -1,16 +1,20 @@
 """A node whose disk is full, unreadable or hung is no worse than a dead one."""
 
 import contextlib
+import signal
 import time
+from pathlib import Path
 
+import myelin
 import pytest
-from bad_disks import SYNCS, inject
-from commands import QUICK, attempt, await_verified, saved_if_any, under, within
+from bad_disks import SYNCS, inject, with_fault
+from commands import QUICK, attempt, await_verified, in_background, saved_if_any, under, within
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
+from models import cells
 from robots import start_run
-from small_models import ring
-from verdict import BrokenPromise, promise
+from small_models import placed, ring, touch
+from verdict import promise
 
 
 def start_with_full_disk(lab, index):
@@ -26,7 +30,7 @@ def start_with_full_disk(lab, index):
 
 
 def hang_disk(lab, index):
-    inject(lab.myelin, lab.nodes[index], SYNCS, "delay_enter=1000s")
+    return inject(lab.myelin, lab.nodes[index], SYNCS, "delay_enter=1000s")
 
 
 def with_two_finished_runs(cli, size):
@@ -77,22 +81,87 @@ def test_one_unreadable_input_log_does_not_block_resume(cli):
         assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="only a paced run notices a holder that does not sync"
-)
-def test_a_hung_disk_in_an_unpaced_run_is_replaced_or_named(cli):
-    lab = Lab(cli, 4).start()
-    start_run(cli, ring(), "--pace", "off")
-    cli.wait_for_saved("run", 1000)
-    hung = lab.holders("run")[0]
-    hang_disk(lab, hung)
+def expect_saving_to_go_on(cli):
     time.sleep(3)  # for what was synced to be saved
     goal = saved_if_any(cli, "run") + 500
-
-    has_gone_on = within(40, lambda: saved_if_any(cli, "run") >= goal)
-    status = cli.status("run")
     with promise():
-        assert has_gone_on or f"n{hung}" in str([status["waiting"], status["degraded"]])
+        assert within(60, lambda: saved_if_any(cli, "run") >= goal)
+
+
+def is_named(cli, index):
+    return f"node n{index}: its disk does not answer" in cli.status("run")["degraded"]
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_hung_disk_in_an_unpaced_run_is_replaced_and_named_until_it_answers(cli, copies):
+    lab = Lab(cli, 4).start()
+    start_run(cli, ring(), "--pace", "off", "--copies", copies)
+    cli.wait_for_saved("run", 1000)
+    hung = lab.holders("run")[0]
+    fault = hang_disk(lab, hung)
+
+    expect_saving_to_go_on(cli)
+    assert is_named(cli, hung)
+    fault.signal(signal.SIGKILL)
+    wait_until(lambda: f"n{hung} is back" in cli.export("run", "events"), "the node is back")
+
+
+def test_a_robot_steps_on_when_the_leaders_disk_hangs_and_another_member_then_dies(cli):
+    lab = Lab(cli, 5).start()
+    start_run(cli, touch(), "--pace", "lockstep")
+    run = myelin.connect("run")
+
+    def expect_steps_to_be_saved():
+        goal = saved_if_any(cli, "run") + 200
+        stepping = in_background(lambda: [run.step(20, {"touch": [1, 2, 3, 4]}) for _ in range(20)])
+        with promise():
+            assert within(60, lambda: stepping.done() and saved_if_any(cli, "run") >= goal)
+            assert not stepping.exception()
+
+    try:
+        expect_steps_to_be_saved()
+        hung = lab.leader("run")
+        hang_disk(lab, hung)
+        expect_steps_to_be_saved()
+        with promise():
+            assert within(60, lambda: hung not in (lab.with_role("run", "input_log") or [hung]))
+        wait_until(lambda: len(cli.status("run")["degraded"]) == 1, "only the hung node is missing")
+        lab.kill(lab.leader("run"))
+        expect_steps_to_be_saved()
+    finally:
+        run.close(flush=False)
+
+
+def test_two_hung_disks_in_a_paced_run_are_replaced_and_stay_out(cli):
+    lab = Lab(cli, 6).start()
+    source = cells("p", 16, "SpikeSourcePoisson")
+    start_run(cli, "".join(placed(f"m{index}", (index, (index + 1) % 6), source) for index in range(6)))
+    cli.wait_for_saved("run", 1000)
+    hung = lab.others(*lab.with_role("run", "input_log"))[::2]
+    for index in hung:
+        hang_disk(lab, index)
+
+    expect_saving_to_go_on(cli)
+    for _ in range(15):  # longer than a verdict of slowness lasts
+        with promise():
+            assert within(10, lambda: all(is_named(cli, index) for index in hung))
+        time.sleep(1)
+
+
+def test_slow_disks_keep_their_modules(cli):
+    Lab(cli, 4).start_under(with_fault(cli, "fdatasync", "delay_enter=700ms"))
+    cli.run(cli.write(ring()), "run", 8000, *ON_CLUSTER)
+    assert "its disk" not in Path("run/run.log").read_text()
+
+
+def test_a_start_names_the_members_whose_disks_hang(cli):
+    lab = Lab(cli).start()
+    for index in (0, 1):
+        hang_disk(lab, index)
+    run = attempt(cli, "run", cli.write(ring()), "--out", "run", "--ticks", 500, *ON_CLUSTER, seconds=100)
+    with promise():
+        assert run.returncode == 1
+        assert "n1: its disk does not answer" in run.stderr
 
 
 def test_resume_does_not_wait_for_ever_for_a_hung_disk(cli):

@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "platform/posix/compute_pool.h"
 #include "platform/posix/descriptor_budget.h"
+#include "platform/posix/disk_watch.h"
 #include "platform/posix/network.h"
 #include "platform/posix/posix_files.h"
 #include "platform/posix/task_thread.h"
@@ -117,11 +118,12 @@ class AsioHost final : public PosixHost {
   void disk(DiskLane lane, std::function<void(Files&)> work, Task done) override {
     MYELIN_CHECK(!disk_threads_.empty());
     disk_threads_[static_cast<std::size_t>(lane)].submit(
-        [this, work = std::move(work), done = std::move(done)]() mutable {
-          std::exchange(work, nullptr)(*files_);
+        [this, lane, work = std::move(work), done = std::move(done)]() mutable {
+          disk_watch_.run(lane, *files_, std::exchange(work, nullptr));
           deliver(completions_, std::move(done));
         });
   }
+  Nanos disk_overdue(DiskLane lane) override { return disk_watch_.overdue(lane); }
 
   void run(Actor& actor) override {
     actor_ = &actor;
@@ -230,6 +232,7 @@ class AsioHost final : public PosixHost {
     const Nanos began = now();
     from_clients_ = 0;
     turn_requested_ = false;
+    disk_watch_.look(began);
     run_all(completions_);
     run_all(posted_);
     const Nanos next_poll = actor_->poll();
@@ -286,6 +289,7 @@ class AsioHost final : public PosixHost {
   asio::posix::stream_descriptor door_{io_, ::fcntl(doorbell_.descriptor(), F_DUPFD_CLOEXEC, 0)};
   Mailbox<Task> completions_;
   Mailbox<Task> posted_;
+  DiskWatch disk_watch_;
 
   // Last, so that the threads end before anything that they use.
   std::shared_ptr<void> data_lock_;

@@ -1,0 +1,106 @@
+#include "platform/posix/disk_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace myelin::posix {
+namespace {
+
+constexpr Nanos kLeastPatience = 4 * kSecond;
+constexpr Nanos kMostPatience = 20 * kSecond;
+constexpr Nanos kMemory = 60 * kSecond;
+constexpr Nanos kTimeForEachByte = 50;
+// So that a pause of this process is not held against the disk.
+constexpr Nanos kLongestInterval = 200 * kMillisecond;
+
+}  // namespace
+
+class DiskWatch::WatchedFiles final : public Files {
+  class Call {
+   public:
+    Call(WatchedFiles& watched, std::size_t bytes) : watched_(watched) {
+      watched_.lane_.bytes += static_cast<std::int64_t>(bytes);
+      ++watched_.lane_.edges;
+    }
+    Call(const Call&) = delete;
+    ~Call() { ++watched_.lane_.edges; }
+    Files* operator->() const { return &watched_.files_; }
+
+   private:
+    WatchedFiles& watched_;
+  };
+  Call timed(std::size_t bytes = 0) { return {*this, bytes}; }
+
+ public:
+  WatchedFiles(Files& files, Lane& lane) : files_(files), lane_(lane) {}
+
+  bool exists(const std::string& path) override { return timed()->exists(path); }
+  std::vector<std::string> list(const std::string& folder) override { return timed()->list(folder); }
+  Bytes read(const std::string& path) override { return timed(size(path))->read(path); }
+  Bytes read_part(const std::string& path, std::size_t offset, std::size_t most) override {
+    return timed(std::min<std::size_t>(most, size(path)))->read_part(path, offset, most);
+  }
+  std::uint64_t failed_reads() const override { return files_.failed_reads(); }
+  std::int64_t size(const std::string& path) override { return timed()->size(path); }
+  Digest identity(const std::string& path) override { return timed()->identity(path); }
+  void append(const std::string& path, ByteView bytes) override { timed(bytes.size())->append(path, bytes); }
+  void sync(const std::string& path) override { timed()->sync(path); }
+  void replace(const std::string& path, ByteView bytes) override {
+    timed(bytes.size())->replace(path, bytes);
+  }
+  void replace_with_parts(const std::string& path, std::span<const ByteView> parts) override {
+    std::size_t bytes = 0;
+    for (const ByteView part : parts) bytes += part.size();
+    timed(bytes)->replace_with_parts(path, parts);
+  }
+  bool is_unsynced(const std::string& path) override { return files_.is_unsynced(path); }
+  void rename(const std::string& from, const std::string& to) override { timed()->rename(from, to); }
+  void remove(const std::string& path) override { timed()->remove(path); }
+  // These two go through any number of files.
+  void evict(const std::string& path) override { files_.evict(path); }
+  void remove_folder(const std::string& folder) override { files_.remove_folder(folder); }
+
+ private:
+  Files& files_;
+  Lane& lane_;
+};
+
+void DiskWatch::run(DiskLane lane, Files& files, const std::function<void(Files&)>& work) {
+  if (lane == DiskLane::kUpkeep) return work(files);
+  Lane& own = lanes_[static_cast<std::size_t>(lane)];
+  WatchedFiles watched(files, own);
+  work(watched);
+  own.bytes = 0;
+}
+
+void DiskWatch::look(Nanos now) {
+  const Nanos interval = std::clamp<Nanos>(now - std::exchange(looked_, now), 0, kLongestInterval);
+  // A sync may wait for what the other lanes write.
+  std::int64_t bytes = 0;
+  for (const Lane& lane : lanes_) bytes += lane.bytes;
+  for (Lane& lane : lanes_) {
+    const std::uint64_t edges = lane.edges;
+    if (std::exchange(lane.seen_edges, edges) != edges) {
+      if (2 * lane.waited > slowest_call_ || now > slowest_at_ + kMemory) {
+        slowest_call_ = std::max(lane.waited, now > slowest_at_ + kMemory ? 0 : slowest_call_);
+        slowest_at_ = now;
+      }
+      lane.waited = lane.allowed = 0;
+    } else if (edges % 2 == 1) {
+      // A call that has hung stays so, whatever else the disk is given to do.
+      if (lane.waited <= lane.allowed) {
+        const Nanos patience = std::clamp(2 * slowest_call_, kLeastPatience, kMostPatience);
+        lane.allowed = std::max(lane.allowed, patience + bytes * kTimeForEachByte);
+      }
+      lane.waited += interval;
+    }
+  }
+}
+
+Nanos DiskWatch::overdue(DiskLane lane) const {
+  if (lane == DiskLane::kUpkeep) return 0;
+  const Lane& own = lanes_[static_cast<std::size_t>(lane)];
+  return std::max<Nanos>(own.waited - own.allowed, 0);
+}
+
+}  // namespace myelin::posix

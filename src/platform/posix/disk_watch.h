@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "platform/host.h"
+
+namespace myelin::posix {
+
+// Tells a disk that hangs from one that is slow. It times single calls, since jobs also wait and compute.
+class DiskWatch {
+ public:
+  // On the lane's own thread.
+  void run(DiskLane lane, Files& files, const std::function<void(Files&)>& work);
+
+  // The rest is for the actor's thread, which must look often.
+  void look(Nanos now);
+  // As Host::disk_overdue.
+  Nanos overdue(DiskLane lane) const;
+
+ private:
+  class WatchedFiles;
+  struct Lane {
+    std::atomic<std::uint64_t> edges = 0;  // odd during a call
+    std::atomic<std::int64_t> bytes = 0;   // that the job has moved, or is moving
+    std::uint64_t seen_edges = 0;
+    Nanos waited = 0;  // for the present call
+    Nanos allowed = 0;
+  };
+
+  // Upkeep is left out: on a busy machine it gets no time.
+  std::array<Lane, static_cast<std::size_t>(DiskLane::kUpkeep)> lanes_;
+  Nanos looked_ = kNever;
+  Nanos slowest_call_ = 0;  // of those that have lately returned
+  Nanos slowest_at_ = 0;
+};
+
+}  // namespace myelin::posix
