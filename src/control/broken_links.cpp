@@ -62,6 +62,22 @@ void BrokenLinks::review(const FailureDetector& detector) {
   }
 }
 
+bool BrokenLinks::should_lead(const FailureDetector& detector, const Ledger& ledger) const {
+  if (!context_.has_clock() || context_.progress.over() || context_.now - kLinkTimeOut < stalled_since_)
+    return false;
+  const auto cut_off = [&](const Holder& holder) {
+    return ledger.standing(holder.node).failed && detector.trouble(holder.node) == msg::kHearsNoLeader;
+  };
+  for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
+    const auto serves = [&](const Holder& holder) {
+      return !ledger.standing(holder.node).failed && detector.has_saved_state(module, holder.node);
+    };
+    const std::vector<Holder>& holders = context_.placement.holders[module];
+    if (std::ranges::any_of(holders, cut_off) && std::ranges::none_of(holders, serves)) return true;
+  }
+  return false;
+}
+
 void BrokenLinks::review_as_noted(const FailureDetector& detector, const Ledger& ledger) {
   observe(detector);
   std::ranges::fill(blamed_for_, kNoNode);

@@ -20,6 +20,10 @@ class BrokenLinks {
   // For a member that does not lead, so that a take-over moves no module back.
   void review_as_noted(const FailureDetector& detector, const Ledger& ledger);
 
+  // For such a member too: saving stands still, and it hears a holder that the leader does not, of a module
+  // that has no other.
+  bool should_lead(const FailureDetector& detector, const Ledger& ledger) const;
+
   bool broken(NodeId one, NodeId other) const;
   // The other end, if this node is the one that has to give way.
   NodeId blamed_for(NodeId node) const { return blamed_for_[node]; }

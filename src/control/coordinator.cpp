@@ -134,12 +134,22 @@ void Coordinator::poll() {
   if (!leads()) {
     published_.reset();
     loss_since_ = kNever;
+    if (review_due) ask_for_lead();
     return;
   }
   if (published_) log_.propose(encode_entry(*std::exchange(published_, std::nullopt)));
   if (!deciding_ && (reported_ || review_due)) decide(next_phase());
   if (!deciding_ && review_due) review();
   if (!deciding_ && leads() && std::exchange(reported_, false)) decide(next_saved_mark());
+}
+
+void Coordinator::ask_for_lead() {
+  const NodeId leader = log_.leader();
+  // After a take-over, the holder needs a moment to hear the new leader.
+  if (std::exchange(followed_, leader) != leader) plead_at_ = context_.now + kLinkTimeOut;
+  if (leader == kNoNode || leader == context_.self || context_.now < plead_at_) return;
+  plead_at_ = context_.now + kLinkProbeGap;
+  if (detector_.links().should_lead(detector_, ledger_)) context_.send(leader, msg::HandOver{leader});
 }
 
 void Coordinator::decide(const Entry& entry) {

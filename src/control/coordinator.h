@@ -36,6 +36,7 @@ class Coordinator {
   bool ready_to_start() const;
 
   void saved(const entry::Save& save);
+  void ask_for_lead();
   void decide(const Entry& entry);
   Entry next_phase();
   Entry next_saved_mark();
@@ -64,6 +65,8 @@ class Coordinator {
   std::optional<msg::Resume> resume_;
   std::uint64_t stop_clock_ = 0;  // under which the run has been told to stop
   std::uint64_t proposed_clock_ = 0;
+  NodeId followed_ = kNoNode;
+  Nanos plead_at_ = 0;
   Nanos review_at_ = 0;
   Nanos saved_at_ = -kMaxTime;
   Nanos usage_at_ = 0;

@@ -54,6 +54,7 @@ class FailureDetector {
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
   bool link_broken(NodeId one, NodeId other) const { return links_.broken(one, other); }
+  const BrokenLinks& links() const { return links_; }
   // Empty in an unpaced run.
   const ServiceMeter& meter(NodeId node) const { return nodes_[node].meter; }
   // The share of its threads that its computing copies need, once all of them are live.

@@ -10,7 +10,7 @@ from harness import PATIENCE_S, wait_until
 from models import cells, projection
 from robots import connect_from, start_run
 from small_models import camera, placed, touch
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def busy_pair():
@@ -119,7 +119,6 @@ def test_in_an_outage_the_saved_mark_is_not_behind_its_own_reader(cli, wired):
             lab.network.heal()
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the leader judges by what reaches itself")
 def test_a_last_holder_that_is_cut_only_from_the_leader_carries_the_run(cli, wired):
     lab = wired(5).start()
     pairs = itertools.combinations(range(5), 2)
