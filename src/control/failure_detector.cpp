@@ -96,7 +96,8 @@ bool FailureDetector::has_saved_state(ModuleId module, NodeId node) const {
 }
 
 bool FailureDetector::up(NodeId node) const {
-  return nodes_[node].report && context_.now < nodes_[node].heard + kFailureTimeOut;
+  return nodes_[node].report &&
+         context_.now < nodes_[node].heard + kFailureTimeOut + link_allowance(context_.run->options, false);
 }
 
 bool FailureDetector::missed(NodeId node) const {
@@ -117,10 +118,11 @@ Tick FailureDetector::due_at(msg::ClockReading reading, Tick due) const {
 
 bool FailureDetector::silent(NodeId node) const {
   const Entry& entry = nodes_[node];
-  if (!entry.report) return context_.now >= patient_until_;
+  const Nanos allowance = link_allowance(context_.run->options, preparing());
+  if (!entry.report) return context_.now >= patient_until_ + allowance;
   // After a stall of its own, this member reads its sockets before it judges.
   const Nanos listened_until = std::min(context_.now, reviewed_ + kMissed);
-  return listened_until >= entry.heard + kFailureTimeOut + (preparing() ? kTimeToAppear : 0);
+  return listened_until >= entry.heard + kFailureTimeOut + (preparing() ? kTimeToAppear : 0) + allowance;
 }
 
 void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {

@@ -1,7 +1,7 @@
 // How long a node may go unheard.
 #pragma once
 
-#include "base/types.h"
+#include "protocol/setup.h"
 
 namespace myelin {
 
@@ -22,5 +22,11 @@ inline constexpr Nanos kSuspicionTime = 3 * kReportGap;
 inline constexpr Nanos kLinkProbeGap = 500 * kMillisecond;
 // Until then the failure may date from before the other node came back.
 inline constexpr Nanos kLinkTimeOut = 4 * kLinkProbeGap;
+
+// On top of a time-out: --link-delay can leave such a gap between two messages. Before the first tick it
+// also holds up the election, and the first word of every node.
+inline Nanos link_allowance(const RunOptions& options, bool preparing) {
+  return options.link_jitter + (preparing ? 4 * (options.link_delay + options.link_jitter) : 0);
+}
 
 }  // namespace myelin

@@ -186,8 +186,9 @@ void Reporter::send(msg::Report report) {
   links_.probe();
   report.unreached = links_.unreached();
   const bool preparing = context_.progress.phase == Phase::kPreparing;
-  if (context_.now > heard_ + (preparing ? kTimeOutWhilePreparing : kFailureTimeOut))
-    report.trouble = "it hears no leader";
+  if (context_.now > heard_ + (preparing ? kTimeOutWhilePreparing : kFailureTimeOut) +
+                         link_allowance(context_.run->options, preparing))
+    report.trouble = msg::kHearsNoLeader;
 
   const NodeId relay = choose_relay();
   msg::Reports reports{.synced = synced_};

@@ -27,6 +27,9 @@ TlsContext::TlsContext(ByteView secret) : context_(SSL_CTX_new(TLS_method()), SS
   SSL_CTX* context = context_.get();
   MYELIN_CHECK(context != nullptr);
   MYELIN_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  // The machine's configuration is meant for its ways to other services, and may rule this version out.
+  MYELIN_CHECK(SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1);
+  SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_3);
   MYELIN_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   SSL_CTX_set_app_data(context, this);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
