@@ -3,16 +3,15 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <charconv>
 #include <iostream>
 
 #include "base/errors.h"
 #include "cli/own_files.h"
+#include "cli/run_id.h"
 #include "client/archive_survey.h"
 #include "client/cluster_file.h"
 #include "client/key_file.h"
 #include "client/run_folder.h"
-#include "store/layout.h"
 
 namespace myelin {
 namespace {
@@ -111,10 +110,7 @@ void delete_by_folder(const Arguments& arguments) {
 void delete_by_id(const Arguments& arguments) {
   const ClusterFile cluster = read_cluster_file(arguments.cluster);
   const Bytes key = read_key(cluster.key_file);
-  RunId run = 0;
-  std::from_chars(arguments.run.data(), arguments.run.data() + arguments.run.size(), run, 16);
-  if (layout::run_folder(run) != arguments.run)
-    throw InputError("with --cluster, RUN is an id of 16 digits, as `myelin cluster runs` gives it");
+  const RunId run = parse_run_id(arguments.run);
   const ArchiveSurvey survey(cluster.nodes, key);
   require_two_machines(survey, survey.machines_answering(), "nothing was deleted");
   if (!std::ranges::binary_search(survey.runs(), run))
@@ -130,8 +126,7 @@ void add_delete_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("delete", "Remove a run and every copy of its record, for good");
   command.add_option("RUN", arguments->run, "The run's folder")->type_name("")->required();
   command.add_flag("--yes", arguments->yes, "Do not ask first");
-  command.add_option("--cluster", arguments->cluster, "For a run whose folder is lost: RUN is then its id")
-      ->type_name("FILE");
+  add_lost_folder_option(command, arguments->cluster);
   command.callback(
       [=] { arguments->cluster.empty() ? delete_by_folder(*arguments) : delete_by_id(*arguments); });
 }

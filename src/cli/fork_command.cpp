@@ -84,6 +84,12 @@ class Parent {
   std::vector<Snapshot> snapshots_;
 };
 
+// Whether two machines know of it, and so will tell the others.
+bool erase_from_nodes(const RunFolder& run) {
+  ArchiveSurvey survey(run.setup()->nodes, read_key(run.key_file()));
+  return !(impatient() && survey.is_live(run.setup()->id)) && survey.erase(run.setup()->id) >= 2;
+}
+
 // The folder of a run that only recomputes a state. The run goes with it.
 class ScratchRun {
  public:
@@ -98,8 +104,14 @@ class ScratchRun {
     try {
       if (RunFolder::holds_run(path)) {
         const RunFolder run = RunFolder::open(path);
-        if (!run.manifest().local)
-          ArchiveSurvey(run.setup()->nodes, read_key(run.key_file())).erase(run.setup()->id);
+        if (!run.manifest().local && !erase_from_nodes(run)) {
+          fmt::print(
+              stderr,
+              "{0} is left over, and may keep the cluster from other runs. Once the nodes answer, give "
+              "it to `myelin stop` and `myelin delete`\n",
+              path.string());
+          return;
+        }
       }
       fs::remove_all(path);
     } catch (const std::exception& error) {
@@ -152,7 +164,7 @@ void recompute(Parent& parent, const Model& model, const Arguments& arguments, c
              arguments.at - 1, arguments.at);
   Lineage lineage = parent.lineage(options.machines);
   lineage.replayed = &parent.run();
-  if (!launch(model, {}, options, lineage)) throw RunError("no fork was made, and nothing of it is kept");
+  if (!launch(model, {}, options, lineage)) throw RunError("no fork was made");
 }
 
 // A replay has its source's drive only as far as it was first asked to go, and an older one not at all.

@@ -11,14 +11,17 @@
 #include "cli/check_report.h"
 #include "cli/launch.h"
 #include "cli/reading_options.h"
+#include "cli/run_id.h"
 #include "client/roll_call.h"
 #include "client/run_status.h"
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
 #include "launch/interrupts.h"
 #include "launch/life_cycle.h"
+#include "launch/lost_folder.h"
 #include "launch/mending.h"
 #include "launch/received_folder.h"
+#include "launch/run_log.h"
 #include "launch/supervisor.h"
 #include "model/load.h"
 #include "model/toml_field.h"
@@ -126,6 +129,7 @@ void resume(Arguments& arguments) {
       return range["copies"].is_null() && range["from"] != setup.options.first_tick;
     };
     if (at_end && std::ranges::all_of(run_status(folder)["short_of_copies"], unread)) {
+      complete_run_log(folder);
       const RunClaim claim(folder.path());
       repair_local_run(folder, true);
       std::cerr << summary(progress, setup) << '\n';
@@ -160,10 +164,20 @@ void resume(Arguments& arguments) {
   }
 }
 
-void stop(Arguments& arguments) {
+Stopped stop_by_folder(const Arguments& arguments) {
   const RunFolder folder = RunFolder::open(arguments.subject);
   check_stays_inside(folder);
-  const Stopped stopped = stop_run(folder, arguments.options.without);
+  const bool watched = RunClaim::stands(folder.path());
+  Stopped stopped = stop_run(folder, arguments.options.without);
+  if (!watched) complete_run_log(RunFolder::open(folder.path()));
+  return stopped;
+}
+
+void stop(Arguments& arguments) {
+  const std::filesystem::path& cluster = arguments.options.machines.cluster;
+  const Stopped stopped = cluster.empty()
+                              ? stop_by_folder(arguments)
+                              : stop_run(parse_run_id(arguments.subject), cluster, arguments.options.without);
   std::cerr << "stopped at saved tick " << stopped.saved << '\n';
   if (!stopped.caveat.empty()) std::cerr << stopped.caveat << '\n';
 }
@@ -214,7 +228,11 @@ void add_resume_command(CLI::App& app) {
 }
 
 void add_stop_command(CLI::App& app) {
-  add_command(app, "stop", "RUN", "End a run at a saved tick, as Ctrl-C does", add_without_option, stop);
+  const auto add_options = [](CLI::App& command, LaunchOptions& options) {
+    add_without_option(command, options);
+    add_lost_folder_option(command, options.machines.cluster);
+  };
+  add_command(app, "stop", "RUN", "End a run at a saved tick, as Ctrl-C does", add_options, stop);
 }
 
 }  // namespace myelin

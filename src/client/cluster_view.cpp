@@ -193,6 +193,7 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
     generations_differ_ |= status.witness.generation != generation_;
     if (generations_differ_) follow_generation();
     follow_progress(status);
+    if (status.witness.generation == generation_) add_notes(status.notes, status.notes_to);
     if (status.roster && status.roster->generation == generation_) roster_ = std::move(status.roster);
     if (status.placement && status.placement->version > placement_.version) {
       placement_ = std::move(*status.placement);
@@ -209,6 +210,13 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
   nodes_[node].answered = now;
 }
 
+void ClusterView::add_notes(std::span<const msg::LoggedNote> notes, std::int64_t to) {
+  for (const msg::LoggedNote& note : notes) {
+    if (note.entry >= notes_to_) notes_.push_back(note);
+  }
+  notes_to_ = std::max(notes_to_, to);
+}
+
 void ClusterView::disconnected(NodeId node) {
   nodes_[node].reachable = false;
   ++nodes_[node].disconnections;
@@ -217,7 +225,8 @@ void ClusterView::disconnected(NodeId node) {
 
 void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {
   out.send(nodes, msg::StatusRequest{out.host.now(), placement_.version, surveying_, false,
-                                     roster_ ? roster_->generation : setup_.generation});
+                                     roster_ ? roster_->generation : setup_.generation,
+                                     wants_notes_ ? notes_to_ : INT64_MAX});
 }
 
 // Answers that pile up behind a transfer would take a slow link from it.

@@ -2,6 +2,8 @@
 // leader is silent.
 #pragma once
 
+#include <utility>
+
 #include "client/outbox.h"
 #include "control/quorum.h"
 #include "protocol/run_clock.h"
@@ -73,6 +75,12 @@ class ClusterView {
 
   // Keeps asking every node, and the leader for everyone's health.
   void survey(bool on);
+  // From now on it gathers the input log's notes, from the first. Each is taken once.
+  void ask_for_notes() { wants_notes_ = true; }
+  std::vector<msg::LoggedNote> take_notes() { return std::exchange(notes_, {}); }
+  bool has_all_notes() const { return known_ && notes_to_ >= progress_.entries; }
+  // With those so far, they are all before that entry.
+  void add_notes(std::span<const msg::LoggedNote> notes, std::int64_t to);
   // Asks at the next poll.
   void refresh() { next_request_ = 0; }
   // The same, of all members, and of every node if none leads.
@@ -120,6 +128,9 @@ class ClusterView {
   bool stored_ = false;
   bool surveying_ = false;
   bool asks_members_ = false;
+  bool wants_notes_ = false;
+  std::vector<msg::LoggedNote> notes_;
+  std::int64_t notes_to_ = 0;
   Nanos first_contact_ = kNever;
   Nanos last_contact_ = kNever;
   Nanos loaded_ = 0;

@@ -67,6 +67,7 @@ void Session::pick_host() {
   if (stored) {
     const StoredRun& run = stored->run();
     client_->cluster().turn_to_disks(run.progress(), run.placement(), run.members(), stored->witnesses());
+    client_->cluster().add_notes(run.notes(), run.progress().entries);
   }
   host_ = std::move(host);
 }

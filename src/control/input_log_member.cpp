@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/notes.h"
 #include "control/testimony.h"
 #include "platform/discard.h"
 #include "store/layout.h"
@@ -151,7 +152,11 @@ void InputLogMember::poll() {
   const bool sensing = run.options.paced ? !run.model.sensors.empty() : context_.now < stepping_until_;
   const bool live = sensing && context_.running();
   backoff_.see(context_.now, log_->leader(), ledger_.progress().saved);
-  const Nanos patience = backoff_.stretch(live ? kLivePatience : kIdlePatience) + run.options.link_jitter;
+  // Members learn their round trip from many answers, which on very long links no leader would live to see.
+  const Nanos trips = 3 * (run.options.link_delay + run.options.link_jitter);
+  const Nanos least = trips > kIdlePatience ? trips : 0;
+  const Nanos patience =
+      std::max(backoff_.stretch(live ? kLivePatience : kIdlePatience) + run.options.link_jitter, least);
   if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);
 
   follow_membership();
@@ -176,6 +181,7 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
     status.witness = testify(*context_.run, *log, committed, status.progress);
   }
   if (!seat_) return;
+  if (request.notes_from != INT64_MAX) tell_notes(ledger_, request.notes_from, status);
   if (log_->leader() != kNoNode) status.leader = log_->leader();
   seat_->coordinator.describe(request, status);
 }

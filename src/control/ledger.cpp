@@ -15,6 +15,7 @@ constexpr std::size_t kMostKeptValues = 1 << 24;
 // Of those that are over kMaxTicksBehind before the seal, and of those that are saved long since too.
 constexpr std::size_t kMostOldInterventions = 1 << 16;
 constexpr std::size_t kMostAncientInterventions = 1 << 12;
+constexpr std::size_t kMostNotes = 1 << 12;
 
 struct Snapshot {
   Progress progress;
@@ -29,8 +30,9 @@ struct Snapshot {
   std::vector<InterventionBook> interventions;
   std::map<std::uint32_t, Ledger::Backlog> backlogs;
   std::vector<OldOutcomes> old_outcomes;
+  std::vector<msg::LoggedNote> notes;
   MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, compared, standings,
-                noted_members, interventions, backlogs, old_outcomes)
+                noted_members, interventions, backlogs, old_outcomes, notes)
 };
 
 void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
@@ -285,12 +287,14 @@ void Ledger::take(const entry::Fail& fail) {
 void Ledger::take(const entry::Note& note) {
   if (note.standing) standings_[note.standing->node] = *note.standing;
   if (!note.members.empty()) noted_members_ = note.members;
+  if (notes_.size() >= kMostNotes) notes_.erase(notes_.begin());
+  notes_.push_back({progress_.entries - 1, note.saved, note.text});
 }
 
 Bytes Ledger::snapshot() const {
-  Snapshot snapshot{progress_,      placement_,     {},        outcomes_,
-                    usage_,         timed_until_,   compared_, standings_,
-                    noted_members_, interventions_, backlogs_, old_outcomes_};
+  Snapshot snapshot{progress_,    placement_,    {},         outcomes_,      usage_,
+                    timed_until_, compared_,     standings_, noted_members_, interventions_,
+                    backlogs_,    old_outcomes_, notes_};
   for (std::size_t sensor = 0; const SampleWindow& source : samples_) {
     const Feed feed = feed_of(setup_.model.sensors[sensor++]);
     snapshot.samples.push_back({0, source.from(), source.to(), feed.encode(source.since(source.from()))});
@@ -325,6 +329,7 @@ void Ledger::restore(ByteView bytes) {
   standings_ = std::move(snapshot.standings);
   standings_.resize(setup_.nodes.size());
   noted_members_ = std::move(snapshot.noted_members);
+  notes_ = std::move(snapshot.notes);
 }
 
 }  // namespace myelin

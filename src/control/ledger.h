@@ -54,6 +54,8 @@ class Ledger {
   // As far as the notes have told.
   const NodeStanding& standing(NodeId node) const { return standings_[node]; }
   const std::vector<NodeId>& noted_members() const { return noted_members_; }
+  // The newest few thousand.
+  const std::vector<msg::LoggedNote>& notes() const { return notes_; }
 
   // By holder, the last saved mark for which its copy was compared.
   using ComparedDigests = std::map<NodeId, SavedDigest>;
@@ -94,6 +96,7 @@ class Ledger {
   std::vector<ComparedDigests> compared_;
   std::vector<NodeStanding> standings_;
   std::vector<NodeId> noted_members_;
+  std::vector<msg::LoggedNote> notes_;
 };
 
 }  // namespace myelin

@@ -31,4 +31,14 @@ std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, co
   return notes;
 }
 
+void tell_notes(const Ledger& ledger, std::int64_t from, msg::Status& status) {
+  // Statuses are asked for again before a slow link has brought the last.
+  constexpr std::ptrdiff_t kMostInAStatus = 64;
+  const std::vector<msg::LoggedNote>& notes = ledger.notes();
+  const auto first = std::ranges::lower_bound(notes, from, {}, &msg::LoggedNote::entry);
+  const auto last = first + std::min(notes.end() - first, kMostInAStatus);
+  status.notes.assign(first, last);
+  status.notes_to = last == notes.end() ? ledger.progress().entries : last->entry;
+}
+
 }  // namespace myelin

@@ -9,4 +9,7 @@ namespace myelin {
 std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, const FailureDetector& detector,
                                     const std::vector<NodeId>& members);
 
+// Answers StatusRequest::notes_from.
+void tell_notes(const Ledger& ledger, std::int64_t from, msg::Status& status);
+
 }  // namespace myelin

@@ -87,6 +87,7 @@ struct StoredRun::State {
   std::vector<Disk> disks;
   StoredLog input_log;
   Outcome outcome;
+  std::vector<msg::LoggedNote> notes;
   std::vector<std::vector<SavedDigest>> digests;  // by module
 };
 
@@ -108,6 +109,7 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
     for (ModuleId module = 0; save != nullptr && module < digests.size(); ++module)
       digests[module].push_back({save->to, save->digests[module]});
   }
+  state_->notes = ledger.notes();
   state_->outcome = {ledger.progress(), ledger.placement(),
                      log.members.empty() ? run.plan.members : log.members};
 
@@ -138,6 +140,7 @@ StoredRun::~StoredRun() = default;
 const Progress& StoredRun::progress() const { return state_->outcome.progress; }
 const Placement& StoredRun::placement() const { return state_->outcome.placement; }
 const std::vector<NodeId>& StoredRun::members() const { return state_->outcome.members; }
+const std::vector<msg::LoggedNote>& StoredRun::notes() const { return state_->notes; }
 const Setup& StoredRun::setup() const { return *state_->setup; }
 const Witness& StoredRun::witness(std::size_t disk) const { return state_->disks.at(disk).witness; }
 const std::vector<SavedDigest>& StoredRun::digests(ModuleId module) const {

@@ -1,17 +1,13 @@
 #include "launch/progress_line.h"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <iostream>
 
-#include "base/errors.h"
-#include "base/text.h"
 #include "client/figures.h"
 #include "launch/this_machine.h"
-#include "platform/posix/posix_files.h"
 
 namespace myelin {
 namespace {
@@ -31,6 +27,13 @@ std::size_t terminal_columns() {
   return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
 }
 
+// Empty if the node takes part in the run.
+std::string absence(const NodeView& node) {
+  constexpr Nanos kSilence = 2 * kSecond;
+  if (!node.reachable || monotonic_now() > node.answered + kSilence) return "does not answer";
+  return node.status && node.status->role < msg::Status::Role::kWorker ? "has not opened the run" : "";
+}
+
 }  // namespace
 
 std::string trouble(const ClusterView& cluster, const Setup& setup) {
@@ -41,6 +44,8 @@ std::string trouble(const ClusterView& cluster, const Setup& setup) {
     const NodeView& view = cluster.nodes()[node];
     std::string cause = cluster.health().empty() ? "" : cluster.health()[node].trouble;
     if (cause.empty() && view.reachable && view.status) cause = view.status->trouble;
+    const bool awaited = cluster.leader() == kNoNode && std::ranges::count(cluster.members(), node) > 0;
+    if (cause.empty() && awaited) cause = absence(view);
     if (!cause.empty() && !setup.nodes[node].retired) parts.push_back(setup.nodes[node].name + " " + cause);
   }
   return fmt::format("{}", fmt::join(parts, ", "));
@@ -58,9 +63,9 @@ std::string summary(const Progress& progress, const Setup& setup) {
   return line;
 }
 
-ProgressLine::ProgressLine(const Setup& setup, std::filesystem::path run_log)
+ProgressLine::ProgressLine(const Setup& setup, const RunLog& log)
     : setup_(setup),
-      run_log_(std::move(run_log)),
+      log_(log),
       terminal_(isatty(STDERR_FILENO) != 0),
       next_(monotonic_now() + (terminal_ ? kTerminalPeriod : kSecond)) {}
 
@@ -103,18 +108,7 @@ void ProgressLine::note(const std::string& text) {
   show("");
   std::cerr << text + "\n";
   show(line);
-  record(text);
-}
-
-void ProgressLine::record(const std::string& text) const {
-  const std::string stamp = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)));
-  try {
-    const std::unique_ptr<Files> files = open_existing_files(run_log_.parent_path());
-    files->append(run_log_.filename(), bytes_of(fmt::format("{} {}\n", stamp, text)));
-    files->sync(run_log_.filename());
-  } catch (const DiskError&) {
-    return;  // the input log has the events too
-  }
+  log_.record(text);
 }
 
 void ProgressLine::show(std::string line) {

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <filesystem>
 
-#include "client/cluster_view.h"
+#include "launch/run_log.h"
 
 namespace myelin {
 
@@ -17,15 +16,13 @@ std::string summary(const Progress& progress, const Setup& setup);
 // elsewhere in a line every few seconds.
 class ProgressLine {
  public:
-  ProgressLine(const Setup& setup, std::filesystem::path run_log);
+  ProgressLine(const Setup& setup, const RunLog& log);
   ~ProgressLine() { show(""); }
 
   bool due(Nanos now) const { return now >= next_; }
   void update(const Progress& progress, Tick tick, const std::string& trouble, Nanos now);
   // A line that stays, here and in the run's log.
   void note(const std::string& text);
-  // Only in the run's log.
-  void record(const std::string& text) const;
 
  private:
   struct Mark {
@@ -38,7 +35,7 @@ class ProgressLine {
   void show(std::string line);
 
   const Setup& setup_;
-  std::filesystem::path run_log_;
+  const RunLog& log_;
   bool terminal_;
   Nanos next_;
   std::deque<Mark> marks_;  // rates are taken between the first and now

@@ -23,7 +23,9 @@ constexpr Nanos kVouchAfter = 3 * kSecond;
 constexpr Nanos kVouchLocallyAfter = 30 * kSecond;
 constexpr Nanos kMarkPeriod = kSecond;
 constexpr Nanos kTimeToReach = 8 * kSecond;  // for a cluster's nodes, which may be starting too
+constexpr Nanos kTimeToStartLocally = 60 * kSecond;
 constexpr Nanos kTimeToLead = 20 * kSecond;
+constexpr int kTripsToLead = 50;  // under --link-delay, with elections that are contested
 constexpr Nanos kTimeToSaveSteps = kSecond;
 constexpr Nanos kTimeToStop = 5 * kSecond;
 constexpr Nanos kClientGrace = 3 * kSecond;
@@ -56,7 +58,6 @@ Supervisor::Supervisor(RunFolder folder, Mode mode, Tick end)
       end_(end),
       processes_(folder_),
       connection_(folder_),
-      line_(setup_, folder_.path() / run_file::kLog),
       began_(monotonic_now()),
       hopeful_(began_),
       startup_pending_(!exists(folder_.path() / run_file::kStartup)) {}
@@ -65,6 +66,7 @@ bool Supervisor::run(std::function<void()> on_root) {
   on_root_ = std::move(on_root);
   connection_.with_client([&](Client& client) {
     client.cluster().survey(true);
+    client.cluster().ask_for_notes();
     client.commands().open(mode_ == Mode::kFound);
   });
   try {
@@ -73,7 +75,8 @@ bool Supervisor::run(std::function<void()> on_root) {
     // Left running, it would keep a cluster from taking another run.
     if (!left_waiting_ && (under_way_ || (mode_ == Mode::kFound && took_root_))) stop();
     withdraw();
-    line_.record(error.what());
+    print_notes();
+    log_.record(error.what());
     throw;
   }
   if (interrupted() && under_way_ && setup_.options.lockstep) await_steps();
@@ -86,12 +89,13 @@ bool Supervisor::run(std::function<void()> on_root) {
   if (progress.phase == Phase::kFinished && folder_.manifest().local) await_repairs(connection_);
   if (progress.over() && short_of_copies(connection_))
     line_.note("some saved ticks have only one copy for now; `myelin verify` lists them");
+  if (progress.over()) await_notes(connection_);
   print_notes();
   processes_.end(progress.over() ? kClientGrace : 0);
 
   const Tick ticks = progress.saved - setup_.options.first_tick;
   if (progress.phase == Phase::kFailed) {
-    line_.record(progress.failure);
+    log_.record(progress.failure);
     throw RunError(fmt::format("the run failed with {} ticks saved: {}", ticks, progress.failure));
   }
   const bool complete = progress.saved >= end_;
@@ -175,11 +179,13 @@ void Supervisor::check_start() {
   // Members that are still opening a new run may begin it, and it must then be stopped.
   const bool may_take_root = !took_root_ && last_.members_opening > 0 && now - began_ < kTimeToReach;
   if (!last_.refusal.empty() && !may_take_root) throw RunError(last_.refusal);
-  // Opening a large run takes as long as it takes, and tending notices local nodes that cannot start.
-  const bool starting =
-      folder_.manifest().local && last_.members_reachable < kQuorum && last_.disk_errors.empty();
-  if (last_.led || starting || last_.members_opened < last_.members_reachable) hopeful_ = now;
-  if (now - hopeful_ < (last_.members_reachable < kQuorum ? kTimeToReach : kTimeToLead)) return;
+  // Opening a large run takes as long as it takes.
+  if (last_.led || last_.members_opened < last_.members_reachable) hopeful_ = now;
+  const bool starting = folder_.manifest().local && last_.disk_errors.empty();
+  const Nanos time_to_reach = starting ? kTimeToStartLocally : kTimeToReach;
+  const Nanos time_to_lead =
+      kTimeToLead + kTripsToLead * (setup_.options.link_delay + setup_.options.link_jitter);
+  if (now - hopeful_ < (last_.members_reachable < kQuorum ? time_to_reach : time_to_lead)) return;
   std::string message = "the input log needs two of its three members";
   if (last_.members_reachable >= kQuorum && mode_ == Mode::kResume) {
     message += " to have it on disk: either the run ended before it began, or their data is lost";
@@ -206,7 +212,7 @@ void Supervisor::steer() {
     order({.after_clock = progress.clock, .end = end_, .even_if_over = progress.over()});
   };
   if (!last_.led) return vouch();
-  if (!first_) first_ = progress;
+  if (noted_clock_ == 0) noted_clock_ = progress.clock;
   if (last_.halted) {
     check_not_past(setup_, progress, end_);
     return resume();
@@ -220,9 +226,6 @@ void Supervisor::steer() {
   under_way_ = under_way_ || mode_ == Mode::kFound;
   if (under_way_) {
     remember_end();
-    connection_.with_client([&](Client& client) {
-      log_ = client.read({.stream = kLogStream, .from = mode_ == Mode::kFound ? 0 : first_->entries});
-    });
   } else if (progress.over()) {
     resume();
   } else {
@@ -316,24 +319,10 @@ void Supervisor::report() {
 }
 
 void Supervisor::print_notes() {
-  std::vector<ItemRange> pieces;
-  connection_.with_client([&](Client&) {
-    try {
-      while (log_ && log_->ready()) pieces.push_back(*log_->take());
-    } catch (const RunError&) {
-      log_.reset();  // the run does not depend on its notes being shown
-    }
-  });
-  for (const ItemRange& piece : pieces) {
-    for (const Bytes& item : piece.items) {
-      const Entry decoded = decode_entry(item);
-      if (const auto* note = std::get_if<entry::Note>(&decoded)) {
-        line_.note(fmt::format("at saved tick {}: {}", note->saved, note->text));
-      } else if (std::holds_alternative<entry::Prepare>(decoded) && std::exchange(prepared_before_, true)) {
-        line_.record("resumed from the saved mark, under a new clock");
-      }
-    }
-  }
+  for (const std::string& text : log_.news(connection_)) line_.note(text);
+  if (noted_clock_ != 0 && last_.led &&
+      std::exchange(noted_clock_, last_.progress.clock) != last_.progress.clock)
+    log_.record("resumed from the saved mark, under a new clock");
 }
 
 void Supervisor::record_startup() {

@@ -62,24 +62,23 @@ class Supervisor {
   Tick end_;
   LocalProcesses processes_;
   Connection connection_;
-  ProgressLine line_;
+  RunLog log_{folder_};
+  ProgressLine line_{setup_, log_};
   Nanos began_;
   Nanos hopeful_;  // when there was last a reason to expect a leader
   OutageWatch outage_;
   bool left_waiting_ = false;
   Look last_;
-  std::optional<Progress> first_;  // as the leader first told it
-  bool under_way_ = false;         // the log has taken on this command's end
+  bool under_way_ = false;  // the log has taken on this command's end
   std::optional<msg::Resume> ordered_;
   std::function<void()> on_root_;
   bool took_root_ = false;
   bool startup_pending_;
-  bool prepared_before_ = mode_ == Mode::kResume;
+  std::uint64_t noted_clock_ = 0;
   Nanos next_survey_ = 0;
   Nanos next_mark_ = 0;
   std::string trouble_;
   std::string stranded_;
-  std::shared_ptr<RecordStream> log_;
 };
 
 }  // namespace myelin

@@ -135,7 +135,10 @@ void CurrentRun::receive(OpenRequest request) {
     claim_for(asker);
     return store_lists(asker, std::move(request.open.lists));
   }
-  if (running()) return reply(asker, "another run is in progress");
+  if (running()) {
+    return reply(asker, fmt::format("another run is in progress (its id is {})",
+                                    layout::run_folder(participant_->id())));
+  }
   if (kept()) {
     if (host_.now() < joined_at_ + kTimeToHear) return;  // the command asks again
     return reply(asker,

@@ -8,12 +8,13 @@ from pathlib import Path
 import myelin
 import numpy as np
 import pytest
-from commands import QUICK, attempt, saved_if_any, status_and_peak_mb, within
+from bad_disks import with_fault
+from commands import QUICK, attempt, kill, run_id, saved_if_any, status_and_peak_mb, within
 from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
-from robots import LOCKSTEP
+from robots import LOCKSTEP, start_run
 from small_models import rover_ring, small_learner, touch
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 # A configuration of OpenSSL under which no handshake with a node succeeds.
 OLD_TLS = """openssl_conf = init
@@ -26,9 +27,6 @@ MaxProtocol = TLSv1.2
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="it removes the folder of a scratch run that it could not stop"
-)
 def test_an_interrupted_fork_does_not_block_the_cluster(cli):
     lab = Lab(cli).start()
     cli.run(cli.write(rover_ring(3, 1600)), "parent", 30000, *ON_CLUSTER)
@@ -56,17 +54,44 @@ def test_an_interrupted_fork_does_not_block_the_cluster(cli):
         assert following.returncode == 0, following.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="nodes that live count as starting, without a limit"
-)
+@pytest.mark.parametrize("halted", [True, False])
+def test_a_run_whose_folder_is_lost_is_stopped_by_its_id(cli, halted):
+    lab = Lab(cli).start()
+    command = start_run(cli, touch())
+    saved = cli.wait_for_saved("run", 500)["saved_ticks"]
+    kill(command)
+    if halted:
+        lab.kill()
+        lab.start()
+    lost = run_id(cli, "run")
+    Path("run").rename("found")
+    following = ("run", "model.toml", "--out", "next", "--ticks", 300, *ON_CLUSTER)
+    with promise():
+        assert lost in cli(*following, status=1).stderr
+        assert attempt(cli, "stop", lost, *ON_CLUSTER).returncode == 0
+    cli(*following)
+    assert cli.status("found")["saved_ticks"] >= saved
+    cli("resume", "found", "--ticks", saved_if_any(cli, "found") + 500)
+    cli("stop", "0" * 15 + "1", *ON_CLUSTER, status=2)
+
+
 def test_a_local_run_does_not_wait_for_ever_for_nodes_that_it_cannot_reach(cli):
+    walled = with_fault(cli, "connect", "error=EHOSTUNREACH")
+    run = attempt(
+        walled, "run", cli.write(small_learner()), "--out", "run", "--ticks", 500, *QUICK, seconds=100
+    )
+    with promise():
+        assert run.returncode == 1
+        assert "No route to host" in run.stderr
+
+
+def test_the_machines_tls_settings_do_not_keep_a_run_from_its_nodes(cli):
     cli.environment["OPENSSL_CONF"] = str(cli.folder / cli.write(OLD_TLS, "openssl.cnf"))
     run = attempt(cli, "run", cli.write(small_learner()), "--out", "run", "--ticks", 500, *QUICK, seconds=75)
     with promise():
-        assert run.returncode is not None, run.stderr[-200:]
+        assert run.returncode == 0, run.stderr[-200:]
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="elections time out before their answers come")
 def test_the_greatest_link_delay_does_not_fail_the_run(cli):
     options = [cli.write(rover_ring(3, 32)), "--ticks", 8, *QUICK, "--link-delay", "1000+1000"]
     runs = [cli.start("run", *options, "--out", out) for out in ("one", "two", "three")]
