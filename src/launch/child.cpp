@@ -1,6 +1,7 @@
 #include "launch/child.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -106,12 +107,14 @@ void end_orphans(const std::vector<std::filesystem::path>& logs) {
 }
 
 // Its log may have been rotated or linked, and from another container its descriptors cannot be seen.
-void end_writers_in(const std::filesystem::path& logs, const std::string& command) {
+void end_writers_in(const std::filesystem::path& logs, pid_t also, const std::string& command) {
   end_all([&] {
     std::vector<pid_t> living;
+    if (also > 0 && also != getpid() && last_argument_of(also) == command) living.push_back(also);
     std::error_code missing;
     for (const auto& log : std::filesystem::directory_iterator(logs, missing)) {
-      if (const auto writer = writer_of(log); writer && last_argument_of(*writer) == command)
+      if (const auto writer = writer_of(log);
+          writer && *writer != also && last_argument_of(*writer) == command)
         living.push_back(*writer);
     }
     return living;

@@ -44,15 +44,11 @@ int spawn(pid_t& child, std::vector<std::string> words, const std::filesystem::p
 
 }  // namespace
 
-LaunchCommand::LaunchCommand(const ClusterFile& cluster, NodeId node, const std::optional<KeyOffer>& key)
+LaunchCommand::LaunchCommand(const ClusterFile& cluster, NodeId node, LaunchOrder order)
     : program_(cluster.launches[node].command.at(0)), output_(memory_file({})) {
   const NodeLaunch& launch = cluster.launches[node];
-  LaunchOrder order{.kind = LaunchOrder::Kind::kStop, .name = cluster.nodes[node].name, .data = launch.data};
-  if (key) {
-    order.kind = LaunchOrder::Kind::kStart;
-    order.nodes = cluster.nodes;
-    order.ticket = key->ticket();
-  }
+  order.name = cluster.nodes[node].name;
+  order.data = launch.data;
   std::vector<std::string> words = launch.command;
   words.emplace_back(kLaunchedCommand);
   const UniqueFd input = memory_file(encode_order(order));

@@ -10,8 +10,8 @@ namespace myelin {
 // unless it is cancelled: under srun the node would end with it.
 class LaunchCommand {
  public:
-  // With a key on offer it starts the node, and without one it ends it.
-  LaunchCommand(const ClusterFile& cluster, NodeId node, const std::optional<KeyOffer>& key);
+  // It fills in the order's name and data folder.
+  LaunchCommand(const ClusterFile& cluster, NodeId node, LaunchOrder order);
 
   // Does not wait: empty while it runs. The description ends with what it wrote.
   const std::optional<Exit>& exit();

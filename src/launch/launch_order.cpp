@@ -39,7 +39,8 @@ Bytes encode_order(const LaunchOrder& order) {
 void obey_order() {
   const LaunchOrder order = read_order();
   const std::filesystem::path log = std::filesystem::path(order.data) / "logs/node.log";
-  if (order.kind == LaunchOrder::Kind::kStop) return end_writers_in(log.parent_path(), kLaunchedCommand);
+  if (order.kind == LaunchOrder::Kind::kStop)
+    return end_writers_in(log.parent_path(), order.pid, kLaunchedCommand);
   const auto self = std::ranges::find(order.nodes, order.name, &NodeSpec::name);
   MYELIN_WELL_FORMED(self != order.nodes.end());
   const Bytes key = await_key(*self, std::filesystem::absolute(order.data), order.ticket, kLaunchPatience);

@@ -16,7 +16,8 @@ struct LaunchOrder {
   KeyTicket ticket;
   std::string name;
   std::string data;
-  MYELIN_FIELDS(kind, nodes, ticket, name, data)
+  std::int32_t pid = 0;  // of the node to end, if it has answered: its log may be gone
+  MYELIN_FIELDS(kind, nodes, ticket, name, data, pid)
 };
 
 Bytes encode_order(const LaunchOrder& order);

@@ -23,11 +23,18 @@ constexpr std::size_t kLaunchesAtOnce = 128;
 
 // A start is done once the node answers, even if its command has returned, as one that detaches it does.
 void launch_together(const ClusterFile& cluster, std::span<const NodeId> nodes, Kind kind,
-                     Failures& failures) {
+                     const std::vector<Presence>& before, Failures& failures) {
   std::optional<KeyOffer> key;
-  if (kind == Kind::kStart) key.emplace(cluster, nodes);
+  LaunchOrder order{.kind = kind};
+  if (kind == Kind::kStart) {
+    order.nodes = cluster.nodes;
+    order.ticket = key.emplace(cluster, nodes).ticket();
+  }
   std::map<NodeId, LaunchCommand> pending;
-  for (const NodeId node : nodes) pending.try_emplace(node, cluster, node, key);
+  for (const NodeId node : nodes) {
+    order.pid = static_cast<pid_t>(before[node].pid);
+    pending.try_emplace(node, cluster, node, order);
+  }
   const Nanos deadline = monotonic_now() + kLaunchPatience;
   while (!pending.empty() && monotonic_now() < deadline && !interrupted()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
@@ -46,11 +53,12 @@ void launch_together(const ClusterFile& cluster, std::span<const NodeId> nodes, 
   }
 }
 
-Failures launch(const ClusterFile& cluster, const std::vector<NodeId>& nodes, Kind kind) {
+Failures launch(const ClusterFile& cluster, const std::vector<NodeId>& nodes, Kind kind,
+                const std::vector<Presence>& before) {
   Failures failures;
   for (std::size_t first = 0; first < nodes.size() && !interrupted(); first += kLaunchesAtOnce) {
     const std::size_t count = std::min(kLaunchesAtOnce, nodes.size() - first);
-    launch_together(cluster, std::span(nodes).subspan(first, count), kind, failures);
+    launch_together(cluster, std::span(nodes).subspan(first, count), kind, before, failures);
   }
   return failures;
 }
@@ -68,7 +76,7 @@ std::vector<std::string> start_nodes(const ClusterFile& cluster) {
   for (NodeId node = 0; node < roll.size(); ++node) {
     if (!roll[node].up && !cluster.launches[node].command.empty()) absent.push_back(node);
   }
-  Failures failures = launch(cluster, absent, Kind::kStart);
+  Failures failures = launch(cluster, absent, Kind::kStart, roll);
   if (!absent.empty()) roll = call_roll(cluster);
   if (const auto started = std::ranges::count_if(absent, [&](NodeId node) { return roll[node].up; })) {
     fmt::print(stderr, "started {} of {} nodes, which run until `myelin cluster down`\n", started,
@@ -91,13 +99,13 @@ std::vector<std::string> stop_nodes(const ClusterFile& cluster) {
   for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
     if (!cluster.launches[node].command.empty()) nodes.push_back(node);
   }
-  Failures failures = launch(cluster, nodes, Kind::kStop);
-  if (exists(cluster.key_file)) {
-    for (NodeId node = 0; const Presence& presence : call_roll(cluster)) {
-      if (presence.up)
-        failures.try_emplace(node, "it answers, and was not started with this launch template");
-      ++node;
-    }
+  const auto roll = [&] {
+    return exists(cluster.key_file) ? call_roll(cluster) : std::vector<Presence>(cluster.nodes.size());
+  };
+  Failures failures = launch(cluster, nodes, Kind::kStop, roll());
+  for (NodeId node = 0; const Presence& presence : roll()) {
+    if (presence.up) failures.try_emplace(node, "it answers, and was not started with this launch template");
+    ++node;
   }
   std::vector<std::string> messages;
   for (const auto& [node, cause] : failures) {

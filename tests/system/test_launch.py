@@ -128,6 +128,15 @@ def test_down_ends_a_node_whose_log_was_rotated(myelin, over_ssh, tmp_path):
     assert pids(myelin, file) == {}
 
 
+def test_down_ends_a_node_whose_log_or_data_folder_is_gone(myelin, over_ssh, tmp_path):
+    file = write_cluster(myelin, Cluster(myelin).addresses, over_ssh)
+    myelin("cluster", "up", file)
+    (tmp_path / "data/n1/logs/node.log").unlink()
+    shutil.rmtree(tmp_path / "data/n2")
+    myelin("cluster", "down", file)
+    assert pids(myelin, file) == {}
+
+
 def test_only_absent_nodes_are_started(myelin, over_ssh):
     file = write_cluster(myelin, Cluster(myelin).addresses, over_ssh)
     myelin("cluster", "up", file)
