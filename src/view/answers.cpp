@@ -75,12 +75,11 @@ Json Answers::model() const {
 Json Answers::state() const {
   const auto snapshot = watcher_.latest();
   const Progress progress = snapshot->progress.value_or(Progress());
-  const Totals& totals = progress.totals;
   return {{"status", snapshot->status},
           {"history", snapshot->history},
           {"learning", describe_learning(folder_, progress.saved)},
-          {"inputs_accepted", totals.inputs_accepted},
-          {"inputs_late", totals.inputs_late},
+          {"inputs_accepted", snapshot->inputs.accepted},
+          {"inputs_late", snapshot->inputs.late},
           {"error", snapshot->error}};
 }
 

@@ -46,6 +46,22 @@ void History::add_save(const entry::Save& save) {
     }
   }
   saved_ = save.to;
+  unsaved_.erase(unsaved_.begin(), unsaved_.lower_bound(saved_));
+}
+
+void History::add_seal(const entry::Seal& seal) {
+  for (const Sample& sample : seal.accepted) ++unsaved_[sample.tick].accepted;
+  for (const Sample& sample : seal.late) ++unsaved_[sample.tick].late;
+  unsaved_.erase(unsaved_.begin(), unsaved_.lower_bound(saved_));
+}
+
+InputCounts History::inputs_of_saved_ticks(const Totals& totals) const {
+  InputCounts counts{totals.inputs_accepted, totals.inputs_late};
+  for (const auto& [tick, unsaved] : unsaved_) {
+    counts.accepted -= unsaved.accepted;
+    counts.late -= unsaved.late;
+  }
+  return counts;
 }
 
 void History::note(std::string text) {
@@ -57,6 +73,7 @@ void History::add(const Entry& entry) {
   ++next_entry_;
   timing_.add(entry);
   std::visit(Overloaded{[&](const entry::Save& save) { add_save(save); },
+                        [&](const entry::Seal& seal) { add_seal(seal); },
                         [&](const entry::Start&) { note("the run's clock started"); },
                         [&](const entry::Stop&) { note("the run was stopped"); },
                         [&](const entry::Fail& fail) { note("the run failed: " + fail.cause); },

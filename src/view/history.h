@@ -1,9 +1,16 @@
 // What the view keeps of the input log: timing and activity over the whole run, and the latest events.
 #pragma once
 
+#include <map>
+
 #include "client/run_report.h"
 
 namespace myelin {
+
+struct InputCounts {
+  std::int64_t accepted = 0;
+  std::int64_t late = 0;
+};
 
 class History {
  public:
@@ -15,6 +22,8 @@ class History {
   void add(const Entry& entry);
 
   nlohmann::ordered_json describe() const;
+  // The log's totals also have the inputs of ticks that are not saved.
+  InputCounts inputs_of_saved_ticks(const Totals& totals) const;
 
  private:
   struct Bin {
@@ -27,6 +36,7 @@ class History {
     std::string text;
   };
 
+  void add_seal(const entry::Seal& seal);
   void add_save(const entry::Save& save);
   Bin& bin_of(Tick tick);
   void note(std::string text);
@@ -39,6 +49,7 @@ class History {
   std::vector<Bin> bins_;
   std::deque<Event> events_;
   LoggedTiming timing_;
+  std::map<Tick, InputCounts> unsaved_;
 };
 
 }  // namespace myelin

@@ -32,7 +32,7 @@ class Metrics {
   std::string text_;
 };
 
-void add_progress(Metrics& metrics, const Progress& progress, const Json& status) {
+void add_progress(Metrics& metrics, const Progress& progress, const InputCounts& inputs, const Json& status) {
   const Totals& totals = progress.totals;
   metrics.add("tick", "The tick that the run's clock is in.", status["tick"].get<Tick>());
   metrics.add("saved_tick", "Every tick before this one is saved.", progress.saved);
@@ -44,8 +44,8 @@ void add_progress(Metrics& metrics, const Progress& progress, const Json& status
   metrics.add("overrun_ticks_total", "Saved ticks that were finished late.", totals.overrun_ticks);
   metrics.add("spikes_total", "Spikes in saved ticks.", totals.activity.spikes);
   metrics.add("synaptic_events_total", "Of one computing copy.", totals.activity.synaptic_events);
-  metrics.add("inputs_accepted_total", "Samples that met their deadline.", totals.inputs_accepted);
-  metrics.add("inputs_late_total", "Samples that missed their deadline.", totals.inputs_late);
+  metrics.add("inputs_accepted_total", "Samples that met their deadline.", inputs.accepted);
+  metrics.add("inputs_late_total", "Samples that missed their deadline.", inputs.late);
   metrics.add("messages_total", "Network sends between nodes.", totals.usage.messages);
   metrics.add("cpu_seconds_total", "Core-seconds of all nodes.", to_seconds(totals.usage.cpu));
   metrics.add("degraded", "The number of complaints in `myelin status`.", status["degraded"].size());
@@ -74,7 +74,7 @@ std::string metrics_text(const Watcher::Snapshot& snapshot, std::uint64_t bytes_
   for (const char* phase : {"preparing", "running", "finished", "failed", "halted", "unknown"}) {
     metrics.add_labelled("phase", phase, (fresh ? snapshot.status["phase"] : Json("unknown")) == phase);
   }
-  if (fresh && snapshot.progress) add_progress(metrics, *snapshot.progress, snapshot.status);
+  if (fresh && snapshot.progress) add_progress(metrics, *snapshot.progress, snapshot.inputs, snapshot.status);
   if (fresh) add_nodes(metrics, snapshot.status["nodes"]);
   metrics.add("view_read_bytes_total", "Bytes of the spike record that this view has read.", bytes_read);
   return metrics.text();

@@ -95,6 +95,8 @@ void Watcher::watch(const std::stop_token& stop) {
       reconnect_if_resumed();
       survey(snapshot);
       busy = snapshot.progress && read_log(*snapshot.progress);
+      if (snapshot.progress && snapshot.progress->entries == history_.next_entry())
+        snapshot.inputs = history_.inputs_of_saved_ticks(snapshot.progress->totals);
       snapshot.error.clear();
     } catch (const std::exception& error) {
       snapshot.error = error.what();

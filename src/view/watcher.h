@@ -13,6 +13,7 @@ class Watcher {
     nlohmann::ordered_json status;  // as describe_run gives it
     nlohmann::ordered_json history;
     std::optional<Progress> progress;
+    InputCounts inputs;
     std::string error;                 // why the rest may be stale
     std::shared_ptr<Session> session;  // null after an error
   };

@@ -11,9 +11,12 @@ import time
 import urllib.request
 from pathlib import Path
 
+import myelin
 import pytest
 from commands import QUICK, begin
 from harness import wait_until
+from robots import LOCKSTEP
+from small_models import ring, sensor
 from verdict import promise
 
 
@@ -22,15 +25,25 @@ def learner(cli):
     return cli.write(cli("demo", "--learn", "--print-model").stdout)
 
 
-def learning_curve(cli, run):
+def serve(cli, run):
+    """Gives a function that fetches one of the view's pages."""
     view = begin(cli, "view", run)
     address = wait_until(
         lambda: re.search(r"http://\S+(?=\s)", view.output.read_text() + view.stderr()), "it serves"
     )
 
+    def fetch(page):
+        with urllib.request.urlopen(address[0] + page) as answer:
+            return answer.read().decode()
+
+    return fetch
+
+
+def learning_curve(cli, run):
+    fetch = serve(cli, run)
+
     def state_once_read():
-        with urllib.request.urlopen(address[0] + "api/state") as answer:
-            state = json.load(answer)
+        state = json.loads(fetch("api/state"))
         return state if (state.get("learning") or {}).get("collisions") else None
 
     return wait_until(state_once_read, "it has read the run")["learning"]["collisions"]
@@ -118,3 +131,18 @@ def test_a_replay_and_a_fork_without_a_rover_keep_the_drive(cli, learner):
     Path("run").rename("moved")
     cli("fork", "again", "--at", 12_000, "--out", "fork", "--ticks", 13_000, "--rover", *QUICK)
     assert cli.digest("fork") == digest
+
+
+def test_the_view_counts_only_the_inputs_of_saved_ticks(cli):
+    model = cli.write(ring(3) + sensor("x", "m0", channels=1) + sensor("y", "m0", channels=1))
+    with myelin.start(model, "run", 5000, **LOCKSTEP) as job, job.connect() as run:
+        run.step(100, {"x": [1], "y": [1]})
+        for receipt in [run.send("x", tick, [1]) for tick in range(100, 1000)]:
+            receipt.result()
+    assert cli.report("run")["inputs_accepted"] == 200
+
+    fetch = serve(cli, "run")
+    wait_until(lambda: json.loads(fetch("api/state"))["history"]["spikes_per_second"], "it has read the log")
+    with promise():
+        assert json.loads(fetch("api/state"))["inputs_accepted"] == 200
+        assert "\nmyelin_inputs_accepted_total 200\n" in fetch("metrics")
