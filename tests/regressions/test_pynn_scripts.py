@@ -1,5 +1,6 @@
 """A PyNN script gets the network and the data that it asked for, or an error."""
 
+import tempfile
 import warnings
 from pathlib import Path
 
@@ -10,8 +11,10 @@ import neo
 import numpy as np
 import pynwb
 import pytest
+from lab import Lab
 from pynn_helpers import cells_of, fresh_network, trains, voltage  # noqa: F401
-from robots import LOCKSTEP
+from robots import LOCKSTEP, start_run
+from small_models import ring
 from verdict import promise
 
 UNSUPPORTED = (ValueError, NotImplementedError)
@@ -230,3 +233,32 @@ def test_a_long_step_current_reaches_scattered_cells():
     with promise(ValueError):
         sim.run(1600)
         assert cells[::2].mean_spike_count() > 10
+
+
+def test_a_cluster_that_was_not_told_of_the_end_can_still_be_stopped(cli, wired, monkeypatch):
+    lab = wired(3).start()
+    monkeypatch.setattr(tempfile, "tempdir", str(cli.folder))
+    sim.setup(cluster="cluster.toml")
+    cells_of(2)
+    sim.run(100)
+    lab.network.cut(["desk"], lab.listed)
+    with promise(), pytest.raises(myelin.RunError, match="myelin stop"):
+        sim.end()
+    lab.network.heal()
+
+    (folder,) = Path().glob("myelin-pynn-*/run")
+    cli("stop", folder)
+    sim.setup(cluster="cluster.toml")
+    cells_of(2)
+    assert sim.run(10) == 10
+    sim.end()
+
+
+def test_a_run_that_cannot_start_says_why(cli):
+    Lab(cli).start()
+    start_run(cli, ring(3))
+    cli.wait_for_saved("run", 100)
+    sim.setup(cluster="cluster.toml")
+    cells_of(2)
+    with promise(), pytest.raises(myelin.RunError, match="another run is in progress"):
+        sim.run(100)
