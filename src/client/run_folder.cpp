@@ -232,7 +232,11 @@ std::vector<Address> RunFolder::addresses() const {
 
 bool RunFolder::any_node_running() const {
   for (NodeId node = 0; node < setup_->nodes.size(); ++node) {
-    if (data_in_use(node_data(node))) return true;
+    try {
+      if (data_in_use(node_data(node))) return true;
+    } catch (const DiskError&) {
+      continue;  // a node is of no use there, and the others tell
+    }
   }
   return false;
 }

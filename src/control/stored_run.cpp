@@ -20,7 +20,15 @@ namespace {
 
 // Module logs are large. Many commands need none of them, and most others only what links their blocks,
 // and where those are.
-enum Extent : std::uint8_t { kOutline, kEverything };
+struct Outline {
+  std::vector<std::string> segments;  // as they were just before it was read
+  RecoveredLog log;
+};
+
+const Tail* tail_in(const RecoveredLog& log, ModuleId module) {
+  const auto found = log.tails.find(module);
+  return found == log.tails.end() ? nullptr : &found->second;
+}
 
 // The other disks, and this one's input log, may say the same.
 std::optional<Outcome> outcome_if_readable(Files& files, RunId run) {
@@ -40,30 +48,38 @@ struct StoredRun::State {
   struct Disk {
     Files* files = nullptr;
     Witness witness;
-    std::array<std::once_flag, 2> recovered;  // by extent
-    std::array<RecoveredLog, 2> logs;
+    std::once_flag recovered;
+    RecoveredLog whole_log;
+    std::mutex outlining;
+    std::shared_ptr<const Outline> outline;
   };
 
-  const RecoveredLog& module_log(std::size_t index, Extent extent) {
+  const RecoveredLog& whole_log(std::size_t index) {
     Disk& disk = disks.at(index);
-    const auto record_from = extent == kEverything ? std::nullopt : std::optional(kMaxTick);
-    std::call_once(disk.recovered[extent],
-                   [&] { disk.logs[extent] = recover_log(*disk.files, *setup, record_from); });
-    return disk.logs[extent];
+    std::call_once(disk.recovered, [&] { disk.whole_log = recover_log(*disk.files, *setup, std::nullopt); });
+    return disk.whole_log;
   }
 
-  const Tail* tail(std::size_t disk, ModuleId module, Extent extent) {
-    const auto& tails = module_log(disk, extent).tails;
-    const auto found = tails.find(module);
-    return found == tails.end() ? nullptr : &found->second;
+  // Another than `stale` only if the segments have changed, as they do when the run is resumed.
+  std::shared_ptr<const Outline> outline(std::size_t index, const Outline* stale) {
+    Disk& disk = disks.at(index);
+    const std::lock_guard lock(disk.outlining);
+    if (disk.outline.get() != stale) return disk.outline;
+    std::vector<std::string> segments = disk.files->list(layout::module_log(setup->id));
+    if (stale == nullptr || segments != stale->segments) {
+      disk.outline =
+          std::make_shared<Outline>(std::move(segments), recover_log(*disk.files, *setup, kMaxTick));
+    }
+    return disk.outline;
   }
 
   // The record's items of those blocks of an outline, as far as they are still there and fit in an answer.
-  void read_items(std::size_t disk, const std::vector<BlockPtr>& links, msg::Items& answer) {
+  void read_items(std::size_t disk, const RecoveredLog& log, const std::vector<BlockPtr>& links,
+                  msg::Items& answer) {
     std::size_t bytes = 0;
     try {
       for (const BlockPtr& link : links) {
-        const RecordPlace& place = module_log(disk, kOutline).places.at(link->module).at(link->from);
+        const RecordPlace& place = log.places.at(link->module).at(link->from);
         const BlockPtr block = read_block(*disks[disk].files, setup->id, place);
         if (!block || block->digest != link->digest) break;
         bytes += answer.items.emplace_back(block->record).size();
@@ -72,6 +88,21 @@ struct StoredRun::State {
     } catch (const DiskError& error) {
       answer.error = error.what();
     }
+  }
+
+  void read_tail(std::size_t disk, const RecoveredLog& log, const msg::Read& request, msg::Items& answer) {
+    const auto [module, from, known] = request;
+    if (const Tail* tail = tail_in(log, module)) {
+      const Tick stop = std::min(answer.limit, confirmed(*tail, module, known));
+      read_items(disk, log, tail->blocks(from, stop), answer);
+      if (!answer.items.empty()) answer.limit = limit_of_items(setup->options, answer.limit, stop);
+    }
+    if (answer.items.empty() && log.salvage.contains(module)) {
+      std::vector<SavedDigest> saved = digests.at(module);
+      saved.push_back(known);
+      read_items(disk, log, trusted_blocks(log.salvage.at(module), from, answer.limit, saved), answer);
+    }
+    if (!log.unread.empty()) answer.error = log.unread.begin()->second;
   }
 
   // A disk may have a copy that was never compared.
@@ -154,27 +185,32 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size
   answer.generation = state_->setup->generation;
   if (from < 0 || from >= answer.limit) return answer;
   if (stream != kLogStream && stream >= state_->digests.size()) return answer;
-  try {
-    answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, stream, from, answer_bytes);
-    if (!answer.items.empty()) return answer;
-  } catch (const DiskError& error) {
-    answer.error = error.what();
-  }
+  const auto is_in_a_chunk = [&] {
+    try {
+      answer.items = read_chunk(*state_->disks.at(disk).files, state_->setup->id, request.stream,
+                                request.from, answer_bytes);
+    } catch (const DiskError& error) {
+      answer.error = error.what();
+    }
+    return !answer.items.empty();
+  };
+  if (is_in_a_chunk()) return answer;
 
   if (stream != kLogStream) {
-    if (const Tail* tail = state_->tail(disk, stream, kOutline)) {
-      const Tick stop = std::min(answer.limit, state_->confirmed(*tail, stream, known));
-      state_->read_items(disk, tail->blocks(from, stop), answer);
-      if (!answer.items.empty()) answer.limit = limit_of_items(state_->setup->options, answer.limit, stop);
+    constexpr int kMostOutlines = 4;
+    std::shared_ptr<const Outline> tried;
+    try {
+      for (int count = 0; count < kMostOutlines && answer.items.empty(); ++count) {
+        const std::shared_ptr<const Outline> outline = state_->outline(disk, tried.get());
+        if (outline == tried) break;
+        tried = outline;
+        state_->read_tail(disk, outline->log, request, answer);
+        // A node that runs again may have moved them there.
+        if (answer.items.empty() && is_in_a_chunk()) break;
+      }
+    } catch (const DiskError& error) {
+      answer.error = error.what();
     }
-    const auto& salvage = state_->module_log(disk, kOutline).salvage;
-    if (answer.items.empty() && salvage.contains(stream)) {
-      std::vector<SavedDigest> saved = state_->digests.at(stream);
-      saved.push_back(known);
-      state_->read_items(disk, trusted_blocks(salvage.at(stream), from, answer.limit, saved), answer);
-    }
-    if (const auto& unread = state_->module_log(disk, kOutline).unread; !unread.empty())
-      answer.error = unread.begin()->second;
     return answer;
   }
   const StoredLog& log = state_->input_log;
@@ -193,7 +229,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size
 }
 
 StoredRun::Recovery StoredRun::recovery(std::size_t disk, ModuleId module) const {
-  const Tail* tail = state_->tail(disk, module, kEverything);
+  const Tail* tail = tail_in(state_->whole_log(disk), module);
   if (tail == nullptr) return {};
   // One that ends before the saved mark is given as far as it goes.
   if (tail->reach() >= progress().saved &&
