@@ -6,4 +6,4 @@
 - **Fix.** The leader keeps the entries that a follower which answers still needs. The pieces are not paced. Where the link itself is the limit, an unpaced run seals at half their speed.
 - **Test.** `test_large_transfers.py::test_a_restarted_member_catches_up_beside_a_wide_sensor`, and two tests of `Recovery`.
 - **Cost.** Up to 512 MiB more on the leader meanwhile. A robot with wide samples is slowed by a member that is catching up.
-- **Left.** A paced run cannot wait, so a member whose link is slower than the samples does not catch up. A catch-up that is cut off begins again, and the follower holds it in memory until it is whole.
+- **Left.** A paced run cannot wait, so a member whose link is slower than the samples does not catch up. The follower holds a catch-up in memory until it is whole.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kMostOrders = 64;
 constexpr Nanos kAskAgain = 250 * kMillisecond;
+constexpr Nanos kLongestWait = 2 * kSecond;
 constexpr unsigned kMostUnanswered = 12;
 constexpr Nanos kDistrustDisk = 10 * kSecond;
 
@@ -65,12 +66,14 @@ void Fetcher::next() {
 }
 
 void Fetcher::ask() {
-  ++unanswered_;
-  context_.reached(ask_at_ = context_.now + kAskAgain);
+  if (unanswered_++ == 0) waits_since_ = context_.now;
+  // On a slow link each repeat would bring the part again, and put the next one off for longer.
+  context_.reached(ask_at_ = context_.now + std::clamp(2 * part_time_, kAskAgain, kLongestWait));
   context_.send(source_, run_, PartRequest{transfers_.front().unit, file_.size()});
 }
 
 void Fetcher::give_up_on_source() {
+  part_time_ = 0;
   const std::string source = transfers_.front().source;
   std::erase_if(transfers_, [&](const Transfer& transfer) { return transfer.source == source; });
   tidy_ = 0;  // what did not come might have mended the damage
@@ -89,6 +92,7 @@ void Fetcher::receive(Peer from, RunId run, const Part& part) {
     return next();
   }
   MYELIN_WELL_FORMED(!part.bytes.empty() && part.size <= UINT32_MAX);
+  part_time_ = context_.now - waits_since_;
   file_.reserve(part.size);
   append(file_, part.bytes);
   file_.size() < part.size ? ask() : store(part.digest);

@@ -47,6 +47,8 @@ class Fetcher {
   Peer source_ = 0;
   Bytes file_;
   Nanos ask_at_ = 0;
+  Nanos waits_since_ = 0;  // for the next part
+  Nanos part_time_ = 0;    // of the last
   unsigned unanswered_ = 0;
 };
 

@@ -62,7 +62,7 @@ ForkAnswer serve(Files& files, RunId run, const ForkRequest& request);
 Bytes serve_encoded(Files& files, RunId run, ByteView request);
 
 // Of an encoded request or answer, what one message carries.
-inline constexpr std::size_t kForkPartBytes = 4 << 20;
+inline constexpr std::size_t kForkPartBytes = 1 << 20;
 Bytes fork_part(ByteView whole, std::size_t offset);
 
 }  // namespace myelin::archive

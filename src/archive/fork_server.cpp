@@ -7,34 +7,38 @@
 namespace myelin::archive {
 namespace {
 
-constexpr Nanos kPatience = 60 * kSecond;
+constexpr Nanos kPatience = 120 * kSecond;  // one part may be on its way for most of it
+constexpr Nanos kTimeToRepeat = 30 * kSecond;
 
 }  // namespace
 
-ForkServer::Exchange& ForkServer::keep(Peer peer) {
-  Exchange& exchange = exchanges_[peer];
-  exchange.expires = context_.host.now() + kPatience;
-  context_.wake = std::min(context_.wake, exchange.expires);
-  return exchange;
-}
-
 void ForkServer::receive(Peer from, RunId run, ForkCall call) {
-  if (call.continues && !exchanges_.contains(from))
+  if (call.continues && !exchanges_.contains(call.caller))
     return context_.send(from, run, ForkReply{.error = "it has waited too long for the command"});
-  Exchange& exchange = keep(from);
+  const auto [found, is_new] = exchanges_.try_emplace(call.caller);
+  Exchange& exchange = found->second;
+  // A later connection has a higher number.
+  if (call.serial < exchange.serial || from < exchange.peer) return;
+  exchange.peer = from;
+  if (!is_new && !exchange.reply) return;
+  if (!is_new && call.serial == exchange.serial) return reply(exchange, *exchange.reply);
+  exchange.run = run;
+  exchange.serial = call.serial;
+  exchange.reply = ForkReply{};
   if (!call.continues) exchange.request.clear();
   if (!call.request.empty()) exchange.request.push_back(std::move(call.request));
-  if (call.more) return context_.send(from, run, ForkReply{});
-  Exchange whole = std::move(exchanges_.extract(from).mapped());
-  if (whole.request.empty()) return send_part(from, run, std::move(whole.answer));
-  serve(from, run, std::move(whole.request));
+  if (call.more) return reply(exchange, {});
+  exchange.request.empty() ? send_part(exchange) : serve(call.caller, exchange);
 }
 
 // A user waits for it, so it is not paced like the upkeep. All large copies are made off the node's thread.
-void ForkServer::serve(Peer to, RunId run, Parts request) {
+void ForkServer::serve(std::uint64_t caller, Exchange& exchange) {
+  exchange.reply.reset();
+  exchange.expires = kNever;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [run, parts = std::make_shared<Parts>(std::move(request))](Files& files) {
+      [run = exchange.run,
+       parts = std::make_shared<Parts>(std::exchange(exchange.request, {}))](Files& files) {
         Bytes joined;
         for (; !parts->empty(); parts->pop_front()) append(joined, parts->front());
         const Bytes answer = serve_encoded(files, run, joined);
@@ -43,17 +47,25 @@ void ForkServer::serve(Peer to, RunId run, Parts request) {
           cut.push_back(fork_part(answer, offset));
         return cut;
       },
-      [this, to, run](Parts answer, const std::string& error) {
-        error.empty() ? send_part(to, run, std::move(answer))
-                      : context_.send(to, run, ForkReply{.error = error});
+      [this, caller](Parts answer, const std::string& error) {
+        Exchange& served = exchanges_.at(caller);
+        served.answer = std::move(answer);
+        error.empty() ? send_part(served) : reply(served, {.error = error});
       });
 }
 
-void ForkServer::send_part(Peer to, RunId run, Parts answer) {
-  MYELIN_WELL_FORMED(!answer.empty());
-  context_.send(to, run, ForkReply{.answer = std::move(answer.front()), .more = answer.size() > 1});
-  answer.pop_front();
-  if (!answer.empty()) keep(to).answer = std::move(answer);
+void ForkServer::send_part(Exchange& exchange) {
+  MYELIN_WELL_FORMED(!exchange.answer.empty());
+  reply(exchange, {.answer = std::move(exchange.answer.front()), .more = exchange.answer.size() > 1});
+  exchange.answer.pop_front();
+}
+
+void ForkServer::reply(Exchange& exchange, ForkReply reply) {
+  context_.send(exchange.peer, exchange.run, reply);
+  const bool goes_on = reply.more || !exchange.request.empty();
+  exchange.reply = std::move(reply);
+  exchange.expires = context_.host.now() + (goes_on ? kPatience : kTimeToRepeat);
+  context_.wake = std::min(context_.wake, exchange.expires);
 }
 
 void ForkServer::poll() {

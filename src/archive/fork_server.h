@@ -20,17 +20,21 @@ class ForkServer {
  private:
   using Parts = std::deque<Bytes>;
   struct Exchange {
+    Peer peer = 0;  // of the last call, as are the next three
+    RunId run = 0;
+    std::uint64_t serial = 0;
+    std::optional<ForkReply> reply;  // none while the disk is at work
     Parts request;
     Parts answer;
     Nanos expires = 0;
   };
 
-  void serve(Peer to, RunId run, Parts request);
-  void send_part(Peer to, RunId run, Parts answer);
-  Exchange& keep(Peer peer);
+  void serve(std::uint64_t caller, Exchange& exchange);
+  void send_part(Exchange& exchange);
+  void reply(Exchange& exchange, ForkReply reply);
 
   Context& context_;
-  std::map<Peer, Exchange> exchanges_;
+  std::map<std::uint64_t, Exchange> exchanges_;  // by caller
   Lifeline lifeline_;
 };
 

@@ -101,12 +101,15 @@ struct Delete {
   MYELIN_FIELDS()
 };
 
-// From a command that makes a fork, which sends each once and waits for its reply. See fork_calls.h.
+// From a command that makes a fork, which waits for the reply to each. After a lost connection it repeats
+// the last, and that is not carried out twice. See fork_calls.h.
 struct ForkCall {
   Bytes request;  // a part of it; without any, this asks for the answer's next part
   bool more = false;
-  bool continues = false;  // an earlier call
-  MYELIN_FIELDS(request, more, continues)
+  bool continues = false;    // an earlier call
+  std::uint64_t caller = 0;  // random
+  std::uint64_t serial = 0;  // rises from 1
+  MYELIN_FIELDS(request, more, continues, caller, serial)
 };
 
 struct ForkReply {

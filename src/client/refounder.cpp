@@ -83,6 +83,13 @@ void Refounder::receive(Peer from, ByteView message) {
   }
 }
 
+void Refounder::disconnected(Peer peer) {
+  const auto awaited = awaited_.find(peer);
+  if (awaited == awaited_.end()) return;
+  if (fetching_) old_log_.interrupt();
+  if (new_log_.name().size != 0) awaited->second.ask_at = 0;
+}
+
 void Refounder::move_logs(NodeId from, const Message& message) {
   const Outbox out{host_, setup_.id, host_.now()};
   if (const auto* request = std::get_if<msg::ParcelRequest>(&message)) {

@@ -21,7 +21,7 @@ class Refounder final : public Actor {
   bool any_busy() const { return any_busy_; }
 
   void receive(Peer from, ByteView message) override;
-  void disconnected(Peer /*peer*/) override {}
+  void disconnected(Peer peer) override;
   Nanos poll() override;
 
  private:

@@ -1,5 +1,6 @@
 // A large suffix travels in pieces, so that no turn of the leader is long enough to get it deposed. The
 // follower takes it only when it is whole, so it still switches to a leader's log in one step.
+// After a loss the pieces go on from the last that it has.
 #pragma once
 
 #include "consensus/log_state.h"
@@ -13,8 +14,12 @@ class CatchUpSender {
   // The last piece reaches the log's present end. The log may grow in between, but not otherwise change. If
   // it forgets what is yet to be sent, the pieces begin again.
   SuffixPart next(const LogState& log, Nanos now);
-  // The first entry that it has yet to send.
-  LogIndex needed() const { return next_; }
+  // The first entry that it may yet have to send.
+  LogIndex needed() const { return std::min(next_, arrived_); }
+  // False if that is of another catch-up. Throws DecodeError.
+  bool hear(const CatchUpPlace& place, const LogState& log);
+  // To a place that it has heard of.
+  void rewind(const CatchUpPlace& place);
 
   void note_growth(std::size_t bytes) { grown_bytes_ += bytes; }
   // The log grows so fast that the pieces may never reach its end.
@@ -27,6 +32,7 @@ class CatchUpSender {
   std::size_t offset_ = 0;  // in the snapshot
   LogIndex from_;
   LogIndex next_;
+  LogIndex arrived_;
   std::size_t sent_bytes_ = 0;
   std::size_t grown_bytes_ = 0;
 };
@@ -49,12 +55,12 @@ class CatchUpAllowance {
 class CatchUpReceiver {
  public:
   // The suffix, if this piece completes it and none was lost.
-  std::optional<Suffix> add(const Ballot& ballot, SuffixPart piece);
+  std::optional<Suffix> add(const Ballot& ballot, SuffixPart piece, Nanos sent_at = 0);
+  std::optional<CatchUpPlace> place() const { return whole_ ? std::nullopt : place_; }
 
  private:
-  Ballot ballot_;
-  Nanos began_at_ = 0;
-  std::uint64_t serial_ = 0;
+  std::optional<CatchUpPlace> place_;
+  bool whole_ = false;
   std::optional<Bytes> snapshot_;
   std::vector<Bytes> entries_;
 };

@@ -68,6 +68,7 @@ class Member final : public ReplicatedLog {
     Nanos supported_at = 0;
     std::optional<CatchUpSender> catch_up;   // while its pieces are being sent
     std::optional<Nanos> catching_up_until;  // and afterwards
+    std::optional<CatchUpSender> sent;       // all its pieces, of which some may be lost
   };
 
   struct Reign {
@@ -119,7 +120,9 @@ class Member final : public ReplicatedLog {
   void handle(NodeId from, Append& append);
   void handle(NodeId from, Status& status);
   void accept_log(bool admitted);
+  bool resume_catch_up(Follower& follower, const Status& status, bool overdue);
   bool answers(const Follower& follower) const;
+  bool heard_within(const Follower& follower, Nanos time) const;
   LogIndex needed_by_followers() const;
   bool should_hand_over();
   Nanos poll_leader();

@@ -103,11 +103,23 @@ struct Append {
   MYELIN_FIELDS(ballot, suffix, admitted, patience, piece)
 };
 
+// How much a follower has of a catch-up that is not whole yet.
+struct CatchUpPlace {
+  Ballot ballot;
+  Nanos began_at = 0;
+  std::uint64_t pieces = 0;
+  std::uint64_t snapshot_bytes = 0;
+  std::uint64_t entries = 0;
+  std::optional<Nanos> gap;  // `sent_at` of a later piece than the next, which has been lost
+  MYELIN_FIELDS(ballot, began_at, pieces, snapshot_bytes, entries, gap)
+};
+
 // Answers an Append, an outdated Prepare, or anything from an earlier epoch.
 struct Status {
   Position log;
   std::optional<Nanos> gap;  // `sent_at` of an Append that did not join up with the log
-  MYELIN_FIELDS(log, gap)
+  std::optional<CatchUpPlace> catch_up;
+  MYELIN_FIELDS(log, gap, catch_up)
 };
 
 struct Resign {

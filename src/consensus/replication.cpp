@@ -15,6 +15,7 @@ constexpr Nanos kBacklogWait = kMillisecond;
 constexpr Nanos kHandOverGap = 5 * kSecond;
 // Nothing is kept or held back for a follower that has been silent for longer.
 constexpr Nanos kAnswerTime = kSecond;
+constexpr Nanos kLongestBreak = 10 * kSecond;  // in place of that, for keeping what its catch-up needs
 constexpr std::size_t kMostBacklog = std::size_t{256} * 1024;
 
 }  // namespace
@@ -40,7 +41,7 @@ void Member::handle(NodeId from, Append& append) {
   report_owed_ = true;
 
   const Sender& sender = contacts_[from].last;
-  if (append.piece) append.suffix = catch_up_.add(append.ballot, std::move(*append.piece));
+  if (append.piece) append.suffix = catch_up_.add(append.ballot, std::move(*append.piece), sender.sent_at);
   if (append.suffix && !log_.adopt(append.ballot, std::move(*append.suffix))) gap_ = sender.sent_at;
   if (log_.accepted != append.ballot) return;
   log_.commit = std::max(log_.commit, std::min(sender.commit, log_.end()));
@@ -67,7 +68,9 @@ Nanos Member::poll_follower() {
     const Nanos due = reported_at_ + leaders_patience_ / 2;
     if (now_ < due) return due;
   }
-  send(leader_, Status{.log = log_.position(), .gap = std::exchange(gap_, std::nullopt)});
+  send(leader_,
+       Status{
+           .log = log_.position(), .gap = std::exchange(gap_, std::nullopt), .catch_up = catch_up_.place()});
   reported_vote_ = vote;
   reported_at_ = now_;
   report_owed_ = false;
@@ -91,21 +94,35 @@ void Member::handle(NodeId from, Status& status) {
   if (may_vote && !sender.disk_failed && sender.promised.node == options_.self) {
     follower.supported_at = std::max(follower.supported_at, now_);
   }
-  if (follower.catch_up) return;
   const LogIndex held = status.log.ballot == log_.accepted ? status.log.end : sender.commit;
   const bool restart = follower.catching_up_until
                            ? held >= follower.next || now_ >= *follower.catching_up_until
                            : status.gap && *status.gap > follower.rewound_at;
-  if (!restart) return;
+  if (resume_catch_up(follower, status, restart && held < follower.next) || follower.catch_up || !restart)
+    return;
+  follower.sent.reset();
   follower.catching_up_until.reset();
   follower.next = std::min(held, log_.end());
   follower.rewound_at = follower.heartbeat_at = now_;
 }
 
-bool Member::answers(const Follower& follower) const {
+bool Member::resume_catch_up(Follower& follower, const Status& status, bool overdue) {
+  std::optional<CatchUpSender>& sender = follower.catch_up ? follower.catch_up : follower.sent;
+  if (!sender || !status.catch_up || !sender->hear(*status.catch_up, log_)) return false;
+  const bool lost = status.catch_up->gap > follower.rewound_at;
+  if (!lost && (follower.catch_up || !overdue)) return false;
+  sender->rewind(*status.catch_up);
+  if (!follower.catch_up) follower.catch_up.swap(follower.sent);
+  follower.catching_up_until = kNever;
+  follower.rewound_at = now_;
+  return true;
+}
+
+bool Member::answers(const Follower& follower) const { return heard_within(follower, kAnswerTime); }
+
+bool Member::heard_within(const Follower& follower, Nanos time) const {
   const auto contact = contacts_.find(follower.node);
-  return contact != contacts_.end() &&
-         contact->second.heard_at > now_ - kAnswerTime - patience_with(follower.node);
+  return contact != contacts_.end() && contact->second.heard_at > now_ - time - patience_with(follower.node);
 }
 
 // Otherwise a catch-up that takes longer than a compaction would begin again for ever.
@@ -113,8 +130,9 @@ LogIndex Member::needed_by_followers() const {
   LogIndex needed = log_.end();
   if (!reign_) return needed;
   for (const Follower& follower : reign_->followers) {
-    if (answers(follower))
-      needed = std::min(needed, follower.catch_up ? follower.catch_up->needed() : follower.next);
+    const std::optional<CatchUpSender>& sender = follower.catch_up ? follower.catch_up : follower.sent;
+    if (heard_within(follower, sender ? kLongestBreak : kAnswerTime))
+      needed = std::min(needed, sender ? sender->needed() : follower.next);
   }
   return needed;
 }
@@ -205,7 +223,7 @@ Nanos Member::send_piece(Follower& follower) {
   if (host_.backlog(follower.node, Channel::kInputLog) > kMostBacklog) return now_ + kBacklogWait;
   SuffixPart piece = follower.catch_up->next(log_, now_);
   if (piece.last) {
-    follower.catch_up.reset();
+    follower.sent = std::exchange(follower.catch_up, std::nullopt);
     follower.next = log_.end();
     follower.catching_up_until = now_ + kCatchUpWait + 2 * patience_with(follower.node);
   }

@@ -17,7 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Nanos kPingGap = 100 * kMillisecond;
-constexpr Nanos kSilence = 5 * kSecond;  // a node answers pings while its disk works
+constexpr Nanos kSilence = 5 * kSecond;        // a node answers pings while its disk works
+constexpr Nanos kLongestBreak = 10 * kSecond;  // in place of that, after a lost connection
+constexpr int kMostSends = 20;                 // of one part
 
 class LocalDisk final : public NodeDisk {
  public:
@@ -79,7 +81,12 @@ class RemoteDisk final : public NodeDisk, Actor {
   void exchange(RunId run, archive::ForkCall call) {
     if (failure_.empty()) {
       if (!host_) host_ = PosixHost::open({.nodes = {node_}, .key = key_});
-      unsent_ = archive::encode_message(run, std::move(call));
+      if (serial_ == 0) caller_ = host_->random();
+      call.caller = caller_;
+      call.serial = ++serial_;
+      call_ = archive::encode_message(run, std::move(call));
+      sends_ = 0;
+      sent_ = false;
       heard_ = ping_at_ = host_->now();
       host_->run(*this);
     }
@@ -89,28 +96,43 @@ class RemoteDisk final : public NodeDisk, Actor {
   void receive(Peer /*from*/, ByteView bytes) override {
     heard_ = host_->now();
     connected_ = true;
+    trouble_.clear();
     const Envelope envelope = decode_envelope(bytes);
+    if (const auto* status = std::get_if<msg::Status>(&envelope.message)) {
+      // It would not know a repeated call for one.
+      if (std::exchange(pid_, status->pid).value_or(status->pid) != status->pid && sends_ > 0)
+        end("it has restarted");
+    }
     const auto* content = std::get_if<msg::Archive>(&envelope.message);
     if (content == nullptr) return;
     archive::Message message = archive::decode_message(content->message);
     auto* reply = std::get_if<archive::ForkReply>(&message);
     MYELIN_WELL_FORMED(reply != nullptr);
     reply_ = std::move(*reply);
+    call_.clear();
     end(reply_.error);
   }
 
-  void disconnected(Peer node) override { end("no connection: " + host_->connection_error(node)); }
+  void disconnected(Peer node) override {
+    connected_ = sent_ = false;
+    const bool again = !std::exchange(trouble_, "no connection: " + host_->connection_error(node)).empty();
+    if ((again && !pid_) || sends_ >= kMostSends) end(trouble_);
+  }
 
   Nanos poll() override {
     const Nanos now = host_->now();
-    if (connected_ && !unsent_.empty()) host_->send(0, Channel::kUrgent, std::exchange(unsent_, {}));
+    if (connected_ && !call_.empty() && failure_.empty() && !std::exchange(sent_, true)) {
+      ++sends_;
+      host_->send(0, Channel::kUrgent, call_);
+    }
     // Pings wait behind a large request.
     if (const std::size_t backlog = host_->backlog(0, Channel::kUrgent);
-        backlog < std::exchange(backlog_, backlog))
+        backlog < std::exchange(backlog_, backlog) && connected_)
       heard_ = now;
     // And their answers behind a large answer.
     if (inflow_.flows(*host_, 0)) heard_ = now;
-    if (now > heard_ + kSilence) end("it does not answer");
+    if (now > heard_ + (trouble_.empty() ? kSilence : kLongestBreak))
+      end(trouble_.empty() ? "it does not answer" : trouble_);
     if (now < ping_at_) return ping_at_;
     host_->send(0, Channel::kUrgent, encode_envelope({0, msg::StatusRequest{}}));
     return ping_at_ = now + kPingGap;
@@ -129,7 +151,13 @@ class RemoteDisk final : public NodeDisk, Actor {
   bool connected_ = false;
   std::string failure_;  // for good, since a late answer could not be told from the next
 
-  Bytes unsent_;
+  std::optional<std::int64_t> pid_;  // once it has answered
+  std::string trouble_;              // with the last connection, until there is another
+  std::uint64_t caller_ = 0;
+  std::uint64_t serial_ = 0;
+  Bytes call_;         // until its reply
+  bool sent_ = false;  // over this connection
+  int sends_ = 0;
   archive::ForkReply reply_;
   Nanos heard_ = 0;
   Nanos ping_at_ = 0;

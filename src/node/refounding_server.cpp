@@ -56,6 +56,7 @@ void RefoundingServer::receive(Peer from, RunId run, Message& message, const Set
 void RefoundingServer::found(Peer from, RunId run, msg::Refound order) {
   if (order.large_log.size != 0 && run != 0 && left_ == run) {
     if (new_log_.name() != order.large_log) new_log_ = ParcelAssembly(order.large_log);
+    if (std::exchange(new_log_from_, from) != from) new_log_.interrupt();
     logs_kept_until_ = host_.now() + msg::kLongestLeave;
     if (!new_log_.whole()) {
       waiting_order_ = std::move(order);

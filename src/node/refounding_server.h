@@ -53,6 +53,7 @@ class RefoundingServer {
   Nanos forget_told_at_ = INT64_MIN;
   Parcel own_log_;  // as the last Holdings had it
   ParcelAssembly new_log_;
+  Peer new_log_from_ = 0;
   msg::Refound waiting_order_;  // for that
   Nanos logs_kept_until_ = kNever;
   Lifeline lifeline_;

@@ -10,7 +10,7 @@ namespace myelin {
 namespace {
 
 constexpr std::size_t kWidestWindow = 16;
-constexpr Nanos kStallTime = kSecond;
+constexpr Nanos kStallTime = 3 * kSecond;
 
 }  // namespace
 

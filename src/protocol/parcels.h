@@ -59,6 +59,8 @@ class ParcelAssembly {
 
   // Whether it was the next one. Throws DecodeError.
   bool add(const msg::ParcelPiece& piece, Nanos now);
+  // What it has asked for is lost.
+  void interrupt() { stalls_at_ = INT64_MIN; }
   // What to send now. To be called after each piece, and now and then.
   std::vector<msg::ParcelRequest> requests(Nanos now);
 

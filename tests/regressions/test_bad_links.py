@@ -4,19 +4,20 @@ import itertools
 import time
 
 import numpy as np
-import pytest
-from commands import WHOLE, in_background, saved_if_any, status_if_any, within
+from commands import ENDLESS, WHOLE, await_folder, in_background, saved_if_any, status_if_any, within
 from harness import PATIENCE_S, wait_until
-from models import cells, projection
+from models import cells, module, projection
 from robots import connect_from, start_run
 from small_models import camera, placed, touch
 from verdict import promise
 
 
-def busy_pair():
+def busy_pair(on_cluster=True):
     """Two modules that send each other 1,000 spikes a tick."""
     populations = cells("src", 10000, "SpikeSourcePoisson", rate=100.0), cells("c", 100, "IF_curr_delta")
     model = placed("a", (0, 1), *populations) + placed("b", (2, 3), *populations)
+    if not on_cluster:
+        model = module("a", *populations) + module("b", *populations)
     for source, target in ("ab", "ba"):
         model += projection(f"{source}.src", f"{target}.c", {"fixed_outdegree": 1}, 0.1, 20)
     return model
@@ -29,19 +30,39 @@ def expect_saving_to_go_on(cli, ticks):
         assert within(40, lambda: saved_if_any(cli, "run") >= goal)
 
 
+def expect_a_fifth_of_the_pace(cli):
+    """Of the same model on a sound network, which this machine's load slows as much."""
+    cli.start(
+        "run",
+        cli.write(busy_pair(on_cluster=False), "sound.toml"),
+        "--out",
+        "sound",
+        "--ticks",
+        ENDLESS,
+        "--threads",
+        1,
+    )
+    await_folder(cli, "sound")
+    cli.wait_for_saved("sound", 2000)  # and what was under way is saved meanwhile
+    goal = saved_if_any(cli, "run") + 3000
+    cli.wait_for_saved("sound", saved_if_any(cli, "sound") + 15000)
+    with promise():
+        assert saved_if_any(cli, "run") >= goal
+
+
 def test_losing_large_packets_does_not_stop_the_run(cli, wired):
     lab = wired(4).start()
     start_run(cli, busy_pair())
     cli.wait_for_saved("run", 2000)
     lab.network.drop(lab.listed, lab.listed, only="udp length > 1300")
-    expect_saving_to_go_on(cli, 3000)
+    expect_a_fifth_of_the_pace(cli)
 
 
 def test_link_loss_does_not_stop_the_run(cli, wired):
     wired(4).start()
     start_run(cli, busy_pair(), "--copies", 1, "--link-loss", 50)
     wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "the run has begun")
-    expect_saving_to_go_on(cli, 3000)
+    expect_a_fifth_of_the_pace(cli)
 
 
 def test_one_broken_link_does_not_stop_an_unpaced_run_with_one_copy(cli, wired):

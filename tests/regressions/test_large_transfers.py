@@ -1,7 +1,10 @@
 """On a real network a transfer takes time. It neither passes for silence, nor holds up the run."""
 
+import contextlib
 import shutil
+import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -12,14 +15,15 @@ from commands import QUICK, WHOLE, attempt, in_background, saved_if_any, within
 from harness import PATIENCE_S
 from lab import ON_CLUSTER
 from models import cells, module, probe, table
-from robots import film, in_own_process, start_run
+from robots import in_own_process, start_run
 from small_models import actuator, camera, poisson_module, ring, sensor
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 pytestmark = pytest.mark.usefixtures("ordinary_user")
 
 # What a node sends in 4 s. A busy machine makes any pause longer, but sends no more during it.
 MOST_BYTES_IN_A_PAUSE = 100e6
+BYTES_IN_A_TICK = MOST_BYTES_IN_A_PAUSE / 4000
 
 
 def probed_modules(count, size, cell="IF_curr_delta", i_offset=0.8):
@@ -41,7 +45,29 @@ def test_a_busy_run_reads_after_its_cluster_has_gone_on(cli, wired):
             assert (after.returncode, after.stdout) == (0, before), after.stderr
 
 
-def test_a_halted_camera_run_can_be_stopped(cli, wired):
+@contextlib.contextmanager
+def bad_link(lab, mbit):
+    """The desk's link is slow, and its connections are reset every two seconds."""
+    lab.network.limit("desk", mbit)
+    over = threading.Event()
+
+    def reset():
+        count = 0
+        while not over.wait(2):
+            count += len(subprocess.check_output(["ss", "-KHt", "state", "established"]).splitlines())
+        return count
+
+    resets = in_background(reset)
+    try:
+        yield
+    finally:
+        over.set()
+    if resets.result() == 0:
+        pytest.skip("this kernel cannot reset connections")
+
+
+@pytest.mark.parametrize("link", ["good", "bad"])
+def test_a_halted_camera_run_can_be_stopped(cli, wired, link):
     pixels = 256 * 256
     lab = wired(3).start()
     start_run(cli, camera(pixels), "--pace", "lockstep", ticks=5000)
@@ -54,9 +80,52 @@ def test_a_halted_camera_run_can_be_stopped(cli, wired):
     lab.start(0, 1)
     time.sleep(5)
 
-    stop = attempt(cli, "stop", "run")
+    with bad_link(lab, 100) if link == "bad" else contextlib.nullcontext():
+        stop = attempt(cli, "stop", "run", seconds=3 * PATIENCE_S)
+        with promise():
+            assert stop.returncode == 0 and "tick 400" in stop.stderr, stop.stderr
+
+
+def test_a_run_is_gathered_over_a_link_that_breaks_sooner_than_a_chunk_or_snapshot_travels(cli, wired):
+    lab = wired(3).start()
+    large = cells("p", 600_000, "IF_curr_exp", {"v": {"uniform": [-65.0, -51.0]}}, tau_m=2000.0)
+    model = cli.write(probed_modules(2, 1000, "IF_curr_exp", {"uniform": [0.5, 1.0]}) + module("big", large))
+    cli.run(model, "run", 4200, "--copies", 1, "--snapshot-at", 320, *WHOLE, *ON_CLUSTER)
+    cli("gather", "run", "--out", "near")
+
+    with bad_link(lab, 20):
+        far = attempt(cli, "gather", "run", "--out", "far", seconds=3 * PATIENCE_S)
+        with promise():
+            assert far.returncode == 0, far.stderr
+            assert sizes_in("far") == sizes_in("near"), far.stderr
+    assert cli.digest("far") == cli.digest("near")
+
+
+def sizes_in(gathered):
+    return {
+        file.relative_to(gathered): file.stat().st_size
+        for file in Path(gathered, "nodes").rglob("*")
+        if file.is_file()
+    }
+
+
+def test_a_gathered_run_with_a_chunk_of_over_64_mib_verifies(cli):
+    cli(
+        "run",
+        cli.write(probed_modules(1, 5000, "IF_curr_exp", {"uniform": [0.5, 1.0]})),
+        "--out",
+        "run",
+        "--ticks",
+        4200,
+        *WHOLE,
+        *QUICK,
+    )
+    cli("gather", "run", "--out", "gathered")
+    assert max(sizes_in("gathered").values()) > 64 << 20
+
+    verify = attempt(cli, "verify", "gathered")
     with promise():
-        assert stop.returncode == 0 and "tick 400" in stop.stderr, stop.stderr
+        assert verify.returncode == 0, verify.stdout + verify.stderr
 
 
 def test_a_split_module_with_a_long_synapse_list_runs(cli):
@@ -75,8 +144,8 @@ def test_a_split_module_with_a_long_synapse_list_runs(cli):
         assert cli.digest("cut") == cli.digest("whole")
 
 
-def bytes_sent_in_the_longest_pause(lab, ticks):
-    """Kills a follower, and watches so many more ticks being saved. In a pause, under 100 are."""
+def kill_a_follower_and_watch(lab, ticks):
+    """For each stretch of the next so many ticks: how many were saved, and the most that a node sent."""
     leader = lab.leader("run")
     lab.kill(next(index for index in lab.holders("run") if index != leader))
     seen = []  # the saved mark, between two counts of what each survivor has sent
@@ -87,12 +156,26 @@ def bytes_sent_in_the_longest_pause(lab, ticks):
             before = [lab.network.bytes_sent(index) for index in lab.nodes]
             seen.append((before, run.saved(), [lab.network.bytes_sent(index) for index in lab.nodes]))
             time.sleep(0.1)
-    return max(
-        max(np.subtract(until, since))
+    return [
+        (later_mark - mark, max(np.subtract(until, since)))
         for at, (_, mark, since) in enumerate(seen)
         for until, later_mark, _ in seen[at:]
-        if later_mark < mark + 100
-    )
+    ]
+
+
+def film_and_note_refusals(pixels, last_tick):
+    """Sends 20 frames a second. For those that left over 150 ms early: the tick, and if it was late."""
+    frames = np.random.default_rng(1).random((16, pixels), np.float32)
+    receipts = {}
+    with myelin.connect("run") as run:
+        for tick in run.ticks():
+            if tick >= last_tick:
+                break
+            if tick % 50 == 0:
+                receipt = run.send("camera", tick + 200, frames[tick // 50 % 16])
+                if run.tick() < tick + 50:
+                    receipts[tick] = receipt
+        return [(tick, receipt.result(PATIENCE_S) == "late") for tick, receipt in receipts.items()]
 
 
 def test_copying_old_ticks_does_not_freeze_a_camera_run(cli, wired):
@@ -102,12 +185,18 @@ def test_copying_old_ticks_does_not_freeze_a_camera_run(cli, wired):
     eye += sensor("camera", "eye.on", delay=60, kind="rate", channels=pixels) + actuator("wheels", "eye.out")
     start_run(cli, probed_modules(9, 500) + eye, *WHOLE)
     with lab.network.on("robot"):
-        in_background(in_own_process, film, pixels)
+        filming = in_background(in_own_process, film_and_note_refusals, pixels, 52000)
     cli.wait_for_saved("run", 36000)
 
-    sent = bytes_sent_in_the_longest_pause(lab, 15000)
+    stretches = kill_a_follower_and_watch(lab, 15000)
+    # A busy machine has frames refused before the fault as well.
+    before, after = (
+        sum(late for tick, late in filming.result() if first <= tick < first + 15000)
+        for first in (21000, 36000)
+    )
     with promise():
-        assert sent <= MOST_BYTES_IN_A_PAUSE
+        assert max(sent for saved, sent in stretches if saved < 100) <= MOST_BYTES_IN_A_PAUSE
+        assert after <= before + 120
 
 
 def test_copying_old_ticks_does_not_stop_saving(cli, wired):
@@ -115,9 +204,10 @@ def test_copying_old_ticks_does_not_stop_saving(cli, wired):
     start_run(cli, probed_modules(12, 250), "--copies", 1)
     cli.wait_for_saved("run", 36000)
 
-    sent = bytes_sent_in_the_longest_pause(lab, 20000)
+    stretches = kill_a_follower_and_watch(lab, 25000)
     with promise():
-        assert sent <= MOST_BYTES_IN_A_PAUSE
+        # Also where saving goes on, but falls further and further behind.
+        assert max(sent - saved * BYTES_IN_A_TICK for saved, sent in stretches) <= MOST_BYTES_IN_A_PAUSE
 
 
 @pytest.fixture
@@ -138,7 +228,7 @@ def step_for_ever(rates):
 
 
 def test_a_restarted_member_catches_up_beside_a_wide_sensor(cli, wired, quick_disk):
-    rates = 28000  # the robot must send over 13 MB of them a second
+    rates = 28000
     lab = wired(3)
     for index in lab.listed:
         lab.data(index).symlink_to(tempfile.mkdtemp(dir=quick_disk))
@@ -152,6 +242,7 @@ def test_a_restarted_member_catches_up_beside_a_wide_sensor(cli, wired, quick_di
     lab.start(first)
     restarted_at = saved_if_any(cli, "run")
     time.sleep(20)
+    mb_per_second = (saved_if_any(cli, "run") - restarted_at) * rates * 4 / 20e6
     cli.wait_for_saved("run", restarted_at + 1500)
 
     lab.kill(lab.others(first)[0])
@@ -159,6 +250,8 @@ def test_a_restarted_member_catches_up_beside_a_wide_sensor(cli, wired, quick_di
     saved = saved_if_any(cli, "run")
     with promise():
         assert within(40, lambda: saved_if_any(cli, "run") > saved + 100)
+    if mb_per_second <= 13:
+        pytest.skip("this machine is too busy for the samples to outrun a catch-up")
 
 
 def test_a_slow_link_does_not_pass_for_a_lost_record(cli, wired):

@@ -49,5 +49,19 @@ TEST_F(CatchUp, GivesNothingIfAPieceIsLostNorMixesTwoAttempts) {
   EXPECT_TRUE(transfer(4, [](int) { return true; }));
 }
 
+TEST_F(CatchUp, GoesOnFromTheLastPieceThatArrived) {
+  log.compact(150, Bytes(3'000'000, 9));
+  CatchUpSender sender(log, 3, ++now);
+  std::optional<Suffix> suffix;
+  for (int count = 0; !suffix; ++count) {
+    ASSERT_LT(count, 60);  // it has 22 pieces, and two in four are wasted
+    const SuffixPart piece = sender.next(log, ++now);
+    if (count % 4 != 0) suffix = receiver.add(log.accepted, piece, now);
+    const std::optional<CatchUpPlace> place = receiver.place();
+    if (place && (place->gap == now || piece.last) && sender.hear(*place, log)) sender.rewind(*place);
+  }
+  EXPECT_EQ(encode(suffix), encode(log.suffix(3)));
+}
+
 }  // namespace
 }  // namespace myelin::consensus

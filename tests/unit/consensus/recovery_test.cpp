@@ -214,6 +214,21 @@ TEST_F(Recovery, AMemberCatchesUpThoughTheLogIsCompactedSoonerThanItsSnapshotTra
   EXPECT_GT(app(member).applied(), history.size() - 100);
 }
 
+TEST_F(Recovery, AMemberCatchesUpThoughItsConnectionBreaksSoonerThanItsSnapshotTravels) {
+  workload.snapshot_bytes = 20'000'000;
+  const NodeId first = leader();
+  const NodeId member = (first + 1) % 3;
+  machine(member).kill();
+  ASSERT_TRUE(commits(5000));
+  network().wires.per_kilobyte = 40 * kMicrosecond;
+  start(member);
+  for (int breaks = 0; breaks < 15 && !voting(member); ++breaks) {
+    run_for(200 * kMillisecond);
+    network().reset(first, member);
+  }
+  EXPECT_TRUE(voting(member));
+}
+
 TEST_F(Recovery, ALeaderKnowsWhileItOutrunsAMemberThatAnswers) {
   const NodeId first = leader();
   const NodeId member = (first + 1) % 3;

@@ -40,6 +40,24 @@ TEST_F(ChunksTest, AreReadInPartsThatFitAMessage) {
   EXPECT_EQ(read(0, 6 * kBlockTicks).size(), items.size() - 6);
 }
 
+TEST_F(ChunksTest, APartOfALargeOneIsRightOrEmptyWhateverIsDamaged) {
+  const std::vector<Bytes> items = chunk_items();
+  write_chunk(files(), run, 0, 0, items);
+  const auto part = [&] { return read_chunk(files(), run, 0, 3 * kBlockTicks, 12); };
+  const std::vector<Bytes> right(items.begin() + 3, items.begin() + 6);
+  EXPECT_EQ(part(), right);
+  const std::string path = layout::chunk(run, 0, 0);
+  const Bytes intact = files().read(path);
+  for (std::size_t at = 0; at < 200; ++at) {
+    Bytes flipped = intact;
+    flipped[at] ^= 1U << (at % 8);
+    for (const ByteView file : {ByteView(flipped), ByteView(intact).first(at)}) {
+      files().replace(path, file);
+      ASSERT_TRUE(part().empty() || part() == right) << at;
+    }
+  }
+}
+
 TEST_F(ChunksTest, GiveNothingIfAnyPartIsDamaged) {
   write_chunk(files(), run, 0, 0, chunk_items());
   const std::string path = layout::chunk(run, 0, 0);
