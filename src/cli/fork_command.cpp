@@ -12,6 +12,7 @@
 #include "cli/planned_interventions.h"
 #include "cli/split_option.h"
 #include "client/archive_survey.h"
+#include "client/fork_facts.h"
 #include "client/key_file.h"
 #include "client/open_ticks.h"
 #include "fork/inheritance.h"
@@ -196,7 +197,11 @@ void fork_run(Arguments& arguments) {
       arguments.interventions.seals(model, arguments.at, end_after(options.first_tick, *options.ticks));
   const ForkOrigin origin = parent->origin_at(arguments.at);
   const RunFolder driven = first_of_replays(parent->run());
-  if (const std::uint64_t left = origin.interventions_left_behind) {
+  if (const std::uint64_t left = origin.interventions_left_behind; left == kUncounted) {
+    fmt::print(stderr,
+               "the fork cannot tell how many interventions it leaves behind, "
+               "since the parent's input log cannot be read to its end\n");
+  } else if (left > 0) {
     fmt::print(stderr, "the fork leaves behind {} intervention{} for tick {} or later\n", left,
                left == 1 ? "" : "s", arguments.at);
   }

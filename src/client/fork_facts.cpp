@@ -20,7 +20,8 @@ nlohmann::ordered_json fork_facts(const Setup& setup) {
   if (origin->parent_id == 0) return facts;
   facts["parent"] = origin->parent;
   facts["parent_id"] = layout::run_folder(origin->parent_id);
-  facts["interventions_left_behind"] = origin->interventions_left_behind;
+  if (origin->interventions_left_behind != kUncounted)
+    facts["interventions_left_behind"] = origin->interventions_left_behind;
   return facts;
 }
 

@@ -6,6 +6,9 @@
 
 namespace myelin {
 
+// For ForkOrigin::interventions_left_behind, if the rest of the parent's input log could not be read.
+inline constexpr std::uint64_t kUncounted = UINT64_MAX;
+
 // Of a fork, or of the fork that a run replays.
 std::optional<ForkOrigin> origin_of(const RunOptions& options);
 

@@ -6,6 +6,12 @@
 #include "model/intervention.h"
 
 namespace myelin {
+namespace {
+
+constexpr std::size_t kMostValuesAhead = 4 << 20;
+constexpr std::size_t kFewValues = 32;  // they take less room than their place does
+
+}  // namespace
 
 LogReader::LogReader(const RunFolder& folder, bool follow)
     : reader_(folder, follow), stream_(reader_.open({kLogStream, 0, follow ? kNoEnd : progress().entries})) {}
@@ -73,14 +79,47 @@ void InputReader::read(Pass& pass) {
   pass.done = pass.lag != Lag::kLittle && pass.late == progress().totals.inputs_late;
   const bool stamped = setup_->model.sensors[seal->sensor].takes_interventions();
   for (const bool late : {false, true}) {
-    for (Sample& sample : late ? seal->late : seal->accepted) {
+    std::vector<Sample>& samples = late ? seal->late : seal->accepted;
+    for (std::size_t index = 0; index < samples.size(); ++index) {
+      Sample& sample = samples[index];
       const auto taker = std::ranges::find_if(passes_.begin(), passes_.end() - 1, [&](const Pass& each) {
         return sample.tick >= pass.oldest(each.lag, seal->from);
       });
       if (taker->lag != pass.lag) continue;
       const Place place(sample.tick, sample.turn, stamped ? stamp_of(sample.values) : 0);
-      waiting_[seal->sensor].emplace(place, Input{seal->sensor, std::move(sample), late});
+      const std::size_t budgeted =
+          pass.lag != Lag::kLittle && sample.values.size() > kFewValues ? sample.values.size() : 0;
+      Waiting input{{seal->sensor, std::move(sample), late}, pass.log.position() - 1, index, budgeted};
+      Waiting& waiting = waiting_[seal->sensor].emplace(place, std::move(input))->second;
+      if (budgeted == 0 || values_ahead_ < kMostValuesAhead) {
+        values_ahead_ += budgeted;
+      } else {
+        waiting.input.sample.values = std::vector<float>();
+        left_out_.emplace(waiting.input.sample.tick, &waiting);
+      }
     }
+  }
+}
+
+// Those of that tick, and as many of the next as the budget has room for.
+void InputReader::read_left_out(Tick due) {
+  std::vector<Waiting*> batch;
+  std::size_t values = 0;
+  while (!left_out_.empty() && (left_out_.begin()->first <= due || values < kMostValuesAhead))
+    values += batch.emplace_back(left_out_.extract(left_out_.begin()).mapped())->budgeted;
+  values_ahead_ += values;
+  std::ranges::sort(batch, {}, &Waiting::entry);
+  std::optional<LogReader> log;
+  std::optional<Entry> entry;
+  for (Waiting* waiting : batch) {
+    if (!log || waiting->entry > log->position() + kChunkPositions)
+      log.emplace(passes_.front().log.branch_at(waiting->entry));
+    while (log->position() <= waiting->entry) {
+      entry = log->next();
+      MYELIN_WELL_FORMED(entry.has_value());
+    }
+    auto& seal = std::get<entry::Seal>(entry.value());
+    waiting->input.sample = std::move((waiting->input.late ? seal.late : seal.accepted).at(waiting->index));
   }
 }
 
@@ -98,9 +137,12 @@ std::optional<Input> InputReader::next() {
       continue;
     }
     if (earliest.empty()) return std::nullopt;
-    Input input = std::move(earliest.extract(earliest.begin()).mapped());
-    repeats_.fill_in(input);
-    return input;
+    if (!left_out_.empty() && left_out_.begin()->first <= first_tick(earliest))
+      read_left_out(first_tick(earliest));
+    Waiting due = std::move(earliest.extract(earliest.begin()).mapped());
+    values_ahead_ -= due.budgeted;
+    repeats_.fill_in(due.input);
+    return std::move(due.input);
   }
 }
 

@@ -13,7 +13,8 @@ class LogReader {
   LogReader(const RunFolder& folder, bool follow);
 
   // Another, which begins at this one's next entry and does not follow.
-  LogReader branch() const { return {reader_, position_}; }
+  LogReader branch() const { return branch_at(position_); }
+  LogReader branch_at(std::int64_t position) const { return {reader_, position}; }
 
   // As it was when the reader was made.
   const Progress& progress() const { return reader_.progress(); }
@@ -80,12 +81,23 @@ class InputReader {
   };
   using Place = std::tuple<Tick, std::uint64_t, std::uint64_t>;
 
+  // Only so many values of the passes that go ahead are kept. The others are read again when they are due.
+  struct Waiting {
+    Input input;
+    std::int64_t entry = 0;
+    std::size_t index = 0;     // among its accepted or its late ones
+    std::size_t budgeted = 0;  // its values, if they count as such
+  };
+
   void read(Pass& pass);
+  void read_left_out(Tick due);
 
   std::shared_ptr<const Setup> setup_;
   std::vector<Pass> passes_;
   Repeats repeats_{setup_->model};
-  std::vector<std::multimap<Place, Input>> waiting_;  // by sensor
+  std::vector<std::multimap<Place, Waiting>> waiting_;  // by sensor
+  std::multimap<Tick, Waiting*> left_out_;
+  std::size_t values_ahead_ = 0;
 };
 
 }  // namespace myelin

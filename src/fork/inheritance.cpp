@@ -3,6 +3,8 @@
 #include <future>
 #include <utility>
 
+#include "base/errors.h"
+#include "client/fork_facts.h"
 #include "fork/inherited_log.h"
 
 namespace myelin {
@@ -138,12 +140,18 @@ void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& pare
 std::uint64_t count_later_interventions(const Model& model, const ParentRecord& parent, Tick at) {
   if (std::ranges::none_of(model.sensors, &Sensor::takes_interventions)) return 0;
   std::uint64_t count = 0;
-  parent.for_each_entry([&](const Entry& entry) {
+  const auto add = [&](const Entry& entry) {
     const auto* seal = std::get_if<entry::Seal>(&entry);
     if (seal != nullptr && model.sensors.at(seal->sensor).takes_interventions())
       count += std::ranges::count_if(seal->accepted, [&](const Sample& sample) { return sample.tick >= at; });
     return true;
-  });
+  };
+  try {
+    parent.for_each_entry(add);
+  } catch (const RunError&) {
+    // If the fork needs that part of the log, it fails when it comes to it.
+    return kUncounted;
+  }
   return count;
 }
 

@@ -8,11 +8,7 @@ import pytest
 from commands import QUICK, attempt, begin, status_and_peak_mb, within
 from harness import PATIENCE_S
 from robots import LOCKSTEP
-from verdict import BrokenPromise, promise
-
-
-def known(reason):
-    return pytest.mark.xfail(reason=reason, raises=BrokenPromise, strict=True)
+from verdict import promise
 
 
 def sensing(*sensors, channels, **module):
@@ -65,15 +61,7 @@ def test_a_follower_gives_saved_inputs_while_another_sensor_is_far_ahead(cli):
 
 
 @pytest.mark.parametrize(
-    "module",
-    [
-        pytest.param({}, id="samples"),
-        pytest.param(
-            {"interventions": {"deadline": 5, "delay": 20}},
-            id="interventions",
-            marks=known("a fork counts the interventions that it leaves behind"),
-        ),
-    ],
+    "module", [{}, {"interventions": {"deadline": 5, "delay": 20}}], ids=["samples", "interventions"]
 )
 def test_a_fork_does_without_the_end_of_its_parents_input_log(cli, module):
     model = sensing("touch", channels=64, **module)
@@ -91,11 +79,12 @@ def test_a_fork_does_without_the_end_of_its_parents_input_log(cli, module):
     with promise():
         assert fork.returncode == 0, fork.stderr
         assert cli.export("fork", "inputs") == cli.export("run", "inputs", "--to", 1000)
+    with myelin.connect("fork") as opened:
+        assert opened.info.fork.interventions_left_behind == (None if module else 0)
+    assert ("cannot tell how many" in fork.stderr) == bool(module)
 
 
-@pytest.mark.parametrize(
-    "steps_late", [1, pytest.param(15, marks=known("the pass for such markers goes a minute ahead"))]
-)
+@pytest.mark.parametrize("steps_late", [1, 15])
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_reading_five_late_inputs_does_not_hold_a_minute_of_them(cli, steps_late):
     frames = np.random.default_rng(1).integers(0, 2, (300, 1024)).astype(np.float32)
@@ -116,3 +105,26 @@ def test_reading_five_late_inputs_does_not_hold_a_minute_of_them(cli, steps_late
     short, long = peak_mb(6000), peak_mb(90_000)
     with promise():
         assert long - short <= 270  # the readers have buffers, and the samples are 370 MB
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_late_inputs_that_do_not_fit_in_memory_at_once_are_read_with_their_own_values(cli):
+    ticks, channels = 5000, 2048
+    frames = np.random.default_rng(1).integers(0, 1000, (2, ticks, channels)).astype(np.float32)
+    model = sensing("skin", "fur", channels=channels)
+    with myelin.start(model, "run", 10_500, **LOCKSTEP) as job, job.connect() as run:
+        run.step(9500)
+        for tick in np.random.default_rng(2).permutation(ticks).tolist():
+            receipts = [
+                run.send(name, tick, frames[index, tick]) for index, name in enumerate(["skin", "fur"])
+            ]
+            if tick % 50 == 0:
+                assert [receipt.result(PATIENCE_S) for receipt in receipts] == ["late", "late"]
+        assert [receipt.result(PATIENCE_S) for receipt in receipts] == ["late", "late"]
+        run.step(1000)
+
+    with myelin.connect("run") as run:
+        for index, name in enumerate(["skin", "fur"]):
+            late = [each for each in run.inputs() if each.sensor == name and each.status == "late"]
+            assert [each.tick for each in late] == list(range(ticks))
+            assert np.array_equal([each.values for each in late], frames[index])
