@@ -2,6 +2,9 @@
 
 - **Found by** the fault test `test_packets_are_garbled_and_then_none_arrive[2]`, once, with twelve tests running at once.
 - **How it showed.** Both sensors' clients fell behind. 6,898 samples, some of them 10 s old, were told only that the run had ended, though later ticks had answers. No receipt contradicted the log.
-- **Cause.** Not traced. The sender's queues for each member and the way that very late samples get their markers are new, and are the first suspects.
-- **Fix.** None yet.
-- **Test.** That fault test, which passed in the two other full runs. Nothing plants the trigger yet.
+- **Cause.** Resends fed on themselves. Every 25 ms the client sent its oldest 256 KiB of unanswered samples again, and looked only at its own queue, not at the megabytes in the sockets.
+  Once a stall had filled those, a link or member that took under 10 MB/s never emptied them, and every sample was seconds late for good. On the restarted leader's new connection, fresh samples passed the old ones.
+- **Fix.** The client asks first, and a member gets an offer again only once it has read past the last copy.
+- **Tests.** `test_sensors_catch_up_over_narrow_links_after_a_stall`, which fails in the same check without the fix, and `Sending.NoCopyQueuesUpBehindOneThatItsMemberHasNotRead`.
+  In three other tests of `Sending` the members now answer the question before the resend is expected.
+- **Cost.** A resend takes one round trip more. In lock-step, where only the leader answers, only the leader gets resends.

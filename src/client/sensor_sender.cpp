@@ -45,6 +45,7 @@ void SensorSender::receive(NodeId from, const msg::Answers& answers) {
   if (seat != seats_.end() && answers.clock == clock_) {
     seat->confirmed = std::max(seat->confirmed, answers.asked);
     seat->awaited_since = kNever;
+    seat->spoke = true;
     for (const auto& [tick, fingerprint] : answers.held) {
       for (auto& [id, pending] : of_tick(tick)) {
         if (pending.fingerprint == fingerprint) pending.copies[seat - seats_.begin()] = kHeld;
@@ -200,6 +201,10 @@ void SensorSender::add_interventions(msg::Offers& message) const {
   }
 }
 
+void SensorSender::ask(const Seat& seat, Outbox& out) const {
+  out.send(seat.node, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = out.now});
+}
+
 void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
   const Tick early = first_early(out.now);
   std::vector<Id> batch;
@@ -214,10 +219,22 @@ void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
     pending.sent = out.now;
     batch.push_back(id);
   }
-  // Behind a long queue the first copy may still be waiting, and a second would make the queue longer.
   for (Seat& seat : seats_) {
-    if (seat.node != kNoNode && out.host.backlog(seat.node, Channel::kUrgent) <= kMessageBytes)
-      seat.queue.insert(batch.begin(), batch.end());
+    if (seat.node == kNoNode || batch.empty()) continue;
+    seat.overdue = batch;
+    ask(seat, out);
+  }
+}
+
+void SensorSender::resend_read(Seat& seat, Nanos now) {
+  if (!std::exchange(seat.spoke, false) || seat.confirmed <= seat.resent) return;
+  for (const Id& id : std::exchange(seat.overdue, {})) {
+    const auto pending = pending_.find(id);
+    if (pending == pending_.end()) continue;
+    const Nanos copy = pending->second.copies[&seat - seats_.data()];
+    if (copy != kHeld && copy >= seat.confirmed) continue;
+    seat.queue.insert(id);
+    seat.resent = now;
   }
 }
 
@@ -240,8 +257,7 @@ void SensorSender::resend_early(Outbox& out) {
     const bool in_doubt = doubts[index];
     seat.awaited_since = in_doubt ? std::min(seat.awaited_since, out.now) : kNever;
     if (!in_doubt || seat.node == kNoNode) continue;
-    if (seat.queue.empty())
-      out.send(seat.node, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = out.now});
+    if (seat.queue.empty()) ask(seat, out);
     if (out.now - seat.awaited_since >= kUnreachedAfter)
       out.send(cluster_.members(), msg::Offers{.sensor = sensor_, .clock = clock_, .unreached = seat.node});
   }
@@ -276,6 +292,7 @@ void SensorSender::poll(Outbox& out, std::optional<Tick> held_from) {
   if (cluster_.progress().clock == 0) return;
   follow_members();
   release(out, held_from);
+  for (Seat& seat : seats_) resend_read(seat, out.now);
   if (out.every(kResendPeriod, next_resend_) || taken_over) {
     resend_oldest(out, out.now - (taken_over ? 1 : kResendPeriod));
     resend_early(out);

@@ -45,14 +45,18 @@ class SensorSender {
     std::array<Nanos, kMembers> copies{};  // by seat: when it last went there, or kHeld
     bool tick_decided = false;             // another sample for its tick is in the log
   };
-  // An early sample has no answer until its tick. So each member says which it holds, and gets the others
-  // again.
+  // Offers go to a member again only once it has read them, and the last that went again. Copies that queue up behind
+  // each other would delay the answers, and so cause ever more. An early sample has no answer until its tick,
+  // so each member also says which it holds.
   struct Seat {
     NodeId node = kNoNode;
     std::int64_t disconnections = 0;
     std::set<Id> queue;            // for room on the connection
     Nanos confirmed = 0;           // it has told of all that went to it before that time
     Nanos awaited_since = kNever;  // its word
+    bool spoke = false;  // since the last poll
+    std::vector<Id> overdue;       // go again when it next speaks
+    Nanos resent = 0;              // when some last did
   };
 
   auto of_tick(Tick tick) {
@@ -64,12 +68,14 @@ class SensorSender {
   Tick first_confirmed(Nanos now) const;
   bool follows_another(Id id);
   void wake_followers(const msg::Answer& answer);
+  void resend_read(Seat& seat, Nanos now);
   void follow_members();
   void let_out(Id id, Nanos now);
   void release(Outbox& out, std::optional<Tick> held_from);
   void send_queued(Outbox& out);
   void send(std::span<const Id> batch, std::span<const NodeId> members, Outbox& out);
   void add_interventions(msg::Offers& message) const;
+  void ask(const Seat& seat, Outbox& out) const;
   void resend_oldest(Outbox& out, Nanos sent_by);
   void resend_early(Outbox& out);
 

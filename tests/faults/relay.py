@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 from collections import defaultdict
 
 from cluster import Cluster
@@ -17,6 +18,7 @@ class RelayedCluster(Cluster):
     def __init__(self, myelin, size):
         super().__init__(myelin, size)
         self.passable = defaultdict(threading.Event)  # by sender and receiver
+        self.bytes_per_s = {}  # by sender, for each of its connections
         self.doors = []
         listening, self.routes = self.addresses, {}
         for offset, party in enumerate([CLIENTS, *range(size)], start=1):
@@ -50,7 +52,7 @@ class RelayedCluster(Cluster):
     def connect_through(self, near, caller, callee, address):
         with contextlib.suppress(OSError), near, socket.create_connection(address) as far:
             back = in_background(forward, far, near, self.passable[callee, caller])
-            forward(near, far, self.passable[caller, callee])
+            forward(near, far, self.passable[caller, callee], lambda: self.bytes_per_s.get(caller))
             back.join()
 
     def cut(self, senders, receivers):
@@ -81,11 +83,13 @@ def in_background(function, *arguments):
     return thread
 
 
-def forward(source, sink, passable):
+def forward(source, sink, passable, bytes_per_s=lambda: None):
     with contextlib.suppress(OSError):
         sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while data := source.recv(1 << 16):
             passable.wait()
+            if rate := bytes_per_s():
+                time.sleep(len(data) / rate)
             sink.sendall(data)
     passable.wait()
     with contextlib.suppress(OSError):

@@ -54,6 +54,23 @@ def test_clients_cannot_reach_the_leader(launch, followers_too):
     assert any(tick in unheard and status == "accepted" for (_, tick), (status, _) in inputs.items())
 
 
+def test_sensors_catch_up_over_narrow_links_after_a_stall(launch):
+    """The links carry each sample a few times over, but not all the unanswered ones again and again."""
+    rig = launch("relayed", 4, 2)
+    rig.until_saving()
+    rig.cluster.bytes_per_s[CLIENTS] = 600_000
+    rig.cluster.cut({CLIENTS}, {0, 1, 2, 3})
+    time.sleep(2)
+    rig.cluster.heal()
+    rig.until_saving(10_000)
+    victim = rig.node("leader")
+    rig.cluster.kill(victim)
+    rig.until_saving()
+    rig.cluster.start(victim)  # what goes on its new connections overtakes any queue on the others
+    rig.until_saving(3000)
+    rig.finish()
+
+
 @pytest.mark.parametrize("copies", [1, 2])
 def test_two_halves_and_then_a_ring_of_one_way_cuts(launch, copies):
     rig = launch("relayed", 4, copies)

@@ -35,6 +35,15 @@ class Sending : public ClientTest {
     from(node, answers);
   }
 
+  // Each member that was asked says that it has read all so far.
+  void confirm() {
+    pass(kMillisecond);
+    for (const auto& [node, offers] : take_sent<msg::Offers>()) {
+      EXPECT_THAT(offers.offers, IsEmpty());
+      from(node, msg::Answers{.clock = progress.clock, .asked = offers.asked});
+    }
+  }
+
   using Told = std::pair<float, std::optional<Outcome>>;
   std::vector<Told> told;
 };
@@ -50,6 +59,7 @@ TEST_F(Sending, SamplesShareAMessageToEachMemberAndAreResentUntilAnswered) {
   answer(0, 1, 1, Outcome::kAccepted);
   answer(1, 1, 1, Outcome::kAccepted);
   pass(30 * kMillisecond);
+  confirm();
   const auto again = take_sent<msg::Offers>();
   ASSERT_EQ(again.size(), 3);
   EXPECT_EQ(again[0].second.offers.at(0).sample.tick, 2);
@@ -58,6 +68,21 @@ TEST_F(Sending, SamplesShareAMessageToEachMemberAndAreResentUntilAnswered) {
   pass(kSecond);
   EXPECT_THAT(take_sent<msg::Offers>(), IsEmpty());
   EXPECT_THAT(told, ElementsAre(Told{1, Outcome::kAccepted}, Told{2, Outcome::kLate}));
+}
+
+TEST_F(Sending, NoCopyQueuesUpBehindOneThatItsMemberHasNotRead) {
+  offer(1, 1);
+  poll();
+  host.sent.clear();
+  pass(kSecond);
+  const auto questions = take_sent<msg::Offers>();
+  ASSERT_GT(questions.size(), 30);
+  for (const auto& [node, question] : questions) {
+    EXPECT_THAT(question.offers, IsEmpty());
+    if (node == 1) from(node, msg::Answers{.clock = progress.clock, .asked = question.asked});
+    pass(5 * kMillisecond);
+  }
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(1))));
 }
 
 TEST_F(Sending, OneThatKeepsToOneClockOffersNothingUnderTheNext) {
@@ -173,7 +198,8 @@ TEST_F(Sending, ResendsGoToTheCurrentMembers) {
   changed.members = {1, 2, 3};
   from(kLeader, changed);
   pass(30 * kMillisecond);
-  EXPECT_THAT(receivers<msg::Offers>(), ElementsAre(1, 2, 3));
+  confirm();
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(5)), Pair(2, ElementsAre(5)), Pair(3, ElementsAre(5))));
 }
 
 TEST_F(Sending, ANewLeaderIsAskedAtOnceForWhatTheLastDidNotAnswer) {
@@ -184,8 +210,8 @@ TEST_F(Sending, ANewLeaderIsAskedAtOnceForWhatTheLastDidNotAnswer) {
   pass(kMillisecond);
   EXPECT_THAT(take_sent<msg::Offers>(), IsEmpty());
   from((kLeader + 1) % 3, status(msg::Status::Role::kLeader));
-  pass(kMillisecond);
-  EXPECT_EQ(take_sent<msg::Offers>().size(), 3);
+  confirm();
+  EXPECT_EQ(ticks_sent().size(), 3);
 }
 
 TEST_F(Sending, AnAnswerMayFollowTheEndButNoSampleWaitsForEver) {
