@@ -126,6 +126,7 @@ void SensorSender::let_out(Id id, Nanos now) {
   pending_.at(id).sent = now;
   for (Seat& seat : seats_) {
     if (seat.node != kNoNode) seat.queue.insert(id);
+    seat.unheld_from = std::min(seat.unheld_from, id);
   }
 }
 
@@ -158,6 +159,7 @@ void SensorSender::send_queued(Outbox& out) {
   for (std::size_t index = 0; index < kMembers; ++index) {
     Seat& seat = seats_[index];
     if (seat.queue.empty()) continue;
+    seat.unheld_from = std::min(seat.unheld_from, *seat.queue.begin());
     std::vector<Id> batch;
     std::size_t backlog = out.host.backlog(seat.node, Channel::kUrgent);
     while (!seat.queue.empty() &&
@@ -238,23 +240,28 @@ void SensorSender::resend_read(Seat& seat, Nanos now) {
   }
 }
 
-void SensorSender::resend_early(Outbox& out) {
-  const auto first = pending_.lower_bound({first_confirmed(out.now), 0});
-  const Tick last = intervenes_ ? kMaxTick : horizon(out.now);
-  // One walk for all seats, since a long plan makes it slow and `send` waits meanwhile.
-  std::array<bool, kMembers> doubts{};
-  for (auto next = first; next != pending_.end() && next->first.first <= last; ++next) {
-    const Pending& pending = next->second;
-    for (std::size_t index = 0; pending.sent != kNever && index < kMembers; ++index) {
-      if (pending.copies[index] == kHeld) continue;
-      Seat& seat = seats_[index];
-      pending.copies[index] < seat.confirmed ? void(seat.queue.insert(next->first))
-                                             : void(doubts[index] = true);
-    }
+// Returns whether the member has yet to tell of some. `send` waits meanwhile, so a long plan is not gone
+// through again unless the member may lack more of it.
+bool SensorSender::queue_unheld(Seat& seat, Nanos now) {
+  const Tick last = intervenes_ ? kMaxTick : horizon(now);
+  const bool has_news = std::exchange(seat.searched, seat.confirmed) != seat.confirmed;
+  bool holds_all = true;
+  bool in_doubt = false;
+  for (auto next = pending_.lower_bound(std::max(seat.unheld_from, Id{first_confirmed(now), 0}));
+       next != pending_.end() && next->first.first <= last && (has_news || !in_doubt); ++next) {
+    const auto& [id, pending] = *next;
+    if (holds_all) seat.unheld_from = id;
+    const Nanos copy = pending.copies[&seat - seats_.data()];
+    if (pending.sent == kNever || copy == kHeld) continue;
+    holds_all = false;
+    copy < seat.confirmed ? void(seat.queue.insert(id)) : void(in_doubt = true);
   }
-  for (std::size_t index = 0; index < kMembers; ++index) {
-    Seat& seat = seats_[index];
-    const bool in_doubt = doubts[index];
+  return in_doubt;
+}
+
+void SensorSender::resend_early(Outbox& out) {
+  for (Seat& seat : seats_) {
+    const bool in_doubt = queue_unheld(seat, out.now);
     seat.awaited_since = in_doubt ? std::min(seat.awaited_since, out.now) : kNever;
     if (!in_doubt || seat.node == kNoNode) continue;
     if (seat.queue.empty()) ask(seat, out);

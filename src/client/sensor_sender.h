@@ -45,18 +45,20 @@ class SensorSender {
     std::array<Nanos, kMembers> copies{};  // by seat: when it last went there, or kHeld
     bool tick_decided = false;             // another sample for its tick is in the log
   };
-  // Offers go to a member again only once it has read them, and the last that went again. Copies that queue up behind
-  // each other would delay the answers, and so cause ever more. An early sample has no answer until its tick,
-  // so each member also says which it holds.
+  // Offers go to a member again only once it has read them, and the last that went again. Copies that queue
+  // up behind each other would delay the answers, and so cause ever more. An early sample has no answer until
+  // its tick, so each member also says which it holds.
   struct Seat {
     NodeId node = kNoNode;
     std::int64_t disconnections = 0;
     std::set<Id> queue;            // for room on the connection
     Nanos confirmed = 0;           // it has told of all that went to it before that time
     Nanos awaited_since = kNever;  // its word
-    bool spoke = false;  // since the last poll
+    bool spoke = false;            // since the last poll
     std::vector<Id> overdue;       // go again when it next speaks
     Nanos resent = 0;              // when some last did
+    Id unheld_from{};              // it holds all early ones that were let out before this
+    Nanos searched = -1;           // `confirmed`, when those that it lacks were last sought
   };
 
   auto of_tick(Tick tick) {
@@ -77,6 +79,7 @@ class SensorSender {
   void add_interventions(msg::Offers& message) const;
   void ask(const Seat& seat, Outbox& out) const;
   void resend_oldest(Outbox& out, Nanos sent_by);
+  bool queue_unheld(Seat& seat, Nanos now);
   void resend_early(Outbox& out);
 
   const ClusterView& cluster_;

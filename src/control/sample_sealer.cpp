@@ -167,6 +167,19 @@ void SampleSealer::judge(Pending& pending) const {
   pending.certain = *pending.on_time && at_most <= deadline && !pending.surplus;
 }
 
+// An offer that waits for the clock is judged by its age. A gap in this member's time may be a jump of its
+// own clock, so it does not count.
+void SampleSealer::discount_gaps() {
+  constexpr Nanos kLookPeriod = 5 * kMillisecond;
+  const Nanos before = std::exchange(polled_, context_.now);
+  if (!unjudged_ || pending_.empty() || !context_.run->options.paced) return;
+  context_.wake_at(context_.now + kLookPeriod);
+  if (context_.now - before <= 4 * kLookPeriod) return;
+  for (auto& [key, pending] : pending_) {
+    if (pending.arrived <= before) pending.arrived += context_.now - before;
+  }
+}
+
 void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
   answers_[waiter.peer].clock = clock_;
   answers_[waiter.peer].answers.push_back({tick, Outcome::kError, waiter.fingerprint, std::move(error)});
@@ -343,6 +356,7 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
     turns_ = InterventionTurns(ledger_.interventions(sensor_).waiting());
     changed = true;
   }
+  discount_gaps();
   if (paced_now()) {
     if (std::exchange(unjudged_, false)) {
       for (auto& [key, pending] : pending_) judge(pending);

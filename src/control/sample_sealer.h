@@ -57,6 +57,7 @@ class SampleSealer {
   bool has_room(const msg::Offer& offer) const;
   Pending& hold(const Key& key, msg::Offer offer, bool witnessed);
   void judge(Pending& pending) const;
+  void discount_gaps();
   void refuse(const Waiter& waiter, Tick tick, std::string error);
   void resolve();
   Tick overdue() const;
@@ -84,6 +85,7 @@ class SampleSealer {
   std::size_t intervention_values_ = 0;  // among those
   std::uint64_t clock_ = 0;              // under which they are held
   bool unjudged_ = false;                // some may lack `on_time`
+  Nanos polled_ = 0;                     // local
   std::map<Peer, msg::Answers> answers_;
   std::int64_t resolved_at_entry_ = 0;
   bool offered_ = false;

@@ -164,6 +164,25 @@ def test_samples_sent_ahead_outlive_the_leader(cli):
     job.stop()
 
 
+def test_frames_that_were_sent_ahead_outlive_a_restart_of_all_nodes(cli):
+    lab = Lab(cli).start()
+    start_run(cli, camera(8192, deadline=70, delay=80))
+    cli.wait_for_saved("run", 500)
+    run = myelin.connect("run")
+    for _ in range(4):  # a busy machine may really make them late, but not every time
+        first = run.tick()
+        ticks = range(first, first + 8000, 20)
+        receipts = [run.send("camera", tick, np.full(8192, tick % 7)) for tick in ticks]
+        receipts[0].result(PATIENCE_S)
+        for index in lab.listed:
+            lab.kill(index)
+        lab.start()
+        if (late := [receipt.result(PATIENCE_S) for receipt in receipts][200:].count("late")) <= 20:
+            break
+    run.close(flush=False)
+    assert late <= 20
+
+
 def test_a_film_that_is_sent_at_once_and_ahead_is_accepted(cli, wired):
     lab = wired(3).start()
     lab.network.limit("robot", 1000, queue_ms=20)  # which carries the film to all three members in 2.5 s

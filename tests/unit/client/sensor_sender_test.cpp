@@ -1,3 +1,4 @@
+#include "client/steps.h"
 #include "harness.h"
 
 namespace myelin::testing {
@@ -147,6 +148,60 @@ TEST_F(Sending, EarlySamplesGoAgainOnlyToAMemberThatLacksThem) {
   EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(7000, 7001))));
 }
 
+TEST_F(Sending, AnEarlySampleThatGoesBeforeAHeldPlanIsMissedToo) {
+  for (const Tick tick : {7000, 7001}) offer(tick, 1);
+  poll();
+  pass(kMillisecond);
+  for (const NodeId node : {0, 1, 2}) holds(node, {7000, 7001});
+  pass(30 * kMillisecond);
+  offer(6000, 1);
+  poll();
+  pass(kMillisecond);
+  for (const NodeId node : {0, 1}) holds(node, {6000});
+  holds(2, {});
+  host.sent.clear();
+  pass(25 * kMillisecond);
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(2, ElementsAre(6000))));
+}
+
+TEST_F(Sending, EarlySamplesGoAgainUnderANewClockWhileAnotherIsOverdue) {
+  for (const Tick tick : {1, 7000}) offer(tick, 1);
+  poll();
+  pass(kMillisecond);
+  for (const NodeId node : {0, 1, 2}) holds(node, {7000});
+  ++progress.clock;
+  announce(0);
+  host.sent.clear();
+  pass(30 * kMillisecond);
+  for (const auto& [node, offers] : take_sent<msg::Offers>()) {
+    if (offers.asked != 0) from(node, msg::Answers{.clock = progress.clock, .asked = offers.asked});
+  }
+  pass(25 * kMillisecond);
+  EXPECT_THAT(ticks_sent()[0], ::testing::Contains(7000));
+}
+
+TEST_F(Sending, AStepNeedsTheWordOfTheLeaderAndOfOneFollowerOnly) {
+  const auto speaks = [&](NodeId node) {
+    msg::Status word = status(node == kLeader ? msg::Status::Role::kLeader : msg::Status::Role::kWorker);
+    word.leader = kLeader;
+    from(node, word);
+  };
+  Steps steps(*setup, client);
+  const auto offered = [&] {
+    steps.advance(host.time);
+    poll();
+    return ticks_sent()[kLeader];
+  };
+  for (const NodeId node : {0, 1, 2}) speaks(node);
+  pass(kMillisecond);
+  steps.begin(1, {{.same = {{1}}}}, true, std::nullopt);
+  EXPECT_THAT(offered(), IsEmpty());
+  speaks(kLeader);
+  EXPECT_THAT(offered(), IsEmpty());
+  speaks(1);
+  EXPECT_THAT(offered(), ElementsAre(0));
+}
+
 TEST_F(Sending, TheOtherMembersHearOfOneThatDoesNotConfirmEarlySamples) {
   offer(7000, 1);
   poll();
@@ -199,7 +254,8 @@ TEST_F(Sending, ResendsGoToTheCurrentMembers) {
   from(kLeader, changed);
   pass(30 * kMillisecond);
   confirm();
-  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(5)), Pair(2, ElementsAre(5)), Pair(3, ElementsAre(5))));
+  EXPECT_THAT(ticks_sent(),
+              ElementsAre(Pair(1, ElementsAre(5)), Pair(2, ElementsAre(5)), Pair(3, ElementsAre(5))));
 }
 
 TEST_F(Sending, ANewLeaderIsAskedAtOnceForWhatTheLastDidNotAnswer) {

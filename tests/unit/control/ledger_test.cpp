@@ -149,6 +149,18 @@ TEST_F(LedgerTest, GoesOnFromASnapshotAsIfItHadNeverStoppedAndDoesNotGrow) {
   EXPECT_EQ(restored.outcome(0, 2 * msg::kMaxTicksBehind + 2), fingerprint(values));
 }
 
+TEST_F(LedgerTest, DoesNotGrowWithASampleInEveryTick) {
+  apply({entry::Prepare{2, kMaxTick}});
+  std::size_t full_size = 0;
+  for (Tick from = 0; from < 4 * msg::kMaxTicksBehind; from += 4096) {
+    Seal seal{0, from, from + 4096};
+    for (Tick tick = seal.from; tick < seal.to; ++tick) seal.accepted.push_back({tick, values});
+    apply({seal, saved(seal.from, seal.to)});
+    if (from == msg::kMaxTicksBehind) full_size = ledger.snapshot().size();
+  }
+  EXPECT_LE(ledger.snapshot().size(), full_size + 16);
+}
+
 TEST_F(LedgerTest, KeepsNoMoreSamplesForAnHourOfLatenessThanForMinutesAndRereadsThemAll) {
   constexpr Tick kHour = 3'600'000;
   constexpr Tick kStride = 1000;

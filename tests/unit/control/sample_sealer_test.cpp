@@ -237,6 +237,18 @@ TEST_F(SampleSealerTest, ASampleThatAStopRefusedDoesNotActAfterTheResume) {
   EXPECT_THAT(answers(), ElementsAre("12 accepted"));
 }
 
+// It is the client that refuses it, since a member's refusal would not bind one that gets a copy later.
+TEST_F(SampleSealerTest, ASampleThatIsTooFarAheadIsNeitherAnsweredNorLogged) {
+  const Tick furthest = 2 * msg::kMaxTicksAhead;
+  offer(furthest);
+  offer(furthest + 1);
+  wait(furthest + 20);
+  commit();
+  ASSERT_GT(sealed(), furthest + 1);
+  EXPECT_THAT(answers(), ElementsAre("20000 accepted"));
+  EXPECT_EQ(ledger.outcome(0, furthest + 1), kNoSample);
+}
+
 TEST_F(SampleSealerTest, AFollowerKeepsTheEarliestSampleThatAClientMaySendAndSaysSo) {
   log.reign = 0;
   msg::Offers offers{.offers = {{{msg::kMaxTicksAhead, {1, 2}}}, {{3 * msg::kMaxTicksAhead, {1, 2}}}},
@@ -264,6 +276,21 @@ TEST_F(SampleSealerTest, AMemberWithoutTheClockJudgesASampleOnceItHasIt) {
   const std::vector<msg::Offer> offers = witnessed();
   ASSERT_EQ(offers.size(), 1);
   EXPECT_EQ(offers[0].sample.tick, 30);
+}
+
+TEST_F(SampleSealerTest, AJumpOfAMembersOwnClockDoesNotMakeALateSamplePunctual) {
+  log.reign = 0;
+  context.clock = {};
+  wait(20);
+  offer(2);
+  wait(1);
+  const Nanos time = context.now;
+  run_for(kSecond, [] {});
+  context.clock.observe({1, time}, context.now, context.now);
+  log.reign = 2;
+  wait(30);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("2 late"));
 }
 
 TEST_F(SampleSealerTest, AnyOldTickGetsItsMarkerAndNoAcceptedSampleIsCalledRefused) {

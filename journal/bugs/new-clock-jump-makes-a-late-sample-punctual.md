@@ -1,0 +1,8 @@
+# A jump of a restarted member's clock makes a late sample punctual
+
+- **Found by** the simulation, with `--seed 62`, after a change of timing.
+- **How it showed.** A sample that came 881 ms after its deadline was accepted.
+- **Cause.** A member that restarts in an outage has no run's clock, and later judges what it holds by its age on its own clock. That clock had jumped forward in between.
+- **Fix.** While offers wait for the clock, the member looks every 5 ms, and a gap of over 20 ms does not count towards their age.
+- **Test.** `SampleSealerTest.AJumpOfAMembersOwnClockDoesNotMakeALateSamplePunctual`.
+- **Cost.** A real pause looks the same. If only such a member has a sample, it must have come earlier than its deadline by the pause. A jump of under 20 ms is still believed.
