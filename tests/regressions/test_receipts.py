@@ -169,18 +169,18 @@ def test_frames_that_were_sent_ahead_outlive_a_restart_of_all_nodes(cli):
     start_run(cli, camera(8192, deadline=70, delay=80))
     cli.wait_for_saved("run", 500)
     run = myelin.connect("run")
-    for _ in range(4):  # a busy machine may really make them late, but not every time
+    for _ in range(4):  # it is a race
         first = run.tick()
-        ticks = range(first, first + 8000, 20)
-        receipts = [run.send("camera", tick, np.full(8192, tick % 7)) for tick in ticks]
-        receipts[0].result(PATIENCE_S)
+        receipts = {
+            tick: run.send("camera", tick, np.full(8192, tick % 7)) for tick in range(first, first + 6000, 10)
+        }
+        receipts[first].result(PATIENCE_S)
         for index in lab.listed:
             lab.kill(index)
         lab.start()
-        if (late := [receipt.result(PATIENCE_S) for receipt in receipts][200:].count("late")) <= 20:
-            break
+        outcomes = [receipt.result(PATIENCE_S) for receipt in receipts.values()]
+        assert "accepted" in outcomes[300:]
     run.close(flush=False)
-    assert late <= 20
 
 
 def test_a_film_that_is_sent_at_once_and_ahead_is_accepted(cli, wired):

@@ -1,9 +1,12 @@
 """A saved tick may still be open to samples, and a tick that nobody has decided is not an empty one."""
 
+import tarfile
+
 import myelin
 import numpy as np
+import pytest
 from commands import ENDLESS, QUICK, attempt, in_background
-from harness import PATIENCE_S, wait_until
+from harness import PATIENCE_S, REPOSITORY, wait_until
 from robots import LOCKSTEP, seeing_model, spike_count
 from small_models import rover_ring
 from verdict import promise
@@ -38,6 +41,24 @@ def test_an_extended_replay_has_its_sources_samples():
     with myelin.connect("source") as source, myelin.connect("replay") as replay, promise():
         assert accepted_ticks(source, 2000) - accepted_ticks(replay, 2000) == set()
         assert replay.digest() == source.digest()
+
+
+@pytest.mark.parametrize("first_sample", [100, 128])
+def test_an_older_replay_is_extended_only_if_it_has_closed_no_tick_that_got_a_sample(cli, first_sample):
+    """Release 0.1.0 stored 100 ticks in lock-step, and their replay, which closed its whole last block."""
+    with tarfile.open(REPOSITORY / "tests" / "fixtures" / "older-replay.tar.xz") as archive:
+        archive.extractall(cli.folder)
+    for name in ["source", "replay"]:
+        cli("keygen", f"{name}/key")
+    with myelin.start_resume("source", 200) as job, job.connect() as run:
+        run.step(100, {"touch": [[9] if tick >= first_sample else None for tick in range(100, 200)]})
+
+    if first_sample == 100:
+        assert "replay the source anew" in cli("resume", "replay", "--ticks", 200, status=2).stderr
+        assert cli.status("replay")["saved_ticks"] == 100
+    else:
+        cli("resume", "replay", "--ticks", 200)
+        assert cli.digest("replay") == cli.digest("source")
 
 
 def test_a_replay_of_a_crashed_run_takes_the_samples_that_come_once_that_is_resumed(cli):
