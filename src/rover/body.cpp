@@ -18,7 +18,18 @@ constexpr double kReflexCosine = 0.5;       // the reflex ends within 60 degrees
 
 double wheel_speed(float rate) { return rate > 0 ? std::min(rate * kSpeedPerHz, kTopSpeed) : 0; }
 
+Contact new_contact(double heading, const Surface& surface) {
+  return {.escape_side = dot(std::polar(1.0, heading) * Point(0, 1), surface.normal) >= 0 ? 1.0 : -1.0};
+}
+
 }  // namespace
+
+std::optional<Contact> contact_at(const Arena& arena, Point position, double heading) {
+  // A surface stops the body up to a tick's way short of it.
+  const Surface surface = arena.nearest_surface(position);
+  if (surface.distance > kBodyRadius + kTopSpeed * kTickSeconds) return std::nullopt;
+  return new_contact(heading, surface);
+}
 
 std::vector<float> Body::sense(std::size_t rays) const {
   const double spacing = pi / static_cast<double>(rays);
@@ -34,18 +45,19 @@ std::vector<float> Body::sense(std::size_t rays) const {
 }
 
 std::vector<float> Body::bumper() const {
-  if (blocked_ticks_ == 0 || blocked_ticks_ >= kPatienceTicks) return {0, 0};
-  return escape_side_ > 0 ? std::vector{kPunishment, kReward} : std::vector{kReward, kPunishment};
+  const Contact contact = state_.contact.value_or(Contact());
+  if (contact.blocked_ticks == 0 || contact.blocked_ticks >= kPatienceTicks) return {0, 0};
+  return contact.escape_side > 0 ? std::vector{kPunishment, kReward} : std::vector{kReward, kPunishment};
 }
 
 void Body::step(WheelRates rates) {
-  if (blocked_ticks_ < kPatienceTicks) {
-    drive(rates);
+  if (state_.contact && state_.contact->blocked_ticks >= kPatienceTicks) {
+    turn_away(*state_.contact);
   } else {
-    turn_away();
+    drive(rates);
   }
   state_.heading = std::remainder(state_.heading, 2 * pi);
-  if (in_contact_) ++state_.contact_ticks;
+  if (state_.contact) ++state_.contact_ticks;
 }
 
 void Body::drive(WheelRates rates) {
@@ -58,26 +70,23 @@ void Body::drive(WheelRates rates) {
   const Surface surface = arena_.nearest_surface(target);
 
   if (surface.distance < kBodyRadius) {
-    ++blocked_ticks_;
-    if (in_contact_) return;
-    in_contact_ = true;
-    ++state_.collisions;
-    escape_side_ = dot(forward * Point(0, 1), surface.normal) >= 0 ? 1 : -1;
+    if (!state_.contact) {
+      state_.contact = new_contact(state_.heading, surface);
+      ++state_.collisions;
+    }
+    ++state_.contact->blocked_ticks;
     return;
   }
   state_.position = target;
   state_.distance += advance;
-  if (surface.distance > kBodyRadius + kReleaseGap) {
-    in_contact_ = false;
-    blocked_ticks_ = 0;
-  }
+  if (surface.distance > kBodyRadius + kReleaseGap) state_.contact.reset();
 }
 
-void Body::turn_away() {
-  state_.heading += escape_side_ * kReflexTurnRate * kTickSeconds;
+void Body::turn_away(Contact& contact) {
+  state_.heading += contact.escape_side * kReflexTurnRate * kTickSeconds;
   const Point forward = std::polar(1.0, state_.heading);
   const Point probe = state_.position + kReleaseGap * forward;
-  if (dot(forward, arena_.nearest_surface(probe).normal) > kReflexCosine) blocked_ticks_ = 0;
+  if (dot(forward, arena_.nearest_surface(probe).normal) > kReflexCosine) contact.blocked_ticks = 0;
 }
 
 }  // namespace myelin

@@ -1,6 +1,8 @@
 // A round robot with two wheels and a fan of range sensors, advanced one tick at a time.
 #pragma once
 
+#include <optional>
+
 #include "base/types.h"
 #include "rover/arena.h"
 
@@ -19,13 +21,22 @@ struct WheelRates {
   float right = 0;
 };
 
+struct Contact {
+  Tick blocked_ticks = 0;  // since its last reflex
+  double escape_side = 0;  // +1 or -1 for a whole contact, or a corner would turn it back and forth
+};
+
 struct BodyState {
   Point position{1.2, 1.5};
   double heading = 0.3;  // anticlockwise from the x axis
   double distance = 0;   // travelled
   std::int64_t collisions = 0;
   Tick contact_ticks = 0;
+  std::optional<Contact> contact;
 };
+
+// For a body of which only the pose is known, to a millimetre.
+std::optional<Contact> contact_at(const Arena& arena, Point position, double heading);
 
 class Body {
  public:
@@ -46,13 +57,10 @@ class Body {
 
  private:
   void drive(WheelRates rates);
-  void turn_away();
+  void turn_away(Contact& contact);
 
   Arena arena_;
   BodyState state_;
-  bool in_contact_ = false;
-  Tick blocked_ticks_ = 0;  // since the last reflex of this contact
-  double escape_side_ = 0;  // +1 or -1 for a whole contact, or a corner would turn it back and forth
 };
 
 }  // namespace myelin

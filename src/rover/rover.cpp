@@ -84,6 +84,9 @@ void Rover::go_back_to(Tick tick) {
   figures_.body.position = clear_of_surfaces(last.position);
   figures_.body.heading = last.heading;
   figures_.body.collisions = last.collisions;
+  figures_.body.contact = last.collisions == 0
+                              ? std::nullopt
+                              : contact_at(standard_arena(), figures_.body.position, last.heading);
 }
 
 void Rover::take(const ActuatorValue& wheels) {

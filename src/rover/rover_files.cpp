@@ -14,6 +14,8 @@ namespace myelin {
 namespace {
 
 constexpr const char* kFromKey = "from_tick";
+constexpr const char* kBlockedKey = "blocked_ticks";
+constexpr const char* kSideKey = "escape_side";
 
 // Names each number of rover.json once, for both reading and writing.
 void for_each_figure(auto& figures, auto& x, auto& y, const auto& visit) {
@@ -84,6 +86,7 @@ std::optional<RoverFigures> read_figures(const std::filesystem::path& run) {
     const nlohmann::json json = nlohmann::json::parse(files->read(run_file::kRoverFigures));
     for_each_figure(figures, x, y, [&](const char* key, auto& value) { json.at(key).get_to(value); });
     figures.from = json.value(kFromKey, Tick{0});
+    if (json.contains(kSideKey)) figures.body.contact = Contact{json.at(kBlockedKey), json.at(kSideKey)};
   } catch (const nlohmann::json::exception& error) {
     throw RunError(fmt::format("{} is damaged; remove it to start the rover afresh ({})",
                                (run / run_file::kRoverFigures).string(), error.what()));
@@ -104,6 +107,10 @@ void write_figures(const std::filesystem::path& run, const RoverFigures& figures
   const double y = figures.body.position.imag();
   for_each_figure(figures, x, y, [&](const char* key, const auto& value) { json[key] = value; });
   if (figures.from != 0) json[kFromKey] = figures.from;
+  if (const auto& contact = figures.body.contact) {
+    json[kBlockedKey] = contact->blocked_ticks;
+    json[kSideKey] = contact->escape_side;
+  }
   open_existing_files(run)->replace(run_file::kRoverFigures, bytes_of(json.dump(2) + "\n"));
 }
 

@@ -146,3 +146,24 @@ def test_the_view_counts_only_the_inputs_of_saved_ticks(cli):
     with promise():
         assert json.loads(fetch("api/state"))["inputs_accepted"] == 200
         assert "\nmyelin_inputs_accepted_total 200\n" in fetch("metrics")
+
+
+def test_a_resumed_rover_counts_a_contact_once(cli):
+    model = myelin.Model()
+    module = model.module("a")
+    model.sensor("range", module.population("eye", 4, "IF_curr_exp"), channels=4, deadline=5, delay=20)
+    steady = module.population("motor", 2, "IF_curr_exp", params={"i_offset": 1.2})
+    model.actuator("wheels", steady, channels=2, tau=100)
+    model.save("model.toml")
+    cli("run", "model.toml", "--out", "scout", "--ticks", 9000, "--rover", *QUICK)
+    with open("scout/rover_path.csv") as path:
+        hit = next(int(row["tick"]) for row in csv.DictReader(path) if int(row["collisions"]))
+
+    # The fork begins at the wall however busy the machine is, and stays there while it pushes.
+    cli("fork", "scout", "--at", hit, "--ticks", hit + 40, "--out", "run", "--pace", "on", "--rover")
+    for more in (70, 100, 130):
+        cli("resume", "run", "--ticks", hit + more)
+    rover = cli.report("run")["rover"]
+    assert rover["contact_ticks"] > 0
+    with promise():
+        assert rover["collisions"] == 1
