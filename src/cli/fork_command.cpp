@@ -159,6 +159,7 @@ void recompute(Parent& parent, const Model& model, const Arguments& arguments, c
                         .ticks = arguments.at - first,
                         .first_tick = first,
                         .paced = false};
+  options.without = arguments.options.without;
   // A state fits only the parts that it was saved in.
   const Tick from = parent.seek_before(keeps_parts(model, options.machines) ? arguments.at : first);
   fmt::print(stderr, "recomputing ticks {} to {}; a run with --snapshot-at {} would spare that\n", from,
@@ -178,7 +179,7 @@ RunFolder first_of_replays(RunFolder run) {
   return run;
 }
 
-void fork_run(Arguments& arguments) {
+void fork_run(Arguments arguments) {
   LaunchOptions& options = arguments.options;
   check_folder(options.out);
   start_nodes_for(RunFolder::open(arguments.parent), options.machines);
@@ -230,6 +231,18 @@ void fork_run(Arguments& arguments) {
   exit_unless(launch(std::move(model), model_text, options, lineage));
 }
 
+void fork_on_fit_nodes(Arguments& arguments) {
+  for (;;) {
+    try {
+      return fork_run(arguments);
+    } catch (const UnfitNode& unfit) {
+      if (interrupted()) throw;
+      fmt::print(stderr, "{}; the fork begins again without that node\n", unfit.what());
+      arguments.options.without.push_back(unfit.node);
+    }
+  }
+}
+
 }  // namespace
 
 void add_fork_command(CLI::App& app) {
@@ -245,7 +258,7 @@ void add_fork_command(CLI::App& app) {
   command.get_option("--ticks")->required()->description(
       "How many ticks in all, with those that it inherits");
   command.get_option("--seed")->description("For stimuli and Poisson sources, from that tick on");
-  command.callback([=] { fork_run(*arguments); });
+  command.callback([=] { fork_on_fit_nodes(*arguments); });
 }
 
 }  // namespace myelin

@@ -20,6 +20,7 @@
 #include "launch/known_clusters.h"
 #include "launch/life_cycle.h"
 #include "launch/mending.h"
+#include "launch/missed_ends.h"
 #include "launch/received_folder.h"
 #include "launch/remote_nodes.h"
 #include "launch/supervisor.h"
@@ -88,16 +89,53 @@ void refuse_for(const std::string& shortage) {
   if (!shortage.empty()) throw InputError(shortage);
 }
 
+void leave_out(ClusterFile& cluster, const std::vector<std::string>& names) {
+  std::erase_if(cluster.nodes,
+                [&](const NodeSpec& node) { return std::ranges::count(names, node.name) > 0; });
+}
+
 // A fork's past must be on two machines before it begins, so it does without the nodes that are down.
-void keep_answering_nodes(ClusterFile& cluster) {
+void keep_answering_nodes(ClusterFile& cluster, const std::vector<std::string>& unfit) {
+  leave_out(cluster, unfit);
   const ArchiveSurvey survey(cluster.nodes, cluster.key);
-  const std::vector<std::string> silent = survey.silent();
+  std::vector<std::string> silent = survey.silent();
+  silent.insert(silent.end(), unfit.begin(), unfit.end());
   if (survey.machines_answering() < 3)
     throw RunError(fmt::format("a fork needs three machines; not answering: {}", fmt::join(silent, ", ")));
   if (std::ranges::any_of(survey.runs(), [&](RunId run) { return survey.is_live(run); }))
     throw RunError("another run is in progress on the cluster");
-  std::erase_if(cluster.nodes,
-                [&](const NodeSpec& node) { return std::ranges::count(silent, node.name) > 0; });
+  leave_out(cluster, silent);
+}
+
+// Says which node's disk a failure came from.
+class NamedDisk final : public NodeDisk {
+ public:
+  NamedDisk(std::shared_ptr<NodeDisk> disk, std::string node)
+      : disk_(std::move(disk)), node_(std::move(node)) {}
+
+  archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
+    try {
+      return disk_->call(run, request);
+    } catch (const RunError& error) {
+      throw UnfitNode(error.what(), node_);
+    }
+  }
+
+ private:
+  std::shared_ptr<NodeDisk> disk_;
+  std::string node_;
+};
+
+void inherit_on_cluster(const Lineage& lineage, const Setup& setup, ClusterFile& cluster) {
+  NodeDisks disks = remote_disks(addresses_of(cluster.nodes), cluster.key);
+  for (NodeId node = 0; node < disks.size(); ++node)
+    disks[node] = std::make_shared<NamedDisk>(std::move(disks[node]), cluster.nodes[node].name);
+  try {
+    lineage.inherit(setup, disks);
+  } catch (const UnfitNode& unfit) {
+    leave_out(cluster, {unfit.node});  // taking the past back must not wait for it
+    throw;
+  }
 }
 
 RunId random_id() {
@@ -223,7 +261,9 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   check_folder(options.out);
   ClusterFile cluster = choose_nodes(options.machines);
   const bool forks_on_cluster = lineage.forked_at && !options.machines.cluster.empty();
-  if (forks_on_cluster) keep_answering_nodes(cluster);
+  if (!options.machines.cluster.empty() && !cluster.key.empty())
+    tell_of_missed_ends(cluster.nodes, cluster.key);
+  if (forks_on_cluster) keep_answering_nodes(cluster, options.without);
   Setup setup{.id = random_id(),
               .numerics = lineage.replayed ? lineage.replayed->setup()->numerics : lineage.numerics,
               .model = std::move(model),
@@ -257,7 +297,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   if (forks_on_cluster) {
     undo.on_nodes = [&cluster, id = setup.id] { ArchiveSurvey(cluster.nodes, cluster.key).erase(id); };
-    lineage.inherit(setup, remote_disks(addresses_of(cluster.nodes), cluster.key));
+    inherit_on_cluster(lineage, setup, cluster);
   } else if (lineage.forked_at) {
     lineage.inherit(setup, local_disks(options.out, setup));
   } else if (cluster.can_launch()) {

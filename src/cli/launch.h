@@ -3,11 +3,18 @@
 
 #include <string_view>
 
+#include "base/errors.h"
 #include "cli/launch_options.h"
 #include "engine/engine.h"
 #include "fork/node_disk.h"
 
 namespace myelin {
+
+// A cluster's node could not store its part of a fork's past. LaunchOptions::without leaves it out.
+struct UnfitNode : RunError {
+  UnfitNode(const std::string& reason, std::string name) : RunError(reason), node(std::move(name)) {}
+  std::string node;
+};
 
 // Throws InputError past the last possible tick.
 Tick end_after(Tick first_tick, Tick ticks);

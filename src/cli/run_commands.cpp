@@ -12,6 +12,7 @@
 #include "cli/launch.h"
 #include "cli/reading_options.h"
 #include "cli/run_id.h"
+#include "client/key_file.h"
 #include "client/roll_call.h"
 #include "client/run_status.h"
 #include "launch/feeder.h"
@@ -20,6 +21,7 @@
 #include "launch/life_cycle.h"
 #include "launch/lost_folder.h"
 #include "launch/mending.h"
+#include "launch/missed_ends.h"
 #include "launch/received_folder.h"
 #include "launch/run_log.h"
 #include "launch/supervisor.h"
@@ -144,6 +146,7 @@ void resume(Arguments& arguments) {
   catch_interrupts();
   const RunClaim claim(folder.path());
   start_nodes_again(folder);
+  if (!folder.manifest().local) tell_of_missed_ends(setup.nodes, read_key(folder.key_file()));
   fit_to_nodes(folder, arguments.options.without, end);
   const auto go_on = [&] {
     const bool complete = Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run();

@@ -102,6 +102,7 @@ class RemoteDisk final : public NodeDisk, Actor {
       // It would not know a repeated call for one.
       if (std::exchange(pid_, status->pid).value_or(status->pid) != status->pid && sends_ > 0)
         end("it has restarted");
+      if (status->trouble == msg::kHungDisk) end(status->trouble);
     }
     const auto* content = std::get_if<msg::Archive>(&envelope.message);
     if (content == nullptr) return;

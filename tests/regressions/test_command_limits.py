@@ -75,6 +75,26 @@ def test_a_run_whose_folder_is_lost_is_stopped_by_its_id(cli, halted):
     cli("stop", "0" * 15 + "1", *ON_CLUSTER, status=2)
 
 
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_node_that_is_cut_from_the_others_and_missed_an_end_refuses_no_run(cli, wired, deleted):
+    lab = wired(4).start()
+    start_run(cli, touch())
+    cli.wait_for_saved("run", 100)
+    lab.network.cut([1], lab.others(1))
+    cli("stop", "run")
+    wait_until(lambda: not Path("run/.lock").exists(), "the command has ended")
+    if deleted:
+        lab.network.cut([1], ["desk"])
+        cli("delete", "run", "--yes")
+        lab.network.heal()
+        lab.network.cut([1], lab.others(1))
+
+    for out in ("second", "third"):
+        following = attempt(cli, "run", "model.toml", "--out", out, "--ticks", 300, *ON_CLUSTER)
+        with promise():
+            assert following.returncode == 0, following.stderr
+
+
 def test_a_local_run_does_not_wait_for_ever_for_nodes_that_it_cannot_reach(cli):
     walled = with_fault(cli, "connect", "error=EHOSTUNREACH")
     run = attempt(

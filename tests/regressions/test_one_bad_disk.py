@@ -171,3 +171,47 @@ def test_resume_does_not_wait_for_ever_for_a_hung_disk(cli):
     resume = attempt(cli, "resume", "first", "--ticks", 1000, seconds=100)
     with promise():
         assert resume.returncode is not None, resume.stderr[-200:]
+
+
+def test_one_full_disk_does_not_block_a_fork(cli):
+    lab = with_two_finished_runs(cli, 4)
+    full = lab.with_role("first", "input_log")[0]
+    lab.kill(full)
+    start_with_full_disk(lab, full)
+
+    fork = attempt(
+        cli, "fork", "first", "--at", 300, "--ticks", 600, "--out", "fork", *ON_CLUSTER, seconds=100
+    )
+    with promise():
+        assert fork.returncode == 0, fork.stderr
+    assert cli("digest", "fork", "--to", 500).stdout == cli("digest", "first").stdout
+
+
+def test_fork_and_gather_do_not_wait_for_a_hung_disk(cli):
+    lab = with_two_finished_runs(cli, 4)
+    hang_disk(lab, lab.with_role("first", "input_log")[0])
+
+    fork = attempt(
+        cli, "fork", "first", "--at", 300, "--ticks", 600, "--out", "fork", *ON_CLUSTER, seconds=150
+    )
+    gather = attempt(cli, "gather", "first", "--out", "gathered")
+    with promise():
+        assert fork.returncode == 0, fork.stderr
+        assert gather.returncode == 0, gather.stderr
+
+
+def test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late(cli):
+    lab = Lab(cli, 4).start()
+    start_run(cli, placed("m", (0, 1), cells("p", 3_000_000, "IF_cond_exp")), "--split", "off")
+
+    def is_late():
+        status = cli.wait_for_saved("run", 100)
+        return status["tick"] > status["saved_ticks"] + 1000
+
+    wait_until(is_late, "the run is late")
+    hang_disk(lab, 1)
+    time.sleep(3)  # for what was synced to be saved
+    saved = saved_if_any(cli, "run")
+    with promise():
+        assert within(90, lambda: saved_if_any(cli, "run") > saved + 64)
+        assert is_named(cli, 1)
