@@ -55,6 +55,16 @@ TEST_F(ModuleLogTest, ATailThatWasGivenUpForAnEarlierOneDoesNotComeBack) {
   EXPECT_EQ(after_power_loss().tails.at(0).end(), 96);
 }
 
+// A power cut has brought back the later file of a module that was dropped.
+TEST_F(ModuleLogTest, AFileThatGivesNoTailIsRemoved) {
+  const RunId run = context.run->id;
+  append_to_segment(files(), run, 2, true, {testing::block_at(kChunkTicks + 64)});
+  restart();
+  ASSERT_TRUE(log->modules().empty());
+  wait();
+  EXPECT_FALSE(files().exists(segment_path(run, 2)));
+}
+
 TEST_F(ModuleLogTest, AfterAFailedSyncEverythingIsWrittenAgainElsewhere) {
   grow_to(32);
   wait();
