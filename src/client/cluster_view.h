@@ -40,6 +40,7 @@ class ClusterView {
   Finding finding() const;
   // The run's nodes, if they are of a later generation than the setup's.
   const std::optional<msg::Roster>& later_roster() const { return roster_; }
+  std::uint32_t generation() const { return generation_; }
   // These only move forward, short of a founding that gives ticks up.
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }

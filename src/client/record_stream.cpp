@@ -64,8 +64,18 @@ SavedDigest RecordStream::known_limit() const {
   const Progress& progress = cluster_.progress();
   if (cluster_.leader() != kNoNode) return {};
   if (request_.stream == kLogStream) return {progress.entries};
-  return request_.stream < progress.last_digests.size() ? progress.last_digests[request_.stream]
-                                                        : SavedDigest{progress.saved};
+  const auto has_digest = [&](const Progress& known) {
+    return request_.stream < known.last_digests.size() &&
+           known.last_digests[request_.stream].tick == progress.saved;
+  };
+  if (has_digest(progress)) return progress.last_digests[request_.stream];
+  // Of a halted run only the members have it.
+  for (const NodeView& node : cluster_.nodes()) {
+    if (node.status && node.status->witness.generation == cluster_.generation() &&
+        has_digest(node.status->progress))
+      return node.status->progress.last_digests[request_.stream];
+  }
+  return {progress.saved};
 }
 
 void RecordStream::accept(NodeId node, msg::Items items) {

@@ -180,6 +180,9 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
     const Progress* committed = context_.led() ? nullptr : &ledger_.progress();
     status.witness = testify(*context_.run, *log, committed, status.progress);
   }
+  // No leader tells the holders which of their ticks are saved, so a reader must.
+  if (!context_.led() && status.progress.last_digests.empty())
+    status.progress.last_digests = ledger_.last_digests();
   if (!seat_) return;
   if (request.notes_from != INT64_MAX) tell_notes(ledger_, request.notes_from, status);
   if (log_->leader() != kNoNode) status.leader = log_->leader();

@@ -91,6 +91,13 @@ msg::Source Ledger::digests_for(ModuleId module, NodeId holder) const {
   return source;
 }
 
+std::vector<SavedDigest> Ledger::last_digests() const {
+  std::vector<SavedDigest> last(compared_.size());
+  for (ModuleId module = 0; module < last.size(); ++module)
+    last[module] = digests_for(module, kNoNode).newest;
+  return last;
+}
+
 void Ledger::apply(const Entry& entry) {
   check_entry(setup_, entry);
   ++progress_.entries;
@@ -101,10 +108,7 @@ void Ledger::apply(const Entry& entry) {
       all_sealed) {
     progress_.phase = Phase::kFinished;
   }
-  progress_.last_digests.assign(progress_.over() ? compared_.size() : 0, {});
-  for (ModuleId module = 0; module < progress_.last_digests.size(); ++module) {
-    progress_.last_digests[module] = digests_for(module, kNoNode).newest;
-  }
+  progress_.last_digests = progress_.over() ? last_digests() : std::vector<SavedDigest>();
 }
 
 void Ledger::take(const entry::Prepare& prepare) {

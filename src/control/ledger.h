@@ -62,6 +62,7 @@ class Ledger {
   const ComparedDigests& compared(ModuleId module) const { return compared_[module]; }
   // What a holder checks its copy against.
   msg::Source digests_for(ModuleId module, NodeId holder) const;
+  std::vector<SavedDigest> last_digests() const;  // by module
 
  private:
   std::size_t slot(Tick tick) const { return (tick - setup_.options.first_tick) % msg::kMaxTicksBehind; }

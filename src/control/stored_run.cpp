@@ -143,6 +143,7 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
   state_->notes = ledger.notes();
   state_->outcome = {ledger.progress(), ledger.placement(),
                      log.members.empty() ? run.plan.members : log.members};
+  state_->outcome.progress.last_digests = ledger.last_digests();
 
   for (std::size_t index = 0; index < disks.size(); ++index) {
     state_->disks[index].files = disks[index];
