@@ -21,6 +21,20 @@ constexpr Nanos kRoundPeriod = 500 * kMillisecond;
 constexpr Nanos kWaitForLeader = 2 * kSecond;
 constexpr std::size_t kLargeMessage = std::size_t{64} << 10;
 
+// A later generation may have nodes that have joined the cluster since this client began, or left it again.
+// Readers then ask every node that they know.
+void forget_unknown_nodes(msg::Status& status, std::size_t known) {
+  const auto unknown = [&](NodeId node) { return node >= known; };
+  const auto has_unknown = [&](const auto& holders) {
+    return std::ranges::any_of(holders, unknown, &Holder::node);
+  };
+  if (std::ranges::any_of(status.members, unknown)) status.members.clear();
+  if (unknown(status.leader)) status.leader = kNoNode;
+  if (status.health.size() > known) status.health.clear();
+  if (status.placement && std::ranges::any_of(status.placement->holders, has_unknown))
+    status.placement.reset();
+}
+
 }  // namespace
 
 ClusterView::ClusterView(const Setup& setup)
@@ -185,6 +199,8 @@ void ClusterView::follow_progress(const msg::Status& status) {
 }
 
 void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
+  if (std::max(status.witness.generation, status.witness.founded) > setup_.generation)
+    forget_unknown_nodes(status, nodes_.size());
   if (status.role != Role::kStranger) check(status);
   witnesses_[node] = status.witness;
   if (status.role != Role::kStranger) {
