@@ -1,5 +1,6 @@
 #include "sim/cluster/audit.h"
 
+#include "base/codec.h"
 #include "consensus/log_file.h"
 #include "node/rebuild.h"
 #include "platform/record_file.h"
@@ -7,8 +8,14 @@
 #include "sim/cluster/violation.h"
 #include "store/chunks.h"
 #include "store/layout.h"
+#include "store/log_segments.h"
 
 namespace myelin::sim {
+namespace {
+
+constexpr std::int64_t kLongestKept = 4 * kChunkPositions;
+
+}  // namespace
 
 Audit::Audit(Cluster& cluster) : cluster_(cluster), copies_(cluster.degraded == kNoNode ? 2 : 1) {
   std::vector<Files*> files;
@@ -104,20 +111,32 @@ void Audit::check_archive() {
   check_stream(kLogStream, 0, progress().entries);
 }
 
-void Audit::check_pruned() const {
-  constexpr std::int64_t kLongestKept = 4 * kChunkPositions;
-  // A module that waits for no other writes ticks past the saved mark: up to its limit, or by a clock's step.
+// A file takes what is written while the saved mark crosses one chunk. A module that waits for no other may
+// be far past that mark then, whatever the clock says, and its ticks keep the file for so much longer.
+void Audit::check_pruned(NodeId node, const std::string& path) const {
   constexpr Tick kMostAhead = 8 * kChunkTicks;
-  const Tick stepped = round_down(cluster_.stepped(cluster_.nodes()), kSecond) / kTickLength;
-  const bool held_by_clock = cluster_.setup().options.paced && !cluster_.fell_behind;
-  const Tick ahead = held_by_clock ? std::min(stepped, kMostAhead) : kMostAhead;
+  const RunId run = cluster_.setup().id;
+  Disk& disk = cluster_.world()[node].files();
+  const Tick began = cluster_.mark_at(disk.oldest(path, file_header(FileKind::kModuleLog, 0).size())).saved;
+  if (progress().saved - began <= kLongestKept) return;
+  Tick ahead = 0;
+  read_segment(disk, path, run, [&](const SegmentRecord& record) {
+    const RecordKey key = key_of(decode<LogRecord>(record.bytes));
+    if (stored_->placement().find(key.module, node) != nullptr)
+      ahead = std::max(ahead, key.tick - round_up(began + 1, kChunkTicks));
+  });
+  require(progress().saved - began <= kLongestKept + std::min(ahead, kMostAhead),
+          "n{} keeps a module log that it began {} ticks ago, and that was up to {} ticks ahead", node,
+          progress().saved - began, ahead);
+}
+
+void Audit::check_pruned() const {
   const std::size_t header = file_header(FileKind::kModuleLog, 0).size();
   const RunId run = cluster_.setup().id;
   for (NodeId node = 0; node < cluster_.nodes(); ++node) {
-    const Disk& disk = cluster_.world()[node].files();
-    const Tick ticks =
-        progress().saved - cluster_.mark_at(disk.oldest(layout::module_log(run), header)).saved;
-    require(ticks <= kLongestKept + ahead, "n{} keeps a module log that it began {} ticks ago", node, ticks);
+    Disk& disk = cluster_.world()[node].files();
+    for (const std::string& name : disk.list(layout::module_log(run)))
+      check_pruned(node, layout::module_log(run) + '/' + name);
     if (std::ranges::count(stored_->members(), node) == 0) continue;
     const std::int64_t entries =
         progress().entries - cluster_.mark_at(disk.oldest(layout::input_log(run), header)).entries;

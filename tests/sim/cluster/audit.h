@@ -29,6 +29,7 @@ class Audit {
   bool holds_state(std::size_t disk, ModuleId module, bool rebuild);
   void keep_own_entries(std::size_t disk, std::int64_t from, std::vector<Bytes>& entries);
   void check_stream(StreamId stream, std::int64_t from, std::int64_t to);
+  void check_pruned(NodeId node, const std::string& path) const;
 
   Cluster& cluster_;
   std::vector<Disk> disks_;

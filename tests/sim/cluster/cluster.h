@@ -65,7 +65,6 @@ class Cluster {
   // The machine whose disk is lost, old or damaged, until the run reports full redundancy again.
   NodeId degraded = kNoNode;
   bool may_fail = false;
-  bool fell_behind = false;        // the clock, by minutes
   NodeId emptied = kNoNode;        // the last to get an empty disk
   std::function<void()> on_saved;  // after the saved mark has moved
   std::function<void(NodeId)> on_checkpoint;

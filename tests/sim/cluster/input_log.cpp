@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "model/intervention.h"
+#include "sim/cluster/scenario.h"
 #include "sim/cluster/violation.h"
 
 namespace myelin::sim {
@@ -11,8 +12,11 @@ namespace myelin::sim {
 InputLog::InputLog(const Setup& setup)
     : sensors_(setup.model.sensors.size(), Sensor{.sealed = setup.options.first_tick}),
       saved_(setup.options.first_tick) {
-  for (std::size_t index = 0; index < sensors_.size(); ++index)
+  for (std::size_t index = 0; index < sensors_.size(); ++index) {
     sensors_[index].takes_interventions = setup.model.sensors[index].takes_interventions();
+    sensors_[index].ordered_from =
+        setup.options.sensor_modes[index] == SensorMode::kReplay ? kMaxTick : first_own_tick(setup);
+  }
 }
 
 void InputLog::see(std::int64_t index, const Bytes& entry) {
@@ -26,11 +30,14 @@ void InputLog::apply(const entry::Seal& seal) {
   Sensor& sensor = sensors_.at(seal.sensor);
   require(seal.from == sensor.sealed && seal.to >= seal.from, "a seal of ticks {} to {} follows tick {}",
           seal.from, seal.to, sensor.sealed);
+  // Those of a simulation are far too few to use up their room.
+  require(seal.refused.empty(), "the seal from tick {} refuses an intervention", seal.from);
   sensor.sealed = seal.to;
   if (sensor.takes_interventions) return apply_interventions(seal, sensor);
   for (const auto& [tick, values, turn] : seal.accepted) {
     require(tick >= seal.from && tick < seal.to && sensor.accepted.emplace(tick, values).second,
             "tick {} got a sample after its seal, or two", tick);
+    require(turn == 0, "the sample for tick {} has a turn", tick);
     sensor.clock_of[tick] = clock_;
   }
   for (const auto& [tick, values, turn] : seal.late) {
@@ -49,8 +56,26 @@ void InputLog::apply_interventions(const entry::Seal& seal, Sensor& sensor) {
   for (const Sample& sample : seal.accepted) {
     require(sample.tick >= seal.from, "tick {} got an intervention after its seal", sample.tick);
     sensor.interventions.emplace(new_id(sample), sample.values);
+    take_turn(sample, sensor);
   }
-  for (const Sample& sample : seal.late) sensor.late_interventions.insert(new_id(sample));
+  for (const Sample& sample : seal.late) {
+    require(sample.tick < sensor.ordered_from || sample.turn == UINT64_MAX,
+            "a late intervention for tick {} has a turn", sample.tick);
+    sensor.late_interventions.insert(new_id(sample));
+  }
+}
+
+// It acts last of those that are logged, unless its program called for one of them later. It then acts
+// before that one.
+void InputLog::take_turn(const Sample& intervention, Sensor& sensor) {
+  std::set<Place>& order = sensor.order[intervention.tick];
+  const std::uint64_t stamp = stamp_of(intervention.values);
+  const auto place = order.emplace(intervention.turn, stamp).first;
+  if (intervention.tick < sensor.ordered_from) return;
+  const auto called_later = std::ranges::find_if(order, [&](const Place& other) {
+    return sender_of(other.second) == sender_of(stamp) && other.second > stamp;
+  });
+  require(std::next(place) == called_later, "an intervention for tick {} is out of turn", intervention.tick);
 }
 
 void InputLog::apply(const entry::Save& save) {

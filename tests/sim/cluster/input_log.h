@@ -11,14 +11,17 @@ namespace myelin::sim {
 class InputLog {
  public:
   using InterventionId = std::pair<Tick, std::uint64_t>;  // its tick and its stamp
+  using Place = std::pair<std::uint64_t, std::uint64_t>;  // its turn and its stamp
   struct Sensor {
     bool takes_interventions = false;
+    Tick ordered_from = 0;  // earlier interventions come with their turns, from another run
     Tick sealed = 0;
     std::map<Tick, std::vector<float>> accepted;
     std::map<Tick, std::vector<float>> late;
     std::map<Tick, std::uint64_t> clock_of;  // under which each accepted sample was sealed
     std::map<InterventionId, std::vector<float>> interventions;
     std::set<InterventionId> late_interventions;
+    std::map<Tick, std::set<Place>> order;  // in which a tick's interventions act
   };
 
   explicit InputLog(const Setup& setup);
@@ -38,6 +41,7 @@ class InputLog {
  private:
   void apply(const entry::Seal& seal);
   static void apply_interventions(const entry::Seal& seal, Sensor& sensor);
+  static void take_turn(const Sample& intervention, Sensor& sensor);
   void apply(const entry::Save& save);
   void apply(const entry::Prepare& prepare) { clock_ = prepare.clock; }
   void apply(const entry::Start& start);

@@ -9,6 +9,8 @@ namespace {
 
 using Outcome = msg::Answer::Outcome;
 
+constexpr std::uint64_t kRemembered = 4096;  // of the interventions, however old they are
+
 Intervention random_intervention(Random& random, const Model& model, ModuleId module) {
   const Population& population = random.pick(model.modules[module].populations);
   const NeuronId first = population.neurons.first + random.below(population.neurons.size());
@@ -43,11 +45,17 @@ void Intervener::intervene(Client& client, Tick tick) {
   const Setup& setup = cluster_.setup();
   const Intervention change =
       random_intervention(cluster_.random(), setup.model, setup.model.sensors[sensor_].to.module);
-  const InputLog::InterventionId id{tick, ++stamp_};
+  // As if from one of two programs.
+  const InputLog::InterventionId id{tick, cluster_.random().below(2) << kStampCountBits | ++calls_};
   ++unanswered_;
   const auto answered = [this, id](const std::optional<msg::Answer>& answer) {
     --unanswered_;
-    if (!answer || answer->outcome == Outcome::kUnknown) return;
+    if (!answer) return;
+    if (answer->outcome == Outcome::kUnknown) {
+      const Tick sealed = cluster_.progress().sealed[sensor_];
+      return require(id.first < sealed - msg::kMaxTicksBehind && calls_ > kRemembered,
+                     "an intervention for tick {} is forgotten at tick {}", id.first, sealed);
+    }
     if (answer->outcome != Outcome::kError) {
       cluster_.tally()
           .counts[answer->outcome == Outcome::kLate ? "interventions late" : "interventions accepted"]++;
@@ -57,7 +65,7 @@ void Intervener::intervene(Client& client, Tick tick) {
     require(answer->error.starts_with("the run ends"), "an intervention for tick {} was refused: {}",
             id.first, answer->error);
   };
-  client.sensor(sensor_).offer({{tick, pack_intervention(change, stamp_)}}, answered,
+  client.sensor(sensor_).offer({{tick, pack_intervention(change, id.second)}}, answered,
                                setup.options.sensor_modes[sensor_] == SensorMode::kReplay);
 }
 

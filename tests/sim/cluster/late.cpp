@@ -21,7 +21,6 @@ void Trial::fall_behind() {
   await_ticks(first + 300);
   const Tick from = progress.sealed[0];
   for (NodeId node = 0; node < cluster_.nodes(); ++node) world()[node].speed.step = kTimeOfATick;
-  cluster_.fell_behind = true;
 
   Tick faults = 0;
   for (; progress.sealed[0] - progress.saved < kLateness; ++faults) {

@@ -10,9 +10,9 @@ std::vector<float> sample_for(const InputLog::Sensor& sensor, Tick tick) {
   const auto found = sensor.accepted.find(tick);
   if (found != sensor.accepted.end()) return found->second;
   std::vector<float> packed;
-  for (auto next = sensor.interventions.lower_bound({tick, 0});
-       next != sensor.interventions.end() && next->first.first == tick; ++next)
-    packed.insert(packed.end(), next->second.begin(), next->second.end());
+  if (!sensor.order.contains(tick)) return packed;
+  for (const auto& [turn, stamp] : sensor.order.at(tick))
+    std::ranges::copy(sensor.interventions.at({tick, stamp}), std::back_inserter(packed));
   return packed;
 }
 

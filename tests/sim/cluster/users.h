@@ -118,7 +118,7 @@ class Intervener final : public User {
   void intervene(Client& client, Tick tick);
 
   std::uint32_t sensor_;
-  std::uint64_t stamp_ = 0;
+  std::uint64_t calls_ = 0;
   std::size_t unanswered_ = 0;
   Nanos due_ = 0;
 };

@@ -16,6 +16,7 @@ Inputs before(Inputs inputs, Tick tick) {
     sensor.accepted.erase(sensor.accepted.lower_bound(tick), sensor.accepted.end());
     sensor.late.erase(sensor.late.lower_bound(tick), sensor.late.end());
     sensor.interventions.erase(sensor.interventions.lower_bound({tick, 0}), sensor.interventions.end());
+    sensor.order.erase(sensor.order.lower_bound(tick), sensor.order.end());
   }
   return inputs;
 }
@@ -31,7 +32,7 @@ bool same_inputs(const InputLog::Sensor& one, const InputLog::Sensor& other) {
   const auto same_bytes = [](const auto& left, const auto& right) {
     return left.first == right.first && std::ranges::equal(bytes_of(left.second), bytes_of(right.second));
   };
-  return one.accepted == other.accepted && one.late == other.late &&
+  return one.accepted == other.accepted && one.late == other.late && one.order == other.order &&
          std::ranges::equal(one.interventions, other.interventions, same_bytes);
 }
 
