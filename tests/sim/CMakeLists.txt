@@ -23,15 +23,33 @@ add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/sit
 target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
-file(GLOB cluster_sources CONFIGURE_DEPENDS archive/*.cpp cluster/*.cpp fork/*.cpp)
-add_executable(myelin_sim main.cpp life_cycle/site.cpp ${cluster_sources})
-target_link_libraries(myelin_sim PRIVATE sim_world node fork CLI11::CLI11)
+file(GLOB cluster_sources CONFIGURE_DEPENDS archive/*.cpp cluster/*.cpp fork/*.cpp life_cycle/*.cpp)
+list(FILTER cluster_sources EXCLUDE REGEX "_test\\.cpp$")
+add_executable(myelin_sim main.cpp ${cluster_sources})
+target_link_libraries(myelin_sim PRIVATE sim_world cli)
 
 # See cluster/wrapped.cpp.
 set(build_engine _ZN6myelin6Engine5buildERKNS_5ModelERKNS_6WiringEjRKNS_13EngineOptionsERNS_8ParallelE)
 set(open_log _ZN6myelin13ReplicatedLog4openERNS_4HostERNS_7LogUserENS_10LogOptionsE)
 target_compile_definitions(myelin_sim PRIVATE BUILD_ENGINE_SYMBOL="${build_engine}" OPEN_LOG_SYMBOL="${open_log}")
 target_link_options(myelin_sim PRIVATE LINKER:--wrap=${build_engine},--wrap=${open_log})
+
+# See life_cycle/wrapped.cpp.
+function(wrap name symbol)
+  set_property(SOURCE life_cycle/wrapped.cpp APPEND PROPERTY COMPILE_DEFINITIONS ${name}_SYMBOL="${symbol}")
+  target_link_options(myelin_sim PRIVATE LINKER:--wrap=${symbol})
+endfunction()
+wrap(OPEN_HOST _ZN6myelin9PosixHost4openERKNS_11HostOptionsE)
+wrap(CLOCK _ZNSt6chrono3_V212steady_clock3nowEv)
+wrap(WAIT pthread_cond_clockwait)
+wrap(SLEEP nanosleep)
+wrap(ENTROPY _ZNSt13random_device9_M_getvalEv)
+wrap(CATCH_INTERRUPTS _ZN6myelin16catch_interruptsEv)
+wrap(INTERRUPTED _ZN6myelin11interruptedEv)
+wrap(CALL_ROLL _ZN6myelin9call_rollERKNS_11ClusterFileEb)
+wrap(MODEL_COSTS _ZN6myelin11model_costsERKNS_5ModelEf)
+wrap(DISKS_OF _ZN6myelin8disks_ofERKNS_9RunFolderE)
+wrap(REMOTE_DISKS _ZN6myelin12remote_disksERKSt6vectorINS_7AddressESaIS1_EERKS0_IhSaIhEE)
 
 set(seeds_in_shard 50)
 if(MYELIN_SANITIZE STREQUAL thread)

@@ -1,6 +1,7 @@
 // myelin_sim: see docs/testing.md.
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <atomic>
@@ -11,6 +12,7 @@
 #include "sim/cluster/trial.h"
 #include "sim/cluster/violation.h"
 #include "sim/fork/fork_line.h"
+#include "sim/life_cycle/run_life.h"
 
 namespace myelin::sim {
 namespace {
@@ -23,9 +25,11 @@ struct Options {
   Plant plant = Plant::kNone;
   bool many_runs = false;
   bool forks = false;
+  bool commands = false;
   bool twice = false;
   bool fail_fast = false;
   int verbose = 0;
+  std::FILE* report = stdout;
 };
 
 // Gives each line the simulated time and the machine that wrote it.
@@ -67,6 +71,10 @@ Outcome run_once(std::uint64_t seed, const Options& options, Tally& tally) {
     ClusterLife life(seed);
     return outcome_of(life, [&] { life.live(); });
   }
+  if (options.commands) {
+    RunLife life(seed, tally);
+    return outcome_of(life, [&] { life.live(); });
+  }
   if (options.forks) {
     ForkLine line(seed, tally);
     return outcome_of(line, [&] { line.run(); });
@@ -86,13 +94,13 @@ std::string run_seed(std::uint64_t seed, const Options& options, Tally& tally) {
   return outcome.failure;
 }
 
-void print(Tally& tally) {
-  for (const auto& [event, count] : tally.counts) fmt::print("{:>12}  {}\n", count, event);
+void print(std::FILE* report, Tally& tally) {
+  for (const auto& [event, count] : tally.counts) fmt::print(report, "{:>12}  {}\n", count, event);
   for (auto& [name, times] : tally.times) {
     std::ranges::sort(times);
     const auto in_ms = [](Nanos time) { return static_cast<double>(time) / kMillisecond; };
-    fmt::print("{:<46} median {:7.1f} ms, worst {:7.1f} ms of {}\n", name, in_ms(times[times.size() / 2]),
-               in_ms(times.back()), times.size());
+    fmt::print(report, "{:<46} median {:7.1f} ms, worst {:7.1f} ms of {}\n", name,
+               in_ms(times[times.size() / 2]), in_ms(times.back()), times.size());
   }
 }
 
@@ -114,16 +122,26 @@ std::uint64_t run_seeds(const Options& options) {
       if (failure.empty()) continue;
       ++failed;
       if (options.fail_fast) next = options.last + 1;
-      fmt::print("seed {}: {}\n", seed, failure);
-      std::fflush(stdout);
+      fmt::print(options.report, "seed {}: {}\n", seed, failure);
+      std::fflush(options.report);
     }
   };
   std::vector<std::jthread> threads(options.jobs);
   for (std::jthread& thread : threads) thread = std::jthread(work);
   threads.clear();
-  print(total);
-  fmt::print("{} of {} seeds failed\n", failed, ran);
+  print(options.report, total);
+  fmt::print(options.report, "{} of {} seeds failed\n", failed, ran);
   return failed;
+}
+
+// What the commands print then takes its place among the nodes' lines, or is dropped.
+void divert_commands(Options& options) {
+  if (options.verbose > 0) {
+    std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
+    return;
+  }
+  options.report = fdopen(dup(STDOUT_FILENO), "w");
+  for (std::FILE* stream : {stdout, stderr}) MYELIN_CHECK(std::freopen("/dev/null", "w", stream) != nullptr);
 }
 
 void add_options(CLI::App& app, Options& options) {
@@ -153,6 +171,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--plant", options.plant, "A bug to plant")->transform(CLI::CheckedTransformer(plants));
   app.add_flag("--many-runs", options.many_runs, "A cluster's life through many runs, and their repair");
   app.add_flag("--forks", options.forks, "A run, a fork of it and a fork of that, each in storms");
+  app.add_flag("--commands", options.commands, "A run through all commands, beside absent nodes and losses");
   app.add_flag("--fail-fast", options.fail_fast, "Stop after the first failure");
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare the traces");
   app.add_flag("-v,--verbose", options.verbose, "Print the faults and the nodes' logs; twice for more");
@@ -167,6 +186,7 @@ int main(int argc, char** argv) {
   Options options;
   add_options(app, options);
   CLI11_PARSE(app, argc, argv);
+  if (options.commands) divert_commands(options);
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<SimulatedLog>()));
   constexpr std::array kLevels{spdlog::level::off, spdlog::level::info, spdlog::level::debug};
   spdlog::set_level(kLevels[std::min(options.verbose, 2)]);

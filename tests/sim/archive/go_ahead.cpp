@@ -41,6 +41,7 @@ void ClusterLife::damage_every_module_log(RunId run) {
 
 void ClusterLife::damage_every_snapshot(RunId run) {
   spdlog::info("** damage to every snapshot");
+  site_.without_snapshots.insert(run);
   for (const NodeId machine : working()) {
     for (const auto& [path, size] : world_[machine].files().sizes()) {
       if (path.starts_with(layout::snapshots(run)) || path == layout::kCurrent)

@@ -15,12 +15,10 @@ namespace {
 
 constexpr Nanos kPatience = 90 * kSecond;
 
-std::string name_of(NodeId machine) { return fmt::format("n{}", machine); }
-
 std::vector<std::string> all_names() {
   std::vector<std::string> names;
   names.reserve(Site::kMachines);
-  for (NodeId machine = 0; machine < Site::kMachines; ++machine) names.push_back(name_of(machine));
+  for (NodeId machine = 0; machine < Site::kMachines; ++machine) names.push_back(Site::name_of(machine));
   return names;
 }
 
@@ -63,21 +61,24 @@ Site::Site(std::uint64_t seed, const Scenario& scenario)
   for (const NodeId machine : listed_) start(machine);
 }
 
-NodeId Site::machine_of(NodeId node) const { return std::stoi(setup_->nodes[node].name.substr(1)); }
+std::string Site::name_of(NodeId machine) { return fmt::format("n{}", machine); }
+
+NodeId Site::machine_of(NodeId node) const { return machine_named(setup_->nodes[node].name); }
 
 std::vector<NodeSpec> Site::specs() const {
   std::vector<NodeSpec> nodes;
   nodes.reserve(listed_.size());
   for (const NodeId machine : listed_)
     nodes.push_back({.name = name_of(machine),
-                     .host = name_of(hosts_[machine]),
+                     .host = fmt::format("127.0.0.{}", 2 + hosts_[machine]),  // needs no name server
+                     .port = static_cast<std::uint16_t>(7000 + machine),
                      .threads = 2,
                      .machine = hosts_[machine]});
   return nodes;
 }
 
 void Site::start(NodeId machine) {
-  if (machine == broken) return;
+  if (machine == broken || off.contains(machine)) return;
   Setup file;
   for (const NodeSpec& spec : specs())
     file.nodes.insert(file.nodes.begin() + world_.random().between(0, std::ssize(file.nodes)), spec);
@@ -98,8 +99,11 @@ void Site::roll() {
 }
 
 void Site::add_machine() {
-  if (unused_ == kMachines) return;
-  listed_.insert(listed_.begin() + world_.random().between(0, std::ssize(listed_)), unused_++);
+  if (unused_ < kMachines) list(unused_++);
+}
+
+void Site::list(NodeId machine) {
+  listed_.insert(listed_.begin() + world_.random().between(0, std::ssize(listed_)), machine);
   roll();
 }
 
@@ -138,11 +142,16 @@ std::shared_ptr<const Setup> Site::present(Setup setup) const {
   return std::make_shared<const Setup>(std::move(setup));
 }
 
+Actor& Site::start_client(Machine& machine, const Setup& setup,
+                          const std::function<std::unique_ptr<Actor>(Host&)>& make) {
+  machine.start([&](Host& host) { return std::make_unique<Renumbered>(host, setup, make); });
+  return static_cast<Renumbered*>(machine.actor())->actor();
+}
+
 Actor& Site::command(const Setup& setup, const std::function<std::unique_ptr<Actor>(Host&)>& make) {
   if (command_.running()) command_.kill();
   setup_ = present(setup);
-  command_.start([&](Host& host) { return std::make_unique<Renumbered>(host, *setup_, make); });
-  return static_cast<Renumbered*>(command_.actor())->actor();
+  return start_client(command_, *setup_, make);
 }
 
 void Site::connect(const Setup& setup) {
@@ -212,8 +221,12 @@ void Site::resume(Tick end, Tick saved) {
 Progress Site::stop() {
   connect(stored_);
   client_->commands().stop();
-  if (world_.run_until([&] { return view().ended(); }, 3 * kSecond)) return view().progress();
-  return refound(Intent::kStop, kPatience).value().end.progress;
+  // Without a leader, the end may be that of an earlier stop which left the log as it was.
+  const auto confirmed = [&] { return view().ended() && view().leader() != kNoNode; };
+  if (world_.run_until(confirmed, 3 * kSecond)) return view().progress();
+  const Refounding plan = refound(Intent::kStop, kPatience).value();
+  if (!plan.needed.empty()) throw RunError(plan.doubt);
+  return plan.end.progress;
 }
 
 void Site::read_everything(const SeeItem& see) {
@@ -249,6 +262,8 @@ std::string Site::verify() {
     return client_->inspections().take();
   };
   const RecordCheck check = check_record(*setup_, view(), ask);
+  if (!check.lost_snapshots.empty() && !without_snapshots.contains(stored_.id))
+    return fmt::format("the snapshot at tick {} is lost", check.lost_snapshots.front());
   if (check.shortages.empty()) return check.problems.empty() ? check.exposure : check.problems.front();
   const Shortage& first = check.shortages.front();
   return describe(first.stream, first.from, first.to, setup_->model) + ": " + first.reason;

@@ -16,13 +16,20 @@ class Site {
   // Starts the machines of the scenario's setup.
   Site(std::uint64_t seed, const Scenario& scenario);
 
+  static std::string name_of(NodeId machine);
+  static NodeId machine_named(const std::string& name) { return std::stoi(name.substr(1)); }
+  // Starts a process that knows only the nodes of `setup`, by their places in it.
+  static Actor& start_client(Machine& machine, const Setup& setup,
+                             const std::function<std::unique_ptr<Actor>(Host&)>& make);
+
   World& world() { return world_; }
   const std::vector<NodeId>& listed() const { return listed_; }
   // With the present file, in an order of its own.
   void start(NodeId machine);
-  // These three edit the file, and then restart the nodes one by one. The first does nothing once no machine
+  // These four edit the file, and then restart the nodes one by one. The first does nothing once no machine
   // is left.
   void add_machine();
+  void list(NodeId machine);
   void retire(NodeId machine);
   // From then on the two share a host, and are lost together.
   void move(NodeId machine, NodeId beside);
@@ -33,6 +40,7 @@ class Site {
   void cut_power();
   // It stays in the file, but does not start.
   NodeId broken = kNoNode;
+  std::set<NodeId> off;  // likewise
   // The listed machines, as the nodes of a new run.
   std::vector<NodeSpec> specs() const;
   // The last command's run, with the cluster's outsiders, and the machine of one of its nodes.
@@ -47,6 +55,7 @@ class Site {
   void await_end() {
     await("the end", [&] { return view().progress().over(); });
   }
+  // Also where it would say that silent nodes may have more.
   Progress stop();
   // Kills the command that long after it began.
   void attempt(Intent intent, Nanos time);
@@ -54,8 +63,9 @@ class Site {
   // Reads every stream to its end, and shows `see` each item.
   using SeeItem = std::function<void(StreamId, std::int64_t position, ByteView item)>;
   void read_everything(const SeeItem& see = {});
-  // What `verify` would complain of first. Empty if it passes.
+  // What `verify` would complain of first, or a lost snapshot. Empty if there is neither.
   std::string verify();
+  std::set<RunId> without_snapshots;  // every copy of theirs was damaged
   // Whether every node would take a new run. They are left with it.
   bool takes_another_run();
   const ClusterView& view() const { return client_->cluster(); }

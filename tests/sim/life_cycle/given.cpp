@@ -1,0 +1,44 @@
+#include "sim/life_cycle/given.h"
+
+#include "base/hash.h"
+#include "sim/cluster/violation.h"
+
+namespace myelin::sim {
+
+void Given::see(StreamId stream, const ItemRange& piece) {
+  const std::int64_t step = positions_per_item(stream);
+  for (std::int64_t at = round_down(piece.from, step); const Bytes& item : piece.items) {
+    if (at + step > piece.to) break;
+    const auto [known, is_new] = items_.try_emplace({stream, at}, hash(item));
+    require(known->second == hash(item), "{} {} has changed",
+            stream == kLogStream ? "entry" : "the block at tick", at);
+    at += step;
+    if (stream != kLogStream || !is_new) continue;
+    const Entry entry = decode_entry(item);
+    if (const auto* save = std::get_if<entry::Save>(&entry)) see_saved(save->to);
+    if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
+      for (const Sample& sample : seal->accepted) logged_.insert(sample.tick);
+    }
+  }
+  if (stream == kLogStream) {
+    entries_ = std::max(entries_, piece.to);
+  } else {
+    see_saved(piece.to);
+  }
+}
+
+void Given::check_receipts() const {
+  for (const Tick tick : accepted_)
+    require(logged_.contains(tick), "the log lacks the sample for tick {}, which was accepted", tick);
+}
+
+Given Given::before(Tick tick) const {
+  Given past;
+  past.saved_ = tick;
+  for (const auto& [place, digest] : items_) {
+    if (place.first != kLogStream && place.second + kBlockTicks <= tick) past.items_[place] = digest;
+  }
+  return past;
+}
+
+}  // namespace myelin::sim

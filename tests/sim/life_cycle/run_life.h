@@ -1,0 +1,92 @@
+// One run through any commands, beside absent nodes and one loss at a time. See docs/testing.md.
+#pragma once
+
+#include <filesystem>
+
+#include "sim/cluster/cluster.h"
+#include "sim/life_cycle/follower.h"
+#include "sim/life_cycle/site.h"
+#include "sim/life_cycle/terminal.h"
+
+namespace myelin::sim {
+
+class RunLife {
+ public:
+  RunLife(std::uint64_t seed, Tally& tally);
+  ~RunLife();
+
+  // Throws Violation, or whatever ended a node or a command.
+  void live();
+  World& world() { return world_; }
+
+ private:
+  using Path = std::filesystem::path;
+  using Exit = Terminal::Exit;
+  using Interruptions = Terminal::Interruptions;
+
+  // run_life.cpp
+  void begin();
+  void take_step();
+  void give_command();
+  void do_one_of(const std::vector<std::pair<int, std::function<void()>>>& percentages);
+  void finish();
+  void insist(const char* what, const std::function<Exit()>& command);
+  void note(const std::string& event, const std::string& detail = {});
+  Path new_path(const char* kind) { return home_ / (kind + std::to_string(++paths_)); }
+  Path any_folder() { return random().chance(0.7) ? folders_.front() : random().pick(folders_); }
+  void tend_follower();
+  void start_follower(const RunFolder& folder);
+  Random& random() { return world_.random(); }
+
+  // commands.cpp
+  Interruptions any_interruption();
+  Exit report(const char* command, const Path& folder, Exit exit);
+  Exit read(const Path& folder, Given& given, bool follow, const Interruptions& interruptions);
+  Exit resume(const Path& folder, const Interruptions& interruptions);
+  Exit stop(const Path& folder, const Interruptions& interruptions);
+  Exit verify(const Path& folder, const Interruptions& interruptions);
+  void gather(const Path& folder);
+  void fork(const Path& folder);
+  void stop_forks();
+  std::vector<std::string> given_up();
+
+  // mishaps.cpp
+  void write_cluster_file();
+  std::vector<NodeId> by_log_size();
+  NodeId any_machine();
+  void turn_off(NodeId machine);
+  void turn_on(NodeId machine);
+  void turn_all_on();
+  void shuffle_power();
+  void swap_power();
+  void edit_cluster();
+  void add_machine();
+  void retire(NodeId machine);
+  void lose_data(NodeId machine);
+  void damage(Disk& disk);
+  void renew(NodeId machine, Disk disk);
+
+  Tally& tally_;
+  Site site_;
+  World& world_ = site_.world();
+  Terminal terminal_{world_, Site::machine_named};
+  const Path home_;
+  int paths_ = 0;
+  std::vector<Path> folders_;  // the run's own, and then copies of it
+  std::vector<Path> forks_;    // that may still have the cluster
+  RunId run_ = 0;
+  Tick end_ = 0;  // the furthest that was ordered
+  Given given_;
+
+  Machine& follower_machine_ = world_.add_client();
+  Follower* follower_ = nullptr;
+  int resumes_ = 0;  // counts their starts and their ends
+
+  NodeId victim_ = kNoNode;   // its data is lost, until `verify` has passed
+  bool written_off_ = false;  // by the operator, who says so with --without
+  std::vector<NodeId> retired_;
+  std::map<NodeId, Disk> backups_;
+  bool calm_ = false;  // nothing more is switched off
+};
+
+}  // namespace myelin::sim
