@@ -126,7 +126,7 @@ void SensorSender::let_out(Id id, Nanos now) {
   pending_.at(id).sent = now;
   for (Seat& seat : seats_) {
     if (seat.node != kNoNode) seat.queue.insert(id);
-    seat.unheld_from = std::min(seat.unheld_from, id);
+    if (id.first >= early_from_) seat.unheld_from = std::min(seat.unheld_from, id);
   }
 }
 
@@ -159,7 +159,8 @@ void SensorSender::send_queued(Outbox& out) {
   for (std::size_t index = 0; index < kMembers; ++index) {
     Seat& seat = seats_[index];
     if (seat.queue.empty()) continue;
-    seat.unheld_from = std::min(seat.unheld_from, *seat.queue.begin());
+    if (const auto first = seat.queue.lower_bound({early_from_, 0}); first != seat.queue.end())
+      seat.unheld_from = std::min(seat.unheld_from, *first);
     std::vector<Id> batch;
     std::size_t backlog = out.host.backlog(seat.node, Channel::kUrgent);
     while (!seat.queue.empty() &&
@@ -247,7 +248,7 @@ bool SensorSender::queue_unheld(Seat& seat, Nanos now) {
   const bool has_news = std::exchange(seat.searched, seat.confirmed) != seat.confirmed;
   bool holds_all = true;
   bool in_doubt = false;
-  for (auto next = pending_.lower_bound(std::max(seat.unheld_from, Id{first_confirmed(now), 0}));
+  for (auto next = pending_.lower_bound(std::max(seat.unheld_from, Id{early_from_, 0}));
        next != pending_.end() && next->first.first <= last && (has_news || !in_doubt); ++next) {
     const auto& [id, pending] = *next;
     if (holds_all) seat.unheld_from = id;
@@ -260,7 +261,9 @@ bool SensorSender::queue_unheld(Seat& seat, Nanos now) {
 }
 
 void SensorSender::resend_early(Outbox& out) {
+  const Tick before = std::exchange(early_from_, first_confirmed(out.now));
   for (Seat& seat : seats_) {
+    if (early_from_ < before) seat.unheld_from = {};
     const bool in_doubt = queue_unheld(seat, out.now);
     seat.awaited_since = in_doubt ? std::min(seat.awaited_since, out.now) : kNever;
     if (!in_doubt || seat.node == kNoNode) continue;

@@ -94,6 +94,7 @@ class SensorSender {
   std::uint64_t clock_ = 0;          // under which the seats hold what they do
   std::uint64_t offered_under_ = 0;  // the clock that the newest message named
   Tick answered_to_ = 0;
+  Tick early_from_ = 0;      // first_confirmed(), at the last resend
   NodeId leader_ = kNoNode;  // the last that was known
   Nanos next_resend_ = 0;
   Nanos give_up_ = kNever;
