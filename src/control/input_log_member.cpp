@@ -177,8 +177,9 @@ void InputLogMember::poll() {
 void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& status) const {
   if (const consensus::LogState* log = log_->state()) {
     // A leader will commit what is past the mark in a moment, and entries may be large.
-    const Progress* committed = context_.led() ? nullptr : &ledger_.progress();
-    status.witness = testify(*context_.run, *log, committed, status.progress);
+    status.witness = context_.led()
+                         ? testify(*context_.run, *log, nullptr, status.progress)
+                         : testimony_.give(*context_.run, *log, ledger_.progress(), status.progress);
   }
   // No leader tells the holders which of their ticks are saved, so a reader must.
   if (!context_.led() && status.progress.last_digests.empty())

@@ -67,4 +67,18 @@ Witness testify(const Setup& setup, const consensus::LogState& log, const Progre
   return witness;
 }
 
+Witness RepeatedTestimony::give(const Setup& setup, const consensus::LogState& log, const Progress& committed,
+                                const Progress& known) {
+  Witness witness = testify(setup, log, nullptr, known);
+  if (!witness.has_log()) return witness;
+  if (!last_ || last_->position != witness.position || committed_ != committed.entries) {
+    last_ = testify(setup, log, &committed, known);
+    committed_ = committed.entries;
+  }
+  witness.readable = last_->readable;
+  witness.saved_at_end = last_->saved_at_end;
+  witness.sealed_at_end = last_->sealed_at_end;
+  return witness;
+}
+
 }  // namespace myelin

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "consensus/log_state.h"
 #include "protocol/state.h"
 #include "protocol/witness.h"
@@ -12,5 +14,17 @@ Witness::Position position_of(const consensus::Position& position);
 // it, the others are not looked at. Throws DecodeError.
 Witness testify(const Setup& setup, const consensus::LogState& log, const Progress* committed,
                 const Progress& known);
+
+// As testify(), for a member that is asked again and again. Its uncommitted entries may take longer to decode
+// than a client waits before it asks anew, so they are decoded once.
+class RepeatedTestimony {
+ public:
+  Witness give(const Setup& setup, const consensus::LogState& log, const Progress& committed,
+               const Progress& known);
+
+ private:
+  std::optional<Witness> last_;
+  LogIndex committed_ = 0;  // entries, at that time
+};
 
 }  // namespace myelin

@@ -1,0 +1,51 @@
+#include "control/testimony.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "base/errors.h"
+#include "protocol/entries.h"
+#include "unit/protocol/example.h"
+
+namespace myelin {
+namespace {
+
+consensus::LogState log_with(Bytes entry) {
+  consensus::LogState log;
+  log.standing = consensus::Standing::kIntact;
+  log.add(std::move(entry));
+  return log;
+}
+
+Bytes save(Tick from) { return encode_entry(entry::Save{.from = from, .to = from + kBlockTicks}); }
+
+TEST(RepeatedTestimony, DecodesAnUnchangedLogOnce) {
+  const myelin::Setup setup = testing::example_setup();
+  const Progress none = initial_progress(setup);
+  RepeatedTestimony testimony;
+  EXPECT_EQ(testimony.give(setup, log_with(save(0)), none, none).saved_at_end, kBlockTicks);
+
+  const consensus::LogState unreadable = log_with({0xff});
+  ASSERT_THROW(testify(setup, unreadable, &none, none), DecodeError);
+  EXPECT_EQ(testimony.give(setup, unreadable, none, none).saved_at_end, kBlockTicks);
+}
+
+TEST(RepeatedTestimony, FollowsTheLogAndItsCommitMark) {
+  const myelin::Setup setup = testing::example_setup();
+  Progress committed = initial_progress(setup);
+  consensus::LogState log = log_with(save(0));
+  RepeatedTestimony testimony;
+  const auto expect_as_fresh = [&] {
+    EXPECT_EQ(encode(testimony.give(setup, log, committed, committed)),
+              encode(testify(setup, log, &committed, committed)));
+  };
+  expect_as_fresh();
+  log.add(save(kBlockTicks));
+  expect_as_fresh();
+  committed.entries = 2;
+  committed.saved = 2 * kBlockTicks;
+  expect_as_fresh();
+}
+
+}  // namespace
+}  // namespace myelin
