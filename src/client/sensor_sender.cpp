@@ -45,7 +45,7 @@ void SensorSender::receive(NodeId from, const msg::Answers& answers) {
   if (seat != seats_.end() && answers.clock == clock_) {
     seat->confirmed = std::max(seat->confirmed, answers.asked);
     seat->awaited_since = kNever;
-    seat->spoke = true;
+    seat->spoke = seat->has_spoken = true;
     for (const auto& [tick, fingerprint] : answers.held) {
       for (auto& [id, pending] : of_tick(tick)) {
         if (pending.fingerprint == fingerprint) pending.copies[seat - seats_.begin()] = kHeld;
@@ -116,7 +116,9 @@ void SensorSender::follow_members() {
   for (std::size_t index = 0; index < std::min(members.size(), kMembers); ++index) {
     const std::int64_t disconnections = cluster_.nodes()[members[index]].disconnections;
     Seat& seat = seats_[index];
-    if (!new_clock && seat.node == members[index] && seat.disconnections == disconnections) continue;
+    const bool redialled = std::exchange(seat.disconnections, disconnections) != disconnections;
+    // Every refused call counts, and going through a long outage's samples for each would hold up `send`.
+    if (!new_clock && seat.node == members[index] && !(redialled && seat.has_spoken)) continue;
     seat = {members[index], disconnections, {}, 0, seat.node == members[index] ? seat.awaited_since : kNever};
     for (auto& [id, pending] : pending_) pending.copies[index] = 0;
   }

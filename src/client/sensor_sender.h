@@ -54,11 +54,12 @@ class SensorSender {
     std::set<Id> queue;            // for room on the connection
     Nanos confirmed = 0;           // it has told of all that went to it before that time
     Nanos awaited_since = kNever;  // its word
-    bool spoke = false;            // since the last poll
-    std::vector<Id> overdue;       // go again when it next speaks
-    Nanos resent = 0;              // when some last did
-    Id unheld_from{};              // it holds all early ones that were let out before this
-    Nanos searched = -1;           // `confirmed`, when those that it lacks were last sought
+    bool has_spoken = false;
+    bool spoke = false;       // since the last poll
+    std::vector<Id> overdue;  // go again when it next speaks
+    Nanos resent = 0;         // when some last did
+    Id unheld_from{};         // it holds all early ones that were let out before this
+    Nanos searched = -1;      // `confirmed`, when those that it lacks were last sought
   };
 
   auto of_tick(Tick tick) {
