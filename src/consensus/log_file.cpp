@@ -8,6 +8,9 @@
 namespace myelin::consensus {
 namespace {
 
+// Some disks keep only whole seconds.
+constexpr Nanos kTimeToWrite = kSecond;
+
 void replay(LogRecord record, NodeId nodes, LogState& state) {
   const LogIndex from = record.suffix.from;
   check_members(record.marks.epoch.members, nodes);
@@ -17,6 +20,14 @@ void replay(LogRecord record, NodeId nodes, LogState& state) {
   for (const Position& vote : record.marks.votes) MYELIN_WELL_FORMED(is_index(vote.end));
   state.overwrite(from, std::move(record.suffix));
   static_cast<Marks&>(state) = std::move(record.marks);
+}
+
+// An earlier release noted neither the file nor the time.
+void note_copying(LoadedLog& log, Digest identity, Files::Times times) {
+  const bool changed_since = times.changed > (log.written != 0 ? log.written : times.written) + kTimeToWrite;
+  const bool another_file = log.file != 0 ? log.file != identity : changed_since;
+  log.state->restored |= another_file;
+  log.state->torn |= changed_since && !another_file;
 }
 
 // A log that supersedes the kept one has all that it committed.
@@ -48,8 +59,12 @@ LogFile::LogFile(const std::string& folder, Digest salt)
 }
 
 LoadedLog LogFile::load(Files& files, NodeId nodes) const {
-  LoadedLog own = files.exists(path_) ? parse(files.read(path_), nodes) : LoadedLog{};
-  if (own.state && own.file != 0) own.state->restored |= own.file != files.identity(path_);
+  LoadedLog own;
+  if (files.exists(path_)) {
+    const Files::Times times = files.times(path_);  // first, since its member may be writing
+    own = parse(files.read(path_), nodes);
+    if (own.state) note_copying(own, files.identity(path_), times);
+  }
   if (!files.exists(kept_path_)) return own;
   LoadedLog kept = parse(files.read(kept_path_), nodes);
   kept.damaged |= own.damaged;
@@ -68,11 +83,13 @@ LoadedLog LogFile::parse(ByteView file, NodeId nodes) const {
 
   LogState state;
   Digest identity = 0;
+  Nanos written = 0;
   try {
     for (const ByteView bytes : scanned.records) {
       MYELIN_WELL_FORMED(bytes.size() >= marker_.size());
       auto record = decode<LogRecord>(bytes.subspan(marker_.size()));
       if (record.file != 0) identity = record.file;
+      written = record.written;
       replay(std::move(record), nodes, state);
     }
   } catch (const DecodeError&) {
@@ -88,7 +105,7 @@ LoadedLog LogFile::parse(ByteView file, NodeId nodes) const {
   const bool damaged = !std::ranges::search(beyond, marker_).empty();
   if (damaged) state.standing = std::min(state.standing, Standing::kCopy);
   state.torn |= !scanned.whole;
-  return {std::move(state), damaged, !scanned.whole && !scanned.torn, identity};
+  return {std::move(state), damaged, !scanned.whole && !scanned.torn, identity, written};
 }
 
 Bytes LogFile::file_of(const LogRecord& whole) const {
@@ -104,7 +121,9 @@ void LogFile::replace(Files& files, const LogRecord& whole) const {
            {whole.marks, {.from = whole.suffix.end(), .successors = whole.suffix.successors}, identity});
 }
 
-void LogFile::extend(Files& files, const LogRecord& change) const {
+void LogFile::extend(Files& files, LogRecord change) const {
+  files.renew_times(path_);
+  change.written = files.times(path_).written;
   Bytes tail;
   frame(tail, change);
   files.append(path_, tail);

@@ -11,7 +11,8 @@ struct LogRecord {
   Marks marks;
   Suffix suffix;
   Digest file = 0;  // in the second record: which file this is, so that a copy shows
-  MYELIN_FIELDS(marks, suffix, file)
+  Nanos written = 0;  // from the second on, by the disk's clock, so that a copy over this file shows
+  MYELIN_FIELDS(marks, suffix, file, written)
 };
 
 struct LoadedLog {
@@ -19,6 +20,7 @@ struct LoadedLog {
   bool damaged = false;           // more is unreadable than a crash explains
   bool spoiled = false;           // more than a write that was cut short explains
   Digest file = 0;
+  Nanos written = 0;
 };
 
 // All calls block, and throw DiskError.
@@ -34,7 +36,7 @@ class LogFile {
   Bytes file_of(const LogRecord& whole) const;
   // Both are durable on return.
   void replace(Files& files, const LogRecord& whole) const;
-  void extend(Files& files, const LogRecord& change) const;
+  void extend(Files& files, LogRecord change) const;
 
  private:
   void frame(Bytes& file, const LogRecord& record) const;

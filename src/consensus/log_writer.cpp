@@ -57,7 +57,7 @@ void LogWriter::write(LogState& state, bool whole) {
   whole = whole || changed < state.first();
   // The whole log may take many ticks to copy, so that is left to the disk's thread.
   auto log = whole ? std::make_shared<const LogState>(state) : nullptr;
-  auto record = std::make_shared<const LogRecord>(LogRecord{state, whole ? Suffix() : state.suffix(changed)});
+  auto record = std::make_shared<LogRecord>(LogRecord{state, whole ? Suffix() : state.suffix(changed)});
   touched_ = false;
   commit_due_at_ = kNever;
   if (whole) rewrite_at_ = kNever;
@@ -65,7 +65,8 @@ void LogWriter::write(LogState& state, bool whole) {
   lifeline_.on_disk(
       host_, DiskLane::kInputLog,
       [record, log, file = file_, afresh = !appendable_](Files& files) {
-        log ? file.replace(files, {record->marks, log->suffix(-1)}) : file.extend(files, *record);
+        log ? file.replace(files, {record->marks, log->suffix(-1)})
+            : file.extend(files, {record->marks, std::move(record->suffix)});
         if (afresh) drop_damaged_kept_log(files, file, *log);
         return record->marks;
       },

@@ -187,10 +187,8 @@ def test_a_member_with_a_half_founded_log_rejoins_the_run(cli):
         assert within(15, lambda: cli.status("run")["nodes"][0]["trouble"] is None)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="a file that is overwritten stays the same file"
-)
-def test_a_backup_that_is_copied_over_a_nodes_files_is_recognised(cli):
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copyfile], ids=["with its times", "without"])
+def test_a_backup_that_is_copied_over_a_nodes_files_is_recognised(cli, copy):
     lab = finished_at_1000(cli, 3)
     restored = [lab.data(0), Path("run")]
     for folder in restored:
@@ -200,8 +198,10 @@ def test_a_backup_that_is_copied_over_a_nodes_files_is_recognised(cli):
     digest = cli.digest("run")
     lab.cut_power()
     for folder in restored:
-        shutil.copytree(f"backup-{folder.name}", folder, dirs_exist_ok=True)
+        shutil.copytree(f"backup-{folder.name}", folder, copy_function=copy, dirs_exist_ok=True)
     lab.start(0, 2)
-    read = attempt(cli, "digest", "run")
-    with promise():
-        assert read.returncode != 0 or read.stdout == digest
+    for command in (["digest", "run"], ["resume", "run", "--ticks", 2000]):
+        assert "n0 may have" in cli(*command, status=1).stderr
+    lab.start(1)
+    await_verified(cli, "run")
+    assert cli.digest("run") == digest
