@@ -24,7 +24,7 @@ from .rules import (
     probability,
     uniform,
 )
-from .running import PROGRAM, Job, check, fork, replay, resume, run, start, start_fork, start_resume
+from .running import PROGRAM, Job, check, fork, replay, resume, run, start, start_fork, start_resume, stop
 from .streams import Stream
 
 __version__ = _VERSION
@@ -70,6 +70,7 @@ __all__ = [
     "start_fork",
     "start_resume",
     "stdp",
+    "stop",
     "teacher",
     "tsodyks",
     "uniform",

@@ -7,6 +7,7 @@ import re
 import subprocess
 import tempfile
 import time
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack, cast
@@ -22,10 +23,12 @@ from .model import Group, Model, model_file
 PROGRAM = Path(__file__).parent / "bin" / "myelin"
 
 FilePath = str | os.PathLike[str]
+Nodes = str | Sequence[str]
 
 _BAD_INPUT = 2
 _LAST_WORDS_BYTES = 8192
 _TOLD_STATUS = re.compile(r"myelin ends with status (\d+)\n")
+_STOPPED = re.compile(r"stopped at saved tick \d+\n")
 
 
 class MachineOptions(TypedDict, total=False):
@@ -170,7 +173,7 @@ def replay(
     return _to_its_end(Job(folder, ["replay", os.path.abspath(source), *flags]))
 
 
-def start_resume(run: FilePath, ticks: int | None = None) -> Job:
+def start_resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()) -> Job:
     """Resumes a run, and returns as soon as a connection finds it going on."""
     folder = Path(run).absolute()
 
@@ -180,13 +183,23 @@ def start_resume(run: FilePath, ticks: int | None = None) -> Job:
         except (InputError, RunError):
             return False  # its nodes are starting, or the command will say what is wrong
 
-    return _once(ready, Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]), pause=0.02)
+    flags = _flags({"ticks": ticks, "without": without})
+    return _once(ready, Job(folder, ["resume", str(folder), *flags]), pause=0.02)
 
 
-def resume(run: FilePath, ticks: int | None = None) -> Path:
-    """Goes on from the last saved tick, up to `ticks` in all."""
+def resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()) -> Path:
+    """Goes on from the last saved tick, up to `ticks` in all. `without` names nodes that are gone for good."""
     folder = Path(run).absolute()
-    return _to_its_end(Job(folder, ["resume", str(folder), *_flags({"ticks": ticks})]))
+    return _to_its_end(Job(folder, ["resume", str(folder), *_flags({"ticks": ticks, "without": without})]))
+
+
+def stop(run: FilePath, *, without: Nodes = ()) -> None:
+    """Ends any run at a saved tick, also a halted one. It warns if that may leave saved ticks out."""
+    command = _command(["stop", os.path.abspath(run), *_flags({"without": without})])
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
+    _raise_for(result.returncode, result.stderr)
+    if caveat := _STOPPED.split(_TOLD_STATUS.sub("", result.stderr))[-1].strip():
+        warnings.warn(caveat, RuntimeWarning, stacklevel=2)
 
 
 def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[ForkOptions]) -> Job:
@@ -258,6 +271,8 @@ def _flags(options: Mapping[str, object]) -> list[str]:
             flags += [f"--{name}"] if value else []
         elif name == "snapshot_at":
             flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]
+        elif name == "without":
+            flags += [f"--without={node}" for node in np.ravel(np.asarray(value))]
         elif name in ("silence", "set"):
             flags += [f"--{name}={','.join(_fields(each))}" for each in cast(Sequence[object], value)]
         elif name == "pace" and isinstance(value, bool):
