@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "cli/reading_options.h"
 #include "client/certain_progress.h"
+#include "client/given_up.h"
 #include "client/record_check.h"
 #include "client/record_stream.h"
 #include "client/stored_disks.h"
@@ -73,13 +74,14 @@ Problems rebuild_all(const RunFolder& folder) {
 }
 
 // A run whose end is in doubt is checked as far as it is known.
-RecordCheck check_through_nodes(const RunFolder& folder) {
+RecordCheck check_through_nodes(const RunFolder& folder, std::vector<std::string>& given_up) {
   Session session(folder);
   session.change([](Client& client) { client.cluster().survey(true); });
   await_certainty(session, RunClaim::stands(folder.path()));
   session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
-  const std::string doubt = session.change([](Client& client) {
+  const std::string doubt = session.change([&](Client& client) {
     client.cluster().survey(false);
+    given_up = describe_given_up(client.cluster());
     return client.cluster().certain() ? "" : client.cluster().doubt();
   });
   RecordCheck check = check_record(*folder.setup(), session);
@@ -118,13 +120,15 @@ void verify(const RunFolder& folder, bool rebuild) {
         fmt::format("the run has numerics version {}, and this release can rebuild only those up to {}",
                     setup.numerics, kNumericsVersion));
   }
-  RecordCheck check = check_through_nodes(folder);
+  std::vector<std::string> given_up;
+  RecordCheck check = check_through_nodes(folder, given_up);
   // Nodes store a run's end a moment after its command has heard of it, and the repair takes a few rounds.
   for (int seconds = check.progress.over() ? 15 : 2; seconds > 0 && check.intact() && !check.exposure.empty();
        --seconds) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
-    check = check_through_nodes(folder);
+    check = check_through_nodes(folder, given_up);
   }
+  for (const std::string& line : given_up) fmt::print(stderr, "{}\n", line);
   Problems problems = folder.damaged_setups();
   for (const auto& [stream, from, to, copies, reason] : check.shortages)
     problems.push_back(describe(stream, from, to, setup.model) + ": " + reason);

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "client/diagnosis.h"
+#include "client/given_up.h"
 #include "client/record_check.h"
 #include "client/session.h"
 
@@ -207,6 +208,7 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
   }
   cluster.health().empty() ? add_ignorance(setup, cluster, status)
                            : add_diagnosis(setup, cluster, now, status);
+  for (const std::string& line : describe_given_up(cluster)) status["given_up"].push_back(line);
   if (cluster.known() && !cluster.certain()) status["degraded"].push_back(cluster.doubt());
   if (cluster.known() && !cluster.ended() && !cluster.shelved() && cluster.leader() == kNoNode) {
     status["degraded"].push_back("the input log has no leader");

@@ -11,13 +11,13 @@ namespace {
 // An epoch's number begins with its generation, so every ballot of a new one outranks all earlier ones.
 constexpr unsigned kEpochBits = 32;
 
+}  // namespace
+
 void remove_all_but(Files& files, const std::string& folder, const std::string& kept) {
   for (const std::string& name : files.list(folder)) {
     if (const std::string path = (folder + "/").append(name); path != kept) files.remove(path);
   }
 }
-
-}  // namespace
 
 std::uint32_t generation_of(const consensus::Epoch& epoch) { return epoch.number >> kEpochBits; }
 

@@ -27,5 +27,6 @@ void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log)
 // Into the folder `FOLDER-earlier`, where its files stay until the run is deleted.
 void copy_log_aside(Files& files, const std::string& folder);
 void set_log_aside(Files& files, const std::string& folder);
+void remove_all_but(Files& files, const std::string& folder, const std::string& kept);
 
 }  // namespace myelin

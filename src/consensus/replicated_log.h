@@ -84,8 +84,10 @@ class ReplicatedLog {
 };
 
 // For the disk of a new run's node, before anything else of the run is on it: as a member it then has an
-// empty log, and not a lost one. Throws DiskError.
-void found_log(Files& files, const std::string& folder, Digest salt, const std::vector<NodeId>& founders);
+// empty log, and not a lost one. If it may have had one before, it votes only once it is admitted. Throws
+// DiskError.
+void found_log(Files& files, const std::string& folder, Digest salt, const std::vector<NodeId>& founders,
+               bool again = false);
 
 // What members' disks show to be committed, for reading a run while its nodes are down.
 struct StoredLog {

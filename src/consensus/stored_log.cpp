@@ -59,9 +59,10 @@ StoredLog::Earlier committed_before(LogIndex end, const LogState& copy, const Lo
 
 }  // namespace
 
-void found_log(Files& files, const std::string& folder, Digest salt, const std::vector<NodeId>& founders) {
-  LogFile(folder, salt)
-      .replace(files, {{.epoch = {.members = founders}, .standing = consensus::Standing::kVoter}});
+void found_log(Files& files, const std::string& folder, Digest salt, const std::vector<NodeId>& founders,
+               bool again) {
+  const auto standing = again ? consensus::Standing::kCopy : consensus::Standing::kVoter;
+  LogFile(folder, salt).replace(files, {{.epoch = {.members = founders}, .standing = standing}});
 }
 
 StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt,

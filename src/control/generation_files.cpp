@@ -5,6 +5,8 @@
 #include "base/codec.h"
 #include "consensus/log_copy.h"
 #include "control/stored_run.h"
+#include "store/cut_tails.h"
+#include "store/kept_tails.h"
 #include "store/layout.h"
 #include "store/module_files.h"
 #include "store/run_on_disk.h"
@@ -28,6 +30,20 @@ void store_roster(Files& files, RunId run, const msg::Roster& roster) {
   // It may count entries that the new log does not have.
   files.remove(layout::outcome(run));
   files.replace(layout::setup(run), setup_file(*setup));
+}
+
+void cut_module_log(Files& files, const Setup& setup, Tick end) {
+  const RecoveredLog log = recover_log(files, setup);
+  if (!log.unread.empty()) throw DiskError(log.unread.begin()->second);
+  const auto tails = cut_tails(setup, log, end);
+  if (!tails) return;
+  const std::string folder = layout::module_log(setup.id);
+  const std::string path = segment_path(setup.id, log.next_segment);
+  const Bytes segment = kept_tails_file(setup.id, *tails);
+  copy_log_aside(files, folder);
+  files.replace(path, segment);
+  remove_all_but(files, folder, path);
+  files.replace(path, segment);  // a power cut could undo the removals
 }
 
 }  // namespace
@@ -76,6 +92,12 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
     const bool adds_nothing = order.log.empty() || decode<LogCopy>(order.log).commit <= log->commit;
     if (log->generation == order.roster.generation && adds_nothing) return;
   }
+  if (const auto old = read_setup(files, run); old && old->generation < order.roster.generation) {
+    msg::Roster roster = order.roster;
+    std::erase_if(roster.foundings,
+                  [&](const Founding& one) { return one.generation == roster.generation && !one.lossy; });
+    set_aside_what_was_given_up(files, *old, roster);
+  }
   store_roster(files, run, order.roster);
   if (!order.log.empty()) seed_log(files, layout::input_log(run), run, decode<LogCopy>(order.log));
 }
@@ -96,10 +118,12 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
         paths.push_back(path);
     }
   }
-  // Blocks past the mark that were never saved are the same in both histories, and may be the only copy.
-  const bool went_on = !paths.empty() || read_witness(files, old.id).saved > kept.saved;
+  const Witness known = read_witness(files, old.id);
+  const bool went_on = !paths.empty() || known.saved > kept.saved;
+  if (went_on || known.entries > kept.entries)
+    files.replace(fmt::format("{}/{}", layout::given_up(old.id), kept.saved), {});
+  if (went_on || kept.lossy) cut_module_log(files, old, kept.saved);
   if (!went_on) return;
-  set_log_aside(files, layout::module_log(old.id));
   for (const std::string& path : paths)
     files.rename(path, fmt::format("{}.given-up-{}", path, old.generation));
   spdlog::warn("run {} went on from tick {} without this node, which has set its own later ticks aside",
@@ -113,6 +137,25 @@ void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
     set_aside_what_was_given_up(files, *old, roster);
   store_roster(files, run, roster);
   if (log && log->generation < roster.generation) set_log_aside(files, layout::input_log(run));
+}
+
+bool is_half_founded(Files& files, RunId run, std::uint32_t generation) {
+  const Witness log = read_witness(files, run);
+  if (!log.has_log() || std::max(log.generation, log.founded) <= generation) return false;
+  return log.generation <= generation || (!log.had_a_leader() && log.commit < log.end());
+}
+
+// The log goes last, since it is what shows that there is something to undo.
+void undo_half_founding(Files& files, const Setup& setup) {
+  if (!is_half_founded(files, setup.id, setup.generation)) return;
+  if (auto old = read_setup(files, setup.id)) {
+    std::erase_if(old->foundings, [&](const Founding& one) { return one.generation > setup.generation; });
+    old->generation = old->foundings.empty() ? 0 : old->foundings.back().generation;
+    set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
+  }
+  files.remove(layout::outcome(setup.id));
+  files.replace(layout::setup(setup.id), setup_file(setup));
+  if (has_other_generation(files, setup)) set_log_aside(files, layout::input_log(setup.id));
 }
 
 bool has_other_generation(Files& files, const Setup& setup) {

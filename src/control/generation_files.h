@@ -19,6 +19,10 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order);
 void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster);
 // For a generation whose members all have its log: sets aside what the disk has of earlier ones.
 void enter_generation(Files& files, RunId run, const msg::Roster& roster);
+// Whether the disk has only the first step of a founding that followed this generation.
+bool is_half_founded(Files& files, RunId run, std::uint32_t generation);
+// Takes that step back, for the setup of a generation that has gone on instead.
+void undo_half_founding(Files& files, const Setup& setup);
 // Whether the disk's log may be of another generation than this setup. It must then not vote.
 bool has_other_generation(Files& files, const Setup& setup);
 void dismiss(Files& files, RunId run, const msg::Dismiss& order);

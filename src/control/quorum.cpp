@@ -74,6 +74,7 @@ class Scales {
 
   Finding finding() && {
     finding_.doubt = doubt();
+    finding_.shown = finding_.doubt.empty() && members_show_all();
     for (const Log kind : {Log::kOwn, Log::kRestored}) {
       if (auto voters = having(kind, finding_.members); voters.size() >= 2 && finding_.doubt.empty())
         finding_.voters = std::move(voters);

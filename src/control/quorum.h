@@ -32,6 +32,7 @@ struct Finding {
   std::vector<std::string_view> needed;  // the silent members, or else all silent nodes
   std::vector<std::string_view> voters;  // two or three members that can go on by themselves, or none
   std::string doubt;                     // why the run may have more than that log; empty if it cannot
+  bool shown = false;                    // that rests on the members' logs, and not just on the run's end
 };
 
 Finding weigh(std::span<const Testimony> nodes, const Recollection& folder);

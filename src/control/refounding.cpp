@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "base/codec.h"
 #include "consensus/log_copy.h"
 #include "control/ledger.h"
@@ -106,12 +108,16 @@ class Planner {
     };
     if (!place.moves.empty()) append(place);
     if (intent == Intent::kStop && !ledger.progress().over()) append(entry::Stop{});
+    // So the first member's log, which keeps the old commit mark, shows that the founding is not complete.
+    if (log.commit == log.first + std::ssize(log.entries)) append({});
     log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
     plan.committed = std::exchange(log.commit, log.first + std::ssize(log.entries));
     std::vector<Founding> foundings = plan.roster.foundings;
     std::erase_if(foundings,
                   [&](const Founding& attempt) { return attempt.generation > finding_.generation; });
-    foundings.push_back({log.generation, log.position.end, saved});
+    // Where the run cannot go on, later ticks do no harm, and their files may be all that has earlier ones.
+    const bool lossy = !finding_.shown && !stateless_module(ledger, &Seat::silent);
+    foundings.push_back({log.generation, log.position.end, saved, lossy});
     plan.order = {{log.generation, run_.nodes, std::move(foundings)}, encode(log)};
     plan.end = {ledger.progress(), ledger.placement(), log.members, plan.order->roster};
     return plan;
@@ -196,15 +202,24 @@ class Planner {
       return "the input log needs two of its three members to have it on disk, and their data is lost; "
              "`myelin stop` ends the run with what is left";
     }
-    for (ModuleId module = 0; module < run_.model.part_count() && saved > run_.options.first_tick; ++module) {
-      const auto& holders = ledger.placement().holders[module];
-      if (std::ranges::any_of(seats_, [&](const Seat& seat) { return seat.has_state(module, saved); }) ||
-          std::ranges::any_of(holders, [&](const Holder& holder) { return !seats_[holder.node].retired; }))
-        continue;
+    if (const auto module = stateless_module(ledger, [](const Seat& seat) { return !seat.retired; })) {
       return fmt::format("no node that answers has the state of module {}, whose holders have been retired",
-                         run_.model.part_name(module));
+                         run_.model.part_name(*module));
     }
     return {};
+  }
+
+  // One whose saved state no node shows, and no holder `may_have`.
+  std::optional<ModuleId> stateless_module(const Ledger& ledger,
+                                           const std::function<bool(const Seat&)>& may_have) const {
+    const Tick saved = ledger.progress().saved;
+    for (ModuleId module = 0; module < run_.model.part_count() && saved > run_.options.first_tick; ++module) {
+      const auto& holders = ledger.placement().holders[module];
+      if (std::ranges::none_of(seats_, [&](const Seat& seat) { return seat.has_state(module, saved); }) &&
+          std::ranges::none_of(holders, [&](const Holder& holder) { return may_have(seats_[holder.node]); }))
+        return module;
+    }
+    return std::nullopt;
   }
 
   msg::Dismiss end_as_it_is(const msg::Roster& roster) const {

@@ -1,13 +1,15 @@
 #include "launch/outage_watch.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace myelin {
 namespace {
 
 constexpr Nanos kTimeToLoadLog = 20 * kSecond;
+constexpr Nanos kTimeToTakeOver = kSecond;
 constexpr int kMinutesToBoot = 5;
 
 }  // namespace
@@ -22,6 +24,17 @@ std::string OutageWatch::reason_to_give_up(const Look& look, Nanos now) {
       "{} for {} minutes; once the nodes are back, `myelin resume` goes on",
       look.led ? "no holder of module " + look.stranded + " has answered" : "the input log has had no leader",
       kMinutesToBoot);
+}
+
+std::string OutageWatch::advice(bool led, const std::vector<std::string>& silent, const std::string& folder,
+                                Nanos now) {
+  stalled_since_ = led || silent.empty() ? kNever : std::min(stalled_since_, now);
+  advised_ = advised_ && !led;
+  if (now - kTimeToTakeOver <= stalled_since_ || std::exchange(advised_, true)) return {};
+  return fmt::format(
+      "nothing is saved until the input log hears from {0}. To go on without {0}, end this command and use "
+      "`myelin resume {1}`",
+      fmt::join(silent, " and "), folder);
 }
 
 }  // namespace myelin

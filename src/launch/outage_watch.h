@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 
@@ -17,10 +18,14 @@ class OutageWatch {
 
   // Empty for as long as the command should wait.
   std::string reason_to_give_up(const Look& look, Nanos now);
+  // What the operator can do about a log that waits for these members, once in each outage.
+  std::string advice(bool led, const std::vector<std::string>& silent, const std::string& folder, Nanos now);
 
  private:
   Nanos waiting_since_ = kNever;
   Nanos lost_since_ = kNever;
+  Nanos stalled_since_ = kNever;
+  bool advised_ = false;
 };
 
 }  // namespace myelin

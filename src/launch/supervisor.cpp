@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "client/archive_survey.h"
 #include "client/figures.h"
+#include "client/given_up.h"
 #include "client/key_file.h"
 #include "client/recollection.h"
 #include "launch/interrupts.h"
@@ -304,6 +305,8 @@ void Supervisor::withdraw() {
 void Supervisor::report() {
   const Nanos now = monotonic_now();
   Tick tick = 0;
+  std::vector<std::string> silent;
+  std::vector<std::string> given_up;
   connection_.with_client([&](Client& client) {
     ClusterView& view = client.cluster();
     tick = view.tick(now);
@@ -313,7 +316,18 @@ void Supervisor::report() {
     }
     if (!view.health().empty() || view.leader() == kNoNode) trouble_ = trouble(view, setup_);
     view.survey(!under_way_ || now >= next_survey_);
+    for (const NodeId member : view.members()) {
+      if (now - view.nodes()[member].answered > kSecond) silent.push_back(setup_.nodes[member].name);
+    }
+    given_up = describe_given_up(view);
   });
+  if (under_way_ && !folder_.manifest().local) {
+    if (const std::string advice = outage_.advice(last_.led, silent, folder_.path(), now); !advice.empty())
+      line_.note(advice);
+  }
+  for (const std::string& line : given_up) {
+    if (told_given_up_.insert(line).second) line_.note(line);
+  }
   if (!line_.due(now)) return;
   line_.update(last_.progress, tick, trouble_, now);
 }

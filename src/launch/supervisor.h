@@ -1,6 +1,8 @@
 // Sees a run to its end: starts or resumes it, keeps its local processes alive, and reports on it.
 #pragma once
 
+#include <set>
+
 #include "client/connection.h"
 #include "launch/local_processes.h"
 #include "launch/outage_watch.h"
@@ -79,6 +81,7 @@ class Supervisor {
   Nanos next_mark_ = 0;
   std::string trouble_;
   std::string stranded_;
+  std::set<std::string> told_given_up_;
 };
 
 }  // namespace myelin

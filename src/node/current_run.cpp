@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "control/generation_files.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
 #include "store/module_files.h"
@@ -35,7 +36,10 @@ bool CurrentRun::admits(Peer from, const Envelope& envelope) {
   if (in(run) == nullptr) return true;
   const Blueprint& own = *participant_->blueprint();
   if (steers(message) && generation != own.generation) {
-    if (generation > own.generation && !is_client(from)) request_setup(from, run);
+    // A founding that has no leader may have died halfway.
+    const auto* invite = std::get_if<msg::Invite>(&message);
+    const bool outlived = invite != nullptr && invite->from_leader && !participant_->informed();
+    if ((generation > own.generation || outlived) && !is_client(from)) request_setup(from, run);
     if (generation < own.generation) refounding_.tell_of_end(from, run);
     return false;
   }
@@ -131,7 +135,8 @@ void CurrentRun::receive(OpenRequest request) {
   }
   if (refounding_.left() == asker.run && (!is_client(asker.peer) || refounding_.busy())) return;
   if (in(asker.run) != nullptr) {
-    if (request.generation > participant_->blueprint()->generation) return supersede(request);
+    const std::uint32_t own = participant_->blueprint()->generation;
+    if (request.generation > own || (request.generation < own && request.open.led)) return supersede(request);
     claim_for(asker);
     return store_lists(asker, std::move(request.open.lists));
   }
@@ -180,10 +185,10 @@ void CurrentRun::supersede(const OpenRequest& request) {
   joining_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [identity = identity_, request](Files& files) {
+      [identity = identity_, request, own = participant_->blueprint()->generation](Files& files) {
         const Setup setup = check_opened(files, identity, request.asker.run, request.open);
         MYELIN_WELL_FORMED(setup.generation == request.generation);
-        return true;
+        return setup.generation > own || is_half_founded(files, setup.id, setup.generation);
       },
       [this, request](bool sound, const std::string& error) {
         if (!sound) {
@@ -271,7 +276,7 @@ void CurrentRun::send_setup(Peer to) {
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
       [run = participant_->blueprint(), led = participant_->led()](Files& /*files*/) {
-        return encode_envelope({run->id, msg::Open{setup_file(*run)}, led ? run->generation : 0});
+        return encode_envelope({run->id, msg::Open{.setup_file = setup_file(*run), .led = led}, led ? run->generation : 0});
       },
       [this, to](Bytes message, const std::string& /*error*/) {
         sending_setup_ = false;

@@ -29,6 +29,7 @@ class CurrentRun {
   bool joining() const { return joining_; }
   // The run that a command has taken the node out of, or 0.
   RunId left() const { return refounding_.left(); }
+  const Tenure& tenure() const { return tenure_; }
   archive::OpenRun open() const;
 
  private:

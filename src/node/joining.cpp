@@ -81,6 +81,7 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
                    std::uint32_t generation) {
   Setup setup = check_opened(files, identity, run, open);
   if (must_stand_aside(setup, identity)) return {.declined = {run, setup.generation}};
+  if (open.led) undo_half_founding(files, setup);
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
   enter_generation(files, run, msg::Roster::of(setup));
   const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };
@@ -88,6 +89,8 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
   const bool founding = open.founding && is_untouched(files, setup, member);
   if (founding && !(member && setup.options.forked_at))
     found_log(files, layout::input_log(run), run, setup.plan.members);
+  if (open.founding_again && !setup.options.forked_at && files.list(layout::input_log(run)).empty())
+    found_log(files, layout::input_log(run), run, setup.plan.members, true);
   write_setup(files, run, open.setup_file);
   write_list_pieces(files, run, open.lists);
   return recover(files, std::move(setup), founding);

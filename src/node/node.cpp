@@ -92,7 +92,10 @@ class NodeActor final : public Node {
                        .trouble = host_.disk_hangs() ? msg::kHungDisk : "",
                        .awaits_order = run != 0 && current_.left() == run};
     if (is_past(run)) return stored_.describe(to, run, request.generation, std::move(status));
-    if (current_.in(run) != nullptr) participant->describe(request, status);
+    if (current_.in(run) != nullptr) {
+      participant->describe(request, status);
+      status.witness.given_up = current_.tenure().given_up();
+    }
     host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(status)}));
   }
 

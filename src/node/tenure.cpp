@@ -9,7 +9,9 @@ namespace myelin {
 
 Tenure::Tenure(Files& files, std::shared_ptr<const Setup> setup) {
   try {
-    stored_ = StoredRun(std::move(setup), {&files}).progress();
+    const StoredRun run(std::move(setup), {&files});
+    stored_ = run.progress();
+    given_up_ = run.witness(0).given_up;
     // A stop may have been stored here without the members, whose log then does not have it.
     if (stored_.over()) ended_ = {stored_.entries, stored_.clock};
   } catch (const RunError& error) {

@@ -22,6 +22,7 @@ class Tenure {
   // It was ended without this node, whose log does not say so yet.
   bool missed_end(const Progress& heard) const;
   const msg::Ended& ended() const { return ended_.value(); }
+  const std::vector<std::string>& given_up() const { return given_up_; }  // as in Witness
 
  private:
   const Progress& newest(const Progress& heard) const {
@@ -30,6 +31,7 @@ class Tenure {
 
   Progress stored_;
   std::optional<msg::Ended> ended_;
+  std::vector<std::string> given_up_;
 };
 
 }  // namespace myelin

@@ -63,9 +63,9 @@ void check_fit(const Setup& setup) {
 
 Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std::uint32_t to) {
   Founding least;
-  for (const auto& [generation, entries, saved] : foundings) {
+  for (const auto& [generation, entries, saved, lossy] : foundings) {
     if (generation > from && generation <= to)
-      least = {generation, std::min(least.entries, entries), std::min(least.saved, saved)};
+      least = {generation, std::min(least.entries, entries), std::min(least.saved, saved), least.lossy || lossy};
   }
   return least;
 }

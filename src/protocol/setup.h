@@ -76,7 +76,8 @@ struct Founding {
   std::uint32_t generation = 0;
   std::int64_t entries = INT64_MAX;
   Tick saved = kMaxTick;
-  MYELIN_FIELDS(generation, entries, saved)
+  bool lossy = false;  // entries may have been given up, so no block past `saved` can be trusted
+  MYELIN_FIELDS(generation, entries, saved, lossy)
 };
 
 // How much of the history of generation `from` is also that of `to`.

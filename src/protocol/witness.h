@@ -42,8 +42,9 @@ struct Witness {
   Tick saved_at_end = 0;
   Tick sealed_at_end = 0;
   std::int64_t readable = 0;
+  std::vector<std::string> given_up;  // the ticks from which the run went on without what the node keeps
   MYELIN_FIELDS(log, generation, founded, entries, saved, over, position, commit, epoch, epoch_start, members,
-                successors, predecessors, written_off, saved_at_end, sealed_at_end, readable)
+                successors, predecessors, written_off, saved_at_end, sealed_at_end, readable, given_up)
 
   bool silent() const { return log == Log::kSilent; }
   bool has_log() const { return log > Log::kNone; }

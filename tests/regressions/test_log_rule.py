@@ -165,28 +165,6 @@ def test_a_command_leaves_alone_another_run_that_has_taken_its_folders_name(cli)
     assert cli.digest("run") == digest
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="only a command undoes half a founding")
-def test_a_member_with_a_half_founded_log_rejoins_the_run(cli):
-    lab = Lab(cli)
-    begin_on_first_three(lab, 10**6)
-    lab.cut_power()
-    untouched = [lab.data(1), lab.data(2), Path("run")]
-    for folder in untouched:
-        shutil.copytree(folder, f"before-{folder.name}")
-    lab.start(0, 1)
-    cli("stop", "run")
-    lab.cut_power()
-    for folder in untouched:  # as if the stop had reached only n0
-        shutil.rmtree(folder)
-        shutil.move(f"before-{folder.name}", folder)
-    lab.start(1, 2)
-    cli.start("resume", "run")
-    cli.wait_for_saved("run", saved_if_any(cli, "run") + 500)
-    lab.start(0)
-    with promise():
-        assert within(15, lambda: cli.status("run")["nodes"][0]["trouble"] is None)
-
-
 @pytest.mark.parametrize("copy", [shutil.copy2, shutil.copyfile], ids=["with its times", "without"])
 def test_a_backup_that_is_copied_over_a_nodes_files_is_recognised(cli, copy):
     lab = finished_at_1000(cli, 3)
