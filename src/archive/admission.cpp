@@ -33,6 +33,11 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
   const bool member_silent =
       std::ranges::find_first_of(finding.members, finding.needed) != finding.members.end();
   const Witness& newest = *finding.newest.witness;
+  // A lone seed must not get a second while old members can still vote.
+  const auto unmarked = [&](const Disk& disk) {
+    return disk.inventory.witness.has_log() && disk.inventory.witness.founded < finding.generation;
+  };
+  if (!newest.had_a_leader() && std::ranges::any_of(disks, unmarked)) return {};
   std::map<std::string, Admission> found;
   for (const auto& [machine, writable, open, inventory] : disks) {
     const Witness& log = inventory.witness;

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
+#include "consensus/log_copy.h"
 #include "consensus/member.h"
 
 namespace myelin::consensus {
@@ -140,8 +141,12 @@ void Member::begin_campaign() {
 
 bool Member::campaign_won() const {
   if (!ceiling_covers(campaign_->ballot)) return false;
+  // The repair's copy of a lone seed must not complete a founding that died halfway.
+  const auto was_led = [](const auto& answer) { return answer.second.promise.log.ballot.round > 0; };
+  const bool only_seeded = generation_of(log_.epoch) != 0 && log_.accepted.round == 0 &&
+                           std::ranges::none_of(campaign_->answers, was_led);
   const auto lost_its_log = [&](NodeId node, Standing standing) {
-    return standing == Standing::kBlank && node != log_.epoch.newcomer;
+    return standing <= (only_seeded ? Standing::kCopy : Standing::kBlank) && node != log_.epoch.newcomer;
   };
   int voters = voting() ? 1 : 0;
   int lost = lost_its_log(options_.self, log_.standing) ? 1 : 0;

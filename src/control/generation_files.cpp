@@ -142,7 +142,7 @@ void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
 bool is_half_founded(Files& files, RunId run, std::uint32_t generation) {
   const Witness log = read_witness(files, run);
   if (!log.has_log() || std::max(log.generation, log.founded) <= generation) return false;
-  return log.generation <= generation || (!log.had_a_leader() && log.commit < log.end());
+  return log.generation <= generation || log.is_first_seed();
 }
 
 // The log goes last, since it is what shows that there is something to undo.

@@ -29,12 +29,21 @@ struct Generation {
   // Otherwise its founding may have died halfway, and the one before it may have gone on.
   bool established() const { return seeded >= 2 || newest.witness->had_a_leader(); }
   bool overtaken_by(const Generation& older) const {
-    if (established() || !older.newest.witness->had_a_leader()) return false;
+    if (established()) return false;
+    // Attempts that did not know of each other are numbered by chance.
+    if (!older.newest.witness->had_a_leader()) {
+      return older.origin() > origin() ||
+             (older.origin() == origin() && older.established() && newest.witness->is_first_seed());
+    }
     // Whatever the older one has committed since, it did under a later ballot. Earlier releases did not note
     // it.
-    Witness::Position origin = newest.witness->epoch_start;
-    std::get<4>(origin) = INT64_MAX;
-    return std::get<1>(origin) > 0 ? older.newest.witness->position > origin : reach() < older.reach();
+    return std::get<1>(origin()) > 0 ? older.newest.witness->position > origin() : reach() < older.reach();
+  }
+  // All of the ballot that it was founded from.
+  Witness::Position origin() const {
+    Witness::Position ballot = newest.witness->epoch_start;
+    std::get<4>(ballot) = INT64_MAX;
+    return ballot;
   }
   std::pair<Tick, Tick> reach() const {
     return {newest.witness->saved_at_end, newest.witness->sealed_at_end};
@@ -143,7 +152,7 @@ class Scales {
     return log.end() >= finding_.entries && log.position >= logs_->latest_epoch->epoch_start &&
            all_is_shown_of(finding_.members) && all_is_shown_of(log.successors) &&
            std::ranges::all_of(rivals_, std::bind_front(&Scales::all_is_shown_of, this)) &&
-           (logs_->established() || all_is_shown_of(log.predecessors));
+           (logs_->established() || (silent_.empty() && all_is_shown_of(log.predecessors)));
   }
 
   // With nobody left to ask, an end stands if the folder or a second disk bears it out.

@@ -152,7 +152,8 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
       Progress known = own->end() > 0 ? ledger.progress() : initial_progress(run);
       if (outcome && age(outcome->progress) > age(known)) known = outcome->progress;
       state_->disks[index].witness = testify(run, *own, &ledger.progress(), known);
-      state_->disks[index].witness.given_up = disks[index]->list(layout::given_up(run.id));
+      state_->disks[index].witness.given_up =
+          if_readable([&] { return disks[index]->list(layout::given_up(run.id)); });
     }
     if (!outcome) continue;
     for (const auto& [module, confirmed] : outcome->confirmed) {

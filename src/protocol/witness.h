@@ -51,6 +51,8 @@ struct Witness {
   bool lost_log() const { return log == Log::kNone || log == Log::kPartial; }
   std::int64_t end() const { return std::get<4>(position); }
   bool had_a_leader() const { return std::get<1>(position) > 0; }
+  // Of a founding that is not known to have got any further.
+  bool is_first_seed() const { return !had_a_leader() && commit < end(); }
 };
 
 }  // namespace myelin

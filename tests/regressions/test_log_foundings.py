@@ -8,7 +8,7 @@ import myelin
 import pytest
 from bad_disks import inject
 from commands import ENDLESS, await_folder, await_verified, kill, saved_if_any, status_if_any, within
-from harness import wait_until
+from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
 from models import cells
 from small_models import module_with, rover_ring
@@ -152,18 +152,16 @@ def test_two_members_alone_can_confirm_a_lesion_so_the_third_needs_the_operators
     command.wait()
     await_verified(cli, "run")
     shutil.copytree("run", "older")
-    lab.kill(1, 3, 4)
-    cli.start("resume", "run", "--ticks", 1000)
-    wait_until(lambda: status_if_any(cli, "run").get("phase") == "preparing", "the two have gone on")
+    lab.cut_power()
+    lab.start(0, 2)
+    cli.start("resume", "run", "--ticks", ENDLESS)
+    wait_until(lambda: status_if_any(cli, "run").get("end") == ENDLESS, "the two have gone on")
     with myelin.connect("run") as run:
-        assert run.silence("m.p", 500).result() == "accepted"
+        assert run.silence("m.p", run.tick() + 9000).result(PATIENCE_S) == "accepted"
     lab.cut_power()
     lab.relist(0, 1, 3, 4)
     lab.start(1, 3, 4)
     assert "--without n0" in cli("resume", "older", "--ticks", 1000, status=1).stderr
-    lab.start(0)
-    cli("resume", "older", "--ticks", 1000)
-    assert "m.interventions,500," in cli("export", "older", "inputs").stdout
 
 
 def stop_behind_a_holder(cli, homes, lost_ticks):

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster.h"
+#include "consensus/kept_log.h"
+#include "consensus/log_copy.h"
 #include "consensus/messages.h"
 
 namespace myelin::consensus_test {
@@ -130,6 +132,20 @@ TEST_F(Recovery, ADiskThatIsDamagedBeforeAChangeOfMembersDoesNotPassForANewOne) 
     EXPECT_FALSE(voting(1));
     lose_all_power();
   }
+}
+
+TEST(Founding, IsNotCompletedByACopyOfItsOnlySeed) {
+  Cluster cluster(1, 3);
+  const LogCopy seed{.generation = 1, .members = {0, 1, 2}};
+  seed_log(cluster[0].files(), kFolder, kSalt, seed);
+  keep_log(cluster[1].files(), kFolder, kSalt, kept_log_file(cluster[0].files(), kFolder, kSalt, 0).value());
+  for (const NodeId node : {0, 1, 2}) cluster.start(node);
+  EXPECT_FALSE(cluster.commits(1, 5 * kSecond));
+
+  cluster[1].lose_power();
+  seed_log(cluster[1].files(), kFolder, kSalt, seed);
+  cluster.start(1);
+  EXPECT_TRUE(cluster.commits(1, 5 * kSecond));
 }
 
 TEST(NewMember, CanBeVouchedForIfItHasTheLogButWasNeverAdmitted) {

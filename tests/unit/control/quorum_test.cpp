@@ -142,6 +142,24 @@ TEST_F(Quorum, ALoneSeedLosesToAnyLaterBallotOfTheOlderLog) {
   EXPECT_EQ(weighed({{"a", seed}, {"b", later}}).newest.node, "b");
 }
 
+TEST_F(Quorum, ALoneSeedLosesToAFoundingThatDidNotKnowOfItWhateverTheirNumbers) {
+  Witness lone = seeded(51, {"a", "b", "c"});
+  lone.generation = lone.founded = lone.epoch = std::get<0>(lone.position) = 2;
+  lone.commit = lone.entries = 50;
+  lone.epoch_start = {0, 2, 0, 0, 51};
+  Witness stopped = seeded(80, {"a", "b", "c"});
+  for (const auto& [round, winner] : {std::pair(1, "c"), {2, "a"}, {3, "a"}}) {
+    stopped.epoch_start = {0, round, 0, 0, 80};
+    EXPECT_EQ(weighed({{"a", stopped}, {"b", stopped}, {"c", lone}}).newest.node, winner) << round;
+  }
+}
+
+TEST_F(Quorum, ALoneSeedMayHaveBeenPassedByOnAnySilentNode) {
+  const Witness lone = seeded(50, {"a", "b", "c"});
+  EXPECT_FALSE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kSilent}}));
+  EXPECT_TRUE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kEmpty}}));
+}
+
 TEST_F(Quorum, AGenerationOfWhichOnlyTheNumberIsShownMayBeOnASilentNode) {
   Witness marked = log_of(50);
   marked.founded = 1;
