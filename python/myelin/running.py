@@ -188,7 +188,7 @@ def start_resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()
 
 
 def resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()) -> Path:
-    """Goes on from the last saved tick, up to `ticks` in all. `without` names nodes that are gone for good."""
+    """Goes on from the last saved tick, up to `ticks` in all. The nodes `without` are gone for good."""
     folder = Path(run).absolute()
     return _to_its_end(Job(folder, ["resume", str(folder), *_flags({"ticks": ticks, "without": without})]))
 

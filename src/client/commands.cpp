@@ -53,7 +53,9 @@ void Commands::send_opens(Outbox& out) {
     const bool founding = open_->founding && at_first == view.disconnections;
     if (open_->setup_file.empty()) open_->setup_file = setup_file(without_lists(setup_));
     Bytes message = encode_envelope(
-        {out.run, msg::Open{open_->setup_file, founding, list_pieces_for(setup_, node), open_->founding && !founding}, setup_.generation});
+        {out.run,
+         msg::Open{open_->setup_file, founding, list_pieces_for(setup_, node), open_->founding && !founding},
+         setup_.generation});
     sent = {out.now + kOpenPeriod + kOpenTimePerByte * std::ssize(message), view.disconnections, at_first};
     out.host.send(node, Channel::kUrgent, std::move(message));
   }

@@ -10,7 +10,7 @@ namespace myelin::consensus {
 struct LogRecord {
   Marks marks;
   Suffix suffix;
-  Digest file = 0;  // in the second record: which file this is, so that a copy shows
+  Digest file = 0;    // in the second record: which file this is, so that a copy shows
   Nanos written = 0;  // from the second on, by the disk's clock, so that a copy over this file shows
   MYELIN_FIELDS(marks, suffix, file, written)
 };

@@ -276,7 +276,8 @@ void CurrentRun::send_setup(Peer to) {
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
       [run = participant_->blueprint(), led = participant_->led()](Files& /*files*/) {
-        return encode_envelope({run->id, msg::Open{.setup_file = setup_file(*run), .led = led}, led ? run->generation : 0});
+        return encode_envelope(
+            {run->id, msg::Open{.setup_file = setup_file(*run), .led = led}, led ? run->generation : 0});
       },
       [this, to](Bytes message, const std::string& /*error*/) {
         sending_setup_ = false;

@@ -75,7 +75,7 @@ class CurrentRun {
   Tenure tenure_;
   RunGeneration declined_;
   Nanos joined_at_ = 0;
-  RunId measured_ = 0;  // whose memory the process's peak is
+  RunId measured_ = 0;    // whose memory the process's peak is
   bool founder_ = false;  // it joined at the run's launch, and has not restarted
   RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&CurrentRun::leave, this),
                                [this] { stored_.forget(); }};

@@ -394,8 +394,9 @@ struct Open {
   Bytes setup_file;
   bool founding = false;         // only from the command that creates the run, before any tick
   std::vector<ListPiece> lists;  // from a command: of the modules whose home the node is
-  bool founding_again = false;  // instead of `founding`, if the node may have had that and lost its disk since
-  bool led = false;         // from a node that knows of a leader in this setup's generation
+  bool founding_again =
+      false;         // instead of `founding`, if the node may have had that and lost its disk since
+  bool led = false;  // from a node that knows of a leader in this setup's generation
   MYELIN_FIELDS(setup_file, founding, lists, founding_again, led)
 };
 

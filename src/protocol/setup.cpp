@@ -65,7 +65,8 @@ Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std:
   Founding least;
   for (const auto& [generation, entries, saved, lossy] : foundings) {
     if (generation > from && generation <= to)
-      least = {generation, std::min(least.entries, entries), std::min(least.saved, saved), least.lossy || lossy};
+      least = {generation, std::min(least.entries, entries), std::min(least.saved, saved),
+               least.lossy || lossy};
   }
   return least;
 }

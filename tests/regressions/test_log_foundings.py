@@ -145,7 +145,14 @@ def test_two_members_alone_can_confirm_a_lesion_so_the_third_needs_the_operators
     """Nothing on n1, on the holders n3 and n4, or in the older folder shows that n0 and n2 went on."""
     lab = Lab(cli, 5)
     lab.start(0, 1, 2)
-    model = cli.write(module_with("m", cells("p", 4, "IF_curr_delta"), nodes=["n3", "n4"], interventions={"deadline": 5, "delay": 20}))
+    model = cli.write(
+        module_with(
+            "m",
+            cells("p", 4, "IF_curr_delta"),
+            nodes=["n3", "n4"],
+            interventions={"deadline": 5, "delay": 20},
+        )
+    )
     command = cli.start("run", model, "--out", "run", "--ticks", 200, *ON_CLUSTER)
     await_folder(cli, "run")
     lab.start(3, 4)

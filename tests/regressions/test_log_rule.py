@@ -5,11 +5,10 @@ import shutil
 from pathlib import Path
 
 import pytest
-from commands import attempt, await_verified, kill, saved_if_any, within
+from commands import await_verified, kill, saved_if_any
 from lab import ON_CLUSTER, Lab
 from small_models import ring
 from stale_nodes import begin_on_first_three, extend, finished_at_1000, readable_record
-from verdict import BrokenPromise, promise
 
 
 def advice_in(refusal):
