@@ -24,6 +24,14 @@ bool steers(const Message& message) {
          std::holds_alternative<msg::Bulletin>(message) || std::holds_alternative<msg::Invite>(message);
 }
 
+// By its own log. One that is unread, shortened or restored may name a member that was replaced long ago.
+bool outlives_a_member(const Participant& participant, const NodeIdentity& identity) {
+  msg::Status status;
+  participant.describe({}, status);
+  const auto retired = [&](const std::string& name) { return std::ranges::count(identity.names, name) == 0; };
+  return status.witness.log == Witness::Log::kOwn && std::ranges::any_of(status.witness.members, retired);
+}
+
 }  // namespace
 
 CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& stored)
@@ -101,7 +109,9 @@ Nanos CurrentRun::poll() {
   if (participant_->in_progress()) claim_.reset();
   // A retired member is the one that is lost, so the other two have all that is left.
   const auto retired = std::bind_front(&RunHost::retired, &*run_host_);
-  if (!participant_->led() && std::ranges::any_of(participant_->members(), retired)) participant_->vouch();
+  if (!participant_->led() && std::ranges::any_of(participant_->members(), retired) &&
+      outlives_a_member(*participant_, identity_))
+    participant_->vouch();
   if (missed_end()) {
     Message stop = msg::Stop{tenure_.ended().clock};
     participant_->receive(*run_host_->in_run(identity_.id), stop);
