@@ -75,8 +75,8 @@ bool Supervisor::run(std::function<void()> on_root) {
   } catch (const RunError& error) {
     // Left running, it would keep a cluster from taking another run.
     if (!left_waiting_ && (under_way_ || (mode_ == Mode::kFound && took_root_))) stop();
-    withdraw();
     print_notes();
+    withdraw();
     log_.record(error.what());
     throw;
   }
@@ -91,7 +91,7 @@ bool Supervisor::run(std::function<void()> on_root) {
   if (progress.over() && short_of_copies(connection_))
     line_.note("some saved ticks have only one copy for now; `myelin verify` lists them");
   if (progress.over()) await_notes(connection_);
-  print_notes();
+  if (!withdrawn_) print_notes();
   processes_.end(progress.over() ? kClientGrace : 0);
 
   const Tick ticks = progress.saved - setup_.options.first_tick;
@@ -151,6 +151,9 @@ void Supervisor::look() {
         last_.unproven.push_back(member);
       last_.any_disk_failed |=
           (node.opened && node.opened->disk_failed) || (node.status && !node.status->trouble.empty());
+      const bool refuses = node.opened && !node.opened->refusal.empty();
+      last_.members_asked += node.status && !refuses ? 1 : 0;
+      last_.members_opening += !node.reachable && node.disconnections == 0 && !view.stored() ? 1 : 0;
       if (node.opened && node.opened->disk_failed) continue;  // it is as good as dead
       last_.members_reachable += node.reachable ? 1 : 0;
       last_.members_without_log += node.reachable && node.status && node.status->witness.lost_log() ? 1 : 0;
@@ -178,7 +181,8 @@ void Supervisor::look() {
 void Supervisor::check_start() {
   const Nanos now = monotonic_now();
   // Members that are still opening a new run may begin it, and it must then be stopped.
-  const bool may_take_root = !took_root_ && last_.members_opening > 0 && now - began_ < kTimeToReach;
+  const bool may_take_root =
+      !took_root_ && last_.members_opening + last_.members_opened >= kQuorum && now - began_ < kTimeToReach;
   if (!last_.refusal.empty() && !may_take_root) throw RunError(last_.refusal);
   // Opening a large run takes as long as it takes.
   if (last_.led || last_.members_opened < last_.members_reachable) hopeful_ = now;
@@ -297,9 +301,18 @@ void Supervisor::stop() {
 
 // The folder of a run that never began is removed, and nodes would otherwise look after its setup for good.
 void Supervisor::withdraw() {
-  if (mode_ != Mode::kFound || took_root_ || folder_.manifest().local || !last_.may_have_setup || impatient())
-    return;
-  ArchiveSurvey(setup_.nodes, read_key(folder_.key_file())).erase(setup_.id);
+  if (mode_ != Mode::kFound || took_root_ || folder_.manifest().local) return;
+  // It would go on opening nodes, and they ignore the deletion of a run whose command is connected.
+  connection_.close_now();
+  withdrawn_ = true;
+  const bool may_begin = last_.members_asked >= kQuorum;
+  if (!last_.may_have_setup && !may_begin) return;
+  const bool erased =
+      !impatient() && ArchiveSurvey(setup_.nodes, read_key(folder_.key_file())).erase(setup_.id) >= kQuorum;
+  if (erased || !may_begin) return;
+  took_root_ = true;
+  on_root_();
+  line_.note("the nodes may begin the run yet, so its folder stays for `myelin stop`");
 }
 
 void Supervisor::report() {

@@ -32,7 +32,8 @@ class Supervisor {
     bool halted = false;
     bool clocked = false;  // the leader knows the time
     std::size_t members_reachable = 0;
-    std::size_t members_opening = 0;
+    std::size_t members_opening = 0;  // or still being dialled
+    std::size_t members_asked = 0;    // that may have been told to open it, and have not refused
     std::size_t members_opened = 0;
     std::size_t members_without_log = 0;
     std::vector<NodeId> unproven;  // members that need the other two to vote
@@ -75,6 +76,7 @@ class Supervisor {
   std::optional<msg::Resume> ordered_;
   std::function<void()> on_root_;
   bool took_root_ = false;
+  bool withdrawn_ = false;  // the connection is closed
   bool startup_pending_;
   std::uint64_t noted_clock_ = 0;
   Nanos next_survey_ = 0;

@@ -9,7 +9,7 @@ import myelin
 import numpy as np
 import pytest
 from bad_disks import with_fault
-from commands import QUICK, attempt, kill, run_id, saved_if_any, status_and_peak_mb, within
+from commands import ENDLESS, QUICK, attempt, kill, retry, run_id, saved_if_any, status_and_peak_mb, within
 from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
 from robots import LOCKSTEP, start_run
@@ -52,6 +52,25 @@ def test_an_interrupted_fork_does_not_block_the_cluster(cli):
     )
     with promise():
         assert following.returncode == 0, following.stderr
+
+
+@pytest.mark.parametrize("command", ["run", "replay"])
+def test_a_start_that_is_interrupted_before_its_nodes_answer_does_not_block_the_cluster(cli, command):
+    cli.run(cli.write(touch()), "source", 200)
+    lab = Lab(cli)
+    lab.start_under(with_fault(cli, "fdatasync", "delay_enter=300ms"))
+    subject = ("model.toml", "--ticks", ENDLESS) if command == "run" else ("source",)
+    start = cli.start(command, *subject, "--out", "run", *ON_CLUSTER)
+    wait_until(lambda: len(list(Path().glob("data*/*/input-log"))) == 3, "the nodes are opening the run")
+    lab.signal(signal.SIGSTOP)
+    start.signal(signal.SIGINT)
+    assert start.process.wait(PATIENCE_S) == 1
+    lab.signal(signal.SIGCONT)
+
+    with promise():
+        assert Path("run/run.json").exists()
+    assert retry(cli, "stop", "run").returncode == 0
+    cli("run", "model.toml", "--out", "next", "--ticks", 300, *ON_CLUSTER)
 
 
 @pytest.mark.parametrize("halted", [True, False])
