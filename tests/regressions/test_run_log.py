@@ -40,7 +40,7 @@ def test_run_log_has_a_failure_from_while_no_command_ran(cli, last_command):
     cli.wait_for_saved("run", 500)
     kill(command)
     lab.kill(1)
-    wait_until(lambda: "n1" in cli.export("run", "events"), "the failure is noted")
+    wait_until(lambda: "n1 failed" in cli.export("run", "events"), "the failure is noted")
     lab.start(1)
     cli.wait_for_saved("run", 9000)
 
