@@ -15,8 +15,11 @@ constexpr Nanos kPingGap = 100 * kMillisecond;
 constexpr Nanos kAskGap = 500 * kMillisecond;
 // A node answers pings while its disk works on the request.
 constexpr Nanos kSilence = 2 * kSecond;
-constexpr Nanos kSilenceInTransfer = 10 * kSecond;  // the link is full then
+constexpr Nanos kSilenceInTransfer = 10 * kSecond;  // of a large log: the link is full, or the node busy
 constexpr Nanos kReminderGap = msg::kLongestLeave / 12;
+constexpr Nanos kLeastDiskTime = msg::kLongestLeave / 2;
+constexpr Nanos kDiskTimeForAByte = 100;  // of the input log
+constexpr Nanos kDiskTimeForAnyLog = 300 * kSecond;
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 // The old log can still go on without this one, so it must call nothing committed that was not.
@@ -174,13 +177,29 @@ void Refounder::decide() {
   if (intent_ == Intent::kStop) begin(Step::kDismiss, plan_.end, answering());
 }
 
+// After that, a disk counts as hung.
+Nanos Refounder::time_for_disks() const {
+  std::uint64_t bytes = old_log_.name().size;
+  bool any_log = false;
+  for (const auto& found : holdings_) {
+    if (!found) continue;
+    bytes = std::max(bytes, found->large_log.size);
+    any_log |= found->running || found->witness.has_log();
+  }
+  // Nobody has told the log's size yet, and disks seldom hang together.
+  if (!any_log && awaited_.size() >= 2 && step_ <= Step::kLeave) return kDiskTimeForAnyLog;
+  return kLeastDiskTime + kDiskTimeForAByte * static_cast<Nanos>(std::min(bytes, std::uint64_t{1} << 40));
+}
+
 Nanos Refounder::poll() {
   if (done()) return kNever;
   Outbox out{host_, setup_.id, host_.now()};
   const bool transferring = fetching_ || new_log_.name().size != 0;
+  const Nanos deadline = began_ + time_for_disks();
   std::erase_if(awaited_, [&](const auto& entry) {
-    const bool silent = out.due(entry.second.heard + (transferring ? kSilenceInTransfer : kSilence));
-    const bool given_up = silent || out.due(began_ + msg::kLongestLeave / 2);
+    const bool silent = out.due(entry.second.heard +
+                                (transferring || old_log_.name().size != 0 ? kSilenceInTransfer : kSilence));
+    const bool given_up = silent || out.due(deadline);
     any_busy_ |= given_up && !silent;
     if (given_up && step_ >= Step::kFirstSeed) do_without(entry.first, "it stopped answering");
     if (given_up && fetching_) holdings_[entry.first].reset();
@@ -191,7 +210,8 @@ Nanos Refounder::poll() {
     return out.now;
   }
   // Or the nodes that have left the run would go back to it.
-  if (transferring && step_ != Step::kLook && out.every(kReminderGap, reminder_at_))
+  const bool takes_long = transferring || out.now > began_ + kLeastDiskTime;
+  if (takes_long && step_ != Step::kLook && step_ != Step::kDismiss && out.every(kReminderGap, reminder_at_))
     out.send(answering(), msg::ParcelRequest{});
   const bool ping = out.every(kPingGap, ping_at_);
   for (auto& [node, awaited] : awaited_) {

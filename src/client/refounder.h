@@ -35,6 +35,7 @@ class Refounder final : public Actor {
 
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
   void ask_all(Step step);
+  Nanos time_for_disks() const;
   bool fetch_log();
   void move_logs(NodeId from, const Message& message);
   void decide();
