@@ -9,7 +9,8 @@ std::vector<BlockPtr> trusted_blocks(const Salvage& salvage, Tick from, Tick lim
     const auto last = salvage.find(round_down(mark.tick - 1, kBlockTicks));
     if (last == salvage.end()) continue;
     const Block& block = *last->second;
-    if (mark.tick > block.reach() || block.digest_at(mark.tick) != mark.digest) continue;
+    if (mark.tick <= block.from || mark.tick > block.reach() || block.digest_at(mark.tick) != mark.digest)
+      continue;
     // A tick's digest says nothing of the later ticks of its block.
     if (block.tick_digests.empty() || mark.tick >= std::min(limit, block.to())) trusted.insert(*last);
     Digest digest = block.previous;

@@ -154,7 +154,9 @@ TEST(Trial, TimesASparsePlasticModuleWithFewerSourcesToo) {
   const Model model = plastic(kPlasticRules[0], "'one_to_one'", 100'000, 200);
   const ModuleCost cost = run_trial(model, {.most_bytes = 1e7}).modules[0];
   EXPECT_GT(cost.bytes, 1.6e8) << "its table";
+#ifndef MYELIN_SANITIZED  // whose own memory would count, and be scaled up with the table's
   EXPECT_LT(cost.bytes, 1e9);
+#endif
   EXPECT_GT(cost.cores, 0);
 }
 
