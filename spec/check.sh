@@ -1,16 +1,16 @@
 #!/usr/bin/env bash
-# Searches every state of input_log.pml within several bounds, and checks that each planted fault is found.
+# Searches every state of the two models within several bounds, and checks that each planted fault is found.
 set -euo pipefail
 
-model=$(realpath "$(dirname "$0")/input_log.pml")
+models=$(realpath "$(dirname "$0")")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-# search holds|fails BALLOTS ENTRIES CHANGE LOSSES [FLAG...]
+# search holds|fails MODEL DEFINITION...
 search() {
   cd "$(mktemp -d -p "$work")"
-  local flags=("${@:6}")
-  spin -DBALLOTS="$2" -DENTRIES="$3" -DCHANGE="$4" -DLOSSES="$5" "${flags[@]/#/-D}" -a "$model"
+  local flags=("${@:3}")
+  spin "${flags[@]/#/-D}" -a "$models/$2.pml"
   gcc -O1 -w -DSAFETY -DNOREDUCE -DNOFAIR -o pan pan.c
   ./pan -n -w24 > report || true
   local found=unfinished
@@ -19,26 +19,38 @@ search() {
   elif grep -q 'errors: 0' report && ! grep -qE 'not completed|too small' report; then
     found=holds
   fi
-  echo "ballots $2, entries $3, change $4, losses $5${6:+, ${flags[*]}}: $found," \
-    "$(awk '/states, stored/ { print $1 }' report) states"
+  echo "$2 ${flags[*]}: $found," "$(awk '/states, stored/ { print $1 }' report) states"
   [[ $found == "$1" ]] || { cat report; echo "expected: $1" >&2; return 1; }
 }
 export -f search
-export model work
+export models work
 
 xargs -P "$(nproc)" -L 1 bash -euo pipefail -c 'search "$@"' search <<'SEARCHES'
-holds 2 2 1 1
-holds 3 2 1 1 START_CHANGED
-holds 3 1 0 2
-fails 3 2 1 1 START_CHANGED ADMIT_IN_ENDING_EPOCH
-holds 2 2 0 2
-fails 2 1 0 1 AMNESIAC_VOTES
-fails 2 1 0 1 ADMIT_LATER_INCARNATION
-fails 2 1 0 1 CAMPAIGN_OUTLIVES_PROMISE
-fails 2 2 1 2 ANY_TWO_CHANGE_MEMBERS
-holds 2 2 1 1 VOUCH
-fails 2 2 1 0 VOUCH ANY_CHANGE_WILL_DO
-fails 2 2 1 1 VOUCH VOUCH_FOR_STALE_DISK
-holds 2 1 1 1 SUPPORT
-fails 2 1 0 1 SUPPORT OUTBID_MEMBER_SUPPORTS
+holds input_log BALLOTS=2 ENTRIES=2 CHANGE=1 LOSSES=1
+holds input_log BALLOTS=3 ENTRIES=2 CHANGE=1 LOSSES=1 START_CHANGED
+holds input_log BALLOTS=3 ENTRIES=1 CHANGE=0 LOSSES=2
+fails input_log BALLOTS=3 ENTRIES=2 CHANGE=1 LOSSES=1 START_CHANGED ADMIT_IN_ENDING_EPOCH
+holds input_log BALLOTS=2 ENTRIES=2 CHANGE=0 LOSSES=2
+fails input_log BALLOTS=2 ENTRIES=1 CHANGE=0 LOSSES=1 AMNESIAC_VOTES
+fails input_log BALLOTS=2 ENTRIES=1 CHANGE=0 LOSSES=1 ADMIT_LATER_INCARNATION
+fails input_log BALLOTS=2 ENTRIES=1 CHANGE=0 LOSSES=1 CAMPAIGN_OUTLIVES_PROMISE
+fails input_log BALLOTS=2 ENTRIES=2 CHANGE=1 LOSSES=2 ANY_TWO_CHANGE_MEMBERS
+holds input_log BALLOTS=2 ENTRIES=2 CHANGE=1 LOSSES=1 VOUCH
+fails input_log BALLOTS=2 ENTRIES=2 CHANGE=1 LOSSES=0 VOUCH ANY_CHANGE_WILL_DO
+fails input_log BALLOTS=2 ENTRIES=2 CHANGE=1 LOSSES=1 VOUCH OLD_DISK_UNNOTICED
+fails input_log BALLOTS=2 ENTRIES=2 CHANGE=1 LOSSES=1 VOUCH ANY_NEWCOMER_TRUSTED
+holds input_log BALLOTS=2 ENTRIES=1 CHANGE=1 LOSSES=1 SUPPORT
+fails input_log BALLOTS=2 ENTRIES=1 CHANGE=0 LOSSES=1 SUPPORT OUTBID_MEMBER_SUPPORTS
+holds founding FOUNDINGS=1 ENTRIES=3 LOSSES=1
+holds founding FOUNDINGS=1 ENTRIES=2 LOSSES=2
+holds founding FOUNDINGS=2 ENTRIES=2 LOSSES=0
+fails founding FOUNDINGS=1 ENTRIES=2 LOSSES=1 COPY_VOTES
+fails founding FOUNDINGS=1 ENTRIES=2 LOSSES=1 RETIRED_NOT_COUNTED
+fails founding FOUNDINGS=1 ENTRIES=2 LOSSES=1 NO_MARK
+fails founding FOUNDINGS=1 ENTRIES=2 LOSSES=1 FIRST_SEED_WINS
+fails founding FOUNDINGS=1 ENTRIES=2 LOSSES=1 REPAIR_ADMITS_IN_DOUBT
+fails founding FOUNDINGS=1 ENTRIES=2 LOSSES=1 COPY_ELECTS_FIRST_LEADER
+fails founding FOUNDINGS=1 ENTRIES=2 LOSSES=1 ADMIT_BEFORE_MARK
+fails founding FOUNDINGS=2 ENTRIES=2 LOSSES=0 ONLY_A_LEADER_OVERTAKES
+fails founding FOUNDINGS=2 ENTRIES=2 LOSSES=0 LONE_SEED_BESIDE_SILENCE
 SEARCHES

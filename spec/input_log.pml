@@ -1,7 +1,7 @@
 /*
  * Agreement in the input log, with take-over, lost disks and one change of members. docs/input-log.md
  * describes the protocol. check.sh sets the bounds (BALLOTS <= 3, ENTRIES <= 2, CHANGE <= 1, LOSSES) and
- * plants the faults. With START_CHANGED the search begins where the change has just been committed. With
+ * plants the faults. founding.pml has the generations. With START_CHANGED the search begins where the change has just been committed. With
  * VOUCH the operator may vouch, and SUPPORT also checks which members a leader may count on.
  *
  * Epoch 0 has members 0, 1 and 2. The entry STOP ends it, and epoch 1 has members 0, 1 and 3.
@@ -12,7 +12,7 @@
  * stands for a synced write.
  *
  * Some things need no step of their own:
- * - An old disk is an empty one that has accepted an old ballot again.
+ * - An old disk is an empty one that has accepted an old ballot again, and knows that it is a copy.
  * - A restart that keeps the disk only makes a member do less, which any member is free to do.
  * - So does learning of epoch 1 before meeting one of its ballots, which outrank all of epoch 0.
  * - So does a member that is gone for good. The operator may vouch whether or not one is.
@@ -47,6 +47,7 @@ typedef Ballot {
 
 typedef Node {
   bit voter;
+  bit forgot;               /* it is blank or has a copy. With neither of the two, it is intact */
   byte promised;            /* a rank */
   byte accepted, length;
   byte campaign             /* a ballot, or 0 */
@@ -60,7 +61,7 @@ byte epoch_start;           /* of epoch 1, or 0 while the change is not committe
 byte stale = NOBODY;        /* the one member whose disk may be behind what it once said */
 bit released;               /* the change was committed, at a time when neither member that stays was stale */
 byte change_rank;           /* with VOUCH: of the ballot whose votes committed the change */
-bit vouched;                /* from then until all members of epoch 1 have its log, no disk is lost */
+bit vouched;                /* until all members of epoch 1 have its log */
 byte losses;
 hidden byte i, j, count;
 
@@ -190,7 +191,8 @@ inline accept(n, b, k) {
   :: else
   fi;
   if
-  :: earns_trust(n, b, k) -> node[n].voter = 1; stale = (stale == n -> NOBODY : stale); forget_admissions(n)
+  :: earns_trust(n, b, k) ->
+     node[n].voter = 1; node[n].forgot = 0; stale = (stale == n -> NOBODY : stale); forget_admissions(n)
   :: else
   fi;
   vouched = (vouched && !(in_new_epoch(0) && in_new_epoch(1) && in_new_epoch(IN)));
@@ -201,7 +203,7 @@ inline accept(n, b, k) {
 #define removed(n) (n == OUT && released)
 /* Members with the same part are alike, so the first loss need only be tried on one of them. */
 #define stands_for_its_kind(n) (losses > 0 || n == 0 || CHANGE && n != 1)
-#define may_lose_disk(n) (losses < LOSSES && !vouched && idle(n) && (n != IN || epoch_start > 0) && \
+#define may_lose_disk(n) (losses < LOSSES && idle(n) && (n != IN || epoch_start > 0) && \
                           (removed(n) || stale == NOBODY || stale == n) && stands_for_its_kind(n))
 inline lose_disk(n) {
   losses++;
@@ -211,6 +213,9 @@ inline lose_disk(n) {
 #ifndef AMNESIAC_VOTES
   node[n].voter = 0;
 #endif
+#ifndef OLD_DISK_UNNOTICED
+  node[n].forgot = VOUCH;
+#endif
 #ifdef ADMIT_LATER_INCARNATION
   for (i : 1 .. 3) { ballot[i].admitted = ballot[i].admitted | ((ballot[i].state != 0) << n) }
 #else
@@ -219,21 +224,23 @@ inline lose_disk(n) {
 }
 
 /*
- * The operator's word is that no disk which will be seen again is stale. Any two votes then commit the
- * change, and the new member is a voter without being admitted, unless it has voted before.
+ * `resume` vouches for members with their own logs, and so does each of them once the third is retired. Any
+ * two votes then commit the change, and an intact member is a voter without being admitted. The new member
+ * is intact from the start, with its empty log. This holds whenever it happens, and whoever is silent.
  */
-#ifdef VOUCH_FOR_STALE_DISK
-#define may_vouch (VOUCH && !vouched)
-#else
-#define may_vouch (VOUCH && !vouched && stale == NOBODY && !(in_new_epoch(IN) && node[IN].voter))
-#endif
+#define may_vouch (VOUCH && !vouched && !(in_new_epoch(IN) && node[IN].voter))
 inline vouch() {
   vouched = 1;
   count_votes(0); count_votes(1); count_votes(2); count_votes(3);
   drop_settled_votes()
 }
-#define may_trust_newcomer (vouched && epoch_start > 0 && !node[IN].voter && idle(IN))
-inline trust_newcomer() { node[IN].voter = 1; forget_admissions(IN) }
+#ifdef ANY_NEWCOMER_TRUSTED
+#define intact(n) (!node[n].voter && (n == IN || !node[n].forgot))
+#else
+#define intact(n) (!node[n].voter && !node[n].forgot)
+#endif
+#define may_trust(n) (vouched && intact(n) && idle(n) && (n != IN || epoch_start > 0))
+inline trust(n) { node[n].voter = 1; forget_admissions(n) }
 
 /*
  * A leader resigns unless a member supports it, and only then does the operator step in. So a supporter
@@ -266,6 +273,7 @@ inline trust_newcomer() { node[IN].voter = 1; forget_admissions(IN) }
   steps_with_length(n, b, 0) steps_with_length(n, b, 1) steps_with_length(n, b, 2)
 #define steps_of(n) \
   step(may_lose_disk(n), lose_disk(n)) \
+  step(may_trust(n), trust(n)) \
   steps_with_ballot(n, 0) steps_with_ballot(n, 1) steps_with_ballot(n, 2) steps_with_ballot(n, 3)
 
 init {
@@ -282,7 +290,6 @@ init {
 end:
   do
   step(may_vouch, vouch())
-  step(may_trust_newcomer, trust_newcomer())
   steps_of(0) steps_of(1) steps_of(2) steps_of(3)
   od
 }
