@@ -120,6 +120,7 @@ class NamedDisk final : public NodeDisk {
       throw UnfitNode(error.what(), node_);
     }
   }
+  std::launch launch() const override { return disk_->launch(); }
 
  private:
   std::shared_ptr<NodeDisk> disk_;
