@@ -144,6 +144,36 @@ TEST_P(LifeCycle, AStopWithoutTwoMembersLosesNothingThatTheyHold) {
   finish_and_compare(end);
 }
 
+TEST_P(LifeCycle, ARetiredFounderLetsNoShortenedLogVote) {
+  site.found(end);
+  site.await_end();
+  const NodeId founder = site.machine_of(site.view().members()[0]);
+  site.add_machine();
+  site.retire(founder);
+  site.resume(end + 100, end + 100);
+  site.world().run_for(kTimeToRepair);
+  std::vector<NodeId> members = site.view().members();
+  for (NodeId& member : members) member = site.machine_of(member);
+  const std::string log = layout::input_log(site.folder().id) + "/input.log";
+  Disk& disk = site.world()[members[1]].files();
+
+  site.world()[members[0]].kill();
+  site.off = {members[0]};
+  const std::int64_t before = disk.size(log);
+  site.resume(end + 200, end + 200);
+  site.off = {members[2]};
+  site.world()[members[1]].kill();
+  Bytes file = disk.read(log);
+  ASSERT_LT(before, std::ssize(file));
+  std::fill(file.begin() + before, file.end(), 0);
+  disk.replace(log, file);
+  site.cut_power();
+
+  site.world().run_for(3 * kSecond);
+  EXPECT_NE(site.verify(), "");
+  EXPECT_EQ(site.view().leader(), kNoNode);
+}
+
 // The disks are as a blackout leaves them before the fork's first entry.
 TEST_P(LifeCycle, AMemberThatForgetsAForkBeforeItsFirstLeaderIsBroughtBack) {
   myelin::Setup& fork = site.folder();

@@ -66,6 +66,12 @@ void RunLife::live() {
   finish();
 }
 
+void RunLife::kill_once_begun() {
+  if (RunFolder::holds_run(folders_.front()))
+    return terminal_.kill_within(random().spread(300, 2000) * kMillisecond);
+  world_.after(10 * kMillisecond, [this] { kill_once_begun(); });
+}
+
 void RunLife::begin() {
   write_new_key(home_ / "key");
   write_cluster_file();
@@ -76,10 +82,11 @@ void RunLife::begin() {
   }
   const Path& folder = folders_.emplace_back(home_ / "run");
   end_ = (random().chance(0.1) ? kChunkTicks : 0) + random().between(300, 2000);
+  kill_once_begun();
   const Exit exit =
       terminal_.run({"run", home_ / "model.toml", "--cluster", home_ / "cluster.toml", "--out", folder,
                      "--ticks", std::to_string(end_), "--copies", std::to_string(random().between(1, 2))},
-                    {.kill = random().spread(300, 2000) * kMillisecond});
+                    kUndisturbed);
   require(exit.done() || exit.status == Exit::Status::kKilled, "`run` fails: {}", exit.complaint);
   report("run", folder, exit);
   run_ = RunFolder::open(folder).setup()->id;

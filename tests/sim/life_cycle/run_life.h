@@ -26,6 +26,7 @@ class RunLife {
 
   // run_life.cpp
   void begin();
+  void kill_once_begun();
   void take_step();
   void give_command();
   void do_one_of(const std::vector<std::pair<int, std::function<void()>>>& percentages);

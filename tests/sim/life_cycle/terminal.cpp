@@ -159,7 +159,7 @@ bool Terminal::lets_out(NodeId to, ByteView message) {
     return true;
   }
   // What it has sent arrives first.
-  kill_at_ = std::min(kill_at_, world_.now() + 20 * kMillisecond);
+  kill_within(20 * kMillisecond);
   return false;
 }
 

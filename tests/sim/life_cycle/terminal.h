@@ -35,6 +35,8 @@ class Terminal {
   Exit run(const std::function<void()>& command, const Interruptions& interruptions);
   // The words that follow `myelin`.
   Exit run(std::vector<std::string> words, const Interruptions& interruptions);
+  // For an event to call: the present command is killed within that time.
+  void kill_within(Nanos time) { kill_at_ = std::min(kill_at_, world_.now() + time); }
   // The machine that got the last such order.
   NodeId last_ordered() const { return last_ordered_; }
 
