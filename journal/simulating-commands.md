@@ -26,6 +26,7 @@ brings the absent back to a blackout in which one of the others stays away and o
 The old exemptions were not also put back one at a time, so this does not say that each is caught.
 
 On the new rule it found [a loss of saved entries](bugs/new-retired-founder-lets-any-log-vote.md), and [two](bugs/new-halted-run-cannot-be-read-to-its-end.md) [refusals](bugs/new-client-knows-fewer-nodes-than-the-run.md) of intact runs.
+Before the guards below, about 2 seeds in 1,000 also ended with readers in doubt though all machines were back. The two of those that were examined had a founding that died halfway.
 
 ## What Spin found
 

@@ -224,9 +224,11 @@ Progress Site::stop() {
   // Without a leader, the end may be that of an earlier stop which left the log as it was.
   const auto confirmed = [&] { return view().ended() && view().leader() != kNoNode; };
   if (world_.run_until(confirmed, 3 * kSecond)) return view().progress();
+  const Progress seen = view().progress();
   const Refounding plan = refound(Intent::kStop, kPatience).value();
   if (!plan.needed.empty()) throw RunError(plan.doubt);
-  return plan.end.progress;
+  // The plan's end counts the entries of a founding, also of one that was not needed.
+  return plan.over && !plan.order ? seen : plan.end.progress;
 }
 
 void Site::read_everything(const SeeItem& see) {
