@@ -343,8 +343,8 @@ Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& susp
   return write_and_scan(files, run, suspects, &DiskScan::write_snapshots);
 }
 
-Findings scan_with_logs(Files& files, RunId run) {
-  return DiskScan(files, run, find_damaged(files, run, false), Depth::kRecord).findings();
+Findings scan_with_logs(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
+  return DiskScan(files, run, suspects, Depth::kRecord).findings();
 }
 
 Inventory measure(Files& files, RunId run) {
@@ -387,12 +387,16 @@ bool Scrub::check_next(Files& files) {
   return unit.has_value();
 }
 
-std::vector<RepairUnit> find_damaged(Files& files, RunId run, bool with_chunks) {
+Scrub begin_scrub(Files& files, RunId run, bool with_chunks) {
   Inventory listed = DiskScan(files, run, {}, Depth::kNames).inventory();
   for (Holding& holding : listed.holdings) {
     if (!with_chunks) holding.chunks.clear();
   }
-  Scrub scrub(run, std::move(listed));
+  return {run, std::move(listed)};
+}
+
+std::vector<RepairUnit> find_damaged(Files& files, RunId run, bool with_chunks) {
+  Scrub scrub = begin_scrub(files, run, with_chunks);
   while (scrub.check_next(files)) {
   }
   return scrub.take_damaged();

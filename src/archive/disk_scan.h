@@ -20,9 +20,8 @@ struct Findings {
   RecoveredLog module_log;  // with the record in it
   std::optional<consensus::LogState> input_log;
 };
-// As scan_disk, but it writes nothing, reads every list, snapshot and page too, and keeps what is in the
-// logs.
-Findings scan_with_logs(Files& files, RunId run);
+// As scan_disk, but it writes nothing, and keeps what is in the logs.
+Findings scan_with_logs(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
 
 // Only its size, for a run whose files are changing.
 Inventory measure(Files& files, RunId run);
@@ -49,6 +48,7 @@ class Scrub {
   std::vector<RepairUnit> damaged_;
 };
 
+Scrub begin_scrub(Files& files, RunId run, bool with_chunks);
 // The same, all at once.
 std::vector<RepairUnit> find_damaged(Files& files, RunId run, bool with_chunks);
 

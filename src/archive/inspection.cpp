@@ -34,10 +34,12 @@ HeldItems items_in(const consensus::LogState& log) {
   return held;
 }
 
-void inspect_logs(Files& files, RunId run, msg::Inspection& found) {
+void inspect_logs(Files& files, RunId run, const std::optional<std::vector<RepairUnit>>& suspects,
+                  msg::Inspection& found) {
   if (is_current_run_damaged(files))
     found.problems.push_back(fmt::format("the file `{}` is damaged", layout::kCurrent));
-  const auto [inventory, module_log, input_log] = scan_with_logs(files, run);
+  const auto [inventory, module_log, input_log] =
+      scan_with_logs(files, run, suspects ? *suspects : find_damaged(files, run, false));
   found.inventory = encode_inventory(inventory);
   for (const auto& [module, tail] : module_log.tails)
     found.held.push_back(items_in(module, tail, found.request.saved));
@@ -80,10 +82,11 @@ bool is_current_run_damaged(Files& files) {
   return files.exists(layout::kCurrent) && !if_readable([&] { return read_current_run(files); });
 }
 
-msg::Inspection inspect_disk(Files& files, RunId run, const msg::Inspect& request) {
+msg::Inspection inspect_disk(Files& files, RunId run, const msg::Inspect& request,
+                             const std::optional<std::vector<RepairUnit>>& suspects) {
   msg::Inspection found{.request = request};
   try {
-    request.of_logs() ? inspect_logs(files, run, found) : inspect_chunks(files, run, found);
+    request.of_logs() ? inspect_logs(files, run, suspects, found) : inspect_chunks(files, run, found);
   } catch (const RunError& error) {
     found.problems.emplace_back(error.what());
   }

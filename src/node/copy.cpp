@@ -80,7 +80,8 @@ std::uint32_t Copy::files_lacking() const {
 }
 
 void Copy::receive(NodeId from, msg::FileCopy& file) {
-  if (snapshots_.wants(file.id)) return snapshots_.receive(from, file);
+  if (snapshots_.wants(file.id) || file.id.kind == FileId::Kind::kSnapshot)
+    return snapshots_.receive(from, file);
   file.id.kind == FileId::Kind::kList ? lists_.receive(from, file) : pages_.receive(from, file);
 }
 

@@ -11,9 +11,33 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
   };
   MYELIN_WELL_FORMED(request.of_logs() || (is_chunk_start(request.tick) && is_chunk_start(request.entry)));
   if (is_sending_much(host_, client) || !served_.insert(client).second) return;
+  if (!request.of_logs()) return answer(client, run, request, std::nullopt);
+  scrub(client, run, request, std::make_shared<std::optional<archive::Scrub>>());
+}
+
+// One file in each job, since a module that learns stops when its pages wait on this lane.
+void InspectionServer::scrub(Peer client, RunId run, const msg::Inspect& request,
+                             std::shared_ptr<std::optional<archive::Scrub>> state) {
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [run, request](Files& files) { return archive::inspect_disk(files, run, request); },
+      [run, state](Files& files) {
+        if (!*state) *state = archive::begin_scrub(files, run, false);
+        return (*state)->check_next(files);
+      },
+      [this, client, run, request, state](bool more, const std::string& error) {
+        if (more) return scrub(client, run, request, state);
+        answer(client, run, request,
+               error.empty() && *state ? std::optional((*state)->take_damaged()) : std::nullopt);
+      });
+}
+
+void InspectionServer::answer(Peer client, RunId run, const msg::Inspect& request,
+                              std::optional<std::vector<archive::RepairUnit>> suspects) {
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive,
+      [run, request, suspects = std::move(suspects)](Files& files) {
+        return archive::inspect_disk(files, run, request, suspects);
+      },
       [this, client, run](msg::Inspection found, const std::string& /*error*/) {
         served_.erase(client);
         findings_(run, found);

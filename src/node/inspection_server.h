@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "archive/disk_scan.h"
 #include "platform/lifeline.h"
 #include "protocol/inspection.h"
 
@@ -19,6 +20,11 @@ class InspectionServer {
   void receive(Peer client, RunId run, const msg::Inspect& request);
 
  private:
+  void scrub(Peer client, RunId run, const msg::Inspect& request,
+             std::shared_ptr<std::optional<archive::Scrub>> state);
+  void answer(Peer client, RunId run, const msg::Inspect& request,
+              std::optional<std::vector<archive::RepairUnit>> suspects);
+
   Host& host_;
   Findings findings_;
   std::set<Peer> served_;  // a client asks again until it is answered, and gets one job at a time

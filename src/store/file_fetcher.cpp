@@ -36,13 +36,36 @@ void FileFetcher::poll() {
   if (!wanted_ || on_disk_ || !context_.reached(due_)) return;
   // After each round of the others it looks at its own disk, where a command may have put the file.
   const std::vector<NodeId> nodes = missing_ ? sources() : std::vector<NodeId>();
-  if (asks_ >= nodes.size()) return visit({});
-  context_.send(nodes[asks_++], msg::FileRequest{*wanted_}, Channel::kBulk);
+  if (!is_arriving()) {
+    if (asks_ >= nodes.size()) return visit({});
+    asked_ = nodes[asks_++];
+    inflow_.flows(context_.host, asked_, Channel::kPast);
+  }
+  context_.send(asked_, msg::FileRequest{*wanted_}, Channel::kBulk);
   context_.wake_at(due_ = context_.now + patience_);
 }
 
+// A snapshot may take long to come, or wait behind old chunks.
+bool FileFetcher::is_arriving() {
+  return asks_ > 0 && asked_ != kNoNode && wanted_ && wanted_->kind == FileId::Kind::kSnapshot &&
+         inflow_.flows(context_.host, asked_, Channel::kPast);
+}
+
+// Its sender's disk was slow. The next look finds it here.
+void FileFetcher::keep_late_snapshot(msg::FileCopy& answer) {
+  if (answer.id.kind != FileId::Kind::kSnapshot || answer.file.empty()) return;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run->id, late = std::move(answer)](Files& files) {
+        write_module_file(files, run, late.id, late.file);
+        return true;
+      },
+      [](bool /*written*/, const std::string& /*error*/) {});
+}
+
 void FileFetcher::receive(NodeId from, msg::FileCopy& answer) {
-  if (!missing_ || on_disk_ || answer.id != wanted_) return;
+  if (!missing_ || on_disk_ || answer.id != wanted_) return keep_late_snapshot(answer);
+  if (from == asked_) asked_ = kNoNode;
   if (answer.file.empty()) {
     also_lack_.insert(from);
     due_ = context_.now + kAskGap;

@@ -39,6 +39,8 @@ class FileFetcher {
  private:
   enum class Found : std::uint8_t { kUnknown, kNo, kYes };
 
+  bool is_arriving();
+  void keep_late_snapshot(msg::FileCopy& answer);
   void visit(Bytes copied);
   void visited(const FileId& id, Found own, const std::string& error);
   std::vector<NodeId> sources() const;
@@ -56,6 +58,8 @@ class FileFetcher {
   NodeId source_ = kNoNode;
   std::set<NodeId> also_lack_;
   Nanos due_ = 0;
+  NodeId asked_ = kNoNode;  // last, and it has not answered
+  Inflow inflow_;
   Lifeline lifeline_;
 };
 

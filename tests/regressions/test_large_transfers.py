@@ -11,12 +11,13 @@ from pathlib import Path
 import myelin
 import numpy as np
 import pytest
-from commands import QUICK, WHOLE, attempt, in_background, saved_if_any, within
+from bad_disks import inject
+from commands import QUICK, WHOLE, attempt, await_verified, begin, finish, in_background, saved_if_any, within
 from harness import PATIENCE_S
-from lab import ON_CLUSTER
+from lab import ON_CLUSTER, Lab
 from models import cells, module, probe, table
 from robots import in_own_process, start_run
-from small_models import actuator, camera, poisson_module, ring, sensor
+from small_models import actuator, camera, paged_learner, placed, poisson_module, ring, sensor
 from verdict import promise
 
 pytestmark = pytest.mark.usefixtures("ordinary_user")
@@ -264,3 +265,45 @@ def test_a_slow_link_does_not_pass_for_a_lost_record(cli, wired):
     read = attempt(cli, "digest", "run")
     with promise():
         assert (read.returncode, read.stdout) == (0, right), read.stderr
+
+
+def test_snapshots_that_take_long_to_send_are_copied_to_a_holder_that_lost_them(cli, wired):
+    lab = wired(3).start()
+    model = placed("a", (0, 1), cells("p", 300_000, "IF_curr_exp")) + sensor("s", "a.p[0:4]", channels=4)
+    start_run(cli, model, "--pace", "lockstep", *WHOLE, *(f"--snapshot-at={320 * n}" for n in range(1, 5)))
+    with myelin.connect("run") as run:
+        run.step(4096 + 640, {"s": [1, 1, 1, 1]})
+        await_verified(cli, "run")
+        lab.network.limit(1, 16)
+        lab.replace_disk(1)
+
+        def all_have_two_copies():
+            run.step(1, {"s": [1, 1, 1, 1]})
+            numbers = [file.name for file in Path().glob("data*/*/snapshots/0/????")]
+            return all(numbers.count(f"{number:04}") >= 2 for number in range(4))
+
+        with promise():
+            assert within(PATIENCE_S, all_have_two_copies)
+
+
+def test_a_module_learns_on_while_verify_reads_its_pages(cli):
+    lab = Lab(cli).start()
+    snapshots = [f"--snapshot-at={4096 * n + 512}" for n in range(1, 4)]
+    start_run(cli, paged_learner(outdegree=3000, rate=0.1), *WHOLE, *snapshots)
+    cli.wait_for_saved("run", 15000)
+    kept = [file.resolve() for file in Path().glob("data*/*/kept-pages/0/*")]
+    for node in lab.nodes.values():
+        # As on a slow disk. Only the check drops a file from the cache.
+        inject(cli, node.process, "fadvise64", f"delay_enter={40_000_000 // len(kept)}", kept)
+
+    verify = begin(cli, "verify", "run")
+    time.sleep(3)
+    saved = saved_if_any(cli, "run")
+    assert verify.process.poll() is None
+    last = saved
+    while (now := saved_if_any(cli, "run")) and verify.process.poll() is None:
+        last = now
+        time.sleep(0.2)
+    assert finish(verify).returncode == 0
+    with promise():
+        assert last >= saved + 1500
