@@ -27,6 +27,7 @@ The old exemptions were not also put back one at a time, so this does not say th
 
 On the new rule it found [a loss of saved entries](bugs/new-retired-founder-lets-any-log-vote.md), and [two](bugs/new-halted-run-cannot-be-read-to-its-end.md) [refusals](bugs/new-client-knows-fewer-nodes-than-the-run.md) of intact runs.
 Before the guards below, about 2 seeds in 1,000 also ended with readers in doubt though all machines were back. The two of those that were examined had a founding that died halfway.
+With the guards, 2 of 2,190 seeds still do, and none gives a wrong answer. That is open, and in the README.
 
 ## What Spin found
 
