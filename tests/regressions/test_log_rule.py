@@ -1,14 +1,17 @@
 """Where the rule for the input log must refuse, where it must not, and the operator's word."""
 
+import contextlib
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
-from commands import await_verified, kill, saved_if_any
+from commands import attempt, await_verified, kill, saved_if_any
 from lab import ON_CLUSTER, Lab
 from small_models import ring
 from stale_nodes import begin_on_first_three, extend, finished_at_1000, readable_record
+from verdict import BrokenPromise, promise
 
 
 def advice_in(refusal):
@@ -182,3 +185,39 @@ def test_a_backup_that_is_copied_over_a_nodes_files_is_recognised(cli, copy):
     lab.start(1)
     await_verified(cli, "run")
     assert cli.digest("run") == digest
+
+
+@contextlib.contextmanager
+def mounted(image, folder):
+    if subprocess.run(["mount", "-o", "loop", image, folder], capture_output=True).returncode != 0:
+        pytest.skip("this user cannot mount an image")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BrokenPromise, reason="nothing that answers can know of the later ticks"
+)
+def test_a_disk_that_is_set_back_to_an_image_is_recognised(cli):
+    lab = Lab(cli)
+    lab.data(0).mkdir()
+    subprocess.run(["/usr/sbin/mkfs.ext4", "-q", "disk.img", "64M"], check=True, capture_output=True)
+    with mounted("disk.img", lab.data(0)):
+        lab.start()
+        cli.run(cli.write(ring()), "run", 1000, *ON_CLUSTER)
+        lab.shut_down()
+        subprocess.run(["sync", "--file-system", lab.data(0)], check=True)
+        shutil.copy("disk.img", "backup.img")
+        shutil.copytree("run", "backup")
+        lab.start(0, 1)
+        extend(cli, 1500)
+        digest = cli.digest("run")
+        lab.cut_power()
+    with mounted("backup.img", lab.data(0)):
+        lab.start(0, 2)
+        read = attempt(cli, "digest", "backup")
+        lab.cut_power()
+    with promise():
+        assert read.returncode != 0 or read.stdout == digest
