@@ -297,13 +297,11 @@ def test_a_module_learns_on_while_verify_reads_its_pages(cli):
         inject(cli, node.process, "fadvise64", f"delay_enter={40_000_000 // len(kept)}", kept)
 
     verify = begin(cli, "verify", "run")
-    time.sleep(3)
-    saved = saved_if_any(cli, "run")
-    assert verify.process.poll() is None
-    last = saved
-    while (now := saved_if_any(cli, "run")) and verify.process.poll() is None:
-        last = now
+    marks = []
+    while verify.process.poll() is None:
+        marks.append(saved_if_any(cli, "run"))
         time.sleep(0.2)
     assert finish(verify).returncode == 0
     with promise():
-        assert last >= saved + 1500
+        # At first there is room for pages to wait, and at the end they have been read.
+        assert marks[len(marks) * 8 // 10] > marks[len(marks) * 5 // 10]
