@@ -1,6 +1,8 @@
 #include "launch/child.h"
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -104,6 +106,16 @@ void end_orphans(const std::vector<std::filesystem::path>& logs) {
     }
     return living;
   });
+}
+
+void end_writer_of(const std::filesystem::path& file, const std::string& command) {
+  const std::optional<pid_t> writer = writer_of(file);
+  if (!writer || last_argument_of(*writer) != command) return;
+  // Its lock may go before its sockets do, so this waits for the process itself.
+  const UniqueFd process(static_cast<int>(syscall(SYS_pidfd_open, *writer, 0)));
+  kill(*writer, SIGKILL);
+  pollfd ended{.fd = process.get(), .events = POLLIN};
+  if (process.get() >= 0) poll(&ended, 1, kTimeToEnd / kMillisecond);
 }
 
 // Its log may have been rotated or linked, and from another container its descriptors cannot be seen.

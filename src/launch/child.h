@@ -39,6 +39,8 @@ class Child {
 
 // Ends the processes that a command which has died left writing to these logs.
 void end_orphans(const std::vector<std::filesystem::path>& logs);
+// Ends the writer of this file, if it was started with this as its last argument.
+void end_writer_of(const std::filesystem::path& file, const std::string& command);
 // Ends those that write to any log in this folder, and `also` unless it is 0, if they were started with this
 // as their last argument.
 void end_writers_in(const std::filesystem::path& logs, pid_t also, const std::string& command);

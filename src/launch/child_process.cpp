@@ -25,9 +25,9 @@ UniqueFd open_log(const std::filesystem::path& log) {
 }
 
 // Closing any descriptor of a file drops the process's lock on it, so the others must be closed by now.
-void lock_output() {
+void lock_output(int output = STDERR_FILENO) {
   struct flock lock = {.l_type = F_WRLCK};
-  fcntl(STDERR_FILENO, F_SETLK, &lock);
+  fcntl(output, F_SETLK, &lock);
 }
 
 // Between fork and exec, so only calls that are safe in a signal handler.
@@ -59,6 +59,12 @@ void write_output_to(const std::filesystem::path& log) {
   dup2(open_log(log).get(), STDERR_FILENO);
   dup2(STDERR_FILENO, STDOUT_FILENO);
   lock_output();
+}
+
+UniqueFd stand_as_writer_of(const std::filesystem::path& file) {
+  UniqueFd output = open_log(file);
+  lock_output(output.get());
+  return output;
 }
 
 std::optional<pid_t> writer_of(const std::filesystem::path& log) {

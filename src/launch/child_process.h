@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "launch/unique_fd.h"
+
 namespace myelin {
 
 // Runs this program with its output appended to `log`, in a session of its own so that the terminal's
@@ -16,6 +18,9 @@ pid_t spawn_self(const std::vector<std::string>& arguments, const std::filesyste
 
 // Gives this process the output and the lock that spawn_self() gives a child.
 void write_output_to(const std::filesystem::path& log);
+
+// While the result is open, writer_of() gives this process for that file, unless another has it.
+UniqueFd stand_as_writer_of(const std::filesystem::path& file);
 
 // The live process that has the lock of one that was spawned with this log, by whichever parent. It may be a
 // stranger, which the next two tell apart.

@@ -83,9 +83,10 @@ KeyOffer::KeyOffer(const ClusterFile& cluster, std::span<const NodeId> nodes) : 
 }
 
 Bytes await_key(const NodeSpec& node, const std::filesystem::path& data, const KeyTicket& ticket,
-                Nanos patience) {
+                Nanos patience, const std::function<void()>& on_listening) {
   const std::unique_ptr<PosixHost> host = PosixHost::open(
       {.nodes = addresses_of({node}), .self = 0, .key = ticket.secret, .compute_threads = 1, .data = data});
+  on_listening();
   Taker taker(*host, ticket, patience);
   host->run(taker);
   if (taker.key.empty()) throw RunError("the command that launched this node did not reach it with the key");

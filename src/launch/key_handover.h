@@ -29,6 +29,6 @@ class KeyOffer {
 
 // Listens at the node's address until the key comes. Throws RunError, also if it has not within `patience`.
 Bytes await_key(const NodeSpec& node, const std::filesystem::path& data, const KeyTicket& ticket,
-                Nanos patience);
+                Nanos patience, const std::function<void()>& on_listening);
 
 }  // namespace myelin

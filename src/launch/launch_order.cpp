@@ -28,6 +28,19 @@ LaunchOrder read_order() {
   return decode<LaunchOrder>(bytes_of(text).subspan(kHeading.size()));
 }
 
+// A node whose command was interrupted waits in vain, so the next start or stop must find it.
+Bytes take_key(const LaunchOrder& order, const std::filesystem::path& logs) {
+  const auto self = std::ranges::find(order.nodes, order.name, &NodeSpec::name);
+  MYELIN_WELL_FORMED(self != order.nodes.end());
+  const std::filesystem::path sign = logs / ".awaiting-key";
+  end_writer_of(sign, kLaunchedCommand);
+  std::optional<UniqueFd> waiting;
+  return await_key(*self, std::filesystem::absolute(order.data), order.ticket, kLaunchPatience, [&] {
+    create_directories(logs);
+    waiting.emplace(stand_as_writer_of(sign));
+  });
+}
+
 }  // namespace
 
 Bytes encode_order(const LaunchOrder& order) {
@@ -41,14 +54,10 @@ void obey_order() {
   const std::filesystem::path log = std::filesystem::path(order.data) / "logs/node.log";
   if (order.kind == LaunchOrder::Kind::kStop)
     return end_writers_in(log.parent_path(), order.pid, kLaunchedCommand);
-  const auto self = std::ranges::find(order.nodes, order.name, &NodeSpec::name);
-  MYELIN_WELL_FORMED(self != order.nodes.end());
-  const Bytes key = await_key(*self, std::filesystem::absolute(order.data), order.ticket, kLaunchPatience);
+  const Bytes key = take_key(order, log.parent_path());
   // Until it listens, errors go to whoever launched it. From then on it does not need that connection.
-  serve_node({.nodes = order.nodes, .key = key}, {.name = order.name, .data = order.data}, [&] {
-    create_directories(log.parent_path());
-    write_output_to(log);
-  });
+  serve_node({.nodes = order.nodes, .key = key}, {.name = order.name, .data = order.data},
+             [&] { write_output_to(log); });
 }
 
 }  // namespace myelin

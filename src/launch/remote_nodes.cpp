@@ -20,6 +20,8 @@ using Kind = LaunchOrder::Kind;
 using Failures = std::map<NodeId, std::string>;
 
 constexpr std::size_t kLaunchesAtOnce = 128;
+constexpr auto kLookPeriod = std::chrono::milliseconds(50);
+constexpr Nanos kTimeForAnothersLaunch = 2 * kSecond;
 
 // A start is done once the node answers, even if its command has returned, as one that detaches it does.
 void launch_together(const ClusterFile& cluster, std::span<const NodeId> nodes, Kind kind,
@@ -37,7 +39,7 @@ void launch_together(const ClusterFile& cluster, std::span<const NodeId> nodes, 
   }
   const Nanos deadline = monotonic_now() + kLaunchPatience;
   while (!pending.empty() && monotonic_now() < deadline && !interrupted()) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    std::this_thread::sleep_for(kLookPeriod);
     const std::vector<Presence> roll = kind == Kind::kStart ? call_roll(cluster) : std::vector<Presence>();
     for (const NodeId node : nodes) {
       if (!pending.contains(node)) continue;
@@ -78,6 +80,15 @@ std::vector<std::string> start_nodes(const ClusterFile& cluster) {
   }
   Failures failures = launch(cluster, absent, Kind::kStart, roll);
   if (!absent.empty()) roll = call_roll(cluster);
+  // A launch also fails if another command's got there first, and that node may be yet to get its key.
+  const auto any_down = [&] {
+    return std::ranges::any_of(absent, [&](NodeId node) { return !roll[node].up; });
+  };
+  for (const Nanos end = monotonic_now() + kTimeForAnothersLaunch;
+       any_down() && monotonic_now() < end && !interrupted();) {
+    std::this_thread::sleep_for(kLookPeriod);
+    roll = call_roll(cluster);
+  }
   if (const auto started = std::ranges::count_if(absent, [&](NodeId node) { return roll[node].up; })) {
     fmt::print(stderr, "started {} of {} nodes, which run until `myelin cluster down`\n", started,
                roll.size());

@@ -220,3 +220,22 @@ def test_the_launcher_does_not_see_the_key(myelin, tmp_path):
     overheard = (tmp_path / "overheard").read_bytes()
     assert b"data/n2" in overheard
     assert (tmp_path / "new.key").read_bytes().strip() not in overheard
+
+
+@pytest.mark.parametrize("then", ["up", "down"])
+def test_nodes_whose_launch_was_interrupted_make_way(myelin, tmp_path, then):
+    held_back = '#!/bin/sh\ntouch "began-$1"\nuntil [ -e go ]; do sleep 0.05; done\nshift\nexec "$@"\n'
+    write_script(myelin, held_back, "held-back")
+    cluster = Cluster(myelin)
+    file = write_cluster(myelin, cluster.addresses, ["./held-back", "{name}", str(myelin.program)])
+    first = myelin.start("cluster", "up", file).process
+    wait_until(lambda: len(list(tmp_path.glob("began-*"))) == 3, "the launches are under way")
+    first.kill()
+    first.wait()
+    myelin.write("", "go")
+    wait_until(lambda: len(list(tmp_path.glob("data/*/logs/.awaiting-key"))) == 3, "they wait for the key")
+    keyless = myelin.processes().keys()
+
+    myelin("cluster", then, file)
+    assert not any(Path(f"/proc/{pid}/fd/0").exists() for pid in keyless)
+    assert len(pids(myelin, file)) == (3 if then == "up" else 0)
