@@ -140,14 +140,8 @@ void check_ticks(const Arguments& arguments, const Parent& parent) {
 
 // Without pins to nodes that these machines lack.
 Model model_for(const Setup& parent, const MachineOptions& machines) {
-  const std::vector<NodeSpec> nodes = choose_nodes(machines).nodes;
-  const auto is_node = [&](const std::string& name) {
-    return std::ranges::count(nodes, name, &NodeSpec::name) > 0;
-  };
   Model model = parent.model;
-  for (ModuleSpec& module : model.modules) {
-    if (!std::ranges::all_of(module.nodes, is_node)) module.nodes.clear();
-  }
+  drop_pins_outside(choose_nodes(machines).nodes, model);
   return model;
 }
 

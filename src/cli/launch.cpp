@@ -199,6 +199,15 @@ void check_folder(const fs::path& out) {
   check_new_folder(out);
 }
 
+void drop_pins_outside(const std::vector<NodeSpec>& nodes, Model& model) {
+  const auto is_node = [&](const std::string& name) {
+    return std::ranges::count(nodes, name, &NodeSpec::name) > 0;
+  };
+  for (ModuleSpec& module : model.modules) {
+    if (!std::ranges::all_of(module.nodes, is_node)) module.nodes.clear();
+  }
+}
+
 void check_numerics(const RunFolder& folder) {
   if (knows_numerics(folder.setup()->numerics)) return;
   throw InputError(
@@ -264,7 +273,10 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   const bool forks_on_cluster = lineage.forked_at && !options.machines.cluster.empty();
   if (!options.machines.cluster.empty() && !cluster.key.empty())
     tell_of_missed_ends(cluster.nodes, cluster.key);
-  if (forks_on_cluster) keep_answering_nodes(cluster, options.without);
+  if (forks_on_cluster) {
+    keep_answering_nodes(cluster, options.without);
+    drop_pins_outside(cluster.nodes, model);
+  }
   Setup setup{.id = random_id(),
               .numerics = lineage.replayed ? lineage.replayed->setup()->numerics : lineage.numerics,
               .model = std::move(model),

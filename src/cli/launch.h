@@ -56,4 +56,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
 // whole one.
 void exit_unless(bool complete);
 
+// A module that is pinned to any other node is left to the planner.
+void drop_pins_outside(const std::vector<NodeSpec>& nodes, Model& model);
+
 }  // namespace myelin

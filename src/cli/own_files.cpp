@@ -22,7 +22,11 @@ class Remover {
     if (fs::is_symlink(folder)) return links.push_back(folder);
     if (!fs::is_directory(folder) || RunFolder::holds_run(folder)) return;
     remove_contents(folder);
-    if (fs::is_empty(folder)) fs::remove(folder);
+    std::error_code error;
+    if (fs::is_empty(folder)) fs::remove(folder, error);
+    // Where a disk is mounted, the empty folder stays.
+    if (error && error != std::errc::device_or_resource_busy)
+      throw fs::filesystem_error("cannot remove", folder, error);
   }
 
   // A gathered run may also have folders for nodes that are not in its setup.

@@ -22,14 +22,13 @@ constexpr Nanos kDiskTimeForAByte = 100;  // of the input log
 constexpr Nanos kDiskTimeForAnyLog = 300 * kSecond;
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
-// The old log can still go on without this one, so it must call nothing committed that was not.
+}  // namespace
+
 msg::Refound first_seed(const Refounding& plan) {
   auto log = decode<LogCopy>(plan.order->log);
   log.commit = plan.committed;
   return {plan.order->roster, encode(log)};
 }
-
-}  // namespace
 
 Refounder::Refounder(Host& host, const Setup& setup, const Recollection& folder, Intent intent)
     : host_(host), setup_(setup), folder_(folder), intent_(intent) {

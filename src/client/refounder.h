@@ -8,6 +8,10 @@
 
 namespace myelin {
 
+// For the first member that is given a plan's new log.
+// The old log can still go on without this one, so it must call nothing committed that was not.
+msg::Refound first_seed(const Refounding& plan);
+
 class Refounder final : public Actor {
  public:
   // `setup` has the cluster's outsiders too, and must outlive this.

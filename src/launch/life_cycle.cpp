@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <random>
 #include <thread>
 
@@ -147,37 +148,80 @@ class LocalDisks {
     return finding.generation == setup_->generation && can_go_on(nodes, finding, setup_->generation);
   }
 
+  // It begins again without a disk that fails at any of this.
   Refounding refound(Intent intent) {
-    std::vector<std::optional<msg::Holdings>> holdings(disks_.size());
-    for (NodeId node = 0; node < disks_.size(); ++node) {
-      holdings[node] = read_holdings(*disks_[node], setup_->id, setup_);
-      if (holdings[node]->witness.silent()) holdings[node].reset();
+    for (;;) {
+      Refounding plan = plan_for(intent);
+      if ((intent == Intent::kStop && plan.over) || carry_out(plan, intent)) return plan;
     }
-    Refounding plan =
-        plan_refounding(*setup_, holdings, recollection_of(folder_), intent, std::random_device()());
-    if (!plan.obstacle.empty()) throw RunError(plan.obstacle);
-    if (!plan.needed.empty())
-      throw RunError(
-          fmt::format("the input log of {} cannot be read: mend that, or move the node's data folder away",
-                      fmt::join(plan.needed, ", ")));
-    if (intent == Intent::kStop && plan.over) return plan;
-    for (const NodeId member : plan.end.members) {
-      if (plan.order && holdings[member]) obey_founding(*disks_[member], setup_->id, *plan.order);
-    }
-    for (NodeId node = 0; plan.order && node < disks_.size(); ++node) {
-      if (holdings[node]) obey_founding(*disks_[node], setup_->id, {plan.order->roster});
-    }
-    folder_.adopt(plan.order ? plan.order->roster : plan.roster);
-    for (NodeId node = 0; node < disks_.size(); ++node) {
-      if (intent == Intent::kStop && holdings[node]) dismiss(*disks_[node], setup_->id, plan.end);
-    }
-    return plan;
   }
 
  private:
+  Refounding plan_for(Intent intent) {
+    setup_ = folder_.setup();
+    holdings_.assign(disks_.size(), std::nullopt);
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      if (!failures_.contains(node)) holdings_[node] = read_holdings(*disks_[node], setup_->id, setup_);
+      if (holdings_[node] && holdings_[node]->witness.silent()) holdings_[node].reset();
+    }
+    Refounding plan =
+        plan_refounding(*setup_, holdings_, recollection_of(folder_), intent, std::random_device()());
+    std::string failed;
+    for (const auto& [node, error] : failures_)
+      failed += fmt::format("\n  {}: {}", setup_->nodes[node].name, error);
+    const auto answers = [](const auto& found) { return found.has_value(); };
+    if (!failed.empty() && std::ranges::none_of(holdings_, answers))
+      throw RunError("no node's disk can be written" + failed);
+    if (!plan.obstacle.empty()) throw RunError(plan.obstacle + failed);
+    if (plan.needed.empty()) return plan;
+    throw RunError(fmt::format("the input log of {} cannot be {}{}", fmt::join(plan.needed, ", "),
+                               failed.empty() ? "read: mend that, or move the node's data folder away"
+                                              : "used: mend that, and give the command again",
+                               failed));
+  }
+
+  // In the steps of a Refounder. False if it must begin again.
+  bool carry_out(const Refounding& plan, Intent intent) {
+    const std::size_t failed_before = failures_.size();
+    std::vector<NodeId> all;
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      if (holdings_[node]) all.push_back(node);
+    }
+    std::vector<NodeId> members = plan.end.members;
+    std::erase_if(members, [&](NodeId member) { return !holdings_[member]; });
+    // After the first seed, a new plan would have to hear the failed disk. So if all others take part, it is
+    // left behind like a member that dies just then.
+    const auto taken = [&](const std::vector<NodeId>& nodes, const msg::Refound& order) {
+      write(nodes, obey_founding, order);
+      return failures_.size() == failed_before || (failures_.size() == 1 && all.size() == disks_.size());
+    };
+    if (plan.order && !(write({members.at(0)}, obey_founding, first_seed(plan)) == 1 &&
+                        taken(all, {plan.order->roster}) && taken(members, *plan.order)))
+      return false;
+    folder_.adopt(plan.order ? plan.order->roster : plan.roster);
+    return intent != Intent::kStop || write(all, dismiss, plan.end) > 0 || failures_.size() == failed_before;
+  }
+
+  // On how many of them it worked.
+  std::size_t write(const std::vector<NodeId>& nodes, const auto& step, const auto& order) {
+    std::size_t written = 0;
+    for (const NodeId node : nodes) {
+      if (failures_.contains(node)) continue;
+      try {
+        step(*disks_[node], setup_->id, order);
+        ++written;
+      } catch (const DiskError& error) {
+        failures_[node] = error.what();
+      }
+    }
+    return written;
+  }
+
   RunFolder& folder_;
   std::shared_ptr<const Setup> setup_;
   std::vector<std::unique_ptr<Files>> disks_;
+  std::vector<std::optional<msg::Holdings>> holdings_;
+  std::map<NodeId, std::string> failures_;
 };
 
 }  // namespace

@@ -74,15 +74,27 @@ void LocalProcesses::add_nodes() {
 
 std::vector<std::string> LocalProcesses::tend(Tick saved, bool with_clients) {
   std::vector<std::string> news;
-  const auto tend_all = [&](std::vector<Child>& children) {
-    for (Child& child : children) {
-      if (auto death = child.tend(saved)) news.push_back(std::move(*death));
-    }
+  const auto tend_one = [&](Child& child) {
+    if (auto death = child.tend(saved)) news.push_back(std::move(*death));
   };
-  tend_all(nodes_);
-  if (with_clients) tend_all(clients_);
+  disk_errors_.clear();
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    // Without its folder it would die at each start, and so end a run that can do without it.
+    if (nodes_[node].pid() != 0 || can_read_disk(node)) tend_one(nodes_[node]);
+  }
+  if (with_clients) std::ranges::for_each(clients_, tend_one);
   record_pids();
   return news;
+}
+
+bool LocalProcesses::can_read_disk(NodeId node) {
+  try {
+    open_files(folder_.node_data(node))->exists(kLockFile);
+    return true;
+  } catch (const DiskError& error) {
+    disk_errors_ += fmt::format("\n  {}: {}", folder_.setup()->nodes[node].name, error.what());
+    return false;
+  }
 }
 
 void LocalProcesses::record_pids() {

@@ -137,6 +137,8 @@ void Supervisor::look() {
   connection_.with_client([&](Client& client) {
     const ClusterView& view = client.cluster();
     last_ = {.progress = view.progress(), .led = view.leader() != kNoNode, .halted = view.halted()};
+    last_.disk_errors = processes_.disk_errors();
+    last_.any_disk_failed = !last_.disk_errors.empty();
     last_.clocked = last_.led && view.nodes()[view.leader()].status->reading.clock == last_.progress.clock;
     // A stop that went without the lost members' last entries leaves a shorter log than this command has
     // seen.
@@ -186,6 +188,8 @@ void Supervisor::check_start() {
   if (!last_.refusal.empty() && !may_take_root) throw RunError(last_.refusal);
   // Opening a large run takes as long as it takes.
   if (last_.led || last_.members_opened < last_.members_reachable) hopeful_ = now;
+  // Two members that will go on alone have not had their chance yet.
+  if (mode_ == Mode::kResume && may_vouch() && now - began_ < wait_to_vouch()) hopeful_ = now;
   const bool starting = folder_.manifest().local && last_.disk_errors.empty();
   const Nanos time_to_reach = starting ? kTimeToStartLocally : kTimeToReach;
   const Nanos time_to_lead =
@@ -239,12 +243,19 @@ void Supervisor::steer() {
   }
 }
 
+bool Supervisor::may_vouch() const {
+  return last_.unproven.size() <= kMembers - kQuorum && last_.members_opened >= kQuorum;
+}
+
+// Copying a local run's folder hides which of its disks is old, and its nodes are seldom more than slow.
+Nanos Supervisor::wait_to_vouch() const {
+  return folder_.manifest().local && !last_.any_disk_failed ? kVouchLocallyAfter : kVouchAfter;
+}
+
 // The wait only spares the run a start without its third member. The rule says whether that is safe.
 void Supervisor::vouch() {
-  // Copying a local run's folder hides which of its disks is old, and its nodes are seldom more than slow.
-  const Nanos wait = folder_.manifest().local && !last_.any_disk_failed ? kVouchLocallyAfter : kVouchAfter;
-  if (mode_ != Mode::kResume || under_way_ || monotonic_now() - began_ < wait) return;
-  const bool safe = last_.unproven.size() <= kMembers - kQuorum && last_.members_opened >= kQuorum;
+  if (mode_ != Mode::kResume || under_way_ || monotonic_now() - began_ < wait_to_vouch()) return;
+  const bool safe = may_vouch();
   if (!safe && !(ordered_ && ordered_->vouch)) return;
   if (!ordered_) line_.note("one member of the input log does not take part, so the other two go on alone");
   order({.after_clock = last_.progress.clock,

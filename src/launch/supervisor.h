@@ -48,6 +48,8 @@ class Supervisor {
   void check_start();
   void check_going();
   void steer();
+  bool may_vouch() const;
+  Nanos wait_to_vouch() const;
   void vouch();
   void order(const msg::Resume& resume);
   void remember_end();

@@ -3,6 +3,7 @@
 import copy
 import os
 import struct
+import subprocess
 
 import pytest
 from commands import under
@@ -55,3 +56,13 @@ def inject(cli, node, calls, fault, paths=(), log=os.devnull):
         pytest.skip("this user cannot trace a running process")
     strace.wait_for("attached")
     return strace
+
+
+def with_own_disk(cli, folder, full=False):
+    """A driver whose commands each find a copy of that folder on a small disk that is mounted there."""
+    if subprocess.run(["unshare", "-rm", "true"], capture_output=True, check=False).returncode != 0:
+        pytest.skip("this user cannot make mount namespaces")
+    script = f'cd {folder} && mount -t tmpfs -o size=32m none "$PWD" && cp -a . "$PWD" && cd "$OLDPWD" && '
+    if full:
+        script += f"! cat /dev/zero > {folder}/filler 2> /dev/null && "
+    return under(cli, "unshare", "-rm", "sh", "-c", script + 'exec "$0" "$@"')

@@ -1,14 +1,25 @@
 """A node whose disk is full, unreadable or hung is no worse than a dead one."""
 
 import contextlib
+import os
 import signal
 import time
 from pathlib import Path
 
 import myelin
 import pytest
-from bad_disks import SYNCS, inject, with_fault
-from commands import QUICK, attempt, await_verified, in_background, saved_if_any, under, within
+from bad_disks import SYNCS, inject, with_fault, with_own_disk
+from commands import (
+    ENDLESS,
+    QUICK,
+    attempt,
+    await_folder,
+    await_verified,
+    in_background,
+    saved_if_any,
+    under,
+    within,
+)
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from models import cells
@@ -215,3 +226,72 @@ def test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late(cli):
     with promise():
         assert within(90, lambda: saved_if_any(cli, "run") > saved + 64)
         assert is_named(cli, 1)
+
+
+@pytest.mark.parametrize("node", range(3))
+def test_one_full_disk_blocks_neither_stop_nor_resume_of_a_crashed_local_run(cli, node):
+    command = cli.start("run", cli.write(ring()), "--out", "run", "--ticks", ENDLESS, "--threads", 1)
+    await_folder(cli, "run")
+    cli.wait_for_saved("run", 500)
+    pids = [entry["pid"] for entry in cli.status("run")["nodes"]]
+    for sent in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in (command.pid, *pids):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, sent)
+    command.process.wait()
+    saved = saved_if_any(cli, "run")
+    full = with_own_disk(cli, f"run/nodes/node{node}", full=True)
+
+    stop = attempt(full, "stop", "run")
+    resume = attempt(full, "resume", "run", "--ticks", saved + 1000, seconds=120)
+    with promise():
+        assert stop.returncode == 0, stop.stderr
+        assert resume.returncode == 0, resume.stderr
+    cli.run("model.toml", "undisturbed", saved + 1000)
+    assert full("digest", "run").stdout == cli("digest", "undisturbed").stdout
+
+
+def test_delete_leaves_only_the_place_where_a_disk_is_mounted(cli):
+    cli("run", cli.write(ring()), "--out", "run", "--ticks", 100, *QUICK)
+    delete = attempt(with_own_disk(cli, "run/nodes/node1"), "delete", "run", "--yes")
+    with promise():
+        assert delete.returncode == 0, delete.stderr
+    assert [path.name for path in Path("run").iterdir()] == ["nodes"]
+    assert [path.name for path in Path("run/nodes").iterdir()] == ["node1"]
+
+
+@pytest.mark.parametrize("fault", ["full", "dead"])
+def test_a_fork_does_without_a_node_that_a_module_is_pinned_to(cli, fault):
+    lab = Lab(cli, 4).start()
+    cli.run(cli.write(placed("m", (1, 2), cells("p", 16, "SpikeSourcePoisson"))), "run", 500, *ON_CLUSTER)
+    await_verified(cli, "run")
+    lab.kill(1)
+    if fault == "full":
+        start_with_full_disk(lab, 1)
+
+    fork = attempt(cli, "fork", "run", "--at", 500, "--ticks", 600, "--out", "fork", *ON_CLUSTER, seconds=100)
+    with promise():
+        assert fork.returncode == 0, fork.stderr
+    assert cli("digest", "fork", "--to", 500).stdout == cli("digest", "run").stdout
+
+
+def test_a_local_resume_goes_on_without_a_member_that_never_answers(cli):
+    cli("run", cli.write(ring()), "--out", "run", "--ticks", 1000, *QUICK)
+    (log,) = Path("run").resolve().glob("nodes/node2/*/module-log")
+    unreadable = with_fault(cli, "getdents64", "error=EIO", [log])
+
+    resume = attempt(unreadable, "resume", "run", "--ticks", 1100, seconds=120)
+    with promise():
+        assert resume.returncode == 0, resume.stderr
+
+
+@pytest.mark.usefixtures("ordinary_user")
+def test_a_local_resume_goes_on_without_an_unreadable_data_folder(cli):
+    cli("run", cli.write(ring()), "--out", "run", "--ticks", 1000, *QUICK)
+    data = Path("run/nodes/node1")
+    data.chmod(0)
+    resume = attempt(cli, "resume", "run", "--ticks", 1100, seconds=120)
+    data.chmod(0o700)
+    with promise():
+        assert resume.returncode == 0, resume.stderr
+    assert saved_if_any(cli, "run") == 1100

@@ -315,6 +315,17 @@ void sync_if_just_changed(const fs::directory_entry& folder) {
   }
 }
 
+// A folder that cannot be listed is for its readers to report.
+void clean(const fs::path& folder, bool crashed) {
+  std::error_code unlisted;
+  for (fs::directory_iterator entry(folder, unlisted); !unlisted && entry != fs::directory_iterator();
+       entry.increment(unlisted)) {
+    if (is_temporary(entry->path()) && entry->is_regular_file()) fs::remove(entry->path());
+    if (crashed && entry->is_directory()) sync_if_just_changed(*entry);
+    if (!entry->is_symlink() && entry->is_directory()) clean(entry->path(), crashed);
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<void> claim_data_folder(const fs::path& root) {
@@ -322,13 +333,7 @@ std::shared_ptr<void> claim_data_folder(const fs::path& root) {
   const bool crashed = open_files(root)->exists(kLockFile);
   auto lock = lock_path(root);
   if (!lock) throw RunError(fmt::format("another node is using {}", root.string()));
-  attempt("clean", root, [&] {
-    for (const auto& entry :
-         fs::recursive_directory_iterator(root, fs::directory_options::skip_permission_denied)) {
-      if (is_temporary(entry.path()) && entry.is_regular_file()) fs::remove(entry.path());
-      if (crashed && entry.is_directory()) sync_if_just_changed(entry);
-    }
-  });
+  attempt("clean", root, [&] { clean(root, crashed); });
   return lock;
 }
 
