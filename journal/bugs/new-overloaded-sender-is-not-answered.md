@@ -8,3 +8,9 @@
 - **Tests.** `test_sensors_catch_up_over_narrow_links_after_a_stall`, which fails in the same check without the fix, and `Sending.NoCopyQueuesUpBehindOneThatItsMemberHasNotRead`.
   In three other tests of `Sending` the members now answer the question before the resend is expected.
 - **Cost.** A resend takes one round trip more. In lock-step, where only the leader answers, only the leader gets resends.
+
+## The same failure by a second route
+
+After that fix, three fault tests failed in the same check on a machine with a load of 90. There the test was wrong. The recorder shares its process with the relays, and read the sensor's
+output at 600 lines a second, so the sensor stood in `printf`, up to 12 s behind. It sent thousands of old samples as the run was being stopped, and was rightly told that the run had ended.
+The check went by their ticks, as if they had been sent then. A sensor that is behind now prints the run's tick with each sample, and the check goes by that. For one that keeps up it is unchanged.

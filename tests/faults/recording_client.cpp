@@ -83,6 +83,9 @@ class UnrulySensor {
     while (planned_ < now + kEarly) plan(planned_++);
     while (!plan_.empty() && plan_.begin()->first <= now) {
       const Planned sample = std::move(plan_.extract(plan_.begin()).mapped());
+      // Its own output can hold it up for seconds.
+      if (const Tick reached = run_.tick(); reached > now + kEarly)
+        fmt::print("behind,,{},,{}\n", clock, reached);
       fmt::print("sent,{},{},{},{},{}\n", ++sent_, clock, sample.kind, sample.tick,
                  fmt::join(sample.values, " "));
       std::fflush(stdout);  // so that a kill cannot hide a sample that went out

@@ -15,7 +15,8 @@ class Sample:
     kind: str  # plain, tardy or overdue (by the sender's reading of the run's clock) or bad
     clock: str
     known_sealed: int  # when it was sent, the newest tick for which its sender had an answer
-    last_sealed: int = -1  # the same when its sender ended
+    sent_in: int = -1  # the run's tick by then, if its sender had fallen behind
+    last_sealed: int = -1  # `known_sealed` when its sender ended
     outcome: str = "unanswered"
     reason: str = ""
     same_clock: bool = False  # no resume came between sending and the answer
@@ -34,12 +35,16 @@ def read_samples(evidence):
     """In the order of sending."""
     samples, sealed = [], {}
     for session in evidence.of("sensor"):
-        sensor, by_number = session.subject, {}
+        sensor, by_number, sent_in = session.subject, {}, -1
         for line in session.lines:
             event, number, clock, what, rest = line.split(",", 4)
+            if event == "behind":
+                sent_in = int(rest)
+                continue
             if event == "sent":
                 tick, values = rest.split(",")
                 by_number[number] = Sample(sensor, int(tick), values, what, clock, sealed.get(sensor, -1))
+                by_number[number].sent_in, sent_in = sent_in, -1
                 continue
             sample = by_number[number]
             sample.outcome, sample.reason, sample.same_clock = what, rest, clock == sample.clock
@@ -81,9 +86,9 @@ def check_answers(evidence):
 
 
 def check_samples_are_answered(evidence):
-    """A sender's end may cut answers off, but not those for samples from long before its last answer."""
+    """A sender's end may cut answers off, but not those for samples that went long before its last answer."""
     for sample in read_samples(evidence):
-        overtaken = sample.last_sealed - max(sample.tick, sample.known_sealed)
+        overtaken = sample.last_sealed - max(sample.tick, sample.known_sealed, sample.sent_in)
         if sample.outcome == "unanswered" and overtaken > OVERTAKEN_TICKS:
             yield f"{sample}, though its sender had answers for {overtaken} later ticks"
 
