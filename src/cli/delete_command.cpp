@@ -97,8 +97,8 @@ void delete_by_folder(const Arguments& arguments) {
       if (folder.any_node_running()) refuse_in_progress(arguments);
       confirm(arguments, " and its record");
     }
-    for (const fs::path& link : OwnFiles(setup, folder.manifest()).remove_from(folder.path()))
-      fmt::print(stderr, "{} is a link, so it stays with what it leads to\n", link.string());
+    for (const std::string& left : OwnFiles(setup, folder.manifest()).remove_from(folder.path()))
+      fmt::print(stderr, "{}\n", left);
   }
   fs::remove(folder.path() / kLockFile);
   std::error_code not_empty;

@@ -1,5 +1,9 @@
 #include "cli/own_files.h"
 
+#include <fmt/core.h>
+
+#include <utility>
+
 #include "base/errors.h"
 #include "launch/local_processes.h"
 #include "rover/rover.h"
@@ -12,14 +16,15 @@ namespace fs = std::filesystem;
 
 class Remover {
  public:
-  std::vector<fs::path> links;
+  std::vector<std::string> left;
 
   static void remove_file(const fs::path& file) {
     if (!fs::is_directory(file)) fs::remove(file);
   }
 
   void clear(const fs::path& folder, const std::function<void(const fs::path&)>& remove_contents) {
-    if (fs::is_symlink(folder)) return links.push_back(folder);
+    if (fs::is_symlink(folder))
+      return left.push_back(folder.string() + " is a link, so it stays with what it leads to");
     if (!fs::is_directory(folder) || RunFolder::holds_run(folder)) return;
     remove_contents(folder);
     std::error_code error;
@@ -32,15 +37,23 @@ class Remover {
   // A gathered run may also have folders for nodes that are not in its setup.
   void remove_node_data(const fs::path& nodes, RunId run, const std::vector<std::string>& names) {
     const std::string id = layout::run_folder(run);
+    bool failed = false;
     for (const fs::path& data : std::vector<fs::path>(fs::directory_iterator(nodes), {})) {
       const bool ran = std::ranges::count(names, data.filename().string()) > 0;
       if (std::error_code unreadable; !ran && !fs::exists(data / id, unreadable)) continue;
-      clear(data, [&](const fs::path& /*data*/) {
-        clear(data / id, std::bind_front(&Remover::remove_all_in, this));
-        if (!ran) return;
-        remove_file(data / layout::kCurrent);
-        remove_file(data / kLockFile);
-      });
+      try {
+        clear(data, [&](const fs::path& /*data*/) {
+          clear(data / id, std::bind_front(&Remover::remove_all_in, this));
+          if (!ran) return;
+          remove_file(data / layout::kCurrent);
+          remove_file(data / kLockFile);
+        });
+      } catch (const fs::filesystem_error& error) {
+        // One bad disk must not keep the run for good. More are likelier a matter of rights.
+        if (std::exchange(failed, true)) throw;
+        left.push_back(fmt::format("{} stays, and may hold a copy of the record: {}", data.string(),
+                                   error.code().message()));
+      }
     }
   }
 
@@ -80,7 +93,7 @@ void OwnFiles::check_absent_from(const fs::path& folder) const {
   for (const std::string& node : nodes_) check(folder / run_file::kNodes / node);
 }
 
-std::vector<fs::path> OwnFiles::remove_from(const fs::path& folder) const {
+std::vector<std::string> OwnFiles::remove_from(const fs::path& folder) const {
   Remover remover;
   if (local_) {
     remover.clear(folder / run_file::kNodes,
@@ -90,7 +103,7 @@ std::vector<fs::path> OwnFiles::remove_from(const fs::path& folder) const {
     for (const std::string& log : logs_) Remover::remove_file(logs / log);
   });
   for (const std::string& name : names_) Remover::remove_file(folder / name);
-  return std::move(remover.links);
+  return std::move(remover.left);
 }
 
 }  // namespace myelin

@@ -12,8 +12,9 @@ class OwnFiles {
   // Throws InputError if a file has one of their names.
   void check_absent_from(const std::filesystem::path& folder) const;
   // Also removes the folders in it that are then empty. Until the manifest has gone, it can be done again.
-  // Gives the links to folders, which it does not follow: what they lead to may be another copy's record.
-  std::vector<std::filesystem::path> remove_from(const std::filesystem::path& folder) const;
+  // Gives a line for a node's folder on a bad disk, and for each link to a folder, which it does not follow:
+  // what that leads to may be another copy's record.
+  std::vector<std::string> remove_from(const std::filesystem::path& folder) const;
 
  private:
   RunId run_;

@@ -1,6 +1,7 @@
 #include "launch/local_processes.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/errors.h"
 #include "base/text.h"
@@ -80,21 +81,20 @@ std::vector<std::string> LocalProcesses::tend(Tick saved, bool with_clients) {
   disk_errors_.clear();
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     // Without its folder it would die at each start, and so end a run that can do without it.
-    if (nodes_[node].pid() != 0 || can_read_disk(node)) tend_one(nodes_[node]);
+    if (nodes_[node].pid() != 0 || can_use_disk(node)) tend_one(nodes_[node]);
   }
   if (with_clients) std::ranges::for_each(clients_, tend_one);
   record_pids();
   return news;
 }
 
-bool LocalProcesses::can_read_disk(NodeId node) {
-  try {
-    open_files(folder_.node_data(node))->exists(kLockFile);
-    return true;
-  } catch (const DiskError& error) {
-    disk_errors_ += fmt::format("\n  {}: {}", folder_.setup()->nodes[node].name, error.what());
-    return false;
-  }
+bool LocalProcesses::can_use_disk(NodeId node) {
+  const std::filesystem::path data = folder_.node_data(node);
+  if (::access(data.c_str(), R_OK | W_OK | X_OK) == 0 || errno == ENOENT) return true;
+  const std::error_code error(errno, std::generic_category());
+  disk_errors_ += fmt::format("\n  {}: cannot use {}: {}", folder_.setup()->nodes[node].name, data.string(),
+                              error.message());
+  return false;
 }
 
 void LocalProcesses::record_pids() {

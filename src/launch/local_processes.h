@@ -26,12 +26,12 @@ class LocalProcesses {
   // Of the processes that such a run has.
   static std::vector<std::string> log_names(const Setup& setup, const RunManifest& manifest);
   static std::vector<std::filesystem::path> logs_of(const RunFolder& folder);
-  // A line for each node that is not started until its data folder can be read.
+  // A line for each node that is not started until its data folder can be read and written.
   const std::string& disk_errors() const { return disk_errors_; }
 
  private:
   void add_nodes();
-  bool can_read_disk(NodeId node);
+  bool can_use_disk(NodeId node);
   void record_pids();
 
   RunFolder& folder_;

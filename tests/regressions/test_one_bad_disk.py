@@ -286,12 +286,18 @@ def test_a_local_resume_goes_on_without_a_member_that_never_answers(cli):
 
 
 @pytest.mark.usefixtures("ordinary_user")
-def test_a_local_resume_goes_on_without_an_unreadable_data_folder(cli):
+@pytest.mark.parametrize("mode", [0, 0o500], ids=["unreadable", "read-only"])
+def test_one_unusable_data_folder_blocks_neither_resume_nor_delete(cli, mode):
     cli("run", cli.write(ring()), "--out", "run", "--ticks", 1000, *QUICK)
     data = Path("run/nodes/node1")
-    data.chmod(0)
+    data.chmod(mode)
     resume = attempt(cli, "resume", "run", "--ticks", 1100, seconds=120)
+    saved = saved_if_any(cli, "run")
+    delete = attempt(cli, "delete", "run", "--yes")
     data.chmod(0o700)
     with promise():
-        assert resume.returncode == 0, resume.stderr
-    assert saved_if_any(cli, "run") == 1100
+        assert (resume.returncode, saved) == (0, 1100), resume.stderr
+        assert delete.returncode == 0, delete.stderr
+    assert "node1 stays, and may hold a copy" in delete.stderr
+    assert list(Path("run").iterdir()) == [data.parent]
+    assert list(data.parent.iterdir()) == [data]
