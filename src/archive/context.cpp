@@ -55,9 +55,7 @@ void Context::send(Peer to, RunId run, Message message) {
   wake = now;
 }
 
-bool Context::stuck() const {
-  return host.disk_hangs() || (busy_since_ != kNever && now - busy_since_ > kLongestJob);
-}
+bool Context::stuck() const { return busy_since_ != kNever && now - busy_since_ > kLongestJob; }
 
 void Context::poll_disk() {
   if (busy_since_ != kNever || jobs_.empty() || !reached(rest_until_)) return;

@@ -41,7 +41,8 @@ struct Catalog {
   std::optional<Contents> contents;  // unless the asker has them
   OpenRun open;
   bool writable = true;
-  MYELIN_FIELDS(version, contents, open, writable)
+  bool disk_hangs = false;  // only a client is answered then
+  MYELIN_FIELDS(version, contents, open, writable, disk_hangs)
 };
 
 // The others are about the envelope's run.

@@ -35,8 +35,13 @@ void Service::handle(Peer from, RunId run, Message message) {
 
 void Service::send_catalog(Peer to, const CatalogRequest& request) {
   if (!index_.contents() || context_.stuck() || is_sending_much(context_.host, to)) return;
+  const bool hangs = context_.host.disk_hangs();
+  if (hangs && !is_client(to)) return;
   if (!is_client(to)) coordinator_.heard(to);
-  Catalog catalog{.version = index_.version(), .open = context_.open, .writable = fetcher_.writable()};
+  Catalog catalog{.version = index_.version(),
+                  .open = context_.open,
+                  .writable = fetcher_.writable(),
+                  .disk_hangs = hangs};
   if (request.known != catalog.version) catalog.contents = index_.contents();
   context_.send(to, 0, std::move(catalog));
 }

@@ -97,7 +97,7 @@ void leave_out(ClusterFile& cluster, const std::vector<std::string>& names) {
 // A fork's past must be on two machines before it begins, so it does without the nodes that are down.
 void keep_answering_nodes(ClusterFile& cluster, const std::vector<std::string>& unfit) {
   leave_out(cluster, unfit);
-  const ArchiveSurvey survey(cluster.nodes, cluster.key);
+  const ArchiveSurvey survey(cluster.nodes, cluster.key, 3);
   std::vector<std::string> silent = survey.silent();
   silent.insert(silent.end(), unfit.begin(), unfit.end());
   if (survey.machines_answering() < 3)

@@ -1,8 +1,12 @@
 #include "client/archive_survey.h"
 
+#include <fmt/core.h>
+
 #include <set>
+#include <utility>
 
 #include "client/cluster_file.h"
+#include "client/stalled_disks.h"
 #include "protocol/messages.h"
 
 namespace myelin {
@@ -23,10 +27,11 @@ bool has_deleted(const archive::Catalog& catalog, RunId run) {
 
 }  // namespace
 
-ArchiveSurvey::ArchiveSurvey(std::vector<NodeSpec> nodes, Bytes key)
+ArchiveSurvey::ArchiveSurvey(std::vector<NodeSpec> nodes, Bytes key, std::size_t enough)
     : nodes_(std::move(nodes)),
       contacts_(nodes_.size()),
-      host_(PosixHost::open({.nodes = addresses_of(nodes_), .key = std::move(key)})) {
+      host_(PosixHost::open({.nodes = addresses_of(nodes_), .key = std::move(key)})),
+      enough_(enough) {
   ask(0, archive::CatalogRequest{}, [](const Contact& /*contact*/) { return true; }, kLongestLook);
 }
 
@@ -34,6 +39,14 @@ std::vector<std::string> ArchiveSurvey::silent() const {
   std::vector<std::string> names;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (!contacts_[node].catalog && !nodes_[node].retired) names.push_back(nodes_[node].name);
+  }
+  return names;
+}
+
+std::vector<std::string> ArchiveSurvey::hung() const {
+  std::vector<std::string> names;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (contacts_[node].catalog && contacts_[node].catalog->disk_hangs) names.push_back(nodes_[node].name);
   }
   return names;
 }
@@ -117,10 +130,32 @@ void ArchiveSurvey::receive(Peer from, ByteView bytes) {
   }
 }
 
+// Where too few machines are left without them, all disks may have stalled for a moment.
+void ArchiveSurvey::settle_hung_disks(bool out_of_time) {
+  const auto sound = [&](const Contact& contact) { return !contact.catalog->disk_hangs && done_(contact); };
+  const bool spare = machines_where(sound) >= enough_;
+  std::vector<std::string> awaited;
+  bool only_hung_ones = true;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    const Contact& contact = contacts_[node];
+    const bool done = contact.catalog && done_(contact);
+    if (!contact.catalog || !contact.catalog->disk_hangs) {
+      only_hung_ones &= done || contact.down;
+    } else if (spare || (out_of_time && !done)) {
+      disconnected(node);
+    } else if (!done) {
+      awaited.push_back(nodes_[node].name);
+    }
+  }
+  if (only_hung_ones && !awaited.empty() && !std::exchange(told_of_wait_, true))
+    fmt::print(stderr, "{}\n", waiting_for_disks(awaited));
+}
+
 Nanos ArchiveSurvey::poll() {
   const Nanos now = host_->now();
   const bool due = now >= ask_at_;
   if (due) ask_at_ = now + kRepeat;
+  settle_hung_disks(now >= deadline_);
   bool waiting = false;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     Contact& contact = contacts_[node];

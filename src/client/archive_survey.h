@@ -9,10 +9,13 @@ namespace myelin {
 // Asks a cluster's nodes about the runs that they store. Calls block, and do without the nodes that are down.
 class ArchiveSurvey : Actor {
  public:
-  ArchiveSurvey(std::vector<NodeSpec> nodes, Bytes key);
+  // A node whose disk hangs counts as down once `enough` other machines have answered.
+  ArchiveSurvey(std::vector<NodeSpec> nodes, Bytes key, std::size_t enough = 2);
 
   // The names of those that do not answer, and are not retired.
   std::vector<std::string> silent() const;
+  // Those whose disks hang, and which count all the same.
+  std::vector<std::string> hung() const;
   // That any node holds, and none knows to be deleted.
   std::vector<RunId> runs() const;
   bool is_live(RunId run) const;
@@ -34,6 +37,7 @@ class ArchiveSurvey : Actor {
 
   void ask(RunId run, const archive::Message& request, Test done, Nanos patience);
   std::size_t machines_where(const Test& test) const;
+  void settle_hung_disks(bool out_of_time);
   void receive(Peer from, ByteView bytes) override;
   void disconnected(Peer peer) override { contacts_[peer] = {.down = true}; }
   Nanos poll() override;
@@ -41,6 +45,8 @@ class ArchiveSurvey : Actor {
   std::vector<NodeSpec> nodes_;
   std::vector<Contact> contacts_;
   std::unique_ptr<PosixHost> host_;
+  std::size_t enough_;
+  bool told_of_wait_ = false;
 
   RunId run_ = 0;
   Bytes request_;

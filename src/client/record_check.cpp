@@ -283,9 +283,14 @@ RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_tim
   const ClusterView cluster = session.change([](Client& client) { return client.cluster(); });
   const auto only_lost_ones_left = [](Client& client) {
     const ClusterView& now = client.cluster();
+    const auto sound = [](const NodeView& view) {
+      return view.reachable && !(view.status && view.status->trouble == msg::kHungDisk);
+    };
+    // Disks that stall together are waited for.
+    const bool stall =
+        std::ranges::count_if(now.members(), [&](NodeId node) { return sound(now.nodes()[node]); }) < 2;
     const auto may_answer = [&](NodeId node) {
-      const NodeView& view = now.nodes()[node];
-      return now.stored() || (view.reachable && !(view.status && view.status->trouble == msg::kHungDisk));
+      return now.stored() || (stall ? now.nodes()[node].reachable : sound(now.nodes()[node]));
     };
     return std::ranges::none_of(client.inspections().awaited(), may_answer);
   };

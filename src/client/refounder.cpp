@@ -46,7 +46,7 @@ void Refounder::begin(Step step, Message request, const std::vector<NodeId>& nod
 }
 
 void Refounder::ask_all(Step step) {
-  fetching_ = false;
+  fetching_ = passed_over_ = false;
   holdings_.assign(setup_.nodes.size(), {});
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < holdings_.size(); ++node) {
@@ -73,7 +73,9 @@ void Refounder::receive(Peer from, ByteView message) {
   awaited->second.heard = host_.now();
   auto* holdings = std::get_if<msg::Holdings>(&envelope.message);
   const auto* answer = std::get_if<msg::Opened>(&envelope.message);
-  if (holdings != nullptr && !fetching_ && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
+  if (const auto* status = std::get_if<msg::Status>(&envelope.message)) {
+    awaited->second.disk_hangs = status->trouble == msg::kHungDisk;
+  } else if (holdings != nullptr && !fetching_ && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
     if (holdings->running || !holdings->witness.silent()) holdings_[from] = std::move(*holdings);
     awaited_.erase(awaited);
   } else if (answer != nullptr && step_ >= Step::kFirstSeed) {
@@ -141,6 +143,30 @@ std::vector<NodeId> Refounder::new_members() const {
   return nodes;
 }
 
+bool Refounder::only_hung_disks_left() const {
+  return std::ranges::all_of(awaited_, [](const auto& entry) { return entry.second.disk_hangs; });
+}
+
+std::vector<std::string> Refounder::stalled() const {
+  std::vector<std::string> names;
+  if (!only_hung_disks_left()) return names;
+  for (const auto& [node, awaited] : awaited_) names.push_back(setup_.nodes[node].name);
+  return names;
+}
+
+// They count as silent, if a plan can then be had. One that has been given an order is always waited for,
+// since the next plan might need to know what became of that.
+void Refounder::pass_over_hung_disks() {
+  if (patient_ || fetching_ || step_ > Step::kLeave || awaited_.empty() || !only_hung_disks_left()) return;
+  passed_over_ = true;
+  awaited_.clear();
+}
+
+// Whether more answers could make the plan a better one.
+bool Refounder::falls_short() const {
+  return !plan_.obstacle.empty() || !plan_.needed.empty() || !plan_.doubt.empty() || answering().size() < 2;
+}
+
 void Refounder::plan(bool left) {
   const auto running =
       std::ranges::find_if(holdings_, [](const auto& found) { return found && found->running; });
@@ -149,6 +175,10 @@ void Refounder::plan(bool left) {
     return intent_ == Intent::kStop ? ask_all(Step::kLeave) : void();
   }
   plan_ = plan_refounding(setup_, holdings_, folder_, intent_, host_.random());
+  if (passed_over_ && falls_short()) {
+    patient_ = true;
+    return ask_all(left ? Step::kLeave : Step::kLook);
+  }
   failure_ = plan_.obstacle;
   if (intent_ == Intent::kStop && answering().empty())
     failure_ = mishap_.empty() ? "no node answers, so the run may still be going" : mishap_;
@@ -200,10 +230,14 @@ Nanos Refounder::poll() {
                                 (transferring || old_log_.name().size != 0 ? kSilenceInTransfer : kSilence));
     const bool given_up = silent || out.due(deadline);
     any_busy_ |= given_up && !silent;
+    const bool hangs = entry.second.disk_hangs && !silent;
     if (given_up && step_ >= Step::kFirstSeed) do_without(entry.first, "it stopped answering");
+    if (given_up && hangs)
+      mishap_ = fmt::format("node {}: {}", setup_.nodes[entry.first].name, msg::kHungDisk);
     if (given_up && fetching_) holdings_[entry.first].reset();
     return given_up;
   });
+  pass_over_hung_disks();
   if (awaited_.empty()) {
     decide();
     return out.now;

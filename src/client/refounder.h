@@ -23,6 +23,8 @@ class Refounder final : public Actor {
   const Refounding& result() const;
   // A node that gave no holdings is there, and busy with its disk.
   bool any_busy() const { return any_busy_; }
+  // The nodes whose disks hang, if it is waiting for nothing else.
+  std::vector<std::string> stalled() const;
 
   void receive(Peer from, ByteView message) override;
   void disconnected(Peer peer) override;
@@ -35,6 +37,7 @@ class Refounder final : public Actor {
   struct Awaited {
     Nanos heard = 0;
     Nanos ask_at = 0;
+    bool disk_hangs = false;
   };
 
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
@@ -42,6 +45,9 @@ class Refounder final : public Actor {
   Nanos time_for_disks() const;
   bool fetch_log();
   void move_logs(NodeId from, const Message& message);
+  bool only_hung_disks_left() const;
+  void pass_over_hung_disks();
+  bool falls_short() const;
   void decide();
   void plan(bool left);
   std::vector<NodeId> answering() const;
@@ -66,6 +72,8 @@ class Refounder final : public Actor {
   std::set<NodeId> unfit_;  // they failed at an order, and count as silent
   std::string mishap_;      // the last such failure, until there is a new plan
   bool any_busy_ = false;
+  bool passed_over_ = false;  // a hung disk, in the present round of holdings
+  bool patient_ = false;      // no plan could do without those
   std::string failure_;
 };
 

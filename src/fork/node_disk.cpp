@@ -7,7 +7,9 @@
 
 #include "archive/messages.h"
 #include "base/codec.h"
+#include "client/archive_survey.h"
 #include "client/key_file.h"
+#include "client/stalled_disks.h"
 #include "platform/posix/descriptor_budget.h"
 #include "protocol/messages.h"
 
@@ -19,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr Nanos kPingGap = 100 * kMillisecond;
 constexpr Nanos kSilence = 5 * kSecond;        // a node answers pings while its disk works
 constexpr Nanos kLongestBreak = 10 * kSecond;  // in place of that, after a lost connection
+constexpr Nanos kStallGap = kSecond;           // disks that stall together do not say so at one moment
 constexpr int kMostSends = 20;                 // of one part
 
 class LocalDisk final : public NodeDisk {
@@ -40,16 +43,48 @@ class LocalDisk final : public NodeDisk {
 
 using Turns = std::counting_semaphore<>;
 
+// Decides whether a hung disk is given up, or waited for because too few would be left.
+class StallJudge {
+ public:
+  StallJudge(const std::vector<Address>& nodes, Bytes key) : key_(std::move(key)) {
+    for (const Address& node : nodes) {
+      NodeSpec spec{.machine = static_cast<std::uint32_t>(nodes_.size())};
+      std::tie(spec.name, spec.host, spec.port) = std::tie(node.name, node.host, node.port);
+      spec.retired = node.port == 0;
+      nodes_.push_back(std::move(spec));
+    }
+  }
+
+  bool gives_up(const std::string& node, std::size_t enough) {
+    const std::lock_guard one_at_a_time(mutex_);
+    const ArchiveSurvey survey(nodes_, key_, enough);
+    if (std::ranges::count(survey.silent(), node) > 0) return true;
+    if (!survey.hung().empty() && !std::exchange(told_of_wait_, true))
+      fmt::print(stderr, "{}\n", waiting_for_disks(survey.hung()));
+    return false;
+  }
+
+ private:
+  std::vector<NodeSpec> nodes_;
+  const Bytes key_;
+  std::mutex mutex_;
+  bool told_of_wait_ = false;
+};
+
 class RemoteDisk final : public NodeDisk, Actor {
  public:
   // With `turns`, it is connected only during a call, for which it waits its turn.
-  RemoteDisk(Address node, Bytes key, std::shared_ptr<Turns> turns)
-      : node_(std::move(node)), key_(std::move(key)), turns_(std::move(turns)) {}
+  RemoteDisk(Address node, Bytes key, std::shared_ptr<Turns> turns, std::shared_ptr<StallJudge> judge)
+      : node_(std::move(node)), key_(std::move(key)), turns_(std::move(turns)), judge_(std::move(judge)) {}
 
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
     const Bytes whole = encode(request);
     const std::lock_guard one_at_a_time(mutex_);
     const Turn turn(*this);
+    // The record has two copies, and a fork needs three machines.
+    const bool reads = std::holds_alternative<archive::GetSnapshots>(request) ||
+                       std::holds_alternative<archive::GetPage>(request);
+    enough_disks_ = reads ? 2 : 3;
     for (std::size_t offset = 0; offset < whole.size(); offset += archive::kForkPartBytes) {
       exchange(run, {.request = archive::fork_part(whole, offset),
                      .more = offset + archive::kForkPartBytes < whole.size(),
@@ -87,10 +122,22 @@ class RemoteDisk final : public NodeDisk, Actor {
       call_ = archive::encode_message(run, std::move(call));
       sends_ = 0;
       sent_ = false;
-      heard_ = ping_at_ = host_->now();
-      host_->run(*this);
+      await_reply();
     }
     if (!failure_.empty()) throw RunError(fmt::format("node {}: {}", node_.name, failure_));
+  }
+
+  void await_reply() {
+    for (;;) {
+      hung_since_ = kNever;
+      heard_ = ping_at_ = host_->now();
+      host_->run(*this);
+      if (call_.empty() || !failure_.empty()) return;
+      if (judge_->gives_up(node_.name, enough_disks_)) {
+        failure_ = msg::kHungDisk;
+        return;
+      }
+    }
   }
 
   void receive(Peer /*from*/, ByteView bytes) override {
@@ -102,7 +149,8 @@ class RemoteDisk final : public NodeDisk, Actor {
       // It would not know a repeated call for one.
       if (std::exchange(pid_, status->pid).value_or(status->pid) != status->pid && sends_ > 0)
         end("it has restarted");
-      if (status->trouble == msg::kHungDisk) end(status->trouble);
+      hung_since_ = status->trouble == msg::kHungDisk ? std::min(hung_since_, heard_) : kNever;
+      if (heard_ - kStallGap > hung_since_) host_->stop();
     }
     const auto* content = std::get_if<msg::Archive>(&envelope.message);
     if (content == nullptr) return;
@@ -147,6 +195,7 @@ class RemoteDisk final : public NodeDisk, Actor {
   const Address node_;
   const Bytes key_;
   const std::shared_ptr<Turns> turns_;
+  const std::shared_ptr<StallJudge> judge_;
   std::mutex mutex_;
   std::unique_ptr<PosixHost> host_;
   bool connected_ = false;
@@ -160,6 +209,8 @@ class RemoteDisk final : public NodeDisk, Actor {
   bool sent_ = false;  // over this connection
   int sends_ = 0;
   archive::ForkReply reply_;
+  std::size_t enough_disks_ = 0;
+  Nanos hung_since_ = kNever;
   Nanos heard_ = 0;
   Nanos ping_at_ = 0;
   std::size_t backlog_ = 0;
@@ -178,8 +229,9 @@ NodeDisks local_disks(const fs::path& run_folder, const Setup& setup) {
 NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key) {
   const std::size_t at_once = posix::descriptor_budget(256, 16);  // each takes seven descriptors
   const auto turns = nodes.size() > at_once ? std::make_shared<Turns>(at_once) : nullptr;
+  const auto judge = std::make_shared<StallJudge>(nodes, key);
   NodeDisks disks;
-  for (const Address& node : nodes) disks.push_back(std::make_unique<RemoteDisk>(node, key, turns));
+  for (const Address& node : nodes) disks.push_back(std::make_unique<RemoteDisk>(node, key, turns, judge));
   return disks;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "archive/offline_repair.h"
 #include "base/errors.h"
@@ -12,6 +13,7 @@
 #include "client/key_file.h"
 #include "client/recollection.h"
 #include "client/refounder.h"
+#include "client/stalled_disks.h"
 #include "control/generation_files.h"
 #include "launch/child.h"
 #include "launch/interrupts.h"
@@ -67,11 +69,14 @@ class Refounded final : public Actor {
   Nanos poll() override {
     const Nanos wake = refounder_.poll();
     if (refounder_.done()) host_->stop();
+    if (const auto stalled = refounder_.stalled(); !stalled.empty() && !std::exchange(told_of_wait_, true))
+      fmt::print(stderr, "{}\n", waiting_for_disks(stalled));
     return wake;
   }
 
   std::unique_ptr<PosixHost> host_;
   Refounder refounder_;
+  bool told_of_wait_ = false;
 };
 
 // For a run that is known to have these nodes and this saved mark.

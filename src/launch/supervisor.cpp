@@ -157,6 +157,7 @@ void Supervisor::look() {
       last_.members_asked += node.status && !refuses ? 1 : 0;
       last_.members_opening += !node.reachable && node.disconnections == 0 && !view.stored() ? 1 : 0;
       if (node.opened && node.opened->disk_failed) continue;  // it is as good as dead
+      last_.any_disk_hangs |= node.reachable && node.status && node.status->trouble == msg::kHungDisk;
       last_.members_reachable += node.reachable ? 1 : 0;
       last_.members_without_log += node.reachable && node.status && node.status->witness.lost_log() ? 1 : 0;
       last_.members_opening += node.reachable && !node.opened ? 1 : 0;
@@ -188,6 +189,8 @@ void Supervisor::check_start() {
   if (!last_.refusal.empty() && !may_take_root) throw RunError(last_.refusal);
   // Opening a large run takes as long as it takes.
   if (last_.led || last_.members_opened < last_.members_reachable) hopeful_ = now;
+  // A disk that hangs may have what the others lack, and may answer yet.
+  if (last_.any_disk_hangs && last_.members_reachable >= kQuorum) hopeful_ = now;
   // Two members that will go on alone have not had their chance yet.
   if (mode_ == Mode::kResume && may_vouch() && now - began_ < wait_to_vouch()) hopeful_ = now;
   const bool starting = folder_.manifest().local && last_.disk_errors.empty();

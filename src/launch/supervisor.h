@@ -37,6 +37,7 @@ class Supervisor {
     std::size_t members_opened = 0;
     std::size_t members_without_log = 0;
     std::vector<NodeId> unproven;  // members that need the other two to vote
+    bool any_disk_hangs = false;   // a member's
     bool any_disk_failed = false;  // a member's
     bool may_have_setup = false;   // any node
     std::string refusal;

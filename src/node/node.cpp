@@ -35,7 +35,7 @@ class NodeActor final : public Node {
       return archive_.receive(from, run, stored->message);
     if (const auto* ping = std::get_if<msg::Ping>(&message)) return surveyor_.receive(from, *ping);
     if (!current_.admits(from, envelope)) return;
-    if (is_client(from) && host_.disk_hangs() && !excuse_disk(from, run, message)) return;
+    if (is_client(from) && host_.disk_hangs() && needs_the_disk(run, message)) return;
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
     if (const auto* inspect = std::get_if<msg::Inspect>(&message))
       return inspections_.receive(from, run, *inspect);
@@ -65,18 +65,11 @@ class NodeActor final : public Node {
  private:
   bool is_past(RunId run) { return run != 0 && current_.in(run) == nullptr && !current_.joining(); }
 
-  // Commands do without a node that says this, as they do without a dead one. Returns whether the message
-  // still counts.
-  bool excuse_disk(Peer command, RunId run, const Message& message) {
-    const auto answer = [&](Message content) {
-      host_.send(command, Channel::kUrgent, encode_envelope({run, std::move(content)}));
-    };
-    if (const auto* request = std::get_if<msg::HoldingsRequest>(&message)) {
-      answer(msg::Holdings{.left = request->leave});
-    } else if (std::holds_alternative<msg::Open>(message) || RefoundingServer::takes(message)) {
-      answer(msg::Opened{msg::kHungDisk, true});
-    }
-    return !RefoundingServer::takes(message);
+  // A command repeats these, and learns from the status why they get no answer. It may go on without this
+  // node, which must then not be left out of its run, or with a heap of work for its disk.
+  bool needs_the_disk(RunId run, const Message& message) {
+    return std::holds_alternative<msg::HoldingsRequest>(message) ||
+           (std::holds_alternative<msg::Open>(message) && current_.in(run) != nullptr);
   }
 
   void describe(Peer to, RunId run, const msg::StatusRequest& request) {

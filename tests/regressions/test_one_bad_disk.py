@@ -15,6 +15,7 @@ from commands import (
     attempt,
     await_folder,
     await_verified,
+    ends_within,
     in_background,
     saved_if_any,
     under,
@@ -165,14 +166,17 @@ def test_slow_disks_keep_their_modules(cli):
     assert "its disk" not in Path("run/run.log").read_text()
 
 
-def test_a_start_names_the_members_whose_disks_hang(cli):
+def test_a_start_names_the_members_whose_disks_hang_and_waits_for_them(cli):
     lab = Lab(cli).start()
-    for index in (0, 1):
-        hang_disk(lab, index)
-    run = attempt(cli, "run", cli.write(ring()), "--out", "run", "--ticks", 500, *ON_CLUSTER, seconds=100)
+    faults = [hang_disk(lab, index) for index in (0, 1)]
+    run = cli.start("run", cli.write(ring()), "--out", "run", "--ticks", 500, *ON_CLUSTER)
     with promise():
-        assert run.returncode == 1
-        assert "n1: its disk does not answer" in run.stderr
+        assert within(60, lambda: "n0 its disk does not answer, n1 its disk does not answer" in run.stderr())
+        assert not ends_within(12, run)  # it gives dead members 8 s
+    for fault in faults:
+        fault.signal(signal.SIGKILL)
+    with promise():
+        assert run.process.wait(100) == 0, run.stderr()
 
 
 def test_resume_does_not_wait_for_ever_for_a_hung_disk(cli):

@@ -6,8 +6,15 @@
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "platform/posix/disk_watch.h"
 
 namespace myelin::posix {
+namespace {
+
+// So that a slow disk shows its progress through a large file.
+constexpr std::size_t kMostBytesAtOnce = 1 << 20;
+
+}  // namespace
 
 void fail_disk(const char* action, const std::filesystem::path& path, std::error_code cause) {
   throw DiskError(fmt::format("cannot {} {}: {}", action, path.string(), cause.message()));
@@ -16,9 +23,13 @@ void fail_disk(const char* action, const std::filesystem::path& path, std::error
 Descriptor::Descriptor(std::filesystem::path path, int flags)
     : path_(std::move(path)), number_(TEMP_FAILURE_RETRY(::open(path_.c_str(), flags | O_CLOEXEC, 0666))) {
   if (number_ < 0) fail("open");
+  note_disk_progress();
 }
 
-Descriptor::~Descriptor() { ::close(number_); }
+Descriptor::~Descriptor() {
+  ::close(number_);
+  note_disk_progress();
+}
 
 Bytes Descriptor::read_part(std::size_t offset, std::size_t size) {
   struct stat status{};
@@ -27,11 +38,13 @@ Bytes Descriptor::read_part(std::size_t offset, std::size_t size) {
   Bytes bytes(std::min(size, length - std::min(offset, length)));
   std::size_t filled = 0;
   while (filled < bytes.size()) {
+    const std::size_t piece = std::min(bytes.size() - filled, kMostBytesAtOnce);
     const ssize_t got = TEMP_FAILURE_RETRY(
-        ::pread(number_, bytes.data() + filled, bytes.size() - filled, static_cast<off_t>(offset + filled)));
+        ::pread(number_, bytes.data() + filled, piece, static_cast<off_t>(offset + filled)));
     if (got < 0) fail("read");
     if (got == 0) break;
     filled += got;
+    note_disk_progress();
   }
   bytes.resize(filled);
   return bytes;
@@ -39,9 +52,11 @@ Bytes Descriptor::read_part(std::size_t offset, std::size_t size) {
 
 void Descriptor::write(ByteView bytes) {
   while (!bytes.empty()) {
-    const ssize_t written = TEMP_FAILURE_RETRY(::write(number_, bytes.data(), bytes.size()));
+    const ssize_t written =
+        TEMP_FAILURE_RETRY(::write(number_, bytes.data(), std::min(bytes.size(), kMostBytesAtOnce)));
     if (written < 0) fail("write");
     bytes = bytes.subspan(written);
+    note_disk_progress();
   }
 }
 
@@ -49,10 +64,12 @@ void Descriptor::drop_cached_pages() const { ::posix_fadvise(number_, 0, 0, POSI
 
 void Descriptor::sync_data() {
   if (::fdatasync(number_) != 0) fail("sync");
+  note_disk_progress();
 }
 
 void Descriptor::sync_all() {
   if (::fsync(number_) != 0) fail("sync");
+  note_disk_progress();
 }
 
 // Unlike one of flock(), this lock can be seen without taking it.

@@ -13,7 +13,13 @@ constexpr Nanos kTimeForEachByte = 50;
 // So that a pause of this process is not held against the disk.
 constexpr Nanos kLongestInterval = 200 * kMillisecond;
 
+thread_local std::atomic<std::uint64_t>* edges_of_this_call = nullptr;
+
 }  // namespace
+
+void note_disk_progress() {
+  if (edges_of_this_call != nullptr) *edges_of_this_call += 2;
+}
 
 class DiskWatch::WatchedFiles final : public Files {
   class Call {
@@ -21,9 +27,13 @@ class DiskWatch::WatchedFiles final : public Files {
     Call(WatchedFiles& watched, std::size_t bytes) : watched_(watched) {
       watched_.lane_.bytes += static_cast<std::int64_t>(bytes);
       ++watched_.lane_.edges;
+      edges_of_this_call = &watched_.lane_.edges;
     }
     Call(const Call&) = delete;
-    ~Call() { ++watched_.lane_.edges; }
+    ~Call() {
+      edges_of_this_call = nullptr;
+      ++watched_.lane_.edges;
+    }
     Files* operator->() const { return &watched_.files_; }
 
    private:

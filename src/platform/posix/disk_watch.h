@@ -7,7 +7,11 @@
 
 namespace myelin::posix {
 
-// Tells a disk that hangs from one that is slow. It times single calls, since jobs also wait and compute.
+// The disk has answered this thread, in the midst of a call of Files that takes several system calls.
+void note_disk_progress();
+
+// Tells a disk that hangs from one that is slow. It times single system calls, since jobs also wait and
+// compute.
 class DiskWatch {
  public:
   // On the lane's own thread.
@@ -21,7 +25,7 @@ class DiskWatch {
  private:
   class WatchedFiles;
   struct Lane {
-    std::atomic<std::uint64_t> edges = 0;  // odd during a call
+    std::atomic<std::uint64_t> edges = 0;  // odd during a call, whose progress adds two
     std::atomic<std::int64_t> bytes = 0;   // that the job has moved, or is moving
     std::uint64_t seen_edges = 0;
     Nanos waited = 0;  // for the present call

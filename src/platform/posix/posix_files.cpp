@@ -17,6 +17,7 @@
 #include "base/hash.h"
 #include "platform/posix/descriptor.h"
 #include "platform/posix/descriptor_budget.h"
+#include "platform/posix/disk_watch.h"
 
 namespace myelin::posix {
 namespace {
@@ -31,11 +32,21 @@ bool is_temporary(const fs::path& path) { return path.filename().string().starts
 // Runs calls of std::filesystem, and words their failure like any other.
 template <class Calls>
 auto attempt(const char* action, const fs::path& path, const Calls& calls) {
+  note_disk_progress();
   try {
     return calls();
   } catch (const fs::filesystem_error& error) {
     fail_disk(action, path, error.code());
   }
+}
+
+// One by one, since each may take a slow disk a while. False if the folder was there.
+bool make_folders(const fs::path& folder) {
+  if (fs::is_directory(folder)) return false;
+  make_folders(folder.parent_path());
+  fs::create_directory(folder);
+  note_disk_progress();
+  return true;
 }
 
 void sync_folder(const fs::path& folder) { Descriptor(folder, O_RDONLY | O_DIRECTORY).sync_all(); }
@@ -78,6 +89,7 @@ class PosixFiles final : public Files {
     if (!exists(folder)) return names;
     attempt("list", locate(folder), [&] {
       for (const auto& entry : fs::directory_iterator(locate(folder))) {
+        note_disk_progress();
         const fs::path name = entry.path().filename();
         if (!is_temporary(name) && name != kLockFile) names.push_back(name);
       }
@@ -226,6 +238,7 @@ class PosixFiles final : public Files {
   }
 
   void check_root() const {
+    note_disk_progress();
     if (!first_root_ || first_root_->still_at_path()) return;
     throw DiskError(fmt::format("{} has been moved or removed: put it back, or start again", root_.string()));
   }
@@ -233,8 +246,7 @@ class PosixFiles final : public Files {
   void make_folders_for(const fs::path& file) {
     check_root();
     if (!attempt("find", root_, [&] { return fs::is_directory(root_); })) make_durable_folder(root_);
-    if (!attempt("create", file.parent_path(), [&] { return fs::create_directories(file.parent_path()); }))
-      return;
+    if (!attempt("create", file.parent_path(), [&] { return make_folders(file.parent_path()); })) return;
     // They may stand in the place of folders that were removed.
     const std::lock_guard lock(mutex_);
     for (fs::path folder = file.lexically_relative(root_); !folder.empty(); folder = folder.parent_path())
@@ -269,6 +281,7 @@ class PosixFiles final : public Files {
   }
 
   void sync_new_name(const std::string& path) {
+    note_disk_progress();
     forget(path);
     try {
       sync_name(path);

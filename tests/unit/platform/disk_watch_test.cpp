@@ -22,6 +22,21 @@ class DiskWatchTest : public ::testing::Test, private Files {
     return overdue;
   }
 
+  // The same for a write that takes several system calls.
+  Nanos write_in_steps(int steps, Nanos each) {
+    Nanos overdue = 0;
+    during_call_ = [&] {
+      for (int step = 0; step < steps; ++step) {
+        watch_.look(now_);
+        for (const Nanos end = now_ + each; now_ < end;) watch_.look(now_ += 10 * kMillisecond);
+        overdue = std::max(overdue, watch_.overdue(DiskLane::kModuleLog));
+        posix::note_disk_progress();
+      }
+    };
+    watch_.run(DiskLane::kModuleLog, *this, [&](Files& files) { files.append("log", {}); });
+    return overdue;
+  }
+
  private:
   void append(const std::string& /*path*/, ByteView /*bytes*/) override { during_call_(); }
   bool exists(const std::string& /*path*/) override { return false; }
@@ -49,6 +64,11 @@ TEST_F(DiskWatchTest, OneLongHangExcusesLittleAndIsForgotten) {
 }
 
 TEST_F(DiskWatchTest, ALargeWriteMayTakeLonger) { EXPECT_EQ(write_for(6 * kSecond, 40'000'000), 0); }
+
+TEST_F(DiskWatchTest, OnlyTheTimeWithoutProgressCounts) {
+  EXPECT_EQ(write_in_steps(100, 2 * kSecond), 0);
+  EXPECT_EQ(write_in_steps(2, 5 * kSecond), kSecond);
+}
 
 TEST_F(DiskWatchTest, APauseOfTheProcessIsNotHeldAgainstTheDisk) {
   EXPECT_EQ(write_for(60 * kSecond, 1, 30 * kSecond), 0);
