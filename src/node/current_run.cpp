@@ -65,6 +65,8 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
     return receive({{from, run}, std::move(*open), generation});
   if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
   if (const auto* ended = std::get_if<msg::Ended>(&message)) return current ? tenure_.hear(*ended) : void();
+  // The pieces of a log are in memory, whatever has become of the disk.
+  if (is_about_a_parcel(message)) return refounding_.receive(from, run, message, nullptr);
   if (RefoundingServer::takes(message)) {
     // A resume goes by what the disk holds, and asks again.
     if (current && outdated_ && !joining_ && !running()) return reload(run);

@@ -9,12 +9,12 @@ namespace {
 constexpr Nanos kEndedGap = 200 * kMillisecond;
 constexpr Nanos kTimeToDismissAll = kSecond;
 
+}  // namespace
+
 bool is_about_a_parcel(const Message& message) {
   return std::holds_alternative<msg::ParcelRequest>(message) ||
          std::holds_alternative<msg::ParcelPiece>(message);
 }
-
-}  // namespace
 
 void after_writes(Host& host, const Lifeline& lifeline, std::function<void()> then) {
   const auto nothing = [](Files& /*files*/) {};

@@ -10,6 +10,8 @@ namespace myelin {
 // Calls `then` once the writes of a Participant that has just gone are done, or queued on the archive's lane.
 void after_writes(Host& host, const Lifeline& lifeline, std::function<void()> then);
 
+bool is_about_a_parcel(const Message& message);
+
 // A node's side of protocol/refounding_messages.h.
 class RefoundingServer {
  public:
