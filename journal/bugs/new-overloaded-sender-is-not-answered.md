@@ -14,3 +14,5 @@
 After that fix, three fault tests failed in the same check on a machine with a load of 90. There the test was wrong. The recorder shares its process with the relays, and read the sensor's
 output at 600 lines a second, so the sensor stood in `printf`, up to 12 s behind. It sent thousands of old samples as the run was being stopped, and was rightly told that the run had ended.
 The check went by their ticks, as if they had been sent then. A sensor that is behind now prints the run's tick with each sample, and the check goes by that. For one that keeps up it is unchanged.
+
+In one of those runs `check_totals` failed instead. It counted samples that were sealed past the run's end, which `report` has left out since 3.9. It now counts those of saved ticks, as the replay does.
