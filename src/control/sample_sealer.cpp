@@ -29,8 +29,10 @@ constexpr std::size_t kMaxValuesOverdue = 1 << 25;
 constexpr std::size_t kMaxInterventionValues = 8 * limits::kSampleValues;
 constexpr std::size_t kMaxValuesForwarded = 1 << 15;  // in one message
 constexpr std::size_t kMaxWitnessBacklog = std::size_t{4} << 20;
-// Longer than a take-over.
+// Of older ticks a follower speaks only when it is summoned.
 constexpr Tick kMaxWitnessedTicks = 64;
+// Longer than a take-over from one lost leader, who would be waited for in vain.
+constexpr Tick kOutageTicks = 24;
 // After the last deadline. Once the run is over, no sample gets a marker.
 constexpr Tick kWaitForLastSample = 250;
 
@@ -80,6 +82,8 @@ void SampleSealer::follow_clock() {
   intervention_values_ = 0;
   overdue_.clear();
   witnessed_ = {};
+  hearing_.reset();
+  summons_ = {};
 }
 
 SampleSealer::Key SampleSealer::key_of(const msg::Offer& offer) const {
@@ -89,11 +93,15 @@ SampleSealer::Key SampleSealer::key_of(const msg::Offer& offer) const {
 
 void SampleSealer::receive(Peer from, msg::Offers& offers) {
   follow_clock();
+  watch_gaps();
   if (offers.asked != 0 && offers.clock == clock_) {
     answers_[from].asked = offers.asked;
     answers_[from].clock = clock_;
   }
   for (msg::Offer& offer : offers.offers) take(from, offers, std::move(offer));
+  watch_gaps();
+  if (offers.asked != 0 && is_client(from)) gaps_.hear(from, offers.asked);
+  if (offers.asked != 0 && !is_client(from) && offers.clock == clock_) receive_in_hearing(from, offers);
   if (offers.unreached != kNoNode && offers.unreached == log_.leader() && log_.leader() != context_.self)
     pass_on(offers.unreached);
 }
@@ -146,6 +154,7 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
     }
     pending.offer = std::move(offer);
     pending.arrived = context_.now;
+    pending.gaps = gaps_.total();
     paced_now() ? judge(pending) : void(unjudged_ = true);
   } else if (!is_intervention(key) && ((witnessed && !pending.on_time.value_or(false)) ||
                                        (rank(offer) > rank(pending.offer) && pending.proposed_under == 0))) {
@@ -160,24 +169,18 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
 void SampleSealer::judge(Pending& pending) const {
   if (pending.on_time) return;
   const Nanos deadline = context_.progress.start_of(pending.offer.sample.tick + spec_.deadline);
+  const Nanos arrived = pending.arrived + gaps_.jumped_since(pending.gaps);
   // The longer this member has heard no timekeeper, the more its clock may have fallen behind.
-  const Nanos at_most = context_.clock.at_most(pending.arrived);
+  const Nanos at_most = context_.clock.at_most(arrived);
   pending.on_time =
-      std::max(context_.clock.time(pending.arrived), at_most - context_.clock.round_trip() / 2) <= deadline;
+      std::max(context_.clock.time(arrived), at_most - context_.clock.round_trip() / 2) <= deadline;
   pending.certain = *pending.on_time && at_most <= deadline && !pending.surplus;
 }
 
-// An offer that waits for the clock is judged by its age. A gap in this member's time may be a jump of its
-// own clock, so it does not count.
-void SampleSealer::discount_gaps() {
-  constexpr Nanos kLookPeriod = 5 * kMillisecond;
-  const Nanos before = std::exchange(polled_, context_.now);
-  if (!unjudged_ || pending_.empty() || !context_.run->options.paced) return;
-  context_.wake_at(context_.now + kLookPeriod);
-  if (context_.now - before <= 4 * kLookPeriod) return;
-  for (auto& [key, pending] : pending_) {
-    if (pending.arrived <= before) pending.arrived += context_.now - before;
-  }
+void SampleSealer::watch_gaps() {
+  if (!unjudged_ || pending_.empty() || !context_.run->options.paced) return void(gaps_ = {});
+  gaps_.look(context_.now);
+  context_.wake_at(context_.now + ClockGaps::kLookPeriod);
 }
 
 void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
@@ -225,9 +228,23 @@ void SampleSealer::watch_deadlines() {
   if (leadership_ != 0 || !pending_.empty())
     context_.wake_at(context_.clock.local(context_.progress.start_of(begun ? tick + 1 : tick)));
   if (!begun || (watched_ == tick && !overdue_.empty())) return;
+  interrupted_ |= tick - watched_ > kOutageTicks;
   catching_up_to_ = proposed_ + 2 * std::clamp<Tick>(tick - std::exchange(watched_, tick), 1, kBlockTicks);
   overdue_.push_back(overdue());
   if (std::ssize(overdue_) > grace_ + 1) overdue_.pop_front();
+}
+
+bool SampleSealer::is_due(Held::iterator next) const {
+  return next != pending_.end() && next->first.tick < overdue_.back();
+}
+
+// One message of what came in time, from `next` on.
+msg::Offers SampleSealer::testimony(Held::iterator& next) const {
+  msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
+  for (std::size_t values = 0; is_due(next) && values < kMaxValuesForwarded; ++next) {
+    if (next->second.certain) values += weight(offers.offers.emplace_back(next->second.offer));
+  }
+  return offers;
 }
 
 // A leader that has every sample seals ahead of the deadlines, so this is seldom needed.
@@ -237,15 +254,47 @@ void SampleSealer::bear_witness() {
   if (std::exchange(witnessed_to_, leader) != leader) witnessed_ = {};
   witnessed_ = std::max({witnessed_, Key{sealed()}, Key{overdue_.back() - kMaxWitnessedTicks}});
   auto next = pending_.lower_bound(witnessed_);
-  const auto is_due = [&] { return next != pending_.end() && next->first.tick < overdue_.back(); };
-  while (is_due() && context_.host.backlog(leader, Channel::kUrgent) < kMaxWitnessBacklog) {
-    msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
-    for (std::size_t values = 0; is_due() && values < kMaxValuesForwarded; ++next) {
-      if (next->second.certain) values += weight(offers.offers.emplace_back(next->second.offer));
-    }
-    if (!offers.offers.empty()) context_.send(leader, std::move(offers));
+  while (is_due(next) && context_.host.backlog(leader, Channel::kUrgent) < kMaxWitnessBacklog) {
+    if (msg::Offers offers = testimony(next); !offers.offers.empty())
+      context_.send(leader, std::move(offers));
   }
-  witnessed_ = is_due() ? next->first : std::max(witnessed_, Key{overdue_.back()});
+  witnessed_ = is_due(next) ? next->first : std::max(witnessed_, Key{overdue_.back()});
+}
+
+void SampleSealer::hold_hearing() {
+  if (leadership_ == 0 || overdue_.empty()) return;
+  const Tick outage = std::min(overdue(), offers_end()) - proposed_;
+  if (std::exchange(interrupted_, false) && !hearing_ && outage > kOutageTicks) {
+    std::vector<NodeId> others = log_.members();
+    std::erase(others, context_.self);
+    hearing_.emplace(std::move(others), context_.now, outage * kTickLength);
+  }
+  if (!hearing_ || !hearing_->goes_on(context_.now)) return hearing_.reset();
+  for (const NodeId member : hearing_->summon(context_.now))
+    context_.send(member, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = hearing_->id()});
+}
+
+void SampleSealer::receive_in_hearing(NodeId from, const msg::Offers& offers) {
+  if (offers.witnessed) {
+    if (hearing_ && hearing_->id() == offers.asked) hearing_->hear(from, !offers.offers.empty());
+  } else if (summons_.leader != from || summons_.hearing != offers.asked) {
+    summons_ = {from, offers.asked, Key{}};
+  }
+}
+
+// One message a tick, so as not to drown the heartbeats. An empty one is the last.
+void SampleSealer::answer_summons() {
+  if (summons_.leader != log_.leader()) return;
+  if (!summons_.next || overdue_.empty() || std::exchange(summons_.told_in, watched_) == watched_) return;
+  if (context_.host.backlog(summons_.leader, Channel::kBulk) >= kMaxWitnessBacklog) return;
+  auto next = pending_.lower_bound(std::max(*summons_.next, Key{sealed()}));
+  const auto tell = [&](msg::Offers offers) {
+    offers.asked = summons_.hearing;
+    context_.send(summons_.leader, std::move(offers), Channel::kBulk);
+  };
+  if (msg::Offers offers = testimony(next); !offers.offers.empty()) tell(std::move(offers));
+  summons_.next = is_due(next) ? std::optional(next->first) : std::nullopt;
+  if (!summons_.next) tell(testimony(next));
 }
 
 // For a client that cannot reach the leader. At its deadline a large offer would not get there in the grace.
@@ -288,7 +337,8 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
     if (overdue_.empty()) return proposed_;
     stride = stride_;
     // A tick that has its sample need not wait for its deadline.
-    to = past_offers(std::max(proposed_, std::min(overdue_.front(), overdue())), current_tick() + 1);
+    const Tick closed = hearing_ ? proposed_ : std::max(proposed_, std::min(overdue_.front(), overdue()));
+    to = past_offers(closed, current_tick() + 1);
     if (limit == progress.end && awaits_last_sample()) --limit;
   } else if (mode_ != SensorMode::kLive) {
     stride = 1;
@@ -354,9 +404,11 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
   if (std::exchange(leadership_, log_.leadership()) != log_.leadership()) {
     proposed_ = sealed();
     turns_ = InterventionTurns(ledger_.interventions(sensor_).waiting());
+    hearing_.reset();
+    interrupted_ = true;
     changed = true;
   }
-  discount_gaps();
+  watch_gaps();
   if (paced_now()) {
     if (std::exchange(unjudged_, false)) {
       for (auto& [key, pending] : pending_) judge(pending);
@@ -364,6 +416,8 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
     }
     watch_deadlines();
     bear_witness();
+    answer_summons();
+    hold_hearing();
   }
   if (leadership_ != 0 && may_log) {
     const Tick to = sealable(sensed);

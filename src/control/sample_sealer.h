@@ -4,6 +4,8 @@
 #include <map>
 
 #include "consensus/replicated_log.h"
+#include "control/clock_gaps.h"
+#include "control/hearing.h"
 #include "control/intervention_turns.h"
 #include "control/verdicts.h"
 
@@ -36,6 +38,7 @@ class SampleSealer {
   struct Pending {
     msg::Offer offer;
     Nanos arrived = 0;  // local
+    Nanos gaps = 0;     // the total of `gaps_` by then
     // Unknown until this member knows the run to be running, and its clock.
     std::optional<bool> on_time;
     bool certain = false;  // on time whatever the error of this member's clock
@@ -44,6 +47,14 @@ class SampleSealer {
     NodeId passed_to = kNoNode;
     std::uint64_t proposed_under = 0;  // a leadership
     std::vector<Waiter> waiters;
+  };
+  using Held = std::map<Key, Pending>;
+  // The last that this member got, and how far it has answered.
+  struct Summons {
+    NodeId leader = kNoNode;
+    Nanos hearing = 0;
+    std::optional<Key> next;  // none once it has told all
+    Tick told_in = -1;
   };
 
   Tick sealed() const { return ledger_.progress().sealed[sensor_]; }
@@ -57,12 +68,17 @@ class SampleSealer {
   bool has_room(const msg::Offer& offer) const;
   Pending& hold(const Key& key, msg::Offer offer, bool witnessed);
   void judge(Pending& pending) const;
-  void discount_gaps();
+  void watch_gaps();
   void refuse(const Waiter& waiter, Tick tick, std::string error);
   void resolve();
   Tick overdue() const;
   void watch_deadlines();
+  msg::Offers testimony(Held::iterator& next) const;
+  bool is_due(Held::iterator next) const;
   void bear_witness();
+  void hold_hearing();
+  void receive_in_hearing(NodeId from, const msg::Offers& offers);
+  void answer_summons();
   void pass_on(NodeId leader);
   Tick past_offers(Tick tick, Tick stop) const;
   bool awaits_last_sample() const;
@@ -81,11 +97,11 @@ class SampleSealer {
   const Tick grace_;   // how long the leader waits for witnesses
   Verdicts verdicts_{ledger_, spec_, sensor_};
 
-  std::map<Key, Pending> pending_;
+  Held pending_;
   std::size_t intervention_values_ = 0;  // among those
   std::uint64_t clock_ = 0;              // under which they are held
   bool unjudged_ = false;                // some may lack `on_time`
-  Nanos polled_ = 0;                     // local
+  ClockGaps gaps_;                       // meanwhile
   std::map<Peer, msg::Answers> answers_;
   std::int64_t resolved_at_entry_ = 0;
   bool offered_ = false;
@@ -98,6 +114,10 @@ class SampleSealer {
   Tick watched_ = -1;         // the last of those ticks
   Key witnessed_;             // what came on time before it has gone to `witnessed_to_`
   NodeId witnessed_to_ = kNoNode;
+  bool interrupted_ =
+      true;  // this member has not led and run all the time since it last looked for an outage
+  std::optional<Hearing> hearing_;
+  Summons summons_;
 };
 
 }  // namespace myelin

@@ -144,6 +144,57 @@ def test_wide_samples_that_two_members_had_in_time_are_accepted(cli, wired):
     run.close(flush=False)
 
 
+def send_and_let_pass(run, meanwhile=lambda: None):
+    """A sample and a lesion go a second early. Returns their receipts well after their deadline."""
+    tick = run.tick() + 1000
+    receipts = [run.send("touch", tick, [0] * 4), run.silence("m.cells", tick, until=tick + 1)]
+    time.sleep(0.5)
+    meanwhile()
+    time.sleep(1)
+    return receipts
+
+
+def test_input_that_only_the_survivor_of_an_outage_had_in_time_is_accepted(cli):
+    lab = Lab(cli).start()
+    start_run(cli, touch())
+    run = myelin.connect("run")
+    answers = []
+    for survivor in lab.listed:
+        cli.wait_for_saved("run", run.tick() + 1000)
+        lab.kill(*lab.others(survivor))
+        receipts = send_and_let_pass(run)
+        lab.start(*lab.others(survivor))
+        answers.append([receipt.result(PATIENCE_S) for receipt in receipts])
+    run.close(flush=False)
+    assert answers.count(["accepted"] * 2) >= 2  # a busy machine may keep the survivor silent once
+
+
+def test_a_pause_of_members_without_the_clock_makes_no_input_late(cli, wired):
+    lab = wired(5).start()
+    start_run(cli, touch())
+    run = connect_from(lab, "robot")
+
+    def pause():
+        lab.signal(signal.SIGSTOP, *members)
+        time.sleep(1.5)
+        lab.signal(signal.SIGCONT, *members)
+
+    for _ in range(3):  # a busy machine may really make them late, but not every time
+        cli.wait_for_saved("run", run.tick() + 1000)
+        members = wait_until(lambda: lab.with_role("run", "input_log"), "the members are known")
+        lab.kill(*members)
+        for member in members:
+            lab.network.cut([member], lab.others(member))
+        lab.start(*members)
+        time.sleep(1.5)
+        receipts = send_and_let_pass(run, pause)
+        lab.network.heal()
+        if (answers := [receipt.result(PATIENCE_S) for receipt in receipts]) == ["accepted"] * 2:
+            break
+    run.close(flush=False)
+    assert answers == ["accepted"] * 2
+
+
 def test_samples_sent_ahead_outlive_the_leader(cli):
     model = module("eye", cells("cells", 1024, "IF_curr_delta")) + sensor("movie", "eye", channels=1024)
     job = myelin.start(cli.write(model), "run", ENDLESS, threads=1)

@@ -36,13 +36,17 @@ class Sending : public ClientTest {
     from(node, answers);
   }
 
-  // Each member that was asked says that it has read all so far.
-  void confirm() {
+  // Each member that was asked says that it has read all so far, or just that one. Returns who was asked.
+  std::vector<NodeId> confirm(NodeId only = kNoNode) {
     pass(kMillisecond);
+    std::vector<NodeId> asked;
     for (const auto& [node, offers] : take_sent<msg::Offers>()) {
       EXPECT_THAT(offers.offers, IsEmpty());
-      from(node, msg::Answers{.clock = progress.clock, .asked = offers.asked});
+      asked.push_back(node);
+      if (only == kNoNode || node == only)
+        from(node, msg::Answers{.clock = progress.clock, .asked = offers.asked});
     }
+    return asked;
   }
 
   using Told = std::pair<float, std::optional<Outcome>>;
@@ -253,7 +257,7 @@ TEST_F(Sending, ResendsGoToTheCurrentMembers) {
   changed.members = {1, 2, 3};
   from(kLeader, changed);
   pass(30 * kMillisecond);
-  confirm();
+  EXPECT_THAT(confirm(), ElementsAre(1, 2, 3));
   EXPECT_THAT(ticks_sent(),
               ElementsAre(Pair(1, ElementsAre(5)), Pair(2, ElementsAre(5)), Pair(3, ElementsAre(5))));
 }
@@ -266,8 +270,21 @@ TEST_F(Sending, ANewLeaderIsAskedAtOnceForWhatTheLastDidNotAnswer) {
   pass(kMillisecond);
   EXPECT_THAT(take_sent<msg::Offers>(), IsEmpty());
   from((kLeader + 1) % 3, status(msg::Status::Role::kLeader));
-  confirm();
-  EXPECT_EQ(ticks_sent().size(), 3);
+  EXPECT_THAT(confirm(), ElementsAre(0, 1, 2));
+  EXPECT_THAT(ticks_sent(),
+              ElementsAre(Pair(0, ElementsAre(5)), Pair(1, ElementsAre(5)), Pair(2, ElementsAre(5))));
+}
+
+// As in lock-step.
+TEST_F(Sending, ANewLeaderGetsItsCopyAtOnceThoughNoFollowerAnswers) {
+  constexpr NodeId kNext = (kLeader + 1) % 3;
+  offer(5, 1);
+  poll();
+  host.sent.clear();
+  pass(kMillisecond);
+  from(kNext, status(msg::Status::Role::kLeader));
+  confirm(kNext);
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(kNext, ElementsAre(5))));
 }
 
 TEST_F(Sending, AnAnswerMayFollowTheEndButNoSampleWaitsForEver) {

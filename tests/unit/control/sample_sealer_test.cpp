@@ -45,6 +45,29 @@ class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {
     sealer.receive(from, offers);
     sealer.poll(true);
   }
+  void ask(Peer from, Nanos time) {
+    msg::Offers offers{.clock = 1, .asked = time};
+    sealer.receive(from, offers);
+    sealer.poll(true);
+  }
+  // Takes over, and returns the number of its hearing.
+  Nanos lead_after_outage() {
+    sent.clear();
+    log.reign = 2;
+    wait(1);
+    return std::get<msg::Offers>(sent.at(0).second).asked;
+  }
+  void testify(NodeId from, Nanos hearing, std::vector<msg::Offer> told) {
+    msg::Offers offers{.offers = std::move(told), .clock = 1, .witnessed = true, .asked = hearing};
+    sealer.receive(from, offers);
+    sealer.poll(true);
+  }
+  // The members that were summoned have nothing to tell.
+  void end_hearing() {
+    for (const auto& [member, message] : std::vector(sent)) {
+      if (const auto* call = std::get_if<msg::Offers>(&message)) testify(member, call->asked, {});
+    }
+  }
   void commit() {
     for (const Entry& entry : std::exchange(log.proposals, {})) ledger.apply(entry);
     context.adopt(ledger.progress(), nullptr);
@@ -169,6 +192,7 @@ TEST_F(SampleSealerTest, AStalledLeaderAcceptsWhatAFollowerHadInTime) {
   for (const Tick tick : {4, 5, 6}) offer(tick);
   hear_witness(1, 4);
   hear_witness(kFirstClient, 6);
+  end_hearing();
   wait(20);
   commit();
   EXPECT_THAT(answers(), ElementsAre("4 accepted", "5 late", "6 late"));
@@ -197,6 +221,7 @@ TEST_F(SampleSealerTest, AMemberThatHearsNoTimekeeperAllowsForDrift) {
   offer(299);
   log.reign = 2;
   wait(20);
+  end_hearing();
   commit();
   EXPECT_THAT(answers(), ElementsAre("296 late", "299 accepted"));
 }
@@ -293,6 +318,69 @@ TEST_F(SampleSealerTest, AJumpOfAMembersOwnClockDoesNotMakeALateSamplePunctual) 
   EXPECT_THAT(answers(), ElementsAre("2 late"));
 }
 
+TEST_F(SampleSealerTest, ASendersClockTellsAPauseFromAJump) {
+  constexpr Nanos kSenderAhead = 77 * kSecond;
+  log.reign = 0;
+  context.clock = {};
+  wait(20);
+  for (const Tick tick : {2, 22}) offer(tick);
+  ask(kFirstClient, context.now + kSenderAhead);
+  run_for(150 * kMillisecond, [] {});
+  ask(kFirstClient, context.now + kSenderAhead - 140 * kMillisecond);
+  ask(kFirstClient, context.now + kSenderAhead);
+  const Nanos time = context.now;
+  run_for(100 * kMillisecond, [] {});  // only on this member's clock
+  ask(kFirstClient, time + kSenderAhead);
+  context.clock.observe({1, time}, context.now, context.now);
+  log.reign = 2;
+  wait(300);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("2 late", "22 accepted"));
+}
+
+TEST_F(SampleSealerTest, AfterAnOutageTheLeaderHearsBothMembersBeforeItClosesATick) {
+  log.reign = 0;
+  wait(1000);
+  for (const Tick tick : {10, 11}) offer(tick);
+  const Nanos hearing = lead_after_outage();
+  testify(1, hearing, {});
+  testify(2, hearing - 1, {});
+  for (const Tick tick : {9, 10}) {
+    wait(200);
+    testify(2, hearing, {{{tick, {1, 2}}}});
+  }
+  EXPECT_THAT(log.proposals, IsEmpty());
+  testify(2, hearing, {});
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("10 accepted", "11 late"));
+}
+
+TEST_F(SampleSealerTest, ASilentMemberIsNotWaitedForLong) {
+  log.reign = 0;
+  wait(1000);
+  testify(1, lead_after_outage(), {});
+  wait(251);
+  commit();
+  EXPECT_GT(sealed(), 1200);
+}
+
+TEST_F(SampleSealerTest, ASummonedMemberTellsOnceOfAllThatItHadInTime) {
+  log.reign = 0;
+  offer(10);
+  wait(1000);
+  offer(11);
+  sent.clear();
+  for (int call = 0; call < 2; ++call) {
+    ask(1, 5);
+    wait(5);
+  }
+  ASSERT_EQ(sent.size(), 2);
+  EXPECT_THAT(std::get<msg::Offers>(sent[1].second).offers, IsEmpty());
+  const std::vector<msg::Offer> offers = witnessed();
+  ASSERT_EQ(offers.size(), 1);
+  EXPECT_EQ(offers[0].sample.tick, 10);
+}
+
 TEST_F(SampleSealerTest, AnyOldTickGetsItsMarkerAndNoAcceptedSampleIsCalledRefused) {
   ledger.apply(entry::Seal{0, 0, 1000, {{6, {1, 2}}}});
   skip_to(200'000);
@@ -364,6 +452,7 @@ struct InterventionSealerTest : SampleSealerTest {
   void take_over() {
     log.reign = 2;
     wait(30);
+    end_hearing();
     commit();
   }
 };

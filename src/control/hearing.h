@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "platform/host.h"
+
+namespace myelin {
+
+// After an outage the leader may lack samples that another member had in time. It summons them all, and
+// closes no tick without a sample until each has told what it has, or is silent for too long.
+class Hearing {
+ public:
+  Hearing(std::vector<NodeId> witnesses, Nanos now, Nanos outage)
+      : unheard_(std::move(witnesses)), opened_(now), patience_(std::min(outage, kMaxPatience)) {}
+
+  Nanos id() const { return opened_; }
+  // After a stall of its own, the leader must first read its sockets.
+  bool goes_on(Nanos now) {
+    silence_ += std::min(now - std::exchange(polled_, now), kCallGap);
+    return !unheard_.empty() && silence_ < patience_;
+  }
+
+  // Whom to summon now. A call may be lost while connections are being made.
+  std::vector<NodeId> summon(Nanos now) {
+    if (now < next_call_) return {};
+    next_call_ = now + kCallGap;
+    return unheard_;
+  }
+  void hear(NodeId witness, bool has_more) {
+    if (has_more) silence_ = 0;
+    if (!has_more) std::erase(unheard_, witness);
+  }
+
+ private:
+  static constexpr Nanos kMaxPatience = 250 * kMillisecond;
+  static constexpr Nanos kCallGap = 10 * kMillisecond;
+
+  std::vector<NodeId> unheard_;
+  Nanos opened_;
+  Nanos patience_;
+  Nanos silence_ = 0;
+  Nanos polled_ = opened_;
+  Nanos next_call_ = opened_;
+};
+
+}  // namespace myelin
