@@ -14,7 +14,7 @@ from lab import Lab
 from models import cells, module
 from robots import LOCKSTEP, REFUSALS, connect_from, in_own_process, outcome, spike_count, start_run
 from small_models import camera, module_with, sensor, touch
-from verdict import promise
+from verdict import BrokenPromise, promise
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 
@@ -193,6 +193,21 @@ def test_a_pause_of_members_without_the_clock_makes_no_input_late(cli, wired):
             break
     run.close(flush=False)
     assert answers == ["accepted"] * 2
+
+
+@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="such a step ends only once it is saved")
+def test_a_step_without_an_actuator_does_not_wait_until_a_lost_holder_is_replaced(cli):
+    lab = Lab(cli).start()
+    start_run(cli, camera(8), "--pace", "lockstep")
+    run = myelin.connect("run")
+    run.step(3, {"camera": [1] * 8})
+    lost = wait_until(lambda: lab.holders("run"), "the holders are known")[-1]
+    lab.kill(lost)
+    run.step(3, {"camera": [2] * 8})
+    modules = run.status()["nodes"][lost]["modules"]
+    run.close(flush=False)
+    with promise():
+        assert modules
 
 
 def test_samples_sent_ahead_outlive_the_leader(cli):
