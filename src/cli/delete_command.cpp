@@ -11,6 +11,7 @@
 #include "client/archive_survey.h"
 #include "client/cluster_file.h"
 #include "client/key_file.h"
+#include "client/recollection.h"
 #include "client/run_folder.h"
 
 namespace myelin {
@@ -66,15 +67,23 @@ void delete_from_cluster(const Arguments& arguments, const std::vector<NodeSpec>
 }
 
 // The deletion reaches only the cluster as it is now.
-void check_reaches_the_record(const Setup& setup, const Bytes& key) {
+void check_reaches_the_record(const RunFolder& folder) {
+  const Setup& setup = *folder.setup();
   std::vector<std::string> unlisted;
   for (const NodeSpec& node : setup.nodes) {
     if (node.retired) unlisted.push_back(node.name);
   }
-  if (std::ranges::binary_search(ArchiveSurvey(setup.nodes, key).runs(), setup.id)) {
+  const ArchiveSurvey survey(setup.nodes, read_key(folder.key_file()));
+  if (std::ranges::binary_search(survey.runs(), setup.id)) {
     if (!unlisted.empty())
       fmt::print(stderr, "not in the cluster file, so any copy stays on: {}\n", fmt::join(unlisted, ", "));
   } else if (unlisted.empty()) {
+    const bool has_record = recollection_of(folder).saved > setup.options.first_tick;
+    if (has_record && survey.silent().empty() && !survey.knows_deleted(setup.id)) {
+      throw RunError(
+          "nothing was deleted: no node holds the run, so they may have been started with other data "
+          "folders. If its record is gone for good, remove the folder yourself");
+    }
     fmt::print(stderr, "no node that answers holds the run\n");
   } else {
     throw RunError(
@@ -91,7 +100,7 @@ void delete_by_folder(const Arguments& arguments) {
   {
     const RunClaim claim(folder.path());
     if (!folder.manifest().local) {
-      check_reaches_the_record(setup, read_key(folder.key_file()));
+      check_reaches_the_record(folder);
       delete_from_cluster(arguments, setup.nodes, read_key(folder.key_file()), setup.id);
     } else {
       if (folder.any_node_running()) refuse_in_progress(arguments);

@@ -80,6 +80,10 @@ bool ArchiveSurvey::is_live(RunId run) const {
   return machines_where([&](const Contact& contact) { return contact.catalog->open.is_live(run); }) > 0;
 }
 
+bool ArchiveSurvey::knows_deleted(RunId run) const {
+  return machines_where([&](const Contact& contact) { return has_deleted(*contact.catalog, run); }) > 0;
+}
+
 std::vector<archive::Disk> ArchiveSurvey::disks(RunId run, bool afresh) {
   for (Contact& contact : contacts_) contact.inventory.reset();
   const auto done = [run](const Contact& contact) {

@@ -19,6 +19,7 @@ class ArchiveSurvey : Actor {
   // That any node holds, and none knows to be deleted.
   std::vector<RunId> runs() const;
   bool is_live(RunId run) const;
+  bool knows_deleted(RunId run) const;
   // As the nodes last saw them, unless `afresh`. Of a live run they tell only the size.
   std::vector<archive::Disk> disks(RunId run, bool afresh);
   // Gives the number of machines that now know the run to be deleted, and will tell the others.

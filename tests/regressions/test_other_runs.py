@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from commands import QUICK
+from commands import QUICK, attempt
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import ring, rover_ring
@@ -57,3 +57,23 @@ def test_a_forks_rates_go_by_its_own_ticks(cli):
     cli("run", cli.write(ring(3, 32)), "--out", "run", "--ticks", 4000, *options)
     cli("fork", "run", "--at", 4000, "--ticks", 4400, "--out", "fork", *options)
     assert cli.report("fork")["computed_once"] > 0.9
+
+
+def test_delete_keeps_the_folder_while_the_nodes_have_other_data_folders(cli):
+    lab = Lab(cli).start()
+    cli.run(cli.write(ring()), "run", 500, *ON_CLUSTER)
+    lab.shut_down()
+    for index in lab.listed:
+        lab.data(index).rename(f"right{index}")
+    lab.start()
+
+    delete = attempt(cli, "delete", "run", "--yes")
+    with promise():
+        assert delete.returncode == 1, delete.stderr
+    lab.shut_down()
+    for index in lab.listed:
+        lab.lose_disk(index)
+        (cli.folder / f"right{index}").rename(lab.data(index))
+    lab.start()
+    cli("delete", "run", "--yes")
+    assert not (cli.folder / "run").exists()
