@@ -81,6 +81,10 @@ void Refounder::receive(Peer from, ByteView message) {
   } else if (answer != nullptr && step_ >= Step::kFirstSeed) {
     if (!answer->refusal.empty()) do_without(from, answer->refusal);
     if (!answer->refusal.empty() && !answer->disk_failed) failure_ = mishap_;
+    // After the first seed, a new plan would have to hear that disk. If all others take part, they go on.
+    if (answer->disk_failed && step_ != Step::kFirstSeed && step_ != Step::kDismiss &&
+        answering().size() + 1 == setup_.nodes.size())
+      mishap_.clear();
     awaited_.erase(awaited);
   } else {
     move_logs(from, envelope.message);

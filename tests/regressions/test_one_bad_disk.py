@@ -66,13 +66,14 @@ def test_one_full_disk_blocks_neither_run_nor_resume(cli):
         assert resume.returncode == 0, resume.stderr
 
 
-def test_one_full_disk_does_not_block_the_stop_of_a_halted_run(cli):
+@pytest.mark.parametrize("full", range(3))
+def test_one_full_disk_does_not_block_the_stop_of_a_halted_run(cli, full):
     lab = Lab(cli).start()
     start_run(cli, ring())
     cli.wait_for_saved("run", 500)
     lab.cut_power()
-    lab.start(0, 1)
-    start_with_full_disk(lab, 2)
+    lab.start(*lab.others(full))
+    start_with_full_disk(lab, full)
 
     stop = attempt(cli, "stop", "run")
     with promise():
