@@ -101,7 +101,11 @@ std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit
 }
 
 std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit) {
-  if (unit.is_immutable() && unit.scraps) return files.read(path_of(run, unit));
+  if (unit.is_immutable() && unit.scraps) {
+    // An empty file would pass for one that has not come, and keep the other copy from being dropped.
+    Bytes file = files.read(path_of(run, unit));
+    return file.empty() ? Bytes(1) : std::move(file);
+  }
   if (unit.is_immutable()) return read_intact(files, run, unit);
   if (unit.kind == Kind::kInputLog) return kept_log_file(files, layout::input_log(run), run, unit.position);
   if (unit.kind == Kind::kFragments) return fragments_file(files, run, unit.stream);

@@ -21,6 +21,16 @@ constexpr Nanos kRoundPeriod = 500 * kMillisecond;
 constexpr Nanos kWaitForLeader = 2 * kSecond;
 constexpr std::size_t kLargeMessage = std::size_t{64} << 10;
 
+// The status of a run that stands still has a digest for each module, and many of those would fill a slow
+// link. So they are asked for one at a time, and for a small share of the time that they take.
+Nanos rest_until(const NodeView& node) {
+  constexpr std::size_t kManyDigests = 100;
+  constexpr int kRestsForATrip = 8;
+  if (!node.reachable || !node.status || node.status->progress.last_digests.size() < kManyDigests) return 0;
+  if (node.asked > node.status->request_sent) return node.asked + kWaitForLeader;
+  return node.answered + std::min(kRestsForATrip * (node.answered - node.status->request_sent), kSecond);
+}
+
 // A later generation may have nodes that have joined the cluster since this client began, or left it again.
 // Readers then ask every node that they know.
 void forget_unknown_nodes(msg::Status& status, std::size_t known) {
@@ -245,11 +255,17 @@ void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {
                                      wants_notes_ ? notes_to_ : INT64_MAX});
 }
 
+void ClusterView::ask_those_rested(std::vector<NodeId> nodes, Outbox& out) {
+  std::erase_if(nodes, [&](NodeId node) { return out.now < rest_until(nodes_[node]); });
+  for (const NodeId node : nodes) nodes_[node].asked = out.now;
+  ask(nodes, out);
+}
+
 // Answers that pile up behind a transfer would take a slow link from it.
-void ClusterView::ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out) const {
+void ClusterView::ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out) {
   std::erase_if(nodes,
                 [&](NodeId node) { return nodes_[node].loaded > nodes_[node].answered + kLeaderSilence; });
-  ask(nodes, out);
+  ask_those_rested(std::move(nodes), out);
 }
 
 void ClusterView::refresh_all() {
@@ -300,7 +316,7 @@ void ClusterView::poll(Outbox& out) {
   if (out.every(eager ? kSurveyPeriod : kRoundPeriod, next_round_)) {
     std::vector<NodeId> everyone(nodes_.size());
     std::iota(everyone.begin(), everyone.end(), 0);
-    ask(eager || leaderless ? everyone : members_, out);
+    ask_those_rested(eager || leaderless ? everyone : members_, out);
     next_request_ = out.now + kRequestPeriod;
   }
   if (std::exchange(asks_members_, false)) ask(members_, out);

@@ -13,6 +13,7 @@ namespace myelin {
 struct NodeView {
   std::optional<msg::Status> status;  // its latest
   Nanos answered = 0;                 // when that came
+  Nanos asked = 0;                    // for it, in the last round
   Nanos loaded = 0;        // when bytes of a large message last did, behind which others may be queued
   Nanos delivered = 0;     // when a whole one did
   bool reachable = false;  // it has sent something since its connection last ended
@@ -107,7 +108,8 @@ class ClusterView {
   void check(const msg::Status& status) const;
   std::string weigh_testimony() const;
   void note_load(NodeView& node, Nanos now);
-  void ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out) const;
+  void ask_those_rested(std::vector<NodeId> nodes, Outbox& out);
+  void ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out);
   void follow_generation();
   void follow_progress(const msg::Status& status);
   void follow_leader(NodeId node, const msg::Status& status);

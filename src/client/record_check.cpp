@@ -16,6 +16,7 @@ namespace {
 
 constexpr Nanos kTimeToAnswer = 2 * kSecond;
 constexpr Nanos kTimeToRead = 60 * kSecond;
+constexpr int kMostWaits = 20;  // a node begins its check anew for each connection
 
 // What the disks have of one stream.
 struct Holdings {
@@ -296,9 +297,16 @@ RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_tim
   };
   const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {
     session.change([&](Client& client) { client.inspections().ask(nodes, request); });
-    session.wait(only_lost_ones_left, cluster.stored() ? kNever : kTimeToRead);
     // A connection may be made again, and a local run's disks answer once all its nodes have exited.
-    session.wait([](Client& client) { return client.inspections().awaited().empty(); }, kTimeToAnswer);
+    const auto all_answered = [](Client& client) { return client.inspections().awaited().empty(); };
+    const auto has_news = [&](Client& client) {
+      return all_answered(client) || !only_lost_ones_left(client);
+    };
+    for (int wait = 0; wait < kMostWaits; ++wait) {
+      if (!session.wait(only_lost_ones_left, cluster.stored() ? kNever : kTimeToRead) ||
+          !session.wait(has_news, kTimeToAnswer) || session.wait(all_answered, 0))
+        break;
+    }
     return session.change([](Client& client) { return client.inspections().take(); });
   };
   return check_record(setup, cluster, ask, reading_time);

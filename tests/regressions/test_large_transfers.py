@@ -305,3 +305,32 @@ def test_a_module_learns_on_while_verify_reads_its_pages(cli):
     with promise():
         # At first there is room for pages to wait, and at the end they have been read.
         assert marks[len(marks) * 8 // 10] > marks[len(marks) * 5 // 10]
+
+
+def test_a_run_of_many_modules_is_verified_and_gathered_over_a_slow_link(cli, wired):
+    lab = wired(3).start()
+    model = "".join(poisson_module(f"m{index}", 10, 5.0) for index in range(400))
+    cli.run(cli.write(model), "run", 320, *ON_CLUSTER)
+    await_verified(cli, "run")
+    lab.network.limit("desk", 2)
+    with promise():
+        for command in (["verify", "run"], ["gather", "run", "--out", "gathered"]):
+            result = attempt(cli, *command)
+            assert result.returncode == 0, result.stderr
+
+
+def test_verify_goes_on_after_a_lost_connection(cli, wired):
+    lab = wired(3).start()
+    cli.run(cli.write(ring(3)), "run", 1000, "--snapshot-at", 500, *ON_CLUSTER)
+    await_verified(cli, "run")
+    snapshots = list(Path().glob("data*/*/snapshots/*/*"))
+    for node in lab.nodes.values():
+        inject(cli, node.process, "fadvise64", "delay_enter=2000000", snapshots)
+
+    verify = begin(cli, "verify", "run")
+    time.sleep(1.5)
+    if not subprocess.check_output(["ss", "-KHt", "state", "established"]):
+        pytest.skip("this kernel cannot reset connections")
+    result = finish(verify)
+    with promise():
+        assert result.returncode == 0, result.stderr

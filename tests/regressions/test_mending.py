@@ -212,3 +212,14 @@ def test_stop_does_not_take_unreadable_logs_for_none(cli):
         if stop.returncode == 0 and "may hold later ticks" not in stop.stderr:
             assert int(re.findall(r"saved tick (\d+)", stop.stderr)[0]) >= 1000
         assert retry(cli, "digest", "run", "--to", 1000).returncode == 0
+
+
+def test_a_snapshot_that_is_empty_on_both_disks_is_dropped(cli):
+    Lab(cli).start()
+    cli.run(cli.write(ring(3)), "run", 1000, "--snapshot-at", 500, *ON_CLUSTER)
+    await_verified(cli, "run")
+    for copy in Path().glob("data*/*/snapshots/0/0000"):
+        copy.write_bytes(b"")
+    cli("verify", "run", status=1)
+    with promise():
+        assert retry(cli, "verify", "run").returncode == 0
