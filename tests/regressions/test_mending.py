@@ -216,7 +216,8 @@ def test_stop_does_not_take_unreadable_logs_for_none(cli):
 
 def test_a_snapshot_that_is_empty_on_both_disks_is_dropped(cli):
     Lab(cli).start()
-    cli.run(cli.write(ring(3)), "run", 1000, "--snapshot-at", 500, *ON_CLUSTER)
+    # So long that the module logs no longer have it.
+    cli.run(cli.write(ring(3)), "run", 20_000, "--snapshot-at", 500, *ON_CLUSTER)
     await_verified(cli, "run")
     for copy in Path().glob("data*/*/snapshots/0/0000"):
         copy.write_bytes(b"")
