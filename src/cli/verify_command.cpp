@@ -12,6 +12,7 @@
 #include "client/given_up.h"
 #include "client/record_check.h"
 #include "client/record_stream.h"
+#include "client/steady_look.h"
 #include "client/stored_disks.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
@@ -109,8 +110,13 @@ void verify_gathered(const RunFolder& folder, bool rebuild) {
       check.ticks, check.bytes);
 }
 
-void verify(const RunFolder& folder, bool rebuild) {
-  if (folder.gathered()) return verify_gathered(folder, rebuild);
+struct Verdict {
+  RecordCheck check;
+  std::vector<std::string> given_up;
+  Problems problems;
+};
+
+Verdict examine(const RunFolder& folder, bool rebuild) {
   const Setup& setup = *folder.setup();
   if (rebuild && (!folder.manifest().local || folder.any_node_running())) {
     throw InputError("--rebuild reads the nodes' data folders, so it needs a local run that is not running");
@@ -128,20 +134,30 @@ void verify(const RunFolder& folder, bool rebuild) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
     check = check_through_nodes(folder, given_up);
   }
-  for (const std::string& line : given_up) fmt::print(stderr, "{}\n", line);
   Problems problems = folder.damaged_setups();
   for (const auto& [stream, from, to, copies, reason] : check.shortages)
     problems.push_back(describe(stream, from, to, setup.model) + ": " + reason);
   std::ranges::copy(check.problems, std::back_inserter(problems));
   if (!check.exposure.empty()) problems.push_back(check.exposure);
   if (rebuild && check.from_disks) std::ranges::move(rebuild_all(folder), std::back_inserter(problems));
+  return {std::move(check), std::move(given_up), std::move(problems)};
+}
+
+void verify(const RunFolder& folder, bool rebuild) {
+  if (folder.gathered()) return verify_gathered(folder, rebuild);
+  const auto [check, given_up, problems] = steady_look(
+      folder, [&](const RunFolder& present) { return examine(present, rebuild); },
+      [](const Verdict& verdict) {
+        return verdict.problems.empty() && verdict.check.lost_snapshots.empty();
+      });
+  for (const std::string& line : given_up) fmt::print(stderr, "{}\n", line);
   if (!check.lost_snapshots.empty()) {
     fmt::print(stderr, "no copy is left of the snapshots at these ticks, so forks recompute them: {}\n",
                fmt::join(check.lost_snapshots, ", "));
   }
   fail_with(problems);
   fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",
-             check.progress.saved - setup.options.first_tick, check.bytes,
+             check.progress.saved - folder.setup()->options.first_tick, check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");
 }
 

@@ -10,6 +10,7 @@
 #include "client/given_up.h"
 #include "client/record_check.h"
 #include "client/session.h"
+#include "client/steady_look.h"
 
 namespace myelin {
 namespace {
@@ -216,7 +217,9 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
   return status;
 }
 
-Json run_status(const RunFolder& folder) {
+namespace {
+
+Json look_at(const RunFolder& folder) {
   constexpr Nanos kWaitForRun = 5 * kSecond;
   constexpr Nanos kWaitForStragglers = 300 * kMillisecond;
   constexpr Nanos kReadingTime = 3 * kSecond;
@@ -237,6 +240,14 @@ Json run_status(const RunFolder& folder) {
   // Nothing reads such a run's files any more, so the nodes' memory says little about them.
   if (at_rest) add_check(folder, check_record(*folder.setup(), session, kReadingTime), status);
   return status;
+}
+
+}  // namespace
+
+Json run_status(const RunFolder& folder) {
+  return steady_look(folder, look_at, [](const Json& status) {
+    return status.value("degraded", Json()).empty() && status.value("short_of_copies", Json()).empty();
+  });
 }
 
 }  // namespace myelin

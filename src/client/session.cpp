@@ -10,6 +10,7 @@
 #include "client/key_file.h"
 #include "client/present_cluster.h"
 #include "client/recollection.h"
+#include "client/steady_look.h"
 
 namespace myelin {
 namespace {
@@ -53,9 +54,14 @@ bool Session::nodes_are_gone() {
 void Session::pick_host() {
   std::unique_ptr<PosixHost> host;
   const StoredDisks* stored = nullptr;
-  if (nodes_are_gone()) {
-    on_disks_ = true;
-    auto disks = std::make_unique<DiskHost>(folder_);
+  const auto open_disks = [&](const RunFolder& present) {
+    on_disks_ = nodes_are_gone();
+    // One that turns to the disks has seen only the start that it was connected to.
+    if (const std::lock_guard lock(mutex_); !client_ || !on_disks_) addresses_ = present.addresses();
+    return on_disks_ ? std::make_unique<DiskHost>(present) : nullptr;
+  };
+  if (auto disks =
+          folder_.manifest().local ? steady_look(folder_, open_disks, std::logical_not()) : nullptr) {
     stored = &disks->stored();
     host = std::move(disks);
   } else {
