@@ -48,6 +48,7 @@ wrap(CATCH_INTERRUPTS _ZN6myelin16catch_interruptsEv)
 wrap(INTERRUPTED _ZN6myelin11interruptedEv)
 wrap(CALL_ROLL _ZN6myelin9call_rollERKNS_11ClusterFileEb)
 wrap(MODEL_COSTS _ZN6myelin11model_costsERKNS_5ModelEf)
+wrap(CHECK_RECORD _ZN6myelin12check_recordERKNS_5SetupERNS_7SessionEl)
 wrap(DISKS_OF _ZN6myelin8disks_ofERKNS_9RunFolderE)
 wrap(REMOTE_DISKS _ZN6myelin12remote_disksERKSt6vectorINS_7AddressESaIS1_EERKS0_IhSaIhEE)
 

@@ -134,14 +134,24 @@ std::uint64_t run_seeds(const Options& options) {
   return failed;
 }
 
+ssize_t show_to_terminal(void* stream, const char* text, std::size_t size) {
+  if (Terminal* terminal = Terminal::current()) terminal->printed.append(text, size);
+  return static_cast<ssize_t>(std::fwrite(text, 1, size, static_cast<std::FILE*>(stream)));
+}
+
 // What the commands print then takes its place among the nodes' lines, or is dropped.
 void divert_commands(Options& options) {
   if (options.verbose > 0) {
     std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
-    return;
+  } else {
+    options.report = fdopen(dup(STDOUT_FILENO), "w");
+    for (std::FILE* stream : {stdout, stderr})
+      MYELIN_CHECK(std::freopen("/dev/null", "w", stream) != nullptr);
   }
-  options.report = fdopen(dup(STDOUT_FILENO), "w");
-  for (std::FILE* stream : {stdout, stderr}) MYELIN_CHECK(std::freopen("/dev/null", "w", stream) != nullptr);
+  // Without a buffer, each thread's text goes to its own terminal.
+  stdout = fopencookie(stdout, "w",
+                       {.read = nullptr, .write = show_to_terminal, .seek = nullptr, .close = nullptr});
+  std::setvbuf(stdout, nullptr, _IONBF, 0);
 }
 
 void add_options(CLI::App& app, Options& options) {

@@ -119,12 +119,19 @@ void Audit::check_pruned(NodeId node, const std::string& path) const {
   Disk& disk = cluster_.world()[node].files();
   const Tick began = cluster_.mark_at(disk.oldest(path, file_header(FileKind::kModuleLog, 0).size())).saved;
   if (progress().saved - began <= kLongestKept) return;
+  const Tick chunk_end = round_up(began + 1, kChunkTicks);
   Tick ahead = 0;
   read_segment(disk, path, run, [&](const SegmentRecord& record) {
     const RecordKey key = key_of(decode<LogRecord>(record.bytes));
-    if (stored_->placement().find(key.module, node) != nullptr)
-      ahead = std::max(ahead, key.tick - round_up(began + 1, kChunkTicks));
+    if (stored_->placement().find(key.module, node) != nullptr) ahead = std::max(ahead, key.tick - chunk_end);
   });
+  // A file that is closed too late has such ticks too. In a paced run they count only as far as the clocks
+  // were stepped, or if the mark trailed the copies by a chunk or more when the file had to be closed.
+  if (cluster_.setup().options.paced) {
+    const Tick stepped = round_down(cluster_.stepped(cluster_.nodes()), kSecond) / kTickLength;
+    const Tick trailed = cluster_.mark_reaching(chunk_end).computed - chunk_end;
+    ahead = std::min(ahead, std::max(stepped, trailed < kChunkTicks ? 0 : trailed));
+  }
   require(progress().saved - began <= kLongestKept + std::min(ahead, kMostAhead),
           "n{} keeps a module log that it began {} ticks ago, and that was up to {} ticks ahead", node,
           progress().saved - began, ahead);

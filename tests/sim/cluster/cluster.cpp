@@ -137,6 +137,10 @@ Nanos Cluster::stepped(std::uint32_t machines) {
   return stepped;
 }
 
+Cluster::Mark Cluster::mark_reaching(Tick saved) const {
+  return std::ranges::find_if(marks_, [&](const auto& mark) { return mark.second.saved >= saved; })->second;
+}
+
 void Cluster::destroy(NodeId node) {
   world_[node].lose_power();
   world_[node].files() = Disk(world_);
@@ -159,7 +163,7 @@ void Cluster::see_progress(const Progress& progress) {
   }
   // A fork begins with what it has inherited.
   if (setup().options.forked_at && progress_.entries == 0) marks_[0] = {progress.saved, progress.entries};
-  if (progress.saved > progress_.saved) marks_[world_.now()] = {progress.saved, progress.entries};
+  if (progress.saved > progress_.saved) marks_[world_.now()] = {progress.saved, progress.entries, computed};
   progress_ = progress;
   history_.see_saved(progress.saved);
 }

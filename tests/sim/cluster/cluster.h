@@ -53,9 +53,12 @@ class Cluster {
   struct Mark {
     Tick saved = 0;
     std::int64_t entries = 0;
+    Tick computed = 0;
   };
   // How far the run had come by a true time.
   Mark mark_at(Nanos time) const { return std::prev(marks_.upper_bound(time))->second; }
+  // How far it had come when the saved mark got to a tick, which it has.
+  Mark mark_reaching(Tick saved) const;
 
   // Counts an event, and prints it with --verbose.
   void note(const std::string& event, NodeId node = kNoNode);
@@ -65,6 +68,7 @@ class Cluster {
   // The machine whose disk is lost, old or damaged, until the run reports full redundancy again.
   NodeId degraded = kNoNode;
   bool may_fail = false;
+  Tick computed = 0;               // the furthest that any copy has got
   NodeId emptied = kNoNode;        // the last to get an empty disk
   std::function<void()> on_saved;  // after the saved mark has moved
   std::function<void(NodeId)> on_checkpoint;

@@ -76,6 +76,7 @@ class WatchedEngine final : public Engine {
   void see(TickOutput& output, Nanos finished) {
     Cluster& cluster = *Cluster::current();
     cluster.misdelivery().see(module_, tick() - 1, output.fired);
+    cluster.computed = std::max(cluster.computed, tick());
     if (cluster.on_step) cluster.on_step({Machine::current()->id(), module_, tick() - 1, finished}, output);
   }
 

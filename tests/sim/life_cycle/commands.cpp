@@ -11,6 +11,15 @@ namespace {
 
 constexpr Nanos kPatience = 40 * kSecond;  // of the operator
 
+void read_stream(StreamReader& reader, const RecordStream::Request& request, Given& given,
+                 std::int64_t owed) {
+  const auto stream = reader.open(request);
+  std::int64_t reached = 0;
+  while (const auto piece = reader.next(stream)) reached = given.see(request.stream, reached, *piece);
+  require(reached >= owed, "a reader ends with {} of {} {}", reached, owed,
+          request.stream == kLogStream ? "entries" : "saved ticks");
+}
+
 }  // namespace
 
 RunLife::Interruptions RunLife::any_interruption() {
@@ -43,23 +52,12 @@ std::vector<std::string> RunLife::given_up() {
 
 RunLife::Exit RunLife::read(const Path& folder, Given& given, bool follow,
                             const Interruptions& interruptions) {
-  const auto command = [&, owed = given.saved()] {
+  const auto command = [&, owed = given.saved(), entries = given.entries()] {
     const RunFolder run = RunFolder::open(folder);
     StreamReader reader(run, follow);
-    const auto read_to = [&](StreamId id, std::int64_t to) {
-      const auto stream = reader.open({id, 0, follow ? kNoEnd : to});
-      std::int64_t reached = 0;
-      while (const auto piece = reader.next(stream)) {
-        given.see(id, *piece);
-        reached = piece->to;
-      }
-      return reached;
-    };
-    for (ModuleId module = 0; module < run.setup()->model.part_count(); ++module) {
-      const Tick reached = read_to(module, reader.progress().saved);
-      require(reached >= owed, "a reader ends with {} of {} saved ticks", reached, owed);
-    }
-    read_to(kLogStream, reader.progress().entries);
+    for (ModuleId module = 0; module < run.setup()->model.part_count(); ++module)
+      read_stream(reader, {module, 0, follow ? kNoEnd : reader.progress().saved}, given, owed);
+    read_stream(reader, {kLogStream, 0, follow ? kNoEnd : reader.progress().entries}, given, entries);
   };
   return report(follow ? "following" : "reading", folder, terminal_.run(command, interruptions));
 }
@@ -81,6 +79,7 @@ RunLife::Exit RunLife::resume(const Path& folder, const Interruptions& interrupt
 RunLife::Exit RunLife::stop(const Path& folder, const Interruptions& interruptions) {
   const auto command = [&, owed = given_.saved(), gone = given_up()] {
     const Stopped stopped = stop_run(RunFolder::open(folder), gone);
+    // Its status is 0, but it says that it has not seen all ticks.
     if (stopped.caveat.find("did not answer") != std::string::npos) throw RunError(stopped.caveat);
     require(stopped.saved >= owed && stopped.caveat.empty(), "`stop` keeps {} of {} saved ticks. {}",
             stopped.saved, owed, stopped.caveat);
@@ -92,8 +91,14 @@ RunLife::Exit RunLife::stop(const Path& folder, const Interruptions& interruptio
 
 // From then on another machine's data may be lost.
 RunLife::Exit RunLife::verify(const Path& folder, const Interruptions& interruptions) {
+  const Tick owed = given_.saved();
+  const std::int64_t entries = given_.entries();
   const Exit exit = report("verify", folder, terminal_.run({"verify", folder}, interruptions));
   if (!exit.done()) return exit;
+  const Tick verified = std::stoll(terminal_.printed.substr(std::string_view("ok: ").size()));
+  require(verified >= owed && terminal_.checked_entries >= entries,
+          "`verify` passes with {} of {} saved ticks and {} of {} entries", verified, owed,
+          terminal_.checked_entries, entries);
   if (std::exchange(victim_, kNoNode) != kNoNode) note("a loss is made good");
   written_off_ = false;
   return exit;
@@ -102,6 +107,7 @@ RunLife::Exit RunLife::verify(const Path& folder, const Interruptions& interrupt
 void RunLife::gather(const Path& folder) {
   const Path out = new_path("gathered");
   const Tick owed = given_.saved();
+  const std::int64_t entries = given_.entries();
   if (!report("gather", folder, terminal_.run({"gather", folder, "--out", out}, any_interruption())).done())
     return;
   const Tick gathered = RunFolder::open(out).manifest().ordered_end();
@@ -111,10 +117,8 @@ void RunLife::gather(const Path& folder) {
   // It needs no nodes, so it is read in real time.
   const RunFolder copy = RunFolder::open(out);
   StreamReader reader(copy);
-  for (const StreamId id : {StreamId{0}, StreamId{1}, kLogStream}) {
-    const auto stream = reader.open({id});
-    while (const auto piece = reader.next(stream)) given_.see(id, *piece);
-  }
+  for (const StreamId id : {StreamId{0}, StreamId{1}, kLogStream})
+    read_stream(reader, {id}, given_, id == kLogStream ? entries : owed);
 }
 
 void RunLife::fork(const Path& folder) {
@@ -139,7 +143,10 @@ void RunLife::fork(const Path& folder) {
                        RunFolder::holds_run);
   if (!exit.done()) return;
   Given past = given_.before(at);
-  read(out, past, false, {.kill = 15 * kSecond});
+  const bool all_on = site_.off.empty();
+  const Exit reading = read(out, past, false, {.kill = 15 * kSecond});
+  require(reading.done() || !all_on || !site_.off.empty() || victim_ != kNoNode,
+          "with all machines on, a new fork cannot be read: {}", reading.complaint);
 }
 
 void RunLife::stop_forks() {

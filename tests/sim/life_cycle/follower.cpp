@@ -22,8 +22,8 @@ bool Follower::read() {
   bool took = false;
   for (const auto& [id, stream] : streams_) {
     for (; const auto piece = stream->take(); took = true) {
-      given_.see(id, *piece);
-      if (id != kLogStream) reached_[id] = piece->to;
+      std::int64_t& reached = id == kLogStream ? entries_ : reached_[id];
+      reached = given_.see(id, reached, *piece);
     }
   }
   done_ = std::ranges::all_of(streams_ | std::views::values, &RecordStream::finished);

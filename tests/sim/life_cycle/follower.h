@@ -28,6 +28,7 @@ class Follower final : public Actor {
   Client client_;
   std::map<StreamId, std::shared_ptr<RecordStream>> streams_;
   std::map<StreamId, Tick> reached_;  // by module
+  std::int64_t entries_ = 0;
   Tick fed_ = 0;
   bool done_ = false;
 };

@@ -10,8 +10,11 @@ namespace myelin::sim {
 
 class Given {
  public:
-  // No entry and no whole block may differ from an earlier sight of it.
-  void see(StreamId stream, const ItemRange& piece);
+  static constexpr NeuronId kNeurons = 4;  // in each module
+
+  // The piece must begin at `reached`, where the reader's last one ended, and its end is returned. No entry,
+  // whole block or tick's spikes may differ from an earlier sight of them.
+  std::int64_t see(StreamId stream, std::int64_t reached, const ItemRange& piece);
   void see_saved(Tick saved) { saved_ = std::max(saved_, saved); }
   void see_receipt(Tick tick) { accepted_.insert(tick); }
 
@@ -23,7 +26,10 @@ class Given {
   Given before(Tick tick) const;
 
  private:
+  void see_spikes(StreamId stream, Tick block, ByteView item, const ItemRange& piece);
+
   std::map<std::pair<StreamId, std::int64_t>, Digest> items_;
+  std::map<std::pair<StreamId, Tick>, std::vector<NeuronId>> spikes_;
   Tick saved_ = 0;
   std::int64_t entries_ = 0;
   std::set<Tick> accepted_;

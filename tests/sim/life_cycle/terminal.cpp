@@ -56,6 +56,8 @@ class Terminal::Connections final : public PosixHost {
     require(!of_session_ || Terminal::current() != nullptr, "a session looks for another host");
     stopped_ = true;
     release();
+    // Its thread ends and takes the client along, though the session may stay while the command goes on.
+    if (of_session_) machine_.pause();
   }
   void post(std::function<void()> task) override {
     posted_.push_back(std::move(task));
@@ -68,6 +70,7 @@ class Terminal::Connections final : public PosixHost {
     if (std::exchange(ever_ran_, true)) return;
     attach(*parked_.get_future().get());
     of_session_ = true;
+    if (released_) machine_.pause();
   }
   // Returns once its session knows.
   void cut_off() {
@@ -213,6 +216,8 @@ Terminal::Exit Terminal::run(const std::function<void()>& command, const Interru
   orders_left_ = interruptions.orders;
   last_ordered_ = kNoNode;
   killed_ = false;
+  printed.clear();
+  checked_entries = 0;
   Exit exit;
   current_ = this;
   try {

@@ -50,6 +50,10 @@ class Terminal {
   // Until that time, or until a session may have news. If the command is killed, its sessions fail.
   void await_session(Nanos until) noexcept;
 
+  // Of the latest command: its standard output, and the entries that its last check of the record covered.
+  std::string printed;
+  std::int64_t checked_entries = 0;
+
  private:
   class Connections;
   void advance(const std::function<bool()>& done, Nanos limit) noexcept;

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <random>
 
+#include "client/record_check.h"
 #include "client/roll_call.h"
 #include "fork/node_disk.h"
 #include "launch/model_costs.h"
@@ -26,6 +27,7 @@ WRAP(catch_interrupts, CATCH_INTERRUPTS, void());
 WRAP(interrupted, INTERRUPTED, bool());
 WRAP(call_roll, CALL_ROLL, decltype(call_roll));
 WRAP(model_costs, MODEL_COSTS, decltype(model_costs));
+WRAP(check_record, CHECK_RECORD, RecordCheck(const Setup&, Session&, Nanos));
 WRAP(disks_of, DISKS_OF, decltype(disks_of));
 WRAP(remote_disks, REMOTE_DISKS, decltype(remote_disks));
 
@@ -94,6 +96,12 @@ Costs wrapped_model_costs(const Model& model, float /*usual_speed*/) {
   Costs costs = assumed_costs(model);
   costs.activity.events.resize(model.projections.size());
   return costs;
+}
+
+RecordCheck wrapped_check_record(const Setup& setup, Session& session, Nanos reading_time) {
+  RecordCheck check = real_check_record(setup, session, reading_time);
+  if (Terminal::current() != nullptr) Terminal::current()->checked_entries = check.progress.entries;
+  return check;
 }
 
 NodeDisks wrapped_disks_of(const RunFolder& run) { return on_this_thread(real_disks_of(run)); }
