@@ -3,11 +3,13 @@
 import signal
 from pathlib import Path
 
+import pytest
 from bad_disks import inject
-from commands import ENDLESS, await_verified, saved_if_any
+from commands import ENDLESS, await_verified, saved_if_any, within
 from lab import ON_CLUSTER, Lab
 from small_models import pacemaker, ring
-from stale_nodes import begin_on_first_three
+from stale_nodes import begin_on_first_three, finished_at_1000
+from verdict import BrokenPromise, promise
 
 
 def test_the_command_says_how_to_go_on_when_one_member_is_gone_and_another_restarts(cli):
@@ -49,3 +51,22 @@ def test_zeros_at_the_end_of_a_module_log_count_as_a_lost_copy(cli):
             assert cli.digest("run") == digest
     cli("digest", "run", status=1)
     cli("resume", "run", "--ticks", 1100, status=1)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the retired member keeps its seat")
+def test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume(cli):
+    lab = finished_at_1000(cli, 4, homes=(0, 1))
+    lab.shut_down()
+    lab.relist(0, 1, 3)
+    lab.start()
+    await_verified(cli, "run")
+    lab.kill(3)
+    cli.start("resume", "run", "--ticks", ENDLESS)
+    cli.wait_for_saved("run", 3000)
+    leader = lab.leader("run")
+    lab.kill(leader)
+    lab.lose_disk(leader)
+    saved = saved_if_any(cli, "run")
+    lab.start(leader, 3)
+    with promise():
+        assert within(30, lambda: saved_if_any(cli, "run") > saved + 500), cli.status("run")
