@@ -20,6 +20,7 @@ constexpr Nanos kReminderGap = msg::kLongestLeave / 12;
 constexpr Nanos kLeastDiskTime = msg::kLongestLeave / 2;
 constexpr Nanos kDiskTimeForAByte = 100;  // of the input log
 constexpr Nanos kDiskTimeForAnyLog = 300 * kSecond;
+constexpr int kMostRecalls = 3;  // of one node in one step
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 }  // namespace
@@ -75,20 +76,57 @@ void Refounder::receive(Peer from, ByteView message) {
   const auto* answer = std::get_if<msg::Opened>(&envelope.message);
   if (const auto* status = std::get_if<msg::Status>(&envelope.message)) {
     awaited->second.disk_hangs = status->trouble == msg::kHungDisk;
+  } else if (holdings != nullptr && awaited->second.recall) {
+    go_on_recalling(from, *holdings);
   } else if (holdings != nullptr && !fetching_ && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
     if (holdings->running || !holdings->witness.silent()) holdings_[from] = std::move(*holdings);
     awaited_.erase(awaited);
   } else if (answer != nullptr && step_ >= Step::kFirstSeed) {
-    if (!answer->refusal.empty()) do_without(from, answer->refusal);
-    if (!answer->refusal.empty() && !answer->disk_failed) failure_ = mishap_;
-    // After the first seed, a new plan would have to hear that disk. If all others take part, they go on.
-    if (answer->disk_failed && step_ != Step::kFirstSeed && step_ != Step::kDismiss &&
-        answering().size() + 1 == setup_.nodes.size())
-      mishap_.clear();
-    awaited_.erase(awaited);
+    if (!awaited->second.recall) take_answer(from, *answer);
   } else {
     move_logs(from, envelope.message);
   }
+}
+
+void Refounder::take_answer(NodeId node, const msg::Opened& answer) {
+  Awaited& awaited = awaited_.at(node);
+  if (!answer.refusal.empty() && !answer.disk_failed && awaited.recalls++ < kMostRecalls) {
+    awaited.recall = msg::HoldingsRequest{false};
+    awaited.refusal = answer.refusal;
+    awaited.ask_at = began_ = host_.now();
+    return;
+  }
+  if (!answer.refusal.empty()) do_without(node, answer.refusal);
+  if (!answer.refusal.empty() && !answer.disk_failed) failure_ = mishap_;
+  // After the first seed, a new plan would have to hear that disk. If all others take part, they go on.
+  if (answer.disk_failed && step_ != Step::kFirstSeed && step_ != Step::kDismiss &&
+      answering().size() + 1 == setup_.nodes.size())
+    mishap_.clear();
+  awaited_.erase(node);
+}
+
+void Refounder::go_on_recalling(NodeId node, const msg::Holdings& holdings) {
+  Awaited& awaited = awaited_.at(node);
+  if (holdings.left != awaited.recall->leave) return;
+  if (!still_fits_the_plan(node, holdings)) {
+    awaited.recalls = kMostRecalls;
+    return take_answer(node, {awaited.refusal});
+  }
+  awaited.recall = holdings.left ? std::nullopt : std::optional(msg::HoldingsRequest{true});
+  awaited.ask_at = began_ = host_.now();
+}
+
+// Whether nothing but this command's orders has changed the node's log since it first left.
+bool Refounder::still_fits_the_plan(NodeId node, const msg::Holdings& holdings) const {
+  const Witness& now = holdings.witness;
+  const Witness& before = holdings_[node]->witness;
+  if (holdings.running || now.silent()) return false;
+  const auto is_planned = [&](std::uint32_t generation) {
+    return plan_.order && generation == plan_.order->roster.generation;
+  };
+  if (is_planned(now.generation)) return !now.had_a_leader();
+  return now.generation == before.generation && now.position == before.position &&
+         (now.founded == before.founded || is_planned(now.founded));
 }
 
 void Refounder::disconnected(Peer peer) {
@@ -258,7 +296,7 @@ Nanos Refounder::poll() {
       for (const msg::ParcelRequest& request : old_log_.requests(out.now)) out.send(node, request);
     } else if (out.every(kAskGap, awaited.ask_at) &&
                host_.backlog(node, Channel::kUrgent) < kIdleBacklogBytes) {
-      out.send(node, request_);
+      out.send(node, awaited.recall ? Message(*awaited.recall) : request_);
     }
   }
   return out.wake;

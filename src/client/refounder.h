@@ -38,10 +38,18 @@ class Refounder final : public Actor {
     Nanos heard = 0;
     Nanos ask_at = 0;
     bool disk_hangs = false;
+    // One that has restarted refuses, as it has forgotten that it left the run. It is looked at, and then
+    // asked to leave, before it gets the order again.
+    std::optional<msg::HoldingsRequest> recall;
+    std::string refusal;
+    int recalls = 0;
   };
 
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
   void ask_all(Step step);
+  void take_answer(NodeId node, const msg::Opened& answer);
+  void go_on_recalling(NodeId node, const msg::Holdings& holdings);
+  bool still_fits_the_plan(NodeId node, const msg::Holdings& holdings) const;
   Nanos time_for_disks() const;
   bool fetch_log();
   void move_logs(NodeId from, const Message& message);

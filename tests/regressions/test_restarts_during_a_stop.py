@@ -1,0 +1,57 @@
+"""A member that restarts during a `stop` has forgotten that it left the run, and is asked again."""
+
+import myelin
+import numpy as np
+import pytest
+from bad_disks import inject
+from commands import attempt, begin, finish, kill
+from harness import PATIENCE_S
+from lab import Lab
+from robots import start_run
+from small_models import camera
+from verdict import BrokenPromise, promise
+
+# The calls and the file with which the second member begins to give up its vote, or to store the new log.
+STEPS = {"mark": ("unlink,unlinkat", "outcome"), "seed": ("mkdir,mkdirat", "input-log-earlier")}
+
+
+def stop_until_the_second_member_dies(cli, step):
+    """The third is away. Gives the cluster, the command and the run's digest."""
+    pixels = 128 * 128  # with a large log, the command waits long enough for a restart
+    lab = Lab(cli).start()
+    start_run(cli, camera(pixels), "--pace", "lockstep", ticks=5000)
+    with myelin.connect("run") as run:
+        run.step(200, {"camera": np.random.default_rng(1).random((200, pixels), np.float32)})
+        assert run.saved() == 200
+    digest = cli.digest("run")
+    lab.cut_power()
+    lab.start(0, 1)
+    calls, name = STEPS[step]
+    inject(cli, lab.nodes[1], calls, "error=EIO:signal=KILL", [lab.input_log(1).parent.with_name(name)])
+
+    command = begin(cli, "stop", "run")
+    lab.nodes[1].process.wait(PATIENCE_S)
+    lab.kill(1)
+    return lab, command, digest
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_a_stop_goes_on_when_a_member_restarts(cli, step):
+    lab, command, digest = stop_until_the_second_member_dies(cli, step)
+    lab.start(1)
+    stop = finish(command)
+    read = attempt(cli, "digest", "run")
+    with promise():
+        assert stop.returncode == 0, stop.stderr
+        assert (read.returncode, read.stdout) == (0, digest), read.stderr
+
+
+@pytest.mark.xfail(raises=BrokenPromise, reason="only one member's log can vouch for the run")
+def test_a_second_stop_ends_what_an_interrupted_one_began(cli):
+    lab, command, digest = stop_until_the_second_member_dies(cli, "seed")
+    kill(command)
+    lab.start(1)
+    attempt(cli, "stop", "run")
+    read = attempt(cli, "digest", "run")
+    with promise():
+        assert (read.returncode, read.stdout) == (0, digest), read.stderr
