@@ -164,11 +164,15 @@ def test_two_members_alone_can_confirm_a_lesion_so_the_third_needs_the_operators
     cli.start("resume", "run", "--ticks", ENDLESS)
     wait_until(lambda: status_if_any(cli, "run").get("end") == ENDLESS, "the two have gone on")
     with myelin.connect("run") as run:
-        assert run.silence("m.p", run.tick() + 9000).result(PATIENCE_S) == "accepted"
+        at = run.tick() + 9000
+        assert run.silence("m.p", at).result(PATIENCE_S) == "accepted"
     lab.cut_power()
     lab.relist(0, 1, 3, 4)
     lab.start(1, 3, 4)
     assert "--without n0" in cli("resume", "older", "--ticks", 1000, status=1).stderr
+    lab.start(0)
+    cli("resume", "older", "--ticks", at + 500)
+    assert f"m.interventions,{at}," in cli("export", "older", "inputs").stdout
 
 
 def stop_behind_a_holder(cli, homes, lost_ticks):
