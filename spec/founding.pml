@@ -9,7 +9,7 @@
  * that of a later ballot. A command may die between any two of its steps.
  *
  * Left out: entries past the commit mark, the folder (which only raises doubt), members that the repair has
- * written off, and ends that stand without the members.
+ * written off, ends that stand without the members, and a command that begins again from its own first seed.
  */
 
 #define NOBODY 9
@@ -21,6 +21,7 @@ typedef Node {
   byte founded;             /* the generation of its setup */
   byte generation, length;  /* of its log */
   bit led;                  /* that log has had a leader */
+  bit first;                /* it is a founding's first seed, or a copy of that */
   bit left                  /* it has left the run for the present command, and takes its orders */
 };
 
@@ -110,7 +111,7 @@ inline weigh() {
   for (g : 1 .. FOUNDINGS) { if :: has(rivals, g) -> ask(gen[g].members) :: else fi }
   if :: !stands && chosen > 0 -> ask(gen[chosen].predecessors) :: else fi;
 #ifndef LONE_SEED_BESIDE_SILENCE
-  doubt = doubt || !stands && chosen > 0 && silent != 0;
+  doubt = doubt || !stands && chosen > 0 && silent != 0 && node[newest].first;
 #endif
   skip
 }
@@ -124,7 +125,7 @@ inline check_newest() {
 
 inline give_log(n, which, its_length, its_led, its_standing) {
   node[n].founded = which; node[n].generation = which;
-  node[n].length = its_length; node[n].led = its_led; node[n].standing = its_standing
+  node[n].length = its_length; node[n].led = its_led; node[n].standing = its_standing; node[n].first = 0
 }
 
 /*
@@ -195,9 +196,10 @@ inline end_command() {
 #endif
 inline seed(n) {
   give_log(n, founding, gen[founding].base, 0, own);
+  node[n].first = (first_seed != 0);
   first_seed = 0;
   unmarked = unmarked & ~(1 << n);
-  unseeded = unseeded & ~(1 << n);
+  unseeded = (node[n].first -> unseeded : unseeded & ~(1 << n));
   if :: unseeded == 0 -> gen[founding].known = 1; end_command() :: else fi
 }
 #define may_mark(n) (obeys(n) && first_seed == 0 && has(unmarked, n))
@@ -219,6 +221,16 @@ inline enter(n, which) { give_log(n, which, 0, 0, blank) }
 #else
 #define may_admit (node[newest].led || marked(0) && marked(1) && marked(2) && marked(3))
 #endif
+#ifdef COPY_OF_FIRST_SEED_COUNTS
+#define may_stay_own true
+#else
+#define may_stay_own (!node[newest].first)
+#endif
+inline copy_newest(n, its_standing) {
+  count = node[newest].length; best = node[newest].led; lost = node[newest].first;
+  give_log(n, chosen, count, best, its_standing);
+  node[n].first = lost
+}
 /* The repair copies the newest setup and log that it sees, even in doubt, and admits only under the rule. */
 inline repair(n) {
   weigh();
@@ -226,8 +238,9 @@ inline repair(n) {
   :: newest != NOBODY && has(answering, n) && !any_left ->
      if
      :: node[n].standing != own && node[n].founded <= chosen && (!holds(n, chosen) || position(n) < position(newest)) ->
-        count = node[newest].length; best = node[newest].led;
-        give_log(n, chosen, count, best, copy)
+        copy_newest(n, copy)
+     :: node[n].standing == own && node[n].generation < chosen && node[n].founded <= chosen && may_stay_own ->
+        copy_newest(n, own)
 #ifdef REPAIR_ADMITS_IN_DOUBT
      :: node[n].standing == copy && holds(n, chosen) && position(n) == position(newest) ->
 #else

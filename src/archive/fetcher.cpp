@@ -102,6 +102,9 @@ void Fetcher::store(Digest digest) {
   step_ = Step::kOnDisk;
   const RepairUnit unit = std::move(transfers_.front().unit);
   transfers_.pop_front();
+  // A later setup cuts the logs that the node has open.
+  const bool supersedes = unit.kind == RepairUnit::Kind::kSetup && seen_.setup >= 0;
+  if (supersedes) hooks_.leave(run_);
   context_.on_disk(
       [run = run_, unit, digest, file = std::make_shared<Bytes>(std::move(file_))](Files& files) {
         // The source may have packed it anew between two parts.
@@ -116,7 +119,8 @@ void Fetcher::store(Digest digest) {
         const bool described = !transfers_.empty() && unit.kind <= RepairUnit::Kind::kOutcome &&
                                transfers_.front().unit.kind > RepairUnit::Kind::kOutcome;
         described ? look() : next();
-      });
+      },
+      supersedes ? DiskLane::kArchive : DiskLane::kUpkeep);
 }
 
 // On the lane that opens runs, so that the node cannot be back in this one before it is done.

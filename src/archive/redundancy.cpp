@@ -57,6 +57,11 @@ class Assessor {
   Assessment result{.copies = 2};
 
  private:
+  // Until it has the run's setup, a disk that missed a founding may have ticks that were given up.
+  bool is_behind(const Disk* disk) const {
+    return disk->inventory.setup >= 0 && disk->inventory.setup < newest_.setup;
+  }
+
   void secure_stream(StreamId stream, std::int64_t first, std::int64_t end, const std::vector<NodeId>& own) {
     Disks homes;
     for (const NodeId node : own) {
@@ -65,6 +70,7 @@ class Assessor {
     }
     Disks known;
     for (const Disk* disk : involved_) {
+      if (is_behind(disk)) continue;
       if (disk->inventory.holding(stream).has_anything() || !disk->inventory.damaged.empty())
         known.push_back(disk);
     }
@@ -126,7 +132,8 @@ class Assessor {
       RepairUnit scraps = unit;
       scraps.scraps = true;
       for (const Disk* source : involved_) {
-        if (source != target && std::ranges::binary_search(source->inventory.damaged, unit))
+        if (source != target && !is_behind(source) &&
+            std::ranges::binary_search(source->inventory.damaged, unit))
           order(target, source, scraps);
       }
     }
@@ -160,10 +167,7 @@ class Assessor {
     Disks having;
     Disks wanting = homes;
     for (const Disk* disk : known) {
-      // Until it has the run's setup, a disk that missed a founding may have ticks that were given up.
-      const bool behind =
-          unit.is_immutable() && disk->inventory.setup >= 0 && disk->inventory.setup < newest_.setup;
-      if (disk->inventory.holds(unit) && !behind) having.push_back(disk);
+      if (disk->inventory.holds(unit)) having.push_back(disk);
       if (std::ranges::binary_search(disk->inventory.damaged, unit)) wanting.push_back(disk);
     }
     if (const unsigned copies = machines_of(having); copies < result.copies) {
@@ -275,7 +279,10 @@ const Inventory* newest_of(const std::vector<Disk>& disks) {
   const auto newest = std::ranges::max_element(disks, {}, [&](const Disk& disk) {
     const Inventory& known = disk.inventory;
     const bool overtaken = known.witness.has_log() && known.witness.generation > generation;
-    return std::tuple(known.entries > 0, !overtaken, known.setup, edition(known.entries, known.over));
+    // A disk gets the setup before the log, and its old one may go on with entries that were given up.
+    const bool outlived = known.witness.has_log() && known.witness.generation < generation;
+    return std::tuple(known.entries > 0, !overtaken, known.setup, !outlived,
+                      edition(known.entries, known.over));
   });
   return newest == disks.end() || newest->inventory.entries < 0 ? nullptr : &newest->inventory;
 }

@@ -241,6 +241,7 @@ void Refounder::decide() {
   if (finished == Step::kDismiss && answering().empty()) failure_ = mishap_;
   if (finished == Step::kDismiss || !failure_.empty()) return;
   if (finished <= Step::kLeave) return plan(finished == Step::kLeave);
+  folder_.begun = plan_.order->roster.generation;
   if (!mishap_.empty()) return ask_all(Step::kLeave);
   if (finished == Step::kFirstSeed) return begin(Step::kMark, msg::Refound{plan_.order->roster}, answering());
   if (finished == Step::kMark) return begin(Step::kSeed, *plan_.order, new_members());

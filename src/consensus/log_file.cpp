@@ -10,6 +10,19 @@ namespace {
 
 // Some disks keep only whole seconds.
 constexpr Nanos kTimeToWrite = kSecond;
+constexpr int kMostRestamps = 3;
+
+// A backup made of hard links has the same file in another folder.
+Digest identity_of(Files& files, const std::string& path) {
+  const Digest file = files.identity(path);
+  const std::size_t slash = path.rfind('/');
+  if (file == 0 || slash == std::string::npos) return file;
+  return hash(bytes_of(std::vector{files.identity(path.substr(0, slash))}), file);
+}
+
+LogRecord no_change_after(const LogRecord& record) {
+  return {record.marks, {.from = record.suffix.end(), .successors = record.suffix.successors}};
+}
 
 void replay(LogRecord record, NodeId nodes, LogState& state) {
   const LogIndex from = record.suffix.from;
@@ -39,6 +52,11 @@ void catch_up(LogState& own, LogState kept) {
     own.commit = std::max(own.commit, std::min(kept.commit, own.end()));
     return;
   }
+  // The node has had no part in that generation, so it has forgotten nothing of it. But the copy of a first
+  // seed must not complete a founding.
+  const bool first_seed = kept.accepted.round == 0 && kept.commit < kept.end();
+  if (generation_of(own.epoch) < generation_of(kept.epoch) && !first_seed)
+    kept.standing = std::max(kept.standing, std::min(own.standing, Standing::kIntact));
   if (own.epoch.number >= kept.epoch.number) {
     kept.epoch = own.epoch;
     kept.standing = std::max(kept.standing, own.standing);
@@ -63,7 +81,7 @@ LoadedLog LogFile::load(Files& files, NodeId nodes) const {
   if (files.exists(path_)) {
     const Files::Times times = files.times(path_);  // first, since its member may be writing
     own = parse(files.read(path_), nodes);
-    if (own.state) note_copying(own, files.identity(path_), times);
+    if (own.state) note_copying(own, identity_of(files, path_), times);
   }
   if (!files.exists(kept_path_)) return own;
   LoadedLog kept = parse(files.read(kept_path_), nodes);
@@ -116,18 +134,28 @@ Bytes LogFile::file_of(const LogRecord& whole) const {
 
 void LogFile::replace(Files& files, const LogRecord& whole) const {
   files.replace(path_, file_of(whole));
-  if (const Digest identity = files.identity(path_); identity != 0)
-    extend(files,
-           {whole.marks, {.from = whole.suffix.end(), .successors = whole.suffix.successors}, identity});
+  LogRecord second = no_change_after(whole);
+  second.file = identity_of(files, path_);
+  if (second.file != 0) extend(files, std::move(second));
 }
 
 void LogFile::extend(Files& files, LogRecord change) const {
-  files.renew_times(path_);
-  change.written = files.times(path_).written;
-  Bytes tail;
-  frame(tail, change);
-  files.append(path_, tail);
-  files.sync(path_);
+  // A write that stalls would pass for a later change to the file, so another follows that allows for the
+  // stall.
+  Nanos stall = 0;
+  for (int restamps = 0; restamps <= kMostRestamps; ++restamps) {
+    files.renew_times(path_);
+    const Nanos began = files.times(path_).written;
+    change.written = began + stall;
+    Bytes tail;
+    frame(tail, change);
+    files.append(path_, tail);
+    const Nanos changed = files.times(path_).changed;
+    files.sync(path_);
+    if (changed <= change.written + kTimeToWrite) return;
+    stall = changed - began;
+    change = no_change_after(change);
+  }
 }
 
 void LogFile::frame(Bytes& file, const LogRecord& record) const {

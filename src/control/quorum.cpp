@@ -84,6 +84,8 @@ class Scales {
   Finding finding() && {
     finding_.doubt = doubt();
     finding_.shown = finding_.doubt.empty() && members_show_all();
+    const std::size_t own = having(Log::kOwn, finding_.members).size();
+    finding_.whole = finding_.shown && (own >= 2 || own + having(Log::kTorn, finding_.members).size() == 3);
     for (const Log kind : {Log::kOwn, Log::kRestored}) {
       if (auto voters = having(kind, finding_.members); voters.size() >= 2 && finding_.doubt.empty())
         finding_.voters = std::move(voters);
@@ -152,7 +154,12 @@ class Scales {
     return log.end() >= finding_.entries && log.position >= logs_->latest_epoch->epoch_start &&
            all_is_shown_of(finding_.members) && all_is_shown_of(log.successors) &&
            std::ranges::all_of(rivals_, std::bind_front(&Scales::all_is_shown_of, this)) &&
-           (logs_->established() || (silent_.empty() && all_is_shown_of(log.predecessors)));
+           (logs_->established() || (!may_have_been_passed_by(log) && all_is_shown_of(log.predecessors)));
+  }
+
+  // By a founding that did not know of it. A later seed is stored only once the nodes have the number.
+  bool may_have_been_passed_by(const Witness& seed) const {
+    return !silent_.empty() && seed.is_first_seed() && folder_.begun != seed.generation;
   }
 
   // With nobody left to ask, an end stands if the folder or a second disk bears it out.

@@ -1,6 +1,7 @@
 // The one rule for which input log is the run's. docs/input-log.md says why it is safe.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "protocol/witness.h"
@@ -18,6 +19,9 @@ struct Recollection {
   std::uint32_t generation = 0;
   Tick saved = 0;        // the last mark that its command saw, in that generation
   Tick ordered_end = 0;  // where that command meant the run to end
+  // A founding that the asking command has itself just begun, after which the nodes have stayed out of the
+  // run.
+  std::optional<std::uint32_t> begun{};
 };
 
 // It points into the testimony.
@@ -33,6 +37,7 @@ struct Finding {
   std::vector<std::string_view> voters;  // two or three members that can go on by themselves, or none
   std::string doubt;                     // why the run may have more than that log; empty if it cannot
   bool shown = false;                    // that rests on the members' logs, and not just on the run's end
+  bool whole = false;                    // nor on trust that only one member has lost its data
 };
 
 Finding weigh(std::span<const Testimony> nodes, const Recollection& folder);

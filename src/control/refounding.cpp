@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <ranges>
 
 #include "base/codec.h"
 #include "consensus/log_copy.h"
@@ -81,6 +82,7 @@ class Planner {
     log.members = choose_members(run_, seats_, log.predecessors);
     const std::string crowding = crowding_in(plan.roster);
     const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
+    const bool extended = shows_a_lost_extension(log, ledger.progress());
     const auto answers = [&](NodeId node) { return seats_[node].holdings != nullptr; };
     const auto answering = std::ranges::count_if(log.members, answers);
     if (resumes) {
@@ -88,7 +90,7 @@ class Planner {
       // With fewer than three machines, new seats would gain nothing.
       const bool fits =
           answering < 3 || (place.moves.empty() && crowding.empty() && fits_the_cluster(log, plan.roster));
-      if (intent == Intent::kResume && !crowded && fits &&
+      if (intent == Intent::kResume && !crowded && fits && !extended &&
           can_go_on(testimony_, finding_, present_.generation))
         return plan;
       plan.obstacle = crowded ? crowding + ", which leaves fewer than three machines that answer"
@@ -116,7 +118,7 @@ class Planner {
     std::erase_if(foundings,
                   [&](const Founding& attempt) { return attempt.generation > finding_.generation; });
     // Where the run cannot go on, later ticks do no harm, and their files may be all that has earlier ones.
-    const bool lossy = !finding_.shown && !stateless_module(ledger, &Seat::silent);
+    const bool lossy = (!finding_.whole || extended) && !stateless_module(ledger, &Seat::silent);
     foundings.push_back({log.generation, log.position.end, saved, lossy});
     plan.order = {{log.generation, run_.nodes, std::move(foundings)}, encode(log)};
     plan.end = {ledger.progress(), ledger.placement(), log.members, plan.order->roster};
@@ -189,6 +191,20 @@ class Planner {
     const bool unled = log.generation != 0 && !finding_.newest.witness->had_a_leader();
     return roster.nodes.size() == run_.nodes.size() && std::ranges::none_of(log.predecessors, retired) &&
            !unled;
+  }
+
+  // No holder computes past the end of a run, unless a stop has set that end back.
+  bool shows_a_lost_extension(const LogCopy& log, const Progress& progress) const {
+    if (progress.phase != Phase::kFinished || progress.sealed.empty()) return false;
+    for (const Bytes& bytes : std::views::reverse(log.entries)) {
+      const Entry entry = decode_entry(bytes);
+      if (std::holds_alternative<entry::Stop>(entry)) return false;
+      if (std::holds_alternative<entry::Save>(entry)) break;
+    }
+    const auto past_the_end = [&](const msg::StateSpan& state) { return state.end > progress.saved; };
+    return std::ranges::any_of(holdings_, [&](const auto& found) {
+      return found && std::ranges::any_of(found->states, past_the_end);
+    });
   }
 
   // Only a stop, or the operator's word, may give up what the lost disks might have had.
@@ -265,7 +281,8 @@ bool can_go_on(std::span<const Testimony> nodes, const Finding& finding, std::ui
     ++with_log;
     voters += std::ranges::count(finding.voters, name);
   }
-  return finding.doubt.empty() && generation == finding.generation &&
+  // Only a founding makes the holders drop what they computed from entries that may be lost.
+  return finding.shown && generation == finding.generation &&
          (voters >= 2 || (answering == kMembers && with_log >= 2));
 }
 

@@ -155,9 +155,23 @@ TEST_F(Quorum, ALoneSeedLosesToAFoundingThatDidNotKnowOfItWhateverTheirNumbers) 
 }
 
 TEST_F(Quorum, ALoneSeedMayHaveBeenPassedByOnAnySilentNode) {
-  const Witness lone = seeded(50, {"a", "b", "c"});
+  Witness lone = seeded(50, {"a", "b", "c"});
+  lone.commit = lone.entries = 49;
   EXPECT_FALSE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kSilent}}));
   EXPECT_TRUE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kEmpty}}));
+}
+
+TEST_F(Quorum, ALaterSeedShowsThatTheOldMembersHadTheNumber) {
+  EXPECT_TRUE(holds({{"a", seeded(50, {"a", "b", "c"})}, {"b", log_of(50)}, {"c", kSilent}}));
+}
+
+TEST_F(Quorum, NothingHasPassedByTheFirstSeedOfTheCommandThatAsks) {
+  Witness lone = seeded(50, {"a", "b", "c"});
+  lone.commit = lone.entries = 49;
+  const Witness old = log_of(50);
+  const std::vector<Testimony> nodes{{"a", &lone}, {"b", &old}, {"c", &kSilent}};
+  EXPECT_NE(weigh(nodes, {.begun = lone.generation + 1}).doubt, "");
+  EXPECT_EQ(weigh(nodes, {.begun = lone.generation}).doubt, "");
 }
 
 TEST_F(Quorum, AGenerationOfWhichOnlyTheNumberIsShownMayBeOnASilentNode) {
