@@ -100,7 +100,7 @@ void Refounder::take_answer(NodeId node, const msg::Opened& answer) {
   if (!answer.refusal.empty() && !answer.disk_failed) failure_ = mishap_;
   // After the first seed, a new plan would have to hear that disk. If all others take part, they go on.
   if (answer.disk_failed && step_ != Step::kFirstSeed && step_ != Step::kDismiss &&
-      answering().size() + 1 == setup_.nodes.size())
+      std::ssize(answering()) + 1 == std::ranges::count(setup_.nodes, false, &NodeSpec::retired))
     mishap_.clear();
   awaited_.erase(node);
 }

@@ -194,7 +194,7 @@ def check_totals(evidence):
     """No tick is counted twice or not at all, whoever computed it and however often."""
     # A stop may leave samples sealed past the end, which are no part of the run.
     saved = (status for (_, tick), (status, _) in evidence.inputs().items() if tick < evidence.end)
-    logged = Counter(f"inputs_{status}" for status in saved)
+    logged = {"inputs_accepted": 0, "inputs_late": 0} | Counter(f"inputs_{status}" for status in saved)
     expected = {name: evidence.replay_report[name] for name in ["spikes", "link_spikes", "synaptic_events"]}
     for name, count in (expected | logged | {"ticks": evidence.end}).items():
         if evidence.report[name] != count:

@@ -198,6 +198,17 @@ TEST_F(SampleSealerTest, AStalledLeaderAcceptsWhatAFollowerHadInTime) {
   EXPECT_THAT(answers(), ElementsAre("4 accepted", "5 late", "6 late"));
 }
 
+TEST_F(SampleSealerTest, AStallTooShortForAHearingLeavesTheWitnessesTheirGrace) {
+  wait(4);
+  run_for(20 * kTickLength, [] {});
+  sealer.poll(true);
+  for (const Tick tick : {4, 5}) offer(tick);
+  hear_witness(1, 4);
+  wait(20);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("4 accepted", "5 late"));
+}
+
 TEST_F(SampleSealerTest, AFollowerBearsWitnessOnlyToWhatCameInTimeAndIsNotSealed) {
   log.reign = 0;
   for (const Tick tick : {1, 4}) offer(tick);
