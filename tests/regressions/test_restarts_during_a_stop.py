@@ -46,9 +46,12 @@ def test_a_stop_goes_on_when_a_member_restarts(cli, step):
         assert (read.returncode, read.stdout) == (0, digest), read.stderr
 
 
-@pytest.mark.xfail(raises=BrokenPromise, reason="only one member's log can vouch for the run")
-def test_a_second_stop_ends_what_an_interrupted_one_began(cli):
-    lab, command, digest = stop_until_the_second_member_dies(cli, "seed")
+FIRST_SEED = pytest.mark.xfail(raises=BrokenPromise, reason="a first seed is in doubt beside a silent node")
+
+
+@pytest.mark.parametrize("step", [pytest.param("mark", marks=FIRST_SEED), "seed"])
+def test_a_second_stop_ends_what_an_interrupted_one_began(cli, step):
+    lab, command, digest = stop_until_the_second_member_dies(cli, step)
     kill(command)
     lab.start(1)
     attempt(cli, "stop", "run")
