@@ -201,7 +201,8 @@ class Planner {
       if (std::holds_alternative<entry::Stop>(entry)) return false;
       if (std::holds_alternative<entry::Save>(entry)) break;
     }
-    const auto past_the_end = [&](const msg::StateSpan& state) { return state.end > progress.saved; };
+    const Tick end_of_last_block = round_up(progress.saved, kBlockTicks);
+    const auto past_the_end = [&](const msg::StateSpan& state) { return state.end > end_of_last_block; };
     return std::ranges::any_of(holdings_, [&](const auto& found) {
       return found && std::ranges::any_of(found->states, past_the_end);
     });
