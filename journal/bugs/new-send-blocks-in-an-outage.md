@@ -4,4 +4,4 @@
 - **How it showed.** With two of three nodes down for 25 s and six sensors, single calls took up to 1.6 s, and the robot fell 8 to 13 s behind.
 - **Cause.** Each refused call to a member made the sender go through all unanswered samples, under the lock that `send` needs.
 - **Fix.** It does so only if that member has said something since the last time.
-- **Test.** None in the project, since only the time shows it. The tester's script holds.
+- **Test.** `Sending.BeginsAnewWithALostMemberOnceAndNotAtEachRefusedCall`, which sees that pass by the queue that it drops, and not by its time.

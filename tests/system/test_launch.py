@@ -1,6 +1,7 @@
 """Nodes that are started through the launch template of a cluster file."""
 
 import contextlib
+import copy
 import json
 import os
 import re
@@ -239,3 +240,36 @@ def test_nodes_whose_launch_was_interrupted_make_way(myelin, tmp_path, then):
     myelin("cluster", then, file)
     assert not any(Path(f"/proc/{pid}/fd/0").exists() for pid in keyless)
     assert len(pids(myelin, file)) == (3 if then == "up" else 0)
+
+
+def test_of_two_commands_at_once_the_one_whose_launches_lose_waits_for_the_others(myelin, tmp_path):
+    """Nothing listens between the end of the loser's nodes and the start of the winner's."""
+    script = '#!/bin/sh\ntouch "$PPID.$$"\n[ -z "$LOSES" ] || exit 1\n'
+    write_script(myelin, script + 'until [ -e go ]; do sleep 0.05; done\nexec "$@"\n', "held-back")
+    file = write_cluster(myelin, Cluster(myelin).addresses, ["./held-back", str(myelin.program)])
+    losing = copy.copy(myelin)
+    # On a slow clock the 2 s that it waits do not run out, though the machine is busy.
+    slow_clock = myelin.program.parent / "tests" / "libslow_clock.so"
+    losing.environment = myelin.environment | {
+        "LOSES": "yes",
+        "LD_PRELOAD": str(slow_clock),
+        "MYELIN_CLOCK_DIVISOR": "20",
+    }
+
+    def launched_by(command):
+        return sorted(int(path.suffix[1:]) for path in tmp_path.glob(f"{command.pid}.*"))
+
+    winner = myelin.start("cluster", "up", file)
+    wait_until(lambda: len(launched_by(winner)) == 3, "the launches are under way")
+    loser = losing.start("cluster", "up", file)
+    wait_until(
+        lambda: sum(not Path(f"/proc/{pid}").exists() for pid in launched_by(loser)) == 3,
+        "it has seen its launches fail",
+    )
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        loser.process.wait(2)  # time enough to give up
+    myelin.write("", "go")
+
+    winner.wait()
+    loser.wait()
+    assert sorted(pids(myelin, file).values()) == launched_by(winner)

@@ -152,6 +152,26 @@ TEST_F(Sending, EarlySamplesGoAgainOnlyToAMemberThatLacksThem) {
   EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(7000, 7001))));
 }
 
+// To begin anew means to go through all unanswered samples, under the lock that `send` needs. It shows in
+// that the member's queue is dropped.
+TEST_F(Sending, BeginsAnewWithALostMemberOnceAndNotAtEachRefusedCall) {
+  host.unsent_bytes = std::size_t{1} << 30;
+  const auto is_kept_over_a_disconnection = [&](Tick tick) {
+    offer(tick, 1);
+    poll();
+    client.cluster().disconnected(1);
+    poll();
+    const std::size_t full = std::exchange(host.unsent_bytes, 0);
+    poll();
+    host.unsent_bytes = full;
+    return ticks_sent()[1] == std::vector{tick};
+  };
+  EXPECT_TRUE(is_kept_over_a_disconnection(1));
+  holds(1, {});
+  EXPECT_FALSE(is_kept_over_a_disconnection(2));
+  for (const Tick tick : {3, 4, 5}) EXPECT_TRUE(is_kept_over_a_disconnection(tick)) << tick;
+}
+
 TEST_F(Sending, AnEarlySampleThatGoesBeforeAHeldPlanIsMissedToo) {
   for (const Tick tick : {7000, 7001}) offer(tick, 1);
   poll();

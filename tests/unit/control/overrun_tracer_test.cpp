@@ -146,6 +146,33 @@ TEST_F(OverrunTracerTest, FindsTheLoopThatSetsThePace) {
   for (const auto& [cause, ticks] : blamed) EXPECT_EQ(cause.kind, Kind::kFeed);
 }
 
+// The look at a sender's next tick, which is not traced yet, must not make that the one that was waited for.
+TEST(OverrunTracer, FindsNoLoopWhereTwoModulesWaitedForEachOthersCalmTicks) {
+  myelin::Setup setup = testing::example_setup();
+  setup.options.sensor_modes.clear();
+  setup.model = parse_model(R"(
+    module = [{ name = "a", population = [{ name = "p", size = 1, cell = "Izhikevich" }] },
+              { name = "b", population = [{ name = "p", size = 1, cell = "Izhikevich" }] }]
+    projection = [{ from = "a", to = "b", connect = "all_to_all", weight = 1.0, delay = 1 },
+                  { from = "b", to = "a", connect = "all_to_all", weight = 1.0, delay = 1 }])");
+  const Blueprint run(setup);
+  OverrunTracer tracer(run);
+  entry::Save calm{.from = 0, .to = kBlockTicks};
+  tracer.examine({}, calm);
+
+  std::vector<Timing> timings;
+  for (const ModuleId module : {0, 1}) {
+    const FeedId feed = run.feeds.into(module).front();
+    ASSERT_EQ(run.feeds[feed].reach, 1);
+    timings.push_back({module, kBlockTicks, {{.lateness_us = 500, .node = module, .waited_for = feed}}});
+  }
+  entry::Save late{.from = kBlockTicks, .to = kBlockTicks + 1};
+  tracer.examine(timings, late);
+  ASSERT_EQ(late.blames.size(), 1);
+  EXPECT_EQ(late.blames[0].cause, (OverrunCause{Kind::kFeed, run.feeds.into(0).front()}));
+  EXPECT_THAT(late.loops, IsEmpty());
+}
+
 TEST_F(OverrunTracerTest, ANewLeaderBlamesNobodyForWhatItDidNotSee) {
   stall = during(1, 100, 101, 200'000, 0);
   first_examined = 128;
