@@ -23,7 +23,7 @@ endforeach()
 set_source_files_properties(unit/engine/anatomy_test.cpp PROPERTIES COMPILE_DEFINITIONS MYELIN_ANATOMIES="${CMAKE_CURRENT_BINARY_DIR}")
 set_source_files_properties(unit/engine/nest_learning_test.cpp PROPERTIES COMPILE_DEFINITIONS MYELIN_FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 if(MYELIN_SANITIZE)
-  set_source_files_properties(unit/engine/full_size_graph_test.cpp PROPERTIES COMPILE_DEFINITIONS MYELIN_SANITIZED)
+  set_source_files_properties(unit/engine/full_size_graph_test.cpp unit/trial/trial_test.cpp PROPERTIES COMPILE_DEFINITIONS MYELIN_SANITIZED)
 endif()
 
 add_executable(recording_client faults/recording_client.cpp)

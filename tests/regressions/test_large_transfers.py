@@ -302,9 +302,11 @@ def test_a_module_learns_on_while_verify_reads_its_pages(cli):
         marks.append(saved_if_any(cli, "run"))
         time.sleep(0.2)
     assert finish(verify).returncode == 0
+    marks = [mark for mark in marks if mark]  # without an answer it is 0, and any later one would be progress
     with promise():
-        # At first there is room for pages to wait, and at the end they have been read.
-        assert marks[len(marks) * 8 // 10] > marks[len(marks) * 5 // 10]
+        # At first there is room for pages to wait, so the total alone shows too little.
+        assert all(later > mark for mark, later in zip(marks, marks[len(marks) * 3 // 10 :], strict=False))
+        assert marks[-1] >= marks[0] + 1500
 
 
 def test_a_run_of_many_modules_is_verified_and_gathered_over_a_slow_link(cli, wired):

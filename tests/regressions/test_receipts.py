@@ -235,6 +235,7 @@ def test_frames_that_were_sent_ahead_outlive_a_restart_of_all_nodes(cli):
     start_run(cli, camera(8192, deadline=70, delay=80))
     cli.wait_for_saved("run", 500)
     run = myelin.connect("run")
+    late = []
     for _ in range(4):  # it is a race
         first = run.tick()
         receipts = {
@@ -246,7 +247,9 @@ def test_frames_that_were_sent_ahead_outlive_a_restart_of_all_nodes(cli):
         lab.start()
         outcomes = [receipt.result(PATIENCE_S) for receipt in receipts.values()]
         assert "accepted" in outcomes[300:]
+        late.append(outcomes[300:].count("late"))
     run.close(flush=False)
+    assert min(late) <= 20  # a busy machine may really make them late, but not every time
 
 
 def test_a_film_that_is_sent_at_once_and_ahead_is_accepted(cli, wired):

@@ -14,8 +14,8 @@ InputLog::InputLog(const Setup& setup)
       saved_(setup.options.first_tick) {
   for (std::size_t index = 0; index < sensors_.size(); ++index) {
     sensors_[index].takes_interventions = setup.model.sensors[index].takes_interventions();
-    sensors_[index].ordered_from =
-        setup.options.sensor_modes[index] == SensorMode::kReplay ? kMaxTick : first_own_tick(setup);
+    sensors_[index].replayed = setup.options.sensor_modes[index] == SensorMode::kReplay;
+    sensors_[index].own_from = first_own_tick(setup);
   }
 }
 
@@ -51,6 +51,8 @@ void InputLog::apply_interventions(const entry::Seal& seal, Sensor& sensor) {
     const InterventionId id{sample.tick, stamp_of(sample.values)};
     require(!sensor.interventions.contains(id) && !sensor.late_interventions.contains(id),
             "an intervention for tick {} is logged twice", sample.tick);
+    require(!sensor.replayed || sample.turn == replayed_turn(id.second),
+            "a replayed intervention for tick {} has lost its turn", sample.tick);
     return id;
   };
   for (const Sample& sample : seal.accepted) {
@@ -59,7 +61,7 @@ void InputLog::apply_interventions(const entry::Seal& seal, Sensor& sensor) {
     take_turn(sample, sensor);
   }
   for (const Sample& sample : seal.late) {
-    require(sample.tick < sensor.ordered_from || sample.turn == UINT64_MAX,
+    require(sensor.replayed || sample.tick < sensor.own_from || sample.turn == UINT64_MAX,
             "a late intervention for tick {} has a turn", sample.tick);
     sensor.late_interventions.insert(new_id(sample));
   }
@@ -71,7 +73,7 @@ void InputLog::take_turn(const Sample& intervention, Sensor& sensor) {
   std::set<Place>& order = sensor.order[intervention.tick];
   const std::uint64_t stamp = stamp_of(intervention.values);
   const auto place = order.emplace(intervention.turn, stamp).first;
-  if (intervention.tick < sensor.ordered_from) return;
+  if (sensor.replayed || intervention.tick < sensor.own_from) return;
   const auto called_later = std::ranges::find_if(order, [&](const Place& other) {
     return sender_of(other.second) == sender_of(stamp) && other.second > stamp;
   });

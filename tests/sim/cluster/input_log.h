@@ -7,6 +7,9 @@
 
 namespace myelin::sim {
 
+// The turn that a replayed intervention had in its source: in no order of the calls, and now and then shared.
+constexpr std::uint64_t replayed_turn(std::uint64_t stamp) { return stamp * stamp % 7; }
+
 // The input log as readers were given it. Each method throws Violation.
 class InputLog {
  public:
@@ -14,7 +17,8 @@ class InputLog {
   using Place = std::pair<std::uint64_t, std::uint64_t>;  // its turn and its stamp
   struct Sensor {
     bool takes_interventions = false;
-    Tick ordered_from = 0;  // earlier interventions come with their turns, from another run
+    bool replayed = false;
+    Tick own_from = 0;  // earlier interventions come with their turns, from the run's parent
     Tick sealed = 0;
     std::map<Tick, std::vector<float>> accepted;
     std::map<Tick, std::vector<float>> late;

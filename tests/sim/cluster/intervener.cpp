@@ -65,8 +65,10 @@ void Intervener::intervene(Client& client, Tick tick) {
     require(answer->error.starts_with("the run ends"), "an intervention for tick {} was refused: {}",
             id.first, answer->error);
   };
-  client.sensor(sensor_).offer({{tick, pack_intervention(change, id.second)}}, answered,
-                               setup.options.sensor_modes[sensor_] == SensorMode::kReplay);
+  const bool replayed = setup.options.sensor_modes[sensor_] == SensorMode::kReplay;
+  client.sensor(sensor_).offer(
+      {{tick, pack_intervention(change, id.second), replayed ? replayed_turn(id.second) : 0}}, answered,
+      replayed);
 }
 
 Nanos Intervener::act(Client& client, Nanos now) {

@@ -102,6 +102,25 @@ TEST_F(View, ALargeSetupGetsTimeToBeStored) {
   }
 }
 
+TEST_F(View, ANewcomerBelievesTheEndOfTwoMembersOnceTheOthersHaveHadTheirTime) {
+  progress.phase = Phase::kFinished;
+  progress.end = 0;
+  from(1, status(Role::kWorker));
+  from(kLeader, status(Role::kLeader));
+  pass(1900 * kMillisecond);
+  EXPECT_FALSE(client.cluster().ended());
+  pass(200 * kMillisecond);
+  EXPECT_TRUE(client.cluster().ended());
+}
+
+TEST_F(View, TheLeadersWordAloneIsNeverCertain) {
+  from(kLeader, status(Role::kLeader));
+  pass(10 * kSecond);
+  EXPECT_FALSE(client.cluster().certain());
+  from(1, status(Role::kWorker));
+  EXPECT_TRUE(client.cluster().certain());
+}
+
 TEST_F(View, StopIsRepeatedUntilTheRunIsOver) {
   announce(0);
   client.commands().stop();

@@ -94,9 +94,12 @@ class ClientTest : public ::testing::Test {
     progress.saved = saved;
     progress.phase = phase;
     if (progress.over()) progress.end = saved;
-    for (NodeId node = 0; progress.over() && !client.cluster().certain() && node < setup->nodes.size();
-         ++node)
-      client.receive(node, encode_envelope({setup->id, status(msg::Status::Role::kWorker)}));
+    // A newcomer lets every node have its say about an end, but the logs of two members must do.
+    if (progress.over() && !client.cluster().certain()) {
+      msg::Status without_log = status(msg::Status::Role::kWorker);
+      without_log.witness = {Witness::Log::kNone};
+      for (const NodeId node : {0, 3}) client.receive(node, encode_envelope({setup->id, without_log}));
+    }
     if (!client.cluster().certain())
       client.receive(1, encode_envelope({setup->id, status(msg::Status::Role::kWorker)}));
     from(kLeader, status(msg::Status::Role::kLeader));

@@ -142,7 +142,7 @@ TEST_F(LedgerTest, GoesOnFromASnapshotAsIfItHadNeverStoppedAndDoesNotGrow) {
     if (from == msg::kMaxTicksBehind) full_size = ledger.snapshot().size();
   }
   // But for where the 32 oldest samples lie, of which OldOutcomes keeps a bounded number.
-  EXPECT_LE(ledger.snapshot().size(), full_size + 16 + 32 * 12);
+  EXPECT_LE(ledger.snapshot().size(), full_size + 32 * 12);
   EXPECT_EQ(restored.placement().holders[1].size(), 3);
   // Its slot last held the sample of tick 65,537.
   EXPECT_EQ(restored.outcome(0, 2 * msg::kMaxTicksBehind + 1), kNoSample);
@@ -159,6 +159,23 @@ TEST_F(LedgerTest, DoesNotGrowWithASampleInEveryTick) {
     if (from == msg::kMaxTicksBehind) full_size = ledger.snapshot().size();
   }
   EXPECT_LE(ledger.snapshot().size(), full_size + 16);
+}
+
+TEST_F(LedgerTest, StopsGrowingWithGapsBetweenTheSamples) {
+  apply({entry::Prepare{2, kMaxTick}});
+  Tick from = 0;
+  const auto largest_until = [&](Tick to) {
+    std::size_t largest = 0;
+    for (; from < to; from += 4096) {
+      Seal seal{0, from, from + 4096};
+      for (Tick tick = seal.from; tick < seal.to; tick += 4) seal.accepted.push_back({tick, values});
+      apply({seal, saved(seal.from, seal.to)});
+      largest = std::max(largest, ledger.snapshot().size());
+    }
+    return largest;
+  };
+  const std::size_t full_size = largest_until(4 * msg::kMaxTicksBehind);
+  EXPECT_LE(largest_until(8 * msg::kMaxTicksBehind), full_size + 16);
 }
 
 TEST_F(LedgerTest, KeepsNoMoreSamplesForAnHourOfLatenessThanForMinutesAndRereadsThemAll) {

@@ -405,7 +405,9 @@ TEST(Placement, SparesBadNodesUnlessTheWorkNeedsThem) {
 }
 
 TEST(Placement, DoesNotCrowdTheBestNodesForTightLoops) {
-  // The fewest pairs that stay under three quarters of their threads.
+  for (const float cores : {1.2F, 1.4F})
+    EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), cores, 1).size(), 28);
+  // Where the network sets the pace, the fewest pairs that stay under three quarters of their threads.
   EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.2F, 1, 4).size(), 22);
   EXPECT_EQ(computing_nodes(uneven_nodes(40, 10), 1.4F, 1, 4).size(), 24);
 }

@@ -99,17 +99,18 @@ TEST(Splitting, KeepsAModuleWholeIfItsPartsWouldWaitLongerThanItComputes) {
   // Either cure works.
   EXPECT_EQ(split(area("a", "Izhikevich", 2), {9}).parts.size(), 2);
   EXPECT_TRUE(split(area("a", "Izhikevich"), {12}).parts.empty());
-  EXPECT_GT(split(area("a", "Izhikevich"), {12}, {.one_way_ms = 0}).parts.size(), 1);
+  EXPECT_EQ(split(area("a", "Izhikevich"), {12}, {.one_way_ms = 0.05}).parts.size(), 3);
 }
 
 TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
   const Splitting splitting = split(area("a", "Izhikevich") + area("b"), {40, 8.5});
   ASSERT_EQ(splitting.verdicts.size(), 1);
-  EXPECT_GT(splitting.verdicts[0].parts, 3);
+  EXPECT_EQ(splitting.verdicts[0].parts, 6);
   // A hop of 1 ms has to hold a part's whole step, the way between machines, and the other parts' messages.
   const auto others = static_cast<double>(splitting.verdicts[0].parts - 1);
   EXPECT_NEAR(splitting.verdicts[0].tick_ms, splitting.costs.modules[0].tick_ms(8) + 0.9 + 0.09 * others,
-              0.15);
+              0.005);
+  EXPECT_NEAR(splitting.verdicts[0].tick_ms, 2.94, 0.05);
 }
 
 TEST(Splitting, CutsBetweenLayersRatherThanThroughALoop) {
@@ -162,9 +163,10 @@ TEST(Splitting, IsNotPutOffByABurstInOtherModules) {
   const std::vector<NodeSpec> nodes = equal_nodes(40, 8);
   const std::vector<Verdict> verdicts = choose_parts(model, costs, {nodes}, {}).verdicts;
   ASSERT_EQ(verdicts.size(), 2);
-  EXPECT_GE(verdicts[0].parts, split(area("steady", "IF_curr_exp", 3), {16}).verdicts.at(0).parts);
+  EXPECT_EQ(split(area("steady", "IF_curr_exp", 3), {16}).verdicts.at(0).parts, 4);
+  EXPECT_EQ(verdicts[0].parts, 6);
   // More would shorten the burst, and leave no time to spare between bursts.
-  EXPECT_LT(verdicts[1].parts, 12);
+  EXPECT_EQ(verdicts[1].parts, 8);
 }
 
 TEST(Splitting, CutsWhatNoNodeHasTheMemoryFor) {

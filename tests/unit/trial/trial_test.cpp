@@ -98,6 +98,19 @@ TEST(Trial, MeasuresStoredSynapsesAlsoOfAModuleThatIsTooLargeToBuild) {
   }
 }
 
+TEST(Trial, TinyPopulationsTakeMoreMemoryThanTheirNeurons) {
+  const auto bytes_of_cells_in = [](int populations) {
+    std::string text = "[[module]]\nname = 'm'\n";
+    for (int index = 0; index < populations; ++index) {
+      text += fmt::format("[[module.population]]\nname = 'p{}'\nsize = {}\ncell = 'IF_curr_exp'\n", index,
+                          10'000 / populations);
+    }
+    return run_trial(parse_model(text), {}).modules[0].bytes;
+  };
+  const double together = bytes_of_cells_in(1);
+  EXPECT_GT(bytes_of_cells_in(10'000), together + 5e7);
+}
+
 TEST(Trial, MakesDoWithWhatItHasSeenWhenItsTimeIsUp) {
   Model model = network(2000);
   model.modules[0].populations[0].params["rate"].a = 1000;
@@ -154,7 +167,10 @@ TEST(Trial, TimesASparsePlasticModuleWithFewerSourcesToo) {
   const Model model = plastic(kPlasticRules[0], "'one_to_one'", 100'000, 200);
   const ModuleCost cost = run_trial(model, {.most_bytes = 1e7}).modules[0];
   EXPECT_GT(cost.bytes, 1.6e8) << "its table";
-#ifndef MYELIN_SANITIZED  // whose own memory would count, and be scaled up with the table's
+  // A sanitizer's own memory counts, and is scaled up with the table's.
+#ifdef __SANITIZE_THREAD__
+  EXPECT_LT(cost.bytes, 1e10);
+#elif !defined(MYELIN_SANITIZED)
   EXPECT_LT(cost.bytes, 1e9);
 #endif
   EXPECT_GT(cost.cores, 0);
