@@ -79,7 +79,7 @@ void SampleSealer::follow_clock() {
   const std::uint64_t before = std::exchange(clock_, ledger_.progress().clock);
   if (before == 0 || before == clock_) return;
   pending_.clear();
-  intervention_values_ = 0;
+  held_values_ = 0;
   overdue_.clear();
   witnessed_ = {};
   hearing_.reset();
@@ -138,8 +138,11 @@ bool SampleSealer::has_room(const msg::Offer& offer) const {
   // A client keeps to half of this, by its own reading of the clock.
   if (tick > current_tick() + 2 * msg::kMaxTicksAhead) return false;
   // The log may have stalled, or be unable to take so much.
-  const Tick behind = std::min(tick, current_tick()) - sealed();
-  return behind < std::min<Tick>(msg::kMaxTicksBehind, kMaxValuesOverdue / weight(offer));
+  if (std::min(tick, current_tick()) - sealed() >= msg::kMaxTicksBehind) return false;
+  if (held_values_ + weight(offer) <= kMaxValuesOverdue) return true;
+  // The ticks next to the seal always have room. A sound log trails the clock by the deadline.
+  const Tick behind = std::min(tick, current_tick() - spec_.deadline) - sealed();
+  return behind < static_cast<Tick>(kMaxValuesOverdue / weight(offer));
 }
 
 SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool witnessed) {
@@ -147,23 +150,28 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
   Pending& pending = held->second;
   if (is_first) {
     if (is_intervention(key)) {
-      const std::size_t waiting = ledger_.interventions(sensor_).waiting_values() + intervention_values_;
+      const std::size_t waiting = ledger_.interventions(sensor_).waiting_values() + held_values_;
       pending.surplus = waiting + offer.sample.values.size() > kMaxInterventionValues;
       if (pending.surplus) offer = {{key.tick}};
-      intervention_values_ += offer.sample.values.size();
     }
-    pending.offer = std::move(offer);
+    set_offer(pending, std::move(offer));
     pending.arrived = context_.now;
     pending.gaps = gaps_.total();
     paced_now() ? judge(pending) : void(unjudged_ = true);
   } else if (!is_intervention(key) && ((witnessed && !pending.on_time.value_or(false)) ||
                                        (rank(offer) > rank(pending.offer) && pending.proposed_under == 0))) {
-    pending.offer = std::move(offer);
+    set_offer(pending, std::move(offer));
   }
   if (witnessed) pending.on_time = true;
   pending.forwarded = false;
   offered_ = true;
   return pending;
+}
+
+void SampleSealer::set_offer(Pending& pending, msg::Offer offer) {
+  held_values_ -= pending.offer.sample.values.size();
+  held_values_ += offer.sample.values.size();
+  pending.offer = std::move(offer);
 }
 
 void SampleSealer::judge(Pending& pending) const {
@@ -201,7 +209,7 @@ void SampleSealer::resolve() {
       return answer.has_value();
     });
     if (pending.waiters.empty() || over) {
-      if (is_intervention(key)) intervention_values_ -= pending.offer.sample.values.size();
+      held_values_ -= pending.offer.sample.values.size();
       next = pending_.erase(next);
       continue;
     }

@@ -67,6 +67,7 @@ class SampleSealer {
   void take(Peer from, const msg::Offers& offers, msg::Offer offer);
   bool has_room(const msg::Offer& offer) const;
   Pending& hold(const Key& key, msg::Offer offer, bool witnessed);
+  void set_offer(Pending& pending, msg::Offer offer);
   void judge(Pending& pending) const;
   void watch_gaps();
   void refuse(const Waiter& waiter, Tick tick, std::string error);
@@ -98,10 +99,10 @@ class SampleSealer {
   Verdicts verdicts_{ledger_, spec_, sensor_};
 
   Held pending_;
-  std::size_t intervention_values_ = 0;  // among those
-  std::uint64_t clock_ = 0;              // under which they are held
-  bool unjudged_ = false;                // some may lack `on_time`
-  ClockGaps gaps_;                       // meanwhile
+  std::size_t held_values_ = 0;  // in those
+  std::uint64_t clock_ = 0;      // under which they are held
+  bool unjudged_ = false;        // some may lack `on_time`
+  ClockGaps gaps_;               // meanwhile
   std::map<Peer, msg::Answers> answers_;
   std::int64_t resolved_at_entry_ = 0;
   bool offered_ = false;

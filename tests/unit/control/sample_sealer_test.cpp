@@ -448,6 +448,41 @@ TEST_F(WideSealerTest, AFollowerBearsWitnessToAllOfAStrideAsItsLinkTakesIt) {
   EXPECT_EQ(witnessed().size(), 4);
 }
 
+struct CameraSealerTest : SampleSealerTest {
+  static constexpr std::size_t kPixels = 1 << 20;
+  static constexpr Tick kDeadline = 100;
+  static constexpr Tick kFramesOfRoom = 32;
+  static myelin::Setup with_camera() {
+    myelin::Setup setup = with_mode(SensorMode::kLive);
+    Sensor& camera = setup.model.sensors[0];
+    camera.channels = kPixels;
+    camera.deadline = kDeadline;
+    camera.delay = kDeadline + 50;
+    return setup;
+  }
+  CameraSealerTest() : SampleSealerTest(with_camera()) { log.reign = 0; }
+
+  bool holds_frame(Tick tick) {
+    sent.clear();
+    msg::Offers offers{.offers = {{{tick, std::vector<float>(kPixels)}}}, .clock = 1, .asked = 1};
+    sealer.receive(kFirstClient, offers);
+    sealer.poll(true);
+    return !std::get<msg::Answers>(sent.at(0).second).held.empty();
+  }
+};
+
+TEST_F(CameraSealerTest, ASealThatTrailsByTheDeadlineCostsNoFrame) {
+  wait(kDeadline + 10);
+  for (Tick frame = 0; frame < kFramesOfRoom + 2; ++frame) EXPECT_TRUE(holds_frame(200 + 33 * frame));
+}
+
+TEST_F(CameraSealerTest, AStalledLogKeepsFramesWhileTheyFitAndThoseNextToTheSeal) {
+  wait(2000);
+  for (Tick frame = 0; frame < kFramesOfRoom; ++frame) EXPECT_TRUE(holds_frame(2000 + 33 * frame));
+  EXPECT_FALSE(holds_frame(5000));
+  EXPECT_TRUE(holds_frame(1));
+}
+
 struct InterventionSealerTest : SampleSealerTest {
   static myelin::Setup intervening() {
     myelin::Setup setup = with_mode(SensorMode::kLive);
