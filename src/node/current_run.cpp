@@ -68,10 +68,11 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   // The pieces of a log are in memory, whatever has become of the disk.
   if (is_about_a_parcel(message)) return refounding_.receive(from, run, message, nullptr);
   if (RefoundingServer::takes(message)) {
-    // A resume goes by what the disk holds, and asks again.
-    if (current && outdated_ && !joining_ && !running()) return reload(run);
+    if (joining_) return;
     const bool led = current && running() && participant_->led();
-    if (!joining_) refounding_.receive(from, run, message, led ? participant_->blueprint().get() : nullptr);
+    refounding_.receive(from, run, message, led ? participant_->blueprint().get() : nullptr);
+    // A resume goes by what the disk holds. It has its answer, or each inspection would put it off again.
+    if (in(run) != nullptr && outdated_ && !running()) reload(run);
     return;
   }
   if (!current) return hear_of_other_run(from, envelope);
