@@ -224,9 +224,15 @@ void SampleSealer::resolve() {
     context_.send(leader, std::move(missed));
 }
 
-// The whole strides before it are past their deadlines.
-Tick SampleSealer::overdue() const {
-  return round_down(std::max<Tick>(current_tick() - spec_.deadline + 1, 0), stride_);
+// In that tick, the whole strides before it are past their deadlines.
+Tick SampleSealer::overdue_in(Tick tick) const {
+  return round_down(std::max<Tick>(tick - spec_.deadline + 1, 0), stride_);
+}
+
+// What is overdue by the time that a witness's word reaches the leader. A sample that comes later is not
+// certain.
+Tick SampleSealer::witness_end() const {
+  return overdue_in(watched_ + context_.clock.round_trip() / 2 / kTickLength);
 }
 
 // The grace is counted in ticks in which this member ran, so after a stall it first reads its sockets.
@@ -243,7 +249,7 @@ void SampleSealer::watch_deadlines() {
 }
 
 bool SampleSealer::is_due(Held::iterator next) const {
-  return next != pending_.end() && next->first.tick < overdue_.back();
+  return next != pending_.end() && next->first.tick < witness_end();
 }
 
 // One message of what came in time, from `next` on.
@@ -266,7 +272,7 @@ void SampleSealer::bear_witness() {
     if (msg::Offers offers = testimony(next); !offers.offers.empty())
       context_.send(leader, std::move(offers));
   }
-  witnessed_ = is_due(next) ? next->first : std::max(witnessed_, Key{overdue_.back()});
+  witnessed_ = is_due(next) ? next->first : std::max(witnessed_, Key{witness_end()});
 }
 
 void SampleSealer::hold_hearing() {

@@ -72,7 +72,9 @@ class SampleSealer {
   void watch_gaps();
   void refuse(const Waiter& waiter, Tick tick, std::string error);
   void resolve();
-  Tick overdue() const;
+  Tick overdue_in(Tick tick) const;
+  Tick overdue() const { return overdue_in(current_tick()); }
+  Tick witness_end() const;
   void watch_deadlines();
   msg::Offers testimony(Held::iterator& next) const;
   bool is_due(Held::iterator next) const;

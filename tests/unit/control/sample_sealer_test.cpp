@@ -225,6 +225,19 @@ TEST_F(SampleSealerTest, AFollowerBearsWitnessOnlyToWhatCameInTimeAndIsNotSealed
   EXPECT_EQ(offers.offers[0].sample.tick, 4);
 }
 
+TEST_F(SampleSealerTest, AFarFollowerBearsWitnessSoThatItsWordArrivesByTheDeadline) {
+  constexpr Tick kOneWay = 10;
+  log.reign = 0;
+  wait(2 * kOneWay);
+  context.clock = {};
+  context.clock.observe({1, kOneWay * kTickLength}, 0, context.now);
+  offer(43);
+  wait(43 + 5 - kOneWay - 2 * kOneWay - 1);
+  EXPECT_THAT(witnessed(), IsEmpty());
+  wait(2);
+  EXPECT_EQ(witnessed().size(), 1);
+}
+
 TEST_F(SampleSealerTest, AMemberThatHearsNoTimekeeperAllowsForDrift) {
   log.reign = 0;
   wait(300);
