@@ -18,6 +18,8 @@ constexpr Nanos kUsageGap = kSecond;
 constexpr std::size_t kUsagesInASave = 48;
 // Time for every node to report to a leader that was missing, or was itself paused.
 constexpr Nanos kSettleTime = 300 * kMillisecond;
+// To get the time from a node that is known to have it. It may be far away, or deaf to the leader.
+constexpr Nanos kTimeToLearnClock = 3 * kSecond;
 // Time for nodes and clients to hear of the start before the first tick.
 constexpr Nanos kStartNotice = 100 * kMillisecond;
 // A holder that is a little behind may still recompute what the others lost.
@@ -43,7 +45,10 @@ Coordinator::Coordinator(RunContext& context, const Ledger& ledger, ReplicatedLo
 
 void Coordinator::receive(NodeId from, msg::Reports& reports) {
   const msg::Report& own = reports.reports.front();
-  if (lacks_clock_of(own.reading)) context_.send(from, msg::ClockProbe{identity_, context_.now});
+  if (lacks_clock_of(own.reading)) {
+    context_.send(from, msg::ClockProbe{identity_, context_.now});
+    heard_of_clock_ = true;
+  }
   bulletins_.heard(from, own);
   for (msg::Report& report : reports.reports) {
     const NodeId node = report.usage.node;
@@ -118,6 +123,7 @@ void Coordinator::poll() {
   if (leadership_ != log_.leadership()) {
     leadership_ = log_.leadership();
     leading_since_ = context_.now;
+    heard_of_clock_ = false;
     deciding_ = ending_ = false;
     proposed_saved_ = 0;
     reported_ = true;
@@ -161,7 +167,8 @@ void Coordinator::decide(const Entry& entry) {
 }
 
 bool Coordinator::halted() const {
-  return !context_.has_clock() && !ledger_.progress().over() && context_.now > leading_since_ + kSettleTime;
+  return !context_.has_clock() && !ledger_.progress().over() &&
+         context_.now > leading_since_ + (heard_of_clock_ ? kTimeToLearnClock : kSettleTime);
 }
 
 bool Coordinator::stopping() const {

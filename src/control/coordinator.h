@@ -55,6 +55,7 @@ class Coordinator {
 
   std::uint64_t leadership_ = 0;
   Nanos leading_since_ = 0;
+  bool heard_of_clock_ = false;  // since then, while it lacked it
   bool deciding_ = false;
   bool ending_ = false;
   Tick proposed_saved_ = 0;

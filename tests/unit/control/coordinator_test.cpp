@@ -33,6 +33,11 @@ class RestartedLeader : public ::testing::Test, protected testing::LoneNode {
     wait(back);
     coordinator.receive(probe);
   }
+  bool halted() const {
+    msg::Status status;
+    coordinator.describe({}, status);
+    return status.halted;
+  }
 
   static constexpr std::uint64_t kClock = 5;
   Ledger ledger{*context.run};
@@ -50,6 +55,21 @@ TEST_F(RestartedLeader, AsksAgainIfTheAnswerWasHeldUp) {
   answer(probe_after_report(), kSecond, kMillisecond);
   answer(probe_after_report(), kMillisecond, kMillisecond);
   EXPECT_EQ(context.run_time(), true_time() + kMillisecond);
+}
+
+TEST_F(RestartedLeader, CallsNoRunHaltedWhileItAsksAFarNodeForTheTime) {
+  answer(probe_after_report(), 200 * kMillisecond, 200 * kMillisecond);
+  EXPECT_FALSE(halted());
+  answer(probe_after_report(), 200 * kMillisecond, 200 * kMillisecond);
+  EXPECT_TRUE(context.has_clock());
+}
+
+TEST_F(RestartedLeader, DoesWithoutAClockThatItIsNeverTold) {
+  for (int second = 0; second < 4; ++second) {
+    probe_after_report();
+    wait(kSecond);
+  }
+  EXPECT_TRUE(halted());
 }
 
 TEST_F(RestartedLeader, TakesNoAnswerToAnEarlierProcess) {
