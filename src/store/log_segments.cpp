@@ -62,6 +62,22 @@ bool supersedes(Files& files, RunId run, const Tail& tail, const Tail& other) {
          files.exists(layout::chunk(run, module, tail.start() - kChunkTicks));
 }
 
+// Nothing if the tail has every record. A file that is missing or has lost its end shows no damage, so any
+// other record may be the last copy. The blocks are left out if the tail and the chunks have them all.
+std::optional<Salvage> salvage_beside(Files& files, RunId run, const Tail& tail, Found& found) {
+  const auto outside = [&](const auto& block) {
+    return block.first < tail.start() || block.second->reach() > tail.reach();
+  };
+  if (std::ranges::none_of(found.blocks, outside) && found.checkpoints.begin()->first >= tail.start() &&
+      found.checkpoints.rbegin()->first <= tail.end())
+    return std::nullopt;
+  std::erase_if(found.blocks, [&](const auto& block) {
+    return block.first < tail.start() &&
+           if_readable([&] { return files.exists(layout::chunk(run, block.second->module, block.first)); });
+  });
+  return std::ranges::any_of(found.blocks, outside) ? std::move(found.blocks) : Salvage();
+}
+
 // Leaves what links the chain, and the record from that tick on.
 LogRecord strip(const LogRecord& record, Tick record_from) {
   if (const auto* checkpoint = std::get_if<CheckpointPtr>(&record))
@@ -243,9 +259,13 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
         log.to_mend.emplace(module, std::move(*sure));
       }
     }
+    if (!tail || !log.problems.empty()) {
+      log.salvage[module] = std::move(pieces.blocks);
+    } else if (std::optional<Salvage> salvage = salvage_beside(files, setup.id, *tail, pieces)) {
+      log.salvage[module] = std::move(*salvage);
+    }
     if (tail) log.tails.emplace(module, std::move(*tail));
     log.places[module] = std::move(pieces.places);
-    if (!log.problems.empty()) log.salvage[module] = std::move(pieces.blocks);
   }
   return log;
 }

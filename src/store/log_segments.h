@@ -64,7 +64,7 @@ struct RecoveredLog {
   std::map<std::string, std::string> unread;  // by path, those of the problems that are errors and may pass
   std::map<ModuleId, std::map<Tick, RecordPlace>> places;  // of the blocks
   std::map<ModuleId, Digest> fragments;  // of the keys of all intact records, in a chain or not
-  std::map<ModuleId, Salvage> salvage;   // empty without problems
+  std::map<ModuleId, Salvage> salvage;   // with problems, or records that are in no tail
 };
 
 // With `only_record_from`, the tails have nothing to compute from, and no record before that tick.

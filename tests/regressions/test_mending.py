@@ -1,5 +1,6 @@
 """Damaged copies are kept until they have mended each other, and a bad disk or a stop spoils no run."""
 
+import os
 import re
 from pathlib import Path
 
@@ -21,8 +22,9 @@ from commands import (
 )
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
+from models import cells
 from robots import start_run
-from small_models import paged_learner, ring, sensor
+from small_models import paged_learner, placed, ring, sensor
 from verdict import BrokenPromise, promise
 
 MANY_SNAPSHOTS = [f"--snapshot-at={tick}" for tick in range(100, 3000, 100)]
@@ -34,6 +36,10 @@ def set_mode(paths, mode):
     assert paths
     for path in paths:
         path.chmod(mode)
+
+
+def cut_to_share(path, share):
+    os.truncate(path, int(path.stat().st_size * share))
 
 
 def crash_local_run(cli, *options):
@@ -224,3 +230,20 @@ def test_a_snapshot_that_is_empty_on_both_disks_is_dropped(cli):
     cli("verify", "run", status=1)
     with promise():
         assert retry(cli, "verify", "run").returncode == 0
+
+
+@pytest.mark.parametrize(("share_left", "other"), [(None, "flip"), (0.5, "flip"), (0, "cut")])
+def test_a_segment_outlives_the_loss_of_the_one_before_it_and_mends_the_other_log(cli, share_left, other):
+    lab = Lab(cli).start()
+    model = cli.write(placed("m", (0, 1), cells("p", 50, "IF_curr_exp", i_offset=1.5)))
+    cli("run", model, "--out", "run", "--ticks", 6000, *ON_CLUSTER)
+    await_verified(cli, "run")
+    digest = cli.digest("run")
+    lab.shut_down()
+    (first, _), (_, last) = (sorted(Path(f"data{node}").glob("*/module-log/*")) for node in (0, 1))
+    first.unlink() if share_left is None else cut_to_share(first, share_left)
+    flip_at_share(last, 0.7) if other == "flip" else cut_to_share(last, 0.7)
+    lab.start()
+    with promise():
+        assert retry(cli, "digest", "run").stdout == digest
+        await_verified(cli, "run")

@@ -56,13 +56,49 @@ TEST_F(ModuleLogTest, ATailThatWasGivenUpForAnEarlierOneDoesNotComeBack) {
 }
 
 // A power cut has brought back the later file of a module that was dropped.
-TEST_F(ModuleLogTest, AFileThatGivesNoTailIsRemoved) {
+TEST_F(ModuleLogTest, AFileThatGivesNoTailIsRemovedOnceTheNodeKnowsThatItIsNoHolder) {
   const RunId run = context.run->id;
   append_to_segment(files(), run, 2, true, {testing::block_at(kChunkTicks + 64)});
   restart();
   ASSERT_TRUE(log->modules().empty());
   wait();
+  hear_of_saved(2 * kChunkTicks);
+  wait();
+  EXPECT_TRUE(files().exists(segment_path(run, 2)));
+  context.placement.holders[0] = {{1, true}, {2, true}};
+  wait();
   EXPECT_FALSE(files().exists(segment_path(run, 2)));
+}
+
+TEST_F(ModuleLogTest, BlocksAfterASegmentThatLostItsEndOutliveRestartsUntilTheTailReachesThem) {
+  const RunId run = context.run->id;
+  append_to_segment(files(), run, 0, true, {testing::checkpoint_at(0), testing::block_at(0)});
+  append_to_segment(files(), run, 1, true, {testing::block_at(64), testing::block_at(96)});
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    restart();
+    hear_of_saved(128);
+    wait();
+    ASSERT_TRUE(after_power_loss().problems.empty());
+    ASSERT_EQ(log->salvaged_items(0, 64, {128, testing::block_at(96)->digest}).size(), 2);
+  }
+  grow_to(64);
+  log->splice(0);
+  wait();
+  EXPECT_EQ(after_power_loss().tails.at(0).end(), 128);
+  EXPECT_FALSE(files().exists(segment_path(run, 1)));
+}
+
+// With another disk's earlier checkpoint, they would give a state that is early enough.
+TEST_F(ModuleLogTest, BlocksBeforeATailThatStartsTooLateStayThoughTheyAreArchived) {
+  const RunId run = context.run->id;
+  files().replace(layout::chunk(run, 0, 0), Bytes(1));
+  append_to_segment(files(), run, 1, true,
+                    {testing::block_at(kChunkTicks - 32), testing::checkpoint_at(kChunkTicks),
+                     testing::block_at(kChunkTicks)});
+  restart();
+  hear_of_saved(kChunkTicks + 32);
+  wait();
+  EXPECT_TRUE(files().exists(segment_path(run, 1)));
 }
 
 TEST_F(ModuleLogTest, AfterAFailedSyncEverythingIsWrittenAgainElsewhere) {
