@@ -37,6 +37,12 @@ std::string_view trimmed(std::string_view text, char also = ' ') {
   return text;
 }
 
+std::string lower_case(std::string_view text) {
+  std::string lower(text);
+  std::ranges::transform(lower, lower.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return lower;
+}
+
 // NaN if it is not one.
 double number_in(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
@@ -75,6 +81,8 @@ class Rows {
     sign_ = dialect.inhibitory ? -1 : 1;
     if (dialect.may_number_columns)
       fail("the row 0 1 2 3 may be a header or a synapse: begin the file with source target weight delay");
+    if (dialect.may_have_index)
+      fail("the first column may be an index without a name: write the file without it, or with commas");
     if (named_) return;
     columns_ = {kSource, kTarget, kWeight, kDelay};
     header_read_ = true;
@@ -94,7 +102,8 @@ class Rows {
       fail(fmt::format("the row has more fields than the header's {}{}", columns_.size(),
                        named_ ? "" : "; without a header they are source, target, weight and delay"));
     if (columns_[position] != kOther) return set(columns_[position], text);
-    if (position == 0) labelled_with_hash_ = text.starts_with('#');
+    if (position == 0) read_label(text);
+    if (position == projection_column_) read_projection(number_in(text));
     // A comma in the weight would have pushed a number into the next column that is ignored.
     if (std::exchange(whole_weight_, false) && delimiter_ == ',' && !std::isnan(number_in(text)))
       note(kDecimalComma);
@@ -135,9 +144,11 @@ class Rows {
     for (Doubt& doubt : later.doubts_) doubt.line.reset();
     return later;
   }
-  // Goes on from where a fork ended, unless it has too many rows.
+  // Goes on from where a fork ended, unless it has too many rows, or another projection's.
   bool join(Rows& later) {
     if (later.rows_.size() > rows_left_) return false;
+    if (projection_ && later.projection_ && projection_ != later.projection_) return false;
+    if (!projection_) projection_ = later.projection_;
     for (std::size_t kind = 0; const Doubt& found : later.doubts_) {
       Doubt& doubt = doubts_[kind++];
       if (found.line && !doubt.line) doubt.line = line_ + *found.line;
@@ -151,9 +162,25 @@ class Rows {
  private:
   void note(std::size_t kind) { doubts_[kind].line = doubts_[kind].line.value_or(line_); }
 
+  void read_label(std::string_view text) {
+    labelled_with_hash_ = text.starts_with('#');
+    if (!std::isnan(number_in(text))) {
+      doubts_[kSummary].uneven = true;
+    } else if (indexed_ || lower_case(text) == "total") {
+      note(kSummary);
+    }
+  }
+
+  // `myelin export` numbers them, and the indices of each count within its own groups.
+  void read_projection(double number) {
+    if (!std::isnan(number) && std::exchange(projection_, number).value_or(number) != number)
+      fail("the rows are of several projections: keep those of one, or remove the column \"projection\"");
+  }
+
   void name_column(std::size_t position, std::string_view text) {
-    std::string name(trimmed(text, '#'));  // NumPy puts "# " before a header
-    std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+    const std::string name = lower_case(trimmed(text, '#'));  // NumPy puts "# " before a header
+    if (position == 0) indexed_ = name == "index";
+    if (name == "projection") projection_column_ = position;
     const auto column = static_cast<Column>(std::ranges::find(kColumnNames, name) - kColumnNames.begin());
     columns_.resize(position, kOther);
     columns_.push_back(column);
@@ -220,12 +247,16 @@ class Rows {
   char delimiter_ = ',';
   double sign_ = 1;
   std::size_t header_fields_ = 0;
-  enum : std::uint8_t { kDecimalComma, kThousands, kHash };
-  std::array<Doubt, 3> doubts_{
+  bool indexed_ = true;  // the first column is pandas' index, which seldom has a name
+  std::optional<std::size_t> projection_column_;
+  std::optional<double> projection_;
+  enum : std::uint8_t { kDecimalComma, kThousands, kHash, kSummary };
+  std::array<Doubt, 4> doubts_{
       {{"the weight may have a decimal comma: write a decimal point, or give every row as many fields as the "
         "header"},
        {"an index may have a point between its thousands: write it without"},
-       {"the row may be a comment: write those with a space after the #, and other rows without a #"}}};
+       {"the row may be a comment: write those with a space after the #, and other rows without a #"},
+       {"the row may be a summary, such as a total: remove it, or number it as the others are"}}};
   std::size_t line_ = 1;
   int last_terminator_ = 0;
   std::vector<ListedRow> rows_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 namespace myelin {
@@ -28,6 +29,8 @@ std::vector<std::string> words_in(std::string_view line, std::string_view betwee
   }
   return words;
 }
+
+bool is_column(std::string_view name) { return std::ranges::count(kColumnNames, name) > 0; }
 
 bool names_all_columns(std::string_view line) {
   const std::vector<std::string> words = words_in(line);
@@ -76,6 +79,33 @@ bool has_unnamed_index(std::string_view header, std::string_view row) {
          std::ranges::count(row, ' ') == std::ranges::count(header, ' ') + 1;
 }
 
+// Whether the row also makes sense as pandas' with an index and an empty cell.
+bool may_hide_index(std::string_view header, std::string_view row) {
+  if (header.find("  ") != kNone || row.starts_with('#') || row.data()[-1] == ' ') return false;
+  const std::vector<std::string> names = words_in(header, " ");
+  if (std::ranges::count(row, ' ') != std::ssize(names) || words_in(row, " ").size() != names.size())
+    return false;
+  return std::ranges::all_of(names, [&](const std::string& name) {
+    row.remove_prefix(row.find(' ') + 1);
+    std::string_view cell = row.substr(0, row.find(' '));
+    if (cell.ends_with(".0")) cell.remove_suffix(2);
+    return !is_column(name) ||
+           (!cell.empty() &&
+            cell.find_first_not_of(name == "weight" ? "0123456789.eE+-" : "0123456789") == kNone);
+  });
+}
+
+// Prose that names the columns has more words than a header.
+bool names_columns_otherwise(std::string_view comment, std::vector<std::string> names) {
+  if (!names_all_columns(comment)) return false;
+  std::vector<std::string> words = words_in(comment);
+  if (words.size() != names.size()) std::erase_if(names, std::not_fn(is_column));
+  const auto agree = [](const std::string& one, const std::string& other) {
+    return one == other || (!is_column(one) && !is_column(other));
+  };
+  return words.size() == names.size() && !std::ranges::equal(words, names, agree);
+}
+
 char first_delimiter(std::string_view line, std::string_view delimiters) {
   const std::size_t at = line.substr(0, line.find_last_not_of(kSpace) + 1).find_first_of(delimiters);
   return at == kNone ? ' ' : line[at];
@@ -108,7 +138,7 @@ Dialect normalize_header(std::string& text) {
   // The names hold none of these, so whichever comes first separates them.
   char delimiter = first_delimiter(header, ",;\t");
   const bool pynn = is_pynn_header(header);
-  Dialect dialect;
+  Dialect dialect{.names = pynn ? pynn_columns(header) : words_in(header)};
   if (pynn) {
     dialect.pynn_header = words_in(header);
     dialect.inhibitory = words_in(remark_of(header)) == std::vector<std::string>{"inhibitory"};
@@ -125,6 +155,8 @@ Dialect normalize_header(std::string& text) {
   } else if (start == 1 && text[0] == ' ' &&
              has_unnamed_index(header, next_line(text, start + header.size()))) {
     text.insert(start, "index ");  // pandas gives that column no name
+  } else if (delimiter == ' ' && start > 0 && start == text.find_last_of(kLineEnds, start) + 2) {
+    dialect.may_have_index = may_hide_index(header, next_line(text, start + header.size()));
   }
   const std::size_t comments = text.find_last_of(kLineEnds, start) + 1;
   std::replace_if(
@@ -137,7 +169,9 @@ std::size_t find_other_header(std::string_view text, const Dialect& dialect) {
   for (std::size_t at = text.find('#'); at != kNone;) {
     const std::string_view line = next_line(text, at);
     const bool begins_line = at == 0 || kLineEnds.find(text[at - 1]) != kNone;
-    if (begins_line && is_pynn_header(line) && words_in(line) != dialect.pynn_header) return at;
+    if (begins_line && (is_pynn_header(line) ? words_in(line) != dialect.pynn_header
+                                             : names_columns_otherwise(line, dialect.names)))
+      return at;
     at = text.find('#', at + line.size());
   }
   return kNone;

@@ -64,6 +64,14 @@ TEST(SynapseFile, ReadsTheSameHoweverItWasSaved) {
            " source target weight delay note\n0 19 0.5 2 \"layer 4\"\n9 0 -1.25 255 E(1)\n",
            " source target weight delay\n0 0 19 0.5 2\n1 9 0 -1.25 255\n",
            "# source target weight delay\n# a delay, weight, source and target\n0 19 0.5 2\n9 0 -1.25 255",
+           "# source target weight delay\n0 19 0.5 2\n# Source Target Weight Delay\n9 0 -1.25 255\n",
+           "0 19 0.5 2\n9 0 -1.25 255\n# source target weight delay\n",
+           "id,source,target,weight,delay\n1,0,19,0.5,2\n# source target weight delay\n1b,9,0,-1.25,255\n",
+           "projection,source,target,weight,delay\n3,0,19,0.5,2\n3,9,0,-1.25,255\n",
+           "projection,source,target,weight,delay\nEE,0,19,0.5,2\nIE,9,0,-1.25,255\n",
+           ",source,target,weight,delay\na,0,19,0.5,2\nb,9,0,-1.25,255\n",
+           " source target weight delay\n0 19 0.5 2 \n9 0 -1.25 255 \n",
+           " source target weight delay note\n0 19 0.5 2 7 \n9 0 -1.25 255 7 \n",
            "source;target;weight;delay\n0.000;19.000;0.500;2.000\n9.000;0.000;-1.250;255.000\n",
        }) {
     EXPECT_THAT(rows_of(read(text)), ElementsAre(Row(0, 19, 0.5, 2), Row(9, 0, -1.25, 255))) << text;
@@ -163,6 +171,23 @@ TEST(SynapseFile, RefusesARowThatMayMeanTwoThings) {
               StartsWith("s.csv:3: an index may"));
   EXPECT_THAT(refusal("id,source,target,weight,delay\n0,0,0,1,1\n#1,0,0,1,1\n"),
               StartsWith("s.csv:3: the row may be a comment"));
+}
+
+TEST(SynapseFile, RefusesAFileThatMayMeanTwoThings) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"# source target weight delay\n0 1 2 5\n# target source delay weight\n7 3 8 4\n",
+       "3: a second header"},
+      {"source,target,weight,delay,x\n0,1,2,5,0\n# target,source,delay,weight\n7,3,8,4\n",
+       "3: a second header"},
+      {"# source target weight delay x\n0 1 2 5 0\n# x source target weight delay\n0 7 3 8 4\n",
+       "3: a second"},
+      {"1 0 5 2\n7 3 8 4\n# target source delay weight\n", "3: a second header"},
+      {"projection,source,target,weight,delay\n0,0,1,2,5\n1,0,0,-9,1\n", "3: the rows are of several"},
+      {",source,target,weight,delay\n0,0,1,2,5\n1,3,7,4,8\nSum,3,8,6,13\n", "4: the row may be a summary"},
+      {"id,source,target,weight,delay\n0,0,1,2,5\nTotal,0,1,2,5\n", "3: the row may be a summary"},
+      {" source target weight delay note\n0 3 1 2 2 \n1 4 2 1 3 \n", "1: the first column may be an index"},
+      {"# a\n source target weight delay a b\n5 3 1 2.0 2  7\n", "1: the first column may be an index"}};
+  for (const auto& [text, cause] : cases) EXPECT_THAT(refusal(text), StartsWith("s.csv:" + cause)) << text;
 }
 
 TEST(SynapseFile, CommentsAndDoubtsSurviveTheCuts) {
