@@ -20,6 +20,7 @@
 #include "launch/feeder.h"
 #include "launch/interrupts.h"
 #include "rover/inherited_drive.h"
+#include "rover/rover_files.h"
 
 namespace myelin {
 namespace {
@@ -173,6 +174,18 @@ RunFolder first_of_replays(RunFolder run) {
   return run;
 }
 
+void tell_of_short_path(const std::filesystem::path& fork, Tick at) {
+  // With inherited figures, the rover drives its parent's way again.
+  if (exists(fork / run_file::kRoverFigures)) return;
+  const std::vector<Waypoint> path = read_path_between(fork, 0, at);
+  if (path.empty()) {
+    fmt::print(stderr, "the parent has no rover's path, so the rover begins at the arena's start\n");
+  } else if (path.back().tick + kWaypointTicks < at) {
+    fmt::print(stderr, "the parent's path ends at tick {}, so the rover begins where it was then\n",
+               path.back().tick);
+  }
+}
+
 void fork_run(Arguments arguments) {
   LaunchOptions& options = arguments.options;
   check_folder(options.out);
@@ -217,8 +230,7 @@ void fork_run(Arguments arguments) {
   lineage.inherit = [&, inherit = lineage.inherit](const Setup& setup, const NodeDisks& disks) {
     inherit(setup, disks);
     inherit_drive(driven, setup, options.out);
-    if (options.rover && arguments.at > options.first_tick && !exists(options.out / run_file::kRoverPath))
-      fmt::print(stderr, "the parent has no rover's path, so the rover begins at the arena's start\n");
+    if (options.rover && arguments.at > options.first_tick) tell_of_short_path(options.out, arguments.at);
     parent.reset();
     scratch.reset();
   };

@@ -9,6 +9,7 @@
 #include "client/log_reader.h"
 #include "client/node_loads.h"
 #include "client/overrun_causes.h"
+#include "client/rover_marks.h"
 #include "client/sample_tally.h"
 
 namespace myelin {
@@ -54,6 +55,8 @@ class RoversSamples {
 
   void describe(Tick saved, Json& rover) {
     if (!paced_) return;
+    take_back(rover, saved);
+    rover.erase(kMarksKey);
     tally_.reach(saved);
     rover["samples_accepted"] = tally_.accepted;
     rover["longest_gap_ticks"] = tally_.longest_gap;

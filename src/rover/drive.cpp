@@ -88,10 +88,11 @@ class Stint {
     const std::vector<Tick> unsealed = progress_.sealed;
     const Tick from = rover_.begin_again();
     ActuatorReader wheels = connection_.actuator(kWheelsActuator, std::max(first, from - kLockstepLag));
-    for (Tick tick = from; carry_on() && (takes(sensor_, tick) || takes(bumper_, tick));) {
+    for (Tick tick = from; takes(sensor_, tick) || takes(bumper_, tick);) {
+      if (!carry_on()) return;
       if (tick >= first + kLockstepLag) {
         const std::optional<ActuatorValue> value = wheels.next(kLookInterval);
-        if (!value && wheels.finished()) return;
+        if (!value && wheels.finished()) break;
         if (!value) continue;
         rover_.take(*value);
       }
@@ -100,6 +101,7 @@ class Stint {
       if (takes(bumper_, tick) && tick >= unsealed[bumper_.value()]) rover_.send_bumper(connection_, tick);
       rover_.move(tick++);
     }
+    rover_.end_drive();
   }
 
   bool takes(std::optional<std::uint32_t> sensor, Tick tick) const {
@@ -136,6 +138,7 @@ class Stint {
       if (known_) progress_ = view.progress();
       contact = view.last_contact();
     });
+    rover_.note_saved(progress_.saved);
     // Silence is counted in looks, so that a pause of this process does not add to it.
     silent_looks_ = contact == last_contact_ ? silent_looks_ + 1 : 0;
     last_contact_ = contact;

@@ -8,6 +8,8 @@
 namespace myelin {
 namespace {
 
+constexpr std::size_t kMostMarks = 1000;
+
 // A row is rounded, and a body that is inside a surface could never leave it.
 Point clear_of_surfaces(Point position) {
   constexpr double kClear = kBodyRadius + 1e-6;
@@ -54,30 +56,35 @@ Rover::Rover(const RunFolder& folder)
 void Rover::go_on_at(Tick tick) {
   // While the nodes were down, the last rover drove on through ticks that are now to be done again.
   const std::vector<Waypoint> undone = read_path_between(folder_, tick + 1, kMaxTick);
-  if (earlier_ && undone.empty()) {
-    cut_path(folder_, tick);
+  cut_path(folder_, tick);
+  if (earlier_ && (undone.empty() || !earlier_->marks.empty())) {
+    figures_ = read_figures(folder_, tick).value_or(figures_);
     path_end_ = read_path_between(folder_, tick, tick).empty() ? -1 : tick;
-    return;
+  } else {
+    go_back_to(read_path(folder_));
+    Point last = figures_.body.position;
+    for (const Waypoint& point : undone)
+      figures_.body.distance -= std::abs(point.position - std::exchange(last, point.position));
+    figures_.body.distance = std::max(figures_.body.distance, 0.0);
   }
-  go_back_to(tick);
-  Point last = figures_.body.position;
-  for (const Waypoint& point : undone)
-    figures_.body.distance -= std::abs(point.position - std::exchange(last, point.position));
-  figures_.body.distance = std::max(figures_.body.distance, 0.0);
   body_ = {standard_arena(), figures_.body};
+  next_tick_ = tick;
+  figures_.marks.push_back(mark());
 }
 
 Tick Rover::begin_again() {
   const Tick from = std::max(first_tick_, round_down(figures_.from, kWaypointTicks));
   figures_ = {.from = figures_.from, .samples = {.gap_from = from}};
-  go_back_to(from);
+  unwritten_path_ = read_path_between(folder_, 0, kMaxTick);
+  if (!unwritten_path_.empty()) files_stay_until_ = unwritten_path_.back().tick;
+  std::erase_if(unwritten_path_, [&](const Waypoint& point) { return point.tick > from; });
+  replaces_path_ = true;
+  go_back_to(unwritten_path_);
   body_ = {standard_arena(), figures_.body};
-  return from;
+  return next_tick_ = from;
 }
 
-void Rover::go_back_to(Tick tick) {
-  cut_path(folder_, tick);
-  const std::vector<Waypoint> path = read_path(folder_);
+void Rover::go_back_to(std::span<const Waypoint> path) {
   const BodyState start;
   const Waypoint last = path.empty() ? Waypoint{-1, start.position, start.heading} : path.back();
   path_end_ = last.tick;
@@ -126,6 +133,19 @@ void Rover::move(Tick tick) {
     unwritten_path_.push_back({tick, state.position, state.heading, state.collisions});
   }
   body_.step(wheels_);
+  next_tick_ = tick + 1;
+  std::vector<RoverMark>& marks = figures_.marks;
+  if (marks.empty() || next_tick_ % kWaypointTicks != 0) return;
+  marks.push_back(mark());
+  // A run goes on from its saved tick or its sealed one, which are near the ends.
+  if (marks.size() > kMostMarks) marks.erase(marks.begin() + kMostMarks / 2);
+}
+
+void Rover::note_saved(Tick tick) {
+  const std::scoped_lock lock(mutex_);
+  saved_ = tick;
+  std::vector<RoverMark>& marks = figures_.marks;
+  while (marks.size() > 1 && marks[1].tick <= tick) marks.erase(marks.begin());
 }
 
 std::size_t Rover::collect_answers() {
@@ -163,9 +183,14 @@ void Rover::write_files_in_background() {
     writing_.get();
   }
   std::unique_lock lock(mutex_);
-  figures_.body = body_.state();
-  auto write = [folder = folder_, figures = figures_, path = std::exchange(unwritten_path_, {})] {
-    extend_path(folder, path);
+  if (files_stay_until_ && next_tick_ <= *files_stay_until_) return;
+  RoverFigures figures = figures_;
+  figures.body = body_.state();
+  if (next_tick_ <= saved_) figures.marks.clear();
+  if (!figures.marks.empty()) figures.marks.push_back(mark());
+  auto write = [folder = folder_, figures = std::move(figures), path = std::exchange(unwritten_path_, {}),
+                whole = std::exchange(replaces_path_, false)] {
+    whole ? write_path(folder, path) : extend_path(folder, path);
     write_figures(folder, figures);
   };
   lock.unlock();
@@ -175,7 +200,7 @@ void Rover::write_files_in_background() {
 void Rover::write_files() {
   if (writing_.valid()) writing_.get();
   write_files_in_background();
-  writing_.get();
+  if (writing_.valid()) writing_.get();
 }
 
 }  // namespace myelin

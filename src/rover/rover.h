@@ -29,8 +29,10 @@ class Rover {
 
   // One of these comes first. This goes on from where the last rover was at that tick, with its counts.
   void go_on_at(Tick tick);
-  // This goes back to where the run's own drive began, and gives that tick.
+  // This goes back to where the run's own drive began, and gives that tick. The files stay as they are until
+  // it has come as far as their path, or the drive is over.
   Tick begin_again();
+  void end_drive() { files_stay_until_.reset(); }
 
   void take(const ActuatorValue& wheels);
 
@@ -47,6 +49,9 @@ class Rover {
   // Nothing before `tick` will be accepted any more.
   void close_gap(Tick tick);
 
+  // No tick before this one will be undone.
+  void note_saved(Tick tick);
+
   // On another thread, so that a slow disk delays no sample. Does nothing while the last write is under way.
   void write_files_in_background();
   void write_files();
@@ -58,8 +63,9 @@ class Rover {
   };
 
   void count_answer(const Sent& sent);
-  // To the path's last row up to `tick`, and drops the later ones.
-  void go_back_to(Tick tick);
+  // To its last row.
+  void go_back_to(std::span<const Waypoint> path);
+  RoverMark mark() const { return {next_tick_, body_.state(), figures_.samples.sent}; }
 
   std::filesystem::path folder_;
   std::size_t rays_;
@@ -70,6 +76,10 @@ class Rover {
   std::deque<Sent> unanswered_;
   Tick path_end_ = -1;  // the tick of its last row
   std::vector<Waypoint> unwritten_path_;
+  bool replaces_path_ = false;  // with those, at the next write
+  std::optional<Tick> files_stay_until_;
+  Tick next_tick_ = 0;
+  Tick saved_ = 0;
   std::future<void> writing_;
   WheelRates wheels_;
   // For all but `writing_`. The connection's thread takes it, so it is not held while calling the connection.

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "client/rover_marks.h"
 #include "client/run_files.h"
 #include "platform/posix/posix_files.h"
 
@@ -14,23 +15,46 @@ namespace myelin {
 namespace {
 
 constexpr const char* kFromKey = "from_tick";
-constexpr const char* kBlockedKey = "blocked_ticks";
-constexpr const char* kSideKey = "escape_side";
 
-// Names each number of rover.json once, for both reading and writing.
-void for_each_figure(auto& figures, auto& x, auto& y, const auto& visit) {
+using Json = nlohmann::ordered_json;
+
+// These name each number of rover.json once, for both reading and writing.
+void for_each_count(auto& figures, const auto& visit) {
   visit("actuator_ticks", figures.actuator_ticks);
-  visit("samples_sent", figures.samples.sent);
+  visit(kSentKey, figures.samples.sent);
   visit("samples_accepted", figures.samples.accepted);
   visit("samples_late", figures.samples.late);
   visit("longest_gap_ticks", figures.samples.longest_gap);
   visit("accepted_up_to_tick", figures.samples.gap_from);
-  visit("collisions", figures.body.collisions);
-  visit("contact_ticks", figures.body.contact_ticks);
-  visit("distance_m", figures.body.distance);
+}
+
+void for_each_of_body(auto& body, auto& x, auto& y, const auto& visit) {
+  visit("collisions", body.collisions);
+  visit("contact_ticks", body.contact_ticks);
+  visit("distance_m", body.distance);
   visit("x_m", x);
   visit("y_m", y);
-  visit("heading_rad", figures.body.heading);
+  visit("heading_rad", body.heading);
+}
+
+BodyState read_body(const Json& json) {
+  BodyState body;
+  double x = 0;
+  double y = 0;
+  for_each_of_body(body, x, y, [&](const char* key, auto& value) { json.at(key).get_to(value); });
+  body.position = {x, y};
+  if (json.contains(kSideKey)) body.contact = Contact{json.at(kBlockedKey), json.at(kSideKey)};
+  return body;
+}
+
+void write_body(const BodyState& body, Json& json) {
+  const double x = body.position.real();
+  const double y = body.position.imag();
+  for_each_of_body(body, x, y, [&](const char* key, const auto& value) { json[key] = value; });
+  if (body.contact) {
+    json[kBlockedKey] = body.contact->blocked_ticks;
+    json[kSideKey] = body.contact->escape_side;
+  }
 }
 
 std::vector<Waypoint> read_waypoints(std::istream& rows, Tick last) {
@@ -76,40 +100,39 @@ std::string rows_of(std::span<const Waypoint> waypoints) {
 
 }  // namespace
 
-std::optional<RoverFigures> read_figures(const std::filesystem::path& run) {
+std::optional<RoverFigures> read_figures(const std::filesystem::path& run, Tick before) {
   const std::unique_ptr<Files> files = open_files(run);
   if (!files->exists(run_file::kRoverFigures)) return std::nullopt;
   RoverFigures figures;
-  double x = 0;
-  double y = 0;
   try {
-    const nlohmann::json json = nlohmann::json::parse(files->read(run_file::kRoverFigures));
-    for_each_figure(figures, x, y, [&](const char* key, auto& value) { json.at(key).get_to(value); });
+    Json json = Json::parse(files->read(run_file::kRoverFigures));
+    take_back(json, before);
+    for_each_count(figures, [&](const char* key, auto& value) { json.at(key).get_to(value); });
+    figures.body = read_body(json);
     figures.from = json.value(kFromKey, Tick{0});
-    if (json.contains(kSideKey)) figures.body.contact = Contact{json.at(kBlockedKey), json.at(kSideKey)};
+    for (const Json& mark : json[kMarksKey])
+      figures.marks.push_back({mark.at(kMarkTickKey), read_body(mark), mark.at(kSentKey)});
   } catch (const nlohmann::json::exception& error) {
     throw RunError(fmt::format("{} is damaged; remove it to start the rover afresh ({})",
                                (run / run_file::kRoverFigures).string(), error.what()));
   }
-  figures.body.position = {x, y};
   if (files->exists(run_file::kRoverLateness))
     figures.actuator_lateness = decode<Histogram>(files->read(run_file::kRoverLateness));
   return figures;
 }
 
 void write_figures(const std::filesystem::path& run, const RoverFigures& figures) {
-  nlohmann::ordered_json json;
+  Json json;
   if (figures.actuator_lateness.count() > 0) {
     open_existing_files(run)->replace(run_file::kRoverLateness, encode(figures.actuator_lateness));
     json["actuator_lateness_ms"] = figures.actuator_lateness.summary();
   }
-  const double x = figures.body.position.real();
-  const double y = figures.body.position.imag();
-  for_each_figure(figures, x, y, [&](const char* key, const auto& value) { json[key] = value; });
+  for_each_count(figures, [&](const char* key, const auto& value) { json[key] = value; });
+  write_body(figures.body, json);
   if (figures.from != 0) json[kFromKey] = figures.from;
-  if (const auto& contact = figures.body.contact) {
-    json[kBlockedKey] = contact->blocked_ticks;
-    json[kSideKey] = contact->escape_side;
+  for (const RoverMark& mark : figures.marks) {
+    json[kMarksKey].push_back({{kMarkTickKey, mark.tick}, {kSentKey, mark.samples_sent}});
+    write_body(mark.body, json[kMarksKey].back());
   }
   open_existing_files(run)->replace(run_file::kRoverFigures, bytes_of(json.dump(2) + "\n"));
 }

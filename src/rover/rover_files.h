@@ -12,12 +12,20 @@ namespace myelin {
 
 inline constexpr Tick kWaypointTicks = 50;
 
+// The figures before a tick.
+struct RoverMark {
+  Tick tick = 0;
+  BodyState body;
+  std::int64_t samples_sent = 0;
+};
+
 struct RoverFigures {
   Tick from = 0;  // the counts begin here, or with the run. The path before is inherited
   BodyState body;
   SampleTally samples;
   std::int64_t actuator_ticks = 0;
   Histogram actuator_lateness;
+  std::vector<RoverMark> marks;  // of a paced drive that is ahead of the saved ticks
 };
 
 struct Waypoint {
@@ -29,8 +37,9 @@ struct Waypoint {
 
 // All of these throw RunError.
 
-// Nothing if no rover has driven in this run.
-std::optional<RoverFigures> read_figures(const std::filesystem::path& run);
+// Nothing if no rover has driven in this run. What its marks show of the ticks from `before` on is taken
+// back.
+std::optional<RoverFigures> read_figures(const std::filesystem::path& run, Tick before = INT64_MAX);
 // A reader sees the old figures or the new ones, whole.
 void write_figures(const std::filesystem::path& run, const RoverFigures& figures);
 

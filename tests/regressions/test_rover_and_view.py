@@ -13,7 +13,7 @@ from pathlib import Path
 
 import myelin
 import pytest
-from commands import QUICK, begin
+from commands import ENDLESS, QUICK, begin
 from harness import wait_until
 from robots import LOCKSTEP
 from small_models import ring, sensor
@@ -167,3 +167,53 @@ def test_a_resumed_rover_counts_a_contact_once(cli):
     assert rover["contact_ticks"] > 0
     with promise():
         assert rover["collisions"] == 1
+
+
+@pytest.mark.parametrize("then", ["stop", "resume"])
+def test_a_rovers_report_has_no_ticks_that_an_outage_undid(cli, then):
+    def driven_to():
+        return max(path_of("run"), default=[0])[0] if Path("run/rover.json").exists() else 0
+
+    model = myelin.Model()
+    module = model.module("a")
+    model.sensor("range", module.population("eye", 4, "IF_curr_exp"), channels=4, deadline=5, delay=20)
+    steady = module.population("motor", 2, "IF_curr_exp", params={"i_offset": 1.2})
+    model.actuator("wheels", steady, channels=2, tau=100)
+    cli.start("run", model.save("model.toml"), "--out", "run", "--ticks", ENDLESS, "--rover", "--threads", 1)
+    wait_until(lambda: driven_to() > 500, "the rover drives")
+    for node in cli.wait_for_saved("run", 500)["nodes"]:
+        os.kill(node["pid"], signal.SIGSTOP)
+    hung_at = driven_to()
+    wait_until(lambda: driven_to() > hung_at + 7000, "it has driven into a wall")
+    cli.end_all()
+    cli(then, "run", *(["--ticks", hung_at + 2500] if then == "resume" else []))
+
+    report = cli.report("run")
+    with open("run/rover_path.csv") as path:
+        *_, last = (row for row in csv.DictReader(path) if int(row["tick"]) <= report["ticks"])
+    rover = report["rover"]
+    with promise():
+        assert rover["samples_sent"] <= report["ticks"]
+        assert rover["collisions"] or not rover["contact_ticks"]
+        assert math.dist((rover["x_m"], rover["y_m"]), (float(last["x_m"]), float(last["y_m"]))) < 0.11
+
+
+def test_a_crash_just_after_a_resume_keeps_an_unpaced_rovers_drive(cli, learner):
+    cli("run", learner, "--out", "run", "--ticks", 20_000, "--rover", *QUICK)
+    path, figures = path_of("run"), Path("run/rover.json")
+    written, collisions = figures.stat().st_mtime_ns, cli.report("run")["rover"]["collisions"]
+    cli.start("resume", "run", "--ticks", ENDLESS)
+    while figures.stat().st_mtime_ns == written:
+        time.sleep(0.001)
+    cli.end_all()
+    with promise():
+        assert path_of("run")[: len(path)] == path
+        assert json.loads(figures.read_text())["collisions"] >= collisions > 0
+
+
+def test_a_fork_says_that_its_parents_path_ends_early(cli, learner):
+    cli("run", learner, "--out", "run", "--ticks", 1000, "--rover", *QUICK)
+    cli("fork", "run", "--at", 1000, "--out", "blind", "--ticks", 2000, *QUICK)
+    fork = cli("fork", "blind", "--at", 2000, "--out", "fork", "--ticks", 2100, "--rover", "--pace", "on")
+    with promise():
+        assert "path ends at tick" in fork.stderr
