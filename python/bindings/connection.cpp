@@ -66,9 +66,9 @@ Receipt silence(const OpenConnection& link, const std::string& group, const Indi
   return link.get()->intervene(tick, lesion(group_of(*link.get(), group, neurons), tick, until));
 }
 
-void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::string, Sample>& samples,
-                const std::map<std::string, std::vector<std::optional<Sample>>>& series,
-                const std::vector<std::string>& elsewhere, bool confirm, std::optional<CutStep> again) {
+StepCall step_call(Tick ticks, const std::map<std::string, Sample>& samples,
+                   const std::map<std::string, std::vector<std::optional<Sample>>>& series,
+                   const std::vector<std::string>& elsewhere) {
   NamedValues same;
   for (const auto& [sensor, values] : samples) same[sensor] = flat(values);
   NamedSeries by_tick;
@@ -77,7 +77,16 @@ void begin_step(const OpenConnection& link, Tick ticks, const std::map<std::stri
     for (const std::optional<Sample>& row : rows)
       each.push_back(row ? std::optional(flat(*row)) : std::nullopt);
   }
-  link.get()->begin_step(ticks, std::move(same), std::move(by_tick), elsewhere, confirm, again);
+  return {ticks, std::move(same), std::move(by_tick), elsewhere};
+}
+
+void look_up_step(const OpenConnection& link, const StepCall& call) {
+  without_gil([&, connection = link.get()] { connection->look_up_step(call); });
+}
+
+// Leaves the call empty.
+void begin_step(const OpenConnection& link, StepCall& call, bool confirm) {
+  link.get()->begin_step(std::move(call), confirm);
 }
 
 py::object finish_step(const OpenConnection& link, double timeout) {
@@ -163,9 +172,7 @@ py::object next_value(ActuatorReader& reader, double timeout) {
 
 void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
-  py::class_<CutStep>(module, "CutStep")
-      .def_readonly("begin", &CutStep::begin)
-      .def_readwrite("logged_to", &CutStep::logged_to);
+  py::class_<StepCall>(module, "StepCall").def(py::init(&step_call));
   py::class_<OpenConnection>(module, "Connection")
       .def(py::init(&open_connection))
       .def("give_warnings", [](const OpenConnection& link) { link.get()->give_warnings(); })
@@ -198,7 +205,9 @@ void bind_connection(py::module_& module) {
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)
       .def("mid_step", [](const OpenConnection& link) { return link.get()->mid_step(); })
-      .def("cut_step", [](const OpenConnection& link) { return link.get()->cut_step(); })
+      .def("repeats_step",
+           [](const OpenConnection& link, const StepCall& call) { return link.get()->repeats_step(call); })
+      .def("look_up_step", look_up_step)
       .def("stepped", [](const OpenConnection& link) { return link.get()->stepped(); })
       .def("wait_until_steps_saved", wait_until_steps_saved)
       .def("actuator", [](const OpenConnection& link, const std::string& name, std::optional<Tick> start) {

@@ -46,15 +46,6 @@ def series(sensor: SensorInfo | None, values: Any) -> list[Sample | None] | None
     return [None if row is None else sample(sensor, row) for row in values]
 
 
-def frozen(samples: Any) -> object:
-    """What can be compared later, when the script has used its arrays again."""
-    if isinstance(samples, dict):
-        return {name: frozen(each) for name, each in samples.items()}
-    if isinstance(samples, list):
-        return [frozen(each) for each in samples]
-    return None if samples is None else samples.tobytes()
-
-
 def parameter(name: str, values: ArrayLike) -> NDArray[np.float64]:
     array = _numbers(values, name)
     if array.dtype.kind == "b":

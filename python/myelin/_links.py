@@ -67,6 +67,9 @@ class Links:
             if link is not but:
                 in_slices(link.wait_until_steps_saved)
 
+    def in_mid_step(self) -> _core.Connection | None:
+        return next((link for link in self._all if link.mid_step()), None)
+
     def finish_step(self) -> None:
         """The one that Ctrl-C or an error came in, if any. Raises RunError if it failed."""
         for link in self._all:

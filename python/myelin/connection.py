@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain
 from pathlib import Path
-from typing import Any, NamedTuple, Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -55,11 +55,6 @@ class Receipt:
         return status
 
 
-class _FailedStep(NamedTuple):
-    arguments: object
-    link: _core.Connection
-
-
 class _ReadMark:
     """How far a connection's readers have got."""
 
@@ -87,7 +82,6 @@ class Connection:
         self._links = Links(self._folder)
         self._sensors = {sensor.name: sensor for sensor in self.info.sensors}
         self._stepping = threading.Lock()
-        self._failed_step: _FailedStep | None = None
         self._recomputing = threading.Lock()
         self._states: dict[int, _core.SavedSynapses] = {}  # by module
         self._readers: WeakBag[Any] = WeakBag()
@@ -228,63 +222,18 @@ class Connection:
                 series[name] = each
         others = [elsewhere] if isinstance(elsewhere, str) else list(elsewhere)
         with self._stepping:
-            return self._step(_arrays.tick(n), same, series, others, bool(confirm))
+            return self._step(_core.StepCall(_arrays.tick(n), same, series, others), bool(confirm))
 
-    def _step(
-        self,
-        ticks: int,
-        same: dict[str, _arrays.Sample],
-        series: dict[str, list[_arrays.Sample | None]],
-        elsewhere: list[str],
-        confirm: bool,
-    ) -> dict[str, NDArray[np.float32]]:
-        def arguments() -> object:
-            return ticks, _arrays.frozen(same), _arrays.frozen(series), set(elsewhere)
-
+    def _step(self, call: _core.StepCall, confirm: bool) -> dict[str, NDArray[np.float32]]:
         link = self._links.for_input()
         self._links.await_steps(but=link)
-        failed = self._failed_step
-        if failed is None or failed.arguments != arguments():
-            failed = self._failed_step = None
+        if link.repeats_step(call):
+            link = self._links.in_mid_step() or link
+            in_thread(lambda: link.look_up_step(call))
+        else:
             self._links.finish_step()
-        elif failed.link.mid_step():
-            link = failed.link
-        if not link.mid_step():
-            again = None if failed is None else failed.link.cut_step()
-            if again is not None and self._is_in_ended_run(again, ticks, same, series):
-                again.logged_to = again.begin + ticks
-            link.begin_step(ticks, same, series, elsewhere, confirm, again)
-        try:
-            values = in_slices(link.finish_step)
-        except RunError:
-            self._failed_step = _FailedStep(arguments(), link)
-            raise
-        except KeyboardInterrupt:
-            self._failed_step = None
-            raise
-        self._failed_step = None
-        return values or {}
-
-    def _is_in_ended_run(
-        self,
-        step: _core.CutStep,
-        ticks: int,
-        same: dict[str, _arrays.Sample],
-        series: dict[str, list[_arrays.Sample | None]],
-    ) -> bool:
-        """A run at rest answers no offers, so only its log can tell of those that were left unanswered."""
-        rest = range(max(step.begin, step.logged_to), step.begin + ticks)
-        link = self._links.known()
-        if not (step.logged_to < rest.stop and link.ended() and _progress(link)["saved"] >= rest.stop):
-            return False
-        missing = len(same) * len(rest)
-        missing += sum(one is not None for each in series.values() for one in each[rest.start - step.begin :])
-        for index, tick, status, values in self._logged():
-            if tick in rest and index < len(self.info.sensors) and status == "accepted":
-                name = self.info.sensors[index].name
-                own = series[name][tick - step.begin] if name in series else same.get(name)
-                missing -= own is not None and np.array_equal(np.ravel(own), values)
-        return missing == 0
+        link.begin_step(call, confirm)
+        return in_slices(link.finish_step) or {}
 
     def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""

@@ -10,6 +10,7 @@
 #include "base/default_float_mode.h"
 #include "base/errors.h"
 #include "client/certain_progress.h"
+#include "client/last_step.h"
 #include "client/names.h"
 #include "client/refusal_watch.h"
 #include "client/session.h"
@@ -118,6 +119,7 @@ Connection::Connection(RunFolder folder)
     : folder_(std::move(folder)),
       session_(std::make_shared<Session>(folder_)),
       refusals_(std::make_shared<RefusalWatch>()),
+      last_step_(std::make_shared<LastStep>()),
       warn_(log_warning) {
   if (std::ranges::any_of(setup().model.sensors, std::bind_front(is_bulky, std::cref(setup()))))
     bulk_session_ = std::make_shared<Session>(folder_);
@@ -214,7 +216,10 @@ bool Connection::outdated() { return session_->outdated(); }
 
 void Connection::go_on_from(Connection& outdated) {
   const Steps* earlier = outdated.session_->look([&](Client&, Nanos) { return outdated.steps_; });
+  last_step_ = outdated.last_step_;
   if (earlier == nullptr) return;
+  if (const auto cut = outdated.session_->look([&](Client&, Nanos) { return earlier->cut_step(); }))
+    last_step_->set_cut(cut);
   if (const auto place = outdated.session_->look([&](Client&, Nanos) { return earlier->place(); }))
     session_->change([&](Client& client) { steps(client).go_on_from(*place); });
 }
@@ -315,10 +320,41 @@ Steps& Connection::steps(Client& client) {
   return *(steps_ = steps.get());
 }
 
-void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
-                            const std::vector<std::string>& elsewhere, bool confirm,
-                            std::optional<CutStep> again) {
+NamedValues Connection::step(Tick ticks, NamedValues samples, NamedSeries series,
+                             const std::vector<std::string>& elsewhere, bool confirm) {
+  const std::lock_guard lock(*stepping_);
+  StepCall call{ticks, std::move(samples), std::move(series), elsewhere};
+  if (repeats_step(call)) {
+    look_up_step(call);
+  } else if (mid_step()) {
+    try {
+      finish_step();
+    } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): it has supplied nothing
+    }
+  }
+  begin_step(std::move(call), confirm);
+  return finish_step().value();
+}
+
+bool Connection::repeats_step(const StepCall& call) { return last_step_->is_repeated_by(call); }
+
+void Connection::look_up_step(const StepCall& call) {
+  std::optional<CutStep> cut = last_step_->cut();
+  if (!cut || mid_step()) return;
+  const Tick end = cut->begin + call.ticks;
+  if (cut->logged_to >= end || !ended()) return;
+  catch_up();
+  if (!ended() || certain_progress().saved < end || !log_has_rest(folder_, call, *cut)) return;
+  cut->logged_to = end;
+  last_step_->set_cut(cut);
+}
+
+void Connection::begin_step(StepCall call, bool confirm) {
   const DefaultFloatMode mode;
+  const Digest digest = LastStep::digest_of(call);
+  const bool repeated = repeats_step(call);
+  if (repeated && mid_step()) return last_step_->began(digest, repeated);
+  auto& [ticks, samples, series, elsewhere] = call;
   if (!setup().options.lockstep)
     throw InputError("only a run that was started with pace=\"lockstep\" or --pace lockstep takes steps");
   if (ticks < 1 || ticks > kMaxTick)
@@ -348,23 +384,32 @@ void Connection::begin_step(Tick ticks, NamedValues samples, NamedSeries series,
   }
   for (const std::string& name : elsewhere) supplies[index_of(name)].elsewhere = true;
   give_warnings();
-  session_->change([&](Client& client) { steps(client).begin(ticks, std::move(supplies), confirm, again); });
+  session_->change([&](Client& client) {
+    steps(client).begin(call.ticks, std::move(supplies), confirm, last_step_->cut());
+  });
+  last_step_->began(digest, repeated);
 }
 
 bool Connection::mid_step() {
   return session_->look([&](Client&, Nanos) { return steps_ != nullptr && steps_->under_way(); });
 }
 
-std::optional<CutStep> Connection::cut_step() {
-  return session_->look([&](Client&, Nanos) { return steps_ ? steps_->cut_step() : std::nullopt; });
-}
-
 std::optional<NamedValues> Connection::finish_step(Nanos timeout) {
   if (!mid_step()) throw InputError("no step has begun");
-  if (!session_->wait([&](Client&) { return steps_->ready(); }, timeout)) return std::nullopt;
   NamedValues named;
-  for (std::size_t index = 0; auto& values : session_->look([&](Client&, Nanos) { return steps_->take(); }))
-    named[setup().model.actuators[index++].name] = std::move(values);
+  try {
+    if (!session_->wait([&](Client&) { return steps_->ready(); }, timeout)) return std::nullopt;
+    for (std::size_t index = 0; auto& values : session_->look([&](Client&, Nanos) { return steps_->take(); }))
+      named[setup().model.actuators[index++].name] = std::move(values);
+  } catch (const InputError&) {
+    last_step_->ended(LastStep::Ending::kRefused);
+    throw;
+  } catch (const RunError&) {
+    last_step_->ended(LastStep::Ending::kFailed);
+    if (!mid_step()) last_step_->set_cut(session_->look([&](Client&, Nanos) { return steps_->cut_step(); }));
+    throw;
+  }
+  last_step_->ended(LastStep::Ending::kReturned);
   return named;
 }
 

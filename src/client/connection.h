@@ -3,14 +3,16 @@
 #pragma once
 
 #include <future>
+#include <mutex>
 
 #include "client/client.h"
 #include "client/interventions.h"
 #include "client/run_folder.h"
-#include "client/step_place.h"
+#include "client/step_call.h"
 
 namespace myelin {
 
+class LastStep;
 class RefusalWatch;
 class Session;
 class Steps;
@@ -45,9 +47,6 @@ class ActuatorReader {
   std::shared_ptr<Session> session_;
   std::shared_ptr<ActuatorStream> stream_;
 };
-
-using NamedValues = std::map<std::string, std::vector<float>>;  // by sensor or actuator
-using NamedSeries = std::map<std::string, std::vector<std::optional<std::vector<float>>>>;  // then by tick
 
 class Connection {
  public:
@@ -87,7 +86,7 @@ class Connection {
   void catch_up();
   // The run was at rest on its disks, and has been started again since. That takes a new connection.
   bool outdated();
-  // Before any input: its steps follow those of that connection.
+  // Before any input: its steps follow those of that connection, and may repeat its last.
   void go_on_from(Connection& outdated);
 
   // Never blocks. Throws InputError for an unknown sensor, a malformed sample, or a run that takes none.
@@ -111,21 +110,22 @@ class Connection {
   // each. Any other sensor gets what send() has given it and no more, unless it is supplied `elsewhere`.
   // Gives each actuator's values in the last tick. Throws RunError, or InputError and then changes nothing.
   // Without `confirm` it may return before its samples are logged, and a later call throws if one is lost.
+  // After RunError the same call again finishes the step, also after a resume.
   NamedValues step(Tick ticks, NamedValues samples = {}, NamedSeries series = {},
-                   const std::vector<std::string>& elsewhere = {}, bool confirm = true) {
-    begin_step(ticks, std::move(samples), std::move(series), elsewhere, confirm);
-    return *finish_step();
-  }
+                   const std::vector<std::string>& elsewhere = {}, bool confirm = true);
   // The same in two halves. The second gives nothing if the time runs out, and may be called again while
-  // mid_step() holds, also after RunError. `again` repeats a cut_step() after a resume:
-  // the input log takes what it lacks of it.
+  // mid_step() holds, also after RunError.
   void begin_step(Tick ticks, NamedValues samples, NamedSeries series = {},
-                  const std::vector<std::string>& elsewhere = {}, bool confirm = true,
-                  std::optional<CutStep> again = {});
+                  const std::vector<std::string>& elsewhere = {}, bool confirm = true) {
+    begin_step({ticks, std::move(samples), std::move(series), elsewhere}, confirm);
+  }
+  void begin_step(StepCall call, bool confirm);
   std::optional<NamedValues> finish_step(Nanos timeout = kNever);
   bool mid_step();
-  // The last step, if the run ended in it.
-  std::optional<CutStep> cut_step();
+  // Whether the last step had these arguments, and threw RunError. If not, it cannot be repeated any more.
+  bool repeats_step(const StepCall& call);
+  // Before such a repetition begins. A run at rest answers no offers, so this reads what its log has of them.
+  void look_up_step(const StepCall& call);
   // Where this connection's steps have got to, if it has taken any.
   std::optional<Tick> stepped();
   // Until their ticks are saved and published, or the run has ended. False if the time runs out.
@@ -159,6 +159,8 @@ class Connection {
   std::shared_ptr<Session> bulk_session_;  // if the run has a camera
   std::shared_ptr<RefusalWatch> refusals_;
   Steps* steps_ = nullptr;  // belongs to the session, and ends with its client
+  std::shared_ptr<LastStep> last_step_;
+  std::unique_ptr<std::mutex> stepping_ = std::make_unique<std::mutex>();
   std::function<void(const std::string&)> warn_;
   std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>();
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 #include <list>
 #include <random>
 #include <thread>
@@ -139,6 +140,25 @@ void print_ticks(Connection& run) {
   run.wait_until(&ClusterView::ended);
 }
 
+// Takes a step for each line of standard input, which has its ticks and two values. Prints how it ended.
+void step_as_told(const std::string& folder, const std::string& sensor, const std::string& elsewhere) {
+  auto run = std::make_unique<Connection>(RunFolder::open(folder));
+  Tick ticks = 0;
+  for (std::vector<float> values(2); std::cin >> ticks >> values[0] >> values[1]; std::fflush(stdout)) {
+    if (run->outdated()) {
+      auto next = std::make_unique<Connection>(RunFolder::open(folder));
+      next->go_on_from(*run);
+      run = std::move(next);
+    }
+    try {
+      run->step(ticks, {{sensor, values}}, {}, {elsewhere});
+      fmt::print("{}\n", run->tick());
+    } catch (const RunError&) {
+      fmt::print("RunError\n");
+    }
+  }
+}
+
 // For each tick that a batch claims to cover, its number of spikes and a hash of them in their order.
 void print_spike_hashes(const RunFolder& folder, Tick from) {
   SpikeReader reader(folder, {.from = from, .follow = true});
@@ -168,17 +188,22 @@ int main(int count, char** arguments) try {
   std::string sensor;
   std::string actuator;
   bool ticks = false;
+  std::string elsewhere;
   std::vector<float> once;
   Tick from = msg::kFromNow;
   app.add_option("RUN", folder)->required();
   app.add_flag("--ticks", ticks, "Each tick as it begins");
   app.add_option("--sensor", sensor);
   app.add_option("--once", once, "Sends these values for tick --from, and ends")->needs("--sensor");
+  app.add_option("--steps", elsewhere, "Steps as standard input says, and leaves this sensor to others")
+      ->needs("--sensor");
   app.add_option("--actuator", actuator)->excludes("--sensor");
   app.add_option("--from", from, "By default, tick 0 for spikes and now for an actuator");
   CLI11_PARSE(app, count, arguments);
   if (!once.empty()) {
     connect(folder).send(sensor, from, once);
+  } else if (!elsewhere.empty()) {
+    step_as_told(folder, sensor, elsewhere);
   } else if (ticks) {
     Connection run = connect(folder);
     print_ticks(run);

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import signal
+import subprocess
 import threading
 import time
 import warnings
@@ -11,7 +12,7 @@ import myelin
 import numpy as np
 import pytest
 from commands import ENDLESS, await_folder
-from harness import PATIENCE_S
+from harness import PATIENCE_S, wait_until
 from lab import Lab
 from robots import LOCKSTEP, REFUSALS, outcome, seeing_model, spike_count, start_run
 from small_models import touch
@@ -225,3 +226,35 @@ def test_a_step_that_is_retried_after_an_outage_is_supplied_once(cli):
     run.close()
     with promise():
         assert frames == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("on_cluster", [True, False])
+def test_a_step_that_a_cpp_program_repeats_after_a_resume_is_supplied_once(cli, on_cluster):
+    if on_cluster:
+        Lab(cli).start()
+    model = myelin.Model()
+    cells = model.module("motor").population("cells", 2, "IF_curr_exp")
+    for name in ("camera", "touch"):
+        model.sensor(name, cells, channels=2, deadline=5, delay=20)
+    model.actuator("wheels", cells, channels=2, tau=50)
+    job = myelin.start(model, "run", ENDLESS, **(ON_LAB if on_cluster else LOCKSTEP))
+    command = [cli.program.with_name("recording_client"), "run", "--sensor", "camera", "--steps", "touch"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as robot:
+
+        def step():
+            print("200 1 1", file=robot.stdin, flush=True)
+
+        step()  # which waits for the other sensor
+        with job.connect() as other:
+            other.step(20, elsewhere="camera")
+            wait_until(lambda: sum(1 for _ in other.inputs()) == 200, "the log has the step")
+        job.stop()
+        assert robot.stdout.readline() == "RunError\n"
+        with myelin.start_resume("run") as job, job.connect() as other:
+            for receipt in [other.send("touch", tick, [0, 0]) for tick in range(20, 500)]:
+                receipt.result()
+            step()
+            while (answer := robot.stdout.readline()) == "RunError\n":
+                step()
+    with promise():
+        assert answer == "200\n"
