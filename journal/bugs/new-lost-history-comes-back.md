@@ -8,8 +8,16 @@
 | With one member retired and one restored, a holder's blocks from lost samples were saved | The founding did not count as lossy | It does unless two members have their own logs, or all three have own or torn ones | `test_a_holder_drops_what_it_computed_after_the_backups_of_the_members` |
 | The same after an extension whose two members lost their disks | The repair's copies of the older end elected a leader, so nothing was founded or cut | `resume` founds the log anew, as lossy, if only the run's end vouches for the log, or if a holder is past the end of a finished run | `test_a_holder_drops_what_it_computed_in_an_extension_whose_logs_are_lost[finished]` |
 
-**Open.** The last, if the older end is a `stop` (`[stopped]`), or if that holder is away at the `resume`. A stopped run's holders are always ahead, so that shows nothing.
-Keeping the repair from admitting the copies was tried, and did not help, since they elect a leader among themselves.
-The second, if no member is silent and the backups are admitted before the command comes (`[retired]`): nothing then remembers that they were copies.
+## The routes that those fixes missed
 
-**Cost.** The repair copies nothing from a disk that missed a founding and cannot be written. More foundings cut the holders' logs.
+The last bug remained if the older end was a `stop`, or if the holder was away at the `resume`. The second remained if the backups were admitted before the command came. On a local run only the sensor's own module was checked.
+
+- **Cause.** Each fix guessed from the logs whether entries had been given up, and logs that have been admitted remember nothing.
+- **Fix.** The holders' ticks are compared with [the horizon](../../docs/input-log.md#ticks-from-a-lost-history) of the log's sealed marks. A `resume` that cannot hear every node founds the log anew, and the absent one makes that comparison when it returns.
+  Frames, shipments and files of another generation are dropped, since a node that was only cut off still has the lost history in memory. That part has no test of its own.
+- **Tests.** `[retired]` and `[stopped]` of the two above, `test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension`, `test_resume_refuses_what_a_module_took_in_until_a_stop_gives_that_up` and `test_a_local_run_refuses_spikes_that_followed_from_lost_samples`.
+- **Not covered.** By reading: a holder that is away when a command that lives on resumes the run by itself, a holder whose setup is lost too, and an old log whose uncommitted seals differ from those that were committed and lost. Each takes the loss of two members' data.
+- **Cost.** With sensors, every `resume` beside a silent or retired node founds the log anew, a local `resume` reads the module logs once more, and so does a `stop` of a run whose nodes have restarted.
+  A founding in the setup has the sealed marks, `Holdings` has a tick for each module, and frames name their generation.
+
+**Cost of the first three.** The repair copies nothing from a disk that missed a founding and cannot be written. More foundings cut the holders' logs.

@@ -45,7 +45,8 @@ void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log)
       .accepted = ballot,
       .standing = consensus::Standing::kVoter,
       .commit = log.generation == 0 ? whole.end() : log.commit,
-      .predecessors = std::move(log.predecessors)};
+      .predecessors = std::move(log.predecessors),
+      .written_off = std::move(log.written_off)};
   const consensus::LogFile file(folder, salt);
   copy_log_aside(files, folder);
   file.replace(files, {marks, std::move(whole)});

@@ -14,8 +14,9 @@ struct LogCopy {
   LogIndex first = 0;  // the index of entries[0]
   Bytes snapshot;      // the state before it; empty at 0
   std::vector<Bytes> entries;
-  std::vector<NodeId> predecessors;  // for seeding: the members of the generation before
-  MYELIN_FIELDS(generation, members, position, commit, first, snapshot, entries, predecessors)
+  std::vector<NodeId> predecessors;        // for seeding: the members of the generation before
+  std::vector<std::string> written_off{};  // likewise: see Marks
+  MYELIN_FIELDS(generation, members, position, commit, first, snapshot, entries, predecessors, written_off)
 };
 
 std::uint32_t generation_of(const consensus::Epoch& epoch);

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "consensus/log_copy.h"
+#include "control/horizon.h"
 #include "control/stored_run.h"
 #include "store/cut_tails.h"
 #include "store/kept_tails.h"
@@ -32,6 +33,43 @@ void store_roster(Files& files, RunId run, const msg::Roster& roster) {
   files.replace(layout::setup(run), setup_file(*setup));
 }
 
+void set_aside(Files& files, const std::string& path, std::uint32_t generation) {
+  files.rename(path, fmt::format("{}.given-up-{}", path, generation));
+}
+
+std::map<ModuleId, Tick> furthest_ticks(Files& files, RunId run, const RecoveredLog& log) {
+  std::map<ModuleId, Tick> furthest;
+  const auto note = [&](ModuleId module, Tick end) { furthest[module] = std::max(furthest[module], end); };
+  for (const auto& [module, tail] : log.tails) note(module, tail.reach());
+  for (const auto& [module, blocks] : log.places) {
+    if (!blocks.empty()) note(module, blocks.rbegin()->first + 1);
+  }
+  for (const auto& [stream, starts] : if_readable([&] { return list_chunks(files, run); })) {
+    if (stream != kLogStream) note(stream, starts.back() + kChunkPositions);
+  }
+  return furthest;
+}
+
+bool has_passed_the_horizon(Files& files, const Setup& setup, std::span<const Tick> sealed) {
+  if (sealed.empty()) return false;
+  const Horizon horizon(setup.model, Feeds(setup.model, Wiring(setup.model)), sealed);
+  const auto passed = [&](const auto& furthest) {
+    return furthest.first < setup.model.part_count() && horizon.passed(furthest.first, furthest.second);
+  };
+  return std::ranges::any_of(furthest_ticks(files, setup.id, recover_log(files, setup, kMaxTick)), passed);
+}
+
+// The repair knows them only by their ticks, and would take them for those of a later snapshot.
+void set_kept_pages_aside(Files& files, const Setup& setup, Tick end) {
+  constexpr auto kKept = FileId::Kind::kKeptPage;
+  for (ModuleId module = 0; !setup.options.snapshots.empty() && module < setup.model.part_count(); ++module) {
+    for (const Tick page : list_pages(files, setup.id, kKept, module)) {
+      const std::string path = path_of(setup.id, {kKept, module, page});
+      if (page > computed_end(setup.options, end)) set_aside(files, path, setup.generation);
+    }
+  }
+}
+
 void cut_module_log(Files& files, const Setup& setup, Tick end) {
   const RecoveredLog log = recover_log(files, setup);
   if (!log.unread.empty()) throw DiskError(log.unread.begin()->second);
@@ -40,6 +78,7 @@ void cut_module_log(Files& files, const Setup& setup, Tick end) {
   const std::string folder = layout::module_log(setup.id);
   const std::string path = segment_path(setup.id, log.next_segment);
   const Bytes segment = kept_tails_file(setup.id, *tails);
+  set_kept_pages_aside(files, setup, end);
   copy_log_aside(files, folder);
   files.replace(path, segment);
   remove_all_but(files, folder, path);
@@ -74,6 +113,7 @@ msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const
     const Tick base = whole == tail.checkpoints().end() ? kMaxTick : std::max((*whole)->tick, tail.base());
     holdings.states.push_back({module, base, tail.reach()});
   }
+  holdings.furthest = furthest_ticks(files, run, disk.module_log);
   holdings.witness = read_witness(files, run, spare);
   if (!holdings.witness.has_log()) return holdings;
   try {
@@ -119,13 +159,13 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
     }
   }
   const Witness known = read_witness(files, old.id);
-  const bool went_on = !paths.empty() || known.saved > kept.saved;
+  const bool went_on =
+      !paths.empty() || known.saved > kept.saved || has_passed_the_horizon(files, old, kept.sealed);
   if (went_on || known.entries > kept.entries)
     files.replace(fmt::format("{}/{}", layout::given_up(old.id), kept.saved), {});
   if (went_on || kept.lossy) cut_module_log(files, old, kept.saved);
   if (!went_on) return;
-  for (const std::string& path : paths)
-    files.rename(path, fmt::format("{}.given-up-{}", path, old.generation));
+  for (const std::string& path : paths) set_aside(files, path, old.generation);
   spdlog::warn("run {} went on from tick {} without this node, which has set its own later ticks aside",
                layout::run_folder(old.id), kept.saved);
 }

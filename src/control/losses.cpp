@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/horizon.h"
 #include "store/patience.h"
 
 namespace myelin {
@@ -25,18 +26,12 @@ std::string find_loss(const RunContext& context, const FailureDetector& detector
 }
 
 std::string find_conflict(const RunContext& context, const FailureDetector& detector) {
-  const Feeds& feeds = context.run->feeds;
-  for (std::uint32_t index = 0; index < context.run->model.sensors.size(); ++index) {
-    const Sensor& sensor = context.run->model.sensors[index];
-    const Tick sealed = context.progress.sealed[index];
-    for (const FeedId feed : feeds.of_sensor(index)) {
-      for (const Holder& holder : context.placement.holders[feeds[feed].target]) {
-        const CopyStatus* status = detector.status(feeds[feed].target, holder.node);
-        if (status == nullptr || status->held - sensor.delay <= sealed) continue;
-        return fmt::format("the input log lacks ticks {} to {} of sensor {}, which {} has taken in", sealed,
-                           status->held - sensor.delay - 1, sensor.name,
-                           context.run->nodes[holder.node].name);
-      }
+  const Horizon horizon(context.run->model, context.run->feeds, context.progress.sealed);
+  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
+    for (const Holder& holder : context.placement.holders[module]) {
+      const CopyStatus* status = detector.status(module, holder.node);
+      if (status != nullptr && horizon.passed(module, status->held))
+        return horizon.lack(module, status->held, context.run->nodes[holder.node].name);
     }
   }
   return {};

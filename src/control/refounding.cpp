@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 
 #include <functional>
-#include <ranges>
 
 #include "base/codec.h"
 #include "consensus/log_copy.h"
+#include "control/horizon.h"
 #include "control/ledger.h"
 #include "control/reseating.h"
 #include "protocol/roster.h"
@@ -61,7 +61,7 @@ class Planner {
     const bool resumes = intent != Intent::kStop;
     if (!best_) {
       // Their data folders may be the wrong ones, and a stop must not call that a run of no ticks.
-      if ((resumes || rosters_.size() == 1) && plan.needed.empty())
+      if ((resumes || rosters_.size() == 1) && plan.needed.empty() && intent != Intent::kLook)
         plan.obstacle =
             "no node has the input log: either the run ended before it began, or their data is lost";
       return plan;
@@ -73,16 +73,19 @@ class Planner {
     plan.over =
         replay(log, log.commit).progress().over() && ledger.progress().over() && plan.known_saved <= saved;
     if (!plan.needed.empty()) return plan;
+    // Where the run cannot go on, later ticks do no harm, and their files may be all that has earlier ones.
+    const bool may_cut = !stateless_module(ledger, &Seat::silent);
+    const bool took_in = may_cut && look_past_the_horizon(ledger.progress(), plan);
+    if (intent == Intent::kLook) return plan;
+    plan.over &= plan.lack.empty() || resumes;
     log.predecessors = members_in(plan.roster);
     // Readers would go on waiting for a member that has been given up.
     plan.over &= std::ranges::none_of(log.predecessors, [&](NodeId node) {
-      return seats_[node].retired && intent == Intent::kStop &&
-             std::ranges::count(finding_.newest.witness->written_off, run_.nodes[node].name) == 0;
+      return seats_[node].retired && intent == Intent::kStop && !is_written_off(node);
     });
     log.members = choose_members(run_, seats_, log.predecessors);
     const std::string crowding = crowding_in(plan.roster);
     const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
-    const bool extended = shows_a_lost_extension(log, ledger.progress());
     const auto answers = [&](NodeId node) { return seats_[node].holdings != nullptr; };
     const auto answering = std::ranges::count_if(log.members, answers);
     if (resumes) {
@@ -90,11 +93,15 @@ class Planner {
       // With fewer than three machines, new seats would gain nothing.
       const bool fits =
           answering < 3 || (place.moves.empty() && crowding.empty() && fits_the_cluster(log, plan.roster));
-      if (intent == Intent::kResume && !crowded && fits && !extended &&
+      if (intent == Intent::kResume && !crowded && fits && !plan.unchecked &&
           can_go_on(testimony_, finding_, present_.generation))
         return plan;
       plan.obstacle = crowded ? crowding + ", which leaves fewer than three machines that answer"
                               : obstacle(plan, ledger, intent);
+      // Past a run's end, the spikes of a lost extension are given up without a `stop`.
+      const bool finished = ledger.progress().phase == Phase::kFinished;
+      if (plan.obstacle.empty() && !plan.lack.empty() && intent == Intent::kResume && (took_in || !finished))
+        plan.obstacle = plan.lack + "; `myelin stop` gives up what followed from them";
       if (plan.obstacle.empty() && answering < 2)
         plan.obstacle = "the input log needs two machines that answer";
       if (!plan.obstacle.empty()) return plan;
@@ -103,6 +110,10 @@ class Planner {
     // An ended run needs no leader, so its third seat may be on any machine.
     for (NodeId node = 0; log.members.size() < kMembers; ++node) {
       if (std::ranges::count(log.members, node) == 0) log.members.push_back(node);
+    }
+    for (const NodeId member : log.members) {
+      if (seats_[member].retired && is_written_off(member))
+        log.written_off.push_back(run_.nodes[member].name);
     }
     const auto append = [&](const Entry& entry) {
       ledger.apply(entry);
@@ -117,9 +128,9 @@ class Planner {
     std::vector<Founding> foundings = plan.roster.foundings;
     std::erase_if(foundings,
                   [&](const Founding& attempt) { return attempt.generation > finding_.generation; });
-    // Where the run cannot go on, later ticks do no harm, and their files may be all that has earlier ones.
-    const bool lossy = (!finding_.whole || extended) && !stateless_module(ledger, &Seat::silent);
-    foundings.push_back({log.generation, log.position.end, saved, lossy});
+    const bool lossy = may_cut && (!finding_.whole || !plan.lack.empty());
+    foundings.push_back({log.generation, log.position.end, saved, lossy,
+                         may_cut ? ledger.progress().sealed : std::vector<Tick>()});
     plan.order = {{log.generation, run_.nodes, std::move(foundings)}, encode(log)};
     plan.end = {ledger.progress(), ledger.placement(), log.members, plan.order->roster};
     return plan;
@@ -185,6 +196,10 @@ class Planner {
     return members;
   }
 
+  bool is_written_off(NodeId member) const {
+    return std::ranges::count(finding_.newest.witness->written_off, run_.nodes[member].name) > 0;
+  }
+
   bool fits_the_cluster(const LogCopy& log, const msg::Roster& roster) const {
     const auto retired = [&](NodeId node) { return seats_[node].retired; };
     // A member that missed the founding may lack the log, and no leader has been there to give it.
@@ -193,19 +208,26 @@ class Planner {
            !unled;
   }
 
-  // No holder computes past the end of a run, unless a stop has set that end back.
-  bool shows_a_lost_extension(const LogCopy& log, const Progress& progress) const {
-    if (progress.phase != Phase::kFinished || progress.sealed.empty()) return false;
-    for (const Bytes& bytes : std::views::reverse(log.entries)) {
-      const Entry entry = decode_entry(bytes);
-      if (std::holds_alternative<entry::Stop>(entry)) return false;
-      if (std::holds_alternative<entry::Save>(entry)) break;
+  // Logs can be lost unseen, so every node must show that it has nothing from entries that this one lacks.
+  // Gives whether one has taken in their samples.
+  bool look_past_the_horizon(const Progress& progress, Refounding& plan) const {
+    if (progress.sealed.empty()) return false;
+    const Horizon horizon(run_.model, Feeds(run_.model, Wiring(run_.model)), progress.sealed);
+    bool took_in = false;
+    for (NodeId node = 0; node < seats_.size(); ++node) {
+      const msg::Holdings* found = seats_[node].holdings;
+      plan.unchecked |= found == nullptr;
+      // One that missed a founding is judged by that.
+      if (found == nullptr || found->roster.generation < finding_.generation) continue;
+      for (const auto& [module, end] : found->furthest) {
+        if (took_in || module >= run_.model.part_count() || !horizon.passed(module, end)) continue;
+        plan.lack = horizon.lack(module, end, run_.nodes[node].name);
+        took_in = horizon.passed_directly(module, end);
+      }
     }
-    const Tick end_of_last_block = round_up(progress.saved, kBlockTicks);
-    const auto past_the_end = [&](const msg::StateSpan& state) { return state.end > end_of_last_block; };
-    return std::ranges::any_of(holdings_, [&](const auto& found) {
-      return found && std::ranges::any_of(found->states, past_the_end);
-    });
+    const bool goes_on = folder_.goal >= progress.saved + (progress.phase == Phase::kFinished ? 1 : 0);
+    plan.unchecked = goes_on && (plan.unchecked || !plan.lack.empty());
+    return took_in;
   }
 
   // Only a stop, or the operator's word, may give up what the lost disks might have had.

@@ -11,6 +11,7 @@ enum class Intent : std::uint8_t {
   kResume,
   kResumeWithWhatIsLeft,  // the operator has given a node up, and with it what only that one has
   kStop,
+  kLook,  // only for `lack`
 };
 
 struct Refounding {
@@ -26,6 +27,8 @@ struct Refounding {
   // The silent nodes without which the log is not known to be the run's, and why.
   std::vector<std::string> needed;
   std::string doubt;
+  std::string lack;        // names samples that a node has computed from, and that the log does not have
+  bool unchecked = false;  // a node may have such ticks, and only a founding makes it set them aside
 };
 
 // Whether the members can elect a leader with the logs that they have. `generation` is the folder's.

@@ -1,6 +1,7 @@
 #include "launch/life_cycle.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <map>
 #include <random>
@@ -43,11 +44,17 @@ Setup without(const RunFolder& folder, const GoneNodes& gone) {
   return setup;
 }
 
+Recollection heading_for(Tick goal, const RunFolder& folder) {
+  Recollection known = recollection_of(folder);
+  known.goal = goal;
+  return known;
+}
+
 class Refounded final : public Actor {
  public:
-  Refounded(const RunFolder& folder, const Setup& setup, Intent intent)
+  Refounded(const RunFolder& folder, const Setup& setup, Intent intent, Tick goal = kMaxTick)
       : host_(PosixHost::open({.nodes = folder.addresses(), .key = read_key(folder.key_file())})),
-        refounder_(*host_, setup, recollection_of(folder), intent) {
+        refounder_(*host_, setup, heading_for(goal, folder), intent) {
     host_->run(*this);
   }
 
@@ -95,8 +102,13 @@ std::string way_out(const char* command, const RunFolder& folder, GoneNodes gone
       folder.path().string(), fmt::join(gone, " --without "));
 }
 
+struct LoggedEnd {
+  Tick saved = 0;
+  bool unbroken = false;  // the nodes still have the run's clock, so none has come back with an older log
+};
+
 // Nothing if the run has no leader to end it.
-std::optional<Tick> stop_through_log(RunFolder& folder) {
+std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
   Connection connection(folder);
   connection.with_client([](Client& client) { client.commands().stop(); });
   const auto answered = [](const ClusterView& view) { return view.ended() || view.leader() != kNoNode; };
@@ -112,10 +124,15 @@ std::optional<Tick> stop_through_log(RunFolder& folder) {
   if (!connection.wait_until(confirmed, 0)) return std::nullopt;
   await_all_told(connection);
   std::optional<msg::Roster> roster;
-  connection.with_client([&](Client& client) { roster = client.cluster().later_roster(); });
-  const Tick saved = connection.progress().saved;
-  if (roster) bring_up_to_date(folder, *roster, saved);
-  return saved;
+  LoggedEnd end{connection.progress().saved};
+  connection.with_client([&](Client& client) {
+    const ClusterView& view = client.cluster();
+    roster = view.later_roster();
+    end.unbroken = view.leader() != kNoNode && view.progress().phase != Phase::kFailed &&
+                   view.nodes()[view.leader()].status->reading.clock == view.progress().clock;
+  });
+  if (roster) bring_up_to_date(folder, *roster, end.saved);
+  return end;
 }
 
 Stopped stopped_as(const Refounding& plan) {
@@ -125,21 +142,24 @@ Stopped stopped_as(const Refounding& plan) {
         fmt::format("ticks {} to {} were saved, but every disk with their part of the input log is lost",
                     stopped.saved, plan.known_saved - 1);
   }
+  if (stopped.caveat.empty() && !plan.lack.empty())
+    stopped.caveat = "later ticks stem from samples that the input log lacks, and have been set aside";
   return stopped;
 }
 
 // The data folders of a local run, whose folder the caller has claimed.
 class LocalDisks {
  public:
-  explicit LocalDisks(RunFolder& folder) : folder_(folder), setup_(folder.setup()) {
+  explicit LocalDisks(RunFolder& folder, Tick goal = kMaxTick)
+      : folder_(folder), setup_(folder.setup()), goal_(goal) {
     end_orphans(LocalProcesses::logs_of(folder));
     if (folder.any_node_running()) throw RunError("a node of the run is still running, but does not answer");
     for (NodeId node = 0; node < setup_->nodes.size(); ++node)
       disks_.push_back(open_files(folder.node_data(node)));
   }
 
-  // It reads only the input logs, which is all that most runs need.
-  bool can_go_on_to(Tick end) const {
+  // Without sensors it reads only the input logs.
+  bool can_go_on() {
     std::vector<Witness> witnesses(disks_.size());
     std::vector<Testimony> nodes;
     for (NodeId node = 0; node < disks_.size(); ++node) {
@@ -149,8 +169,27 @@ class LocalDisks {
     const Finding finding = weigh(nodes, recollection_of(folder_));
     // The next leader will commit all that the newest log has.
     if (const Witness* log = finding.newest.witness)
-      check_not_past(*setup_, {.saved = log->saved_at_end}, end);
-    return finding.generation == setup_->generation && can_go_on(nodes, finding, setup_->generation);
+      check_not_past(*setup_, {.saved = log->saved_at_end}, goal_);
+    if (finding.generation != setup_->generation || !myelin::can_go_on(nodes, finding, setup_->generation))
+      return false;
+    // No node starts on a disk that cannot be written, so its log casts no vote.
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      if (witnesses[node].silent() || ::access(folder_.node_data(node).c_str(), W_OK) == 0 || errno == ENOENT)
+        continue;
+      witnesses[node].log = Witness::Log::kSilent;
+      if (!myelin::can_go_on(nodes, finding, setup_->generation)) failures_[node] = "it cannot be written";
+    }
+    return failures_.empty() && (setup_->model.sensors.empty() || !look(Intent::kLook).unchecked);
+  }
+
+  Refounding look(Intent intent) {
+    setup_ = folder_.setup();
+    holdings_.assign(disks_.size(), std::nullopt);
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      if (!failures_.contains(node)) holdings_[node] = read_holdings(*disks_[node], setup_->id, setup_);
+      if (holdings_[node] && holdings_[node]->witness.silent()) holdings_[node].reset();
+    }
+    return plan_refounding(*setup_, holdings_, heading_for(goal_, folder_), intent, std::random_device()());
   }
 
   // It begins again without a disk that fails at any of this.
@@ -163,14 +202,7 @@ class LocalDisks {
 
  private:
   Refounding plan_for(Intent intent) {
-    setup_ = folder_.setup();
-    holdings_.assign(disks_.size(), std::nullopt);
-    for (NodeId node = 0; node < disks_.size(); ++node) {
-      if (!failures_.contains(node)) holdings_[node] = read_holdings(*disks_[node], setup_->id, setup_);
-      if (holdings_[node] && holdings_[node]->witness.silent()) holdings_[node].reset();
-    }
-    Refounding plan =
-        plan_refounding(*setup_, holdings_, recollection_of(folder_), intent, std::random_device()());
+    Refounding plan = look(intent);
     std::string failed;
     for (const auto& [node, error] : failures_)
       failed += fmt::format("\n  {}: {}", setup_->nodes[node].name, error);
@@ -224,21 +256,31 @@ class LocalDisks {
 
   RunFolder& folder_;
   std::shared_ptr<const Setup> setup_;
+  Tick goal_;
   std::vector<std::unique_ptr<Files>> disks_;
   std::vector<std::optional<msg::Holdings>> holdings_;
   std::map<NodeId, std::string> failures_;
 };
+
+// Of a run that has ended. Only a founding gives up the ticks that `resume` would refuse.
+bool lacks_samples(RunFolder& folder, const Setup& setup) {
+  if (setup.model.sensors.empty()) return false;
+  if (!folder.manifest().local) return !Refounded(folder, setup, Intent::kLook).plan().lack.empty();
+  return !RunClaim::stands(folder.path()) && !folder.any_node_running() &&
+         !LocalDisks(folder).look(Intent::kLook).lack.empty();
+}
 
 }  // namespace
 
 void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end) {
   const Setup setup = without(folder, gone);
   if (folder.manifest().local) {
-    if (LocalDisks disks(folder); !disks.can_go_on_to(end)) disks.refound(Intent::kResume);
+    if (LocalDisks disks(folder, end); !disks.can_go_on()) disks.refound(Intent::kResume);
     return;
   }
   for (const Nanos began = monotonic_now();; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-    const Refounded refounded(folder, setup, gone.empty() ? Intent::kResume : Intent::kResumeWithWhatIsLeft);
+    const Refounded refounded(folder, setup, gone.empty() ? Intent::kResume : Intent::kResumeWithWhatIsLeft,
+                              end);
     const Refounding& plan = refounded.plan();
     if (plan.needed.empty()) {
       // The nodes would take the folder's word for it, and leave the run.
@@ -267,7 +309,8 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
 
 Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
   const Setup setup = without(folder, gone);
-  if (const std::optional<Tick> saved = stop_through_log(folder)) return {*saved};
+  const std::optional<LoggedEnd> end = stop_through_log(folder);
+  if (end && (end->unbroken || !lacks_samples(folder, setup))) return {end->saved};
   if (folder.manifest().local) {
     const RunClaim claim(folder.path());
     const Refounding plan = LocalDisks(folder).refound(Intent::kStop);

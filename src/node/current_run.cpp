@@ -18,10 +18,16 @@ constexpr Nanos kTimeToHear = kSecond;
 // A command's machine may die without closing its connections.
 constexpr Nanos kLongestClaim = 30 * kSecond;
 
-// Nodes of different generations have different logs. What modules compute is the same in both.
+// Nodes of different generations have different logs.
 bool steers(const Message& message) {
   return std::holds_alternative<msg::Consensus>(message) || std::holds_alternative<msg::Reports>(message) ||
          std::holds_alternative<msg::Bulletin>(message) || std::holds_alternative<msg::Invite>(message);
+}
+
+// And so, past the founding, modules may have computed other ticks.
+bool carries_ticks(const Message& message) {
+  return std::holds_alternative<msg::Frames>(message) || std::holds_alternative<msg::Shipment>(message) ||
+         std::holds_alternative<msg::StatePiece>(message) || std::holds_alternative<msg::FileCopy>(message);
 }
 
 // By its own log. One that is unread, shortened or restored may name a member that was replaced long ago.
@@ -51,6 +57,7 @@ bool CurrentRun::admits(Peer from, const Envelope& envelope) {
     if (generation < own.generation) refounding_.tell_of_end(from, run);
     return false;
   }
+  if (carries_ticks(message) && !is_client(from) && generation != own.generation) return false;
   // Its record may go on past the founding with other ticks.
   const auto* items = std::get_if<msg::Items>(&message);
   if (items != nullptr && items->generation < own.generation) return false;

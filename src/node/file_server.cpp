@@ -23,13 +23,13 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
     return;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [run = context_.run->id, id](Files& files) {
+      [run = context_.run->id, generation = context_.run->generation, id](Files& files) {
         // So large a snapshot is left to the archive, which copies in parts.
         constexpr std::int64_t kLargestSnapshot = kMaxMessageBytes / 2;
         if (id.kind == FileId::Kind::kSnapshot && files.size(path_of(run, id)) > kLargestSnapshot)
           return Bytes();
         Bytes file = read_module_file(files, run, id);
-        return file.empty() ? file : encode_envelope({run, msg::FileCopy{id, std::move(file)}});
+        return file.empty() ? file : encode_envelope({run, msg::FileCopy{id, std::move(file)}, generation});
       },
       [this, from, id](Bytes message, const std::string& error) {
         reading_.erase({from, id});

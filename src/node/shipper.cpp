@@ -102,9 +102,8 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
   // After the ticks that are being computed now, but not after all later ones: saving may wait for it.
   context_.host.compute(
       tail.end() + kBlockTicks,
-      [message, envelope = Envelope{context_.run->id, std::move(shipment)}](Parallel& /*parallel*/) {
-        *message = encode_envelope(envelope);
-      },
+      [message, envelope = Envelope{context_.run->id, std::move(shipment), context_.run->generation}](
+          Parallel& /*parallel*/) { *message = encode_envelope(envelope); },
       lifeline_.guard([this, to, message, &asker, channel = asker.channel()] {
         asker.encoding = false;
         context_.send_encoded(to, std::move(*message), channel);

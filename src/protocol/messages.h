@@ -506,7 +506,7 @@ using Message =
 struct Envelope {
   RunId run = 0;
   Message message;
-  std::uint32_t generation = 0;  // of the sender's setup, in what steers a run
+  std::uint32_t generation = 0;  // of the sender's setup, in what steers a run or carries its ticks
   MYELIN_FIELDS(run, message, generation)
 };
 

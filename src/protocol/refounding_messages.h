@@ -51,7 +51,8 @@ struct Holdings {
   std::vector<StateSpan> states;
   Witness witness;
   ParcelName large_log;  // on the wire, in place of `log`
-  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness, large_log)
+  std::map<ModuleId, Tick> furthest;  // the end of the last block or chunk, be it of use or not
+  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness, large_log, furthest)
 };
 
 // To a node that has left the run. Answered by Opened.

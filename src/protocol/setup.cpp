@@ -63,10 +63,13 @@ void check_fit(const Setup& setup) {
 
 Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std::uint32_t to) {
   Founding least;
-  for (const auto& [generation, entries, saved, lossy] : foundings) {
-    if (generation > from && generation <= to)
-      least = {generation, std::min(least.entries, entries), std::min(least.saved, saved),
-               least.lossy || lossy};
+  for (const auto& [generation, entries, saved, lossy, sealed] : foundings) {
+    if (generation <= from || generation > to) continue;
+    least = {generation, std::min(least.entries, entries), std::min(least.saved, saved), least.lossy || lossy,
+             std::move(least.sealed)};
+    least.sealed.resize(std::max(least.sealed.size(), sealed.size()), kMaxTick);
+    for (std::size_t sensor = 0; sensor < sealed.size(); ++sensor)
+      least.sealed[sensor] = std::clamp<Tick>(sealed[sensor], 0, least.sealed[sensor]);
   }
   return least;
 }

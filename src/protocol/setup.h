@@ -77,7 +77,9 @@ struct Founding {
   std::int64_t entries = INT64_MAX;
   Tick saved = kMaxTick;
   bool lossy = false;  // entries may have been given up, so no block past `saved` can be trusted
-  MYELIN_FIELDS(generation, entries, saved, lossy)
+  // By sensor, or empty. The same holds for a disk that has passed their horizon: see control/horizon.h.
+  std::vector<Tick> sealed{};
+  MYELIN_FIELDS(generation, entries, saved, lossy, sealed)
 };
 
 // How much of the history of generation `from` is also that of `to`.

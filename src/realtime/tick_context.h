@@ -26,7 +26,7 @@ class TickContext {
   // Not to this node itself.
   void send(Peer to, Message message) {
     if (!is_client(to)) ++figures.messages;
-    host->send(to, encode_envelope({run->id, std::move(message)}));
+    host->send(to, encode_envelope({run->id, std::move(message), run->generation}));
   }
 
   // What this node itself has of a feed. A link's has all the spikes that leave its module.

@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import myelin
 import pytest
@@ -13,7 +14,7 @@ from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import ring, rover_ring, sensor
 from stale_nodes import begin_on_first_three
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 HIDDEN = shutil.ignore_patterns(".*")
 
@@ -145,10 +146,7 @@ def test_a_node_that_was_given_up_keeps_its_ticks_from_a_stopped_run(cli, restar
     assert_goes_on_as_its_replay_does(cli, 5000)
 
 
-ADMITTED = pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="the backups are admitted first")
-
-
-@pytest.mark.parametrize("third", ["silent", pytest.param("retired", marks=ADMITTED)])
+@pytest.mark.parametrize("third", ["silent", "retired"])
 def test_a_holder_drops_what_it_computed_after_the_backups_of_the_members(cli, third):
     lab = Lab(cli, 4)
     command = in_lock_step(lab, rover_ring(2, 64), ((0, 1), (2, 3)), 6000)
@@ -174,15 +172,10 @@ def test_a_holder_drops_what_it_computed_after_the_backups_of_the_members(cli, t
         assert_goes_on_as_its_replay_does(cli, 2000)
 
 
-UNSEEN = pytest.mark.xfail(
-    raises=BrokenPromise, strict=False, reason="a stopped run's holders are always ahead"
-)
-
-
-@pytest.mark.parametrize("ending", ["finished", pytest.param("stopped", marks=UNSEEN)])
-def test_a_holder_drops_what_it_computed_in_an_extension_whose_logs_are_lost(cli, ending):
+def lose_the_logs_of_an_extension(cli, ending, homes=((0, 1), (2, 3))):
+    """n0 is left with the run's older end, and n3 with what it computed after that. All are down."""
     lab = Lab(cli, 4)
-    command = in_lock_step(lab, rover_ring(2, 64), ((0, 1), (2, 3)), 1000 if ending == "finished" else 6000)
+    command = in_lock_step(lab, rover_ring(2, 64), homes, 1000 if ending == "finished" else 6000)
     with myelin.connect("run") as robot:
         robot.step(1000, {"range": [1.0] * 32})
         robot.saved()
@@ -192,6 +185,7 @@ def test_a_holder_drops_what_it_computed_in_an_extension_whose_logs_are_lost(cli
     await_verified(cli, "run")
     time.sleep(1)  # for the nodes to store the end
     shutil.copytree(lab.data(0), "behind", ignore=HIDDEN)
+    shutil.copytree(lab.data(2), "without-log", ignore=shutil.ignore_patterns(".*", "input-log"))
     command = cli.start("resume", "run", "--ticks", 6000)
     wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
     kill(command)
@@ -201,8 +195,72 @@ def test_a_holder_drops_what_it_computed_in_an_extension_whose_logs_are_lost(cli
     for index in range(3):
         lab.lose_disk(index)
     shutil.move("behind", lab.data(0))
+    return lab
+
+
+def await_the_repair(lab):
     lab.start()
-    await_verified(cli, "run")
+    await_verified(lab.myelin, "run")
     within(5, lambda: lab.with_role("run", "input_leader"))  # among the repair's copies
+
+
+@pytest.mark.parametrize("ending", ["finished", "stopped"])
+def test_a_holder_drops_what_it_computed_in_an_extension_whose_logs_are_lost(cli, ending):
+    await_the_repair(lose_the_logs_of_an_extension(cli, ending))
     with promise():
+        assert_goes_on_as_its_replay_does(cli, 2000)
+
+
+def test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension(cli):
+    lab = lose_the_logs_of_an_extension(cli, "finished")
+    shutil.move("without-log", lab.data(2))  # or the repair would copy n3's ticks there
+    await_the_repair(lab)
+    lab.kill(3)
+    resume = cli.start("resume", "run", "--ticks", 2000)
+    wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
+    lab.start(3)
+    wait_until(lambda: 3 in lab.holders("run") and not cli.status("run")["degraded"], "n3 is back")
+    with promise():
+        with contextlib.suppress(myelin.RunError), myelin.connect("run") as robot:
+            robot.step(1000, {"range": [0.3] * 32})
+        assert resume.process.wait(PATIENCE_S) == 0
+        cli("replay", "run", "--out", "replay")
+        assert cli.digest("replay") == cli.digest("run")
+
+
+def test_resume_refuses_what_a_module_took_in_until_a_stop_gives_that_up(cli):
+    await_the_repair(lose_the_logs_of_an_extension(cli, "stopped", homes=((2, 3), (0, 1))))
+    for _ in range(2):
+        refusal = cli("resume", "run", "--ticks", 2000, status=1).stderr
+        assert "the input log lacks ticks 1000 to" in refusal
+    with promise():
+        assert "have been set aside" in cli("stop", "run").stderr
+        assert_goes_on_as_its_replay_does(cli, 2000)
+
+
+def test_a_local_run_refuses_spikes_that_followed_from_lost_samples(cli):
+    """The module that took the samples in is back at the older end too."""
+    text = rover_ring(2, 64)
+    for index, homes in enumerate(('["node0", "node1"]', '["node2", "node3"]')):
+        text = text.replace(f'name = "m{index}"\n', f'name = "m{index}"\nnodes = {homes}\n')
+    start = ["run", cli.write(text), "--out", "run", "--nodes", 4, "--pace", "lockstep"]
+    for words, value in ((start, 1.0), (["resume", "run"], 2.0)):
+        cli.start(*words, "--ticks", 6000)
+        wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it runs")
+        robot = myelin.connect("run")
+        robot.step(500, {"range": [value] * 32})
+        robot.saved()
+        cli.end_all()
+        robot.close(flush=False)
+        if words == start:
+            shutil.copytree("run/nodes", "behind", ignore=HIDDEN)
+    for index in range(4):
+        for older in Path("behind").glob(f"node{index}/*/input-log" if index > 1 else f"node{index}"):
+            present = Path("run/nodes") / older.relative_to("behind")
+            shutil.rmtree(present)
+            shutil.move(older, present)
+    resume = cli.start("resume", "run", "--ticks", 2000)
+    with promise():
+        assert within(20, lambda: resume.process.poll() == 1)
+        assert "have been set aside" in cli("stop", "run").stderr
         assert_goes_on_as_its_replay_does(cli, 2000)

@@ -160,7 +160,7 @@ TEST_P(LifeCycle, ARetiredFounderLetsNoShortenedLogVote) {
   site.world()[members[0]].kill();
   site.off = {members[0]};
   const std::int64_t before = disk.size(log);
-  site.resume(end + 200, end + 200);
+  site.extend(end + 200, end + 200);
   site.off = {members[2]};
   site.world()[members[1]].kill();
   Bytes file = disk.read(log);

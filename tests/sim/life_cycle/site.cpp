@@ -206,6 +206,10 @@ void Site::found(Tick saved) {
 
 void Site::resume(Tick end, Tick saved) {
   refound(Intent::kResume, kPatience);
+  extend(end, saved);
+}
+
+void Site::extend(Tick end, Tick saved) {
   connect(stored_);
   client_->commands().open(false);
   await("the resumed run", [&] {

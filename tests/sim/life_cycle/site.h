@@ -52,6 +52,8 @@ class Site {
   // These throw RunError where the command would fail. The first two return once `saved` ticks are.
   void found(Tick saved);
   void resume(Tick end, Tick saved);
+  // The same without a founding, so that the members' files only grow.
+  void extend(Tick end, Tick saved);
   void await_end() {
     await("the end", [&] { return view().progress().over(); });
   }
