@@ -6,5 +6,5 @@
 - **Fix.** The launch tells a node that has never answered it to store an empty log, which counts only among all three. That is safe, since at most one of them can really have lost anything.
 - **Test.** `test_log_outages.py::test_a_run_starts_though_two_founders_die_before_they_have_a_log`.
 - **What stays.** If one founder restarts in that moment and another is down, those two may have begun without the third, so the launch fails. So it does if a founder refuses the run, or two of a fork's founders lack its past.
-  The command says so, and no tick or input has been confirmed.
+  The command says so, and no tick or input has been confirmed. `test_a_run_starts_though_one_founder_is_down_and_another_dies_before_it_has_a_log` is expected to fail.
 - **Cost.** A flag in `Open`.

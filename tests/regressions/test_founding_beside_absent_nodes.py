@@ -5,11 +5,7 @@ from commands import ENDLESS, attempt, saved_if_any, within
 from lab import Lab
 from stale_nodes import begin_on_first_three
 from test_one_bad_disk import start_with_full_disk
-from verdict import BrokenPromise, promise
-
-LONE_SEED = pytest.mark.xfail(
-    strict=False, raises=BrokenPromise, reason="the founding begins again, and doubts its own first step"
-)
+from verdict import promise
 
 
 def halt(cli, size):
@@ -20,7 +16,7 @@ def halt(cli, size):
     return lab
 
 
-@pytest.mark.parametrize("outsider", ["retired", pytest.param("down", marks=LONE_SEED)])
+@pytest.mark.parametrize("outsider", ["retired", "down"])
 def test_a_stop_beside_a_full_disk_and_an_absent_outsider_leaves_the_run_readable(cli, outsider):
     lab = halt(cli, 4)
     if outsider == "retired":
@@ -34,7 +30,6 @@ def test_a_stop_beside_a_full_disk_and_an_absent_outsider_leaves_the_run_readabl
             assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the repair's copy hides the member's own log")
 def test_a_member_that_missed_a_founding_brings_no_doubt_when_it_returns(cli):
     lab = halt(cli, 3)
     lab.start(1, 2)

@@ -1,11 +1,15 @@
 """Failures that leave the input log without a leader, or a log without its end."""
 
+import contextlib
 import signal
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from bad_disks import inject
-from commands import ENDLESS, await_verified, saved_if_any, within
+from commands import ENDLESS, attempt, await_verified, saved_if_any, within
+from harness import PATIENCE_S
 from lab import ON_CLUSTER, Lab
 from small_models import pacemaker, ring
 from stale_nodes import begin_on_first_three, finished_at_1000
@@ -70,3 +74,49 @@ def test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume
     lab.start(leader, 3)
     with promise():
         assert within(30, lambda: saved_if_any(cli, "run") > saved + 500), cli.status("run")
+
+
+@contextlib.contextmanager
+def mode_of(folder, mode):
+    Path(folder).chmod(mode)
+    yield
+    Path(folder).chmod(0o700)
+
+
+@pytest.mark.usefixtures("ordinary_user")
+def test_a_local_run_resumes_beside_a_read_only_disk_after_another_has_missed_a_stop(cli):
+    cli.start("run", cli.write(ring()), "--out", "run", "--ticks", ENDLESS, "--nodes", 3)
+    cli.wait_for_saved("run", 500)
+    cli.end_all()
+    with mode_of("run/nodes/node2", 0):
+        cli("stop", "run")
+    end = saved_if_any(cli, "run") + 500
+    with mode_of("run/nodes/node1", 0o500):
+        resume = attempt(cli, "resume", "run", "--ticks", end, seconds=120)
+    with promise():
+        assert resume.returncode == 0, resume.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a backup that is copied over looks the same")
+def test_a_run_is_read_without_one_member_after_the_modes_of_its_files_have_changed(cli):
+    lab = finished_at_1000(cli, 3, homes=(0, 1))
+    lab.shut_down()
+    time.sleep(2)  # a change within a second of the last write passes for that write
+    subprocess.run(["chmod", "-R", "g+r", lab.data(0), lab.data(1)], check=True)
+    lab.start(0, 1)
+    read = attempt(cli, "digest", "run")
+    with promise():
+        assert read.returncode == 0, read.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the two may have begun without the third")
+def test_a_run_starts_though_one_founder_is_down_and_another_dies_before_it_has_a_log(cli):
+    lab = Lab(cli)
+    lab.start(0, 1)
+    inject(cli, lab.nodes[1], "rename,renameat,renameat2", "error=EIO:signal=KILL")
+    command = cli.start("run", cli.write(ring()), "--out", "run", "--ticks", 500, *ON_CLUSTER)
+    lab.nodes.pop(1).process.wait()
+    lab.start(1)
+    status = command.process.wait(2 * PATIENCE_S)
+    with promise():
+        assert status == 0
