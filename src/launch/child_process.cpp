@@ -42,6 +42,19 @@ void lock_output(int output = STDERR_FILENO) {
   _exit(127);
 }
 
+std::filesystem::path output_of(pid_t process) {
+  return fmt::format("/proc/{}/fd/{}", process, STDERR_FILENO);
+}
+
+// A hard-linked copy of a folder shares its locks. False where that cannot be seen, as from a container.
+bool writes_in_another_folder(pid_t process, const std::filesystem::path& log) {
+  std::error_code unknown;
+  if (!equivalent(output_of(process), log, unknown)) return false;
+  const std::filesystem::path its = read_symlink(output_of(process), unknown).parent_path();
+  const std::filesystem::path this_one = canonical(log, unknown).parent_path();
+  return !unknown && is_directory(its, unknown) && !equivalent(its, this_one, unknown);
+}
+
 }  // namespace
 
 pid_t spawn_self(const std::vector<std::string>& arguments, const std::filesystem::path& log) {
@@ -72,13 +85,13 @@ std::optional<pid_t> writer_of(const std::filesystem::path& log) {
   struct flock lock = {.l_type = F_RDLCK};
   // The id is 0 for a process that this one cannot see.
   if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK || lock.l_pid <= 0) return {};
+  if (writes_in_another_folder(lock.l_pid, log)) return {};
   return lock.l_pid;
 }
 
 bool has_output_in(pid_t process, const std::filesystem::path& log) {
   std::error_code unknown;
-  const auto output =
-      std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", process, STDERR_FILENO), unknown);
+  const auto output = read_symlink(output_of(process), unknown);
   return output.filename() == log.filename() && equivalent(output.parent_path(), log.parent_path(), unknown);
 }
 

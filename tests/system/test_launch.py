@@ -138,6 +138,18 @@ def test_down_ends_a_node_whose_log_or_data_folder_is_gone(myelin, over_ssh, tmp
     assert pids(myelin, file) == {}
 
 
+def test_down_for_a_linked_copy_leaves_the_originals_nodes(myelin, over_ssh, tmp_path):
+    addresses = Cluster(myelin).addresses
+    file = write_cluster(myelin, addresses, over_ssh)
+    myelin("cluster", "up", file)
+    before = pids(myelin, file)
+    shutil.copytree(tmp_path / "data", tmp_path / "copy", copy_function=os.link)
+    original = myelin.write((tmp_path / file).read_text(), "original.toml")
+    others = [(host, port + 100) for host, port in addresses]
+    myelin("cluster", "down", write_cluster(myelin, others, over_ssh, "copy"))
+    assert pids(myelin, original) == before != {}
+
+
 def test_only_absent_nodes_are_started(myelin, over_ssh):
     file = write_cluster(myelin, Cluster(myelin).addresses, over_ssh)
     myelin("cluster", "up", file)
