@@ -28,6 +28,7 @@
 #include "model/load.h"
 #include "model/toml_field.h"
 #include "placement/delays.h"
+#include "rover/drive.h"
 
 namespace myelin {
 namespace {
@@ -173,6 +174,7 @@ Stopped stop_by_folder(const Arguments& arguments) {
   const bool watched = RunClaim::stands(folder.path());
   Stopped stopped = stop_run(folder, arguments.options.without);
   if (!watched) complete_run_log(RunFolder::open(folder.path()));
+  drop_undone_path(folder.path(), stopped.saved);
   return stopped;
 }
 

@@ -182,4 +182,23 @@ void drive_rover(const std::filesystem::path& run, const std::function<bool()>& 
   }
 }
 
+void drop_undone_path(const std::filesystem::path& run, Tick saved) {
+  try {
+    // Without marks, the next rover needs those rows to go back by.
+    const std::optional<RoverFigures> figures = read_figures(run);
+    if (!figures || figures->marks.empty() || read_path_between(run, saved + 1, kMaxTick).empty()) return;
+    Connection connection = connect(run);
+    const std::uint32_t sensor = rover_sensor(connection.setup().model);
+    Tick sealed = 0;
+    const auto has_ended = [&](const ClusterView& view) {
+      if (view.ended()) sealed = view.progress().sealed[sensor];
+      return view.ended();
+    };
+    if (!connection.wait_until(has_ended, 10 * kSecond)) return;
+    if (const auto only_rover = lock_path(run, run_file::kRoverLock)) cut_path(run, std::max(saved, sealed));
+  } catch (const std::runtime_error&) {
+    return;
+  }
+}
+
 }  // namespace myelin

@@ -186,13 +186,14 @@ def test_a_rovers_report_has_no_ticks_that_an_outage_undid(cli, then):
     hung_at = driven_to()
     wait_until(lambda: driven_to() > hung_at + 7000, "it has driven into a wall")
     cli.end_all()
-    cli(then, "run", *(["--ticks", hung_at + 2500] if then == "resume" else []))
+    cli(then, "run", *(["--ticks", cli.report("run")["ticks"] + 1500] if then == "resume" else []))
 
     report = cli.report("run")
     with open("run/rover_path.csv") as path:
         *_, last = (row for row in csv.DictReader(path) if int(row["tick"]) <= report["ticks"])
     rover = report["rover"]
     with promise():
+        assert driven_to() < hung_at + 7000
         assert rover["samples_sent"] <= report["ticks"]
         assert rover["collisions"] or not rover["contact_ticks"]
         assert math.dist((rover["x_m"], rover["y_m"]), (float(last["x_m"]), float(last["y_m"]))) < 0.11
