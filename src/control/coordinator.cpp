@@ -274,6 +274,7 @@ void Coordinator::review() {
   if (rebalancing.place.moves.empty()) rebalancing.place = repair_placement(context_, detector_);
   if (rebalancing.place.moves.empty()) rebalancing.place = choose_reserves(context_, detector_);
   if (rebalancing.place.moves.empty()) rebalancing = rebalancer_.review();
+  for (const NodeId node : rebalancing.still_slow) detector_.find_still_slow(node);
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
   if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));
 }

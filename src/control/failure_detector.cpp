@@ -216,6 +216,11 @@ void FailureDetector::count_as_slow(Entry& entry) const {
   entry.acquitted = false;
 }
 
+void FailureDetector::find_still_slow(NodeId node) {
+  count_as_slow(nodes_[node]);
+  nodes_[node].why_slow = "it does not keep up with the modules that were to come back";
+}
+
 void FailureDetector::find_suspects() {
   // After a stall of its own, this member reads its sockets before it judges.
   const Nanos listened_until = std::min(context_.now, reviewed_ + kReviewGap);

@@ -24,6 +24,9 @@ class FailureDetector {
   // take-over would blame another node and move modules again.
   void review_as_noted(const Ledger& ledger);
 
+  // For one that has not kept up with the modules that it was to get back.
+  void find_still_slow(NodeId node);
+
   // Null until the node is heard.
   const msg::Report* report(NodeId node) const {
     return nodes_[node].report ? &*nodes_[node].report : nullptr;

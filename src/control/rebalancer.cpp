@@ -41,9 +41,9 @@ Rebalancer::Sample Rebalancer::take_sample() {
         sample.pressed[holder.node] = true;
     }
     for (std::size_t slot = 0; slot < context_.run->options.copies; ++slot) {
-      const NodeId home = context_.placement.homes(context_.run->plan, module)[slot];
-      if (detector_.lag(module, home) && !keeps_up(detector_, module, home, holders[slot].node))
-        sample.trailing[home] = true;
+      const NodeId next = destination(context_, detector_, module, slot);
+      if (detector_.lag(module, next) && !keeps_up(detector_, module, next, holders[slot].node))
+        sample.trailing[next] = true;
     }
     ++module;
   }
@@ -97,13 +97,16 @@ Rebalancing Rebalancer::review() {
     return all;
   };
   Trends trends{extremes(false), extremes(true), throughout(&Sample::pressed)};
+  std::vector<NodeId> still_slow;
   for (NodeId node = 0; const bool trailing : throughout(&Sample::trailing)) {
     if (trailing) node_rests_[node].begin(context_.now);
+    if (trailing && detector_.ever_slow(node)) still_slow.push_back(node);
     trends.unfit.push_back(context_.now < node_rests_[node++].until);
   }
   for (const Rest& rest : module_rests_) trends.resting.push_back(context_.now < rest.until);
   Rebalancing decided = find_relief(context_, detector_, trends);
   for (const entry::Move& move : decided.place.moves) module_rests_[move.module].begin(context_.now);
+  decided.still_slow = std::move(still_slow);
   return decided;
 }
 

@@ -52,8 +52,10 @@ class Relief {
 
   Rebalancing replace_slow() {
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
-      const auto at_home = [&](Resident copy) { return homes(copy.module)[copy.slot] == node; };
-      if (detector_.only_trails(node) && std::ranges::all_of(residents_[node], at_home))
+      const auto has_no_better_home = [&](Resident copy) {
+        return !detector_.healthy(homes(copy.module)[copy.slot]);
+      };
+      if (detector_.only_trails(node) && std::ranges::all_of(residents_[node], has_no_better_home))
         replace(node, INFINITY, "that node is too slow");
     }
     return std::move(found_);
@@ -64,20 +66,33 @@ class Relief {
   bool pinned(ModuleId module) const { return !run_.model.module_of(module).nodes.empty(); }
   const Homes& homes(ModuleId module) const { return context_.placement.homes(run_.plan, module); }
 
-  void give_homes(ModuleId module, Homes homes, std::string reason) {
-    moved_[module] = true;
-    found_.place.moves.push_back({module, holders(module), std::move(homes)});
+  void decide(entry::Move move, std::string reason) {
+    moved_[move.module] = true;
+    found_.place.moves.push_back(std::move(move));
     found_.reasons.push_back(std::move(reason));
   }
 
+  void give_homes(ModuleId module, Homes homes, std::string reason) {
+    decide({module, holders(module), std::move(homes)}, std::move(reason));
+  }
+
   void give_up_unfit_home(ModuleId module) {
+    // One that was too slow is tried again later.
     const auto waits_in_vain = [&](const Holder& third) {
-      return third.computes && trends_.unfit[third.node];
+      return third.computes && trends_.unfit[third.node] && !detector_.ever_slow(third.node);
     };
-    if (pinned(module) || std::ranges::none_of(context_.placement.extras(module), waits_in_vain)) return;
-    give_homes(
-        module, context_.placement.staying(module),
-        fmt::format("module {} stays where it is: its home does not keep up", run_.model.part_name(module)));
+    const std::span<const Holder> extras = context_.placement.extras(module);
+    const auto third = std::ranges::find_if(extras, waits_in_vain);
+    if (pinned(module) || third == extras.end()) return;
+    const std::string name = run_.model.part_name(module);
+    if (std::ranges::count(homes(module), third->node) > 0) {
+      return give_homes(module, context_.placement.staying(module),
+                        fmt::format("module {} stays where it is: its home does not keep up", name));
+    }
+    entry::Move without_heir{module, holders(module)};
+    std::erase(without_heir.holders, *third);
+    decide(std::move(without_heir), fmt::format("module {} does not move to {}, which does not keep up", name,
+                                                run_.nodes[third->node].name));
   }
 
   // One copy of a module at a time, so that the other is there to hide the hand-over.
@@ -104,11 +119,16 @@ class Relief {
     most_.move(copy.module, copy.slot, to);
     memory_.take(copy.module, to);
     residents_[to].push_back(copy);
-    Homes next = homes(copy.module);
-    next[copy.slot] = to;
-    give_homes(copy.module, std::move(next),
-               fmt::format("module {} moves from {} to {}: {}", run_.model.part_name(copy.module),
-                           run_.nodes[from].name, run_.nodes[to].name, why));
+    entry::Move next{copy.module, holders(copy.module)};
+    if (detector_.only_slow(from)) {
+      next.holders.push_back({to, true});
+    } else {
+      next.homes = homes(copy.module);
+      next.homes[copy.slot] = to;
+    }
+    decide(std::move(next),
+           fmt::format("module {} moves from {} to {}: {}", run_.model.part_name(copy.module),
+                       run_.nodes[from].name, run_.nodes[to].name, why));
   }
 
   bool replace_if_distant(NodeId node) {
@@ -144,7 +164,9 @@ class Relief {
   // One that is about to be given modules is none.
   bool is_spare(NodeId node) const {
     for (ModuleId module = 0; module < moved_.size() && residents_[node].empty(); ++module) {
-      if (std::ranges::count(std::span(homes(module)).first(run_.options.copies), node) > 0) return false;
+      if (std::ranges::count(std::span(homes(module)).first(run_.options.copies), node) > 0 ||
+          std::ranges::count(holders(module), Holder{node, true}) > 0)
+        return false;
     }
     return residents_[node].empty();
   }

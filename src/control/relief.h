@@ -16,12 +16,13 @@ struct Trends {
 };
 
 struct Rebalancing {
-  entry::Place place;                // with new homes, and the same holders
+  entry::Place place;                // with new homes or heirs
   std::vector<std::string> reasons;  // for the run's log
+  std::vector<NodeId> still_slow;    // they were too slow, and have failed to take their modules back
 };
 
-// New homes on a spare for all modules of a node that is too slow, where there is one with room. Slow spells
-// last for minutes, so they do not come back.
+// Makes a spare the heir to all modules of a node that is too slow, where there is one with room. Their homes
+// stay as they are.
 Rebalancing replace_slow_nodes(const RunContext& context, const FailureDetector& detector,
                                const Trends& trends);
 Rebalancing find_relief(const RunContext& context, const FailureDetector& detector, const Trends& trends);

@@ -62,12 +62,12 @@ class PlacementRepair {
     }
     std::vector<Holder> returning;
     for (const std::size_t slot : {0, 1}) {
-      const Holder home{context_.placement.homes(run_.plan, module)[slot], computes(slot)};
-      if (home.node == nodes_[slot] || !apart(home.node, slot) || !steady(home.node)) continue;
+      const Holder next{destination(context_, detector_, module, slot), computes(slot)};
+      if (next.node == nodes_[slot] || !apart(next.node, slot) || !steady(next.node)) continue;
       const bool ready =
-          complete(home, context_.progress.over() ? 0 : kCloseEnough) &&
-          (!home.computes || must_go(slot) || keeps_up(detector_, module, home.node, nodes_[slot]));
-      ready ? fill(slot, home.node) : returning.push_back(home);
+          complete(next, context_.progress.over() ? 0 : kCloseEnough) &&
+          (!next.computes || must_go(slot) || keeps_up(detector_, module, next.node, nodes_[slot]));
+      ready ? fill(slot, next.node) : returning.push_back(next);
     }
 
     std::vector<Holder> holders{holder_in(0), holder_in(1)};
@@ -87,11 +87,11 @@ class PlacementRepair {
   }
   bool computes(std::size_t slot) const { return slot < run_.options.copies; }
   bool failed(NodeId node) const { return !detector_.trouble(node).empty(); }
-  // A slow copy is of more use than none until its new home has caught up.
+  // A slow copy is of more use than none until its successor has caught up.
   bool must_go(std::size_t slot) const {
-    const NodeId home = context_.placement.homes(run_.plan, module_)[slot];
+    const NodeId next = destination(context_, detector_, module_, slot);
     return failed(nodes_[slot]) &&
-           !(detector_.only_trails(nodes_[slot]) && steady(home) && apart(home, slot));
+           !(detector_.only_trails(nodes_[slot]) && steady(next) && apart(next, slot));
   }
   bool sound(NodeId node) const { return detector_.healthy(node) && !detector_.suspected(node); }
   bool steady(NodeId node) const { return sound(node) && detector_.unchanged_for(node) > kSteadyTime; }
@@ -216,6 +216,19 @@ entry::Place repair_placement(const RunContext& context, const FailureDetector& 
   return place;
 }
 
+NodeId destination(const RunContext& context, const FailureDetector& detector, ModuleId module,
+                   std::size_t slot) {
+  const Homes& homes = context.placement.homes(context.run->plan, module);
+  const std::vector<Holder>& holders = context.placement.holders[module];
+  // There is one heir at most.
+  if (!detector.only_trails(holders[slot].node) || detector.only_trails(holders[1 - slot].node))
+    return homes[slot];
+  for (const Holder& third : context.placement.extras(module)) {
+    if (third.computes && std::ranges::count(homes, third.node) == 0) return third.node;
+  }
+  return homes[slot];
+}
+
 bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, NodeId holder) {
   const auto lag = detector.lag(module, third);
   // Its copies catch up one by one, so the first would be handed over to a machine that is as slow as ever.
@@ -256,7 +269,7 @@ NodeId best_source(const RunContext& context, const FailureDetector& detector, M
   // Sending a tail slows a machine's frames, so it is left to the one that is handing over, not to its twin.
   NodeId leaving = kNoNode;
   for (const std::size_t slot : {0, 1}) {
-    if (context.placement.homes(context.run->plan, module)[slot] == node)
+    if (destination(context, detector, module, slot) == node)
       leaving = context.placement.staying(module)[slot];
   }
   std::tuple<bool, bool, bool, bool, bool, Tick> best_merit;

@@ -69,6 +69,7 @@ class RebalancerTest : public ::testing::Test, protected testing::LoneNode {
       Rebalancing decided = rebalancer.replace_slow_nodes();
       if (decided.place.moves.empty()) decided.place = repair_placement(context, detector);
       if (decided.place.moves.empty()) decided = rebalancer.review();
+      for (const NodeId node : decided.still_slow) detector.find_still_slow(node);
       reasons.insert(reasons.end(), decided.reasons.begin(), decided.reasons.end());
       if (decided.place.moves.empty()) return;
       ledger.apply(decided.place);
@@ -182,7 +183,7 @@ class TrailingNodeTest : public RebalancerTest {
   }
 };
 
-TEST_F(TrailingNodeTest, ComputesOnUntilOneSpareKeepsUpAndGetsNothingBack) {
+TEST_F(TrailingNodeTest, ComputesOnUntilOneSpareKeepsUpAndGetsAllBackOnceItIsSteady) {
   EXPECT_THAT(play(4 * kSecond), ElementsAre(HasSubstr("from n0 to n3: that node is too slow"),
                                              HasSubstr("from n0 to n3: that node is too slow")));
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 3, 3));
@@ -191,8 +192,28 @@ TEST_F(TrailingNodeTest, ComputesOnUntilOneSpareKeepsUpAndGetsNothingBack) {
   play(kSecond);
   EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
   machines[0] = {};
-  EXPECT_THAT(play(60 * kSecond), IsEmpty());
-  EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+  EXPECT_THAT(play(13 * kSecond), IsEmpty());
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+TEST_F(TrailingNodeTest, GetsNothingBackDuringALongSpellAndAllAfterIt) {
+  machines[3].lag = -8;
+  play(5 * kSecond);
+  int seconds_on_trial = 0;
+  for (int second = 0; second < 200; ++second) {
+    play(kSecond);
+    for (const Holders& holders : context.placement.holders) ASSERT_EQ(holders[0].node, 3) << second;
+    seconds_on_trial += computing().contains(0) ? 1 : 0;
+  }
+  EXPECT_LT(seconds_on_trial, 30);
+  machines[0] = {};
+  play(270 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+TEST_F(TrailingNodeTest, GoesToAnotherSpareIfTheFirstNeverKeepsUp) {
+  EXPECT_THAT(play(14 * kSecond), ::testing::Contains(HasSubstr("does not move to n3")));
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
 }
 
 TEST_F(TrailingNodeTest, GoesAtOnceIfItsSpareDies) {
