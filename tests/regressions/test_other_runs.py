@@ -3,12 +3,11 @@
 import shutil
 from pathlib import Path
 
-import pytest
 from commands import QUICK, attempt
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import ring, rover_ring
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def test_a_node_that_missed_a_runs_end_and_deletion_takes_the_next_run(cli, wired):
@@ -41,7 +40,6 @@ def test_a_replay_moves_with_its_source_and_is_repaired_without_it(cli):
     cli("verify", "new/again")
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a node may keep an earlier run's memory")
 def test_a_report_does_not_have_an_earlier_runs_memory(cli):
     Lab(cli).start()
     options = ["--copies", 1, *ON_CLUSTER]

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "platform/posix/arenas.h"
 #include "platform/posix/compute_pool.h"
 #include "platform/posix/descriptor_budget.h"
 #include "platform/posix/disk_watch.h"
@@ -80,7 +81,8 @@ class AsioHost final : public PosixHost {
     mallopt(M_TRIM_THRESHOLD, 2'000'000);
   }
   void forget_peak_memory() override {
-    malloc_trim(0);  // or what has been freed would still count
+    // Or what an earlier run has freed would still count.
+    std::exchange(measured_, true) ? release_free_memory() : void(malloc_trim(0));
     std::ofstream("/proc/self/clear_refs") << "5";
   }
   std::int64_t peak_memory() override {
@@ -273,6 +275,7 @@ class AsioHost final : public PosixHost {
   }
 
   const std::int64_t memory_limit_;
+  bool measured_ = false;  // a run's peak
   asio::io_context io_{1};
   std::mt19937_64 random_{fresh_seed()};
   Network network_;

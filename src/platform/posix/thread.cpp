@@ -4,11 +4,14 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "platform/posix/arenas.h"
+
 namespace myelin::posix {
 
 std::thread start_thread(std::string name, std::function<void()> body) {
   return std::thread([name = std::move(name), body = std::move(body)] {
     ::pthread_setname_np(::pthread_self(), name.c_str());
+    const ArenaHandle arena;
     try {
       body();
     } catch (const std::exception& error) {
