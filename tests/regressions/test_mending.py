@@ -134,6 +134,23 @@ def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
         assert resume.returncode == 0, resume.stderr
 
 
+def test_a_fork_recomputes_a_page_whose_copies_cannot_mend_each_other(cli):
+    cli("run", cli.write(paged_learner()), "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE)
+    cli("fork", "run", "--at", 10_000, "--ticks", 11_000, "--out", "before", *QUICK)
+    name = min(page.name for page in Path().glob("run/nodes/*/*/pages/0/*"))
+    copies = list(Path().glob(f"run/nodes/*/*/pages/0/{name}"))
+    for place in range(80):
+        flip_at_share(copies[place % 2], 0.1 + 0.01 * place)
+
+    resume = attempt(cli, "resume", "run", "--ticks", 11_000)
+    fork = attempt(cli, "fork", "run", "--at", 10_000, "--ticks", 11_000, "--out", "after", *QUICK)
+
+    with promise():
+        assert resume.returncode == 1 and "tick" in resume.stderr, resume.stderr
+        assert fork.returncode == 0, fork.stderr
+        assert cli.export("after", "synapses") == cli.export("before", "synapses")
+
+
 @pytest.mark.usefixtures("ordinary_user")
 @pytest.mark.parametrize("resumed", [False, True])
 def test_one_bad_disk_does_not_fail_a_finished_run_with_a_snapshot(cli, resumed):
