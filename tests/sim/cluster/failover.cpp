@@ -61,6 +61,10 @@ void Trial::measure_failovers(int count) {
   }
   stop_and_finish();
   cluster_.on_step = nullptr;
+  for (NodeId node = 0; node < cluster_.nodes(); ++node) {
+    const bool blamed = cluster_.history().log().mentions(fmt::format("n{} failed: too slow", node));
+    require(!blamed || slowed.contains(node), "n{} was called too slow, and never was", node);
+  }
 }
 
 void Trial::measure_failover(Stopwatch& stopwatch, Reader& reader, std::set<NodeId>& slowed) {
