@@ -96,6 +96,8 @@ Nanos Client::poll() {
   poll_sensors(out);
   // In a paced run the other members bear witness to them.
   const bool offers_wait = !setup_->options.paced && std::ranges::any_of(sensors_, &SensorSender::unanswered);
+  // The members of an idle log would wait long for a lost leader.
+  if (misses_leader_ && !sensors_.empty()) out.send(cluster_.members(), msg::Offers{});
   if (std::exchange(misses_leader_, false) || offers_wait) plea_.poll(cluster_, out);
   commands_.poll(out);
   inspections_.poll(out);

@@ -234,6 +234,7 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
   }
   nodes_[node].status = std::move(status);
   nodes_[node].answered = now;
+  nodes_[node].probed = kNever;
 }
 
 void ClusterView::add_notes(std::span<const msg::LoggedNote> notes, std::int64_t to) {
@@ -245,14 +246,32 @@ void ClusterView::add_notes(std::span<const msg::LoggedNote> notes, std::int64_t
 
 void ClusterView::disconnected(NodeId node) {
   nodes_[node].reachable = false;
+  nodes_[node].probed = kNever;
   ++nodes_[node].disconnections;
   if (node == leader_) leader_ = kNoNode;
 }
 
+msg::StatusRequest ClusterView::request(Outbox& out, bool with_health) const {
+  return {out.host.now(),
+          placement_.version,
+          with_health,
+          false,
+          roster_ ? roster_->generation : setup_.generation,
+          wants_notes_ ? notes_to_ : INT64_MAX};
+}
+
 void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {
-  out.send(nodes, msg::StatusRequest{out.host.now(), placement_.version, surveying_, false,
-                                     roster_ ? roster_->generation : setup_.generation,
-                                     wants_notes_ ? notes_to_ : INT64_MAX});
+  out.send(nodes, request(out, surveying_ || doubted_.has_value()));
+}
+
+// One question at a time for each, since that answer is large.
+void ClusterView::ask_for_health(std::vector<NodeId> doubted, Outbox& out) {
+  if (leader_ != kNoNode) doubted.push_back(leader_);
+  for (const NodeId node : doubted) {
+    if (nodes_[node].probed != kNever) continue;
+    nodes_[node].probed = out.now;
+    out.send(node, request(out, true));
+  }
 }
 
 void ClusterView::ask_those_rested(std::vector<NodeId> nodes, Outbox& out) {
@@ -319,7 +338,12 @@ void ClusterView::poll(Outbox& out) {
     ask_those_rested(eager || leaderless ? everyone : members_, out);
     next_request_ = out.now + kRequestPeriod;
   }
-  if (std::exchange(asks_members_, false)) ask(members_, out);
+  if (doubted_) ask_for_health(*doubted_, out);
+  if (std::exchange(asks_members_, false)) {
+    for (const NodeId member : members_) nodes_[member].probed = std::min(nodes_[member].probed, out.now);
+    ask(members_, out);
+  }
+  doubted_.reset();
   if (!out.every(kRequestPeriod, next_request_)) return;
   ask_those_not_loaded(leaderless ? members_ : std::vector{leader_}, out);
   if (leader_ != kNoNode && out.now > nodes_[leader_].sign_of_life() + kWaitForLeader) leader_ = kNoNode;

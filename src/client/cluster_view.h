@@ -14,6 +14,7 @@ struct NodeView {
   std::optional<msg::Status> status;  // its latest
   Nanos answered = 0;                 // when that came
   Nanos asked = 0;                    // for it, in the last round
+  Nanos probed = kNever;              // since when a step has been waiting for another
   Nanos loaded = 0;        // when bytes of a large message last did, behind which others may be queued
   Nanos delivered = 0;     // when a whole one did
   bool reachable = false;  // it has sent something since its connection last ended
@@ -57,7 +58,7 @@ class ClusterView {
   const std::vector<NodeView>& nodes() const { return nodes_; }
   // When any node was last sending something large, which may leave no room on the link for the others.
   Nanos loaded() const { return loaded_; }
-  // The leader's, by node. Empty unless surveying.
+  // The leader's, by node. Empty unless surveying, or just after a look at it.
   std::span<const NodeHealth> health() const;
   // Every node has answered, or could not be reached.
   bool surveyed() const;
@@ -89,6 +90,8 @@ class ClusterView {
   void refresh_all();
   // The same, of all members, in case another has taken over.
   void look_for_leader() { asks_members_ = true; }
+  // The same, of those nodes, and of the leader with everyone's health.
+  void look_at_health(std::vector<NodeId> doubted) { doubted_ = std::move(doubted); }
   // The progress has all that the run had saved, and any end that it had come to, at that local time.
   bool current_as_of(Nanos local) const;
   void ask(std::span<const NodeId> nodes, Outbox& out) const;
@@ -107,6 +110,8 @@ class ClusterView {
  private:
   void check(const msg::Status& status) const;
   std::string weigh_testimony() const;
+  msg::StatusRequest request(Outbox& out, bool with_health) const;
+  void ask_for_health(std::vector<NodeId> doubted, Outbox& out);
   void note_load(NodeView& node, Nanos now);
   void ask_those_rested(std::vector<NodeId> nodes, Outbox& out);
   void ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out);
@@ -131,6 +136,7 @@ class ClusterView {
   bool stored_ = false;
   bool surveying_ = false;
   bool asks_members_ = false;
+  std::optional<std::vector<NodeId>> doubted_;
   bool wants_notes_ = false;
   std::vector<msg::LoggedNote> notes_;
   std::int64_t notes_to_ = 0;

@@ -22,6 +22,13 @@ constexpr Nanos kGraceAfterEnd = 250 * kMillisecond;
 
 std::size_t bytes_on_wire(const msg::Offer& offer) { return 16 + bytes_of(offer.sample.values).size(); }
 
+// In lock-step a leader gives no answer for what it applies between two ballots, as in a change of members.
+bool sealed_in_silence(const ClusterView& cluster, std::uint32_t sensor, Tick tick, Nanos sent) {
+  if (!cluster.setup().options.lockstep || cluster.leader() == kNoNode) return false;
+  const msg::Status& status = *cluster.nodes()[cluster.leader()].status;
+  return status.request_sent > sent && status.progress.sealed[sensor] > tick;
+}
+
 }  // namespace
 
 SensorSender::SensorSender(const ClusterView& cluster, std::uint32_t sensor, bool intervenes, bool paced)
@@ -110,7 +117,7 @@ void SensorSender::wake_followers(const msg::Answer& answer) {
 }
 
 // A member that is new or has restarted holds nothing, nor does any under a new clock.
-void SensorSender::follow_members() {
+void SensorSender::follow_members(Nanos now) {
   const bool new_clock = std::exchange(clock_, cluster_.progress().clock) != cluster_.progress().clock;
   const std::vector<NodeId>& members = cluster_.members();
   for (std::size_t index = 0; index < std::min(members.size(), kMembers); ++index) {
@@ -121,6 +128,13 @@ void SensorSender::follow_members() {
     if (!new_clock && seat.node == members[index] && !(redialled && seat.has_spoken)) continue;
     seat = {members[index], disconnections, {}, 0, seat.node == members[index] ? seat.awaited_since : kNever};
     for (auto& [id, pending] : pending_) pending.copies[index] = 0;
+  }
+  if (!new_clock || !paced_) return;
+  // The first are due in a moment, and resends would bring them one by one.
+  const Tick last = horizon(now);
+  for (auto next = pending_.lower_bound({cluster_.progress().sealed[sensor_], 0});
+       next != pending_.end() && next->first.first <= last; ++next) {
+    if (next->second.sent != kNever) let_out(next->first, now);
   }
 }
 
@@ -302,11 +316,15 @@ void SensorSender::poll(Outbox& out, std::optional<Tick> held_from) {
   }
   // An offer names the clock, so that a refusal holds for all its copies.
   if (cluster_.progress().clock == 0) return;
-  follow_members();
+  follow_members(out.now);
   release(out, held_from);
   for (Seat& seat : seats_) resend_read(seat, out.now);
-  if (out.every(kResendPeriod, next_resend_) || taken_over) {
-    resend_oldest(out, out.now - (taken_over ? 1 : kResendPeriod));
+  const auto oldest = pending_.begin();
+  const bool missed =
+      taken_over || (oldest != pending_.end() &&
+                     sealed_in_silence(cluster_, sensor_, oldest->first.first, oldest->second.sent));
+  if (out.every(kResendPeriod, next_resend_) || missed) {
+    resend_oldest(out, out.now - (missed ? 1 : kResendPeriod));
     resend_early(out);
   }
   send_queued(out);

@@ -72,7 +72,7 @@ class SensorSender {
   bool follows_another(Id id);
   void wake_followers(const msg::Answer& answer);
   void resend_read(Seat& seat, Nanos now);
-  void follow_members();
+  void follow_members(Nanos now);
   void let_out(Id id, Nanos now);
   void release(Outbox& out, std::optional<Tick> held_from);
   void send_queued(Outbox& out);

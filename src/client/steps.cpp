@@ -420,6 +420,17 @@ Nanos Steps::watch_leader(Nanos now) {
   return next_look_;
 }
 
+Nanos Steps::watch_holders(Nanos now) {
+  ClusterView& cluster = client_.cluster();
+  const bool awaits_saving = stage_ == Stage::kRunning && actuators_.empty() && saved_ < end_;
+  if (!awaits_saving || cluster.ended() || !supplied() || !sealed()) return kNever;
+  const Nanos next = holders_.look(cluster, saved_, end_, now);
+  const NodeId leader = cluster.leader();
+  if (next == now && (leader == kNoNode || cluster.nodes()[leader].probed <= now - kUsualWait))
+    client_.miss_leader();
+  return next;
+}
+
 // The run was resumed, or has refused a tick that it still waits for, as in a stop that went unseen.
 bool Steps::lost_place(Nanos now) {
   const ClusterView& cluster = client_.cluster();
@@ -469,11 +480,12 @@ Nanos Steps::advance(Nanos now) {
     offer_more();
   } while (take_next_call(now));
   collect();
+  const Nanos next_look_at_holders = watch_holders(now);
   if (stage_ == Stage::kRunning) {
     conclude();
     has_news_ = has_news_ || (stage_ == Stage::kOver && (leaves_place_ || !calls_.empty()));
   }
-  const Nanos next_look = watch_leader(now);
+  const Nanos next_look = std::min(watch_leader(now), next_look_at_holders);
   return std::exchange(has_news_, false) ? now : next_look;
 }
 
@@ -526,7 +538,8 @@ bool Steps::sealed() const {
 bool Steps::complete() const {
   const auto at_end = [&](const ActuatorValue& value) { return value.tick + 1 == end_; };
   return (confirm_ ? supplied() && sealed() : offered_ == end_) &&
-         (actuators_.empty() ? saved_ >= end_ : std::ranges::all_of(newest_, at_end));
+         (actuators_.empty() ? saved_ >= end_ || holders_.excuses(end_)
+                             : std::ranges::all_of(newest_, at_end));
 }
 
 Steps::Values Steps::take() {

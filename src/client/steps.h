@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "client/holder_watch.h"
 #include "client/step_losses.h"
 #include "client/step_place.h"
 
@@ -110,6 +111,7 @@ class Steps {
   void offer_more();
   void collect();
   Nanos watch_leader(Nanos now);
+  Nanos watch_holders(Nanos now);
   bool lost_place(Nanos now);
   void cut_short(std::string failure);
   void conclude();
@@ -163,6 +165,7 @@ class Steps {
   std::vector<ActuatorValue> newest_;
   std::shared_ptr<RecordStream> last_tick_;
   Tick saved_ = 0;
+  HolderWatch holders_;
 };
 
 }  // namespace myelin

@@ -238,6 +238,13 @@ void Member::set_patience(Nanos silence) {
   }
 }
 
+void Member::hurry(Nanos silence) {
+  if (leaders_patience_ <= silence) return;
+  leaders_patience_ = silence;
+  // Its heartbeats have been rare.
+  quiet_since_ = std::max(quiet_since_, host_.now());
+}
+
 void Member::vouch() {
   vouched_until_ = host_.now() + kVouchLasts;
   if (log_.standing != Standing::kIntact || !is_member()) return;

@@ -30,6 +30,7 @@ class Member final : public ReplicatedLog {
 
   void compact(LogIndex next, Bytes snapshot) override;
   void set_patience(Nanos silence) override;
+  void hurry(Nanos silence) override;
   void vouch() override;
   void store_commit_mark() override { disk_.store_commit_mark(log_); }
   bool owes_commit_mark() const override { return disk_.owes_commit_mark(log_); }

@@ -79,6 +79,9 @@ class ReplicatedLog {
   virtual bool owes_commit_mark() const = 0;
   // How long a leader may be silent before another takes over. Heartbeats follow from it.
   virtual void set_patience(Nanos silence) = 0;
+  // A follower expects its leader to have just been given that patience too, and no longer goes by the last
+  // that it heard of.
+  virtual void hurry(Nanos silence) = 0;
   // For a cold start without one member: a command has found that this log, if intact, lacks nothing.
   virtual void vouch() = 0;
 };

@@ -85,7 +85,12 @@ void InputLogMember::receive(NodeId from, msg::Reports& reports) {
 }
 
 void InputLogMember::receive(Peer from, msg::Offers& offers) {
-  if (seat_) seat_->sealers.receive(from, offers);
+  if (!seat_) return;
+  if (context_.run->options.lockstep && offers.offers.empty() && offers.asked == 0) {
+    roused_ |= context_.now >= stepping_until_;
+    stepping_until_ = context_.now + kRobotIdleAfter;
+  }
+  seat_->sealers.receive(from, offers);
 }
 
 void InputLogMember::receive(NodeId from, msg::ClockProbe probe) {
@@ -158,6 +163,7 @@ void InputLogMember::poll() {
   const Nanos patience =
       std::max(backoff_.stretch(live ? kLivePatience : kIdlePatience) + run.options.link_jitter, least);
   if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);
+  if (std::exchange(roused_, false) && live) log_->hurry(patience);
 
   follow_membership();
   if (log_->leadership() != 0) context_.keep_clock();

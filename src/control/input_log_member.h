@@ -73,7 +73,8 @@ class InputLogMember final : private LogUser {
   std::size_t bytes_since_snapshot_ = 0;
   Patience backoff_;
   Nanos patience_ = 0;
-  Nanos stepping_until_ = INT64_MIN;  // as far as a lock-step robot's last seal suggests
+  Nanos stepping_until_ = INT64_MIN;  // as far as a lock-step robot's last seal or waiting step suggests
+  bool roused_ = false;               // by such a step, since the last poll
   Lifeline lifeline_;
 };
 

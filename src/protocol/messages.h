@@ -123,6 +123,7 @@ struct Offer {
   MYELIN_FIELDS(sample, kind, of_step)
 };
 
+// In lock-step, one that has no offers and asks nothing says that a step is waiting for the input log.
 struct Offers {
   std::uint32_t sensor = 0;
   std::vector<Offer> offers;

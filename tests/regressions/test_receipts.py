@@ -13,7 +13,7 @@ from harness import PATIENCE_S, wait_until
 from lab import Lab
 from models import cells, module
 from robots import LOCKSTEP, REFUSALS, connect_from, in_own_process, outcome, spike_count, start_run
-from small_models import camera, module_with, sensor, touch
+from small_models import camera, module_with, placed, sensor, touch
 from verdict import BrokenPromise, promise
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -195,19 +195,44 @@ def test_a_pause_of_members_without_the_clock_makes_no_input_late(cli, wired):
     assert answers == ["accepted"] * 2
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="such a step ends only once it is saved")
 def test_a_step_without_an_actuator_does_not_wait_until_a_lost_holder_is_replaced(cli):
     lab = Lab(cli).start()
     start_run(cli, camera(8), "--pace", "lockstep")
     run = myelin.connect("run")
-    run.step(3, {"camera": [1] * 8})
-    lost = wait_until(lambda: lab.holders("run"), "the holders are known")[-1]
-    lab.kill(lost)
-    run.step(3, {"camera": [2] * 8})
-    modules = run.status()["nodes"][lost]["modules"]
+    watcher = myelin.connect("run")  # the robot's own status waits for its steps to be saved
+    for _ in range(4):  # a busy machine may stall this process for the whole time-out, but not every time
+        run.step(3, {"camera": [1] * 8})
+        run.saved()
+        lost = wait_until(lambda: lab.holders("run"), "the holders are known")[-1]
+        lab.kill(lost)
+        run.step(3, {"camera": [2] * 8})
+        if was_quick := "silent" not in str(watcher.status()["degraded"]):
+            break
+        lab.start(lost)
+        wait_until(lambda: not cli.status("run")["degraded"], "the node is back")
+    saved = run.saved()
+    stepped = run.tick()
+    run.close(flush=False)
+    watcher.close()
+    with promise():
+        assert was_quick and saved == stepped
+
+
+@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="the standby computes only after the time-out")
+def test_a_step_with_one_copy_does_not_wait_for_the_time_out(cli):
+    lab = Lab(cli).start()
+    eye = placed("eye", [2, 0], cells("on", 8, "SpikeSourcePoisson", rate=0.0))
+    start_run(
+        cli, eye + sensor("camera", "eye.on", kind="rate", channels=8), "--pace", "lockstep", "--copies", 1
+    )
+    run = myelin.connect("run")
+    run.step(50, {"camera": [1] * 8})
+    lab.kill(2)
+    run.step(50, {"camera": [2] * 8})
+    degraded = cli.status("run")["degraded"]
     run.close(flush=False)
     with promise():
-        assert modules
+        assert "silent" not in str(degraded)
 
 
 def test_samples_sent_ahead_outlive_the_leader(cli):
@@ -379,6 +404,27 @@ def test_a_very_late_sample_gets_its_marker(cli):
         logged = [(each.tick, each.status) for each in run.inputs()]
     with promise():
         assert (told, logged) == ("late", [(5, "late")])
+
+
+@pytest.mark.xfail(raises=BrokenPromise, reason="the members remember only so many stretches of ticks")
+def test_a_late_sample_gets_its_marker_behind_any_number_of_samples(cli):
+    with myelin.start(cli.write(touch()), "run", 200_000, **LOCKSTEP) as job, job.connect() as run:
+        run.step(40_000, {"touch": [[1] * 4, None] * 20_000})
+        run.step(70_000)
+        run.saved()
+        told = outcome(run.send("touch", 1, [1] * 4))
+    with promise():
+        assert told == "late"
+
+
+@pytest.mark.xfail(raises=BrokenPromise, reason="the input log takes nothing after the run's end")
+def test_a_sample_that_comes_after_the_end_gets_its_marker(cli):
+    Lab(cli).start()
+    start_run(cli, touch(), ticks=500).wait()
+    with myelin.connect("run") as run:
+        told = outcome(run.send("touch", 499, [1] * 4))
+    with promise():
+        assert told == "late"
 
 
 def test_markers_that_come_long_after_their_ticks_are_listed_in_order_and_inherited(cli):

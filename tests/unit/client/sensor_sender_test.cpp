@@ -204,6 +204,18 @@ TEST_F(Sending, EarlySamplesGoAgainUnderANewClockWhileAnotherIsOverdue) {
   EXPECT_THAT(ticks_sent()[0], ::testing::Contains(7000));
 }
 
+TEST_F(Sending, AllOpenSamplesGoAgainAtOnceUnderANewClock) {
+  for (const Tick tick : {1, 10, 11, 12, 7000}) offer(tick, 1);
+  poll();
+  host.sent.clear();
+  ++progress.clock;
+  progress.hold = progress.sealed[0] = 10;
+  announce(0);
+  const auto sent = ticks_sent();
+  for (const NodeId node : {0, 1, 2})
+    EXPECT_THAT(sent, ::testing::Contains(Pair(node, ElementsAre(10, 11, 12, 7000))));
+}
+
 TEST_F(Sending, AStepNeedsTheWordOfTheLeaderAndOfOneFollowerOnly) {
   const auto speaks = [&](NodeId node) {
     msg::Status word = status(node == kLeader ? msg::Status::Role::kLeader : msg::Status::Role::kWorker);

@@ -25,6 +25,7 @@ struct HeldLog final : ReplicatedLog {
   void rewrite() override {}
   void compact(LogIndex /*next*/, Bytes /*snapshot*/) override {}
   void set_patience(Nanos /*silence*/) override {}
+  void hurry(Nanos /*silence*/) override {}
   void vouch() override {}
 
   std::uint64_t reign = 1;
