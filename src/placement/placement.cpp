@@ -104,9 +104,8 @@ class Planner {
   };
 
   Draft draft_among(const std::vector<NodeId>& candidates) const {
-    std::vector<Pair> pairs = pair_up(problem_.nodes, candidates, hop_ms_, separation_);
+    const std::vector<Pair> pairs = pairs_among(candidates);
     if (pairs.empty()) return {.fits = false};
-    while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
     const std::vector<Pair> even =
         pair_as_pinned(without_odd_node(pairs, candidates.size()), pins_, separation_);
     // A spare is given up only for its memory.
@@ -115,9 +114,28 @@ class Planner {
     Draft draft;
     for (const std::vector<Pair>& choice : choices) {
       draft = best_draft(choice);
-      if (draft.fits) break;
+      if (draft.fits) return draft;
     }
-    return draft;
+    Draft roomier = draft_by_memory(candidates);
+    return roomier.fits ? roomier : draft;
+  }
+
+  std::vector<Pair> pairs_among(const std::vector<NodeId>& candidates) const {
+    std::vector<Pair> pairs = pair_up(problem_.nodes, candidates, hop_ms_, separation_);
+    while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
+    return pairs;
+  }
+
+  // Pairs are formed for speed, and a mirrored one holds only what its smaller node does. So this takes the
+  // nodes with the most memory, and places each copy by itself.
+  Draft draft_by_memory(std::vector<NodeId> candidates) const {
+    std::ranges::stable_sort(candidates, std::greater(), [&](NodeId node) {
+      const double memory = problem_.nodes[node].memory;
+      return std::pair(memory == 0, memory);
+    });
+    candidates.resize(std::min(candidates.size(), std::max<std::size_t>(problem_.options.most_computing, 2)));
+    const std::vector<Pair> pairs = pairs_among(candidates);
+    return pairs.empty() ? Draft{.fits = false} : draft_on(pairs, false);
   }
 
   // On those pairs, or on fewer of them.
@@ -126,10 +144,10 @@ class Planner {
     std::vector<std::future<Draft>> fuller_drafts;
     for (const std::vector<Pair>& fewer : fewer_nodes(pairs)) {
       const bool quick = problem_.work.size() <= kQuicklyPlaced;
-      fuller_drafts.push_back(
-          std::async(quick ? std::launch::deferred : std::launch::async, &Planner::draft_on, this, fewer));
+      fuller_drafts.push_back(std::async(quick ? std::launch::deferred : std::launch::async,
+                                         &Planner::draft_on, this, fewer, true));
     }
-    Draft best = draft_on(pairs);
+    Draft best = draft_on(pairs, true);
     double least_strain = best.strain;
     for (std::future<Draft>& future : fuller_drafts) {
       const bool chatty =
@@ -217,13 +235,13 @@ class Planner {
     return even.size() >= kFewestPairsForSpare && can_mirror(even) ? even : pairs;
   }
 
-  Draft draft_on(std::vector<Pair> pairs) const {
+  Draft draft_on(std::vector<Pair> pairs, bool may_mirror) const {
     std::vector<NodeSpec> nodes = problem_.nodes;
     Problem problem{problem_.model, problem_.wiring, nodes,           problem_.work,
                     problem_.costs, problem_.copies, problem_.options};
     Freedom freedom{separation_, nodes_in(pairs), pins_};
     std::vector<NodeId> mirror;
-    if (can_mirror(pairs)) {
+    if (may_mirror && can_mirror(pairs)) {
       if (!pinned()) put_best_first(pairs, problem_.nodes, hop_ms_, separation_);
       problem.copies = 1;
       mirror.resize(problem.nodes.size());

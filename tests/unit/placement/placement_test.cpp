@@ -423,6 +423,26 @@ TEST(Placement, KeepsTheMirrorOnFullNodesAndBreaksItOnlyForMemory) {
   EXPECT_THAT(used(), SizeIs(11));
 }
 
+TEST(Placement, FindsTheNodesThatHaveTheMemory) {
+  for (const unsigned modules : {1, 2, 5}) {
+    const Model model = equal_modules(modules);
+    Costs costs = assumed_costs(model);
+    for (ModuleCost& module : costs.modules) module.bytes = 1e9;
+    for (const auto& [count, most] : {std::pair<NodeId, std::size_t>{4, 4}, {5, 5}, {12, 12}, {6, 2}}) {
+      for (NodeId one = 0; one < count; ++one) {
+        for (NodeId other = 0; other < one; ++other) {
+          std::vector<NodeSpec> nodes = uneven_nodes(count, 2);
+          for (NodeSpec& node : nodes) node.memory = 0.6e9;
+          nodes[one].memory = nodes[other].memory = (modules + 0.5) * 1e9;
+          const Plan plan = plan_placement(model, Wiring(model), costs, nodes, 2, {.most_computing = most});
+          ASSERT_THAT(plan.homes, Each(testing::UnorderedElementsAre(one, other)))
+              << modules << " modules on " << count << " nodes";
+        }
+      }
+    }
+  }
+}
+
 TEST(Placement, SharesTheMostModulesAmongThreeSurveyedNodes) {
   Model model = equal_modules(4096, 32);
   for (ModuleId module = 0; module < 4096; ++module) connect(model, module, (module + 1) % 4096, 4);
