@@ -47,7 +47,7 @@ void insert(std::vector<RepairUnit>& in_order, const RepairUnit& unit) {
   if (place == in_order.end() || *place != unit) in_order.insert(place, unit);
 }
 
-enum class Depth : std::uint8_t { kNames, kLogs, kRecord };
+enum class Depth : std::uint8_t { kNames, kLogs, kAllPages };
 
 class DiskScan {
  public:
@@ -68,7 +68,7 @@ class DiskScan {
     found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
     found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
                     files.size(layout::setup(run)) + files.size(layout::outcome(run));
-    if (depth != Depth::kNames) read_logs(read_run_on_disk(files, run, depth == Depth::kRecord));
+    if (depth != Depth::kNames) read_logs(read_run_on_disk(files, run));
   }
 
   Findings findings() && { return {inventory(), std::move(module_log_), std::move(input_log_)}; }
@@ -153,7 +153,7 @@ class DiskScan {
     for (auto& entry : holdings_) {
       const ModuleId module = entry.first;
       Holding& holding = entry.second;
-      if (holding.kept_pages.empty() && depth_ != Depth::kRecord) continue;
+      if (holding.kept_pages.empty() && depth_ != Depth::kAllPages) continue;
       for (const std::uint32_t number : holding.snapshots) {
         attempt([&] {
           const Bytes file = files_.read_if_there(layout::snapshot(run_, module, number));
@@ -344,7 +344,7 @@ Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& susp
 }
 
 Findings scan_with_logs(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
-  return DiskScan(files, run, suspects, Depth::kRecord).findings();
+  return DiskScan(files, run, suspects, Depth::kAllPages).findings();
 }
 
 Inventory measure(Files& files, RunId run) {

@@ -17,7 +17,7 @@ Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& susp
 
 struct Findings {
   Inventory inventory;
-  RecoveredLog module_log;  // with the record in it
+  RecoveredLog module_log;  // with nothing to compute from
   std::optional<consensus::LogState> input_log;
 };
 // As scan_disk, but it writes nothing, and keeps what is in the logs.

@@ -10,17 +10,20 @@
 namespace myelin::archive {
 namespace {
 
-void add_item(HeldItems& held, ByteView item) {
-  held.hashes.push_back(hash(item));
-  held.bytes += item.size();
+void add_item(HeldItems& held, const ItemSummary& item) {
+  held.hashes.push_back(item.hash);
+  held.bytes += item.bytes;
 }
 
-HeldItems items_in(ModuleId module, const Tail& tail, Tick saved) {
+void add_item(HeldItems& held, ByteView item) { add_item(held, ItemSummary{hash(item), item.size()}); }
+
+HeldItems items_in(const RecoveredLog& log, ModuleId module, Tick saved) {
+  const Tail& tail = log.tails.at(module);
   HeldItems held{module, tail.start()};
   for (Tick tick = tail.start(); tick < tail.reach(); tick += kBlockTicks) {
     const Block& block = *tail.block_at(tick);
     if (block.is_stub() && (saved <= tick || saved > block.reach())) break;
-    add_item(held, block.record);
+    add_item(held, log.items.at(tail.block_at(tick)));
     // Good copies may differ in how far they have got past the saved mark.
     if (saved > tick && saved < block.to() && !block.tick_digests.empty())
       held.hashes.back() = block.digest_at(saved);
@@ -42,7 +45,7 @@ void inspect_logs(Files& files, RunId run, const std::optional<std::vector<Repai
       scan_with_logs(files, run, suspects ? *suspects : find_damaged(files, run, false));
   found.inventory = encode_inventory(inventory);
   for (const auto& [module, tail] : module_log.tails)
-    found.held.push_back(items_in(module, tail, found.request.saved));
+    found.held.push_back(items_in(module_log, module, found.request.saved));
   if (input_log) found.held.push_back(items_in(*input_log));
 }
 
@@ -52,17 +55,19 @@ void inspect_chunks(Files& files, RunId run, msg::Inspection& found) {
     HeldItems held{stream, stream == kLogStream ? found.request.entry : found.request.tick};
     const std::string path = layout::chunk(run, stream, held.from);
     const RepairUnit chunk{RepairUnit::Kind::kChunk, stream, held.from};
-    std::vector<Bytes> items;
+    Bytes file;
+    std::vector<ByteView> items;
     try {
       if (!files.exists(path)) continue;
       if (files.is_unsynced(path)) throw DiskError("cannot sync " + path);
       files.evict(path);
-      items = read_chunk(files, run, stream, held.from, SIZE_MAX);
+      file = files.read_if_there(path);
+      items = items_of_chunk(file, run, stream, held.from);
     } catch (const DiskError& error) {
       inventory.unread.push_back(chunk);
       inventory.problems.emplace_back(error.what());
     }
-    for (const Bytes& item : items) {
+    for (const ByteView item : items) {
       if (item.empty() && stream != kLogStream) break;  // it only fills a run's last chunk
       add_item(held, item);
     }

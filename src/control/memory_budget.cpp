@@ -16,7 +16,7 @@ void MemoryBudget::take(ModuleId module, NodeId node) {
 
 double MemoryBudget::bytes_of(ModuleId module) const {
   const Blueprint& run = *context_.run;
-  return run.plan.bytes.empty() ? least_bytes(run.model, run.wiring, module) : run.plan.bytes[module];
+  return planned_bytes(run.model, run.wiring, run.plan, module);
 }
 
 bool MemoryBudget::reserved(ModuleId module, NodeId node) const {

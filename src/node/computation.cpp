@@ -9,7 +9,7 @@
 
 namespace myelin {
 
-bool has_room(const Tail& tail, Tick saved, bool learns) {
+bool has_room(const Tail& tail, Tick saved, bool learns, bool memory_is_short) {
   constexpr Tick kMaxTicks = 8 * kChunkTicks;
   constexpr std::size_t kMaxBytes = 256 << 20;
   // It must always get to a checkpoint behind which it can be pruned. Those of a module that learns may be
@@ -17,15 +17,16 @@ bool has_room(const Tail& tail, Tick saved, bool learns) {
   const CheckpointPtr newest = tail.checkpoint_by(tail.end() - kLongestReach);
   const bool prunable = !learns && newest && newest->tick >= tail.start() + kChunkTicks;
   const Tick start = prunable ? tail.start() : std::max(tail.start(), saved);
-  return tail.end() - start < kMaxTicks && (tail.bytes() < kMaxBytes || tail.end() < saved + kFeedHistory);
+  const bool fits = !memory_is_short && tail.bytes() < kMaxBytes;
+  return tail.end() - start < kMaxTicks && (fits || tail.end() < saved + kFeedHistory);
 }
 
 Computation::Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port,
-                         ModuleId module, std::shared_ptr<const SynapseLists> lists)
+                         ModuleId module, std::shared_ptr<const SynapseLists> lists, bool memory_is_short)
     : context_(context), log_(log), pages_(pages), port_(port), module_(module) {
   port.post([module, lists = std::move(lists)](Scheduler& scheduler) { scheduler.open(module, lists); });
   start_over();
-  poll();
+  poll(memory_is_short);
 }
 
 Computation::~Computation() {
@@ -46,9 +47,9 @@ void Computation::start_over() {
   limits_.reset();
 }
 
-void Computation::poll() {
+void Computation::poll(bool memory_is_short) {
   const Tail& tail = log_.tail(module_);
-  RunnerOrders orders{.room_until = room_until(),
+  RunnerOrders orders{.room_until = room_until(memory_is_short),
                       .wants_checkpoint = std::exchange(checkpoint_wanted_, false)};
   // Neither its own log nor the senders can carry an older tail forward. Its twin will replace it.
   if (tail.end() >= std::max(tail.base(), context_.progress.saved - kLongestReach)) offer_tail(orders);
@@ -116,11 +117,11 @@ void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders
 }
 
 // Far enough that no tick waits while this thread is held up, unless blocks are large.
-Tick Computation::room_until() const {
+Tick Computation::room_until(bool memory_is_short) const {
   constexpr std::size_t kMostBytesAhead = 8 << 20;
   constexpr std::size_t kMostBlocksAhead = 32;
   const Tail& tail = log_.tail(module_);
-  if (!has_room(tail, context_.progress.saved, learns_)) return tail.end();
+  if (!has_room(tail, context_.progress.saved, learns_, memory_is_short)) return tail.end();
   const std::size_t fitting =
       tail.end() > tail.start() ? kMostBytesAhead / tail.block_at(tail.end() - 1)->bytes() : 0;
   return tail.end() + static_cast<Tick>(std::clamp<std::size_t>(fitting, 2, kMostBlocksAhead)) * kBlockTicks;

@@ -11,12 +11,12 @@ namespace myelin {
 class Computation {
  public:
   Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port, ModuleId module,
-              std::shared_ptr<const SynapseLists> lists);
+              std::shared_ptr<const SynapseLists> lists, bool memory_is_short);
   ~Computation();
   Computation(const Computation&) = delete;
   Computation& operator=(const Computation&) = delete;
 
-  void poll();
+  void poll(bool memory_is_short);
   // The tail has been replaced.
   void start_over();
   // One will be made within two blocks.
@@ -33,7 +33,7 @@ class Computation {
   void offer_tail(RunnerOrders& orders);
   CheckpointPtr checkpoint_to_load() const;
   void offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders);
-  Tick room_until() const;
+  Tick room_until(bool memory_is_short) const;
   void take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page);
   void fail(const std::string& failure);
 
@@ -55,6 +55,6 @@ class Computation {
 };
 
 // Whether the tail may grow. This bounds a node's memory while saving is stalled or its disk is slow.
-bool has_room(const Tail& tail, Tick saved, bool learns);
+bool has_room(const Tail& tail, Tick saved, bool learns, bool memory_is_short = false);
 
 }  // namespace myelin

@@ -26,7 +26,7 @@ class Copy {
   void fetch_from(NodeId source);
   // Takes the digests only.
   void hear(const msg::Source& source) { confirmation_.hear(source); }
-  void poll(Tick paced_limit);
+  void poll(Tick paced_limit, bool memory_is_short = false);
 
   HolderRole role() const { return context_.placement.role(module_, context_.self); }
   bool held() const { return role() != HolderRole::kNone; }
@@ -43,6 +43,7 @@ class Copy {
   void doubt(const FileId& id);
   // Nothing on the disk counts until it has been read again.
   void doubt_all();
+  std::size_t bytes() const { return tail().bytes(); }
   bool has_pages() const { return tail().has_pages(); }
   void doubt_pages() { pages_.doubt_all(); }
   void doubt_snapshot(std::uint32_t number) { snapshots_.doubt(number); }
@@ -89,6 +90,7 @@ class Copy {
   TailFetcher fetcher_{context_, module_};
   const Nanos young_until_;
   // At the last poll.
+  bool memory_is_short_ = false;
   bool late_ = false;
   bool saving_lags_ = false;
 };

@@ -10,6 +10,7 @@
 #include "engine/engine.h"
 #include "protocol/roster.h"
 #include "store/layout.h"
+#include "store/lean_recovery.h"
 #include "store/module_files.h"
 #include "store/node_files.h"
 
@@ -53,7 +54,7 @@ bool must_stand_aside(const Setup& setup, const NodeIdentity& identity) {
 }
 
 Joined recover(Files& files, Setup setup, bool founding) {
-  RecoveredLog log = recover_log(files, setup);
+  RecoveredLog log = recover_lean_log(files, setup);
   const auto run = std::make_shared<const Blueprint>(std::move(setup));
   return {run, std::move(log), founding, founding ? Tenure() : Tenure(files, run)};
 }

@@ -123,13 +123,13 @@ void Participant::follow_placement() {
   }
 }
 
-void Participant::poll_reserves() {
+void Participant::poll_reserves(bool memory_is_short) {
   const auto wanted = [&](ModuleId module) {
     return context_.running() && !copies_.contains(module) && std::ranges::binary_search(reserved_, module);
   };
   std::erase_if(reserves_, [&](const auto& reserve) { return !wanted(reserve.first); });
   for (const ModuleId module : reserved_) {
-    if (wanted(module)) reserves_.try_emplace(module, context_, module).first->second.poll();
+    if (wanted(module)) reserves_.try_emplace(module, context_, module).first->second.poll(memory_is_short);
   }
 }
 
@@ -159,9 +159,10 @@ void Participant::poll_parts() {
   hear_own_ledger();
   port_.follow(member_.ledger());
   follow_placement();
-  if (reporter_.informed()) poll_copies(port_.paced_limit());
+  const bool memory_is_short = !progress().over() && memory_.is_short(bytes_of_tails());
+  if (reporter_.informed()) poll_copies(port_.paced_limit(), memory_is_short);
   if (reporter_.informed() && in_progress()) mender_.poll();
-  poll_reserves();
+  poll_reserves(memory_is_short);
   port_.flush();
   log_.poll();
   if (const bool failing = !log_.error().empty(); std::exchange(disk_failing_, failing) && !failing)
@@ -171,8 +172,15 @@ void Participant::poll_parts() {
   if (progress().over()) store_outcome();
 }
 
-void Participant::poll_copies(Tick limit) {
-  for (auto& [module, copy] : copies_) copy.poll(limit);
+std::size_t Participant::bytes_of_tails() const {
+  std::size_t bytes = 0;
+  for (const auto& [module, copy] : copies_) bytes += copy.bytes();
+  for (const auto& [module, reserve] : reserves_) bytes += reserve.bytes();
+  return bytes;
+}
+
+void Participant::poll_copies(Tick limit, bool memory_is_short) {
+  for (auto& [module, copy] : copies_) copy.poll(limit, memory_is_short);
   for (auto copy = copies_.begin(); copy != copies_.end();) {
     if (!copy->second.spent()) {
       ++copy;

@@ -6,6 +6,7 @@
 #include "node/record_server.h"
 #include "node/reporter.h"
 #include "node/reserve.h"
+#include "node/tail_memory.h"
 
 namespace myelin {
 
@@ -50,8 +51,9 @@ class Participant {
   Copy& open_copy(ModuleId module);
   void follow_placement();
   void poll_parts();
-  void poll_copies(Tick limit);
-  void poll_reserves();
+  void poll_copies(Tick limit, bool memory_is_short);
+  void poll_reserves(bool memory_is_short);
+  std::size_t bytes_of_tails() const;
   Tick synced() const;
   std::string trouble() const;
   void report();
@@ -72,6 +74,7 @@ class Participant {
   Mender mender_{context_};
   Reporter reporter_;
 
+  TailMemory memory_{context_};
   std::vector<ModuleId> reserved_;  // by the placement
   std::int64_t placement_version_ = -1;
   OutcomeVersion stored_outcome_{-1, 0};

@@ -1,5 +1,6 @@
 #include "node/reserve.h"
 
+#include "node/computation.h"
 #include "store/inherited_blocks.h"
 
 namespace myelin {
@@ -18,7 +19,7 @@ void Reserve::receive(NodeId from, msg::Shipment& shipment) {
   if (!unpack_shipment(shipment, tail_)) tail_ = empty_tail(context_.run->options, module_);
 }
 
-void Reserve::poll() {
+void Reserve::poll(bool memory_is_short) {
   tail_.prune(context_.progress.saved - kLongestReach, kMaxTick);
   // In turns, which shares the cost and keeps a connection open to each.
   const auto slot = static_cast<std::size_t>(module_ + tail_.end() / kChunkTicks) % 2;
@@ -26,6 +27,7 @@ void Reserve::poll() {
   fetcher_.poll(tail_, {.role = HolderRole::kExtra,
                         .computes = false,
                         .tail = state_of_tail(context_, tail_),
+                        .full = !has_room(tail_, context_.progress.saved, false, memory_is_short),
                         .runner = CopyFacts::Runner::kNone,
                         .in_reserve = true});
 }

@@ -13,8 +13,9 @@ class Reserve {
 
   void receive(NodeId from, msg::Shipment& shipment);
   void receive(NodeId from, const msg::StatePiece& piece) { pieces_.add(from, piece); }
-  void poll();
+  void poll(bool memory_is_short = false);
 
+  std::size_t bytes() const { return tail_.bytes(); }
   Tail take() && { return std::move(tail_); }
 
  private:

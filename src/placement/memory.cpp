@@ -49,6 +49,10 @@ double least_bytes(const Model& model, const Wiring& wiring, ModuleId module) {
   return bytes;
 }
 
+double planned_bytes(const Model& model, const Wiring& wiring, const Plan& plan, ModuleId module) {
+  return plan.bytes.empty() ? least_bytes(model, wiring, module) : plan.bytes[module];
+}
+
 double model_bytes(const Model& model) {
   auto bytes = static_cast<double>(model.projections.size() * sizeof(Projection));
   for (const ModuleSpec& module : model.modules) {

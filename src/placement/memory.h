@@ -9,6 +9,9 @@ namespace myelin {
 // The engine needs at least this for one computing copy: the neurons' state, and stored and plastic synapses.
 double least_bytes(const Model& model, const Wiring& wiring, ModuleId module);
 
+// Of one computing copy: what the plan says, if it does.
+double planned_bytes(const Model& model, const Wiring& wiring, const Plan& plan, ModuleId module);
+
 // The memory that the decoded model, less its synapse lists, takes on every node.
 double model_bytes(const Model& model);
 

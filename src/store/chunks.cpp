@@ -45,8 +45,12 @@ std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_
 
 }  // namespace
 
+std::vector<ByteView> items_of_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start) {
+  return items_in(file, layout::chunk(run, stream, start), stream);
+}
+
 bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start) {
-  return !items_in(file, layout::chunk(run, stream, start), stream).empty();
+  return !items_of_chunk(file, run, stream, start).empty();
 }
 
 Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start) {

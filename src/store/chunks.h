@@ -15,6 +15,8 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items);
 
+// None unless it is whole.
+std::vector<ByteView> items_of_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
 bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
 // What two damaged copies make together, which may not be whole.
 Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start);

@@ -190,7 +190,7 @@ BlockPtr read_block(Files& files, RunId run, const RecordPlace& place) {
 }
 
 RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from,
-                         std::span<const ModuleId> only_modules) {
+                         std::span<const ModuleId> only_modules, const std::map<ModuleId, Tick>& starts) {
   RecoveredLog log;
   std::map<ModuleId, Found> found;
   std::optional<std::map<ModuleId, Found>> before_damage;  // in each file; once that differs
@@ -212,7 +212,16 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
       log.fragments[key.module] += hash(bytes_of(std::vector{key.tick, key.reach}));
     const auto* block = std::get_if<BlockPtr>(&record);
     if (block != nullptr && is_record_only(setup.options, **block)) with_record_only.insert(key.module);
-    if (only_record_from) record = strip(record, *only_record_from);
+    if (const auto start = starts.find(key.module); start != starts.end() && key.tick < start->second) {
+      log.salvage.try_emplace(key.module);
+      return;
+    }
+    if (only_record_from) {
+      LogRecord link = strip(record, *only_record_from);
+      if (block != nullptr)
+        log.items[std::get<BlockPtr>(link)] = {hash((*block)->record), (*block)->record.size()};
+      record = std::move(link);
+    }
     if (doubtful && !before_damage) before_damage = found;
     collect(record, place, kept, found);
     if (before_damage && !doubtful) collect(record, place, kept, *before_damage);

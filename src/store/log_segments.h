@@ -53,6 +53,12 @@ struct RecordPlace {
 // Null if it is no longer there, or is damaged. Throws DiskError if it cannot be read.
 BlockPtr read_block(Files& files, RunId run, const RecordPlace& place);
 
+// Of a block's item in the record.
+struct ItemSummary {
+  Digest hash = 0;
+  std::size_t bytes = 0;
+};
+
 struct RecoveredLog {
   // For each module, the chain written last, or else the one that reaches furthest.
   std::map<ModuleId, Tail> tails;
@@ -63,13 +69,16 @@ struct RecoveredLog {
   std::vector<std::string> problems;          // anything wrong but a last write that was cut short
   std::map<std::string, std::string> unread;  // by path, those of the problems that are errors and may pass
   std::map<ModuleId, std::map<Tick, RecordPlace>> places;  // of the blocks
-  std::map<ModuleId, Digest> fragments;  // of the keys of all intact records, in a chain or not
-  std::map<ModuleId, Salvage> salvage;   // with problems, or records that are in no tail
+  std::map<ModuleId, Digest> fragments;   // of the keys of all intact records, in a chain or not
+  std::map<ModuleId, Salvage> salvage;    // with problems, or records that are in no tail
+  std::map<BlockPtr, ItemSummary> items;  // with `only_record_from`
 };
 
 // With `only_record_from`, the tails have nothing to compute from, and no record before that tick.
-// `only_modules`, if there are any, are in order.
+// `only_modules`, if there are any, are in order. A module's records before its entry in `starts` are left on
+// the disk, as empty salvage.
 RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from = {},
-                         std::span<const ModuleId> only_modules = {});
+                         std::span<const ModuleId> only_modules = {},
+                         const std::map<ModuleId, Tick>& starts = {});
 
 }  // namespace myelin

@@ -17,7 +17,7 @@ void attempt(std::vector<std::string>& problems, const std::function<void()>& re
 
 }  // namespace
 
-RunOnDisk read_run_on_disk(Files& files, RunId run, bool with_record) {
+RunOnDisk read_run_on_disk(Files& files, RunId run) {
   for (const std::string& path :
        {layout::setup(run), layout::outcome(run), layout::module_log(run), layout::input_log(run)})
     files.evict(path);
@@ -35,9 +35,7 @@ RunOnDisk read_run_on_disk(Files& files, RunId run, bool with_record) {
     }
   });
   if (!found.setup) return found;
-  const Tick record_from = with_record ? found.setup->options.first_tick : kMaxTick;
-  attempt(found.module_log.problems,
-          [&] { found.module_log = recover_log(files, *found.setup, record_from); });
+  attempt(found.module_log.problems, [&] { found.module_log = recover_log(files, *found.setup, kMaxTick); });
   return found;
 }
 

@@ -15,7 +15,7 @@ struct RunOnDisk {
 
 // One file that cannot be read says nothing about the others. Neither these nor the input log, if it is read
 // next, come from a cache.
-RunOnDisk read_run_on_disk(Files& files, RunId run, bool with_record = false);
+RunOnDisk read_run_on_disk(Files& files, RunId run);
 
 // Where the chunks begin that have a file, in order. Throws DiskError.
 std::map<StreamId, std::vector<std::int64_t>> list_chunks(Files& files, RunId run);

@@ -1,5 +1,8 @@
 #include "store/log_segments.h"
 
+#include "store/chunks.h"
+#include "store/layout.h"
+#include "store/lean_recovery.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {
@@ -21,6 +24,43 @@ class LogSegmentsTest : public ::testing::Test, protected testing::LoneNode {
 
   const std::vector<std::size_t> sizes{3 << 20, 3 << 20, 9 << 20, 10, 1 << 20};
 };
+
+class LeanRecovery : public ::testing::Test, protected testing::LoneNode {
+ protected:
+  // Another module has kept the segment from going.
+  LeanRecovery() {
+    std::vector<LogRecord> records;
+    for (Tick from = 0; from < 5 * kChunkTicks; from += kBlockTicks) {
+      if (from % kChunkTicks == 0) records.emplace_back(testing::checkpoint_at(from));
+      records.emplace_back(testing::block_at(from));
+    }
+    append_to_segment(files(), setup.id, 0, true, records);
+    for (Tick start = 0; start < 4 * kChunkTicks; start += kChunkTicks)
+      write_chunk(files(), setup.id, 0, start, std::vector<Bytes>(items_per_chunk(0), Bytes(1)));
+  }
+
+  Tick start() { return recover_lean_log(files(), setup, 0).tails.at(0).start(); }
+
+  myelin::Setup setup = testing::example_setup();
+};
+
+TEST_F(LeanRecovery, LoadsOnlyWhatTheEarliestPossibleSavedMarkNeeds) {
+  const RecoveredLog log = recover_lean_log(files(), setup, 0);
+  EXPECT_EQ(log.tails.at(0).base(), 3 * kChunkTicks);
+  EXPECT_EQ(log.tails.at(0).start(), 3 * kChunkTicks);
+  EXPECT_EQ(log.tails.at(0).end(), 5 * kChunkTicks);
+  EXPECT_THAT(log.salvage.at(0), ::testing::IsEmpty());
+}
+
+TEST_F(LeanRecovery, LoadsTheTicksOfADamagedChunk) {
+  files().replace(layout::chunk(setup.id, 0, 2 * kChunkTicks), Bytes(1));
+  EXPECT_EQ(start(), kChunkTicks);
+}
+
+TEST_F(LeanRecovery, LoadsWhatASnapshotIsYetToBeMadeFrom) {
+  setup.options.snapshots = {kChunkTicks + 1000};
+  EXPECT_EQ(start(), kChunkTicks);
+}
 
 TEST_F(LogSegmentsTest, ALargeSegmentIsReadWhole) {
   const RecoveredLog log = recover_log(files(), *context.run);

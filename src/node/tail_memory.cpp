@@ -1,0 +1,47 @@
+#include "node/tail_memory.h"
+
+#include <malloc.h>
+
+#include "placement/memory.h"
+
+namespace myelin {
+
+bool TailMemory::is_short(std::size_t bytes) {
+  if (context_.host.memory_limit() == 0) return false;
+  if (std::exchange(placement_version_, context_.placement.version) != context_.placement.version)
+    room_ = room();
+  if (static_cast<double>(bytes) < room_) return false;
+  give_back_what_is_free();
+  return true;
+}
+
+double TailMemory::room() const {
+  // The rest is for the copies that a repair or a founding makes of them.
+  constexpr double kShareOfSpare = 0.25;
+  const Blueprint& run = *context_.run;
+  // As in a local run, they may all be under one limit.
+  const auto is_here = [&](const NodeSpec& node) { return node.host == run.nodes[context_.self].host; };
+  auto spare = static_cast<double>(context_.host.memory_limit());
+  for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
+    for (const Holder& holder : context_.placement.holders[module]) {
+      if (holder.computes && is_here(run.nodes[holder.node]))
+        spare -= planned_bytes(run.model, run.wiring, run.plan, module);
+    }
+  }
+  const auto sharers = static_cast<double>(std::ranges::count_if(run.nodes, is_here));
+  return kShareOfSpare * (spare / sharers - model_bytes(run.model));
+}
+
+// Blocks are recovered, fetched and computed by different threads, and each one's arena would keep the most
+// that it ever had.
+void TailMemory::give_back_what_is_free() {
+  constexpr Nanos kGap = 250 * kMillisecond;
+  if (context_.now < give_back_at_) return;
+  give_back_at_ = kNever;
+  context_.host.expect_large_buffers();
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive, [](Files& /*files*/) { return malloc_trim(0); },
+      [this](int /*any*/, const std::string& /*error*/) { give_back_at_ = context_.host.now() + kGap; });
+}
+
+}  // namespace myelin

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "platform/lifeline.h"
+#include "protocol/run_context.h"
+
+namespace myelin {
+
+// Keeps all of a node's tails together within its memory.
+class TailMemory {
+ public:
+  explicit TailMemory(RunContext& context) : context_(context) {}
+
+  // Whether tails of that many bytes leave too little for more than saving needs.
+  bool is_short(std::size_t bytes);
+
+ private:
+  double room() const;
+  void give_back_what_is_free();
+
+  RunContext& context_;
+  std::optional<std::int64_t> placement_version_;
+  double room_ = 0;  // under that placement
+  Nanos give_back_at_ = 0;
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin
