@@ -1,7 +1,11 @@
-# One hung disk hangs the commands on a local run (open)
+# One hung disk hangs the commands on a local run
 
 - **Found by** a model, as a developer, in trying each command beside a bad disk.
-- **How it shows.** `digest` does not end, and says nothing, while the calls to one node's data folder hang.
-- **Cause.** A command reads and writes a local run's data folders itself, on its own thread, and only nodes time their calls.
-- **Fix.** None was tried. Those calls would have to be made on a thread that can be left behind.
-- **Test.** `test_a_local_run_is_read_beside_a_hung_disk`, which is expected to fail.
+- **How it showed.** `digest`, `status`, `verify`, `gather`, `fork`, `stop`, `resume` and `delete` did not end, and said nothing, while the calls to one node's data folder hung.
+- **Cause.** A command reads and writes a local run's data folders itself, on its own thread, and only nodes timed their calls.
+- **Fix.** Those calls go to a thread that can be left behind. After 4 s without a system call returning, the command reads a file from each other data folder. If two answer, the disk is given up
+  until that call returns: it is silent, as an unreadable one is, and never empty. Otherwise all may have stalled, so the command names the disk and waits up to 60 s.
+  A founding or repair leaves no write behind. It tries each disk first, and names one that hangs later.
+- **Test.** `test_hung_local_disk.py`.
+- **Cost.** Two switches of thread for each call to a local run's files. One more sync of each data folder in a local `stop` or `resume`.
+- **Left.** The kernel keeps a process while one of its threads is in a call that no signal ends, so there the command has given its output and does not exit. The tests hang calls with strace, and not on a real disk.

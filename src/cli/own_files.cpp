@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "client/hung_disks.h"
 #include "launch/local_processes.h"
+#include "platform/posix/disk_watch.h"
 #include "rover/rover.h"
 #include "store/layout.h"
 
@@ -20,6 +22,7 @@ class Remover {
 
   static void remove_file(const fs::path& file) {
     if (!fs::is_directory(file)) fs::remove(file);
+    posix::note_disk_progress();
   }
 
   void clear(const fs::path& folder, const std::function<void(const fs::path&)>& remove_contents) {
@@ -40,24 +43,34 @@ class Remover {
     bool failed = false;
     for (const fs::path& data : std::vector<fs::path>(fs::directory_iterator(nodes), {})) {
       const bool ran = std::ranges::count(names, data.filename().string()) > 0;
-      if (std::error_code unreadable; !ran && !fs::exists(data / id, unreadable)) continue;
-      try {
-        clear(data, [&](const fs::path& /*data*/) {
-          clear(data / id, std::bind_front(&Remover::remove_all_in, this));
-          if (!ran) return;
-          remove_file(data / layout::kCurrent);
-          remove_file(data / kLockFile);
-        });
-      } catch (const fs::filesystem_error& error) {
+      const auto leave = [&](const std::string& reason) {
         // One bad disk must not keep the run for good. More are likelier a matter of rights.
         if (std::exchange(failed, true)) throw;
-        left.push_back(fmt::format("{} stays, and may hold a copy of the record: {}", data.string(),
-                                   error.code().message()));
+        left.push_back(fmt::format("{} stays, and may hold a copy of the record: {}", data.string(), reason));
+      };
+      try {
+        std::ranges::move(DiskCaller(data)([=] { return Remover().remove_run_in(data, id, ran); }),
+                          std::back_inserter(left));
+      } catch (const fs::filesystem_error& error) {
+        leave(error.code().message());
+      } catch (const HungDisk&) {
+        leave(msg::kHungDisk);
       }
     }
   }
 
  private:
+  std::vector<std::string> remove_run_in(const fs::path& data, const std::string& id, bool ran) {
+    if (std::error_code unreadable; !ran && !fs::exists(data / id, unreadable)) return {};
+    clear(data, [&](const fs::path& /*data*/) {
+      clear(data / id, std::bind_front(&Remover::remove_all_in, this));
+      if (!ran) return;
+      remove_file(data / layout::kCurrent);
+      remove_file(data / kLockFile);
+    });
+    return std::move(left);
+  }
+
   // All that lies under the run's id is its own, unless it is another run.
   void remove_all_in(const fs::path& folder) {
     for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(folder), {})) {

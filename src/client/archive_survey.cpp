@@ -7,6 +7,7 @@
 
 #include "client/cluster_file.h"
 #include "client/stalled_disks.h"
+#include "platform/posix/interruption.h"
 #include "protocol/messages.h"
 
 namespace myelin {
@@ -159,6 +160,7 @@ Nanos ArchiveSurvey::poll() {
   const Nanos now = host_->now();
   const bool due = now >= ask_at_;
   if (due) ask_at_ = now + kRepeat;
+  if (told_of_wait_ && impatient()) deadline_ = now;
   settle_hung_disks(now >= deadline_);
   bool waiting = false;
   for (NodeId node = 0; node < nodes_.size(); ++node) {

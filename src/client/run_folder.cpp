@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "client/figures.h"
 #include "client/key_file.h"
+#include "client/node_data.h"
 #include "client/present_cluster.h"
 #include "platform/posix/posix_files.h"
 #include "platform/record_file.h"
@@ -233,7 +234,7 @@ std::vector<Address> RunFolder::addresses() const {
 bool RunFolder::any_node_running() const {
   for (NodeId node = 0; node < setup_->nodes.size(); ++node) {
     try {
-      if (data_in_use(node_data(node))) return true;
+      if (on_node_data(*this, node, [](const fs::path& data) { return data_in_use(data); })) return true;
     } catch (const DiskError&) {
       continue;  // a node is of no use there, and the others tell
     }

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "client/diagnosis.h"
 #include "client/given_up.h"
+#include "client/node_data.h"
 #include "client/record_check.h"
 #include "client/session.h"
 #include "client/steady_look.h"
@@ -51,6 +52,15 @@ std::set<NodeId> relays_of(const Setup& setup, const ClusterView& cluster) {
   return relays;
 }
 
+Json trouble_with_data(const RunFolder& folder, NodeId node) {
+  try {
+    const auto is_there = [](const std::filesystem::path& data) { return is_directory(data); };
+    return on_node_data(folder, node, is_there) ? Json() : Json("its data folder is missing");
+  } catch (const HungDisk&) {
+    return msg::kHungDisk;
+  }
+}
+
 Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId id, Nanos now) {
   const Setup& setup = *folder.setup();
   const NodeView& view = cluster.nodes()[id];
@@ -87,7 +97,7 @@ Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId i
   if (cluster.leader() == id) node["roles"].push_back("input_leader");
 
   if (cluster.stored()) {
-    if (!std::filesystem::is_directory(folder.node_data(id))) node["trouble"] = "its data folder is missing";
+    node["trouble"] = trouble_with_data(folder, id);
   } else if (answered && !view.status->trouble.empty()) {
     node["trouble"] = view.status->trouble;
   } else if (health && !health->trouble.empty()) {

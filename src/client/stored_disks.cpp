@@ -1,17 +1,17 @@
 #include "client/stored_disks.h"
 
 #include "base/errors.h"
-#include "platform/posix/posix_files.h"
+#include "client/node_data.h"
 
 namespace myelin {
 
 StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nodes.size()) {
   std::vector<Files*> disks;
   for (NodeId node = 0; node < disk_of_.size(); ++node) {
-    std::error_code unreadable;
-    if (!std::filesystem::is_directory(folder.node_data(node), unreadable)) continue;
+    std::unique_ptr<Files> files = read_node_data(folder, node);
+    if (!files) continue;
     disk_of_[node] = disks.size();
-    disks.push_back(files_.emplace_back(open_files(folder.node_data(node))).get());
+    disks.push_back(files_.emplace_back(std::move(files)).get());
   }
   if (disks.empty()) throw RunError((folder.path() / run_file::kNodes).string() + " holds no node's data");
   run_.emplace(folder.setup(), disks);

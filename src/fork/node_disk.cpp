@@ -9,8 +9,10 @@
 #include "base/codec.h"
 #include "client/archive_survey.h"
 #include "client/key_file.h"
+#include "client/node_data.h"
 #include "client/stalled_disks.h"
 #include "platform/posix/descriptor_budget.h"
+#include "platform/posix/interruption.h"
 #include "protocol/messages.h"
 
 namespace myelin {
@@ -24,21 +26,34 @@ constexpr Nanos kLongestBreak = 10 * kSecond;  // in place of that, after a lost
 constexpr Nanos kStallGap = kSecond;           // disks that stall together do not say so at one moment
 constexpr int kMostSends = 20;                 // of one part
 
-class LocalDisk final : public NodeDisk {
+class StoredDisk final : public NodeDisk {
  public:
-  LocalDisk(fs::path data, const Setup& setup) : data_(std::move(data)), setup_(setup) {}
+  StoredDisk(const RunFolder& run, NodeId node) : files_(read_node_data(run, node)), setup_(run.setup()) {}
 
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
+    if (!files_) return {};
     // A gathered run's nodes have no setup of their own.
-    if (const auto* wanted = std::get_if<archive::GetSnapshots>(&request))
-      return is_directory(data_) ? get_snapshots(*open_files(data_), setup_, *wanted) : archive::ForkAnswer{};
-    if (!std::holds_alternative<archive::GetPage>(request)) make_output_folder(data_);
+    const auto* wanted = std::get_if<archive::GetSnapshots>(&request);
+    return wanted != nullptr ? get_snapshots(*files_, *setup_, *wanted)
+                             : archive::serve(*files_, run, request);
+  }
+
+ private:
+  std::unique_ptr<Files> files_;
+  std::shared_ptr<const Setup> setup_;
+};
+
+class NewDisk final : public NodeDisk {
+ public:
+  explicit NewDisk(fs::path data) : data_(std::move(data)) {}
+
+  archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
+    make_output_folder(data_);
     return archive::serve(*open_files(data_), run, request);
   }
 
  private:
   fs::path data_;
-  const Setup& setup_;
 };
 
 using Turns = std::counting_semaphore<>;
@@ -174,6 +189,7 @@ class RemoteDisk final : public NodeDisk, Actor {
       ++sends_;
       host_->send(0, Channel::kUrgent, call_);
     }
+    if (interrupted()) end("interrupted");
     // Pings wait behind a large request.
     if (const std::size_t backlog = host_->backlog(0, Channel::kUrgent);
         backlog < std::exchange(backlog_, backlog) && connected_)
@@ -222,7 +238,7 @@ class RemoteDisk final : public NodeDisk, Actor {
 NodeDisks local_disks(const fs::path& run_folder, const Setup& setup) {
   NodeDisks disks;
   for (const NodeSpec& node : setup.nodes)
-    disks.push_back(std::make_unique<LocalDisk>(run_folder / run_file::kNodes / node.name, setup));
+    disks.push_back(std::make_unique<NewDisk>(run_folder / run_file::kNodes / node.name));
   return disks;
 }
 
@@ -236,8 +252,11 @@ NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key) {
 }
 
 NodeDisks disks_of(const RunFolder& run) {
-  return run.manifest().local ? local_disks(run.path(), *run.setup())
-                              : remote_disks(run.addresses(), read_key(run.key_file()));
+  if (!run.manifest().local) return remote_disks(run.addresses(), read_key(run.key_file()));
+  NodeDisks disks;
+  for (NodeId node = 0; node < run.setup()->nodes.size(); ++node)
+    disks.push_back(std::make_unique<StoredDisk>(run, node));
+  return disks;
 }
 
 }  // namespace myelin

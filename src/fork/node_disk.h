@@ -19,7 +19,7 @@ class NodeDisk {
 
 using NodeDisks = std::vector<std::shared_ptr<NodeDisk>>;  // by node
 
-// `setup` must outlive them.
+// Of a new run, to be written.
 NodeDisks local_disks(const std::filesystem::path& run_folder, const Setup& setup);
 NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key);
 NodeDisks disks_of(const RunFolder& run);

@@ -25,9 +25,9 @@ constexpr Nanos kTimeToEnd = 10 * kSecond;
 
 using Survivors = std::function<std::vector<pid_t>()>;
 
-void await(const Survivors& survivors, Nanos timeout) {
+void await(const Survivors& survivors, Nanos timeout, bool (*gives_up)() = impatient) {
   const Nanos deadline = monotonic_now() + timeout;
-  while (!survivors().empty() && monotonic_now() < deadline && !impatient()) {
+  while (!survivors().empty() && monotonic_now() < deadline && !gives_up()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
 }
@@ -39,7 +39,10 @@ void end_all(const Survivors& survivors) {
   }
   await(survivors, kTimeToEnd);
   for (const pid_t process : survivors()) kill(process, SIGKILL);
-  while (!survivors().empty()) std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  // One that is in a call to a hung disk dies only when that returns, and does nothing more.
+  await(survivors, kTimeToEnd, [] { return false; });
+  for (const pid_t process : survivors())
+    fmt::print(stderr, "process {} was killed and has not ended, as when its disk hangs\n", process);
 }
 
 // A process cannot say in its log that the disk is full.
@@ -95,6 +98,7 @@ void Child::end(std::span<Child> children, Nanos grace) {
   };
   await(survivors, grace);
   end_all(survivors);
+  for (Child& child : children) child.pid_ = 0;
 }
 
 void end_orphans(const std::vector<std::filesystem::path>& logs) {

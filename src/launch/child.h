@@ -19,7 +19,8 @@ class Child {
   // saved mark stands still.
   std::optional<std::string> tend(Tick saved);
 
-  // Waits up to `grace` for them to exit by themselves, then asks them to, and kills those that stay.
+  // Waits up to `grace` for them to exit by themselves, then asks them to, and kills those that stay. It
+  // names any that outlast even that, and leaves them.
   static void end(std::span<Child> children, Nanos grace);
 
  private:

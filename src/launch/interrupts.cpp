@@ -2,18 +2,15 @@
 
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 #include <thread>
 
 namespace myelin {
 namespace {
 
-std::atomic<int> caught = 0;
-
 void count(int signal) {
   // A closing terminal sends several hang-ups, which are not a user's impatience.
-  if (signal != SIGHUP || caught == 0) ++caught;
+  if (signal != SIGHUP || !interrupted()) note_interrupt();
 }
 
 }  // namespace
@@ -24,10 +21,6 @@ void catch_interrupts() {
   std::signal(SIGTERM, count);
   if (std::signal(SIGHUP, count) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // under nohup
 }
-
-bool interrupted() { return caught > 0; }
-
-bool impatient() { return caught > 1; }
 
 // PR_SET_PDEATHSIG would fire when the parent's thread ends, and a pipe stays open in the parent's forks.
 void end_with(pid_t parent) {

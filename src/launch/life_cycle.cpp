@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "client/connection.h"
 #include "client/key_file.h"
+#include "client/node_data.h"
 #include "client/recollection.h"
 #include "client/refounder.h"
 #include "client/stalled_disks.h"
@@ -154,8 +155,7 @@ class LocalDisks {
       : folder_(folder), setup_(folder.setup()), goal_(goal) {
     end_orphans(LocalProcesses::logs_of(folder));
     if (folder.any_node_running()) throw RunError("a node of the run is still running, but does not answer");
-    for (NodeId node = 0; node < setup_->nodes.size(); ++node)
-      disks_.push_back(open_files(folder.node_data(node)));
+    disks_ = change_node_data(folder);
   }
 
   // Without sensors it reads only the input logs.
@@ -299,11 +299,10 @@ void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end) {
 
 bool repair_local_run(const RunFolder& folder, bool read_chunks) {
   if (!folder.manifest().local || folder.any_node_running()) return false;
-  std::vector<std::unique_ptr<Files>> files;
+  const std::vector<std::unique_ptr<Files>> files = change_node_data(folder);
   std::vector<archive::OfflineDisk> disks;
   for (NodeId node = 0; const NodeSpec& spec : folder.setup()->nodes)
-    disks.push_back(
-        {{spec.name, spec.machine}, files.emplace_back(open_files(folder.node_data(node++))).get()});
+    disks.push_back({{spec.name, spec.machine}, files[node++].get()});
   return archive::repair_offline(folder.setup()->id, disks, read_chunks);
 }
 

@@ -6,6 +6,8 @@
 #include "base/errors.h"
 #include "base/text.h"
 #include "client/cluster_file.h"
+#include "client/node_data.h"
+#include "platform/posix/descriptor.h"
 #include "platform/posix/posix_files.h"
 
 namespace myelin {
@@ -89,12 +91,16 @@ std::vector<std::string> LocalProcesses::tend(Tick saved, bool with_clients) {
 }
 
 bool LocalProcesses::can_use_disk(NodeId node) {
-  const std::filesystem::path data = folder_.node_data(node);
-  if (::access(data.c_str(), R_OK | W_OK | X_OK) == 0 || errno == ENOENT) return true;
-  const std::error_code error(errno, std::generic_category());
-  disk_errors_ += fmt::format("\n  {}: cannot use {}: {}", folder_.setup()->nodes[node].name, data.string(),
-                              error.message());
-  return false;
+  try {
+    on_node_data(folder_, node, [](const std::filesystem::path& data) {
+      if (::access(data.c_str(), R_OK | W_OK | X_OK) != 0 && errno != ENOENT)
+        posix::fail_disk("use", data, {errno, std::generic_category()});
+    });
+    return true;
+  } catch (const DiskError& error) {
+    disk_errors_ += fmt::format("\n  {}: {}", folder_.setup()->nodes[node].name, error.what());
+    return false;
+  }
 }
 
 void LocalProcesses::record_pids() {

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "client/node_data.h"
 #include "launch/local_processes.h"
+#include "platform/posix/disk_watch.h"
 
 namespace myelin {
 namespace {
@@ -13,6 +15,7 @@ namespace fs = std::filesystem;
 // Nodes may be running, and removing files.
 void check_all_in(const fs::path& path) {
   check_plain(path);
+  posix::note_disk_progress();
   std::error_code unreadable;
   for (const auto& entry : fs::directory_iterator(path, unreadable)) check_all_in(entry);
 }
@@ -45,7 +48,13 @@ void check_stays_inside(const RunFolder& folder) {
   if (folder.manifest().has_own_nodes()) check_local_nodes(folder);
   if (!folder.manifest().local) return;
   check_plain(folder.path() / run_file::kNodes);
-  for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node) check_all_in(folder.node_data(node));
+  for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node) {
+    try {
+      on_node_data(folder, node, &check_all_in);
+    } catch (const HungDisk& error) {
+      fmt::print(stderr, "{}\n", error.what());
+    }
+  }
 }
 
 std::optional<Bytes> read_to_pass_on(const RunFolder& folder, const char* name) {

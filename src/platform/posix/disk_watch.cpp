@@ -21,23 +21,24 @@ void note_disk_progress() {
   if (edges_of_this_call != nullptr) *edges_of_this_call += 2;
 }
 
+DiskProgress::DiskProgress(std::atomic<std::uint64_t>& counter) { edges_of_this_call = &counter; }
+
+DiskProgress::~DiskProgress() { edges_of_this_call = nullptr; }
+
 class DiskWatch::WatchedFiles final : public Files {
   class Call {
    public:
-    Call(WatchedFiles& watched, std::size_t bytes) : watched_(watched) {
+    Call(WatchedFiles& watched, std::size_t bytes) : watched_(watched), progress_(watched.lane_.edges) {
       watched_.lane_.bytes += static_cast<std::int64_t>(bytes);
       ++watched_.lane_.edges;
-      edges_of_this_call = &watched_.lane_.edges;
     }
     Call(const Call&) = delete;
-    ~Call() {
-      edges_of_this_call = nullptr;
-      ++watched_.lane_.edges;
-    }
+    ~Call() { ++watched_.lane_.edges; }
     Files* operator->() const { return &watched_.files_; }
 
    private:
     WatchedFiles& watched_;
+    DiskProgress progress_;
   };
   Call timed(std::size_t bytes = 0) { return {*this, bytes}; }
 

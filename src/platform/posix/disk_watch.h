@@ -10,6 +10,14 @@ namespace myelin::posix {
 // The disk has answered this thread, in the midst of a call of Files that takes several system calls.
 void note_disk_progress();
 
+// While it lives, such answers to this thread change `counter`.
+class DiskProgress {
+ public:
+  explicit DiskProgress(std::atomic<std::uint64_t>& counter);
+  DiskProgress(const DiskProgress&) = delete;
+  ~DiskProgress();
+};
+
 // Tells a disk that hangs from one that is slow. It times single system calls, since jobs also wait and
 // compute.
 class DiskWatch {
