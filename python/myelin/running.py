@@ -10,7 +10,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Literal, Self, TypedDict, Unpack, cast
+from typing import Any, Literal, Self, TypedDict, Unpack, cast
 
 import numpy as np
 
@@ -29,6 +29,8 @@ _BAD_INPUT = 2
 _LAST_WORDS_BYTES = 8192
 _TOLD_STATUS = re.compile(r"myelin ends with status (\d+)\n")
 _STOPPED = re.compile(r"stopped at saved tick \d+\n")
+_UNHEARD = "left without word from the input log"
+_FAILED = "myelin: the run failed with"
 
 
 class MachineOptions(TypedDict, total=False):
@@ -70,6 +72,7 @@ class Job:
         self.path = out
         self._owner = os.getpid()
         self._stopped = False
+        self._reported = False  # how it ended
         self._connections: list[Connection] = []  # so that none is freed with samples on their way
         with tempfile.TemporaryFile() as log:
             # In a session of its own: it would take Ctrl-C followed by stop() as an order to quit at once.
@@ -91,8 +94,13 @@ class Job:
         try:
             if error is None and self._owner == os.getpid() and self._can_finish():
                 self.wait()
-        finally:
+        except BaseException:
+            self._stop_or_warn()
+            raise
+        if error is None:
             self.stop()
+        else:
+            self._stop_or_warn()
 
     def connect(self) -> Connection:
         connection = Connection(self.path)
@@ -110,16 +118,42 @@ class Job:
         except subprocess.TimeoutExpired:
             raise TimeoutError(f"the run is still going after {timeout} s") from None
         if not self._stopped:
+            self._reported = True
             _raise_for(status, self._last_words)
 
     def stop(self) -> None:
-        """Ends the run at a saved tick, from which `resume` can go on."""
+        """Ends the run at a saved tick, from which `resume` can go on. Raises RunError if unconfirmed."""
         if self._owner != os.getpid():
             return  # a forked child leaves its parent's run alone
         if not self.done():
             self._stopped = True
             self._process.terminate()
         self._reap(None)
+        if not self._reported and self._may_go_on():
+            self._reported = True
+            last_line = _TOLD_STATUS.sub("", self._last_words).strip().rpartition("\n")[2]
+            raise RunError(
+                f"the cluster has not confirmed the stop, and may keep this run until "
+                f"`myelin stop {self.path}` reaches it. The command's last line: {last_line}"
+            )
+
+    def _stop_or_warn(self) -> None:
+        """Where an error would hide another, or keep other jobs from being stopped."""
+        try:
+            self.stop()
+        except RunError as error:
+            warnings.warn(str(error), RuntimeWarning, stacklevel=3)
+
+    def _may_go_on(self) -> bool:
+        """A cluster's nodes outlive the command."""
+        told = _TOLD_STATUS.findall(self._last_words)
+        killed = not told and not self._stopped
+        gave_up = (
+            told == ["1"] and "\nmyelin: " in "\n" + self._last_words and _FAILED not in self._last_words
+        )
+        return (killed or gave_up or _UNHEARD in self._last_words) and _manifest(self.path).get(
+            "local"
+        ) is False
 
     def _own_process(self) -> subprocess.Popen[bytes]:
         if self._owner != os.getpid():
@@ -227,17 +261,23 @@ def _to_its_end(job: Job) -> Path:
 
 
 def _begin(folder: Path, arguments: list[str]) -> Job:
-    taken = _core.holds_run(folder)
+    earlier = _manifest(folder).get("id")
     job = Job(folder, arguments)
-    return _once(lambda: not taken and _maker_of(folder) == str(job._process.pid), job, pause=0.002)
+
+    def ready() -> bool:
+        """Another command may have been given the same folder at the same time."""
+        manifest = _manifest(folder)
+        maker = manifest.get("options", {}).get("made_by_pid")
+        return manifest.get("id") != earlier and maker == str(job._process.pid)
+
+    return _once(ready, job, pause=0.002)
 
 
-def _maker_of(folder: Path) -> str | None:
-    """Another command may have been given the same folder at the same time."""
+def _manifest(folder: Path) -> dict[str, Any]:
     try:
-        return str(json.loads((folder / "run.json").read_bytes())["options"]["made_by_pid"])
-    except (OSError, ValueError, KeyError):
-        return None
+        return dict(json.loads((folder / "run.json").read_bytes()))
+    except (OSError, ValueError, TypeError):
+        return {}
 
 
 def _once(ready: Callable[[], bool], job: Job, pause: float) -> Job:
@@ -247,7 +287,7 @@ def _once(ready: Callable[[], bool], job: Job, pause: float) -> Job:
         if job.done():
             job.wait()
     except BaseException:
-        job.stop()
+        job._stop_or_warn()
         raise
     return job
 
@@ -305,4 +345,4 @@ def _stop_all() -> None:
         close_all()  # a stop would refuse the input that is on its way
     finally:
         for job in list(_running):
-            job.stop()
+            job._stop_or_warn()

@@ -54,7 +54,8 @@ def start_lockstep(model: Model, first_tick: int, stack: ExitStack) -> Connectio
 
 def _stop(job: running.Job, cluster: running.FilePath, removal: ExitStack) -> None:
     """A cluster that could not be told keeps the run, and it takes the folder to stop it."""
-    job.stop()
+    with suppress(RunError):
+        job.stop()
     if not cluster or not holds_run(job.path):
         return
     command = [str(running.PROGRAM), "stop", str(job.path)]
