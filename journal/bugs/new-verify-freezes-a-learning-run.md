@@ -6,4 +6,4 @@
 - **Fix.** It reads one file in each job, so the writes come in between. Only the look at the logs is still one job, as no page may be removed during it.
 - **Test.** `test_large_transfers.py::test_a_module_learns_on_while_verify_reads_its_pages`.
 - **Cost.** None.
-- **Left.** That last job reads the logs and each snapshot's own file. A node whose check takes over 60 s counts as not answering.
+- **Left.** That last job reads the logs and each snapshot's own file.

@@ -21,8 +21,12 @@ std::map<NodeId, msg::Inspection> Inspections::take() {
 void Inspections::receive(NodeId node, msg::Inspection inspection) {
   for (const HeldItems& held : inspection.held)
     MYELIN_WELL_FORMED(held.from >= 0 && held.from < std::int64_t{1} << 62);
-  if (inspection.request == request_ && std::erase(awaited_, node) > 0)
+  if (inspection.request != request_) return;
+  if (inspection.at_work) {
+    at_work_ |= std::ranges::count(awaited_, node) > 0;
+  } else if (std::erase(awaited_, node) > 0) {
     answers_.emplace(node, std::move(inspection));
+  }
 }
 
 void Inspections::poll(Outbox& out) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "client/outbox.h"
 
@@ -11,6 +12,8 @@ class Inspections {
  public:
   void ask(std::vector<NodeId> nodes, msg::Inspect request);
   const std::vector<NodeId>& awaited() const { return awaited_; }
+  // Whether one of those has said, since the last call, that it is at work.
+  bool take_sign_of_work() { return std::exchange(at_work_, false); }
   // Gives up on those that have not answered.
   std::map<NodeId, msg::Inspection> take();
 
@@ -22,6 +25,7 @@ class Inspections {
   std::vector<NodeId> awaited_;
   std::map<NodeId, msg::Inspection> answers_;
   Nanos next_ = 0;
+  bool at_work_ = false;
 };
 
 }  // namespace myelin

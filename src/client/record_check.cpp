@@ -7,16 +7,13 @@
 
 #include "archive/redundancy.h"
 #include "base/members.h"
+#include "client/inspection_wait.h"
 #include "client/snapshot_check.h"
 #include "store/layout.h"
 #include "store/snapshots.h"
 
 namespace myelin {
 namespace {
-
-constexpr Nanos kTimeToAnswer = 2 * kSecond;
-constexpr Nanos kTimeToRead = 60 * kSecond;
-constexpr int kMostWaits = 20;  // a node begins its check anew for each connection
 
 // What the disks have of one stream.
 struct Holdings {
@@ -27,7 +24,7 @@ struct Holdings {
 
 class Checker {
  public:
-  Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask);
+  Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all);
   RecordCheck check_all(Nanos reading_time);
 
  private:
@@ -53,14 +50,14 @@ class Checker {
   RecordCheck result_;
 };
 
-Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask)
+Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all)
     : setup_(setup),
       ask_(ask),
       placement_(cluster.placement()),
       members_(cluster.members()),
       result_{cluster.progress(), cluster.stored()} {
   for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
-    if (cluster.stored() || cluster.nodes()[node].reachable) answering_.push_back(node);
+    if (asks_all || cluster.nodes()[node].reachable) answering_.push_back(node);
   }
 }
 
@@ -277,39 +274,16 @@ RecordCheck Checker::check_all(Nanos reading_time) {
 
 RecordCheck check_record(const Setup& setup, const ClusterView& cluster, const AskNodes& ask,
                          Nanos reading_time) {
-  return Checker(setup, cluster, ask).check_all(reading_time);
+  return Checker(setup, cluster, ask, cluster.stored()).check_all(reading_time);
 }
 
 RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time) {
   const ClusterView cluster = session.change([](Client& client) { return client.cluster(); });
-  const auto only_lost_ones_left = [](Client& client) {
-    const ClusterView& now = client.cluster();
-    const auto sound = [](const NodeView& view) {
-      return view.reachable && !(view.status && view.status->trouble == msg::kHungDisk);
-    };
-    // Disks that stall together are waited for.
-    const bool stall =
-        std::ranges::count_if(now.members(), [&](NodeId node) { return sound(now.nodes()[node]); }) < 2;
-    const auto may_answer = [&](NodeId node) {
-      return now.stored() || (stall ? now.nodes()[node].reachable : sound(now.nodes()[node]));
-    };
-    return std::ranges::none_of(client.inspections().awaited(), may_answer);
-  };
   const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {
-    session.change([&](Client& client) { client.inspections().ask(nodes, request); });
-    // A connection may be made again, and a local run's disks answer once all its nodes have exited.
-    const auto all_answered = [](Client& client) { return client.inspections().awaited().empty(); };
-    const auto has_news = [&](Client& client) {
-      return all_answered(client) || !only_lost_ones_left(client);
-    };
-    for (int wait = 0; wait < kMostWaits; ++wait) {
-      if (!session.wait(only_lost_ones_left, cluster.stored() ? kNever : kTimeToRead) ||
-          !session.wait(has_news, kTimeToAnswer) || session.wait(all_answered, 0))
-        break;
-    }
-    return session.change([](Client& client) { return client.inspections().take(); });
+    return await_inspections(session, nodes, request);
   };
-  return check_record(setup, cluster, ask, reading_time);
+  // A local node that is out of reach may be starting, or have exited just before the others.
+  return Checker(setup, cluster, ask, session.local()).check_all(reading_time);
 }
 
 }  // namespace myelin

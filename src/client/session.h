@@ -54,6 +54,7 @@ class Session final : Actor {
   std::string connection_error(NodeId node);
   // It reads the disks as they were, and the nodes have been started again since.
   bool outdated();
+  bool local() const { return local_; }
 
  private:
   void receive(Peer from, ByteView message) override;
@@ -70,6 +71,7 @@ class Session final : Actor {
   std::string silence_message();
 
   RunFolder folder_;
+  const bool local_ = folder_.manifest().local;
   std::vector<Address> addresses_;
   std::filesystem::file_time_type file_written_;  // of the cluster file
   Nanos next_look_at_file_ = 0;

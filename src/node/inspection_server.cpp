@@ -10,7 +10,12 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
     return position >= 0 && position < std::int64_t{1} << 62 && position % kChunkPositions == 0;
   };
   MYELIN_WELL_FORMED(request.of_logs() || (is_chunk_start(request.tick) && is_chunk_start(request.entry)));
-  if (is_sending_much(host_, client) || !served_.insert(client).second) return;
+  if (is_sending_much(host_, client) || !served_.insert(client).second) {
+    if (!host_.disk_hangs())
+      host_.send(client, Channel::kUrgent,
+                 encode_envelope({run, msg::Inspection{.request = request, .at_work = true}}));
+    return;
+  }
   if (!request.of_logs()) return answer(client, run, request, std::nullopt);
   scrub(client, run, request, std::make_shared<std::optional<archive::Scrub>>());
 }

@@ -38,7 +38,8 @@ struct Inspection {
   std::vector<HeldItems> held;
   Bytes inventory;                    // an archive::Inventory. That of chunks lists only the damaged ones
   std::vector<std::string> problems;  // with the disk, and not with the run's files
-  MYELIN_FIELDS(request, held, inventory, problems)
+  bool at_work = false;               // this is no answer yet, but one will come
+  MYELIN_FIELDS(request, held, inventory, problems, at_work)
 };
 
 }  // namespace msg
