@@ -36,11 +36,13 @@ void put(Files& files, RunId run, const PutPage& page) { write_module_file(files
 
 }  // namespace
 
-ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& request) {
+ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& request,
+                         const TrustPage& trust) {
   MYELIN_WELL_FORMED(request.tick >= 0 && request.tick <= kMaxTick);
   ForkAnswer answer;
   std::size_t bytes = 0;
-  for (auto& [module, snapshot] : read_snapshots(files, setup, request.tick, request.modules, answer.error)) {
+  for (auto& [module, snapshot] :
+       read_snapshots(files, setup, request.tick, request.modules, answer.error, trust)) {
     if (bytes >= kAnswerBytesFromDisk) {
       answer.left_out.push_back(module);
       continue;
@@ -51,7 +53,7 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
   return answer;
 }
 
-ForkAnswer serve(Files& files, RunId run, const ForkRequest& request) {
+ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const TrustPage& trust) {
   const auto store = [&](const auto& part) {
     if (run == 0 || files.exists(layout::setup(run)) || files.exists(layout::tombstone(run)))
       throw RunError("a run with that id has begun already");
@@ -60,7 +62,7 @@ ForkAnswer serve(Files& files, RunId run, const ForkRequest& request) {
   };
   const auto fetch = [&](const GetSnapshots& wanted) {
     const std::optional<Setup> setup = read_setup(files, run);
-    return setup ? get_snapshots(files, *setup, wanted) : ForkAnswer{};
+    return setup ? get_snapshots(files, *setup, wanted, trust) : ForkAnswer{};
   };
   const auto read = [&](const GetPage& page) {
     return ForkAnswer{.page = read_module_file(files, run, page.id)};
@@ -68,9 +70,9 @@ ForkAnswer serve(Files& files, RunId run, const ForkRequest& request) {
   return std::visit(Overloaded{fetch, read, store}, request);
 }
 
-Bytes serve_encoded(Files& files, RunId run, ByteView request) {
+ForkRequest decode_request(ByteView request) {
   codec::limit_elements(request, kMaxValues);
-  return encode(serve(files, run, decode<ForkRequest>(request)));
+  return decode<ForkRequest>(request);
 }
 
 Bytes fork_part(ByteView whole, std::size_t offset) {

@@ -57,9 +57,10 @@ struct ForkAnswer {
 };
 
 // All throw RunError. What is stored is durable on return.
-ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& request);
-ForkAnswer serve(Files& files, RunId run, const ForkRequest& request);
-Bytes serve_encoded(Files& files, RunId run, ByteView request);
+ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& request,
+                         const TrustPage& trust = {});
+ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const TrustPage& trust = {});
+ForkRequest decode_request(ByteView request);
 
 // Of an encoded request or answer, what one message carries.
 inline constexpr std::size_t kForkPartBytes = 1 << 20;

@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include "archive/fork_calls.h"
+#include "archive/fork_job.h"
+#include "base/codec.h"
 
 namespace myelin::archive {
 namespace {
@@ -11,6 +12,28 @@ constexpr Nanos kPatience = 120 * kSecond;  // one part may be on its way for mo
 constexpr Nanos kTimeToRepeat = 30 * kSecond;
 
 }  // namespace
+
+// Used only on the disk lane.
+struct ForkServer::Work {
+  // No parts until the last.
+  Parts step(Files& files) {
+    Bytes joined;
+    for (; !request.empty(); request.pop_front()) append(joined, request.front());
+    if (!job) job.emplace(run, joined);
+    const std::optional<ForkAnswer> found = job->step(files);
+    if (!found) return {};
+    job.reset();
+    const Bytes answer = encode(*found);
+    Parts cut;
+    for (std::size_t offset = 0; offset < answer.size(); offset += kForkPartBytes)
+      cut.push_back(fork_part(answer, offset));
+    return cut;
+  }
+
+  RunId run = 0;
+  Parts request;
+  std::optional<ForkJob> job{};
+};
 
 void ForkServer::receive(Peer from, RunId run, ForkCall call) {
   if (call.continues && !exchanges_.contains(call.caller))
@@ -35,19 +58,14 @@ void ForkServer::receive(Peer from, RunId run, ForkCall call) {
 void ForkServer::serve(std::uint64_t caller, Exchange& exchange) {
   exchange.reply.reset();
   exchange.expires = kNever;
+  go_on(caller, std::make_shared<Work>(exchange.run, std::exchange(exchange.request, {})));
+}
+
+void ForkServer::go_on(std::uint64_t caller, std::shared_ptr<Work> work) {
   lifeline_.on_disk(
-      context_.host, DiskLane::kArchive,
-      [run = exchange.run,
-       parts = std::make_shared<Parts>(std::exchange(exchange.request, {}))](Files& files) {
-        Bytes joined;
-        for (; !parts->empty(); parts->pop_front()) append(joined, parts->front());
-        const Bytes answer = serve_encoded(files, run, joined);
-        Parts cut;
-        for (std::size_t offset = 0; offset < answer.size(); offset += kForkPartBytes)
-          cut.push_back(fork_part(answer, offset));
-        return cut;
-      },
-      [this, caller](Parts answer, const std::string& error) {
+      context_.host, DiskLane::kArchive, [work](Files& files) { return work->step(files); },
+      [this, caller, work](Parts answer, const std::string& error) {
+        if (answer.empty() && error.empty()) return go_on(caller, work);
         Exchange& served = exchanges_.at(caller);
         served.answer = std::move(answer);
         error.empty() ? send_part(served) : reply(served, {.error = error});

@@ -29,7 +29,10 @@ class ForkServer {
     Nanos expires = 0;
   };
 
+  struct Work;
+
   void serve(std::uint64_t caller, Exchange& exchange);
+  void go_on(std::uint64_t caller, std::shared_ptr<Work> work);
   void send_part(Exchange& exchange);
   void reply(Exchange& exchange, ForkReply reply);
 

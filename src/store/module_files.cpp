@@ -67,17 +67,19 @@ void remove_lists(Files& files, const Setup& setup, ModuleId module) {
     files.remove(layout::list_piece(setup.id, module, piece));
 }
 
-bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint) {
+bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint, const TrustPage& trust) {
   for (std::size_t page = 0; page < checkpoint.pages.size(); ++page) {
     const FileId id = page_of(setup.options, checkpoint, page);
+    if (trust && trust(id)) continue;
     if (if_readable([&] { return read_module_file(files, setup.id, id); }).empty()) return false;
   }
   return true;
 }
 
-CheckpointPtr whole_checkpoint_by(Files& files, const Setup& setup, const Tail& tail, Tick tick) {
+CheckpointPtr whole_checkpoint_by(Files& files, const Setup& setup, const Tail& tail, Tick tick,
+                                  const TrustPage& trust) {
   CheckpointPtr found = tail.checkpoint_by(tick);
-  while (found && !has_pages(files, setup, *found)) found = tail.checkpoint_by(found->tick - 1);
+  while (found && !has_pages(files, setup, *found, trust)) found = tail.checkpoint_by(found->tick - 1);
   return found;
 }
 

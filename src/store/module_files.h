@@ -23,10 +23,13 @@ void write_list_pieces(Files& files, RunId run, const std::vector<msg::ListPiece
 bool read_lists(Files& files, const Setup& setup, ModuleId module, SynapseLists* lists = nullptr);
 void remove_lists(Files& files, const Setup& setup, ModuleId module);
 
+// Whether a page is to count as intact without being read.
+using TrustPage = std::function<bool(const FileId&)>;
 // Whether they can all be read now, and are intact.
-bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint);
+bool has_pages(Files& files, const Setup& setup, const Checkpoint& checkpoint, const TrustPage& trust = {});
 // The newest at or before `tick` that has them, or null.
-CheckpointPtr whole_checkpoint_by(Files& files, const Setup& setup, const Tail& tail, Tick tick);
+CheckpointPtr whole_checkpoint_by(Files& files, const Setup& setup, const Tail& tail, Tick tick,
+                                  const TrustPage& trust = {});
 // The ticks of those in one folder, in order.
 std::vector<Tick> list_pages(Files& files, RunId run, FileId::Kind kind, ModuleId module);
 // Not the kept ones.

@@ -16,15 +16,16 @@ Digest salt_of(RunId run, ModuleId module, std::uint32_t number) {
   return hash(bytes_of(std::vector{module, number}), run);
 }
 
-std::optional<Snapshot> read_file(Files& files, const Setup& setup, Tick tick, ModuleId module) {
+std::optional<Snapshot> read_file(Files& files, const Setup& setup, Tick tick, ModuleId module,
+                                  const TrustPage& trust = {}) {
   const std::vector<Tick>& kept = setup.options.snapshots;
   const auto number = static_cast<std::uint32_t>(std::ranges::find(kept, tick) - kept.begin());
   if (number == kept.size()) return std::nullopt;
   auto snapshot = open_snapshot_file(files.read_if_there(layout::snapshot(setup.id, module, number)), setup,
                                      module, number);
   for (std::size_t page = 0; snapshot && page < snapshot->checkpoint->pages.size(); ++page) {
-    if (read_module_file(files, setup.id, page_of(setup.options, *snapshot->checkpoint, page)).empty())
-      return std::nullopt;
+    const FileId id = page_of(setup.options, *snapshot->checkpoint, page);
+    if (!(trust && trust(id)) && read_module_file(files, setup.id, id).empty()) return std::nullopt;
   }
   return snapshot;
 }
@@ -100,12 +101,14 @@ void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::s
 }
 
 std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,
-                                            std::span<const ModuleId> modules, std::string& error) {
+                                            std::span<const ModuleId> modules, std::string& error,
+                                            const TrustPage& trust) {
   std::map<ModuleId, Snapshot> found;
   std::vector<ModuleId> lacking;
   for (const ModuleId module : modules) {
     try {
-      if (auto snapshot = read_file(files, setup, tick, module)) found.emplace(module, std::move(*snapshot));
+      if (auto snapshot = read_file(files, setup, tick, module, trust))
+        found.emplace(module, std::move(*snapshot));
     } catch (const DiskError& failure) {
       error = failure.what();
     }
@@ -115,7 +118,8 @@ std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Ti
   const RecoveredLog log = recover_log(files, setup, std::nullopt, lacking);
   if (!log.unread.empty()) error = log.unread.begin()->second;
   for (const auto& [module, tail] : log.tails) {
-    const CheckpointPtr whole = whole_checkpoint_by(files, setup, tail, snapshot_base(setup.options, tick));
+    const CheckpointPtr whole =
+        whole_checkpoint_by(files, setup, tail, snapshot_base(setup.options, tick), trust);
     if (auto snapshot = snapshot_of(tail, whole, tick, tail.reach()))
       found.emplace(module, std::move(*snapshot));
   }

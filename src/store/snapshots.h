@@ -7,6 +7,7 @@
 
 #include "platform/files.h"
 #include "protocol/run_context.h"
+#include "store/module_files.h"
 #include "store/tail.h"
 
 namespace myelin {
@@ -47,6 +48,7 @@ void note_damaged_snapshots(Files& files, const Setup& setup, std::vector<std::s
 // Those that the disk has, in files or in its module log, and with their pages. They have not been compared
 // with the record. `modules` are in order. `error` is set if a file could not be read.
 std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Tick tick,
-                                            std::span<const ModuleId> modules, std::string& error);
+                                            std::span<const ModuleId> modules, std::string& error,
+                                            const TrustPage& trust = {});
 
 }  // namespace myelin

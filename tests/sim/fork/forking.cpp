@@ -1,5 +1,6 @@
 #include "sim/fork/forking.h"
 
+#include "archive/fork_job.h"
 #include "base/codec.h"
 #include "fork/snapshot_search.h"
 #include "sim/cluster/violation.h"
@@ -13,7 +14,9 @@ class SimulatedDisk final : public NodeDisk {
 
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
     if (files_ == nullptr) throw RunError("the machine is lost");
-    return decode<archive::ForkAnswer>(archive::serve_encoded(*files_, run, encode(request)));
+    for (archive::ForkJob job(run, encode(request));;) {
+      if (const auto answer = job.step(*files_)) return decode<archive::ForkAnswer>(encode(*answer));
+    }
   }
   std::launch launch() const override { return std::launch::deferred; }
 
