@@ -57,7 +57,9 @@ Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes&
       members_(cluster.members()),
       result_{cluster.progress(), cluster.stored()} {
   for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
-    if (asks_all || cluster.nodes()[node].reachable) answering_.push_back(node);
+    const NodeView& view = cluster.nodes()[node];
+    if (view.reachable || (!setup.nodes[node].retired && (asks_all || view.status)) || cluster.stored())
+      answering_.push_back(node);
   }
 }
 
@@ -274,7 +276,7 @@ RecordCheck Checker::check_all(Nanos reading_time) {
 
 RecordCheck check_record(const Setup& setup, const ClusterView& cluster, const AskNodes& ask,
                          Nanos reading_time) {
-  return Checker(setup, cluster, ask, cluster.stored()).check_all(reading_time);
+  return Checker(setup, cluster, ask, false).check_all(reading_time);
 }
 
 RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time) {
@@ -282,8 +284,9 @@ RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_tim
   const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {
     return await_inspections(session, nodes, request);
   };
-  // A local node that is out of reach may be starting, or have exited just before the others.
-  return Checker(setup, cluster, ask, session.local()).check_all(reading_time);
+  // A node that is out of reach may be starting, have exited just before the others, or have lost a
+  // connection. Only a check that is in a hurry leaves out those of a cluster that it has never heard from.
+  return Checker(setup, cluster, ask, session.local() || reading_time == kNever).check_all(reading_time);
 }
 
 }  // namespace myelin

@@ -34,7 +34,7 @@ struct RecordCheck {
 
 // Has every node read its disk's copy of every module's saved ticks and of the input log, and compares them.
 // Nodes then repair what they found damaged. After `reading_time`, a chunk counts if its file is there.
-// Of a cluster, it asks the nodes that the session has heard from. It waits for as long as they are at work.
+// It waits for as long as any node is at work.
 RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time = kNever);
 
 // The same, for a caller that drives the client itself. `ask` blocks, and leaves out the nodes that are
