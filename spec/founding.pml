@@ -111,7 +111,18 @@ inline weigh() {
   for (g : 1 .. FOUNDINGS) { if :: has(rivals, g) -> ask(gen[g].members) :: else fi }
   if :: !stands && chosen > 0 -> ask(gen[chosen].predecessors) :: else fi;
 #ifndef LONE_SEED_BESIDE_SILENCE
-  doubt = doubt || !stands && chosen > 0 && silent != 0 && node[newest].first;
+  /* A rival founding has marked two members of the last log that had a leader, and one of them answers. */
+  count = 0; lost = 0;
+  for (j : 0 .. 3) {
+    if
+    :: has(answering, j) ->
+       count = count || node[j].led && node[j].generation == gen[chosen].origin &&
+                        gen[node[j].generation].members == gen[chosen].predecessors;
+       lost = lost || !votes(j) || node[j].founded != node[j].generation && node[j].founded != chosen
+    :: else
+    fi
+  }
+  doubt = doubt || !stands && chosen > 0 && silent != 0 && node[newest].first && (!count || lost || size(silent) > 1);
 #endif
   skip
 }
@@ -226,6 +237,7 @@ inline enter(n, which) { give_log(n, which, 0, 0, blank) }
 #else
 #define may_stay_own (!node[newest].first)
 #endif
+#define may_spread(n) (!node[newest].first || silent == 0 && node[n].founded == node[n].generation)
 inline copy_newest(n, its_standing) {
   count = node[newest].length; best = node[newest].led; lost = node[newest].first;
   give_log(n, chosen, count, best, its_standing);
@@ -247,7 +259,7 @@ inline repair(n) {
      :: node[n].standing == copy && holds(n, chosen) && position(n) == position(newest) && !doubt && may_admit ->
 #endif
         node[n].standing = own
-     :: node[n].standing == own && node[n].founded < chosen -> node[n].founded = chosen
+     :: node[n].standing == own && node[n].founded < chosen && may_spread(n) -> node[n].founded = chosen
      :: else
      fi
   :: else

@@ -6,4 +6,12 @@
 - **Fix.** The command looks at a node that refuses, asks it to leave again, and repeats the order. The refusal stands if anything but the command's own orders has changed that node's log, or if the run is going on.
 - **Test.** `test_a_stop_goes_on_when_a_member_restarts`.
 - **Cost.** A node that refuses reads its holdings twice more, up to three times in a step.
-- **Not covered here.** A command that is itself ended at that moment, and a member that stays away for longer than the command waits (2 s, or 10 s with a large log). That matters only before the members have the new number: `test_a_second_stop_ends_what_an_interrupted_one_began[mark]` is expected to fail.
+
+## A command that is itself ended at its first seed
+
+- **Cause.** A first seed was in doubt beside any silent node, since a founding that did not know of it might have passed it by. The repair then copied it over the second member's own log.
+- **Fix.** Such a founding gives its number to two members of the old log first. So beside one silent node the seed stands, if two of those answer and no node has lost its log or has another number.
+  While a node is silent, the repair brings nothing of a first seed to a disk with an older log, and it never overwrites another number with it.
+  Without that last part and the check for lost logs, `spec/founding.pml` found a loss of entries, with two foundings and one lost disk.
+- **Test.** `test_a_second_stop_ends_what_an_interrupted_one_began[mark]` and `Quorum.AFirstSeedStandsBesideOneSilentNodeIfTheLogThatItStemsFromShowsNoRival`.
+- **Cost.** Those disks get no repairs until the silent node is back, or the next `stop` or `resume`.

@@ -267,6 +267,17 @@ class Assessor {
   std::set<const Disk*> described_;
 };
 
+// The older logs and their setups are what shows whether another founding has passed it by.
+void keep_a_first_seed_alone(const std::vector<Disk>& disks, const Witness& seed, bool any_silent,
+                             Assessment& assessment) {
+  for (const Disk& disk : disks) {
+    const Witness& log = disk.inventory.witness;
+    const bool has_another_number = log.founded != log.generation && log.founded != seed.generation;
+    if (log.has_log() && log.generation < seed.generation && (any_silent || has_another_number))
+      assessment.orders.erase(disk.machine.name);
+  }
+}
+
 }  // namespace
 
 std::string Assessment::verdict() const {
@@ -291,6 +302,8 @@ Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<s
   const Inventory* newest = newest_of(disks);
   if (newest == nullptr) return {.shortfall = "the setup"};
   Assessment assessment = Assessor(run, disks, *newest, !retired_members(disks, silent).empty()).result;
+  if (newest->witness.is_first_seed())
+    keep_a_first_seed_alone(disks, newest->witness, !silent.empty(), assessment);
   for (auto& [name, admission] : admissions(disks, silent))
     assessment.orders[name].admission = std::move(admission);
   return assessment;

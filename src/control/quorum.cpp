@@ -159,7 +159,20 @@ class Scales {
 
   // By a founding that did not know of it. A later seed is stored only once the nodes have the number.
   bool may_have_been_passed_by(const Witness& seed) const {
-    return !silent_.empty() && seed.is_first_seed() && folder_.begun != seed.generation;
+    if (silent_.empty() || !seed.is_first_seed() || folder_.begun == seed.generation) return false;
+    // That one has given its number to two members of the last log that had a leader. If those are the
+    // seed's predecessors, of which two must answer, it shows.
+    const auto was_its_source = [&](const Testimony& node) {
+      const Witness& log = *node.witness;
+      return log.had_a_leader() && std::get<1>(seed.epoch_start) > 0 &&
+             log.epoch == std::get<0>(seed.epoch_start) && log.members == seed.predecessors;
+    };
+    const auto may_hide_one = [&](const Testimony& node) {
+      const Witness& log = *node.witness;
+      return log.lost_log() || (log.founded != log.generation && log.founded != seed.generation);
+    };
+    return silent_.size() > 1 || std::ranges::none_of(nodes_, was_its_source) ||
+           std::ranges::any_of(nodes_, may_hide_one);
   }
 
   // With nobody left to ask, an end stands if the folder or a second disk bears it out.

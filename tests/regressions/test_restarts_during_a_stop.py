@@ -1,5 +1,7 @@
 """A member that restarts during a `stop` has forgotten that it left the run, and is asked again."""
 
+import time
+
 import myelin
 import numpy as np
 import pytest
@@ -9,7 +11,7 @@ from harness import PATIENCE_S
 from lab import Lab
 from robots import start_run
 from small_models import camera
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 # The calls and the file with which the second member begins to give up its vote, or to store the new log.
 STEPS = {"mark": ("unlink,unlinkat", "outcome"), "seed": ("mkdir,mkdirat", "input-log-earlier")}
@@ -46,14 +48,12 @@ def test_a_stop_goes_on_when_a_member_restarts(cli, step):
         assert (read.returncode, read.stdout) == (0, digest), read.stderr
 
 
-FIRST_SEED = pytest.mark.xfail(raises=BrokenPromise, reason="a first seed is in doubt beside a silent node")
-
-
-@pytest.mark.parametrize("step", [pytest.param("mark", marks=FIRST_SEED), "seed"])
+@pytest.mark.parametrize("step", STEPS)
 def test_a_second_stop_ends_what_an_interrupted_one_began(cli, step):
     lab, command, digest = stop_until_the_second_member_dies(cli, step)
     kill(command)
     lab.start(1)
+    time.sleep(4)  # for the repair
     attempt(cli, "stop", "run")
     read = attempt(cli, "digest", "run")
     with promise():

@@ -161,6 +161,23 @@ TEST_F(Quorum, ALoneSeedMayHaveBeenPassedByOnAnySilentNode) {
   EXPECT_TRUE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kEmpty}}));
 }
 
+TEST_F(Quorum, AFirstSeedStandsBesideOneSilentNodeIfTheLogThatItStemsFromShowsNoRival) {
+  Witness lone = seeded(50, {"a", "b", "c"});
+  lone.commit = lone.entries = 49;
+  lone.generation = lone.founded = 2;
+  Witness old = log_of(50);
+  lone.epoch_start = old.position;
+  EXPECT_TRUE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
+  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}, {"d", kSilent}}));
+  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}, {"d", kEmpty}}));
+  old.founded = 1;
+  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
+  old.founded = 2;
+  EXPECT_TRUE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
+  lone.predecessors = {"a", "b", "d"};
+  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
+}
+
 TEST_F(Quorum, ALaterSeedShowsThatTheOldMembersHadTheNumber) {
   EXPECT_TRUE(holds({{"a", seeded(50, {"a", "b", "c"})}, {"b", log_of(50)}, {"c", kSilent}}));
 }
