@@ -104,6 +104,18 @@ void replay(Arguments& arguments) {
   exit_unless(launch(std::move(model), model_text_of(source), options, {.replayed = &source}));
 }
 
+bool supervise_resumed(RunFolder& folder, const GoneNodes& gone, Tick end) {
+  for (;;) {
+    try {
+      return Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run();
+    } catch (const NeedsFounding& reason) {
+      std::cerr << reason.what() << '\n';
+      folder = folder.as_it_is_now();
+      fit_to_nodes(folder, gone, end);
+    }
+  }
+}
+
 void resume(Arguments& arguments) {
   RunFolder folder = RunFolder::open(arguments.subject);
   if (folder.gathered()) {
@@ -150,7 +162,7 @@ void resume(Arguments& arguments) {
   if (!folder.manifest().local) tell_of_missed_ends(setup.nodes, read_key(folder.key_file()));
   fit_to_nodes(folder, arguments.options.without, end);
   const auto go_on = [&] {
-    const bool complete = Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run();
+    const bool complete = supervise_resumed(folder, arguments.options.without, end);
     if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);
     exit_unless(complete);
   };

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Nanos kTimeToLoadLog = 20 * kSecond;
 constexpr Nanos kTimeToTakeOver = kSecond;
+constexpr Nanos kTimeToElect = 5 * kSecond;
 constexpr int kMinutesToBoot = 5;
 
 }  // namespace
@@ -24,6 +25,11 @@ std::string OutageWatch::reason_to_give_up(const Look& look, Nanos now) {
       "{} for {} minutes; once the nodes are back, `myelin resume` goes on",
       look.led ? "no holder of module " + look.stranded + " has answered" : "the input log has had no leader",
       kMinutesToBoot);
+}
+
+bool OutageWatch::should_found(bool stuck, Nanos now) {
+  stuck_since_ = stuck ? std::min(stuck_since_, now) : kNever;
+  return now - kTimeToElect > stuck_since_;
 }
 
 std::string OutageWatch::advice(bool led, const std::vector<std::string>& silent, const std::string& folder,

@@ -18,6 +18,8 @@ class OutageWatch {
 
   // Empty for as long as the command should wait.
   std::string reason_to_give_up(const Look& look, Nanos now);
+  // Whether a log that only a founding can bring back has been so for long enough to act on.
+  bool should_found(bool stuck, Nanos now);
   // What the operator can do about a log that waits for these members, once in each outage.
   std::string advice(bool led, const std::vector<std::string>& silent, const std::string& folder, Nanos now);
 
@@ -25,6 +27,7 @@ class OutageWatch {
   Nanos waiting_since_ = kNever;
   Nanos lost_since_ = kNever;
   Nanos stalled_since_ = kNever;
+  Nanos stuck_since_ = kNever;
   bool advised_ = false;
 };
 

@@ -146,6 +146,8 @@ void Supervisor::look() {
       const Progress& leaders = view.nodes()[view.leader()].status->progress;
       if (leaders.over() && leaders.clock == last_.progress.clock) last_.progress = leaders;
     }
+    const auto retired = [&](NodeId member) { return setup_.nodes[member].retired; };
+    last_.beside_retired = !last_.led && std::ranges::any_of(view.members(), retired) && view.finding().shown;
     const auto voters = last_.led ? std::vector<std::string_view>() : view.finding().voters;
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
@@ -211,6 +213,9 @@ void Supervisor::check_start() {
 }
 
 void Supervisor::check_going() {
+  const bool stuck = last_.beside_retired && last_.members_without_log == 1;
+  left_waiting_ = mode_ == Mode::kResume && outage_.should_found(stuck, monotonic_now());
+  if (left_waiting_) throw NeedsFounding("the input log is founded anew, without its retired member");
   const std::string reason =
       outage_.reason_to_give_up({last_.led, last_.members_without_log, stranded_}, monotonic_now());
   // A cluster's run goes on waiting for its nodes, as when the command is killed.

@@ -13,6 +13,11 @@ namespace myelin {
 // Throws InputError if the run has saved ticks from `end` on.
 void check_not_past(const Setup& setup, const Progress& progress, Tick end);
 
+// The input log is whole, but can elect no leader with the members that it has.
+struct NeedsFounding : RunError {
+  using RunError::RunError;
+};
+
 class Supervisor {
  public:
   enum class Mode : std::uint8_t { kFound, kResume };
@@ -36,6 +41,7 @@ class Supervisor {
     std::size_t members_asked = 0;    // that may have been told to open it, and have not refused
     std::size_t members_opened = 0;
     std::size_t members_without_log = 0;
+    bool beside_retired = false;   // the log is whole, and has a retired member and no leader
     std::vector<NodeId> unproven;  // members that need the other two to vote
     bool any_disk_hangs = false;   // a member's
     bool any_disk_failed = false;  // a member's

@@ -57,7 +57,6 @@ def test_zeros_at_the_end_of_a_module_log_count_as_a_lost_copy(cli):
     cli("resume", "run", "--ticks", 1100, status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the retired member keeps its seat")
 def test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume(cli):
     lab = finished_at_1000(cli, 4, homes=(0, 1))
     lab.shut_down()
