@@ -16,8 +16,9 @@ The last bug remained if the older end was a `stop`, or if the holder was away a
 - **Fix.** The holders' ticks are compared with [the horizon](../../docs/input-log.md#ticks-from-a-lost-history) of the log's sealed marks. A `resume` that cannot hear every node founds the log anew, and the absent one makes that comparison when it returns.
   Frames, shipments and files of another generation are dropped, since a node that was only cut off still has the lost history in memory. That part has no test of its own.
 - **Tests.** `[retired]` and `[stopped]` of the two above, `test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension`, `test_resume_refuses_what_a_module_took_in_until_a_stop_gives_that_up` and `test_a_local_run_refuses_spikes_that_followed_from_lost_samples`.
-- **Not covered.** By reading: a holder that is away when a command that lives on resumes the run by itself, a holder whose setup is lost too, and an old log whose uncommitted seals differ from those that were committed and lost. Each takes the loss of two members' data.
-- **Cost.** With sensors, every `resume` beside a silent or retired node founds the log anew, a local `resume` reads the module logs once more, and so does a `stop` of a run whose nodes have restarted.
+- **Not covered.** A holder that is away while a member is too, or is that member, if the two others pass for their own logs. Founding then as well was tried: the absent member lost its vote, and after one more loss a halted run could not be read.
+  By reading, also: a holder that is away when a command that lives on resumes the run by itself, a holder whose setup is lost too, and an old log whose uncommitted seals differ from those that were committed and lost. Each takes the loss of two members' data.
+- **Cost.** With sensors, a `resume` with all members beside another silent or retired node founds the log anew, a local `resume` reads the module logs once more, and so does a `stop` of a run whose nodes have restarted.
   A founding in the setup has the sealed marks, `Holdings` has a tick for each module, and frames name their generation.
 
 **Cost of the first three.** The repair copies nothing from a disk that missed a founding and cannot be written. More foundings cut the holders' logs.

@@ -213,10 +213,13 @@ class Planner {
   bool look_past_the_horizon(const Progress& progress, Refounding& plan) const {
     if (progress.sealed.empty()) return false;
     const Horizon horizon(run_.model, Feeds(run_.model, Wiring(run_.model)), progress.sealed);
+    // An absent member would lose its vote by a founding, and the log its margin for one loss.
+    const auto absent = [&](NodeId member) { return seats_[member].holdings == nullptr; };
+    const bool spares_a_member = finding_.whole && std::ranges::any_of(members_in(plan.roster), absent);
     bool took_in = false;
     for (NodeId node = 0; node < seats_.size(); ++node) {
       const msg::Holdings* found = seats_[node].holdings;
-      plan.unchecked |= found == nullptr;
+      plan.unchecked |= found == nullptr && !spares_a_member;
       // One that missed a founding is judged by that.
       if (found == nullptr || found->roster.generation < finding_.generation) continue;
       for (const auto& [module, end] : found->furthest) {

@@ -50,7 +50,7 @@ struct Holdings {
   Bytes log;                      // a LogCopy, if it has one
   std::vector<StateSpan> states;
   Witness witness;
-  ParcelName large_log;  // on the wire, in place of `log`
+  ParcelName large_log;               // on the wire, in place of `log`
   std::map<ModuleId, Tick> furthest;  // the end of the last block or chunk, be it of use or not
   MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness, large_log, furthest)
 };

@@ -14,7 +14,7 @@ from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import ring, rover_ring, sensor
 from stale_nodes import begin_on_first_three
-from verdict import promise
+from verdict import BrokenPromise, promise
 
 HIDDEN = shutil.ignore_patterns(".*")
 
@@ -211,14 +211,22 @@ def test_a_holder_drops_what_it_computed_in_an_extension_whose_logs_are_lost(cli
         assert_goes_on_as_its_replay_does(cli, 2000)
 
 
-def test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension(cli):
+UNCHECKED = pytest.mark.xfail(
+    raises=BrokenPromise, strict=False, reason="nothing is founded without a member"
+)
+
+
+@pytest.mark.parametrize("away", [[3], pytest.param([1, 3], marks=UNCHECKED)], ids=["alone", "with a member"])
+def test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension(cli, away):
     lab = lose_the_logs_of_an_extension(cli, "finished")
     shutil.move("without-log", lab.data(2))  # or the repair would copy n3's ticks there
     await_the_repair(lab)
-    lab.kill(3)
+    time.sleep(3)  # for the copies to be admitted
+    for index in away:
+        lab.kill(index)
     resume = cli.start("resume", "run", "--ticks", 2000)
     wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
-    lab.start(3)
+    lab.start(*away)
     wait_until(lambda: 3 in lab.holders("run") and not cli.status("run")["degraded"], "n3 is back")
     with promise():
         with contextlib.suppress(myelin.RunError), myelin.connect("run") as robot:
