@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/members.h"
+#include "control/memory_budget.h"
 
 namespace myelin {
 namespace {
@@ -51,6 +52,8 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
     for (const Holder& holder : placement.holders[module]) load[holder.node] += setup.plan.work[module];
   }
+  const Wiring wiring(setup.model);
+  MemoryBudget memory(setup, wiring, placement, [&](NodeId node) { return seats[node].holdings->memory; });
   entry::Place place;
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
     const auto has_state = [&](NodeId node) { return seats[node].has_state(module, saved); };
@@ -71,15 +74,28 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
       return std::tuple(!has_state(node), !holds(node), load[node] / setup.nodes[node].threads);
     });
     std::vector<Holder> holders;
-    for (const NodeId node : first_apart(setup, nodes, 2)) {
-      holders.push_back({node, holders.size() < setup.options.copies});
+    const auto fits = [&](NodeId node) { return memory.fits(module, node); };
+    std::vector<NodeId> computing;
+    std::ranges::copy_if(nodes, std::back_inserter(computing), fits);
+    computing = first_apart(setup, computing, setup.options.copies);
+    // The others only store, which takes little memory.
+    std::vector<NodeId> ranked = computing;
+    ranked.insert(ranked.end(), nodes.begin(), nodes.end());
+    for (const NodeId node : first_apart(setup, ranked, 2)) {
+      holders.push_back({node, holders.size() < computing.size()});
+      if (holders.back().computes) memory.take(module, node);
       if (!holds(node)) load[node] += setup.plan.work[module];
     }
     if (holders.size() < 2) continue;
     // They keep their data until the first two have everything.
+    const auto keep = [&](NodeId node) {
+      if (std::ranges::count(holders, node, &Holder::node) == 0) holders.push_back({node});
+    };
     for (const Holder& holder : old) {
-      if (!seats[holder.node].retired && std::ranges::count(holders, holder.node, &Holder::node) == 0)
-        holders.push_back({holder.node});
+      if (!seats[holder.node].retired) keep(holder.node);
+    }
+    for (const NodeId node : first_apart(setup, nodes, 2)) {
+      if (has_state(node)) keep(node);
     }
     place.moves.push_back({module, std::move(holders)});
   }

@@ -108,6 +108,7 @@ void RefoundingServer::tell_holdings(Peer to, RunId run, bool left) {
         if (left) changed_();
         holdings.left = left;
         holdings.threads = threads_;
+        holdings.memory = host_.memory_limit();
         send(to, run, std::move(holdings));
       });
 }

@@ -52,7 +52,8 @@ struct Holdings {
   Witness witness;
   ParcelName large_log;               // on the wire, in place of `log`
   std::map<ModuleId, Tick> furthest;  // the end of the last block or chunk, be it of use or not
-  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness, large_log, furthest)
+  std::int64_t memory = 0;            // as in a report
+  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness, large_log, furthest, memory)
 };
 
 // To a node that has left the run. Answered by Opened.
