@@ -21,6 +21,9 @@
 #include "protocol/sample_check.h"
 
 namespace myelin {
+
+enum class Lane : std::uint8_t { kWideSensors, kInterventions };
+
 namespace {
 
 template <class Look>
@@ -65,9 +68,17 @@ void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span
   }
 }
 
-// Its samples get connections and a thread of their own, so that no other's miss their deadlines behind them.
-bool is_bulky(const Setup& setup, const Sensor& sensor) {
-  return setup.options.paced && sensor.channels > limits::kSensorChannels;
+bool is_wide(const Sensor& sensor) { return sensor.channels > limits::kSensorChannels; }
+
+// Input that may be large gets connections and a thread of its own, so that no other misses its deadline
+// behind it. Small interventions go with the large, since those of a tick act in the order of their arrival.
+std::optional<Lane> lane_of(const Setup& setup, const Sensor& sensor) {
+  if (!setup.options.paced) return std::nullopt;
+  if (is_wide(sensor)) return Lane::kWideSensors;
+  const auto is_narrow = [](const Sensor& other) { return !other.takes_interventions() && !is_wide(other); };
+  if (sensor.takes_interventions() && std::ranges::any_of(setup.model.sensors, is_narrow))
+    return Lane::kInterventions;
+  return std::nullopt;
 }
 
 std::uint64_t next_stamp() {
@@ -121,8 +132,10 @@ Connection::Connection(RunFolder folder)
       refusals_(std::make_shared<RefusalWatch>()),
       last_step_(std::make_shared<LastStep>()),
       warn_(log_warning) {
-  if (std::ranges::any_of(setup().model.sensors, std::bind_front(is_bulky, std::cref(setup()))))
-    bulk_session_ = std::make_shared<Session>(folder_);
+  for (const Sensor& sensor : setup().model.sensors) {
+    if (const auto lane = lane_of(setup(), sensor); lane && !lanes_.contains(*lane))
+      lanes_.emplace(*lane, std::make_shared<Session>(folder_));
+  }
 }
 
 Connection::~Connection() {
@@ -171,7 +184,7 @@ void Connection::close() {
 void Connection::close_now() {
   *closing_ = true;
   session_->close();
-  if (bulk_session_) bulk_session_->close();
+  for (const auto& [lane, session] : lanes_) session->close();
 }
 
 void Connection::give_last_warnings() { std::ranges::for_each(refusals_->take_warnings(true), warn_); }
@@ -212,7 +225,10 @@ void Connection::catch_up() {
   wait_until([&](const ClusterView& cluster) { return cluster.current_as_of(asked); }, kSecond);
 }
 
-bool Connection::outdated() { return session_->outdated(); }
+bool Connection::outdated() {
+  return session_->outdated() ||
+         std::ranges::any_of(lanes_, [](const auto& lane) { return lane.second->outdated(); });
+}
 
 void Connection::go_on_from(Connection& outdated) {
   const Steps* earlier = outdated.session_->look([&](Client&, Nanos) { return outdated.steps_; });
@@ -290,7 +306,8 @@ Receipt Connection::offer(std::uint32_t index, Sample sample, Route route) {
     single.empty() ? refusals->note(name, answer) : refusals->note_single(single, answer, read);
     promise->set_value(answer);
   };
-  const std::shared_ptr<Session>& session = is_bulky(setup(), sensor) ? bulk_session_ : session_;
+  const std::optional<Lane> lane = lane_of(setup(), sensor);
+  const std::shared_ptr<Session>& session = lane ? lanes_.at(*lane) : session_;
   receipt.session_ = session;
   session->change([&](Client& client) {
     route == Route::kInTurn ? steps(client).offer(index, std::move(sample), keep)
@@ -309,7 +326,7 @@ std::size_t Connection::unanswered() {
     add(client, now);
     count += steps_ ? steps_->held_back() : 0;
   });
-  if (bulk_session_) bulk_session_->look(add);
+  for (const auto& [lane, session] : lanes_) session->look(add);
   return count;
 }
 

@@ -12,6 +12,7 @@
 
 namespace myelin {
 
+enum class Lane : std::uint8_t;
 class LastStep;
 class RefusalWatch;
 class Session;
@@ -156,7 +157,7 @@ class Connection {
 
   RunFolder folder_;
   std::shared_ptr<Session> session_;
-  std::shared_ptr<Session> bulk_session_;  // if the run has a camera
+  std::map<Lane, std::shared_ptr<Session>> lanes_;  // for input that others must not queue behind
   std::shared_ptr<RefusalWatch> refusals_;
   Steps* steps_ = nullptr;  // belongs to the session, and ends with its client
   std::shared_ptr<LastStep> last_step_;

@@ -80,9 +80,9 @@ Tick SensorSender::horizon(Nanos now) const {
          msg::kMaxTicksAhead;
 }
 
-// The first tick for which no answer is due before the next resend.
+// The first tick that is not due before the next resend.
 Tick SensorSender::first_early(Nanos now) const {
-  if (!paced_ || intervenes_) return INT64_MAX;
+  if (!paced_) return INT64_MAX;
   const Tick sealed = cluster_.progress().sealed[sensor_];
   return cluster_.time(now) ? std::max(sealed, cluster_.tick(now) + kResendPeriod / kTickLength) : sealed;
 }
@@ -195,11 +195,12 @@ void SensorSender::send(std::span<const Id> batch, std::span<const NodeId> membe
   for (auto next = batch.begin(); next != batch.end();) {
     offered_under_ = clock_;
     msg::Offers message{.sensor = sensor_, .replayed = pending_.at(*next).replayed, .clock = clock_};
-    for (std::size_t bytes = 0;
-         next != batch.end() && pending_.at(*next).replayed == message.replayed && bytes < kMessageBytes;
+    std::size_t bytes = 0;
+    for (; next != batch.end() && pending_.at(*next).replayed == message.replayed && bytes < kMessageBytes;
          ++next)
       bytes += bytes_on_wire(message.offers.emplace_back(pending_.at(*next).offer));
-    if (message.offers.back().sample.tick >= first_confirmed(out.now)) message.asked = out.now;
+    if (message.offers.back().sample.tick >= first_confirmed(out.now) || (paced_ && bytes >= kResendBytes))
+      message.asked = out.now;
     if (intervenes_) add_interventions(message);
     out.send(members, std::move(message));
   }
@@ -225,7 +226,8 @@ void SensorSender::ask(const Seat& seat, Outbox& out) const {
 }
 
 void SensorSender::resend_oldest(Outbox& out, Nanos sent_by) {
-  const Tick early = first_early(out.now);
+  // An intervention's answer does not wait for its tick.
+  const Tick early = intervenes_ ? INT64_MAX : first_early(out.now);
   std::vector<Id> batch;
   std::size_t bytes = 0;
   for (auto& [id, pending] : pending_) {
@@ -251,7 +253,9 @@ void SensorSender::resend_read(Seat& seat, Nanos now) {
     const auto pending = pending_.find(id);
     if (pending == pending_.end()) continue;
     const Nanos copy = pending->second.copies[&seat - seats_.data()];
-    if (copy != kHeld && copy >= seat.confirmed) continue;
+    // One that holds it will answer by itself, unless the seal or the end has come without that.
+    const bool passed = id.first < cluster_.progress().sealed[sensor_] || cluster_.ended();
+    if (copy == kHeld ? !passed : copy >= seat.confirmed) continue;
     seat.queue.insert(id);
     seat.resent = now;
   }

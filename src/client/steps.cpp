@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "protocol/step_repeat.h"
 
 namespace myelin {
 namespace {
@@ -14,6 +15,8 @@ using Outcome = msg::Answer::Outcome;
 constexpr Tick kMostTicksUnderWay = 4096;
 constexpr std::size_t kMostValuesUnderWay = 1 << 21;
 static_assert(kMostTicksUnderWay < msg::kMaxTicksAhead / 2);
+// The members must still know the sample that a repeat stands for.
+constexpr Tick kMostRepeats = msg::kMaxTicksBehind / 2;
 // For the input log's answers.
 constexpr Nanos kUsualWait = 6 * kMillisecond;
 // For word of a resume, from nodes that may have been shut down since the run ended.
@@ -314,8 +317,10 @@ void Steps::admit(Step step) {
   remember_place(end_, end_);
   place_->elsewhere = std::move(elsewhere);
   if (!confirm_) unconfirmed_end_ = end_;
-  for (std::uint32_t sensor = 0; sensor < inputs_.size(); ++sensor)
-    inputs_[sensor].supply = std::move(step.supplies[sensor]);
+  for (std::uint32_t sensor = 0; Input & input : inputs_) {
+    input.supply = std::move(step.supplies[sensor++]);
+    if (input.supply.same) input.fingerprint = fingerprint(*input.supply.same);
+  }
   last_tick_.reset();
   // Nothing else would keep the robot from running away from the brain.
   if (actuators_.empty()) watch_saving();
@@ -347,7 +352,8 @@ msg::Offer Steps::next_offer(std::uint32_t sensor) {
   Supply& supply = inputs_[sensor].supply;
   if (offered_ < begin_ || !has_sample(supply, offered_ - begin_)) return {{offered_}, Kind::kNothing};
   if (!supply.same) return {{offered_, std::move(*supply.each[offered_ - begin_])}, Kind::kSample, true};
-  if (setup_.model.sensors[sensor].holds() && offered_ > begin_) return {{offered_}, Kind::kRepeat, true};
+  if (setup_.model.sensors[sensor].holds() && (offered_ - begin_) % kMostRepeats != 0)
+    return step_repeat(offered_, inputs_[sensor].fingerprint);
   return {{offered_, *supply.same}, Kind::kSample, true};
 }
 

@@ -8,6 +8,7 @@
 #include "control/offer_check.h"
 #include "control/padding.h"
 #include "model/limits.h"
+#include "protocol/step_repeat.h"
 
 namespace myelin {
 namespace {
@@ -98,6 +99,11 @@ void SampleSealer::receive(Peer from, msg::Offers& offers) {
     answers_[from].asked = offers.asked;
     answers_[from].clock = clock_;
   }
+  // Those that the log has taken since the last poll must not count twice against the limit.
+  if (spec_.takes_interventions() && resolved_at_entry_ != ledger_.progress().entries) {
+    resolve();
+    offered_ = true;
+  }
   for (msg::Offer& offer : offers.offers) take(from, offers, std::move(offer));
   watch_gaps();
   if (offers.asked != 0 && is_client(from)) gaps_.hear(from, offers.asked);
@@ -106,16 +112,20 @@ void SampleSealer::receive(Peer from, msg::Offers& offers) {
     pass_on(offers.unreached);
 }
 
+std::optional<msg::Answer> SampleSealer::verdict(const Key& key, const Waiter& waiter) {
+  return waiter.stands_for ? verdicts_.of_repeat(key.tick, *waiter.stands_for)
+                           : verdicts_.answer(key, waiter.fingerprint);
+}
+
 // A refusal must hold for every copy of the offer, whichever member gets it and however late. So it is only
 // for what the log has ruled out, at least under this clock. Anything else that is not held comes again.
 void SampleSealer::take(Peer from, const msg::Offers& offers, msg::Offer offer) {
-  const Waiter waiter{from, fingerprint_of(offer)};
+  const Waiter waiter{from, fingerprint_of(offer), stands_for(offer)};
   const Tick tick = offer.sample.tick;
   if (std::string fault = fault_in_offer(*context_.run, offers, offer); !fault.empty())
     return refuse(waiter, tick, std::move(fault));
   const Key key = key_of(offer);
-  if (auto answer = verdicts_.answer(key, waiter.fingerprint))
-    return answers_[from].answers.push_back(std::move(*answer));
+  if (auto answer = verdict(key, waiter)) return answers_[from].answers.push_back(std::move(*answer));
   if (offers.clock != 0 && offers.clock != clock_) return;
   const bool over = ledger_.progress().over();
   // The last seal may pass the end, and must not turn an earlier refusal into a marker.
@@ -197,6 +207,7 @@ void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
 }
 
 void SampleSealer::resolve() {
+  resolved_at_entry_ = ledger_.progress().entries;
   std::size_t values = 0;
   msg::Offers missed{.sensor = sensor_, .replayed = mode_ == SensorMode::kReplay, .clock = clock_};
   const bool over = ledger_.progress().over();
@@ -204,7 +215,7 @@ void SampleSealer::resolve() {
   for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < stop;) {
     auto& [key, pending] = *next;
     std::erase_if(pending.waiters, [&](const Waiter& waiter) {
-      std::optional<msg::Answer> answer = verdicts_.answer(key, waiter.fingerprint);
+      std::optional<msg::Answer> answer = verdict(key, waiter);
       if (answer) answers_[waiter.peer].answers.push_back(std::move(*answer));
       return answer.has_value();
     });
@@ -363,6 +374,11 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
                                                : inputs_end(context_.run->options, spec_, progress.end));
 }
 
+bool SampleSealer::may_repeat(std::uint32_t fingerprint) {
+  if (!last_proposed_) last_proposed_ = verdicts_.last_accepted().value_or(kNoSample);
+  return last_proposed_ == fingerprint;
+}
+
 void SampleSealer::add_samples(entry::Seal& seal) {
   std::size_t values = 0;
   for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < seal.to; ++next) {
@@ -374,10 +390,20 @@ void SampleSealer::add_samples(entry::Seal& seal) {
       break;
     }
     values += weight(pending.offer);
-    if (std::exchange(pending.proposed_under, leadership_) == leadership_) continue;
+    if (pending.proposed_under == leadership_) continue;
     const bool accepted =
         tick >= seal.from && pending.offer.kind != Kind::kLate && pending.on_time.value_or(true);
-    (accepted ? seal.accepted : seal.late).push_back(pending.offer.sample);
+    if (const auto repeated = stands_for(pending.offer); repeated && !(accepted && may_repeat(*repeated))) {
+      // Another's sample for the tick takes its place when it comes again, and gets the marker.
+      set_offer(pending, {{tick}, Kind::kNothing});
+      pending.proposed_under = 0;
+      continue;
+    }
+    pending.proposed_under = leadership_;
+    const std::vector<float>& sample = pending.offer.sample.values;
+    if (accepted && !sample.empty() && spec_.holds() && context_.run->options.lockstep)
+      last_proposed_ = fingerprint(sample);
+    (accepted ? seal.accepted : seal.late).push_back({tick, sample});
   }
 }
 
@@ -413,10 +439,10 @@ void SampleSealer::propose(Tick to) {
 void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
   follow_clock();
   bool changed = std::exchange(offered_, false) || resolved_at_entry_ != ledger_.progress().entries;
-  resolved_at_entry_ = ledger_.progress().entries;
   if (changed) resolve();
   if (std::exchange(leadership_, log_.leadership()) != log_.leadership()) {
     proposed_ = sealed();
+    last_proposed_.reset();
     turns_ = InterventionTurns(ledger_.interventions(sensor_).waiting());
     hearing_.reset();
     interrupted_ = true;

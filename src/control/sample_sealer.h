@@ -33,6 +33,7 @@ class SampleSealer {
   struct Waiter {
     Peer peer;
     std::uint32_t fingerprint;
+    std::optional<std::uint32_t> stands_for;  // of a step's repeat
     bool operator==(const Waiter&) const = default;
   };
   struct Pending {
@@ -64,6 +65,7 @@ class SampleSealer {
 
   void follow_clock();
   Key key_of(const msg::Offer& offer) const;
+  std::optional<msg::Answer> verdict(const Key& key, const Waiter& waiter);
   void take(Peer from, const msg::Offers& offers, msg::Offer offer);
   bool has_room(const msg::Offer& offer) const;
   Pending& hold(const Key& key, msg::Offer offer, bool witnessed);
@@ -86,6 +88,7 @@ class SampleSealer {
   Tick past_offers(Tick tick, Tick stop) const;
   bool awaits_last_sample() const;
   Tick sealable(std::optional<Tick> sensed) const;
+  bool may_repeat(std::uint32_t fingerprint);
   void add_samples(entry::Seal& seal);
   void add_interventions(entry::Seal& seal);
   void propose(Tick to);
@@ -109,7 +112,8 @@ class SampleSealer {
   std::int64_t resolved_at_entry_ = 0;
   bool offered_ = false;
   std::uint64_t leadership_ = 0;
-  Tick proposed_ = 0;  // under that leadership
+  Tick proposed_ = 0;                           // under that leadership
+  std::optional<std::uint32_t> last_proposed_;  // the fingerprint of the last values accepted, likewise
   InterventionTurns turns_;
   Tick catching_up_to_ = 0;
 

@@ -14,6 +14,8 @@ msg::Answer forgotten(Tick tick, std::uint32_t fingerprint) {
                       tick)};
 }
 
+bool leads_back(std::uint32_t outcome) { return outcome <= kLateSample || outcome == fingerprint({}); }
+
 }  // namespace
 
 std::optional<msg::Answer> Verdicts::answer(const InterventionKey& key, std::uint32_t fingerprint) {
@@ -44,14 +46,25 @@ std::optional<msg::Answer> Verdicts::of_sample(Tick tick, std::uint32_t offered)
   return msg::Answer{tick, Outcome::kError, offered, fmt::format("tick {} already has another sample", tick)};
 }
 
+// It gets no marker, which would be read with the values of another sample.
+std::optional<msg::Answer> Verdicts::of_repeat(Tick tick, std::uint32_t repeated) {
+  if (tick >= ledger_.progress().sealed[sensor_]) return std::nullopt;
+  msg::Answer answer = of_sample(tick, repeated).value_or(msg::Answer{tick, Outcome::kError});
+  if (answer.outcome == Outcome::kLate) answer.outcome = Outcome::kError;
+  answer.fingerprint = fingerprint({});
+  return answer;
+}
+
+std::optional<std::uint32_t> Verdicts::last_accepted() {
+  const Tick last = ledger_.progress().sealed[sensor_] - 1;
+  const std::optional<std::uint32_t> outcome = ledger_.outcome(sensor_, last);
+  return outcome && leads_back(*outcome) ? repeated_in(last) : outcome;
+}
+
 // The fingerprint of the sample that a repeat stands for.
 std::optional<std::uint32_t> Verdicts::repeated_in(Tick tick) {
-  const std::uint32_t of_repeat = fingerprint({});
-  const auto leads_back = [&](std::uint32_t outcome) {
-    return outcome <= kLateSample || outcome == of_repeat;
-  };
   Tick before = tick;
-  std::optional<std::uint32_t> outcome = of_repeat;
+  std::optional<std::uint32_t> outcome = fingerprint({});
   while (outcome && leads_back(*outcome) && before != repeat_tick_)
     outcome = ledger_.outcome(sensor_, --before);
   if (before != repeat_tick_) repeated_ = outcome;

@@ -12,6 +12,10 @@ class Verdicts {
 
   // For the offer with that key and fingerprint. Nothing until the log has decided it.
   std::optional<msg::Answer> answer(const InterventionKey& key, std::uint32_t fingerprint);
+  // For a step's repeat of the sample with that fingerprint.
+  std::optional<msg::Answer> of_repeat(Tick tick, std::uint32_t repeated);
+  // The fingerprint of the last accepted sample that has values, if it is still known.
+  std::optional<std::uint32_t> last_accepted();
 
  private:
   std::optional<msg::Answer> of_intervention(const InterventionKey& key) const;

@@ -121,7 +121,7 @@ class Feeder {
     const auto logged = [&](const ClusterView&) { return unanswered_interventions_ == 0; };
     for (std::span rest(offers.begin(), others.begin()); !rest.empty();) {
       if (rest.data() == offers.data() && !await_room_to_wait(rest, end)) return false;
-      // Until it has answered them, a member may count them twice.
+      // Large ones go one at a time.
       const std::size_t count = values_in(rest) > kValuesInFlight ? 1 : rest.size();
       send(rest.first(count), end);
       rest = rest.subspan(count);

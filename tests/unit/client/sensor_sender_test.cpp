@@ -90,6 +90,33 @@ TEST_F(Sending, NoCopyQueuesUpBehindOneThatItsMemberHasNotRead) {
   EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(1))));
 }
 
+TEST_F(Sending, AMemberThatHoldsASampleGetsItAgainOnlyOnceItsTickIsSealed) {
+  offer(1, 1);
+  poll();
+  pass(kMillisecond);
+  for (const NodeId node : {0, 1}) holds(node, {1});
+  host.sent.clear();
+  pass(30 * kMillisecond);
+  confirm();
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(2, ElementsAre(1))));
+
+  progress.sealed[0] = 4;
+  ++progress.entries;
+  from(kLeader, status(msg::Status::Role::kLeader));
+  pass(30 * kMillisecond);
+  confirm();
+  EXPECT_EQ(ticks_sent().size(), 3);
+}
+
+TEST_F(Sending, AnInterventionThatIsDueDoesNotQueueBehindThoseForFarTicks) {
+  SensorSender sender(client.cluster(), 0, true, true);
+  host.unsent_bytes = std::size_t{2} << 20;
+  for (const Tick tick : {7000, 1}) sender.offer({{tick, {1}}}, [](const std::optional<msg::Answer>&) {});
+  Outbox out{host, setup->id, host.time};
+  sender.poll(out);
+  EXPECT_THAT(ticks_sent()[0], ElementsAre(1));
+}
+
 TEST_F(Sending, OneThatKeepsToOneClockOffersNothingUnderTheNext) {
   client.sensor(0).keep_to_one_clock();
   offer(1, 1);

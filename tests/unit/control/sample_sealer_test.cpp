@@ -4,6 +4,7 @@
 
 #include "model/intervention.h"
 #include "model/limits.h"
+#include "protocol/step_repeat.h"
 #include "unit/control/held_log.h"
 #include "unit/protocol/lone_node.h"
 
@@ -28,6 +29,7 @@ class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {
   static myelin::Setup with_mode(SensorMode mode) {
     myelin::Setup setup = testing::example_setup();
     setup.options.paced = mode == SensorMode::kLive;
+    setup.options.lockstep = mode == SensorMode::kLockstep;
     setup.options.sensor_modes = {mode};
     return setup;
   }
@@ -607,8 +609,27 @@ TEST_F(InterventionSealerTest, OneThatFoundNoRoomIsRefusedForGood) {
   EXPECT_THAT(answers(), ElementsAre(HasSubstr("too many")));
 }
 
+TEST_F(InterventionSealerTest, OneThatHasJustBeenLoggedTakesItsRoomOnlyOnce) {
+  entry::Seal nearly_full;
+  for (Tick tick = 1; tick <= 8; ++tick)
+    nearly_full.accepted.emplace_back(Sample{tick, lesion()}).values.resize(limits::kSampleValues);
+  nearly_full.accepted.back().values.resize(limits::kSampleValues - 2 * lesion().size());
+  ledger.apply(nearly_full);
+  offer(500, lesion());
+  for (const Entry& entry : std::exchange(log.proposals, {})) ledger.apply(entry);
+  offer(501, lesion());
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("500 accepted", "501 accepted"));
+}
+
 struct LockstepSealerTest : SampleSealerTest {
   LockstepSealerTest() : SampleSealerTest(with_mode(SensorMode::kLockstep)) {}
+
+  void repeat(Tick tick, const std::vector<float>& values) {
+    msg::Offers offers{0, {step_repeat(tick, fingerprint(values))}, false, senders_clock};
+    sealer.receive(kFirstClient, offers);
+    sealer.poll(true);
+  }
 };
 
 TEST_F(LockstepSealerTest, ASampleTakesAnOpenTickFromTheWordThatItHasNoneAndIsLateForAClosedOne) {
@@ -633,6 +654,33 @@ TEST_F(LockstepSealerTest, ARepeatedTickTakesTheValuesThatItStandsForAgain) {
   offer(5, {3, 4});
   EXPECT_THAT(answers(), ElementsAre("2 accepted", "3 accepted", HasSubstr("another sample"), "1 accepted",
                                      "5 accepted"));
+}
+
+TEST_F(LockstepSealerTest, AStepRepeatsOnlyItsOwnSampleAlsoUnderTheNextLeader) {
+  offer(0);
+  repeat(1, {1, 2});
+  repeat(2, {3, 4});
+  commit();
+  ++log.reign;
+  repeat(3, {3, 4});
+  repeat(4, {1, 2});
+  commit();
+  repeat(1, {3, 4});
+  repeat(2, {1, 2});
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("0 accepted", "1 accepted", "2 ", "3 ", "4 accepted",
+                                     HasSubstr("another sample"), "2 "));
+  for (const Tick tick : {2, 3}) EXPECT_EQ(ledger.outcome(0, tick), kNoSample);
+}
+
+TEST_F(LockstepSealerTest, ASampleThatCameAfterARefusedRepeatGetsItsMarker) {
+  repeat(1, {3, 4});
+  offer(1);
+  offer(0);
+  commit();
+  offer(1);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("0 accepted", "1 ", "1 late"));
 }
 
 struct ReplaySealerTest : SampleSealerTest {
