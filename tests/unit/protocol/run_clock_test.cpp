@@ -46,6 +46,13 @@ TEST_F(RunClockTest, HoldsSteadyWhileAPausedTimekeeperAnswersItsBacklog) {
   }
 }
 
+TEST_F(RunClockTest, LearnsTheRoundTripToATimekeeperThatIsFarAway) {
+  ask(500, 500);
+  for (int count = 0; count < 30; ++count) ask(60 * kMillisecond, 60 * kMillisecond);
+  EXPECT_EQ(clock.round_trip(), 120 * kMillisecond);
+  EXPECT_EQ(error(), 0);
+}
+
 TEST_F(RunClockTest, AHeldUpReadingFromANewTimekeeperMovesItLittle) {
   ask(kMillisecond, kMillisecond);
   offset -= 2 * kMillisecond;
