@@ -6,3 +6,11 @@
 - **Fix.** A follower bears witness half a round trip earlier. That leaves nothing out, since it only vouches for samples that beat their deadline by as much.
 - **Test.** `AFarFollowerBearsWitnessSoThatItsWordArrivesByTheDeadline`. The tester's script: 0 of 200 late.
 - **Cost.** With a round trip of 2 ms or more, followers send the leader more samples that it already has.
+
+## What the fix's tester found
+
+- **Found by** a model, as tester `sealing`.
+- **A far member takes the lead.** Followers kept the near leader's round trip for good, since they dropped every reading that was over 100 ms longer. They now start afresh after a second of such readings
+  (`RunClockTest.LearnsTheRoundTripToATimekeeperThatIsFarAway`). The script: 240 of 240 late before, 0 of 120 after.
+- **A frame takes longer to send than the grace.** Followers pass samples on early if the client says that it cannot reach the leader, but it said so only of samples sent far ahead. It now says so of any
+  (`Sending.TheOtherMembersHearOfOneThatIsSilentAboutASampleThatIsDue`). The script: 71 of 90 late before, 0 of 60 after. It takes 100 ms to notice, so a wide sample with a shorter deadline can still be late in that time.

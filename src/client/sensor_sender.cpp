@@ -285,9 +285,11 @@ void SensorSender::resend_early(Outbox& out) {
   for (Seat& seat : seats_) {
     if (early_from_ < before) seat.unheld_from = {};
     const bool in_doubt = queue_unheld(seat, out.now);
-    seat.awaited_since = in_doubt ? std::min(seat.awaited_since, out.now) : kNever;
-    if (!in_doubt || seat.node == kNoNode) continue;
-    if (seat.queue.empty()) ask(seat, out);
+    // A wide sample, or a distant leader, cannot wait for the witnesses.
+    const bool awaited = in_doubt || (paced_ && !seat.overdue.empty());
+    seat.awaited_since = awaited ? std::min(seat.awaited_since, out.now) : kNever;
+    if (!awaited || seat.node == kNoNode) continue;
+    if (in_doubt && seat.queue.empty()) ask(seat, out);
     if (out.now - seat.awaited_since >= kUnreachedAfter)
       out.send(cluster_.members(), msg::Offers{.sensor = sensor_, .clock = clock_, .unreached = seat.node});
   }

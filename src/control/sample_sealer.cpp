@@ -149,10 +149,15 @@ bool SampleSealer::has_room(const msg::Offer& offer) const {
   if (tick > current_tick() + 2 * msg::kMaxTicksAhead) return false;
   // The log may have stalled, or be unable to take so much.
   if (std::min(tick, current_tick()) - sealed() >= msg::kMaxTicksBehind) return false;
-  if (held_values_ + weight(offer) <= kMaxValuesOverdue) return true;
-  // The ticks next to the seal always have room. A sound log trails the clock by the deadline.
+  // A sound log trails the clock by the deadline.
   const Tick behind = std::min(tick, current_tick() - spec_.deadline) - sealed();
-  return behind < static_cast<Tick>(kMaxValuesOverdue / weight(offer));
+  if (behind < static_cast<Tick>(kMaxValuesOverdue / weight(offer))) return true;
+  // Later samples take no room from one that is due before them.
+  std::size_t values = held_values_ + weight(offer);
+  for (auto later = pending_.rbegin();
+       values > kMaxValuesOverdue && later != pending_.rend() && later->first.tick >= tick; ++later)
+    values -= later->second.offer.sample.values.size();
+  return values <= kMaxValuesOverdue;
 }
 
 SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool witnessed) {

@@ -275,6 +275,17 @@ TEST_F(Sending, TheOtherMembersHearOfOneThatDoesNotConfirmEarlySamples) {
       std::ranges::any_of(sent, [](const auto& to) { return to.first == 0 && to.second.unreached == 2; }));
 }
 
+TEST_F(Sending, TheOtherMembersHearOfOneThatIsSilentAboutASampleThatIsDue) {
+  offer(1, 1);
+  std::set<NodeId> unreached;
+  for (int period = 0; period < 8; ++period) {
+    pass(25 * kMillisecond);
+    for (const auto& [node, offers] : take_sent<msg::Offers>()) unreached.insert(offers.unreached);
+    for (const NodeId node : {0, 1}) holds(node, {1});
+  }
+  EXPECT_THAT(unreached, ElementsAre(2, kNoNode));
+}
+
 TEST_F(Sending, SamplesWaitForRoomOnTheConnectionAndThoseThatAreDueGoFirst) {
   host.unsent_bytes = std::size_t{2} << 20;
   for (const Tick tick : {7000, 1}) offer(tick, 1);

@@ -491,10 +491,11 @@ TEST_F(CameraSealerTest, ASealThatTrailsByTheDeadlineCostsNoFrame) {
   for (Tick frame = 0; frame < kFramesOfRoom + 2; ++frame) EXPECT_TRUE(holds_frame(200 + 33 * frame));
 }
 
-TEST_F(CameraSealerTest, AStalledLogKeepsFramesWhileTheyFitAndThoseNextToTheSeal) {
+TEST_F(CameraSealerTest, AStalledLogKeepsTheEarliestFramesThatFit) {
   wait(2000);
   for (Tick frame = 0; frame < kFramesOfRoom; ++frame) EXPECT_TRUE(holds_frame(2000 + 33 * frame));
   EXPECT_FALSE(holds_frame(5000));
+  EXPECT_TRUE(holds_frame(1990));
   EXPECT_TRUE(holds_frame(1));
 }
 
