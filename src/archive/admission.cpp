@@ -30,24 +30,37 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
   const Finding finding = weigh_disks(disks, silent);
   if (!finding.doubt.empty() || finding.newest.witness == nullptr) return {};
   const std::vector<std::string> retired = retired_members(disks, silent);
-  const bool member_silent =
-      std::ranges::find_first_of(finding.members, finding.needed) != finding.members.end();
   const Witness& newest = *finding.newest.witness;
   // A lone seed must not get a second while old members can still vote.
   const auto unmarked = [&](const Disk& disk) {
     return disk.inventory.witness.has_log() && disk.inventory.witness.founded < finding.generation;
   };
   if (!newest.had_a_leader() && std::ranges::any_of(disks, unmarked)) return {};
+  // One member may go on without another only if that one will not take a retired one for a witness.
+  const auto is_member = [&](const std::string& name) {
+    return std::ranges::count(finding.members, name) > 0;
+  };
+  const auto knows = [&](const Disk& disk) {
+    return disk.inventory.witness.epoch == finding.epoch && disk.inventory.witness.written_off == retired;
+  };
+  const bool members_know =
+      std::ranges::any_of(disks,
+                          [&](const Disk& disk) { return !is_member(disk.machine.name) && knows(disk); }) ||
+      (std::ranges::none_of(silent, is_member) && std::ranges::all_of(disks, [&](const Disk& disk) {
+         return !is_member(disk.machine.name) || knows(disk);
+       }));
   std::map<std::string, Admission> found;
   for (const auto& [machine, writable, open, inventory] : disks) {
     const Witness& log = inventory.witness;
     const bool has_all = log.has_log() && log.epoch == finding.epoch &&
                          (log.position == newest.position || log.commit >= newest.end());
-    const bool counts = log.log == Witness::Log::kOwn && log.written_off == retired;
-    // Two that were copied together count only as a pair.
-    const bool paired = log.log == Witness::Log::kRestored && member_silent;
-    if (has_all && !counts && !paired && writable && !inventory.input_log_damaged)
-      found[machine.name] = {version_of(inventory), retired};
+    std::vector<std::string> written_off = retired;
+    if (!is_member(machine.name) && !members_know)
+      std::erase_if(written_off,
+                    [&](const std::string& name) { return std::ranges::count(log.written_off, name) == 0; });
+    const bool counts = log.log == Witness::Log::kOwn && log.written_off == written_off;
+    if (has_all && !counts && writable && !inventory.input_log_damaged)
+      found[machine.name] = {version_of(inventory), std::move(written_off)};
   }
   return found;
 }

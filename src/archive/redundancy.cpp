@@ -267,14 +267,22 @@ class Assessor {
   std::set<const Disk*> described_;
 };
 
-// The older logs and their setups are what shows whether another founding has passed it by.
-void keep_a_first_seed_alone(const std::vector<Disk>& disks, const Witness& seed, bool any_silent,
-                             Assessment& assessment) {
-  for (const Disk& disk : disks) {
-    const Witness& log = disk.inventory.witness;
-    const bool has_another_number = log.founded != log.generation && log.founded != seed.generation;
-    if (log.has_log() && log.generation < seed.generation && (any_silent || has_another_number))
-      assessment.orders.erase(disk.machine.name);
+// Silent nodes may have gone on with the earlier generation or with the later one, and a disk of that one
+// then has saved ticks. The older logs and their setups also show whether another founding has passed a first
+// seed by.
+void spare_other_generations(const std::vector<Disk>& disks, const std::vector<std::string>& silent,
+                             const Inventory& newest, Assessment& assessment) {
+  const Finding finding = weigh_disks(disks, silent);
+  const bool may_have_died = finding.newest.witness == nullptr || finding.newest.witness->is_first_seed();
+  for (const auto& [machine, writable, open, disk] : disks) {
+    const Witness& log = disk.witness;
+    const bool older_log = log.has_log() && log.generation < finding.generation;
+    const bool earlier = older_log || (disk.setup >= 0 && disk.setup < newest.setup);
+    const bool has_a_rivals_number =
+        older_log && log.founded != log.generation && log.founded != finding.generation;
+    const bool in_doubt = (earlier && may_have_died) || (disk.setup > newest.setup && !finding.shown);
+    if ((in_doubt && !silent.empty()) || (has_a_rivals_number && may_have_died))
+      assessment.orders.erase(machine.name);
   }
 }
 
@@ -289,7 +297,8 @@ const Inventory* newest_of(const std::vector<Disk>& disks) {
   const std::uint32_t generation = weigh_disks(disks, {}).generation;
   const auto newest = std::ranges::max_element(disks, {}, [&](const Disk& disk) {
     const Inventory& known = disk.inventory;
-    const bool overtaken = known.witness.has_log() && known.witness.generation > generation;
+    // A founding that died may have left its setup and its outcome without its log.
+    const bool overtaken = std::max<std::int64_t>(known.witness.generation, known.setup) > generation;
     // A disk gets the setup before the log, and its old one may go on with entries that were given up.
     const bool outlived = known.witness.has_log() && known.witness.generation < generation;
     return std::tuple(known.entries > 0, !overtaken, known.setup, !outlived,
@@ -302,8 +311,7 @@ Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<s
   const Inventory* newest = newest_of(disks);
   if (newest == nullptr) return {.shortfall = "the setup"};
   Assessment assessment = Assessor(run, disks, *newest, !retired_members(disks, silent).empty()).result;
-  if (newest->witness.is_first_seed())
-    keep_a_first_seed_alone(disks, newest->witness, !silent.empty(), assessment);
+  spare_other_generations(disks, silent, *newest, assessment);
   for (auto& [name, admission] : admissions(disks, silent))
     assessment.orders[name].admission = std::move(admission);
   return assessment;

@@ -48,6 +48,7 @@ class Refounder final : public Actor {
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
   void ask_all(Step step);
   void take_answer(NodeId node, const msg::Opened& answer);
+  bool can_go_on_without(NodeId failed) const;
   void go_on_recalling(NodeId node, const msg::Holdings& holdings);
   bool still_fits_the_plan(NodeId node, const msg::Holdings& holdings) const;
   Nanos time_for_disks() const;

@@ -72,7 +72,9 @@ class Scales {
       if (std::pair(witness->entries, witness->over) > std::pair(finding_.entries, over_))
         std::tie(finding_.entries, finding_.saved, over_) =
             std::tie(witness->entries, witness->saved, witness->over);
-      if (witness->epoch == finding_.epoch)
+      if (witness->epoch != finding_.epoch) continue;
+      distrusted_.insert(witness->written_off.begin(), witness->written_off.end());
+      if (std::ranges::count(finding_.members, name) == 0)
         written_off_.insert(witness->written_off.begin(), witness->written_off.end());
     }
     std::ranges::copy_if(silent_, std::back_inserter(finding_.needed), [&](std::string_view name) {
@@ -86,10 +88,7 @@ class Scales {
     finding_.shown = finding_.doubt.empty() && members_show_all();
     const std::size_t own = having(Log::kOwn, finding_.members).size();
     finding_.whole = finding_.shown && (own >= 2 || own + having(Log::kTorn, finding_.members).size() == 3);
-    for (const Log kind : {Log::kOwn, Log::kRestored}) {
-      if (auto voters = having(kind, finding_.members); voters.size() >= 2 && finding_.doubt.empty())
-        finding_.voters = std::move(voters);
-    }
+    if (finding_.doubt.empty()) finding_.voters = voters();
     return std::move(finding_);
   }
 
@@ -117,7 +116,7 @@ class Scales {
   }
 
   // Null if it is retired.
-  const Witness* find(const std::string& name) const {
+  const Witness* find(std::string_view name) const {
     const auto found = std::ranges::find(nodes_, name, &Testimony::node);
     return found == nodes_.end() ? nullptr : found->witness;
   }
@@ -131,21 +130,34 @@ class Scales {
     return names;
   }
 
+  std::vector<std::string_view> voters() const {
+    if (auto own = having(Log::kOwn, finding_.members); own.size() >= 2) return own;
+    // Two copies would elect a leader without asking the third.
+    const auto copies = having(Log::kRestored, finding_.members);
+    const auto has_all = [&](std::string_view name) {
+      return find(name)->position >= finding_.newest.witness->position;
+    };
+    return copies.size() >= 2 && std::ranges::any_of(copies, has_all) ? copies : decltype(copies)();
+  }
+
   // Whether nothing can have been committed by two of these that the nodes which answer do not show.
   bool all_is_shown_of(Names members) const {
     const auto lost = [&](const std::string& name) {
       return find(name) == nullptr || find(name)->lost_log();
     };
     if (having(Log::kSilent, members).empty() && std::ranges::count_if(members, lost) <= 1) return true;
-    const auto written_off = std::ranges::count_if(members, [&](const std::string& name) {
-      return find(name) == nullptr && written_off_.contains(name);
-    });
-    return std::ranges::any_of(std::array{Log::kOwn, Log::kRestored}, [&](Log kind) {
-      const auto sure = std::ssize(having(kind, members));
-      const auto disks =
-          std::ranges::count(nodes_, kind, [](const Testimony& node) { return node.witness->log; });
-      return sure >= 2 || (sure + written_off >= 2 && disks >= 2 && silent_.size() <= 1);
-    });
+    // One that was written off has missed any founding since, also if it is listed again.
+    int sure = 0;
+    int written_off = 0;
+    for (const std::string& name : members) {
+      const bool own = find(name) != nullptr && find(name)->log == Log::kOwn;
+      sure += own && !distrusted_.contains(name);
+      written_off +=
+          distrusted_.contains(name) && (own || (find(name) == nullptr && written_off_.contains(name)));
+    }
+    const auto disks =
+        std::ranges::count(nodes_, Log::kOwn, [](const Testimony& node) { return node.witness->log; });
+    return sure >= 2 || (sure + written_off >= 2 && disks >= 2 && silent_.size() <= 1);
   }
 
   bool members_show_all() const {
@@ -209,8 +221,9 @@ class Scales {
   std::optional<Generation> logs_;
   std::vector<Names> rivals_;  // the members of later foundings that seem to have died halfway
   std::vector<std::string_view> silent_;
-  std::set<std::string> written_off_;
-  std::uint32_t rumoured_ = 0;  // the latest generation in any node's setup
+  std::set<std::string> distrusted_;   // some log has written them off
+  std::set<std::string> written_off_;  // one that is no member's has, so every member that is left knows
+  std::uint32_t rumoured_ = 0;         // the latest generation in any node's setup
   bool over_ = false;
 };
 

@@ -124,6 +124,8 @@ class Planner {
     // So the first member's log, which keeps the old commit mark, shows that the founding is not complete.
     if (log.commit == log.first + std::ssize(log.entries)) append({});
     log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
+    plan.predecessors.assign(finding_.members.begin(), finding_.members.end());
+    plan.from_a_first_seed = finding_.newest.witness->is_first_seed();
     plan.committed = std::exchange(log.commit, log.first + std::ssize(log.entries));
     std::vector<Founding> foundings = plan.roster.foundings;
     std::erase_if(foundings,

@@ -20,10 +20,12 @@ struct Refounding {
   // For a stop: how the run ends. Without an order the log stays as it is, since silent members may have
   // more.
   msg::Dismiss end;
-  std::int64_t committed = 0;  // the order's entries that were so before
-  bool over = false;           // the log says so already, and no node knows of more
-  Tick known_saved = 0;        // the furthest that any node has seen
-  std::string obstacle;        // to a resume
+  std::vector<std::string> predecessors;  // the old log's members
+  bool from_a_first_seed = false;         // so they are not those of the last log that may have had a leader
+  std::int64_t committed = 0;             // the order's entries that were so before
+  bool over = false;                      // the log says so already, and no node knows of more
+  Tick known_saved = 0;                   // the furthest that any node has seen
+  std::string obstacle;                   // to a resume
   // The silent nodes without which the log is not known to be the run's, and why.
   std::vector<std::string> needed;
   std::string doubt;

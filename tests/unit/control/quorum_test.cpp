@@ -74,8 +74,20 @@ TEST_F(Quorum, OnlyAnOwnLogCountsBesideASilentMemberAndAnyAmongAllThree) {
   }
 }
 
-TEST_F(Quorum, TwoLogsThatWereCopiedTogetherCount) {
-  EXPECT_TRUE(holds({{"a", log_of(50, Log::kRestored)}, {"b", log_of(50, Log::kRestored)}, {"c", kSilent}}));
+TEST_F(Quorum, TwoCopiedLogsDoNotSpeakForTheThird) {
+  const Witness copy = log_of(50, Log::kRestored);
+  EXPECT_FALSE(holds({{"a", copy}, {"b", copy}, {"c", kSilent}}));
+  EXPECT_THAT(weighed({{"a", copy}, {"b", copy}, {"c", kEmpty}}).voters, ElementsAre("a", "b"));
+  const Finding found = weighed({{"a", copy}, {"b", copy}, {"c", log_of(60)}});
+  EXPECT_EQ(found.doubt, "");
+  EXPECT_THAT(found.voters, IsEmpty());
+}
+
+TEST_F(Quorum, AMemberThatWasWrittenOffKnowsOfNoFoundingThoughItIsListedAgain) {
+  Witness log = ended(50);
+  log.written_off = {"a"};
+  EXPECT_FALSE(holds({{"a", ended(50)}, {"b", kSilent}, {"c", log}, {"d", kSilent}}));
+  EXPECT_TRUE(holds({{"a", ended(50)}, {"b", kSilent}, {"c", log}, {"d", log}}));
 }
 
 TEST_F(Quorum, ARetiredMemberMayHaveGoneOnWithASilentOneUnlessItWasWrittenOff) {
@@ -83,6 +95,7 @@ TEST_F(Quorum, ARetiredMemberMayHaveGoneOnWithASilentOneUnlessItWasWrittenOff) {
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", log}}));
   log.written_off = {"a"};
   EXPECT_TRUE(holds({{"b", kSilent}, {"c", log}, {"d", log}}));
+  EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", ended(50)}})) << "b may not know of it";
   EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kSilent}, {"c", log}, {"d", log}}));
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", log}, {"e", kSilent}}));
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", kEmpty}}));
