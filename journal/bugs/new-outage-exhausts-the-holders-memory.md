@@ -9,3 +9,10 @@
 - **Tests.** `test_a_holder_outlives_an_outage_of_the_input_log_and_starts_on_what_it_wrote`, which needs a control group, and `LeanRecovery`.
 - **Cost.** A node with little memory to spare stops 512 to 1,536 ticks into an outage, and is late afterwards. A module log of over 32 MiB is read twice at a start.
 - **Left.** A tail is still loaded whole. So a node that was killed by this bug, or whose limit has been lowered, needs more memory for one start.
+
+## The fix held up sound nodes
+
+- **Found by** a model, as tester `holders`. On nodes of 120 MB with a module of 34 MB, the loss of a holder held a lock-step step up for 0.2 to 0.6 s.
+- **Cause.** The plan already has two chunks of tail for each copy, and the whole tail was held against what was left.
+- **Fix.** Those two chunks count against the plan. The tester's script then gave 38, 47, 59 and 172 ms, and 24 to 44 ms with no fault, on a loaded machine.
+- **Test.** `TailMemory.HasRoomForWhatWasPlannedAndAQuarterOfTheRest`.

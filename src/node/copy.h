@@ -44,6 +44,11 @@ class Copy {
   // Nothing on the disk counts until it has been read again.
   void doubt_all();
   std::size_t bytes() const { return tail().bytes(); }
+  // Of those, the share of the two chunks that a copy which computes has in a sound run.
+  std::size_t usual_bytes() const {
+    constexpr Tick kUsual = 2 * kChunkTicks;
+    return computation_ ? bytes() * kUsual / std::max(kUsual, tail().end() - tail().start()) : 0;
+  }
   bool has_pages() const { return tail().has_pages(); }
   void doubt_pages() { pages_.doubt_all(); }
   void doubt_snapshot(std::uint32_t number) { snapshots_.doubt(number); }

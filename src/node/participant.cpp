@@ -159,7 +159,7 @@ void Participant::poll_parts() {
   hear_own_ledger();
   port_.follow(member_.ledger());
   follow_placement();
-  const bool memory_is_short = !progress().over() && memory_.is_short(bytes_of_tails());
+  const bool memory_is_short = !progress().over() && lacks_memory_for_tails();
   if (reporter_.informed()) poll_copies(port_.paced_limit(), memory_is_short);
   if (reporter_.informed() && in_progress()) mender_.poll();
   poll_reserves(memory_is_short);
@@ -172,11 +172,15 @@ void Participant::poll_parts() {
   if (progress().over()) store_outcome();
 }
 
-std::size_t Participant::bytes_of_tails() const {
+bool Participant::lacks_memory_for_tails() {
   std::size_t bytes = 0;
-  for (const auto& [module, copy] : copies_) bytes += copy.bytes();
+  std::size_t usual = 0;
+  for (const auto& [module, copy] : copies_) {
+    bytes += copy.bytes();
+    usual += copy.usual_bytes();
+  }
   for (const auto& [module, reserve] : reserves_) bytes += reserve.bytes();
-  return bytes;
+  return memory_.is_short(bytes, usual);
 }
 
 void Participant::poll_copies(Tick limit, bool memory_is_short) {

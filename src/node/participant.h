@@ -53,7 +53,7 @@ class Participant {
   void poll_parts();
   void poll_copies(Tick limit, bool memory_is_short);
   void poll_reserves(bool memory_is_short);
-  std::size_t bytes_of_tails() const;
+  bool lacks_memory_for_tails();
   Tick synced() const;
   std::string trouble() const;
   void report();

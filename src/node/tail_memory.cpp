@@ -6,30 +6,33 @@
 
 namespace myelin {
 
-bool TailMemory::is_short(std::size_t bytes) {
+bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
   if (context_.host.memory_limit() == 0) return false;
   if (std::exchange(placement_version_, context_.placement.version) != context_.placement.version)
-    room_ = room();
-  if (static_cast<double>(bytes) < room_) return false;
+    measure_room();
+  if (static_cast<double>(bytes) < room_ + std::min(static_cast<double>(usual), planned_)) return false;
   give_back_what_is_free();
   return true;
 }
 
-double TailMemory::room() const {
+void TailMemory::measure_room() {
   // The rest is for the copies that a repair or a founding makes of them.
   constexpr double kShareOfSpare = 0.25;
   const Blueprint& run = *context_.run;
   // As in a local run, they may all be under one limit.
   const auto is_here = [&](const NodeSpec& node) { return node.host == run.nodes[context_.self].host; };
   auto spare = static_cast<double>(context_.host.memory_limit());
+  planned_ = 0;
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     for (const Holder& holder : context_.placement.holders[module]) {
-      if (holder.computes && is_here(run.nodes[holder.node]))
-        spare -= planned_bytes(run.model, run.wiring, run.plan, module);
+      if (!holder.computes || !is_here(run.nodes[holder.node])) continue;
+      const double bytes = planned_bytes(run.model, run.wiring, run.plan, module);
+      spare -= bytes;
+      if (holder.node == context_.self) planned_ += bytes;
     }
   }
   const auto sharers = static_cast<double>(std::ranges::count_if(run.nodes, is_here));
-  return kShareOfSpare * (spare / sharers - model_bytes(run.model));
+  room_ = kShareOfSpare * (spare / sharers - model_bytes(run.model));
 }
 
 // Blocks are recovered, fetched and computed by different threads, and each one's arena would keep the most

@@ -10,16 +10,18 @@ class TailMemory {
  public:
   explicit TailMemory(RunContext& context) : context_(context) {}
 
-  // Whether tails of that many bytes leave too little for more than saving needs.
-  bool is_short(std::size_t bytes);
+  // Whether tails of that many bytes leave too little for more than saving needs. The plan has room for those
+  // that are `usual`, unless the modules fire more than it expected.
+  bool is_short(std::size_t bytes, std::size_t usual);
 
  private:
-  double room() const;
+  void measure_room();
   void give_back_what_is_free();
 
   RunContext& context_;
   std::optional<std::int64_t> placement_version_;
-  double room_ = 0;  // under that placement
+  double room_ = 0;     // under that placement
+  double planned_ = 0;  // likewise, for this node's copies
   Nanos give_back_at_ = 0;
   Lifeline lifeline_;
 };
