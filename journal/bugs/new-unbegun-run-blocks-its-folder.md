@@ -3,7 +3,8 @@
 - **Found by** a model, as a developer.
 - **How it showed.** `resume` found no input log, and `run` or `replay` said that the folder already holds a run.
 - **Cause.** Nothing told a run that never began from one whose disks are all lost.
-- **Fix.** `run.json` says `unbegun` until a command has seen an entry of the log. A launch replaces such a run, under a new id, if no local disk has an entry or is silent, or all three members answer and no node has one.
-  `resume` still refuses it: to found the same id again could give one run two histories.
-- **Test.** `test_a_command_that_died_before_its_run_began_can_be_given_again`, and `test_a_run_that_began_unseen_by_its_command_is_not_replaced` for the guard.
-- **Cost.** One more write of `run.json` in each launch.
+- **Tried, and undone.** `run.json` said `unbegun` until a command had seen an entry of the log, and a launch replaced such a run if no node knew of it. Tester `patience`, a model, then had it replace the folder of a finished run:
+  its command had been killed just as the nodes took part, and they later came up on other data folders. That is worse than the bug. `resume` cannot begin the run either, since to found the same id again could give one run two histories.
+- **Open.** `delete` frees the folder. `test_a_run_whose_command_died_before_it_began_is_resumed` is expected to fail.
+- **A relative,** which that tester found: in 6 of 40 killed launches a hidden temporary file outlived `delete`, and blocked the folder. `delete` now removes those of the run's own files
+  (`test_the_folder_of_a_run_that_never_began_can_be_deleted_and_used_again`).

@@ -11,7 +11,6 @@
 #include "base/text.h"
 #include "cli/own_files.h"
 #include "cli/planning.h"
-#include "cli/unbegun_run.h"
 #include "client/archive_survey.h"
 #include "client/fork_facts.h"
 #include "client/roll_call.h"
@@ -154,8 +153,6 @@ RunManifest manifest_for(const Setup& setup, const LaunchOptions& options, const
   manifest.options[kEndOption] = std::to_string(setup.options.end);
   if (!manifest.local) manifest.options[kClusterOption] = cluster.file;
   if (options.rover) manifest.options[kRoverOption] = "on";
-  // A fork's nodes have its past before it has a folder.
-  if (!setup.options.forked_at) manifest.options[kUnbegunOption] = "yes";
   if (replayed != nullptr) {
     manifest.source = replayed->path();
     manifest.options[kSourceNearbyOption] =
@@ -196,7 +193,7 @@ class Undo {
 }  // namespace
 
 void check_folder(const fs::path& out) {
-  if (RunFolder::holds_run(out) && !remove_if_unbegun(out)) {
+  if (RunFolder::holds_run(out)) {
     throw InputError(out.string() +
                      " already holds a run: choose another folder, or go on with `myelin resume`");
   }

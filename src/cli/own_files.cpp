@@ -8,6 +8,7 @@
 #include "client/hung_disks.h"
 #include "launch/local_processes.h"
 #include "platform/posix/disk_watch.h"
+#include "platform/posix/posix_files.h"
 #include "rover/rover.h"
 #include "store/layout.h"
 
@@ -115,6 +116,10 @@ std::vector<std::string> OwnFiles::remove_from(const fs::path& folder) const {
   remover.clear(folder / run_file::kProcessLogs, [&](const fs::path& logs) {
     for (const std::string& log : logs_) Remover::remove_file(logs / log);
   });
+  std::error_code unlisted;
+  for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(folder, unlisted), {})) {
+    if (std::ranges::count(names_, name_to_be(file.filename())) > 0) Remover::remove_file(file);
+  }
   for (const std::string& name : names_) Remover::remove_file(folder / name);
   return std::move(remover.left);
 }

@@ -211,10 +211,12 @@ class LocalDisks {
       throw RunError("no node's disk can be written" + failed);
     if (!plan.obstacle.empty()) throw RunError(plan.obstacle + failed);
     if (plan.needed.empty()) return plan;
-    throw RunError(fmt::format("the input log of {} cannot be {}{}", fmt::join(plan.needed, ", "),
-                               failed.empty() ? "read: mend that, or move the node's data folder away"
-                                              : "used: mend that, and give the command again",
-                               failed));
+    throw RunError(fmt::format(
+        "the input log of {} cannot be {}{}", fmt::join(plan.needed, ", "),
+        failed.empty()
+            ? "read: mend that. Only if that disk is lost for good, move the node's data folder away"
+            : "used: mend that, and give the command again",
+        failed));
   }
 
   // In the steps of a Refounder. False if it must begin again.

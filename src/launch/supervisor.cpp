@@ -165,6 +165,10 @@ void Supervisor::look() {
       last_.members_opening += node.reachable && !node.opened ? 1 : 0;
       last_.members_opened += node.opened && node.opened->refusal.empty() ? 1 : 0;
     }
+    if (!took_root_ && (last_.members_opened >= kQuorum || last_.progress.entries > 0)) {
+      took_root_ = true;
+      on_root_();
+    }
     for (NodeId node = 0; node < view.nodes().size(); ++node) {
       const std::optional<msg::Opened>& opened = view.nodes()[node].opened;
       last_.may_have_setup |= opened ? opened->refusal.empty() : view.nodes()[node].reachable;
@@ -177,11 +181,6 @@ void Supervisor::look() {
       }
     }
   });
-  if (!took_root_ && (last_.members_opened >= kQuorum || last_.progress.entries > 0)) {
-    took_root_ = true;
-    on_root_();
-  }
-  if (last_.progress.entries > 0) remember_beginning();
 }
 
 void Supervisor::check_start() {
@@ -286,17 +285,6 @@ void Supervisor::remember_mark() {
     remember_saved(folder_, last_.progress.saved);
   } catch (const DiskError&) {
     return;  // the run does not depend on it
-  }
-}
-
-void Supervisor::remember_beginning() {
-  if (!folder_.manifest().options.contains(kUnbegunOption)) return;
-  RunManifest manifest = folder_.manifest();
-  manifest.options.erase(kUnbegunOption);
-  try {
-    folder_.write_manifest(std::move(manifest));
-  } catch (const DiskError&) {
-    return;  // the nodes show it too
   }
 }
 

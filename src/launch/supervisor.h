@@ -59,7 +59,6 @@ class Supervisor {
   Nanos wait_to_vouch() const;
   void vouch();
   void order(const msg::Resume& resume);
-  void remember_beginning();
   void remember_end();
   void remember_mark();
   void await_steps();

@@ -12,7 +12,7 @@ from commands import ENDLESS, QUICK, attempt, await_folder, await_verified, begi
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import ring
-from verdict import promise
+from verdict import BrokenPromise, promise
 
 
 def error_of(call):
@@ -50,10 +50,8 @@ def test_a_stop_that_fails_does_not_hide_the_exception_that_caused_it(cli):
         raise KeyError
 
 
-def kill_once_it_has_a_folder(cli, lab, *arguments):
-    # Local nodes get no ports, and a cluster's hear nothing in time.
-    fault = ("connect", "delay_enter=1s") if lab else ("bind", "delay_enter=1000s")
-    command = with_fault(cli, *fault).start(*arguments)
+def kill_once_it_has_a_folder(cli, *arguments):
+    command = with_fault(cli, "bind", "delay_enter=1000s").start(*arguments)  # its nodes get no ports
     await_folder(cli, "run")
     for pid, words in cli.processes().items():
         if "--out" in words:
@@ -61,50 +59,22 @@ def kill_once_it_has_a_folder(cli, lab, *arguments):
     command.process.wait()
 
 
-@pytest.mark.parametrize("place", ["local", "cluster"])
-@pytest.mark.parametrize("command", ["run", "replay"])
-def test_a_command_that_died_before_its_run_began_can_be_given_again(cli, place, command):
-    lab = Lab(cli).start() if place == "cluster" else None
-    model = cli.write(ring(3))
-    cli("run", model, "--out", "source", "--ticks", 300, *QUICK)
-    subject = model if command == "run" else "source"
-    arguments = (command, subject, "--out", "run", "--ticks", 300, *QUICK, *(ON_CLUSTER if lab else ()))
-    kill_once_it_has_a_folder(cli, lab, *arguments)
-
-    again = attempt(cli, *arguments)
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="it looks like a run whose disks are all lost")
+def test_a_run_whose_command_died_before_it_began_is_resumed(cli):
+    kill_once_it_has_a_folder(cli, "run", cli.write(ring(3)), "--out", "run", "--ticks", 300, *QUICK)
+    resume = attempt(cli, "resume", "run")
     with promise():
-        assert again.returncode == 0, again.stderr
-    assert cli.digest("run") == cli.digest("source")
+        assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.parametrize("place", ["local", "cluster"])
-def test_a_run_that_began_unseen_by_its_command_is_not_replaced(cli, place):
-    lab = Lab(cli).start() if place == "cluster" else None
-    arguments = (
-        "run",
-        cli.write(ring(3)),
-        "--out",
-        "run",
-        "--ticks",
-        300,
-        *QUICK,
-        *(ON_CLUSTER if lab else ()),
-    )
-    cli(*arguments)
-    digest = cli.digest("run")
-    manifest = json.loads(Path("run/run.json").read_text())
-    assert "unbegun" not in manifest["options"]
-    manifest["options"]["unbegun"] = "yes"
-    Path("run/run.json").write_text(json.dumps(manifest))
-
+def test_the_folder_of_a_run_that_never_began_can_be_deleted_and_used_again(cli):
+    arguments = ("run", cli.write(ring(3)), "--out", "run", "--ticks", 300, *QUICK)
+    kill_once_it_has_a_folder(cli, *arguments)
     assert "already holds a run" in cli(*arguments, status=2).stderr
-    if lab:
-        lab.shut_down()
-        lab.lose_disk(0)
-        lab.start(0)
-        assert "already holds a run" in cli(*arguments, status=2).stderr
-        lab.start(1, 2)
-    assert cli.digest("run") == digest
+    Path("run/.replacing-1234-run.json").touch()  # as a kill in the middle of a write leaves it
+    cli("delete", "run", "--yes")
+    with promise():
+        cli(*arguments)
 
 
 def test_ctrl_c_ends_a_gather_that_waits_for_a_nodes_disk(cli):

@@ -368,6 +368,12 @@ void sync_into_parent(const std::filesystem::path& path) {
   if (::access(parent.c_str(), R_OK) == 0) posix::sync_folder(parent);
 }
 
+std::string name_to_be(const std::string& temporary) {
+  const std::size_t dash = temporary.find('-', std::string_view(posix::kTemporaryPrefix).size());
+  if (!temporary.starts_with(posix::kTemporaryPrefix) || dash == std::string::npos) return {};
+  return temporary.substr(dash + 1);
+}
+
 // One that is there already may be new all the same.
 void make_durable_folder(const std::filesystem::path& folder) {
   posix::attempt("create", folder, [&] {

@@ -16,6 +16,8 @@ std::unique_ptr<Files> open_existing_files(const std::filesystem::path& root);
 void make_durable_folder(const std::filesystem::path& folder);
 // The same for the name of a file or folder that has just been made or renamed.
 void sync_into_parent(const std::filesystem::path& path);
+// The name that a replace() which was cut short would have given that file, or else nothing.
+std::string name_to_be(const std::string& temporary);
 
 // NFS shows other machines only the locks on files that are open for writing, so a folder is locked by one.
 inline constexpr const char* kLockFile = ".lock";
