@@ -21,14 +21,21 @@ constexpr Nanos kRoundPeriod = 500 * kMillisecond;
 constexpr Nanos kWaitForLeader = 2 * kSecond;
 constexpr std::size_t kLargeMessage = std::size_t{64} << 10;
 
-// The status of a run that stands still has a digest for each module, and many of those would fill a slow
-// link. So they are asked for one at a time, and for a small share of the time that they take.
-Nanos rest_until(const NodeView& node) {
+// Statuses would fill a slow link in a survey, or if the run stands still, when they have a digest for each
+// module. So those are asked for one at a time, and large ones for a small share of the time that they take.
+// Others are small and come from few nodes, and a live client needs them more often than once in a trip.
+Nanos rest_until(const NodeView& node, bool surveying) {
   constexpr std::size_t kManyDigests = 100;
   constexpr int kRestsForATrip = 8;
-  if (!node.reachable || !node.status || node.status->progress.last_digests.size() < kManyDigests) return 0;
-  if (node.asked > node.status->request_sent) return node.asked + kWaitForLeader;
-  return node.answered + std::min(kRestsForATrip * (node.answered - node.status->request_sent), kSecond);
+  constexpr int kTripsUntilLost = 4;
+  if (!node.reachable || !node.status) return 0;
+  const std::size_t digests = node.status->progress.last_digests.size();
+  if (digests == 0 && !surveying) return 0;
+  const bool awaited = node.asked > node.status->request_sent;
+  const Nanos trip = node.answered - node.status->request_sent;
+  if (digests < kManyDigests)
+    return awaited ? node.asked + std::min(kTripsUntilLost * trip, kWaitForLeader) : 0;
+  return awaited ? node.asked + kWaitForLeader : node.answered + std::min(kRestsForATrip * trip, kSecond);
 }
 
 // A later generation may have nodes that have joined the cluster since this client began, or left it again.
@@ -275,7 +282,7 @@ void ClusterView::ask_for_health(std::vector<NodeId> doubted, Outbox& out) {
 }
 
 void ClusterView::ask_those_rested(std::vector<NodeId> nodes, Outbox& out) {
-  std::erase_if(nodes, [&](NodeId node) { return out.now < rest_until(nodes_[node]); });
+  std::erase_if(nodes, [&](NodeId node) { return out.now < rest_until(nodes_[node], surveying_); });
   for (const NodeId node : nodes) nodes_[node].asked = out.now;
   ask(nodes, out);
 }

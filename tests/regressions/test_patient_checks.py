@@ -4,14 +4,13 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
 from bad_disks import inject
 from commands import ENDLESS, attempt, await_verified, begin, finish, under
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from models import cells
 from small_models import placed, poisson_module, ring
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def test_verify_waits_for_a_check_of_over_a_minute(cli):
@@ -58,7 +57,6 @@ def test_verify_asks_a_node_whose_first_connection_failed(cli):
         assert verify.returncode == 0, verify.stdout
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="statuses crowd the answers out")
 def test_a_run_on_many_nodes_is_verified_over_a_slow_link(cli, wired):
     lab = wired(8).start()
     model = "".join(poisson_module(f"m{index}", 10, 5.0) for index in range(99))
