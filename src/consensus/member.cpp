@@ -23,6 +23,9 @@ constexpr Nanos kRewriteStagger = 250 * kMillisecond;
 // The operator repeats it until there is a leader.
 constexpr Nanos kVouchLasts = kSecond;
 
+// A stored log may take seconds to apply, and the node has to answer meanwhile.
+constexpr Nanos kRereadingTurn = 50 * kMillisecond;
+
 }  // namespace
 
 Member::Member(Host& host, LogUser& user, LogOptions options)
@@ -40,6 +43,7 @@ void Member::start(LoadedLog loaded) {
   if (loaded.state) log_ = std::move(*loaded.state);
   log_.standing = std::min(log_.standing, Standing::kIntact);
   if (options_.founding && is_member()) log_.admit(Standing::kVoter);
+  stored_commit_ = log_.commit;
   promised_ = log_.ceiling;
   highest_round_ = promised_.round;
   started_ = true;
@@ -53,7 +57,7 @@ void Member::start(LoadedLog loaded) {
 
 void Member::receive(NodeId from, ByteView bytes) {
   Message message = decode_message(bytes, options_.nodes);
-  if (!started_) return;
+  if (!takes_part()) return;
   now_ = host_.now();
   const std::uint64_t epoch = message.sender.epoch.number;
   note_sender(from, std::move(message.sender));
@@ -81,7 +85,7 @@ void Member::note_sender(NodeId from, Sender sender) {
 Nanos Member::poll() {
   now_ = host_.now();
   Nanos next = kNever;
-  if (started_) {
+  if (takes_part()) {
     count_votes();
     if (is_member()) {
       next = poll_election();
@@ -89,8 +93,10 @@ Nanos Member::poll() {
     }
   }
   next = std::min(next, disk_.poll(log_, now_));
+  const bool was_rereading = rereading_;
   apply_committed();
-  return next;
+  if (was_rereading) quiet_since_ = host_.now();
+  return was_rereading || rereading_ ? now_ : next;
 }
 
 void Member::send(NodeId to, Body body, Channel channel) {
@@ -181,7 +187,10 @@ void Member::apply_committed() {
     applied_ = log_.snapshot_next();
     user_.restore(applied_, *log_.snapshot());
   }
-  for (; applied_ < log_.commit; ++applied_) user_.apply(applied_, log_.at(applied_));
+  for (rereading_ = false; applied_ < log_.commit && !rereading_; ++applied_) {
+    user_.apply(applied_, log_.at(applied_));
+    rereading_ = applied_ + 1 < stored_commit_ && host_.now() > now_ + kRereadingTurn;
+  }
 }
 
 std::uint64_t Member::leadership() const {

@@ -25,7 +25,7 @@ class Member final : public ReplicatedLog {
   const std::vector<NodeId>& members() const override { return log_.epoch.members; }
   NodeId leader() const override { return leader_; }
   bool voting() const override;
-  const LogState* state() const override { return started_ ? &log_ : nullptr; }
+  const LogState* state() const override { return takes_part() ? &log_ : nullptr; }
   std::string disk_error() const override { return disk_.error(); }
 
   void compact(LogIndex next, Bytes snapshot) override;
@@ -94,6 +94,7 @@ class Member final : public ReplicatedLog {
   void count_votes();
   void enter(Epoch epoch);
   void apply_committed();
+  bool takes_part() const { return started_ && !rereading_; }
   bool vouched() const { return now_ < vouched_until_; }
   bool is_member() const { return contains(members(), options_.self); }
   bool is_newcomer() const { return log_.epoch.newcomer == options_.self; }
@@ -141,6 +142,8 @@ class Member final : public ReplicatedLog {
   Nanos vouched_until_ = INT64_MIN;
   Nanos now_ = 0;
   LogIndex applied_ = 0;
+  LogIndex stored_commit_ = 0;  // as read from the disk
+  bool rereading_ = false;      // applying the entries before that is taking several polls
   std::map<NodeId, Contact> contacts_;
 
   Ballot promised_;

@@ -129,7 +129,6 @@ def test_a_holder_gets_a_snapshot_over_a_link_that_breaks_sooner_than_it_travels
         assert verify.returncode == 0, verify.stdout
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="it applies all in one turn")
 def test_a_member_answers_while_it_applies_a_large_log(cli):
     pixels = 256 * 256
     lab = Lab(cli).start()
