@@ -60,6 +60,8 @@ void Client::receive(Peer from, ByteView message) {
     cluster_.receive(from, std::move(*status), now);
   } else if (auto* opened = std::get_if<msg::Opened>(&envelope.message)) {
     cluster_.receive(from, std::move(*opened));
+  } else if (const auto* request = std::get_if<msg::ParcelRequest>(&envelope.message)) {
+    commands_.receive(from, *request);
   } else if (auto* inspection = std::get_if<msg::Inspection>(&envelope.message)) {
     inspections_.receive(from, std::move(*inspection));
   } else if (auto* items = std::get_if<msg::Items>(&envelope.message)) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <numeric>
 #include <ranges>
+#include <utility>
 
+#include "protocol/large_messages.h"
 #include "protocol/list_file.h"
 
 namespace myelin {
@@ -14,6 +16,8 @@ constexpr Nanos kOpenPeriod = kSecond;
 constexpr Nanos kOpenTimePerByte = 100;        // a node stores the setup before it answers
 constexpr std::ptrdiff_t kMostLargeOpens = 3;  // at once, since each is a copy in memory
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
+
+Nanos time_to_open(std::size_t bytes) { return kOpenPeriod + kOpenTimePerByte * static_cast<Nanos>(bytes); }
 
 }  // namespace
 
@@ -34,10 +38,29 @@ void Commands::stop() {
   next_ = 0;
 }
 
+void Commands::send_pieces(Outbox& out) {
+  for (NodeId node = 0; node < opens_.size(); ++node) {
+    const NodeView& view = cluster_.nodes()[node];
+    // It may say that the node is founding, which holds only for the first connection.
+    if (view.opened || view.disconnections != opens_[node].disconnections) opens_[node].parcel.reset();
+  }
+  for (const auto& [node, request] : std::exchange(requests_, {})) {
+    if (node >= opens_.size() || !opens_[node].parcel) continue;
+    Sent& sent = opens_[node];
+    std::optional<msg::ParcelPiece> piece = sent.parcel->answer(request);
+    if (!piece) continue;
+    if (is_last(*piece)) {
+      sent.again = out.now + time_to_open(request.parcel.size);
+      sent.parcel.reset();
+    }
+    out.send(node, std::move(*piece));
+  }
+}
+
 void Commands::send_opens(Outbox& out) {
   // A second large setup behind the first would overflow the connection, and both would be lost.
   const auto sending = [&](NodeId node) {
-    return out.host.backlog(node, Channel::kUrgent) > kIdleBacklogBytes;
+    return opens_[node].parcel || out.host.backlog(node, Channel::kUrgent) > kIdleBacklogBytes;
   };
   const auto nodes = std::views::iota(NodeId{0}, static_cast<NodeId>(opens_.size()));
   bool all_opened = true;
@@ -47,6 +70,7 @@ void Commands::send_opens(Outbox& out) {
     if (view.opened) continue;
     all_opened = false;
     const bool lost = view.disconnections != sent.disconnections || out.now >= sent.again;
+    if (sent.parcel && out.every(kOpenPeriod, sent.again)) out.send(node, notice_of(*sent.parcel));
     if (!view.reachable || !lost || sending(node) || std::ranges::count_if(nodes, sending) >= kMostLargeOpens)
       continue;
     const auto at_first = sent.disconnections_at_first.value_or(view.disconnections);
@@ -56,7 +80,11 @@ void Commands::send_opens(Outbox& out) {
         {out.run,
          msg::Open{open_->setup_file, founding, list_pieces_for(setup_, node), open_->founding && !founding},
          setup_.generation});
-    sent = {out.now + kOpenPeriod + kOpenTimePerByte * std::ssize(message), view.disconnections, at_first};
+    sent = {out.now + time_to_open(message.size()), view.disconnections, at_first};
+    if (goes_as_parcel(message)) {
+      sent.again = out.now + kOpenPeriod;
+      message = encode_envelope({out.run, notice_of(sent.parcel.emplace(message))});
+    }
     out.host.send(node, Channel::kUrgent, std::move(message));
   }
   if (all_opened) open_.reset();
@@ -67,6 +95,7 @@ void Commands::poll(Outbox& out) {
   // A run that kept its clock leaves the order standing, and it must not cover disks that go bad later.
   if (resume_ && cluster_.leader() != kNoNode) resume_->vouch = false;
   if (!resume_ && cluster_.ended()) stopping_ = false;
+  send_pieces(out);
   if (cluster_.stored() || !(open_ || resume_ || stopping_)) return;
   if (open_) send_opens(out);
   if (!out.every(kRepeatPeriod, next_)) return;

@@ -17,15 +17,18 @@ class Commands {
   // Until the run is over.
   void stop();
 
+  void receive(NodeId from, const msg::ParcelRequest& request) { requests_.emplace_back(from, request); }
   void poll(Outbox& out);
 
  private:
   void send_opens(Outbox& out);
+  void send_pieces(Outbox& out);
 
   struct Sent {
     Nanos again = 0;
     std::int64_t disconnections = 0;
     std::optional<std::int64_t> disconnections_at_first;
+    std::optional<Parcel> parcel;  // a large Open, until its last piece has left or the connection ends
   };
 
   const Setup& setup_;
@@ -36,6 +39,7 @@ class Commands {
   };
   std::optional<Opening> open_;
   std::vector<Sent> opens_;  // by node
+  std::vector<std::pair<NodeId, msg::ParcelRequest>> requests_;
   std::optional<msg::Resume> resume_;
   bool stopping_ = false;
   Nanos next_ = 0;

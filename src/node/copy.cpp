@@ -195,6 +195,11 @@ void Copy::fetch_from(NodeId source) {
   fetcher_.fetch_from(source);
 }
 
+void Copy::receive(NodeId from, const msg::StatePiece& piece) {
+  if (is_receipt(piece)) return shipper_.receive(from, piece);
+  if (const auto receipt = pieces_.add(from, piece)) context_.send(from, *receipt, Channel::kBulk);
+}
+
 void Copy::receive(NodeId from, msg::Shipment& shipment) {
   context_.learn_saved(shipment.saved);
   confirmation_.expect(shipment.confirmed);

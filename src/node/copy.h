@@ -20,7 +20,7 @@ class Copy {
 
   void receive(NodeId from, const msg::Fetch& fetch);
   void receive(NodeId from, msg::Shipment& shipment);
-  void receive(NodeId from, const msg::StatePiece& piece) { pieces_.add(from, piece); }
+  void receive(NodeId from, const msg::StatePiece& piece);
   void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
   void receive(NodeId from, msg::FileCopy& file);
   void fetch_from(NodeId source);

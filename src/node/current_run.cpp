@@ -73,7 +73,9 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
   if (const auto* ended = std::get_if<msg::Ended>(&message)) return current ? tenure_.hear(*ended) : void();
   // The pieces of a log are in memory, whatever has become of the disk.
-  if (is_about_a_parcel(message)) return refounding_.receive(from, run, message, nullptr);
+  const bool for_snapshot =
+      current && !is_client(from) && std::holds_alternative<msg::ParcelRequest>(message);
+  if (is_about_a_parcel(message) && !for_snapshot) return refounding_.receive(from, run, message, nullptr);
   if (RefoundingServer::takes(message)) {
     if (joining_) return;
     const bool led = current && running() && participant_->led();

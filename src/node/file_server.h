@@ -14,12 +14,21 @@ class FileServer {
   FileServer(RunContext& context, std::map<ModuleId, Copy>& copies) : context_(context), copies_(copies) {}
 
   void receive(NodeId from, const msg::FileRequest& request);
+  void receive(NodeId from, const msg::ParcelRequest& request);
+  void poll();
 
  private:
+  // A large snapshot, until its last piece has left.
+  struct Offered {
+    Parcel parcel;
+    Nanos asked = 0;
+  };
+
   RunContext& context_;
   std::map<ModuleId, Copy>& copies_;
   std::set<std::pair<NodeId, FileId>> reading_;  // nodes ask again, so one request of each is enough
   std::map<std::pair<NodeId, Channel>, LeavingAnswers<FileId>> leaving_;
+  std::map<std::pair<NodeId, FileId>, Offered> offered_;
   Lifeline lifeline_;
 };
 

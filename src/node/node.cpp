@@ -9,6 +9,7 @@
 #include "node/inspection_server.h"
 #include "node/stored_runs.h"
 #include "node/surveyor.h"
+#include "protocol/large_messages.h"
 #include "store/node_files.h"
 
 namespace myelin {
@@ -34,6 +35,11 @@ class NodeActor final : public Node {
     if (const auto* stored = std::get_if<msg::Archive>(&message))
       return archive_.receive(from, run, stored->message);
     if (const auto* ping = std::get_if<msg::Ping>(&message)) return surveyor_.receive(from, *ping);
+    if (const auto* piece = std::get_if<msg::ParcelPiece>(&message);
+        piece != nullptr && large_.takes(*piece)) {
+      if (const std::optional<Bytes> whole = large_.receive(from, run, *piece)) receive(from, *whole);
+      return;
+    }
     if (!current_.admits(from, envelope)) return;
     if (is_client(from) && host_.disk_hangs() && needs_the_disk(run, message)) return;
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
@@ -47,10 +53,11 @@ class NodeActor final : public Node {
   void disconnected(Peer peer) override {
     current_.disconnected(peer);
     stored_.disconnected(peer);
+    large_.disconnected(peer);
   }
 
   Nanos poll() override {
-    const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll()});
+    const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll()});
     const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
     return std::min(wake, archive_.poll(current_.open(), stage));
   }
@@ -113,6 +120,7 @@ class NodeActor final : public Node {
 
   Host& host_;
   const NodeIdentity identity_;
+  LargeMessages large_{host_};
   StoredRuns stored_{host_};
   CurrentRun current_{host_, identity_, stored_};
   archive::Service archive_{host_,

@@ -79,6 +79,7 @@ void Participant::from_node(NodeId from, Message& message) {
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
                  [&](const msg::FileRequest& request) { file_server_.receive(from, request); },
+                 [&](const msg::ParcelRequest& request) { file_server_.receive(from, request); },
                  [&](msg::FileCopy& file) {
                    if (!mender_.receive(from, file)) to_copy(file.id.module, file);
                  },
@@ -168,6 +169,7 @@ void Participant::poll_parts() {
   if (const bool failing = !log_.error().empty(); std::exchange(disk_failing_, failing) && !failing)
     doubt_disk();
   server_.poll();
+  file_server_.poll();
   if (report_due) report();
   if (progress().over()) store_outcome();
 }

@@ -25,8 +25,7 @@ void after_writes(Host& host, const Lifeline& lifeline, std::function<void()> th
 
 bool RefoundingServer::takes(const Message& message) {
   return std::holds_alternative<msg::HoldingsRequest>(message) ||
-         std::holds_alternative<msg::Refound>(message) || std::holds_alternative<msg::Dismiss>(message) ||
-         is_about_a_parcel(message);
+         std::holds_alternative<msg::Refound>(message) || std::holds_alternative<msg::Dismiss>(message);
 }
 
 void RefoundingServer::send(Peer to, RunId run, Message message) {

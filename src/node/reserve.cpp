@@ -8,6 +8,10 @@ namespace myelin {
 Reserve::Reserve(RunContext& context, ModuleId module)
     : context_(context), module_(module), tail_(empty_tail(context.run->options, module)) {}
 
+void Reserve::receive(NodeId from, const msg::StatePiece& piece) {
+  if (const auto receipt = pieces_.add(from, piece)) context_.send(from, *receipt, Channel::kBulk);
+}
+
 void Reserve::receive(NodeId from, msg::Shipment& shipment) {
   context_.learn_saved(shipment.saved);
   if (!pieces_.complete(from, shipment)) return;

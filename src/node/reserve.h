@@ -12,7 +12,7 @@ class Reserve {
   Reserve(RunContext& context, ModuleId module);
 
   void receive(NodeId from, msg::Shipment& shipment);
-  void receive(NodeId from, const msg::StatePiece& piece) { pieces_.add(from, piece); }
+  void receive(NodeId from, const msg::StatePiece& piece);
   void poll(bool memory_is_short = false);
 
   std::size_t bytes() const { return tail_.bytes(); }

@@ -31,6 +31,18 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
     asker.waiting = true;
 }
 
+void Shipper::receive(NodeId from, const msg::StatePiece& receipt) {
+  Asker& asker = askers_[from];
+  Received& received = asker.received;
+  const CheckpointPtr checkpoint = received.checkpoint.lock();
+  if (!checkpoint || checkpoint->tick != receipt.tick) return;
+  if (receipt.offset > std::exchange(received.bytes, receipt.offset)) {
+    received.rewound = false;
+  } else if (asker.transfer && !std::exchange(received.rewound, true)) {
+    asker.transfer->offset = next_piece(*checkpoint, received.bytes);
+  }
+}
+
 void Shipper::poll(const Tail& tail, Tick confirmed) {
   for (auto& [node, asker] : askers_) {
     if (asker.waiting && !asker.held_up()) answer(node, asker, tail, confirmed);
@@ -73,7 +85,9 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
     send(to, asker, std::exchange(*shipment, std::move(later)), tail);
   }
   CheckpointPtr checkpoint = split_off_state(*shipment);
-  asker.transfer = {std::move(checkpoint), std::move(*shipment)};
+  const std::size_t received = asker.received.checkpoint.lock() == checkpoint ? asker.received.bytes : 0;
+  asker.received = {checkpoint, received};
+  asker.transfer = {checkpoint, std::move(*shipment), next_piece(*checkpoint, received)};
 }
 
 // One in each poll, so that ticks go on in between.

@@ -14,6 +14,7 @@ class Shipper {
   explicit Shipper(RunContext& context) : context_(context) {}
 
   void receive(NodeId from, const msg::Fetch& fetch);
+  void receive(NodeId from, const msg::StatePiece& receipt);
   void poll(const Tail& tail, Tick confirmed);
 
  private:
@@ -23,11 +24,18 @@ class Shipper {
     msg::Shipment shipment;
     std::size_t offset = 0;
   };
+  // What the asker has of the last such checkpoint. It outlasts the transfer, whose end may be lost.
+  struct Received {
+    std::weak_ptr<const Checkpoint> checkpoint;
+    std::size_t bytes = 0;
+    bool rewound = false;  // to there: each piece behind a gap brings the same receipt
+  };
   struct Asker {
     msg::Fetch fetch{.from = kMaxTick};  // at first unlike any
     bool waiting = false;
     bool encoding = false;
     std::optional<Transfer> transfer;
+    Received received;
     // A fetch that has crossed this checkpoint on the wire must not get it again.
     Tick sent_checkpoint = 0;
     Nanos sent_at = 0;

@@ -67,7 +67,12 @@ msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset) {
           static_cast<std::uint32_t>(offset), Bytes(bytes.begin(), bytes.end())};
 }
 
-void StateAssembly::add(NodeId from, const msg::StatePiece& piece) {
+std::size_t next_piece(const Checkpoint& checkpoint, std::size_t received) {
+  return std::min(received / kPieceBytes * kPieceBytes, bytes_in_pieces(checkpoint) - kPieceBytes);
+}
+
+std::optional<msg::StatePiece> StateAssembly::add(NodeId from, const msg::StatePiece& piece) {
+  if (is_receipt(piece)) return std::nullopt;
   if (piece.offset == 0) {
     from_ = from;
     tick_ = piece.tick;
@@ -75,16 +80,20 @@ void StateAssembly::add(NodeId from, const msg::StatePiece& piece) {
     state_.clear();
     state_.reserve(size_);
   }
-  if (from == from_ && piece.tick == tick_ && piece.offset == state_.size()) append(state_, piece.bytes);
+  msg::StatePiece receipt{piece.module, piece.tick, piece.size};
+  if (from != from_ || piece.tick != tick_ || piece.size != size_) return receipt;
+  if (piece.offset < state_.size()) return std::nullopt;
+  if (piece.offset == state_.size()) append(state_, piece.bytes);
+  receipt.offset = static_cast<std::uint32_t>(state_.size());
+  return receipt;
 }
 
 bool StateAssembly::complete(NodeId from, msg::Shipment& shipment) {
   if (!shipment.pieced) return true;
-  if (from != from_) return false;
-  StateAssembly taken = std::exchange(*this, {});
   CheckpointPtr& last = shipment.checkpoints.back();
+  if (from != from_ || last->tick != tick_ || state_.size() + last->state.size() != size_) return false;
+  StateAssembly taken = std::exchange(*this, {});
   append(taken.state_, last->state);
-  if (last->tick != taken.tick_ || taken.state_.size() != taken.size_) return false;
   last = std::make_shared<Checkpoint>(
       Checkpoint{last->module, last->tick, last->digest, std::move(taken.state_), last->pages});
   return true;

@@ -24,10 +24,16 @@ CheckpointPtr split_off_state(msg::Shipment& shipment);
 std::size_t bytes_in_pieces(const Checkpoint& checkpoint);
 msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset);
 
+// Where to go on for an asker that has so many bytes. The last piece is sent in any case.
+std::size_t next_piece(const Checkpoint& checkpoint, std::size_t received);
+// It goes back to the sender, has no bytes, and its offset says how many have come without a gap.
+inline bool is_receipt(const msg::StatePiece& piece) { return piece.bytes.empty(); }
+
 // Puts such a state together again.
 class StateAssembly {
  public:
-  void add(NodeId from, const msg::StatePiece& piece);
+  // Returns the receipt, unless it had that piece already.
+  std::optional<msg::StatePiece> add(NodeId from, const msg::StatePiece& piece);
   // Gives the shipment the state that it lacks, if any. False if a piece was lost.
   bool complete(NodeId from, msg::Shipment& shipment);
 

@@ -16,7 +16,7 @@ from lab import ON_CLUSTER, Lab
 from models import cells, module, table
 from robots import in_own_process, start_run
 from small_models import camera, paged_learner, placed, poisson_module, sensor
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 pytestmark = pytest.mark.usefixtures("ordinary_user")
 
@@ -62,7 +62,6 @@ def breaking_link(lab, host, mbit):
         pytest.skip("this kernel cannot reset connections")
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="it begins anew with each connection")
 def test_a_run_starts_over_a_link_that_breaks_sooner_than_its_model_travels(cli, wired):
     lab = wired(3).start()
     rows = "".join(f"{row % 1000},{row * 7919 % 4096},{row % 997 / 1000},5\n" for row in range(600_000))
@@ -103,7 +102,6 @@ def step_for_ever():
             time.sleep(0.1)
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="it begins anew with each connection")
 def test_a_stand_in_gets_a_checkpoint_over_a_link_that_breaks_sooner_than_it_travels(cli, wired):
     lab = wired(4).start()
     with_a_large_module(cli, lab)
@@ -116,7 +114,6 @@ def test_a_stand_in_gets_a_checkpoint_over_a_link_that_breaks_sooner_than_it_tra
         assert goes_on
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="it begins anew with each connection")
 def test_a_holder_gets_a_snapshot_over_a_link_that_breaks_sooner_than_it_travels(cli, wired):
     lab = wired(3).start()
     with_a_large_module(cli, lab)

@@ -82,6 +82,38 @@ TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
   }
 }
 
+TEST_F(ShipperTest, ALargeCheckpointArrivesThoughFewMessagesInARowDo) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  tail.extend(testing::block_at(0));
+  Checkpoint checkpoint = *testing::checkpoint_at(kBlockTicks);
+  for (int byte = 0; byte < 3'000'000; ++byte) checkpoint.state.push_back(byte % 251);
+  tail.add(std::make_shared<Checkpoint>(checkpoint));
+  // The longer outage swallows all the rest of a transfer.
+  for (const int lost : {1, 3, 40}) {
+    Shipper shipper(context);
+    StateAssembly assembly;
+    CheckpointPtr arrived;
+    int count = 0;
+    run_for(20 * kSecond, [&] {
+      if (arrived) return;
+      shipper.receive(1, {.module = 0, .from = 0});
+      shipper.poll(tail, 0);
+      for (auto& [to, message] : std::exchange(sent, {})) {
+        auto* shipment = std::get_if<msg::Shipment>(&message);
+        if (shipment != nullptr && !shipment->pieced) continue;
+        if (count++ % (7 + lost) >= 7) continue;
+        if (shipment != nullptr) {
+          if (assembly.complete(0, *shipment)) arrived = shipment->checkpoints.back();
+        } else if (const auto receipt = assembly.add(0, std::get<msg::StatePiece>(message))) {
+          shipper.receive(1, *receipt);
+        }
+      }
+    });
+    ASSERT_TRUE(arrived) << lost;
+    EXPECT_TRUE(arrived->state == checkpoint.state);
+  }
+}
+
 TEST_F(ShipperTest, BlocksPassACheckpointThatIsUnderWayAndItGoesOnce) {
   Tail tail = Tail::at_first_tick(0, 0);
   tail.extend(testing::block_at(0));
