@@ -1,6 +1,7 @@
 #include "base/errors.h"
 #include "client/diagnosis.h"
 #include "harness.h"
+#include "protocol/large_messages.h"
 
 namespace myelin::testing {
 namespace {
@@ -47,6 +48,22 @@ TEST_F(View, AsksTheOtherMembersWhenTheLeaderIsSilent) {
   EXPECT_THAT(receivers<msg::StatusRequest>(), Contains(0));
 }
 
+TEST_F(View, OverALongTripOnlyALiveClientAsksAgainBeforeTheAnswer) {
+  announce(0);
+  for (const bool surveying : {false, true}) {
+    client.cluster().survey(surveying);
+    msg::Status late = status(Role::kLeader);
+    late.request_sent -= 200 * kMillisecond;
+    from(kLeader, late);
+    host.sent.clear();
+    pass(500 * kMillisecond);
+    const auto asked = std::ranges::count(receivers<msg::StatusRequest>(), kLeader);
+    EXPECT_TRUE(surveying ? asked <= 1 : asked >= 19) << asked;
+  }
+  pass(500 * kMillisecond);
+  EXPECT_THAT(receivers<msg::StatusRequest>(), Contains(kLeader)) << "it may have been lost";
+}
+
 TEST_F(View, TheTickFollowsTheRunsClockUpToTheEnd) {
   announce(0);
   EXPECT_EQ(client.cluster().tick(host.time + 41'500 * kMicrosecond), 41);
@@ -71,6 +88,42 @@ TEST_F(View, ANodeThatMayHaveRestartedDoesNotFoundTheRun) {
   EXPECT_THAT(take_sent<msg::Open>(), IsEmpty());
 }
 
+// Plays nodes that fetch at once what they get notice of, and returns those that then have an Open.
+std::vector<NodeId> fetch_opens(ScriptedHost& host, Client& sender, RunId run) {
+  ScriptedHost node;
+  LargeMessages large(node);
+  std::vector<NodeId> opened;
+  while (!host.sent.empty()) {
+    for (const auto& [to, message] : std::exchange(host.sent, {})) {
+      const auto* piece = std::get_if<msg::ParcelPiece>(&message);
+      if (piece == nullptr) continue;
+      const std::optional<Bytes> whole = large.receive(to, run, *piece);
+      if (whole && std::holds_alternative<msg::Open>(decode_envelope(*whole).message)) opened.push_back(to);
+    }
+    large.poll();
+    for (const auto& [from, request] : std::exchange(node.sent, {}))
+      sender.receive(from, encode_envelope({run, request}));
+    sender.poll();
+  }
+  return opened;
+}
+
+TEST_F(View, ALargeOpenForAFounderIsServedOnlyOverTheFirstConnection) {
+  myelin::Setup large = small_setup();
+  large.model.projections.emplace_back().list.packed.resize(500'000);
+  Client sender(host, std::make_shared<myelin::Setup>(large));
+  sender.commands().open(true);
+  sender.receive(0, encode_envelope({large.id, status(Role::kStranger)}));
+  sender.poll();
+  const msg::ParcelName first = take_sent<msg::ParcelPiece>().at(0).second.parcel;
+  sender.disconnected(0);
+  sender.receive(0, encode_envelope({large.id, msg::ParcelRequest{first}}));
+  sender.poll();
+  const auto pieces = take_sent<msg::ParcelPiece>();
+  ASSERT_EQ(pieces.size(), 1);
+  EXPECT_NE(pieces[0].second.parcel, first);
+}
+
 TEST_F(View, ALargeSetupIsNotQueuedBehindItself) {
   myelin::Setup large = small_setup();
   large.model.projections.emplace_back().list.packed.resize(500'000);
@@ -79,7 +132,7 @@ TEST_F(View, ALargeSetupIsNotQueuedBehindItself) {
     host.time += 2 * kSecond;
     sender.receive(0, encode_envelope({large.id, status(Role::kStranger)}));
     sender.poll();
-    return receivers<msg::Open>();
+    return fetch_opens(host, sender, large.id);
   };
   sender.commands().open(true);
   EXPECT_THAT(opens_a_while_later(), ElementsAre(0));
@@ -98,7 +151,7 @@ TEST_F(View, ALargeSetupGetsTimeToBeStored) {
     host.time += 2 * kSecond;
     sender.receive(0, encode_envelope({large.id, status(Role::kStranger)}));
     sender.poll();
-    EXPECT_EQ(receivers<msg::Open>().size(), opens);
+    EXPECT_EQ(fetch_opens(host, sender, large.id).size(), opens);
   }
 }
 
