@@ -139,14 +139,12 @@ class Assessor {
     }
   }
 
-  // The run's leader copies what is whole, but cannot put damaged copies together.
+  // The run's leader copies what is whole, but cannot put damaged or partial copies together.
   void keep_only_pooling() {
-    const auto log_damaged = [](const Disk* disk) { return disk->inventory.module_log_damaged; };
-    const bool logs_damaged = std::ranges::any_of(involved_, log_damaged);
     for (auto& [name, order] : result.orders) {
       order.tidy = 0;
       std::erase_if(order.transfers, [&](const Transfer& transfer) {
-        return !transfer.unit.scraps && !(logs_damaged && transfer.unit.kind == Kind::kFragments);
+        return !transfer.unit.scraps && transfer.unit.kind != Kind::kFragments;
       });
     }
     std::erase_if(result.orders, [](const auto& order) { return order.second.transfers.empty(); });

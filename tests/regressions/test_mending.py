@@ -264,3 +264,28 @@ def test_a_segment_outlives_the_loss_of_the_one_before_it_and_mends_the_other_lo
     with promise():
         assert retry(cli, "digest", "run").stdout == digest
         await_verified(cli, "run")
+
+
+def test_logs_of_a_run_without_a_leader_that_lack_different_segments_mend_each_other(cli):
+    lab = Lab(cli).start()
+    model = placed("m", (0, 1), cells("p", 50, "IF_curr_exp", i_offset=1.5)) + sensor("x", "m.p", channels=2)
+    start_run(cli, model, "--pace", "lockstep")
+    with myelin.connect("run") as run:
+        for _ in range(60):
+            run.step(100, {"x": [0.1] * 2})
+            run.saved()
+    await_verified(cli, "run")
+    digest = cli.digest("run")
+    lab.cut_power()
+    (first, _), (_, last) = (sorted(Path(f"data{node}").glob("*/module-log/*")) for node in (0, 1))
+    first.unlink()
+    cut_to_share(last, 0.5)
+    lab.start(0, 1)
+
+    def lacks_only_the_third_member():
+        problems = attempt(cli, "verify", "run").stdout
+        return "missing on n2" in problems and "module m" not in problems
+
+    with promise():
+        assert within(40, lacks_only_the_third_member)
+        assert cli.digest("run") == digest
