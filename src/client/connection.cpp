@@ -234,7 +234,7 @@ void Connection::go_on_from(Connection& outdated) {
   const Steps* earlier = outdated.session_->look([&](Client&, Nanos) { return outdated.steps_; });
   last_step_ = outdated.last_step_;
   if (earlier == nullptr) return;
-  if (const auto cut = outdated.session_->look([&](Client&, Nanos) { return earlier->cut_step(); }))
+  if (const auto cut = outdated.session_->look([&](Client&, Nanos) { return earlier->untaken_step(); }))
     last_step_->set_cut(cut);
   if (const auto place = outdated.session_->look([&](Client&, Nanos) { return earlier->place(); }))
     session_->change([&](Client& client) { steps(client).go_on_from(*place); });

@@ -516,6 +516,11 @@ Tick Steps::logged_to() const {
   return std::min({offered_, unaccepted_, unanswered_.empty() ? kNoEnd : *unanswered_.begin()});
 }
 
+std::optional<CutStep> Steps::untaken_step() const {
+  if (!under_way() || stage_ == Stage::kQueued || !refusal_.empty()) return std::nullopt;
+  return cut_step_ || !placed_ ? cut_step_ : CutStep{closes_from_, begin_, logged_to()};
+}
+
 std::optional<Tick> Steps::unlogged_from() const {
   if (stage_ == Stage::kQueued) return next() - queued_ticks_;
   if (!under_way() || !refusal_.empty() || !place_) return std::nullopt;

@@ -54,6 +54,8 @@ class Steps {
   Values take();
   // The last step, if the run ended in it.
   std::optional<CutStep> cut_step() const { return cut_step_; }
+  // The same for one that is under way, if another connection is to finish it.
+  std::optional<CutStep> untaken_step() const;
   // Of a step that is under way: the first tick for which the input log has not accepted its offers.
   std::optional<Tick> unlogged_from() const;
 

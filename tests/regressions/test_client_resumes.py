@@ -1,6 +1,7 @@
 """A client across a crash, a stop and a resume."""
 
 import contextlib
+import os
 import random
 import signal
 import subprocess
@@ -258,3 +259,39 @@ def test_a_step_that_a_cpp_program_repeats_after_a_resume_is_supplied_once(cli, 
                 step()
     with promise():
         assert answer == "200\n"
+
+
+def test_a_cpp_step_that_ended_unseen_is_not_supplied_again_after_a_local_resume(cli):
+    model = myelin.Model()
+    cells = model.module("motor").population("cells", 2, "IF_curr_exp")
+    model.sensor("camera", cells, channels=2, deadline=5, delay=20)
+    model.sensor("touch", cells, channels=2, deadline=5, delay=20)
+    model.actuator("wheels", cells, channels=2, tau=50)
+    job = myelin.start(model, "run", ENDLESS, **LOCKSTEP)
+    with job.connect() as other:
+        for receipt in [other.send("touch", tick, [0, 0]) for tick in range(700)]:
+            receipt.result()
+    command = [cli.program.with_name("recording_client"), "run", "--sensor", "camera", "--steps", "touch"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as robot:
+
+        def step():
+            print("200 1 1", file=robot.stdin, flush=True)
+            return robot.stdout.readline()
+
+        assert step() == "200\n"
+        paused = [node["pid"] for node in cli.status("run")["nodes"]]
+        try:
+            for pid in paused:
+                os.kill(pid, signal.SIGSTOP)
+            assert step() == "RunError\n"  # a client gives up after a minute
+        finally:
+            for pid in paused:
+                os.kill(pid, signal.SIGCONT)
+        cli.wait_for_saved("run", 400)
+        job.stop()
+        with myelin.start_resume("run") as job, job.connect() as other:
+            for receipt in [other.send("touch", tick, [0, 0]) for tick in range(700, 800)]:
+                receipt.result()
+            answers = [step(), step()]
+    with promise():
+        assert answers == ["400\n", "600\n"]
