@@ -202,7 +202,9 @@ void Supervisor::check_start() {
   if (now - hopeful_ < (last_.members_reachable < kQuorum ? time_to_reach : time_to_lead)) return;
   std::string message = "the input log needs two of its three members";
   if (last_.members_reachable >= kQuorum && mode_ == Mode::kResume) {
-    message += " to have it on disk: either the run ended before it began, or their data is lost";
+    message += last_.members_without_log > 0
+                   ? " to have it on disk: either the run ended before it began, or their data is lost"
+                   : " to elect a leader. They have not, as when `myelin stop` is given meanwhile";
   }
   for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
     const std::string error = connection_.connection_error(node);

@@ -58,3 +58,17 @@ def test_a_second_stop_ends_what_an_interrupted_one_began(cli, step):
     read = attempt(cli, "digest", "run")
     with promise():
         assert (read.returncode, read.stdout) == (0, digest), read.stderr
+
+
+def test_a_resume_that_a_stop_overtakes_does_not_call_the_log_lost(cli):
+    lab = Lab(cli).start()
+    start_run(cli, camera(2))
+    cli.wait_for_saved("run", 100)
+    lab.cut_power()
+    lab.start(0, 1)
+    command = begin(cli, "resume", "run")
+    time.sleep(0.5)  # both wait 3 s: one before it opens the run, and one before it takes the nodes out of it
+    attempt(cli, "stop", "run")
+    resume = finish(command, 40)
+    with promise():
+        assert "data is lost" not in resume.stderr
