@@ -9,6 +9,7 @@
 - **Tests.** `test_a_holder_outlives_an_outage_of_the_input_log_and_starts_on_what_it_wrote`, which needs a control group, and `LeanRecovery`.
 - **Cost.** A node with little memory to spare stops 512 to 1,536 ticks into an outage, and is late afterwards. A module log of over 32 MiB is read twice at a start.
 - **Left.** A tail is still loaded whole. So a node that was killed by this bug, or whose limit has been lowered, needs more memory for one start.
+  `test_a_holder_starts_on_a_tail_that_is_larger_than_its_memory` is expected to fail.
 
 ## The fix held up sound nodes
 

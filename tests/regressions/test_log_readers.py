@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import myelin
+import pytest
 from bad_disks import flip_at_share, with_fault
 from commands import (
     ENDLESS,
@@ -27,7 +28,7 @@ from models import cells
 from robots import LOCKSTEP, spike_count
 from small_models import pacemaker, placed, poisson_module, ring, touch
 from stale_nodes import cut_power_after_a_save, extend, finished_at_1000
-from verdict import promise
+from verdict import BrokenPromise, promise
 
 
 def rows_in(text):
@@ -319,3 +320,18 @@ def test_a_new_fork_is_not_behind_its_fork_point(cli):
                 continue
             with promise():
                 assert got >= due
+
+
+# It takes a power cut before either member has marked the last save as committed.
+@pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="only a leader or a command commits entries")
+def test_a_halted_run_that_no_node_takes_part_in_is_read_with_every_machine_back(cli):
+    lab = Lab(cli)
+    seen, _ = cut_power_after_a_save(lab, "run")
+    for index in lab.listed:
+        (lab.data(index) / "current").unlink()  # so that they elect no leader
+    lab.start()
+    read = retry(cli, "export", "run", "actuators", seconds=10)
+    assert read.returncode == 0 or "may have been committed" in read.stderr, read.stderr
+    with promise():
+        assert read.returncode == 0, read.stderr
+        assert rows_in(read.stdout) >= seen

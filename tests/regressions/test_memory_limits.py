@@ -1,16 +1,18 @@
 """A node stays within the memory of its control group."""
 
+import contextlib
 import time
 import uuid
 from pathlib import Path
 
 import pytest
-from commands import ENDLESS, await_verified, saved_if_any, under
+from commands import ENDLESS, await_verified, ends_within, saved_if_any, under
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from models import cells, probe
+from robots import start_run
 from small_models import placed
-from verdict import promise
+from verdict import BrokenPromise, promise
 
 
 def own_group():
@@ -71,6 +73,32 @@ def test_a_holder_outlives_an_outage_of_the_input_log_and_starts_on_what_it_wrot
     lab.start(1, 2)
     with promise():
         wait_until(lambda: saved_if_any(cli, "run") > saved + 8000, "saving goes on")
+        cli("stop", "run")
+        await_verified(cli, "run")
+        assert lab.nodes[0].process.poll() is None
+
+
+@pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="a tail is loaded whole")
+def test_a_holder_starts_on_a_tail_that_is_larger_than_its_memory(cli, limited):
+    small = limited(150)
+    lab = Lab(cli).start()
+    model = placed("m", (0, 1), cells("p", 2000, "IF_curr_exp", i_offset=1.5)) + probe("m.p", "v")
+    start_run(cli, model, "--pace", "off")
+    cli.wait_for_saved("run", 1000)
+    lab.kill(1, 2)
+
+    def log_bytes():
+        with contextlib.suppress(FileNotFoundError):  # a segment may be pruned meanwhile
+            return sum(path.stat().st_size for path in lab.data(0).glob("*/module-log/*"))
+        return 0
+
+    wait_until(lambda: log_bytes() > 200 << 20, "the tail is large")
+    await_standstill(lab.data(0))
+    lab.cut_power()
+    lab.launch(0, small)
+    lab.start(1, 2)
+    with promise():
+        assert not ends_within(10, lab.nodes[0])
         cli("stop", "run")
         await_verified(cli, "run")
         assert lab.nodes[0].process.poll() is None
