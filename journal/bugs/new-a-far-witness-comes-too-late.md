@@ -10,7 +10,7 @@
 ## What the fix's tester found
 
 - **Found by** a model, as tester `sealing`.
-- **A far member takes the lead.** Followers kept the near leader's round trip for good, since they dropped every reading that was over 100 ms longer. They now start afresh after a second of such readings
-  (`RunClockTest.LearnsTheRoundTripToATimekeeperThatIsFarAway`). The script: 240 of 240 late before, 0 of 120 after.
+- **A far member takes the lead.** Followers kept the near leader's round trip for good, since they dropped every reading that was over 100 ms longer. Starting afresh after a second of such readings was
+  tried and undone: tester `steps`, a model, showed that a one-way queue then moved a robot's clock by 60 to 150 ms (`RunClockTest.ALastingQueueOnOneWayDoesNotMoveIt`). The next fix covers this case too: 0 of 80 late.
 - **A frame takes longer to send than the grace.** Followers pass samples on early if the client says that it cannot reach the leader, but it said so only of samples sent far ahead. It now says so of any
   (`Sending.TheOtherMembersHearOfOneThatIsSilentAboutASampleThatIsDue`). The script: 71 of 90 late before, 0 of 60 after. It takes 100 ms to notice, so a wide sample with a shorter deadline can still be late in that time.

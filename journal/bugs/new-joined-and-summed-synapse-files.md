@@ -6,3 +6,4 @@
 - **Fix.** Each is refused by line and cause, but only where both readings make sense.
 - **Test.** `SynapseFile.RefusesAFileThatMayMeanTwoThings`, and `SynapseFile.ReadsTheSameHoweverItWasSaved` for what still loads.
 - **Cost.** A true synapse with a word for its label, in an index of numbers without a name, is refused too.
+- **Its tester,** `steps`, a model, had `# source, target, weight and delay` refused below five columns, and a second header with units or `columns:` misread. Those words no longer count (`SynapseFile.*`).

@@ -105,9 +105,11 @@ void replay(Arguments& arguments) {
 }
 
 bool supervise_resumed(RunFolder& folder, const GoneNodes& gone, Tick end) {
-  for (;;) {
+  for (bool again = false;; again = true) {
     try {
-      return Supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end).run();
+      Supervisor supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end);
+      if (again) supervisor.take_over();
+      return supervisor.run();
     } catch (const NeedsFounding& reason) {
       std::cerr << reason.what() << '\n';
       folder = folder.as_it_is_now();

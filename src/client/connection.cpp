@@ -259,7 +259,10 @@ bool Connection::wait_until_running(Nanos timeout) {
     return running || cluster.ended();
   };
   session_->wait(settled, timeout);
-  return running;
+  if (!running) return false;
+  // They hear of it by themselves, and the first input would otherwise wait for that.
+  for (const auto& [lane, session] : lanes_) session->wait(settled, std::min(timeout, kSecond));
+  return true;
 }
 
 Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float> values) {

@@ -72,6 +72,7 @@ void Refounder::receive(Peer from, ByteView message) {
   const auto awaited = awaited_.find(from);
   if (awaited == awaited_.end()) return;
   awaited->second.heard = host_.now();
+  ever_heard_.insert(from);
   auto* holdings = std::get_if<msg::Holdings>(&envelope.message);
   const auto* answer = std::get_if<msg::Opened>(&envelope.message);
   if (const auto* status = std::get_if<msg::Status>(&envelope.message)) {
@@ -256,6 +257,7 @@ void Refounder::decide() {
   if (finished == Step::kDismiss && answering().empty()) failure_ = mishap_;
   if (finished == Step::kDismiss || !failure_.empty()) return;
   if (finished <= Step::kLeave) return plan(finished == Step::kLeave);
+  folder_.tried = plan_.order->roster.generation;
   if (!plan_.from_a_first_seed) folder_.begun = plan_.order->roster.generation;
   if (!mishap_.empty()) return ask_all(Step::kLeave);
   if (finished == Step::kFirstSeed) return begin(Step::kMark, msg::Refound{plan_.order->roster}, answering());
@@ -284,8 +286,8 @@ Nanos Refounder::poll() {
   const bool transferring = fetching_ || new_log_.name().size != 0;
   const Nanos deadline = began_ + time_for_disks();
   std::erase_if(awaited_, [&](const auto& entry) {
-    const bool silent = out.due(entry.second.heard +
-                                (transferring || old_log_.name().size != 0 ? kSilenceInTransfer : kSilence));
+    const bool may_be_busy = (transferring || old_log_.name().size != 0) && ever_heard_.contains(entry.first);
+    const bool silent = out.due(entry.second.heard + (may_be_busy ? kSilenceInTransfer : kSilence));
     const bool given_up = silent || out.due(deadline);
     any_busy_ |= given_up && !silent;
     const bool hangs = entry.second.disk_hangs && !silent;

@@ -78,6 +78,7 @@ class Refounder final : public Actor {
   Parcel new_log_;
   Nanos reminder_at_ = 0;
   Refounding plan_;
+  std::set<NodeId> ever_heard_;
   std::set<NodeId> unfit_;  // they failed at an order, and count as silent
   std::string mishap_;      // the last such failure, until there is a new plan
   bool any_busy_ = false;

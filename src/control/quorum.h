@@ -22,7 +22,8 @@ struct Recollection {
   // A founding that the asking command has itself just begun, after which the nodes have stayed out of the
   // run.
   std::optional<std::uint32_t> begun{};
-  Tick goal = INT64_MAX;  // where the asking command is to take the run
+  std::uint32_t tried = 0;  // the last that it has given any order for
+  Tick goal = INT64_MAX;    // where the asking command is to take the run
 };
 
 // It points into the testimony.

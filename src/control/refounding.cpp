@@ -30,6 +30,10 @@ std::vector<Testimony> testimony_of(const Setup& setup, const AllHoldings& holdi
   return testimony;
 }
 
+bool has_no_computer(const entry::Move& move) {
+  return std::ranges::none_of(move.holders, &Holder::computes);
+}
+
 class Planner {
  public:
   Planner(const Setup& setup, const AllHoldings& holdings, const Recollection& folder)
@@ -85,7 +89,8 @@ class Planner {
     });
     log.members = choose_members(run_, seats_, log.predecessors);
     const std::string crowding = crowding_in(plan.roster);
-    const entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
+    entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
+    if (!resumes) std::erase_if(place.moves, has_no_computer);
     const auto answers = [&](NodeId node) { return seats_[node].holdings != nullptr; };
     const auto answering = std::ranges::count_if(log.members, answers);
     if (resumes) {
@@ -93,7 +98,8 @@ class Planner {
       // With fewer than three machines, new seats would gain nothing.
       const bool fits =
           answering < 3 || (place.moves.empty() && crowding.empty() && fits_the_cluster(log, plan.roster));
-      if (intent == Intent::kResume && !crowded && fits && !plan.unchecked &&
+      // A founding that has been begun may have left its number on a disk that then failed.
+      if (intent == Intent::kResume && !crowded && fits && !plan.unchecked && folder_.tried == 0 &&
           can_go_on(testimony_, finding_, present_.generation))
         return plan;
       plan.obstacle = crowded ? crowding + ", which leaves fewer than three machines that answer"
@@ -102,6 +108,10 @@ class Planner {
       const bool finished = ledger.progress().phase == Phase::kFinished;
       if (plan.obstacle.empty() && !plan.lack.empty() && intent == Intent::kResume && (took_in || !finished))
         plan.obstacle = plan.lack + "; `myelin stop` gives up what followed from them";
+      if (const auto move = std::ranges::find_if(place.moves, has_no_computer);
+          plan.obstacle.empty() && move != place.moves.end())
+        plan.obstacle =
+            "no node that answers has the memory for module " + run_.model.part_name(move->module);
       if (plan.obstacle.empty() && answering < 2)
         plan.obstacle = "the input log needs two machines that answer";
       if (!plan.obstacle.empty()) return plan;
@@ -292,7 +302,7 @@ class Planner {
   Finding finding_;
   std::optional<LogCopy> best_;
   std::optional<Progress> known_;
-  std::uint32_t newest_ = present_.generation;
+  std::uint32_t newest_ = std::max(present_.generation, folder_.tried);
 };
 
 }  // namespace

@@ -242,7 +242,7 @@ void Supervisor::steer() {
   check_not_past(setup_, progress, end_);
   const bool new_clock = ordered_ && progress.clock != ordered_->after_clock;
   under_way_ = progress.end == end_ && (progress.phase != Phase::kFailed || new_clock);
-  under_way_ = under_way_ || mode_ == Mode::kFound;
+  under_way_ = under_way_ || mode_ == Mode::kFound || (taken_over_ && progress.over());
   if (under_way_) {
     remember_end();
   } else if (progress.over()) {

@@ -24,6 +24,8 @@ class Supervisor {
 
   // The caller has claimed the folder.
   Supervisor(RunFolder folder, Mode mode, Tick end);
+  // This command already had the run under way, so an end that it finds is somebody's `stop`.
+  void take_over() { taken_over_ = true; }
 
   // True once every tick before the end is saved, and false if the run was stopped short of it. Throws
   // RunError. Until `on_root` is called no node has started the run, so its folder holds nothing of value.
@@ -81,6 +83,7 @@ class Supervisor {
   OutageWatch outage_;
   bool left_waiting_ = false;
   Look last_;
+  bool taken_over_ = false;
   bool under_way_ = false;  // the log has taken on this command's end
   std::optional<msg::Resume> ordered_;
   std::function<void()> on_root_;

@@ -95,10 +95,18 @@ bool may_hide_index(std::string_view header, std::string_view row) {
   });
 }
 
+// Such as units, which a header may have beside its names.
+bool is_filler(std::string_view word) {
+  constexpr std::array<std::string_view, 8> kFillers{"and", "columns:", "ms", "mv", "na", "pa", "ns", "us"};
+  return std::ranges::count(kFillers, word) > 0;
+}
+
 // Prose that names the columns has more words than a header.
 bool names_columns_otherwise(std::string_view comment, std::vector<std::string> names) {
   if (!names_all_columns(comment)) return false;
   std::vector<std::string> words = words_in(comment);
+  std::erase_if(words, is_filler);
+  std::erase_if(names, is_filler);
   if (words.size() != names.size()) std::erase_if(names, std::not_fn(is_column));
   const auto agree = [](const std::string& one, const std::string& other) {
     return one == other || (!is_column(one) && !is_column(other));

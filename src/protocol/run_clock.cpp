@@ -9,19 +9,12 @@ Nanos RunClock::at_most(Nanos local) const {
   return bound_.time + passed + std::abs(passed) / 100;
 }
 
-void RunClock::note_round_trip(Nanos round_trip, Nanos now) {
+void RunClock::note_round_trip(Nanos round_trip) {
   // Enough that one of them met no queue.
   constexpr std::size_t kRoundTrips = 128;
   // A timekeeper that wakes from a pause answers many old requests at once. They must not crowd out the good.
   constexpr Nanos kHeldUp = 100 * kMillisecond;
-  // If all are so for longer, the time is now kept further away.
-  constexpr Nanos kLongestHoldUp = kSecond;
-  if (!round_trips_.empty() && round_trip > round_trip_ + kHeldUp) {
-    held_up_since_ = std::min(held_up_since_, now);
-    if (now - held_up_since_ < kLongestHoldUp) return;
-    round_trips_.clear();
-  }
-  held_up_since_ = kNever;
+  if (!round_trips_.empty() && round_trip > round_trip_ + kHeldUp) return;
   round_trips_.push_back(round_trip);
   if (round_trips_.size() > kRoundTrips) round_trips_.pop_front();
   round_trip_ = std::ranges::min(round_trips_);
@@ -41,7 +34,7 @@ void RunClock::observe(msg::ClockReading reading, Nanos sent, Nanos received) {
   const bool stepped = is_new || std::abs(middle - offset_) > round_trip;
   if (is_new) round_trips_.clear();
   clock_ = reading.clock;
-  note_round_trip(round_trip, received);
+  note_round_trip(round_trip);
 
   // What a reading took beyond the least round trip may have been spent on either way, so the estimate moves
   // only as far as it must. One that was held up then says little, and does no harm.

@@ -32,14 +32,13 @@ class RunClock {
     Nanos time = 0;
   };
 
-  void note_round_trip(Nanos round_trip, Nanos now);
+  void note_round_trip(Nanos round_trip);
 
   std::uint64_t clock_ = 0;
   Nanos offset_ = 0;
   Bound bound_;
   Nanos round_trip_ = 0;  // the least of the recent ones
   std::deque<Nanos> round_trips_;
-  Nanos held_up_since_ = kNever;
 };
 
 }  // namespace myelin

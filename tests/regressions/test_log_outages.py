@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from bad_disks import inject
-from commands import ENDLESS, attempt, await_verified, saved_if_any, within
+from commands import ENDLESS, attempt, await_verified, ends_within, saved_if_any, within
 from harness import PATIENCE_S
 from lab import ON_CLUSTER, Lab
 from small_models import pacemaker, ring
@@ -57,22 +57,39 @@ def test_zeros_at_the_end_of_a_module_log_count_as_a_lost_copy(cli):
     cli("resume", "run", "--ticks", 1100, status=1)
 
 
-def test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume(cli):
+def lose_a_disk_beside_a_retired_member(cli):
+    """Gives the `resume` that looks after the run, and the saved mark."""
     lab = finished_at_1000(cli, 4, homes=(0, 1))
     lab.shut_down()
     lab.relist(0, 1, 3)
     lab.start()
     await_verified(cli, "run")
     lab.kill(3)
-    cli.start("resume", "run", "--ticks", ENDLESS)
+    resume = cli.start("resume", "run", "--ticks", ENDLESS)
     cli.wait_for_saved("run", 3000)
     leader = lab.leader("run")
     lab.kill(leader)
     lab.lose_disk(leader)
     saved = saved_if_any(cli, "run")
     lab.start(leader, 3)
+    return resume, saved
+
+
+def test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume(cli):
+    _, saved = lose_a_disk_beside_a_retired_member(cli)
     with promise():
         assert within(30, lambda: saved_if_any(cli, "run") > saved + 500), cli.status("run")
+
+
+def test_a_resume_that_founds_the_log_anew_does_not_undo_a_stop(cli):
+    resume, _ = lose_a_disk_beside_a_retired_member(cli)
+    resume.wait_for("is founded anew")
+    resume.signal(signal.SIGSTOP)
+    cli("stop", "run")
+    resume.signal(signal.SIGCONT)
+    with promise():
+        assert ends_within(60, resume), cli.status("run")
+    assert cli.status("run")["phase"] == "finished"
 
 
 @contextlib.contextmanager

@@ -193,7 +193,7 @@ def test_a_rovers_report_has_no_ticks_that_an_outage_undid(cli, then):
         *_, last = (row for row in csv.DictReader(path) if int(row["tick"]) <= report["ticks"])
     rover = report["rover"]
     with promise():
-        assert driven_to() < hung_at + 7000
+        assert driven_to() <= report["ticks"] + 1000
         assert rover["samples_sent"] <= report["ticks"]
         assert rover["collisions"] or not rover["contact_ticks"]
         assert math.dist((rover["x_m"], rover["y_m"]), (float(last["x_m"]), float(last["y_m"]))) < 0.11

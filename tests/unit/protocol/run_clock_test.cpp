@@ -46,10 +46,9 @@ TEST_F(RunClockTest, HoldsSteadyWhileAPausedTimekeeperAnswersItsBacklog) {
   }
 }
 
-TEST_F(RunClockTest, LearnsTheRoundTripToATimekeeperThatIsFarAway) {
+TEST_F(RunClockTest, ALastingQueueOnOneWayDoesNotMoveIt) {
   ask(500, 500);
-  for (int count = 0; count < 30; ++count) ask(60 * kMillisecond, 60 * kMillisecond);
-  EXPECT_EQ(clock.round_trip(), 120 * kMillisecond);
+  for (int count = 0; count < 500; ++count) ask(500, 300 * kMillisecond);
   EXPECT_EQ(error(), 0);
 }
 
