@@ -41,8 +41,18 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
     return std::ranges::count(finding.members, name) > 0;
   };
   const auto knows = [&](const Disk& disk) {
-    return disk.inventory.witness.epoch == finding.epoch && disk.inventory.witness.written_off == retired;
+    const Witness& log = disk.inventory.witness;
+    return log.epoch == finding.epoch && std::ranges::all_of(retired, [&](const std::string& name) {
+             return std::ranges::count(log.written_off, name) > 0;
+           });
   };
+  const bool outsiders_may_remember = !silent.empty() || std::ranges::any_of(disks, [&](const Disk& disk) {
+    const Witness& log = disk.inventory.witness;
+    return !is_member(disk.machine.name) && log.epoch == finding.epoch &&
+           std::ranges::any_of(log.written_off, [&](const std::string& name) {
+             return std::ranges::count(retired, name) == 0;
+           });
+  });
   const bool members_know =
       std::ranges::any_of(disks,
                           [&](const Disk& disk) { return !is_member(disk.machine.name) && knows(disk); }) ||
@@ -58,6 +68,12 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
     if (!is_member(machine.name) && !members_know)
       std::erase_if(written_off,
                     [&](const std::string& name) { return std::ranges::count(log.written_off, name) == 0; });
+    // The members are also the last to forget it, so that a resume hears of it.
+    if (is_member(machine.name) && outsiders_may_remember) {
+      for (const std::string& name : log.written_off) {
+        if (std::ranges::count(written_off, name) == 0) written_off.push_back(name);
+      }
+    }
     const bool counts = log.log == Witness::Log::kOwn && log.written_off == written_off;
     if (has_all && !counts && writable && !inventory.input_log_damaged)
       found[machine.name] = {version_of(inventory), std::move(written_off)};

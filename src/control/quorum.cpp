@@ -89,6 +89,8 @@ class Scales {
     const std::size_t own = having(Log::kOwn, finding_.members).size();
     finding_.whole = finding_.shown && (own >= 2 || own + having(Log::kTorn, finding_.members).size() == 3);
     if (finding_.doubt.empty()) finding_.voters = voters();
+    finding_.relisted =
+        std::ranges::any_of(distrusted_, [&](const std::string& name) { return find(name) != nullptr; });
     return std::move(finding_);
   }
 

@@ -40,6 +40,7 @@ struct Finding {
   std::string doubt;                     // why the run may have more than that log; empty if it cannot
   bool shown = false;                    // that rests on the members' logs, and not just on the run's end
   bool whole = false;                    // nor on trust that only one member has lost its data
+  bool relisted = false;                 // a member that some log has written off is listed again
 };
 
 Finding weigh(std::span<const Testimony> nodes, const Recollection& folder);

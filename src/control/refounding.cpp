@@ -320,7 +320,8 @@ bool can_go_on(std::span<const Testimony> nodes, const Finding& finding, std::ui
     voters += std::ranges::count(finding.voters, name);
   }
   // Only a founding makes the holders drop what they computed from entries that may be lost.
-  return finding.shown && generation == finding.generation &&
+  // A member that is written off must not vote, since the others count on that.
+  return finding.shown && !finding.relisted && generation == finding.generation &&
          (voters >= 2 || (answering == kMembers && with_log >= 2));
 }
 

@@ -85,3 +85,29 @@ def test_a_node_that_was_moved_does_not_vouch_for_one_that_is_restored(cli):
     await_verified(cli, "folder")
     with promise():
         assert cli.digest("folder") == digest
+
+
+def test_a_member_that_was_written_off_saves_nothing_that_the_others_can_overlook(cli):
+    lab = finished_at_1000(cli, 4, homes=(0, 1))
+    lab.shut_down()
+    lab.relist(0, 1, 3)
+    lab.start()
+    await_verified(cli, "run")
+    time.sleep(TIME_TO_REPAIR)
+    shutil.copytree("run", "copy")
+    lab.shut_down()
+    lab.relist(0, 1, 2, 3)
+    lab.start()
+    resume = cli.start("resume", "run", "--ticks", 4000)
+    cli.wait_for_saved("run", 1200)
+    lab.kill(1, 3)
+    assert resume.process.wait(PATIENCE_S) == 0
+    digest = retry(cli, "digest", "run", seconds=1).stdout
+    lab.shut_down()
+
+    lab.relist(0, 1, 3)
+    lab.start(1, 3)
+    read = attempt(cli, "digest", "copy")
+    with promise():
+        assert digest, "the two that finished the run cannot read it"
+        assert read.returncode != 0 or read.stdout == digest, "the record is short"
