@@ -78,7 +78,7 @@ void ChunkStore::check() {
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, stream = stream_, start = checked_](Files& files) {
         return !files.is_unsynced(layout::chunk(run, stream, start)) &&
-               !read_chunk(files, run, stream, start).empty();
+               !read_chunk(files, run, stream, start, 1).empty();
       },
       [this, start = checked_](bool good, const std::string& error) {
         unread_ = !error.empty();

@@ -23,6 +23,26 @@ std::vector<ByteView> items_in(ByteView file, const std::string& path, StreamId 
   return std::move(scanned.records);
 }
 
+// A node has no room for a large chunk beside its tail, so that is read in pieces.
+constexpr std::size_t kPieceBytes = kAnswerBytesOverNetwork;
+
+bool is_whole_by_pieces(Files& files, const std::string& path, StreamId stream) {
+  const Digest salt = salt_of(path);
+  std::size_t offset = file_header(FileKind::kChunk, salt).size();
+  if (!scan_records(files.read_part(path, 0, offset), FileKind::kChunk, salt).whole) return false;
+  for (std::size_t items = 0, wanted = kPieceBytes;;) {
+    const Bytes piece = files.read_part(path, offset, wanted);
+    if (piece.empty()) return items == items_per_chunk(stream);
+    ByteView rest = piece;
+    for (; const std::optional<ByteView> record = first_record(rest, salt); ++items)
+      rest = rest.subspan(kRecordHeaderBytes + record->size());
+    const std::size_t next = framed_size(rest, salt).value_or(0);
+    if (rest.size() == piece.size() && next <= wanted) return false;
+    offset += piece.size() - rest.size();
+    wanted = std::max(next, kPieceBytes);
+  }
+}
+
 // Reading it all for each answer would take the square of its length.
 std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_t first,
                                std::size_t answer_bytes, StreamId stream) {
@@ -90,6 +110,10 @@ std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int
   const std::size_t first = from % kChunkPositions / positions_per_item(stream);
   if (first > 0 && std::cmp_greater(files.size(path), answer_bytes))
     return read_middle(files, path, first, answer_bytes, stream);
+  if (first == 0 && std::cmp_greater(files.size(path), std::max(answer_bytes, kPieceBytes))) {
+    if (!is_whole_by_pieces(files, path, stream)) return {};
+    return read_middle(files, path, first, answer_bytes, stream);
+  }
   const Bytes file = files.read_if_there(path);
   const std::vector<ByteView> all = items_in(file, path, stream);
   if (all.empty()) return {};

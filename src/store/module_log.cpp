@@ -165,9 +165,13 @@ std::vector<SegmentNumber> ModuleLog::obsolete() const {
 }
 
 void ModuleLog::write() {
-  const Tick chunk = context_.progress.saved / kChunkTicks;
-  const bool is_new = needs_new_segment_ || logged_.empty() || segments_.at(next_segment_ - 1).chunk != chunk;
-  if (is_new) segments_[next_segment_++] = {.chunk = chunk};
+  // A segment with a whole chunk outlives that chunk's pruning, and a start would then load it too.
+  constexpr std::size_t kLargeBytes = 16 << 20;
+  std::size_t bytes = 0;
+  for (const auto& [module, logged] : logged_) bytes += logged.tail.bytes();
+  const Tick from = round_down(context_.progress.saved, bytes > kLargeBytes ? kChunkTicks / 4 : kChunkTicks);
+  const bool is_new = needs_new_segment_ || logged_.empty() || segments_.at(next_segment_ - 1).from != from;
+  if (is_new) segments_[next_segment_++] = {.from = from};
   const SegmentNumber number = next_segment_ - 1;
   std::vector<LogRecord> records = take_unwritten(segments_.at(number));
   const std::vector<SegmentNumber> removed = obsolete();

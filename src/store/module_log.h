@@ -59,7 +59,7 @@ class ModuleLog {
   };
   struct Segment {
     std::map<ModuleId, Tick> newest;  // the last tick at which one of the module's records begins
-    Tick chunk = 0;
+    Tick from = 0;                    // the saved mark when it began, rounded down
   };
   struct Mark {
     ModuleId module;

@@ -72,6 +72,52 @@ TEST_F(ChunksTest, GiveNothingIfAnyPartIsDamaged) {
   }
 }
 
+// Has one file, and notes the most that was read at once.
+struct OneFile final : Files {
+  explicit OneFile(ByteView content) : bytes(content) {}
+  bool exists(const std::string& /*path*/) override { return true; }
+  std::vector<std::string> list(const std::string& /*folder*/) override { return {}; }
+  std::int64_t size(const std::string& /*path*/) override { return std::ssize(bytes); }
+  Bytes read(const std::string& path) override { return read_part(path, 0, bytes.size()); }
+  Bytes read_part(const std::string& /*path*/, std::size_t offset, std::size_t size) override {
+    const ByteView part = bytes.subspan(offset, std::min(size, bytes.size() - offset));
+    most_read = std::max(most_read, part.size());
+    return {part.begin(), part.end()};
+  }
+  void append(const std::string& /*path*/, ByteView /*bytes*/) override {}
+  void sync(const std::string& /*path*/) override {}
+  void replace(const std::string& /*path*/, ByteView /*bytes*/) override {}
+  void remove(const std::string& /*path*/) override {}
+
+  ByteView bytes;
+  std::size_t most_read = 0;
+};
+
+TEST_F(ChunksTest, ALargeOneIsCheckedToItsEndWithoutBeingHeldWhole) {
+  std::vector<Bytes> items = chunk_items();
+  for (Bytes& item : items) item.resize(60'000, 1);
+  items[50].resize(3 << 20, 2);
+  write_chunk(files(), run, 0, 0, items);
+  Bytes file = files().read(layout::chunk(run, 0, 0));
+  OneFile intact(file);
+  EXPECT_TRUE(read_chunk(intact, run, 0, 0, 1) == std::vector<Bytes>{items[0]});
+  EXPECT_LT(intact.most_read, file.size() / 3);
+
+  const auto passes = [&](ByteView bytes) {
+    OneFile damaged(bytes);
+    return !read_chunk(damaged, run, 0, 0, 1).empty();
+  };
+  for (std::size_t at = 5; at < file.size(); at += (file.size() - 6) / 20) {
+    file[at] ^= 1U;
+    EXPECT_FALSE(passes(file)) << at;
+    file[at] ^= 1U;
+  }
+  for (const std::size_t cut : {1, 60'000, 60'008, 60'016, 6'000'000})
+    EXPECT_FALSE(passes(ByteView(file).first(file.size() - cut))) << cut;
+  file.push_back(0);
+  EXPECT_FALSE(passes(file));
+}
+
 TEST_F(ChunksTest, TwoCopiesThatAreDamagedInDifferentPlacesMakeAWholeOne) {
   std::vector<Bytes> items = chunk_items();
   items[3].assign(1000, 1);
