@@ -6,3 +6,10 @@
 - **Fix.** If no such draft fits, the planner takes the nodes with the most memory and places each copy by itself.
 - **Test.** `Placement.FindsTheNodesThatHaveTheMemory`.
 - **Cost.** Such a plan has no mirrored sides. A refusal takes one more search.
+
+## With zones or shared hosts
+
+- **Found by** a model, as tester `holders`: with `--compute-nodes 2`, 3 of 192 random clusters got a module on a node that was too small.
+- **Cause.** The two largest nodes shared a zone or a host, so they made no pair.
+- **Fix.** If the largest do not fit, each is taken with the largest that is apart from it.
+- **Test.** `Placement.PassesOverALargeNodeThatSharesTheZoneOrTheHostOfTheLargest`.

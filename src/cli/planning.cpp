@@ -21,9 +21,9 @@ std::string local_shortage(const Model& model, double bytes_of_copy, const Machi
       needed / 1e9, memory_limit() / 1e9, machines.copies == 2 ? "--copies 1 or " : "");
 }
 
-std::string cluster_shortage(const Model& model, const Plan& plan, const std::vector<NodeSpec>& nodes,
-                             unsigned copies) {
-  const std::vector<double> bytes = node_bytes(model, plan, nodes.size(), copies);
+std::string cluster_shortage(const Model& model, const Splitting& splitting,
+                             const std::vector<NodeSpec>& nodes, unsigned copies) {
+  const std::vector<double> bytes = node_bytes(model, splitting.costs, splitting.plan, nodes.size(), copies);
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (nodes[node].memory == 0 || bytes[node] <= nodes[node].memory) continue;
     return fmt::format(
@@ -57,7 +57,7 @@ Planning plan_model(Model& model, const ClusterFile& cluster, const MachineOptio
   Plan plan = splitting.plan;
   std::string shortage =
       local ? local_shortage(model, std::reduce(plan.bytes.begin(), plan.bytes.end()), machines)
-            : cluster_shortage(model, plan, cluster.nodes, machines.copies);
+            : cluster_shortage(model, splitting, cluster.nodes, machines.copies);
   return {std::move(splitting), std::move(plan), shared_cores, std::move(shortage)};
 }
 

@@ -143,7 +143,9 @@ class PlacementRepair {
       const double load = load_with_module(node, slot);
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
-      return std::tuple(computes(slot) && !has_memory(node), !holds, same_zone, load > 1,
+      // The plan does not say how much of a module's memory is its tail, which a standby needs too.
+      const bool is_small = !has_memory(node);
+      return std::tuple(computes(slot) && is_small, !holds, same_zone, is_small, load > 1,
                         alone_[node] || detector_.ever_slow(node), load > kFullLoad, is_member,
                         strain_with_module(node, slot) * (is_reserve ? kHeadStart : 1));
     };

@@ -70,15 +70,15 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
         first_apart(setup, with_state, 2).size() == machines_with_state)
       continue;
 
+    const auto fits = [&](NodeId node) { return memory.fits(module, node); };
     std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-      return std::tuple(!has_state(node), !holds(node), load[node] / setup.nodes[node].threads);
+      return std::tuple(!has_state(node), !holds(node), !fits(node), load[node] / setup.nodes[node].threads);
     });
     std::vector<Holder> holders;
-    const auto fits = [&](NodeId node) { return memory.fits(module, node); };
     std::vector<NodeId> computing;
     std::ranges::copy_if(nodes, std::back_inserter(computing), fits);
     computing = first_apart(setup, computing, setup.options.copies);
-    // The others only store, which takes little memory.
+    // The others only store, which takes less memory.
     std::vector<NodeId> ranked = computing;
     ranked.insert(ranked.end(), nodes.begin(), nodes.end());
     for (const NodeId node : first_apart(setup, ranked, 2)) {

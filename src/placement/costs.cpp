@@ -17,6 +17,7 @@ ModuleCost ModuleCost::part(double share, double memory_share) const {
   ModuleCost cost = *this;
   cost.scale(share);
   cost.bytes *= memory_share;
+  cost.tail_bytes *= memory_share;
   cost.staged = 1;
   return cost;
 }

@@ -20,8 +20,9 @@ struct ModuleCost {
   std::vector<float> by_phase;  // and at most in each phase
   double serial = 0;            // the largest share of that work which only one thread can do
   double bytes = 0;             // of a computing copy
-  double staged = 0;  // the share of its work that is in pieces, which all end before the tick goes on
-  MYELIN_FIELDS(cores, by_phase, serial, bytes, staged)
+  double staged = 0;      // the share of its work that is in pieces, which all end before the tick goes on
+  double tail_bytes = 0;  // the part of `bytes` that a copy takes even if it only stores
+  MYELIN_FIELDS(cores, by_phase, serial, bytes, staged, tail_bytes)
 
   double peak() const;
   // One part of it. Its windows are cut, and it is in loops where its ticks cannot overlap.

@@ -138,7 +138,8 @@ std::vector<NodeLoad> node_loads(const Arrangement& arrangement, const Plan& pla
   const Model& model = arrangement.problem().model;
   const std::vector<NodeSpec>& nodes = arrangement.problem().nodes;
   const unsigned copies = arrangement.problem().copies;
-  const std::vector<double> bytes = node_bytes(model, plan, nodes.size(), copies);
+  const std::vector<double> bytes =
+      node_bytes(model, arrangement.problem().costs, plan, nodes.size(), copies);
   std::vector<NodeLoad> loads(nodes.size());
   for (NodeId node = 0; node < nodes.size(); ++node) {
     loads[node].bytes = bytes[node];

@@ -64,10 +64,12 @@ double model_bytes(const Model& model) {
   return bytes;
 }
 
-std::vector<double> node_bytes(const Model& model, const Plan& plan, std::size_t nodes, unsigned copies) {
+std::vector<double> node_bytes(const Model& model, const Costs& costs, const Plan& plan, std::size_t nodes,
+                               unsigned copies) {
   std::vector<double> bytes(nodes, model_bytes(model));
   for (ModuleId module = 0; module < plan.bytes.size(); ++module) {
     for (const NodeId node : std::span(plan.homes[module]).first(copies)) bytes[node] += plan.bytes[module];
+    if (copies == 1) bytes[plan.homes[module][1]] += costs.modules[module].tail_bytes;
   }
   return bytes;
 }

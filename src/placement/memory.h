@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/wiring.h"
+#include "placement/costs.h"
 #include "protocol/plan.h"
 
 namespace myelin {
@@ -15,7 +16,8 @@ double planned_bytes(const Model& model, const Wiring& wiring, const Plan& plan,
 // The memory that the decoded model, less its synapse lists, takes on every node.
 double model_bytes(const Model& model);
 
-// By node: the model, and the copies that it computes.
-std::vector<double> node_bytes(const Model& model, const Plan& plan, std::size_t nodes, unsigned copies);
+// By node: the model, the copies that it computes, and the tails of those that it only stores.
+std::vector<double> node_bytes(const Model& model, const Costs& costs, const Plan& plan, std::size_t nodes,
+                               unsigned copies);
 
 }  // namespace myelin

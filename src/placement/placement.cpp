@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <future>
 #include <numeric>
 #include <set>
@@ -11,6 +12,7 @@
 #include "model/wording.h"
 #include "placement/delays.h"
 #include "placement/first_fit.h"
+#include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/search.h"
 #include "placement/upkeep.h"
@@ -88,8 +90,21 @@ class Planner {
   // With one computing copy, second holders only store: they are spread so that a failure is too.
   std::vector<Pair> spread_second_holders(std::vector<Pair> homes) const {
     std::vector<double> stored(problem_.nodes.size());
+    const std::vector<ModuleCost>& costs = problem_.costs.modules;
+    std::vector<double> bytes(problem_.nodes.size(), model_bytes(problem_.model));
     for (ModuleId module = 0; module < homes.size(); ++module) {
-      if (pins_[module][1] == kNoNode) homes[module][1] = emptiest_partner(homes[module][0], stored);
+      bytes[homes[module][0]] += costs[module].bytes;
+      if (pins_[module][1] != kNoNode) bytes[pins_[module][1]] += costs[module].tail_bytes;
+    }
+    for (ModuleId module = 0; module < homes.size(); ++module) {
+      const auto is_full = [&](NodeId node) {
+        const double memory = problem_.nodes[node].memory;
+        return memory > 0 && bytes[node] + costs[module].tail_bytes > memory;
+      };
+      if (pins_[module][1] == kNoNode) {
+        homes[module][1] = emptiest_partner(homes[module][0], stored, is_full);
+        bytes[homes[module][1]] += costs[module].tail_bytes;
+      }
       stored[homes[module][1]] += problem_.work[module];
     }
     return homes;
@@ -133,9 +148,20 @@ class Planner {
       const double memory = problem_.nodes[node].memory;
       return std::pair(memory == 0, memory);
     });
-    candidates.resize(std::min(candidates.size(), std::max<std::size_t>(problem_.options.most_computing, 2)));
-    const std::vector<Pair> pairs = pairs_among(candidates);
-    return pairs.empty() ? Draft{.fits = false} : draft_on(pairs, false);
+    const std::size_t most = std::max<std::size_t>(problem_.options.most_computing, 2);
+    const auto draft_on_first = [&] {
+      const std::vector<Pair> pairs =
+          pairs_among({candidates.begin(), candidates.begin() + std::min(most, candidates.size())});
+      return pairs.empty() ? Draft{.fits = false} : draft_on(pairs, false);
+    };
+    if (Draft draft = draft_on_first(); draft.fits || candidates.size() <= most) return draft;
+    // The largest may share a zone or a host, so each is now followed by the largest that is apart from it.
+    for (auto node = candidates.begin(); node != candidates.end(); ++node) {
+      const auto partner = std::find_if(node + 1, candidates.end(),
+                                        [&](NodeId other) { return separation_.apart(*node, other); });
+      if (partner != candidates.end()) std::rotate(++node, partner, partner + 1);
+    }
+    return draft_on_first();
   }
 
   // On those pairs, or on fewer of them.
@@ -284,11 +310,13 @@ class Planner {
     return homes;
   }
 
-  NodeId emptiest_partner(NodeId node, const std::vector<double>& work) const {
+  NodeId emptiest_partner(NodeId node, const std::vector<double>& work,
+                          const std::function<bool(NodeId)>& is_full = {}) const {
     const std::vector<NodeSpec>& nodes = problem_.nodes;
     const auto rank = [&](NodeId other) {
       return std::tuple(nodes[other].machine == nodes[node].machine, !separation_.apart(node, other),
-                        !std::ranges::binary_search(answering_, other), work[other] / nodes[other].threads);
+                        is_full && is_full(other), !std::ranges::binary_search(answering_, other),
+                        work[other] / nodes[other].threads);
     };
     // Ties go to the next node round the ring, so that each is someone's first choice.
     NodeId best = node;

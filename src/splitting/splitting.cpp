@@ -223,7 +223,7 @@ class Splitter {
         {model, wiring, nodes, splitting.plan.work, costs, copies, options}, pairs_of(splitting.plan));
     for (std::size_t phase = 0; phase < paces.size(); ++phase)
       paces[phase] = std::max({paces[phase], even_ms(costs.total_in(phase)), fullest_ms(splitting, phase)});
-    const std::vector<double> bytes = node_bytes(model, splitting.plan, nodes.size(), copies);
+    const std::vector<double> bytes = node_bytes(model, costs, splitting.plan, nodes.size(), copies);
     const bool fits = std::ranges::equal(bytes, nodes, [](double needed, const NodeSpec& node) {
       return node.memory == 0 || needed <= node.memory;
     });

@@ -145,7 +145,8 @@ class Trial {
     cost.cores += fixed;
     for (float& cores : cost.by_phase) cores += static_cast<float>(fixed);
     // Its ticks since the checkpoint, and those of the chunk that is being written.
-    cost.bytes += logged * 2 * kChunkTicks;
+    cost.tail_bytes = logged * 2 * kChunkTicks;
+    cost.bytes += cost.tail_bytes;
   }
 
   ModuleCost cost_of(ModuleId module) {

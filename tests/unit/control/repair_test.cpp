@@ -255,6 +255,12 @@ TEST_F(RepairTest, WithoutTheMemoryASubstituteHoldsButDoesNotCompute) {
   EXPECT_TRUE(repair_placement(context, detector).moves.empty());
 }
 
+TEST_F(RepairWithOneCopyTest, ANewStandbyIsOneWithTheMemory) {
+  memory[3] = 1;
+  up.erase(0);
+  EXPECT_EQ(repaired(kSecond), (Holders{{1, true}, {2, false}, {0, false}}));
+}
+
 TEST_F(RepairWithOneCopyTest, AStandbyWithoutTheMemoryLeavesTheComputingToAnother) {
   memory[1] = 1;
   up.erase(0);

@@ -39,6 +39,12 @@ TEST_F(Reseating, GivesAModuleToANodeThatHasTheMemory) {
   EXPECT_EQ(moves().at(0).holders, (Holders{{1, true}, {4, true}}));
 }
 
+TEST_F(Reseating, GivesTheStandbyToANodeThatHasTheMemory) {
+  setup.options.copies = 1;
+  holdings[4].memory = kLarge;
+  EXPECT_EQ(moves().at(0).holders, (Holders{{1, true}, {4, false}}));
+}
+
 TEST_F(Reseating, LetsASmallNodeOnlyStore) {
   EXPECT_EQ(moves().at(0).holders, (Holders{{1, true}, {3, false}}));
 }

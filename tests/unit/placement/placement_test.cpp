@@ -443,6 +443,38 @@ TEST(Placement, FindsTheNodesThatHaveTheMemory) {
   }
 }
 
+TEST(Placement, PassesOverALargeNodeThatSharesTheZoneOrTheHostOfTheLargest) {
+  const Model model = equal_modules(1);
+  Costs costs = assumed_costs(model);
+  costs.modules[0].bytes = 1e9;
+  for (const bool zones : {false, true}) {
+    std::vector<NodeSpec> nodes = equal_nodes(6);
+    for (NodeId node = 0; node < nodes.size(); ++node) {
+      nodes[node].memory = node < 3 ? 0.5e9 : node * 1e9;
+      if (zones) nodes[node].zone = node == 0 || node > 3 ? "a" : "b";
+    }
+    if (!zones) nodes[4].machine = nodes[5].machine;
+    const Plan plan = plan_placement(model, Wiring(model), costs, nodes, 2, {.most_computing = 2});
+    EXPECT_THAT(plan.homes, Each(testing::UnorderedElementsAre(3, 5))) << zones;
+  }
+}
+
+TEST(Placement, CountsTheTailOfAHolderThatOnlyStores) {
+  const Model model = equal_modules(2);
+  const Wiring wiring(model);
+  Costs costs = assumed_costs(model);
+  for (ModuleCost& module : costs.modules) module.bytes = 1.2e9, module.tail_bytes = 1e9;
+  std::vector<NodeSpec> nodes = equal_nodes(6);
+  for (NodeId small = 0; small < 3; ++small) {
+    for (NodeId node = 0; node < nodes.size(); ++node) nodes[node].memory = node % 3 == small ? 0.5e9 : 1.5e9;
+    const Plan plan = plan_placement(model, wiring, costs, nodes, 1, {});
+    const std::vector<NodeLoad> loads = assess(model, wiring, costs, nodes, plan, 1, 0).nodes;
+    EXPECT_GE(loads[plan.homes[0][1]].bytes, 1e9);
+    for (NodeId node = 0; node < nodes.size(); ++node)
+      EXPECT_LE(loads[node].bytes, nodes[node].memory) << small;
+  }
+}
+
 TEST(Placement, SharesTheMostModulesAmongThreeSurveyedNodes) {
   Model model = equal_modules(4096, 32);
   for (ModuleId module = 0; module < 4096; ++module) connect(model, module, (module + 1) % 4096, 4);
