@@ -6,7 +6,7 @@ import uuid
 from pathlib import Path
 
 import pytest
-from commands import ENDLESS, await_verified, ends_within, saved_if_any, under
+from commands import ENDLESS, WHOLE, await_verified, ends_within, saved_if_any, under
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from models import cells, probe
@@ -102,3 +102,28 @@ def test_a_holder_starts_on_a_tail_that_is_larger_than_its_memory(cli, limited):
         cli("stop", "run")
         await_verified(cli, "run")
         assert lab.nodes[0].process.poll() is None
+
+
+@pytest.mark.parametrize("tick", [7700, 11_500])
+def test_a_holder_that_restarts_late_in_a_chunk_stays_within_what_check_gave(cli, limited, tick):
+    lab = Lab(cli)
+    small = limited(212)  # MiB: 202 MB, and 20 for the process
+    lab.launch(0, small)
+    lab.start(1, 2)
+    model = placed("m", (0, 1), cells("p", 6000, "IF_curr_exp", i_offset=1.5)) + probe("m.p", "v")
+    run = cli.start("run", cli.write(model), "--out", "run", "--ticks", ENDLESS, *ON_CLUSTER, *WHOLE)
+    cli.wait_for_saved("run", tick)
+    cli("stop", "run")
+    run.process.wait()
+    saved = saved_if_any(cli, "run")
+    lab.shut_down()
+    lab.launch(0, small)
+    lab.start(1, 2)
+    cli.start("resume", "run")
+
+    def was_killed():
+        return lab.nodes[0].process.poll() is not None
+
+    wait_until(lambda: was_killed() or saved_if_any(cli, "run") > saved + 3000, "saving goes on")
+    with promise():
+        assert not was_killed()
