@@ -7,8 +7,7 @@ Choices that were not obvious:
 
 - **A backup beside a stale member holds the same bytes as two members after a power cut,** and that must resume without the third. So a log notes its own file's inode and time of birth, and the time of each write. The folder's last saved mark backs that up.
 - **The repair copies freely, and admits only under the rule.** Without admission a refilled or moved member of an earlier run would never count again.
-- **A retired member is written off by the repair,** not founded away: a founding in the background would race with commands. That leaves one gap. A member that is written off, listed again, takes part in a resume and is retired
-  again still counts as written off, on a disk that was away all that time.
+- **A retired member is written off by the repair,** not founded away: a founding in the background would race with commands. That left a gap for a member that is listed again, which [a tester then showed](new-a-written-off-member-votes.md).
 - **Every node begins with an empty log,** so that a new member can show that it has lost nothing.
 - **One member silent and another retired at once** gives the same disks whether or not those two went on together. That takes `--without`. One history of the matrix test does so now.
 
