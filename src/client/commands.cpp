@@ -13,8 +13,9 @@ namespace {
 
 constexpr Nanos kRepeatPeriod = 25 * kMillisecond;
 constexpr Nanos kOpenPeriod = kSecond;
-constexpr Nanos kOpenTimePerByte = 100;        // a node stores the setup before it answers
-constexpr std::ptrdiff_t kMostLargeOpens = 3;  // at once, since each is a copy in memory
+constexpr Nanos kOpenTimePerByte = 100;          // a node stores the setup before it answers
+constexpr std::ptrdiff_t kMostLargeOpens = 3;    // at once, since each is a copy in memory
+constexpr Nanos kLongestIdleTurn = 5 * kSecond;  // of those, as for a node that is paused
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 Nanos time_to_open(std::size_t bytes) { return kOpenPeriod + kOpenTimePerByte * static_cast<Nanos>(bytes); }
@@ -49,6 +50,7 @@ void Commands::send_pieces(Outbox& out) {
     Sent& sent = opens_[node];
     std::optional<msg::ParcelPiece> piece = sent.parcel->answer(request);
     if (!piece) continue;
+    sent.turn_until = out.now + kLongestIdleTurn;
     if (is_last(*piece)) {
       sent.again = out.now + time_to_open(request.parcel.size);
       sent.parcel.reset();
@@ -62,6 +64,7 @@ void Commands::send_opens(Outbox& out) {
   const auto sending = [&](NodeId node) {
     return opens_[node].parcel || out.host.backlog(node, Channel::kUrgent) > kIdleBacklogBytes;
   };
+  const auto has_a_turn = [&](NodeId node) { return sending(node) && out.now < opens_[node].turn_until; };
   const auto nodes = std::views::iota(NodeId{0}, static_cast<NodeId>(opens_.size()));
   bool all_opened = true;
   for (const NodeId node : nodes) {
@@ -71,7 +74,8 @@ void Commands::send_opens(Outbox& out) {
     all_opened = false;
     const bool lost = view.disconnections != sent.disconnections || out.now >= sent.again;
     if (sent.parcel && out.every(kOpenPeriod, sent.again)) out.send(node, notice_of(*sent.parcel));
-    if (!view.reachable || !lost || sending(node) || std::ranges::count_if(nodes, sending) >= kMostLargeOpens)
+    if (!view.reachable || !lost || sending(node) ||
+        std::ranges::count_if(nodes, has_a_turn) >= kMostLargeOpens)
       continue;
     const auto at_first = sent.disconnections_at_first.value_or(view.disconnections);
     const bool founding = open_->founding && at_first == view.disconnections;
@@ -81,6 +85,7 @@ void Commands::send_opens(Outbox& out) {
          msg::Open{open_->setup_file, founding, list_pieces_for(setup_, node), open_->founding && !founding},
          setup_.generation});
     sent = {out.now + time_to_open(message.size()), view.disconnections, at_first};
+    sent.turn_until = out.now + kLongestIdleTurn;
     if (goes_as_parcel(message)) {
       sent.again = out.now + kOpenPeriod;
       message = encode_envelope({out.run, notice_of(sent.parcel.emplace(message))});

@@ -29,6 +29,7 @@ class Commands {
     std::int64_t disconnections = 0;
     std::optional<std::int64_t> disconnections_at_first;
     std::optional<Parcel> parcel;  // a large Open, until its last piece has left or the connection ends
+    Nanos turn_until = 0;
   };
 
   const Setup& setup_;

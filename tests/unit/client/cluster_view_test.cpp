@@ -124,6 +124,24 @@ TEST_F(View, ALargeOpenForAFounderIsServedOnlyOverTheFirstConnection) {
   EXPECT_NE(pieces[0].second.parcel, first);
 }
 
+TEST_F(View, NodesThatStopFetchingALargeSetupKeepItFromNoOther) {
+  myelin::Setup large = small_setup();
+  large.model.projections.emplace_back().list.packed.resize(500'000);
+  ASSERT_GT(large.nodes.size(), 3);
+  Client sender(host, std::make_shared<myelin::Setup>(large));
+  sender.commands().open(true);
+  const auto offered_to_the_fourth = [&] {
+    host.time += 3 * kSecond;
+    for (const NodeId node : {0, 1, 2, 3})
+      sender.receive(node, encode_envelope({large.id, status(Role::kStranger)}));
+    sender.poll();
+    return std::ranges::any_of(take_sent<msg::ParcelPiece>(), [](const auto& to) { return to.first == 3; });
+  };
+  EXPECT_FALSE(offered_to_the_fourth());
+  EXPECT_FALSE(offered_to_the_fourth());
+  EXPECT_TRUE(offered_to_the_fourth());
+}
+
 TEST_F(View, ALargeSetupIsNotQueuedBehindItself) {
   myelin::Setup large = small_setup();
   large.model.projections.emplace_back().list.packed.resize(500'000);
