@@ -1,6 +1,7 @@
-# Samples that were sent late were accepted while the log had no leader
+# Samples seemed to be accepted late: the checker was wrong
 
 - **Found by** the recorded-history checker, with seed 730217, at 7524463.
-- **How it showed.** Four nodes. The leader had been cut from one follower for a second, and then lost TCP to all nodes. 0.3 s later, samples of two sensors that were 87 to 98 ms late by their sender's clock were accepted. The checker found nothing else wrong.
-- **Cause.** Not traced. The sender's clock or a member's may have been off.
-- **Fix and test.** None yet.
+- **How it showed.** Samples that were 87 to 98 ms late by their sender's clock were accepted. They were sent 19 s into the history, while the log could commit nothing.
+- **Cause.** The log had not sealed their ticks when all nodes were killed, 15 s later. The run went on under a new clock, on which the sender's record has those ticks begin at 39.5 s. The client had offered them again by then, so they were on time.
+  The checker excuses that only for samples sent up to 12 s before a new clock.
+- **Fix.** None is needed in the product.
