@@ -262,3 +262,22 @@ def test_a_run_that_cannot_start_says_why(cli):
     cells_of(2)
     with promise(), pytest.raises(myelin.RunError, match="another run is in progress"):
         sim.run(100)
+
+
+@pytest.mark.parametrize("weight", [-1.0, np.array([[-1.0, -2.0]]), np.array([[1.0, -2.0]])], ids=str)
+def test_a_depressing_synapse_has_the_time_constant_of_its_sign(weight):
+    def voltages(weight, first_weight, **time_constants):
+        sim.setup(threads=1)
+        source = sim.Population(1, sim.SpikeSourceArray(spike_times=np.arange(10.0, 300, 20)))
+        cells = cells_of(2, **time_constants)
+        synapse = sim.TsodyksMarkramSynapse(U=0.5, tau_rec=50, delay=1, weight=first_weight)
+        sim.Projection(source, cells, sim.AllToAllConnector(), synapse).set(weight=weight)
+        cells.record("v")
+        sim.run(300)
+        return voltage(cells)
+
+    together = voltages(weight, 0, tau_syn_E=[2, 3], tau_syn_I=30)
+    for cell, own in enumerate(np.broadcast_to(weight, (1, 2))[0]):
+        alone = voltages(own, own, tau_syn_E=2 + cell, tau_syn_I=30)
+        with promise():
+            assert np.abs(together[:, cell] - alone[:, cell]).max() < 0.001

@@ -14,6 +14,7 @@ from . import simulator
 from .blocks import Selection, block_of, write
 from .electrodes import CurrentSource
 from .history import History
+from .interrupts import uninterrupted
 from .models import StaticSynapse
 from .poisson import is_too_fast_for_spikes
 from .populations import Population
@@ -42,7 +43,6 @@ class _Clock:
             raise NotImplementedError(f"cannot run until {time} ms: the time step is 1 ms")
         if ticks > state.t:
             self.segment.run_until(int(ticks))
-            state.t = float(ticks)
         for population in state.all(Population):
             population.recorder.has_run = True
 
@@ -103,14 +103,15 @@ def _side_by_side(contents: dict[tuple[Population, str], set[int]]) -> list[Sele
 def reset(annotations: dict[str, Any] | None = None) -> None:
     """Goes back to 0 ms and the initial values, with the same synapses and new noise."""
     _clock.segment.discard()
-    _clock.segment = _clock.segment.successor()
-    state.t = 0.0
-    state.segment_counter += 1
-    for population in state.all(Population):
-        population.recorder.next_trial(annotations)
-        population.assigned.clear()
-    for source in state.all(CurrentSource):
-        source.restart()
+    with uninterrupted():
+        _clock.segment = _clock.segment.successor()
+        state.t = 0.0
+        state.segment_counter += 1
+        for population in state.all(Population):
+            population.recorder.next_trial(annotations)
+            population.assigned.clear()
+        for source in state.all(CurrentSource):
+            source.restart()
 
 
 def to_model() -> Model:
@@ -131,7 +132,7 @@ def to_model() -> Model:
         for source in names:
             source.name = source.name[-88:] + "_as_stimulus"  # within 100 characters
         spiking = [each for each in recorded if each not in names]
-        return translate(history, 0, spiking, all_inputs(history.epochs[0]), may_get_sensors=True)[0]
+        return translate(history, 0, spiking, all_inputs(history.epochs[0]))[0]
     finally:
         for source, name in names.items():
             source.name = name

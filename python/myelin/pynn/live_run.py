@@ -76,9 +76,10 @@ class LiveRun:
             _inherited.append(self)
 
     def serves(self, epoch: Epoch) -> bool:
-        """Whether its model has the stimuli and the probes that are needed now."""
+        """Whether it is at the script's time, and its model has the stimuli and the probes needed now."""
         return (
             self.is_ours()
+            and self._time == state.t
             and epoch.drives == self._drives
             and all(each in self._spiking for each in with_recorded_spikes())
             and all(

@@ -8,6 +8,7 @@ from itertools import product
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from pyNN import errors
 from pyNN.space import Space
 
@@ -238,20 +239,34 @@ class Projection(Attributes):
         return more
 
     def _time_constants(self, parameters: dict[Population, Parameters]) -> Floats | None:
-        """The tau_psc of each target, unless the model file finds one for all by itself."""
+        """The tau_psc of each synapse, unless the model file finds one for all by itself."""
         if not isinstance(self.synapse_type, TsodyksMarkramSynapse):
             return None
-        name = "tau_syn_I" if self.receptor_type == "inhibitory" else "tau_syn_E"
-        parts = parts_of(self.post)
-        wholes = [parameters[part.whole].get(name, np.zeros(part.whole.size)) for part in parts]
-        if all(np.ptp(each) == 0 for each in wholes):
+        inhibits, parts = self._inhibits(), parts_of(self.post)
+        wholes = {
+            name: [parameters[part.whole].get(name, np.zeros(part.whole.size)) for part in parts]
+            for name, uses in (("tau_syn_E", ~inhibits), ("tau_syn_I", inhibits))
+            if uses.any()
+        }
+        if all(np.ptp(each) == 0 for values in wholes.values() for each in values):
             return None
-        values = np.concatenate([each[part.indices] for each, part in zip(wholes, parts)])
-        if len(np.unique(values)) > _MOST_TIME_CONSTANTS:
-            raise NotImplementedError(
-                f"the targets of a TsodyksMarkramSynapse may have {_MOST_TIME_CONSTANTS} values of {name}"
-            )
-        return values
+        of_targets = np.zeros((2, self.post.size))
+        for name, values in wholes.items():
+            row = of_targets[int(name == "tau_syn_I")]
+            row[:] = np.concatenate([each[part.indices] for each, part in zip(values, parts)])
+            if len(np.unique(row)) > _MOST_TIME_CONSTANTS:
+                raise NotImplementedError(
+                    f"the targets of a TsodyksMarkramSynapse may have {_MOST_TIME_CONSTANTS} values of {name}"
+                )
+        return np.asarray(of_targets[inhibits.astype(int), self.columns()[TARGET]])
+
+    def _inhibits(self) -> NDArray[np.bool_]:
+        """For each synapse, or once for all. The sign decides, whatever the receptor type began as."""
+        if self.native:
+            weight = self.native.weight
+            return np.array([(next(iter(weight.values()))[0] if isinstance(weight, dict) else weight) < 0])
+        weights = self.signs.in_model * self.columns()["weight"]
+        return np.array(weights < 0 if np.any(weights > 0) else [np.any(weights < 0)])
 
     def _by_rule(
         self, rows: Indices, time_constants: Floats | None
@@ -260,7 +275,7 @@ class Projection(Attributes):
         plasticity = self.plasticity()
         if plasticity is None or time_constants is None or not len(rows):
             return [(rows, plasticity if len(rows) or time_constants is None else None)]
-        values = time_constants[self.columns()[TARGET][rows]]
+        values = time_constants[rows]
         return [(rows[values == value], {**plasticity, "tau_psc": value}) for value in np.unique(values)]
 
     def add_placeholders(self, model: Model) -> None:

@@ -3,7 +3,8 @@
 from ..rules import Synapses
 from .electrodes import CurrentSource
 from .history import History
-from .live_run import LiveRun
+from .interrupts import uninterrupted
+from .live_run import LiveRun, Pieces
 from .populations import Population
 from .projections import Projection
 from .simulator import state
@@ -20,8 +21,13 @@ class Segment:
 
     def run_until(self, ticks: int) -> None:
         self._history.note_present()
-        if state.all(Population):
-            self._simulate(ticks)
+        pieces = self._simulate(ticks) if state.all(Population) else {}
+        with uninterrupted():
+            self._arrive_at(ticks, pieces)
+
+    def _arrive_at(self, ticks: int, pieces: Pieces) -> None:
+        for (population, variable), piece in pieces.items():
+            population.recorder.trial.add(variable, piece)
         for population in state.all(Population):
             population.recorder.trial.stop = ticks
             population.assigned.clear()
@@ -29,7 +35,7 @@ class Segment:
             source.note_run(self._ticks, ticks)
         for projection in state.all(Projection):
             projection.settled = True
-        self._ticks = ticks
+        self._ticks, state.t = ticks, float(ticks)
 
     def synapses(self, projection: int, time: int) -> Synapses:
         if not (self._run and self._run.is_ours()):
@@ -47,15 +53,13 @@ class Segment:
         if run:
             run.close()
 
-    def _simulate(self, ticks: int) -> None:
+    def _simulate(self, ticks: int) -> Pieces:
         epoch = self._history.epochs[-1]
         try:
             if not (self._run and self._run.serves(epoch)):
                 self.discard()
                 self._run = LiveRun(self._history, self._first_tick)
-            pieces = self._run.run_until(epoch, ticks)
+            return self._run.run_until(epoch, ticks)
         except BaseException:
             self.discard()  # it is at no known tick
             raise
-        for (population, variable), piece in pieces.items():
-            population.recorder.trial.add(variable, piece)

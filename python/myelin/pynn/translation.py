@@ -65,7 +65,6 @@ def translate(
     recorded: list[Population],
     inputs: Inputs,
     interventions: dict[str, int] | None = None,
-    may_get_sensors: bool = False,
 ) -> tuple[Model, list[Probe]]:
     """The model as it is at 0 ms, which is `first_tick`, and what each of its probes samples."""
     first = history.epochs[0]
@@ -80,17 +79,10 @@ def translate(
         },
         interventions,
     )
-    unused = [
-        projection
-        for source, projection in history.drive_projections.items()
-        if not may_get_sensors and all(source in epoch.drives for epoch in history.epochs)
-    ]
     additions = []
+    # A drive's too, while it is silent: its weight decides how the targets' other input is rounded.
     for projection in state.all(Projection):
-        if projection in unused:
-            projection.add_placeholders(model)
-        else:
-            additions += projection.add_to(model, first.parameters)
+        additions += projection.add_to(model, first.parameters)
     for add in additions:  # last, since a projection's draws may depend on its index
         add()
     # Before the currents: a stimulus's draws depend on its index.
