@@ -27,6 +27,10 @@ unsigned machines_of(const Disks& disks) {
   return std::ranges::any_of(disks, apart) ? 2 : 1;
 }
 
+bool may_have_missed_a_founding(const Inventory& disk, const Inventory& newest) {
+  return disk.setup >= 0 ? disk.setup < newest.setup : newest.setup > 0 && disk.bytes > 0;
+}
+
 class Assessor {
  public:
   Assessor(RunId run, const std::vector<Disk>& disks, const Inventory& newest, bool member_retired)
@@ -58,9 +62,7 @@ class Assessor {
 
  private:
   // Until it has the run's setup, a disk that missed a founding may have ticks that were given up.
-  bool is_behind(const Disk* disk) const {
-    return disk->inventory.setup >= 0 && disk->inventory.setup < newest_.setup;
-  }
+  bool is_behind(const Disk* disk) const { return may_have_missed_a_founding(disk->inventory, newest_); }
 
   void secure_stream(StreamId stream, std::int64_t first, std::int64_t end, const std::vector<NodeId>& own) {
     Disks homes;
@@ -275,7 +277,7 @@ void spare_other_generations(const std::vector<Disk>& disks, const std::vector<s
   for (const auto& [machine, writable, open, disk] : disks) {
     const Witness& log = disk.witness;
     const bool older_log = log.has_log() && log.generation < finding.generation;
-    const bool earlier = older_log || (disk.setup >= 0 && disk.setup < newest.setup);
+    const bool earlier = older_log || may_have_missed_a_founding(disk, newest);
     const bool has_a_rivals_number =
         older_log && log.founded != log.generation && log.founded != finding.generation;
     const bool in_doubt = (earlier && may_have_died) || (disk.setup > newest.setup && !finding.shown);

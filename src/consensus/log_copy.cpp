@@ -53,11 +53,13 @@ void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log)
   remove_all_but(files, folder, file.path());
 }
 
+std::string earlier_logs(const std::string& folder) { return folder + "-earlier"; }
+
 // Under names that differ for different content, so that nothing is ever replaced there.
 void copy_log_aside(Files& files, const std::string& folder) {
   for (const std::string& name : files.list(folder)) {
     const Bytes file = files.read((folder + "/").append(name));
-    files.replace(fmt::format("{}-earlier/{:016x}-{}", folder, hash(file, 0), name), file);
+    files.replace(fmt::format("{}/{:016x}-{}", earlier_logs(folder), hash(file, 0), name), file);
   }
 }
 

@@ -28,6 +28,7 @@ void seed_log(Files& files, const std::string& folder, Digest salt, LogCopy log)
 // Into the folder `FOLDER-earlier`, where its files stay until the run is deleted.
 void copy_log_aside(Files& files, const std::string& folder);
 void set_log_aside(Files& files, const std::string& folder);
+std::string earlier_logs(const std::string& folder);  // where they go
 void remove_all_but(Files& files, const std::string& folder, const std::string& kept);
 
 }  // namespace myelin

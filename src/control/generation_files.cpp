@@ -19,6 +19,13 @@ std::optional<LogCopy> log_of(Files& files, RunId run) {
   return read_log_copy(files, layout::input_log(run), run);
 }
 
+// That a disk shows without its setup. An earlier log is left behind on entering a generation.
+std::uint32_t least_generation(Files& files, const Setup& setup) {
+  if (const auto log = if_readable([&] { return log_of(files, setup.id); })) return log->generation;
+  const bool has_left_one = !files.list(earlier_logs(layout::input_log(setup.id))).empty();
+  return has_left_one ? setup.foundings.front().generation : 0;
+}
+
 void check_not_superseded(std::uint32_t stored, std::uint32_t wanted) {
   if (stored > wanted) throw RunError("its input log has been founded anew since: try the command again");
 }
@@ -158,7 +165,7 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
         paths.push_back(path);
     }
   }
-  const Witness known = read_witness(files, old.id);
+  const Witness known = read_witness(files, old.id, std::make_shared<const Setup>(old));
   const bool went_on =
       !paths.empty() || known.saved > kept.saved || has_passed_the_horizon(files, old, kept.sealed);
   if (went_on || known.entries > kept.entries)
@@ -168,6 +175,18 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
   for (const std::string& path : paths) set_aside(files, path, old.generation);
   spdlog::warn("run {} went on from tick {} without this node, which has set its own later ticks aside",
                layout::run_folder(old.id), kept.saved);
+}
+
+void presume_foundings_missed(Files& files, const Setup& setup) {
+  // After any other founding, later ticks are far more likely the run's own, and may be their only copy.
+  msg::Roster roster = msg::Roster::of(setup);
+  std::erase_if(roster.foundings, [](const Founding& one) { return !one.lossy; });
+  if (roster.foundings.empty()) return;
+  Setup old = setup;
+  old.generation = least_generation(files, setup);
+  if (old.generation >= roster.foundings.back().generation) return;
+  set_aside_what_was_given_up(files, old, roster);
+  files.remove(layout::outcome(setup.id));
 }
 
 void enter_generation(Files& files, RunId run, const msg::Roster& roster) {

@@ -84,6 +84,7 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
   if (must_stand_aside(setup, identity)) return {.declined = {run, setup.generation}};
   if (open.led) undo_half_founding(files, setup);
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
+  if (setup.generation != 0 && !read_setup(files, run)) presume_foundings_missed(files, setup);
   enter_generation(files, run, msg::Roster::of(setup));
   const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };
   const bool member = std::ranges::count(setup.plan.members, identity.names[identity.id], name_of) > 0;
