@@ -57,6 +57,8 @@ class PlacementRepair {
     for (const std::size_t slot : {0, 1}) {
       if (must_go(slot)) fill(slot, substitute(slot));
     }
+    // Both are sound and only hold, so nothing else would call on a node that has come back with the memory.
+    if (nobody_computes() && !context_.progress.over()) fill(0, substitute(0, /*must_compute=*/true));
     for (const std::size_t slot : {0, 1}) {
       if (detector_.suspected(nodes_[slot])) add_stand_in(slot);
     }
@@ -111,6 +113,7 @@ class PlacementRepair {
   }
 
   bool has_memory(NodeId node) { return memory_.fits(module_, node); }
+  bool nobody_computes() { return !has_memory(nodes_[0]) && !(computes(1) && has_memory(nodes_[1])); }
   // Without the memory to compute, it still holds the blocks, so that saving goes on.
   Holder holder_in(std::size_t slot) {
     const NodeId node = nodes_[slot];
@@ -133,7 +136,7 @@ class PlacementRepair {
     return !detector_.only_slow(nodes_[slot]) || !computes(slot) || load_with_module(node, slot) <= kFullLoad;
   }
 
-  NodeId substitute(std::size_t slot) {
+  NodeId substitute(std::size_t slot, bool must_compute = false) {
     const auto cost = [&](NodeId node) {
       const NodeSpec& spec = run_.nodes[node];
       // A reserve was not chosen for computing, so its head start counts only for a little.
@@ -156,7 +159,7 @@ class PlacementRepair {
       // Holding alone is of use only beside a copy that computes.
       const bool needed_to_compute =
           computes(slot) && (!computes(1) || failed(nodes_[1 - slot]) || detector_.only_slow(nodes_[slot]));
-      if (needed_to_compute && !has_memory(node)) continue;
+      if ((must_compute || needed_to_compute) && !has_memory(node)) continue;
       if (const auto own = cost(node); best == kNoNode || own < best_cost)
         std::tie(best, best_cost) = std::tie(node, own);
     }

@@ -16,7 +16,8 @@ constexpr Tick kSaved = 10'016;
 
 class RepairTest : public ::testing::Test, protected testing::LoneNode {
  protected:
-  explicit RepairTest(std::uint32_t computing = 2) : LoneNode(with_copies(computing)) {
+  explicit RepairTest(std::uint32_t computing = 2) : RepairTest(with_copies(computing)) {}
+  explicit RepairTest(myelin::Setup setup) : LoneNode(std::move(setup)) {
     context.progress.phase = Phase::kRunning;
     context.progress.saved = kSaved;
     for (const auto& [module, node] : {std::pair{0, 0}, {0, 1}, {1, 1}, {1, 2}}) catch_up(module, node);
@@ -253,6 +254,30 @@ TEST_F(RepairTest, WithoutTheMemoryASubstituteHoldsButDoesNotCompute) {
   up.erase(0);
   EXPECT_EQ(repaired(kSecond), (Holders{{3, false}, {1, true}, {0, false}}));
   EXPECT_TRUE(repair_placement(context, detector).moves.empty());
+}
+
+class RepairOnFiveNodesTest : public RepairTest {
+ protected:
+  RepairOnFiveNodesTest() : RepairTest(with_a_fifth_node()) {}
+  static myelin::Setup with_a_fifth_node() {
+    myelin::Setup setup = with_copies(2);
+    setup.nodes.push_back({.name = "n4", .machine = 4});
+    return setup;
+  }
+};
+
+TEST_F(RepairOnFiveNodesTest, AModuleThatIsOnlyHeldGoesToANodeThatReturnsWithTheMemory) {
+  memory[2] = memory[3] = 1;
+  up.erase(0);
+  catch_up(0, repaired(kSecond)[0].node);
+  up.erase(1);
+  catch_up(0, repaired(kSecond)[1].node);
+  ASSERT_EQ(repaired(), (Holders{{3, false}, {2, false}}));
+  EXPECT_EQ(repaired(kSecond), (Holders{{3, false}, {2, false}}));
+  up.insert(4);
+  EXPECT_EQ(repaired(kSecond), (Holders{{4, true}, {2, false}, {3, false}}));
+  catch_up(0, 4);
+  EXPECT_EQ(repaired(), (Holders{{4, true}, {2, false}}));
 }
 
 TEST_F(RepairWithOneCopyTest, ANewStandbyIsOneWithTheMemory) {
