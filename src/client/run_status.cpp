@@ -111,6 +111,16 @@ Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId i
   return node;
 }
 
+bool has_sound_computer(const ClusterView& cluster, ModuleId module) {
+  const auto lacks_state = [&](const CopyStatus& copy) {
+    return copy.module == module && copy.held < cluster.progress().saved;
+  };
+  return std::ranges::any_of(cluster.placement().holders[module], [&](const Holder& holder) {
+    const NodeHealth& node = cluster.health()[holder.node];
+    return holder.computes && node.trouble.empty() && std::ranges::none_of(node.copies, lacks_state);
+  });
+}
+
 // The module that is furthest behind cannot be waiting for another that could do more.
 Json waiting_for(const Setup& setup, const ClusterView& cluster, const std::vector<ModuleHealth>& modules,
                  Nanos now) {
@@ -119,6 +129,13 @@ Json waiting_for(const Setup& setup, const ClusterView& cluster, const std::vect
         {"module", setup.model.module_of(module - modules.begin()).name}, {"tick", tick}, {"for", what}};
   };
   const Progress& progress = cluster.progress();
+  if (progress.phase == Phase::kPreparing) {
+    for (ModuleId module = 0; module < modules.size(); ++module) {
+      if (!has_sound_computer(cluster, module))
+        return describe_wait(modules.begin() + module, progress.saved, "a computing copy");
+    }
+    return nullptr;
+  }
   const auto slowest = std::ranges::min_element(modules, {}, &ModuleHealth::computed);
   const auto least_synced = std::ranges::min_element(modules, {}, &ModuleHealth::synced_twice);
   if (slowest->computed < 0) return describe_wait(slowest, progress.saved, "a computing copy");
@@ -183,7 +200,8 @@ void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Js
       add_short_range(setup.model.module_of(module).name, range.from, range.to, range.copies, status);
     }
   }
-  if (running) status["waiting"] = waiting_for(setup, cluster, modules, now);
+  if (running || status["phase"] == "preparing")
+    status["waiting"] = waiting_for(setup, cluster, modules, now);
 }
 
 bool survey_is_complete(const ClusterView& cluster) {
