@@ -69,6 +69,11 @@ class Lab(Cluster):
     def leader(self, run):
         return wait_until(lambda: self.with_role(run, "input_leader"), "the input log has a leader")[0]
 
+    def has_three_voters(self, run):
+        nodes = status_if_any(self.myelin, run).get("nodes", [])
+        roles = [role for node in nodes if not node.get("trouble") for role in node["roles"]]
+        return "input_leader" in roles and roles.count("input_log") == 3
+
     def holders(self, run):
         nodes = status_if_any(self.myelin, run).get("nodes", [])
         return sorted(index_of(node) for node in nodes if node["modules"])

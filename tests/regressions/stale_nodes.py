@@ -1,12 +1,14 @@
 """Runs whose input log some nodes know better than others."""
 
 import hashlib
+import shutil
 import signal
 import time
 
 import myelin
 from bad_disks import inject
 from commands import ENDLESS, await_folder, await_verified, kill, retry, run_id
+from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import rover_module, rover_ring
 
@@ -28,6 +30,24 @@ def finished_at_1000(cli, size, homes=(0, 2)):
     begin_on_first_three(lab, 1000, homes).wait()
     await_verified(cli, "run")
     time.sleep(1)  # for the nodes to store the end
+    return lab
+
+
+def with_n2_written_off(cli):
+    """Four nodes that are down. The outsider n3 has the mark too, and "copy" is the run's folder as it is."""
+    lab = Lab(cli, 4)
+    # So the run does not know n3, and no leader can give it the seat before the repair has been there.
+    lab.relist(0, 1, 2)
+    begin_on_first_three(lab, 1000, homes=(0, 1)).wait()
+    await_verified(cli, "run")
+    lab.shut_down()
+    lab.relist(0, 1, 3)
+    lab.start()
+    log = lab.data(3) / run_id(cli, "run") / "input-log" / "input.log"
+    mark = b"\x91\xa2n2"  # ["n2"] in MessagePack
+    wait_until(lambda: log.exists() and mark in log.read_bytes(), "n3 has written n2 off")
+    shutil.copytree("run", "copy")
+    lab.shut_down()
     return lab
 
 

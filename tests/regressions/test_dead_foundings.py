@@ -5,10 +5,10 @@ import time
 
 from bad_disks import inject
 from commands import ENDLESS, attempt, await_verified, begin, retry, run_id, saved_if_any
-from harness import PATIENCE_S
+from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import ring
-from stale_nodes import begin_on_first_three, finished_at_1000
+from stale_nodes import begin_on_first_three, finished_at_1000, with_n2_written_off
 from test_one_bad_disk import start_with_full_disk
 from verdict import promise
 
@@ -88,19 +88,13 @@ def test_a_node_that_was_moved_does_not_vouch_for_one_that_is_restored(cli):
 
 
 def test_a_member_that_was_written_off_saves_nothing_that_the_others_can_overlook(cli):
-    lab = finished_at_1000(cli, 4, homes=(0, 1))
-    lab.shut_down()
-    lab.relist(0, 1, 3)
-    lab.start()
-    await_verified(cli, "run")
-    time.sleep(TIME_TO_REPAIR)
-    shutil.copytree("run", "copy")
-    lab.shut_down()
+    lab = with_n2_written_off(cli)
     lab.relist(0, 1, 2, 3)
-    lab.start()
+    lab.start(0, 1, 2)  # without n3, the repair cannot lift the mark, nor a leader give away a seat
     resume = cli.start("resume", "run", "--ticks", 4000)
     cli.wait_for_saved("run", 1200)
-    lab.kill(1, 3)
+    wait_until(lambda: resume.process.poll() is not None or lab.has_three_voters("run"), "all three vote")
+    lab.kill(1)
     assert resume.process.wait(PATIENCE_S) == 0
     digest = retry(cli, "digest", "run", seconds=1).stdout
     lab.shut_down()
