@@ -1,5 +1,7 @@
 #include "archive/admission.h"
 
+#include <set>
+
 #include "consensus/kept_log.h"
 #include "store/layout.h"
 
@@ -59,6 +61,11 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
       (std::ranges::none_of(silent, is_member) && std::ranges::all_of(disks, [&](const Disk& disk) {
          return !is_member(disk.machine.name) || knows(disk);
        }));
+  std::set<std::string> remembered;
+  for (const Disk& disk : disks) {
+    const Witness& log = disk.inventory.witness;
+    if (log.epoch == finding.epoch) remembered.insert(log.written_off.begin(), log.written_off.end());
+  }
   std::map<std::string, Admission> found;
   for (const auto& [machine, writable, open, inventory] : disks) {
     const Witness& log = inventory.witness;
@@ -68,13 +75,14 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
     if (!is_member(machine.name) && !members_know)
       std::erase_if(written_off,
                     [&](const std::string& name) { return std::ranges::count(log.written_off, name) == 0; });
-    // The members are also the last to forget it, so that a resume hears of it.
+    // The members are also the last to forget it, so that a resume hears of it. One with a new disk is told.
     if (is_member(machine.name) && outsiders_may_remember) {
-      for (const std::string& name : log.written_off) {
+      for (const std::string& name : remembered) {
         if (std::ranges::count(written_off, name) == 0) written_off.push_back(name);
       }
     }
-    const bool counts = log.log == Witness::Log::kOwn && log.written_off == written_off;
+    const bool counts =
+        log.log == Witness::Log::kOwn && std::ranges::is_permutation(log.written_off, written_off);
     if (has_all && !counts && writable && !inventory.input_log_damaged)
       found[machine.name] = {version_of(inventory), std::move(written_off)};
   }

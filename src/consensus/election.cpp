@@ -136,11 +136,14 @@ void Member::begin_campaign() {
   quiet_since_ = now_;
   ++attempts_;
   jitter_ = host_.random();
-  send_to_members(Prepare{campaign_->ballot, log_.position()});
+  if (may_lead()) return send_to_members(Prepare{campaign_->ballot, log_.position()});
+  // It only asks whether the epoch is over.
+  campaign_.reset();
+  send_to_members(Status{.log = log_.position()});
 }
 
 bool Member::campaign_won() const {
-  if (!ceiling_covers(campaign_->ballot)) return false;
+  if (!ceiling_covers(campaign_->ballot) || !may_lead()) return false;
   // The repair's copy of a lone seed must not complete a founding that died halfway.
   const auto was_led = [](const auto& answer) { return answer.second.promise.log.ballot.round > 0; };
   const bool only_seeded = generation_of(log_.epoch) != 0 && log_.accepted.round == 0 &&

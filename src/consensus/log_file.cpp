@@ -59,6 +59,7 @@ void catch_up(LogState& own, LogState kept) {
     kept.standing = std::max(kept.standing, std::min(own.standing, Standing::kIntact));
   if (own.epoch.number >= kept.epoch.number) {
     kept.epoch = own.epoch;
+    kept.written_off = own.written_off;
     kept.standing = std::max(kept.standing, own.standing);
   }
   kept.ceiling = std::max(kept.ceiling, own.ceiling);

@@ -65,7 +65,27 @@ void Member::receive(NodeId from, ByteView bytes) {
   if (epoch > log_.epoch.number) enter(contacts_[from].last.epoch);
   if (!is_member() || !contains(members(), from)) return;
   if (contacts_[from].last.epoch.newcomer == kNoNode) log_.epoch.newcomer = kNoNode;
+  for (const NodeId node : contacts_[from].last.written_off) write_off(node);
   std::visit([&](auto& body) { handle(from, body); }, message.body);
+}
+
+std::vector<NodeId> Member::written_off() const {
+  std::vector<NodeId> nodes;
+  for (const NodeId node : members()) {
+    if (node < options_.names.size() && std::ranges::count(log_.written_off, options_.names[node]) > 0)
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// Readers count on it to cast no vote in this epoch. It hears so before anything that it could vote for.
+void Member::write_off(NodeId node) {
+  if (node >= options_.names.size() || !contains(members(), node) || is_written_off(node)) return;
+  log_.written_off.push_back(options_.names[node]);
+  disk_.touch();
+  if (node != options_.self) return;
+  log_.standing = std::min(log_.standing, Standing::kIntact);
+  if (reign_) resign();
 }
 
 void Member::note_sender(NodeId from, Sender sender) {
@@ -108,7 +128,8 @@ void Member::send(NodeId to, Body body, Channel channel) {
                 .promised = promised_,
                 .vote = disk_.synced().last_vote(),
                 .commit = log_.commit,
-                .sent_at = now_};
+                .sent_at = now_,
+                .written_off = written_off()};
   const Contact& contact = contacts_[to];
   if (contact.heard_at) sender.echo = contact.last.sent_at + (now_ - *contact.heard_at);
   user_.send(to, channel, encode_message({std::move(sender), std::move(body)}));
@@ -148,7 +169,8 @@ void Member::count_votes() {
     }
   }
   if (log_.stopped() && log_.commit == log_.end()) {
-    const NodeId newcomer = *std::ranges::mismatch(log_.successors(), members()).in1;
+    const auto added = std::ranges::mismatch(log_.successors(), members()).in1;
+    const NodeId newcomer = added == log_.successors().end() ? kNoNode : *added;
     enter({log_.epoch.number + 1, log_.successors(), log_.end(), newcomer, decisive});
   }
 }
@@ -208,7 +230,19 @@ void Member::propose(Bytes entry) {
 
 bool Member::replace_member(NodeId out, NodeId in) {
   MYELIN_CHECK(leadership() != 0);
-  if (!contains(members(), out) || contains(members(), in)) return false;
+  return contains(members(), out) && !contains(members(), in) && end_epoch(out, in);
+}
+
+// The marks are of one epoch, so this also voids those on nodes that are away.
+bool Member::reinstate_member() {
+  MYELIN_CHECK(leadership() != 0);
+  const auto back = std::ranges::find_if(reign_->followers, [&](const Follower& follower) {
+    return is_written_off(follower.node) && answers(follower);
+  });
+  return back != reign_->followers.end() && end_epoch(back->node, back->node);
+}
+
+bool Member::end_epoch(NodeId out, NodeId in) {
   now_ = host_.now();
   for (const Follower& follower : reign_->followers) {
     const bool votes = contacts_[follower.node].last.standing == Standing::kVoter &&
@@ -256,7 +290,7 @@ void Member::hurry(Nanos silence) {
 
 void Member::vouch() {
   vouched_until_ = host_.now() + kVouchLasts;
-  if (log_.standing != Standing::kIntact || !is_member()) return;
+  if (log_.standing != Standing::kIntact || !is_member() || is_written_off(options_.self)) return;
   log_.admit(Standing::kVoter);
   disk_.touch();
   campaign_.reset();

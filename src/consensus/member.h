@@ -19,6 +19,7 @@ class Member final : public ReplicatedLog {
   std::uint64_t leadership() const override;
   void propose(Bytes entry) override;
   bool replace_member(NodeId out, NodeId in) override;
+  bool reinstate_member() override;
   void hand_over(NodeId to) override;
   bool outruns_a_member() const override;
 
@@ -88,6 +89,10 @@ class Member final : public ReplicatedLog {
   // member.cpp
   void start(LoadedLog loaded);
   void note_sender(NodeId from, Sender sender);
+  std::vector<NodeId> written_off() const;
+  bool is_written_off(NodeId node) const { return contains(written_off(), node); }
+  void write_off(NodeId node);
+  bool end_epoch(NodeId out, NodeId in);
   void send(NodeId to, Body body, Channel channel = Channel::kUrgent);
   void send_to_members(const Body& body);
   void send_status(NodeId to);
@@ -109,6 +114,7 @@ class Member final : public ReplicatedLog {
   void send_promise();
   Nanos campaign_time() const;
   bool needs_new_ballot() const;
+  bool may_lead() const { return !is_written_off(options_.self) && written_off().size() < 2; }
   void begin_campaign();
   bool campaign_won() const;
   void lead();

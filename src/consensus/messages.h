@@ -137,7 +137,8 @@ struct Sender {
   LogIndex commit = 0;
   Nanos sent_at = 0;
   std::optional<Nanos> echo;  // the receiver's last `sent_at`, plus the time since it arrived
-  MYELIN_FIELDS(epoch, incarnation, standing, disk_failed, promised, vote, commit, sent_at, echo)
+  std::vector<NodeId> written_off;
+  MYELIN_FIELDS(epoch, incarnation, standing, disk_failed, promised, vote, commit, sent_at, echo, written_off)
 };
 
 using Body = std::variant<Prepare, Promise, Append, Status, Resign>;

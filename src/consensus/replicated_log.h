@@ -33,7 +33,8 @@ struct LogOptions {
   Digest salt = 0;
   // The run is being created, so this member cannot have forgotten a vote. Otherwise its disk may be old.
   bool founding = false;
-  NodeId nodes = kNoNode;  // every member is below this
+  NodeId nodes = kNoNode;            // every member is below this
+  std::vector<std::string> names{};  // by node: the repair writes members off by these
 };
 
 // Every node has one. It does nothing until its disk, `founders` or a leader makes it a member.
@@ -56,6 +57,8 @@ class ReplicatedLog {
   // Only with leadership(), which it ends. `in` is admitted once it has caught up. Does nothing and returns
   // false unless `out` is a member, `in` is not, and both members that stay are voting.
   virtual bool replace_member(NodeId out, NodeId in) = 0;
+  // Likewise, for a member that was written off and answers again: it takes its own place.
+  virtual bool reinstate_member() = 0;
   // Lets that member lead, if this one does and that one votes, and not more often than every few seconds.
   virtual void hand_over(NodeId to) = 0;
   // A member is catching up, and may never be done unless proposals that can wait do so.

@@ -50,6 +50,7 @@ void Member::handle(NodeId from, Append& append) {
 
 // The log is now that of the promised ballot's leader.
 void Member::accept_log(bool admitted) {
+  admitted = admitted && !is_written_off(options_.self);
   // In an epoch that may be over, admission says nothing about promises in the next: it lasts one ballot.
   const Standing earned = admitted && !log_.stopped() ? Standing::kVoter : Standing::kCopy;
   if (earned > log_.standing) {
@@ -91,7 +92,7 @@ void Member::handle(NodeId from, Status& status) {
   // One that has promised a later ballot can no longer be admitted by this one.
   const bool may_vote = sender.standing == Standing::kVoter ||
                         (sender.incarnation == follower.admitted && !(sender.promised > promised_));
-  if (may_vote && !sender.disk_failed && sender.promised.node == options_.self) {
+  if (may_vote && !is_written_off(from) && !sender.disk_failed && sender.promised.node == options_.self) {
     follower.supported_at = std::max(follower.supported_at, now_);
   }
   const LogIndex held = status.log.ballot == log_.accepted ? status.log.end : sender.commit;

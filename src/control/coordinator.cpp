@@ -268,6 +268,7 @@ void Coordinator::review() {
   if (context_.now - kLossTime > loss_since_) return decide(entry::Fail{loss});
   if (detector_.swamped()) return;
   // Members first: with only two, every commit waits for the slower disk.
+  if (log_.reinstate_member()) return;
   const auto change = repair_members(context_, detector_);
   if (change && log_.replace_member(change->out, change->in)) return;
   Rebalancing rebalancing = rebalancer_.replace_slow_nodes();

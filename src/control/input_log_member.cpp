@@ -17,6 +17,12 @@ constexpr Nanos kLivePatience = 6 * kMillisecond;
 constexpr Nanos kIdlePatience = 120 * kMillisecond;
 constexpr Nanos kRobotIdleAfter = kSecond;
 
+std::vector<std::string> names_of(const std::vector<NodeSpec>& nodes) {
+  std::vector<std::string> names(nodes.size());
+  std::ranges::transform(nodes, names.begin(), &NodeSpec::name);
+  return names;
+}
+
 }  // namespace
 
 InputLogMember::InputLogMember(RunContext& context, bool founding)
@@ -29,7 +35,8 @@ InputLogMember::InputLogMember(RunContext& context, bool founding)
                                 .folder = layout::input_log(context.run->id),
                                 .salt = context.run->id,
                                 .founding = founding,
-                                .nodes = static_cast<NodeId>(context.run->nodes.size())})) {}
+                                .nodes = static_cast<NodeId>(context.run->nodes.size()),
+                                .names = names_of(context.run->nodes)})) {}
 
 void InputLogMember::apply(LogIndex index, ByteView bytes) {
   MYELIN_CHECK(index == ledger_.progress().entries);

@@ -77,6 +77,7 @@ class Scales {
       if (std::ranges::count(finding_.members, name) == 0)
         written_off_.insert(witness->written_off.begin(), witness->written_off.end());
     }
+    std::erase_if(written_off_, [&](const std::string& name) { return may_be_reinstated(name); });
     std::ranges::copy_if(silent_, std::back_inserter(finding_.needed), [&](std::string_view name) {
       return std::ranges::count(finding_.members, name) > 0;
     });
@@ -130,6 +131,15 @@ class Scales {
         names.emplace_back(name);
     }
     return names;
+  }
+
+  // An outsider may have missed that. The members have not.
+  bool may_be_reinstated(const std::string& name) const {
+    return std::ranges::any_of(having(Log::kOwn, finding_.members), [&](std::string_view member) {
+      const Witness& log = *find(member);
+      return !distrusted_.contains(std::string(member)) &&
+             (log.successors == log.members || std::ranges::count(log.written_off, name) == 0);
+    });
   }
 
   std::vector<std::string_view> voters() const {

@@ -103,7 +103,8 @@ Cluster::Cluster(std::uint64_t seed, std::uint32_t nodes) : World(seed, nodes) {
 }
 
 void Cluster::start(NodeId node, bool founding) {
-  const LogOptions options{node, {0, 1, 2}, kFolder, kSalt, founding};
+  LogOptions options{node, {0, 1, 2}, kFolder, kSalt, founding};
+  for (NodeId named = 0; named < size(); ++named) options.names.push_back(fmt::format("n{}", named));
   (*this)[node].start(
       [&](Host& host) { return std::make_unique<Application>(host, options, workload, history); });
 }

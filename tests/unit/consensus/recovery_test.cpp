@@ -3,6 +3,7 @@
 #include "cluster.h"
 #include "consensus/kept_log.h"
 #include "consensus/log_copy.h"
+#include "consensus/log_file.h"
 #include "consensus/messages.h"
 
 namespace myelin::consensus_test {
@@ -367,6 +368,59 @@ TEST_F(Recovery, MalformedMessagesAreRefused) {
   EXPECT_THROW(log(0).receive(1, Bytes{1, 2, 3}), DecodeError);
   EXPECT_THROW(log(0).receive(1, consensus::encode_message({})), DecodeError);
   EXPECT_TRUE(commits(10));
+}
+
+// Member 0 was retired, and knows nothing of it.
+class WrittenOff : public Recovery {
+ protected:
+  void write_off_on(std::initializer_list<NodeId> nodes) {
+    finish_run();
+    workload.entry_every = kMillisecond;
+    for (const NodeId node : nodes)
+      admit_log(machine(node).files(), kFolder, kSalt, on_disk(node).position(), {"n0"});
+  }
+
+  consensus::LogState on_disk(NodeId node) {
+    return consensus::LogFile(kFolder, kSalt).load(machine(node).files()).state.value();
+  }
+};
+
+TEST_F(WrittenOff, NoAdmissionLetsItVoteEvenBesideAMemberThatHadForgotten) {
+  write_off_on({1});
+  for (const NodeId node : {0, 1, 2}) start(node);
+  ASSERT_TRUE(commits(100));
+  machine(1).lose_power();
+  EXPECT_FALSE(commits(10));
+  EXPECT_EQ(leader(), kNoNode);
+}
+
+TEST_F(WrittenOff, NoVouchingLetsItVote) {
+  write_off_on({1, 2});
+  for (const NodeId node : {0, 1}) start(node);
+  for (int repeats = 0; repeats < 3; ++repeats) {
+    for (const NodeId node : {0, 1}) vouch(node);
+    EXPECT_FALSE(commits(1));
+  }
+  EXPECT_EQ(leader(), kNoNode);
+}
+
+TEST_F(WrittenOff, ItVotesAgainOnceBothOthersHaveEndedTheEpoch) {
+  write_off_on({1, 2});
+  for (const NodeId node : {0, 1, 2}) start(node);
+  ASSERT_TRUE(commits(100));
+  ASSERT_TRUE(log(leader()).reinstate_member());
+  ASSERT_TRUE(becomes_healthy());
+  EXPECT_FALSE(log(leader()).reinstate_member());
+  machine(1).lose_power();
+  EXPECT_TRUE(commits(10));
+}
+
+TEST_F(WrittenOff, TheRepairsCopyOfALongerLogLeavesTheMark) {
+  machine(2).lose_power();
+  ASSERT_TRUE(commits(10));
+  write_off_on({2});
+  keep_log(machine(2).files(), kFolder, kSalt, kept_log_file(machine(1).files(), kFolder, kSalt, 0).value());
+  EXPECT_THAT(on_disk(2).written_off, ElementsAre("n0"));
 }
 
 using Stored = Recovery;

@@ -14,6 +14,7 @@ struct HeldLog final : ReplicatedLog {
   void receive(NodeId /*from*/, ByteView /*message*/) override {}
   Nanos poll() override { return kNever; }
   bool replace_member(NodeId /*out*/, NodeId /*in*/) override { return false; }
+  bool reinstate_member() override { return false; }
   void hand_over(NodeId /*to*/) override {}
   bool outruns_a_member() const override { return false; }
   const std::vector<NodeId>& members() const override { return nodes; }

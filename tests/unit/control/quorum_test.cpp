@@ -101,6 +101,15 @@ TEST_F(Quorum, ARetiredMemberMayHaveGoneOnWithASilentOneUnlessItWasWrittenOff) {
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", kEmpty}}));
 }
 
+TEST_F(Quorum, AnOutsiderMayHaveMissedThatAMemberVotesAgain) {
+  Witness log = ended(50);
+  log.written_off = {"a"};
+  EXPECT_FALSE(holds({{"b", kSilent}, {"c", ended(50)}, {"d", log}}));
+  Witness reinstating = log;
+  reinstating.successors = log.members;
+  EXPECT_FALSE(holds({{"b", kSilent}, {"c", reinstating}, {"d", log}}));
+}
+
 TEST_F(Quorum, OnlyAnEndOutlivesTwoMembersAndOnlyOnceEveryoneHasAnswered) {
   EXPECT_TRUE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", ended(50)}, {"d", ended(50)}}));
   EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", log_of(50)}, {"d", log_of(50)}}));

@@ -1,0 +1,27 @@
+"""Who may sit and vote in the input log, after members were retired or moved and foundings have failed."""
+
+from commands import ENDLESS, attempt, saved_if_any
+from harness import wait_until
+from stale_nodes import with_n2_written_off
+from verdict import promise
+
+
+def test_a_member_that_is_listed_again_under_a_live_command_is_no_longer_written_off(cli):
+    lab = with_n2_written_off(cli)
+    lab.start(0, 1)
+    cli.start("resume", "run", "--ticks", ENDLESS)
+    cli.wait_for_saved("run", 1200)
+    lab.shut_down()
+    lab.relist(0, 1, 2, 3)
+    lab.start(0, 1, 2)
+    lab.nodes[2].wait_for("has caught up and votes")
+    lab.kill(1)
+    goal = wait_until(lambda: saved_if_any(cli, "run"), "the run has a status") + 1000
+    cli.wait_for_saved("run", goal)
+    lab.cut_power()
+
+    lab.relist(0, 1, 3)
+    lab.start(1, 3)
+    stop = attempt(cli, "stop", "copy")
+    with promise():
+        assert "n0 did not answer" in stop.stderr, f"{goal} ticks were saved: {stop}"
