@@ -36,7 +36,7 @@ SensorSender::SensorSender(const ClusterView& cluster, std::uint32_t sensor, boo
 
 void SensorSender::offer(msg::Offer offer, Done done, bool replayed) {
   const Id id{offer.sample.tick, calls_++};
-  const std::uint32_t print = fingerprint_of(offer);
+  const msg::Fingerprint print = fingerprint_of(offer);
   pending_.emplace(id, Pending{std::move(offer), print, replayed, std::move(done)});
   fresh_.insert(id);
 }

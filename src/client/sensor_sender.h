@@ -37,7 +37,7 @@ class SensorSender {
   static constexpr Nanos kHeld = kNever;
   struct Pending {
     msg::Offer offer;
-    std::uint32_t fingerprint = 0;
+    msg::Fingerprint fingerprint = 0;
     bool replayed = false;
     Done done;
     Nanos found_far_ahead = kNever;

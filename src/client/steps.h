@@ -89,7 +89,7 @@ class Steps {
     bool sent = false;                 // since then, by this connection and not in a step
     Tick refused = -1;                 // the last that may therefore be open again
     Supply supply;
-    std::uint32_t fingerprint = 0;  // of `supply.same`
+    msg::Fingerprint fingerprint = 0;  // of `supply.same`
 
     bool has(Tick tick) const { return tick < supplied || later.contains(tick); }
     void add(Tick tick);

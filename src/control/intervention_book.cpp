@@ -8,7 +8,7 @@
 namespace myelin {
 
 InterventionKey InterventionBook::key_of(const Sample& intervention) {
-  return {intervention.tick, stamp_of(intervention.values), fingerprint(intervention.values)};
+  return {intervention.tick, stamp_of(intervention.values), stored_half(fingerprint(intervention.values))};
 }
 
 void InterventionBook::feed(const entry::Seal& seal, Waiting& waiting, Raster& ticks) {

@@ -132,25 +132,25 @@ void Ledger::take(const entry::Start& start) {
   timed_until_ = start.began;
 }
 
-std::optional<std::uint32_t> Ledger::outcome(std::uint32_t sensor, Tick tick) const {
+std::optional<msg::Fingerprint> Ledger::outcome(std::uint32_t sensor, Tick tick) const {
   if (tick < setup_.options.first_tick) return std::nullopt;
   if (tick >= progress_.sealed[sensor] - msg::kMaxTicksBehind) return outcomes_[sensor][slot(tick)];
   return old_outcomes_[sensor].at(tick);
 }
 
 void Ledger::note_outcomes(const entry::Seal& seal) {
-  std::vector<std::uint32_t>& recent = outcomes_[seal.sensor];
+  std::vector<msg::Fingerprint>& recent = outcomes_[seal.sensor];
   OldOutcomes& old = old_outcomes_[seal.sensor];
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
-    if (const std::uint32_t before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
-      old.add(tick - msg::kMaxTicksBehind, before);
+    if (const msg::Fingerprint before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
+      old.add(tick - msg::kMaxTicksBehind, stored_half(before));
   }
   for (const Sample& sample : seal.accepted) recent[slot(sample.tick)] = fingerprint(sample.values);
   for (const Sample& late : seal.late) {
     if (late.tick < seal.to - msg::kMaxTicksBehind) {
       old.add(late.tick, kLateSample);
     } else {
-      const std::uint32_t before = std::exchange(recent[slot(late.tick)], kLateSample);
+      const msg::Fingerprint before = std::exchange(recent[slot(late.tick)], kLateSample);
       MYELIN_WELL_FORMED(before == kNoSample);
     }
   }
@@ -296,13 +296,16 @@ void Ledger::take(const entry::Note& note) {
 }
 
 Bytes Ledger::snapshot() const {
-  Snapshot snapshot{progress_,    placement_,    {},         outcomes_,      usage_,
-                    timed_until_, compared_,     standings_, noted_members_, interventions_,
-                    backlogs_,    old_outcomes_, notes_};
+  Snapshot snapshot{progress_,      placement_,     {},        {},
+                    usage_,         timed_until_,   compared_, standings_,
+                    noted_members_, interventions_, backlogs_, old_outcomes_,
+                    notes_};
   for (std::size_t sensor = 0; const SampleWindow& source : samples_) {
     const Feed feed = feed_of(setup_.model.sensors[sensor++]);
     snapshot.samples.push_back({0, source.from(), source.to(), feed.encode(source.since(source.from()))});
   }
+  for (const std::vector<msg::Fingerprint>& recent : outcomes_)
+    std::ranges::transform(recent, snapshot.outcomes.emplace_back(recent.size()).begin(), stored_half);
   return encode(snapshot);
 }
 
@@ -314,6 +317,7 @@ void Ledger::restore(ByteView bytes) {
     Raster ticks;
     feed_of(setup_.model.sensors[sensor]).decode(frame.data, frame.from, frame.to, ticks);
     samples_[sensor] = SampleWindow(std::move(ticks));
+    outcomes_[sensor].assign(snapshot.outcomes[sensor].begin(), snapshot.outcomes[sensor].end());
     if (sensor < snapshot.interventions.size())
       interventions_[sensor] = std::move(snapshot.interventions[sensor]);
   }
@@ -322,7 +326,6 @@ void Ledger::restore(ByteView bytes) {
   for (ModuleId module = 0; placement_.version > 0 && module < placement_.holders.size(); ++module)
     moved_[module] = placement_.version;
   backlogs_ = std::move(snapshot.backlogs);
-  outcomes_ = std::move(snapshot.outcomes);
   old_outcomes_ = std::move(snapshot.old_outcomes);
   while (old_outcomes_.size() < samples_.size())
     old_outcomes_.emplace_back(progress_.sealed[old_outcomes_.size()] - msg::kMaxTicksBehind);

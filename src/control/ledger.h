@@ -35,7 +35,8 @@ class Ledger {
   // The first tick whose outcome, or whose interventions', is still known.
   Tick oldest_known(std::uint32_t sensor) const { return old_outcomes_[sensor].from(); }
   // Of a sealed tick. For an earlier one than that, nothing if it may have a sample.
-  std::optional<std::uint32_t> outcome(std::uint32_t sensor, Tick tick) const;
+  // If it comes from a snapshot, or is over kMaxTicksBehind old, it has only a fingerprint's stored half.
+  std::optional<msg::Fingerprint> outcome(std::uint32_t sensor, Tick tick) const;
   const InterventionBook& interventions(std::uint32_t sensor) const { return interventions_[sensor]; }
 
   // A sensor's seals that found no room in samples(). They must be read from the log again.
@@ -89,7 +90,7 @@ class Ledger {
   std::vector<SampleWindow> samples_;
   std::map<std::uint32_t, Backlog> backlogs_;  // by sensor
   std::int64_t rereads_ = 0;
-  std::vector<std::vector<std::uint32_t>> outcomes_;
+  std::vector<std::vector<msg::Fingerprint>> outcomes_;
   std::vector<OldOutcomes> old_outcomes_;
   std::vector<InterventionBook> interventions_;  // by sensor
   std::vector<NodeUsage> usage_;                 // by node: the last that was added to the totals

@@ -379,9 +379,9 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
                                                : inputs_end(context_.run->options, spec_, progress.end));
 }
 
-bool SampleSealer::may_repeat(std::uint32_t fingerprint) {
+bool SampleSealer::may_repeat(msg::Fingerprint fingerprint) {
   if (!last_proposed_) last_proposed_ = verdicts_.last_accepted().value_or(kNoSample);
-  return last_proposed_ == fingerprint;
+  return is_same_sample(*last_proposed_, fingerprint);
 }
 
 void SampleSealer::add_samples(entry::Seal& seal) {

@@ -32,8 +32,8 @@ class SampleSealer {
 
   struct Waiter {
     Peer peer;
-    std::uint32_t fingerprint;
-    std::optional<std::uint32_t> stands_for;  // of a step's repeat
+    msg::Fingerprint fingerprint;
+    std::optional<msg::Fingerprint> stands_for;  // of a step's repeat
     bool operator==(const Waiter&) const = default;
   };
   struct Pending {
@@ -88,7 +88,7 @@ class SampleSealer {
   Tick past_offers(Tick tick, Tick stop) const;
   bool awaits_last_sample() const;
   Tick sealable(std::optional<Tick> sensed) const;
-  bool may_repeat(std::uint32_t fingerprint);
+  bool may_repeat(msg::Fingerprint fingerprint);
   void add_samples(entry::Seal& seal);
   void add_interventions(entry::Seal& seal);
   void propose(Tick to);
@@ -112,8 +112,8 @@ class SampleSealer {
   std::int64_t resolved_at_entry_ = 0;
   bool offered_ = false;
   std::uint64_t leadership_ = 0;
-  Tick proposed_ = 0;                           // under that leadership
-  std::optional<std::uint32_t> last_proposed_;  // the fingerprint of the last values accepted, likewise
+  Tick proposed_ = 0;                              // under that leadership
+  std::optional<msg::Fingerprint> last_proposed_;  // of the last values accepted, likewise
   InterventionTurns turns_;
   Tick catching_up_to_ = 0;
 

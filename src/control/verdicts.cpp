@@ -7,47 +7,49 @@ namespace {
 
 using Outcome = msg::Answer::Outcome;
 
-msg::Answer forgotten(Tick tick, std::uint32_t fingerprint) {
+msg::Answer forgotten(Tick tick, msg::Fingerprint fingerprint) {
   return {tick, Outcome::kUnknown, fingerprint,
           fmt::format("the input log has gone too far past tick {} to tell whether it took this; the run's "
                       "list of inputs says",
                       tick)};
 }
 
-bool leads_back(std::uint32_t outcome) { return outcome <= kLateSample || outcome == fingerprint({}); }
+bool is_repeat(msg::Fingerprint outcome) { return is_same_sample(outcome, fingerprint({})); }
+bool leads_back(msg::Fingerprint outcome) { return outcome <= kLateSample || is_repeat(outcome); }
 
 }  // namespace
 
-std::optional<msg::Answer> Verdicts::answer(const InterventionKey& key, std::uint32_t fingerprint) {
-  if (key.fingerprint != kFingerprintOfNothing) return of_intervention(key);
+std::optional<msg::Answer> Verdicts::answer(const InterventionKey& key, msg::Fingerprint fingerprint) {
+  if (key.fingerprint != kFingerprintOfNothing) return of_intervention(key, fingerprint);
   if (key.tick >= ledger_.progress().sealed[sensor_]) return std::nullopt;
   if (fingerprint == kFingerprintOfNothing) return msg::Answer{key.tick, Outcome::kAccepted, fingerprint};
   return of_sample(key.tick, fingerprint);
 }
 
-std::optional<msg::Answer> Verdicts::of_intervention(const InterventionKey& key) const {
+std::optional<msg::Answer> Verdicts::of_intervention(const InterventionKey& key,
+                                                     msg::Fingerprint offered) const {
   using Fate = InterventionBook::Fate;
   const std::optional<Fate> fate = ledger_.interventions(sensor_).fate(key);
   if (!fate && key.tick >= ledger_.oldest_known(sensor_)) return std::nullopt;
-  if (!fate) return forgotten(key.tick, key.fingerprint);
+  if (!fate) return forgotten(key.tick, offered);
   if (fate == Fate::kRefused)
-    return msg::Answer{key.tick, Outcome::kError, key.fingerprint,
-                       "too many interventions wait for their ticks"};
-  return msg::Answer{key.tick, fate == Fate::kLate ? Outcome::kLate : Outcome::kAccepted, key.fingerprint};
+    return msg::Answer{key.tick, Outcome::kError, offered, "too many interventions wait for their ticks"};
+  return msg::Answer{key.tick, fate == Fate::kLate ? Outcome::kLate : Outcome::kAccepted, offered};
 }
 
-std::optional<msg::Answer> Verdicts::of_sample(Tick tick, std::uint32_t offered) {
-  std::optional<std::uint32_t> outcome = ledger_.outcome(sensor_, tick);
+std::optional<msg::Answer> Verdicts::of_sample(Tick tick, msg::Fingerprint offered) {
+  std::optional<msg::Fingerprint> outcome = ledger_.outcome(sensor_, tick);
   if (outcome == kNoSample) return std::nullopt;
   if (outcome == kLateSample) return msg::Answer{tick, Outcome::kLate, offered};
-  if (outcome != offered && spec_.holds() && outcome == fingerprint({})) outcome = repeated_in(tick);
+  if (outcome && !is_same_sample(*outcome, offered) && spec_.holds() && is_repeat(*outcome))
+    outcome = repeated_in(tick);
   if (!outcome) return forgotten(tick, offered);
-  if (outcome == offered) return msg::Answer{tick, Outcome::kAccepted, offered};
+  if (is_same_sample(*outcome, offered)) return msg::Answer{tick, Outcome::kAccepted, offered};
   return msg::Answer{tick, Outcome::kError, offered, fmt::format("tick {} already has another sample", tick)};
 }
 
 // It gets no marker, which would be read with the values of another sample.
-std::optional<msg::Answer> Verdicts::of_repeat(Tick tick, std::uint32_t repeated) {
+std::optional<msg::Answer> Verdicts::of_repeat(Tick tick, msg::Fingerprint repeated) {
   if (tick >= ledger_.progress().sealed[sensor_]) return std::nullopt;
   msg::Answer answer = of_sample(tick, repeated).value_or(msg::Answer{tick, Outcome::kError});
   if (answer.outcome == Outcome::kLate) answer.outcome = Outcome::kError;
@@ -55,16 +57,16 @@ std::optional<msg::Answer> Verdicts::of_repeat(Tick tick, std::uint32_t repeated
   return answer;
 }
 
-std::optional<std::uint32_t> Verdicts::last_accepted() {
+std::optional<msg::Fingerprint> Verdicts::last_accepted() {
   const Tick last = ledger_.progress().sealed[sensor_] - 1;
-  const std::optional<std::uint32_t> outcome = ledger_.outcome(sensor_, last);
+  const std::optional<msg::Fingerprint> outcome = ledger_.outcome(sensor_, last);
   return outcome && leads_back(*outcome) ? repeated_in(last) : outcome;
 }
 
 // The fingerprint of the sample that a repeat stands for.
-std::optional<std::uint32_t> Verdicts::repeated_in(Tick tick) {
+std::optional<msg::Fingerprint> Verdicts::repeated_in(Tick tick) {
   Tick before = tick;
-  std::optional<std::uint32_t> outcome = fingerprint({});
+  std::optional<msg::Fingerprint> outcome = fingerprint({});
   while (outcome && leads_back(*outcome) && before != repeat_tick_)
     outcome = ledger_.outcome(sensor_, --before);
   if (before != repeat_tick_) repeated_ = outcome;

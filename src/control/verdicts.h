@@ -11,23 +11,23 @@ class Verdicts {
       : ledger_(ledger), spec_(spec), sensor_(sensor) {}
 
   // For the offer with that key and fingerprint. Nothing until the log has decided it.
-  std::optional<msg::Answer> answer(const InterventionKey& key, std::uint32_t fingerprint);
+  std::optional<msg::Answer> answer(const InterventionKey& key, msg::Fingerprint fingerprint);
   // For a step's repeat of the sample with that fingerprint.
-  std::optional<msg::Answer> of_repeat(Tick tick, std::uint32_t repeated);
+  std::optional<msg::Answer> of_repeat(Tick tick, msg::Fingerprint repeated);
   // The fingerprint of the last accepted sample that has values, if it is still known.
-  std::optional<std::uint32_t> last_accepted();
+  std::optional<msg::Fingerprint> last_accepted();
 
  private:
-  std::optional<msg::Answer> of_intervention(const InterventionKey& key) const;
-  std::optional<msg::Answer> of_sample(Tick tick, std::uint32_t offered);
-  std::optional<std::uint32_t> repeated_in(Tick tick);
+  std::optional<msg::Answer> of_intervention(const InterventionKey& key, msg::Fingerprint offered) const;
+  std::optional<msg::Answer> of_sample(Tick tick, msg::Fingerprint offered);
+  std::optional<msg::Fingerprint> repeated_in(Tick tick);
 
   const Ledger& ledger_;
   const Sensor& spec_;
   const std::uint32_t sensor_;
   // The last answer of repeated_in(), so that the ticks of a long step are gone through once.
   Tick repeat_tick_ = INT64_MIN;
-  std::optional<std::uint32_t> repeated_;
+  std::optional<msg::Fingerprint> repeated_;
 };
 
 }  // namespace myelin

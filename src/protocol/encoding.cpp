@@ -19,8 +19,9 @@ Entry decode_entry(ByteView bytes) { return bytes.empty() ? Entry{} : decode<Ent
 Bytes encode_record_block(const RecordBlock& block) { return encode(block); }
 RecordBlock decode_record_block(ByteView item) { return decode<RecordBlock>(item); }
 
-std::uint32_t fingerprint(const std::vector<float>& values) {
-  return std::max<std::uint32_t>(hash(bytes_of(values)), 2);
+msg::Fingerprint fingerprint(const std::vector<float>& values) {
+  const Digest digest = hash(bytes_of(values));
+  return digest - stored_half(digest) + std::max(stored_half(digest), 2U);
 }
 
 std::size_t Block::bytes() const {

@@ -137,12 +137,15 @@ struct Offers {
   MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed, asked, unreached)
 };
 
+// Tells the offers for one tick apart. A tick may have so many interventions that 32 bits would not do.
+using Fingerprint = std::uint64_t;
+
 struct Answer {
   // A kNothing offer is kAccepted. One with kError never acts. One with kUnknown may have.
   enum class Outcome : std::uint8_t { kAccepted, kLate, kError, kUnknown };
   Tick tick = 0;
   Outcome outcome = Outcome::kAccepted;
-  std::uint32_t fingerprint = 0;  // of the offer that this answers
+  Fingerprint fingerprint = 0;  // of the offer that this answers
   std::string error;
   MYELIN_FIELDS(tick, outcome, fingerprint, error)
 };
@@ -153,7 +156,7 @@ struct Answers {
   std::uint64_t clock = 0;  // a refusal is void if the sample has been offered again under another
   // The last Offers::asked, and what the member has kept of such messages, by tick and fingerprint.
   Nanos asked = 0;
-  std::vector<std::pair<Tick, std::uint32_t>> held;
+  std::vector<std::pair<Tick, Fingerprint>> held;
   MYELIN_FIELDS(sensor, answers, clock, asked, held)
 };
 
@@ -519,11 +522,16 @@ inline constexpr std::size_t kMaxValues = std::size_t{1} << 24;
 inline constexpr std::size_t kMaxClientValues = std::size_t{1} << 17;
 Envelope decode_envelope(ByteView bytes, std::size_t most_values = kMaxValues);  // throws DecodeError
 
-// Tells samples for one tick apart. Never below 2.
-std::uint32_t fingerprint(const std::vector<float>& values);
+msg::Fingerprint fingerprint(const std::vector<float>& values);
+// What files have of it. Never below 2.
+constexpr std::uint32_t stored_half(msg::Fingerprint whole) { return static_cast<std::uint32_t>(whole); }
+// `known` is a fingerprint, or its stored half.
+constexpr bool is_same_sample(msg::Fingerprint known, msg::Fingerprint offered) {
+  return known == offered || known == stored_half(offered);
+}
 // Saying that a tick has no sample is not the same as a sample without events.
-inline constexpr std::uint32_t kFingerprintOfNothing = 0;
-inline std::uint32_t fingerprint_of(const msg::Offer& offer) {
+inline constexpr msg::Fingerprint kFingerprintOfNothing = 0;
+inline msg::Fingerprint fingerprint_of(const msg::Offer& offer) {
   return offer.kind == msg::Offer::Kind::kNothing ? kFingerprintOfNothing : fingerprint(offer.sample.values);
 }
 

@@ -6,13 +6,13 @@
 
 namespace myelin {
 
-inline msg::Offer step_repeat(Tick tick, std::uint32_t fingerprint) {
+inline msg::Offer step_repeat(Tick tick, msg::Fingerprint fingerprint) {
   return {{.tick = tick, .turn = fingerprint}, msg::Offer::Kind::kRepeat, true};
 }
 
-inline std::optional<std::uint32_t> stands_for(const msg::Offer& offer) {
+inline std::optional<msg::Fingerprint> stands_for(const msg::Offer& offer) {
   if (offer.kind != msg::Offer::Kind::kRepeat || !offer.of_step) return std::nullopt;
-  return static_cast<std::uint32_t>(offer.sample.turn);
+  return offer.sample.turn;
 }
 
 }  // namespace myelin

@@ -394,5 +394,15 @@ TEST_F(Sending, NoMessageClosesATickWithoutItsUnansweredInterventions) {
   EXPECT_EQ(sender.earliest_unanswered(false), 3);
 }
 
+TEST_F(Sending, AnAnswerIsNotTakenForAnotherInterventionWhoseHashHasTheSameLowerHalf) {
+  SensorSender sender(client.cluster(), 0, true, false);
+  const std::vector<float> first{85'436, 0};
+  const std::vector<float> second{64'669, 0};
+  ASSERT_EQ(fingerprint(first) & UINT32_MAX, fingerprint(second) & UINT32_MAX);
+  for (const auto& values : {first, second}) sender.offer({{1, values}}, [](const auto&) {});
+  sender.receive(0, {0, {{1, Outcome::kAccepted, fingerprint(first)}}});
+  EXPECT_EQ(sender.unanswered(), 1);
+}
+
 }  // namespace
 }  // namespace myelin::testing
