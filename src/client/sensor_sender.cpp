@@ -48,28 +48,34 @@ SensorSender::Done SensorSender::finish(Id id) {
 }
 
 void SensorSender::receive(NodeId from, const msg::Answers& answers) {
+  // A tick may have many thousands of interventions, so it is gone through once, not for each answer.
+  std::map<Tick, std::map<msg::Fingerprint, std::vector<Id>>> named;
+  for (const auto& [tick, fingerprint] : answers.held) named[tick].try_emplace(fingerprint);
+  for (const msg::Answer& answer : answers.answers) named[answer.tick].try_emplace(answer.fingerprint);
+  for (auto& [tick, ids] : named) {
+    for (const auto& [id, pending] : of_tick(tick)) {
+      if (const auto same = ids.find(pending.fingerprint); same != ids.end()) same->second.push_back(id);
+    }
+  }
   const auto seat = std::ranges::find(seats_, from, &Seat::node);
   if (seat != seats_.end() && answers.clock == clock_) {
     seat->confirmed = std::max(seat->confirmed, answers.asked);
     seat->awaited_since = kNever;
     seat->spoke = seat->has_spoken = true;
     for (const auto& [tick, fingerprint] : answers.held) {
-      for (auto& [id, pending] : of_tick(tick)) {
-        if (pending.fingerprint == fingerprint) pending.copies[seat - seats_.begin()] = kHeld;
-      }
+      for (const Id& id : named[tick][fingerprint]) pending_.at(id).copies[seat - seats_.begin()] = kHeld;
     }
   }
   const bool outdated = answers.clock != 0 && offered_under_ != 0 && answers.clock != offered_under_;
   for (const msg::Answer& answer : answers.answers) {
     if (outdated && answer.outcome == Outcome::kError) continue;
-    std::vector<Id> answered;
-    for (const auto& [id, pending] : of_tick(answer.tick)) {
-      if (pending.fingerprint != answer.fingerprint) continue;
-      answered.push_back(id);
+    const std::vector<Id> answered = std::exchange(named[answer.tick][answer.fingerprint], {});
+    for (const Id& id : answered) {
+      const Pending& pending = pending_.at(id);
       if (answer.outcome == Outcome::kAccepted && !(intervenes_ && pending.offer.kind != Kind::kNothing))
         answered_to_ = std::max(answered_to_, answer.tick);
     }
-    if (!answered.empty()) wake_followers(answer);
+    if (!answered.empty() && !intervenes_) wake_followers(answer);
     for (const Id& id : answered) finish(id)(answer);
   }
 }

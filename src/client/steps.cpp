@@ -72,7 +72,8 @@ Tick Steps::first_open_tick(const Setup& setup, const ClusterView& cluster) {
   const Progress& progress = cluster.progress();
   // Without inputs the run waits for nothing, and the steps only read it.
   if (progress.sealed.empty()) return std::max(progress.hold, setup.options.forked_at.value_or(0));
-  Tick tick = cluster.ended() ? progress.saved : progress.end;
+  // A stop may leave sealed ticks past the end, and a resume goes on after them.
+  Tick tick = cluster.ended() ? kNoEnd : progress.end;
   for (std::uint32_t sensor = 0; sensor < progress.sealed.size(); ++sensor) {
     if (is_awaited(setup, sensor)) tick = std::min(tick, progress.sealed[sensor]);
   }

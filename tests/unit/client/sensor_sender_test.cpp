@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "client/steps.h"
 #include "harness.h"
 
@@ -402,6 +404,31 @@ TEST_F(Sending, AnAnswerIsNotTakenForAnotherInterventionWhoseHashHasTheSameLower
   for (const auto& values : {first, second}) sender.offer({{1, values}}, [](const auto&) {});
   sender.receive(0, {0, {{1, Outcome::kAccepted, fingerprint(first)}}});
   EXPECT_EQ(sender.unanswered(), 1);
+}
+
+TEST_F(Sending, AnswersCostLittleMoreIfAllInterventionsAreForOneTick) {
+  const auto processor_time = [&](Tick apart) {
+    SensorSender sender(client.cluster(), 0, true, true);
+    msg::Answers answers;
+    const std::clock_t began = std::clock();
+    for (int call = 0; call < 100'000; ++call) {
+      const std::vector values{static_cast<float>(call)};
+      sender.offer({{call * apart, values}}, [](const auto&) {});
+      answers.answers.push_back({call * apart, Outcome::kAccepted, fingerprint(values)});
+    }
+    sender.receive(0, answers);
+    EXPECT_EQ(sender.unanswered(), 0);
+    return std::clock() - began;
+  };
+  // A search of the tick for each answer makes it many hundreds of times as much.
+  EXPECT_LT(processor_time(0), 100 * processor_time(1));
+}
+
+TEST_F(Sending, TheNextStepOfAStoppedRunBeginsAfterItsSealedTicks) {
+  progress.sealed = {60};
+  announce(40, Phase::kFinished);
+  ASSERT_TRUE(client.cluster().ended());
+  EXPECT_EQ(Steps(*setup, client).next(), 60);
 }
 
 }  // namespace
