@@ -1,9 +1,30 @@
 #include "client/stored_disks.h"
 
+#include <fmt/format.h>
+
 #include "base/errors.h"
 #include "client/node_data.h"
+#include "store/layout.h"
 
 namespace myelin {
+
+std::optional<Outcome> gathered_outcome(const RunFolder& folder, std::vector<std::string>& problems) {
+  const Setup& setup = *folder.setup();
+  std::optional<Outcome> found;
+  for (NodeId node = 0; node < setup.nodes.size(); ++node) {
+    try {
+      if (auto outcome = read_outcome(*open_files(folder.node_data(node)), setup.id)) {
+        found = std::move(outcome);
+      } else {
+        problems.push_back(fmt::format("nodes/{}/{} is missing or damaged", setup.nodes[node].name,
+                                       layout::outcome(setup.id)));
+      }
+    } catch (const DiskError& error) {
+      problems.emplace_back(error.what());
+    }
+  }
+  return found;
+}
 
 StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nodes.size()) {
   std::vector<Files*> disks;
@@ -15,6 +36,11 @@ StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nod
   }
   if (disks.empty()) throw RunError((folder.path() / run_file::kNodes).string() + " holds no node's data");
   run_.emplace(folder.setup(), disks);
+  // A gathered run has no input log to fall back on.
+  if (std::vector<std::string> problems;
+      folder.gathered() && !run_->progress().over() && !gathered_outcome(folder, problems))
+    throw RunError("cannot tell whether the record is whole, since no outcome can be read: " +
+                   problems.at(0));
   const std::vector<Witness> found = witnesses();
   const auto may_lack_votes = [&](NodeId member) { return found[member].log < Witness::Log::kRestored; };
   const auto has_more = [&](const Witness& log) { return log.readable > run_->progress().entries; };

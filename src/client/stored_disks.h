@@ -2,8 +2,12 @@
 
 #include "client/run_folder.h"
 #include "control/stored_run.h"
+#include "store/node_files.h"
 
 namespace myelin {
+
+// Every data folder of a gathered run has the same. Adds a line for each that cannot be read.
+std::optional<Outcome> gathered_outcome(const RunFolder& folder, std::vector<std::string>& problems);
 
 // Those data folders of a local run that exist, for when its nodes are not running.
 class StoredDisks {

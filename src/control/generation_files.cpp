@@ -229,7 +229,7 @@ bool has_other_generation(Files& files, const Setup& setup) {
 void dismiss(Files& files, RunId run, const msg::Dismiss& order) {
   if (order.roster) enter_generation(files, run, *order.roster);
   if (!files.list(layout::run_folder(run)).empty()) {
-    std::optional<Outcome> stored = read_outcome(files, run);
+    std::optional<Outcome> stored = if_readable([&] { return read_outcome(files, run); });
     write_outcome(files, run,
                   {order.progress, order.placement, order.members,
                    stored ? std::move(stored->confirmed) : decltype(Outcome::confirmed)()});

@@ -144,20 +144,6 @@ bool reaches(const std::vector<Bytes>& items, StreamId stream, std::int64_t posi
   return last < items.size() && !items[last].empty();
 }
 
-std::optional<Outcome> check_outcomes(const RunFolder& folder, std::vector<std::string>& problems) {
-  const Setup& setup = *folder.setup();
-  std::optional<Outcome> found;
-  for (NodeId node = 0; node < setup.nodes.size(); ++node) {
-    if (auto outcome = read_outcome(*open_files(folder.node_data(node)), setup.id)) {
-      found = std::move(outcome);
-    } else {
-      problems.push_back(fmt::format("nodes/{}/{} is missing or damaged", setup.nodes[node].name,
-                                     layout::outcome(setup.id)));
-    }
-  }
-  return found;
-}
-
 }  // namespace
 
 void check_new_folder(const fs::path& out) {
@@ -205,7 +191,7 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
 Gathered check_gathered(const RunFolder& folder) {
   const Setup& setup = *folder.setup();
   Gathered check;
-  const std::optional<Outcome> outcome = check_outcomes(folder, check.problems);
+  const std::optional<Outcome> outcome = gathered_outcome(folder, check.problems);
   if (!outcome) return check;
   try {
     const StoredDisks as_readers_open_it(folder);
