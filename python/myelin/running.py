@@ -204,7 +204,7 @@ def replay(
     """Runs the same model on the logged inputs, unpaced."""
     folder = Path(out).absolute()
     flags = _flags({"out": folder, "ticks": ticks, **options})
-    return _to_its_end(Job(folder, ["replay", os.path.abspath(source), *flags]))
+    return _to_its_end(Job(folder, ["replay", str(Path(source).absolute()), *flags]))
 
 
 def start_resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()) -> Job:
@@ -229,7 +229,7 @@ def resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()) -> P
 
 def stop(run: FilePath, *, without: Nodes = ()) -> None:
     """Ends any run at a saved tick, also a halted one. It warns if that may leave saved ticks out."""
-    command = _command(["stop", os.path.abspath(run), *_flags({"without": without})])
+    command = _command(["stop", str(Path(run).absolute()), *_flags({"without": without})])
     result = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
     _raise_for(result.returncode, result.stderr)
     if caveat := _STOPPED.split(_TOLD_STATUS.sub("", result.stderr))[-1].strip():
@@ -240,7 +240,7 @@ def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unp
     """Starts a fork, and returns as soon as it can be connected to."""
     folder = Path(out).absolute()
     flags = _flags({"out": folder, "at": at, "ticks": ticks, **options})
-    return _begin(folder, ["fork", os.path.abspath(run), *flags])
+    return _begin(folder, ["fork", str(Path(run).absolute()), *flags])
 
 
 def fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[ForkOptions]) -> Path:

@@ -122,18 +122,29 @@ std::vector<Address> addresses_of(const std::vector<NodeSpec>& nodes) {
   return addresses;
 }
 
+std::filesystem::path direct_path(const std::filesystem::path& path) {
+  std::filesystem::path direct;
+  for (const std::filesystem::path& step : absolute(path)) {
+    direct /= step;
+    std::error_code unreadable;
+    if (step == "..") direct = weakly_canonical(direct, unreadable);
+    if (unreadable) return absolute(path);
+  }
+  return direct;
+}
+
 ClusterFile read_cluster_addresses(const std::filesystem::path& file) {
   const toml::table document = parse_toml(read_toml_text(file), file);
   const Field root(document, "the cluster file");
   root.allow_only({"key_file", "launch", "data", "node"});
-  ClusterFile cluster{.file = std::filesystem::absolute(file)};
+  ClusterFile cluster{.file = direct_path(file)};
   for (const Field& table : root.tables("node")) {
     if (cluster.nodes.size() == kMaxNodes) table.fail(past_limit(kMaxNodes, "nodes"));
     cluster.nodes.push_back(read_node(table, cluster.nodes));
     cluster.launches.push_back(read_launch(root, table, cluster.nodes.back()));
   }
   const Field key_file = root.at("key_file");
-  cluster.key_file = cluster.file.parent_path() / key_file.text();
+  cluster.key_file = direct_path(cluster.file.parent_path() / key_file.text());
   if (cluster.can_launch() && !exists(cluster.key_file)) return cluster;
   try {
     cluster.key = read_key(cluster.key_file);

@@ -35,6 +35,9 @@ std::optional<Address> parse_address(const std::string& text);
 std::string address_text(const Address& address);
 std::vector<Address> addresses_of(const std::vector<NodeSpec>& nodes);
 
+// Absolute, and independent of any folder that it leaves by "..". Links after the last of those are kept.
+std::filesystem::path direct_path(const std::filesystem::path& path);
+
 // Throws InputError, as "FILE:LINE: cause".
 ClusterFile read_cluster_file(const std::filesystem::path& file);
 // The same without the nodes' machines, which take a wait for the name server.

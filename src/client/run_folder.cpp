@@ -119,8 +119,13 @@ RunFolder RunFolder::open(const fs::path& path) {
   folder.setup_ = setup;
   folder.reread_manifest();
   if (folder.manifest_.local) return folder;
-  const auto cluster = find_cluster(setup->nodes, folder.manifest_.cluster_file(), folder.key_file());
+  // Earlier releases recorded these by way of the command's working folder, which may be gone.
+  folder.manifest_.key_file = direct_path(folder.key_file());
+  const fs::path file = folder.manifest_.cluster_file();
+  const auto cluster = find_cluster(setup->nodes, file.empty() ? file : direct_path(file), folder.key_file());
   if (!cluster) return folder;
+  if (std::error_code unreadable; !fs::exists(folder.key_file(), unreadable))
+    folder.manifest_.key_file = cluster->key_file;
   folder.manifest_.options[kClusterOption] = cluster->file;
   fit_nodes(*setup, cluster->nodes);
   return folder;
@@ -201,7 +206,8 @@ void RunFolder::reread_manifest() {
 RunFolder RunFolder::as_it_is_now() const {
   RunFolder now = *this;
   if (holds_run(path_)) now.reread_manifest();
-  // `open` may have found the cluster file in another place.
+  // `open` may have found the key and the cluster file in other places.
+  now.manifest_.key_file = manifest_.key_file;
   if (const fs::path file = manifest_.cluster_file(); !file.empty())
     now.manifest_.options[kClusterOption] = file;
   return now;

@@ -67,7 +67,7 @@ def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) 
     if extra.get("max_delay", "auto") != "auto":
         state.max_delay = float(snapped(extra["max_delay"]))
     state.rng_seed = int(extra.get("rng_seed", extra.get("seed")) or 0)
-    state.out = os.path.abspath(extra["out"]) if extra.get("out") is not None else None
+    state.out = os.path.join(os.getcwd(), extra["out"]) if extra.get("out") is not None else None
     options: Any = {name: value for name, value in extra.items() if name in MachineOptions.__annotations__}
     state.options = options
     state.paced = extra.get("pace") in (True, "on")
