@@ -58,15 +58,14 @@ void print_summary(const DemoOptions& options) {
   const Progress progress = connection.progress();
   const Tick first = connection.setup().options.first_tick;
   const Tick ticks = progress.saved - first;
-  const std::optional<RoverFigures> rover = read_figures(run);
+  const std::optional<RoverFigures> rover = read_figures(run, progress.saved);
   if (ticks == 0 || !rover) return;
 
   // Minutes of it would fill the arena.
   const Tick from = options.learn ? progress.saved - kMinute / 2 : first;
   if (from > first) fmt::print("The last {} s:\n", (progress.saved - from) / 1000);
-  fmt::print(
-      "{}S start   . path   X collision   R rover   # pillar\n\n",
-      draw_path(standard_arena(), from > first ? read_path_between(run, from, kMaxTick) : read_path(run)));
+  fmt::print("{}S start   . path   X collision   R rover   # pillar\n\n",
+             draw_path(standard_arena(), read_path_between(run, from, progress.saved)));
   fmt::print("distance    {:.1f} m in {:.1f} s\n", rover->body.distance, ticks / 1000.0);
   fmt::print("collisions  {}\n", rover->body.collisions);
   if (options.learn)

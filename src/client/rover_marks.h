@@ -1,4 +1,4 @@
-// A paced rover drives on by the clock through ticks that may never be saved. So its figures carry marks:
+// A rover drives on through ticks that may never be saved. So its figures carry marks:
 // what they were at some ticks from the saved one on, in order.
 #pragma once
 

@@ -37,35 +37,39 @@ Json most_overruns(const Model& model, const std::vector<std::int64_t>& overruns
   return worst;
 }
 
-// A paced rover does not hear the answers to its last samples before a stop or an outage. The log has them.
+// A rover does not hear the answers to its last samples before a stop or an outage. The log has them.
 class RoversSamples {
  public:
   RoversSamples(const Setup& setup, Tick from)
       : sensor_(std::ranges::find(setup.model.sensors, kRangeSensor, &Sensor::name) -
                 setup.model.sensors.begin()),
-        paced_(setup.options.paced),
-        tally_{.gap_from = std::max(from, setup.options.first_tick)} {}
+        from_(std::max(from, setup.options.first_tick)),
+        tally_{.gap_from = from_} {}
 
   void add(const entry::Seal& seal, Tick saved) {
     if (seal.sensor != sensor_) return;
     for (const Sample& sample : seal.accepted) {
       if (sample.tick >= tally_.gap_from && sample.tick < saved) tally_.accept(sample.tick);
     }
+    tally_.late += std::ranges::count_if(
+        seal.late, [&](Tick tick) { return tick >= from_ && tick < saved; }, &Sample::tick);
   }
 
   void describe(Tick saved, Json& rover) {
-    if (!paced_) return;
     take_back(rover, saved);
     rover.erase(kMarksKey);
     tally_.reach(saved);
+    // One that was killed has not stored its last count.
+    rover[kSentKey] = std::max(rover[kSentKey].get<std::int64_t>(), tally_.accepted + tally_.late);
     rover["samples_accepted"] = tally_.accepted;
+    rover["samples_late"] = tally_.late;
     rover["longest_gap_ticks"] = tally_.longest_gap;
     rover["accepted_up_to_tick"] = tally_.gap_from;
   }
 
  private:
   std::size_t sensor_;
-  bool paced_;
+  Tick from_;
   SampleTally tally_;
 };
 

@@ -49,6 +49,7 @@ Rover::Rover(const RunFolder& folder)
     : folder_(folder.path()),
       rays_(folder.setup()->model.sensors[rover_sensor(folder.setup()->model)].channels),
       first_tick_(folder.setup()->options.first_tick),
+      exact_end_(saves_stubs(folder.setup()->options)),
       earlier_(read_figures(folder_)),
       figures_(earlier_.value_or(fresh_figures(folder.setup()->options))),
       body_(standard_arena(), figures_.body) {}
@@ -81,7 +82,10 @@ Tick Rover::begin_again() {
   replaces_path_ = true;
   go_back_to(unwritten_path_);
   body_ = {standard_arena(), figures_.body};
-  return next_tick_ = from;
+  next_tick_ = from;
+  // Without an exact end, even a finished drive is ahead of the saved ticks.
+  if (exact_end_) figures_.marks.push_back(mark());
+  return from;
 }
 
 void Rover::go_back_to(std::span<const Waypoint> path) {

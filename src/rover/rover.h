@@ -70,6 +70,7 @@ class Rover {
   std::filesystem::path folder_;
   std::size_t rays_;
   Tick first_tick_;
+  bool exact_end_;
   std::optional<RoverFigures> earlier_;
   RoverFigures figures_;
   Body body_;

@@ -25,7 +25,7 @@ struct RoverFigures {
   SampleTally samples;
   std::int64_t actuator_ticks = 0;
   Histogram actuator_lateness;
-  std::vector<RoverMark> marks;  // of a paced drive that is ahead of the saved ticks
+  std::vector<RoverMark> marks;  // of a drive that is ahead of the saved ticks
 };
 
 struct Waypoint {

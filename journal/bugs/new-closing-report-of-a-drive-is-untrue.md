@@ -1,0 +1,11 @@
+# The demo and `report` told of a drive that the run did not have
+
+- **Found by** a model, as a tester, whose script is lost. Another found these cases from its hint.
+- **How it showed.** After Ctrl-C in an outage, the demo said "12.4 m in 1.1 s" and 2 collisions, where the saved ticks had 2.2 m and none.
+  After a rover was killed, `report` had 2,830 samples sent, 3,259 accepted and 24 late, where the log had 535 late.
+  After Ctrl-C in an unpaced run of 1,568 ticks, it had 1,683 accepted and a gap of 52 ticks, where there was none.
+- **Cause.** The demo printed the rover's last figures and whole path. `report` took only the accepted samples from the log, and only in a paced run. An unpaced rover kept no marks to go back by.
+- **Fix.** Both go back to the last saved mark, at any pace. `report` takes the late samples from the log too, and counts at least the logged ones as sent.
+- **Test.** `test_closing_reports.py`.
+- **Cost.** None.
+- **Left.** `rover.json` itself still has only the answers that the rover heard, as the manual says.
