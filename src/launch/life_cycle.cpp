@@ -310,6 +310,7 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
 
 Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
   const Setup setup = without(folder, gone);
+  RunClaim::ask_to_stop(folder.path());
   const std::optional<LoggedEnd> end = stop_through_log(folder);
   if (end && (end->unbroken || !lacks_samples(folder, setup))) return {end->saved};
   if (folder.manifest().local) {

@@ -81,7 +81,7 @@ bool Supervisor::run(std::function<void()> on_root) {
     throw;
   }
   if (interrupted() && under_way_ && setup_.options.lockstep) await_steps();
-  if (interrupted()) stop();
+  if (interrupted() || called_off_) stop();
   withdraw();
   const Progress& progress = last_.progress;
   if (under_way_ && last_.led) remember_mark();
@@ -119,6 +119,8 @@ void Supervisor::follow() {
       line_.note(news);
     }
     look();
+    called_off_ = !under_way_ && last_.led && claim_ != nullptr && claim_->asked_to_stop();
+    if (called_off_) return;
     under_way_ ? check_going() : check_start();
     steer();
     if (startup_pending_ && under_way_ && last_.progress.phase != Phase::kPreparing) record_startup();

@@ -26,6 +26,8 @@ class Supervisor {
   Supervisor(RunFolder folder, Mode mode, Tick end);
   // This command already had the run under way, so an end that it finds is somebody's `stop`.
   void take_over() { taken_over_ = true; }
+  // A `stop` may come before the run is under way. The claim must outlive this.
+  void heed(const RunClaim& claim) { claim_ = &claim; }
 
   // True once every tick before the end is saved, and false if the run was stopped short of it. Throws
   // RunError. Until `on_root` is called no node has started the run, so its folder holds nothing of value.
@@ -83,6 +85,8 @@ class Supervisor {
   OutageWatch outage_;
   bool left_waiting_ = false;
   Look last_;
+  const RunClaim* claim_ = nullptr;
+  bool called_off_ = false;
   bool taken_over_ = false;
   bool under_way_ = false;  // the log has taken on this command's end
   std::optional<msg::Resume> ordered_;
