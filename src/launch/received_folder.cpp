@@ -1,10 +1,12 @@
 #include "launch/received_folder.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "base/errors.h"
 #include "client/node_data.h"
 #include "launch/local_processes.h"
+#include "platform/posix/descriptor.h"
 #include "platform/posix/disk_watch.h"
 
 namespace myelin {
@@ -18,6 +20,20 @@ void check_all_in(const fs::path& path) {
   posix::note_disk_progress();
   std::error_code unreadable;
   for (const auto& entry : fs::directory_iterator(path, unreadable)) check_all_in(entry);
+}
+
+// Such a copy has the original's locks, ports and key, so the original's nodes would pass for its own.
+void check_own_lock(const fs::path& folder) {
+  if (if_readable([&] { return posix::Descriptor(folder / kLockFile, O_RDONLY).locked_elsewhere(); })) {
+    throw InputError(folder.string() +
+                     " is a hard-linked copy, and shares its files with a run that is in progress: wait for "
+                     "that one, or stop it by its own folder");
+  }
+}
+
+void check_node_data(const fs::path& data) {
+  check_all_in(data);
+  check_own_lock(data);
 }
 
 void check_local_nodes(const RunFolder& folder) {
@@ -47,10 +63,11 @@ void check_stays_inside(const RunFolder& folder) {
   for (const fs::path& log : LocalProcesses::logs_of(folder)) check_plain(log);
   if (folder.manifest().has_own_nodes()) check_local_nodes(folder);
   if (!folder.manifest().local) return;
+  check_own_lock(folder.path());
   check_plain(folder.path() / run_file::kNodes);
   for (NodeId node = 0; node < folder.setup()->nodes.size(); ++node) {
     try {
-      on_node_data(folder, node, &check_all_in);
+      on_node_data(folder, node, &check_node_data);
     } catch (const HungDisk& error) {
       fmt::print(stderr, "{}\n", error.what());
     }

@@ -1,9 +1,11 @@
 """`stop` ends the run that it is given, and no other."""
 
 import signal
+import subprocess
 from pathlib import Path
 
-from commands import ENDLESS, saved_if_any
+import pytest
+from commands import ENDLESS, attempt, kill, saved_if_any
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import pacemaker
@@ -30,3 +32,18 @@ def test_stop_ends_a_resume_that_is_still_starting(cli):
         assert resume.process.poll() == 1
         assert "stopped with 100 ticks saved" in resume.stderr()
     cli("resume", "run", "--ticks", 200)
+
+
+@pytest.mark.parametrize("command", ["running", "killed"])
+def test_stop_on_a_hard_linked_copy_leaves_the_original_running(cli, command):
+    original = cli.start("run", cli.write(pacemaker()), "--out", "run", "--ticks", ENDLESS, "--threads", 1)
+    cli.wait_for_saved("run", 100)
+    if command == "killed":
+        kill(original)
+    subprocess.run(["cp", "-al", "run", "copy"], check=False)  # some files vanish meanwhile
+
+    stop = attempt(cli, "stop", "copy")
+    with promise():
+        assert "hard-linked copy" in stop.stderr
+    cli.wait_for_saved("run", saved_if_any(cli, "run") + 100)
+    cli("stop", "run")

@@ -14,6 +14,14 @@ namespace {
 // So that a slow disk shows its progress through a large file.
 constexpr std::size_t kMostBytesAtOnce = 1 << 20;
 
+// All locks on a file overlap, and their length tells from which folder they were taken. 0 if that is
+// unknown.
+off_t lock_length(const std::filesystem::path& file) {
+  struct stat folder{};
+  if (::stat(file.parent_path().c_str(), &folder) != 0) return 0;
+  return 1 + static_cast<off_t>(folder.st_ino % (INT32_MAX - 1));
+}
+
 }  // namespace
 
 void fail_disk(const char* action, const std::filesystem::path& path, std::error_code cause) {
@@ -74,7 +82,7 @@ void Descriptor::sync_all() {
 
 // Unlike one of flock(), this lock can be seen without taking it.
 bool Descriptor::try_lock() {
-  struct flock lock = {.l_type = F_WRLCK};
+  struct flock lock = {.l_type = F_WRLCK, .l_len = lock_length(path_)};
   if (::fcntl(number_, F_OFD_SETLK, &lock) == 0) return true;
   if (errno != EAGAIN && errno != EACCES) fail("lock");
   return false;
@@ -91,6 +99,13 @@ bool Descriptor::locked_by_another() {
   struct flock marker = {.l_type = F_RDLCK};
   if (::fcntl(number_, F_OFD_GETLK, &marker) != 0) fail("test the lock on");
   return marker.l_type != F_UNLCK;
+}
+
+bool Descriptor::locked_elsewhere() {
+  struct stat file{};
+  struct flock marker = {.l_type = F_RDLCK};
+  return ::fstat(number_, &file) == 0 && file.st_nlink > 1 && ::fcntl(number_, F_OFD_GETLK, &marker) == 0 &&
+         marker.l_type != F_UNLCK && marker.l_len != 0 && marker.l_len != lock_length(path_);
 }
 
 void Descriptor::fail(const char* action) const {

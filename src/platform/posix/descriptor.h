@@ -29,6 +29,8 @@ class Descriptor {
   bool try_lock();
   // Never gets in the way of another's try_lock().
   bool locked_by_another();
+  // Whether the lock was taken through a hard link in another folder.
+  bool locked_elsewhere();
 
  private:
   [[noreturn]] void fail(const char* action) const;
