@@ -22,3 +22,21 @@ The last bug remained if the older end was a `stop`, or if the holder was away a
   A founding in the setup has the sealed marks, `Holdings` has a tick for each module, and frames name their generation.
 
 **Cost of the first three.** The repair copies nothing from a disk that missed a founding and cannot be written. More foundings cut the holders' logs.
+
+## An attempt for a holder that is away with a member
+
+A model tried checking the holder when it returns, without a founding. It was not kept, and the bug is open.
+
+Each node stored an empty file for every clock that it had taken part under. At its first bulletin after a start, a node without that clock's file left the run, was checked against the horizon of the resume, and joined again.
+The clock's first tick stood in for the sealed marks, which it equals in these runs. Each case was run once.
+
+| case | what happened |
+|---|---|
+| `[with a member]` | It passed. |
+| The holder returns 3,500 ticks after the resume | The record was the replay's. But the member that returned with it cut its own good tail at tick 0, evidently by a bulletin of an older clock. |
+| A sound run that was resumed once, restarted without those files, as every stored run would be | Three nodes set saved ticks aside, and `verify` found no good copy of one module's ticks 992 to 4,999. |
+| A lost extension that fills a chunk | No result: `verify` did not pass in the set-up, within 110 s. That is not traced. |
+
+Every holder that went on is past the resume's horizon, so any mistake about whether a node missed the resume removes saved ticks, in runs that never lost a disk.
+A safe form needs the marks of all resumes in the log, in order, a mark on the disk that is durable before the node computes, and a rule for disks without one. By reading, it also needs what generations have:
+readers, the repair and the other holders must take nothing from a node until it has been checked, also when no leader is there to send a bulletin.
