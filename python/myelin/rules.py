@@ -86,11 +86,21 @@ def from_file(path: str | os.PathLike[str]) -> Rule:
 def listed(source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike) -> Synapses:
     """One synapse for each element. A single number stands for a whole column."""
     try:
-        columns = np.broadcast_arrays(*(np.array(each, float) for each in (source, target, weight, delay)))
+        given = [np.array(each, float) for each in (source, target, weight, delay)]
+        columns = np.broadcast_arrays(*_as_columns(given))
     except ValueError as error:
         raise InputError(f"listed synapses need four columns of numbers, of equal length: {error}") from None
     _refuse_masks(source, target, weight, delay)
     return Synapses(*(column.ravel() for column in columns))
+
+
+def _as_columns(given: list[NDArray[np.float64]]) -> list[NDArray[np.float64]]:
+    """NumPy would cross a column of shape (n, 1) with a flat one. Only sources and targets span a grid."""
+    source, target = given[:2]
+    if np.broadcast(source, target).size > max(source.size, target.size):
+        return given
+    flat = [each.squeeze() for each in given]
+    return flat if all(each.ndim <= 1 for each in flat) else given
 
 
 def _refuse_masks(source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike) -> None:

@@ -4,8 +4,10 @@
 #include "archive/messages.h"
 #include "archive/repair_units.h"
 #include "base/hash.h"
+#include "consensus/log_copy.h"
 #include "store/chunks.h"
 #include "store/layout.h"
+#include "store/node_files.h"
 
 namespace myelin::archive {
 namespace {
@@ -31,9 +33,13 @@ HeldItems items_in(const RecoveredLog& log, ModuleId module, Tick saved) {
   return held;
 }
 
-HeldItems items_in(const consensus::LogState& log) {
+// Without the entries that a founding has given up since.
+HeldItems items_in(const consensus::LogState& log, const std::optional<Setup>& setup) {
+  const Founding kept =
+      setup ? inherited(setup->foundings, generation_of(log.epoch), setup->generation) : Founding();
   HeldItems held{kLogStream, log.first(), {}, log.commit};
-  for (LogIndex index = held.from; index < log.end(); ++index) add_item(held, log.at(index));
+  for (LogIndex index = held.from; index < std::min(log.end(), kept.entries); ++index)
+    add_item(held, log.at(index));
   return held;
 }
 
@@ -46,7 +52,8 @@ void inspect_logs(Files& files, RunId run, const std::optional<std::vector<Repai
   found.inventory = encode_inventory(inventory);
   for (const auto& [module, tail] : module_log.tails)
     found.held.push_back(items_in(module_log, module, found.request.saved));
-  if (input_log) found.held.push_back(items_in(*input_log));
+  if (input_log)
+    found.held.push_back(items_in(*input_log, if_readable([&] { return read_setup(files, run); })));
 }
 
 void inspect_chunks(Files& files, RunId run, msg::Inspection& found) {

@@ -87,7 +87,7 @@ std::string ClusterView::weigh_testimony() const {
 }
 
 std::string ClusterView::doubt() const {
-  return fmt::format("cannot tell whether the run saved more than the ticks before {}: {}", progress_.saved,
+  return fmt::format("cannot tell whether the run saved more than the ticks before {}: {}", surely_saved(),
                      weigh_testimony());
 }
 
@@ -144,10 +144,14 @@ void ClusterView::turn_to_disks(const Progress& progress, const Placement& place
   certain_ = heard_the_end || weigh_testimony().empty();
 }
 
+// The run's folder may know a later generation than any node that answers.
+Founding ClusterView::kept_of(std::uint32_t generation) const {
+  return inherited(roster_ ? roster_->foundings : setup_.foundings, generation,
+                   std::max(generation_, folder_.generation));
+}
+
 void ClusterView::leave_out_what_was_given_up(msg::Items& items) const {
-  if (items.generation >= generation_) return;
-  const Founding kept =
-      inherited(roster_ ? roster_->foundings : setup_.foundings, items.generation, generation_);
+  const Founding kept = kept_of(items.generation);
   items.limit = std::min(items.limit, items.stream == kLogStream ? kept.entries : kept.saved);
 }
 

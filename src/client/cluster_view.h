@@ -36,7 +36,9 @@ class ClusterView {
   bool known() const { return known_; }
   // The progress has all that was saved when this view was made. Otherwise it may be a stale node's.
   bool certain() const { return certain_; }
-  // Says why it is not.
+  // The saved mark, without the ticks that a later generation is known to have given up.
+  Tick surely_saved() const { return std::min(progress_.saved, kept_of(generation_).saved); }
+  // Says why it is not certain.
   std::string doubt() const;
   // What the nodes have said of the input log, as far as this view has heard. It does not outlive a poll.
   Finding finding() const;
@@ -109,6 +111,7 @@ class ClusterView {
 
  private:
   void check(const msg::Status& status) const;
+  Founding kept_of(std::uint32_t generation) const;
   std::string weigh_testimony() const;
   msg::StatusRequest request(Outbox& out, bool with_health) const;
   void ask_for_health(std::vector<NodeId> doubted, Outbox& out);

@@ -66,6 +66,16 @@ bool has_passed_the_horizon(Files& files, const Setup& setup, std::span<const Ti
   return std::ranges::any_of(furthest_ticks(files, setup.id, recover_log(files, setup, kMaxTick)), passed);
 }
 
+// Either side may have foundings that the other does not descend from. The histories part at the first.
+Founding shared_history(const Setup& old, const msg::Roster& roster) {
+  std::vector<Founding> own = old.foundings;
+  std::erase_if(own, [&](const Founding& one) { return one.generation > old.generation; });
+  std::vector<Founding> partings;
+  std::ranges::set_symmetric_difference(own, roster.foundings, std::back_inserter(partings), {},
+                                        &Founding::generation, &Founding::generation);
+  return inherited(partings, 0, roster.generation);
+}
+
 // The repair knows them only by their ticks, and would take them for those of a later snapshot.
 void set_kept_pages_aside(Files& files, const Setup& setup, Tick end) {
   constexpr auto kKept = FileId::Kind::kKeptPage;
@@ -150,7 +160,7 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
 }
 
 void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster) {
-  const Founding kept = inherited(roster.foundings, old.generation, roster.generation);
+  const Founding kept = shared_history(old, roster);
   std::vector<std::string> paths;
   for (const auto& [stream, starts] : list_chunks(files, old.id)) {
     for (const std::int64_t start : starts) {
@@ -184,6 +194,7 @@ void presume_foundings_missed(Files& files, const Setup& setup) {
   if (roster.foundings.empty()) return;
   Setup old = setup;
   old.generation = least_generation(files, setup);
+  old.foundings = roster.foundings;
   if (old.generation >= roster.foundings.back().generation) return;
   set_aside_what_was_given_up(files, old, roster);
   files.remove(layout::outcome(setup.id));

@@ -140,6 +140,8 @@ class Planner {
     std::vector<Founding> foundings = plan.roster.foundings;
     std::erase_if(foundings,
                   [&](const Founding& attempt) { return attempt.generation > finding_.generation; });
+    // Earlier releases listed none, and one that is not listed is no ancestor.
+    if (foundings.empty() && finding_.generation != 0) foundings.push_back({finding_.generation});
     const bool lossy = may_cut && (!finding_.whole || !plan.lack.empty());
     foundings.push_back({log.generation, log.position.end, saved, lossy,
                          may_cut ? ledger.progress().sealed : std::vector<Tick>()});

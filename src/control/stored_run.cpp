@@ -105,6 +105,15 @@ struct StoredRun::State {
     if (!log.unread.empty()) answer.error = log.unread.begin()->second;
   }
 
+  // A disk may get a later generation's setup and keep its old log, whose last entries were given up.
+  LogIndex entries_kept() const {
+    std::uint32_t generation = 0;
+    for (const Disk& disk : disks) {
+      if (disk.witness.has_log()) generation = std::max(generation, disk.witness.generation);
+    }
+    return inherited(setup->foundings, generation, setup->generation).entries;
+  }
+
   // A disk may have a copy that was never compared.
   Tick confirmed(const Tail& tail, ModuleId module, const SavedDigest& vouched = {}) const {
     Tick tick = tail.matches(vouched) ? vouched.tick : 0;
@@ -220,8 +229,8 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size
   const bool compacted = from < log.first;
   const std::vector<Bytes>& entries = compacted ? log.earlier[disk].entries : log.entries;
   const LogIndex first = compacted ? log.earlier[disk].first : log.first;
-  const LogIndex stop =
-      std::min(round_down(from, kChunkPositions) + kChunkPositions, first + std::ssize(entries));
+  const LogIndex stop = std::min({round_down(from, kChunkPositions) + kChunkPositions,
+                                  first + std::ssize(entries), state_->entries_kept()});
   if (from < first || from >= stop) return answer;
   // Last, since it reads the disk's whole log.
   if (compacted && has_other_generation(*state_->disks[disk].files, *state_->setup)) return answer;

@@ -62,6 +62,9 @@ void check_fit(const Setup& setup) {
 }  // namespace
 
 Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std::uint32_t to) {
+  // Not an ancestor, and only its own foundings say where the two parted.
+  if (from != 0 && from < to && std::ranges::count(foundings, from, &Founding::generation) == 0)
+    return {to, 0, 0, true};
   Founding least;
   for (const auto& [generation, entries, saved, lossy, sealed] : foundings) {
     if (generation <= from || generation > to) continue;

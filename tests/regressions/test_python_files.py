@@ -114,3 +114,10 @@ def test_a_parameter_may_be_any_array_without_a_mask():
         module.population("p", 2, "IF_curr_exp", params={"cm": np.ma.masked_greater([0.5, 9], 1)})
     module.population("p", 2, "IF_curr_exp", params={"cm": Series()})
     assert "0.25" in model.save("model.toml").read_text()
+
+
+@pytest.mark.parametrize("upright", [["weight"], ["delay"], ["source", "target"]])
+def test_a_listed_column_may_stand_upright(upright):
+    columns = {"source": [0, 1, 2], "target": [2, 0, 1], "weight": [0.5, 1.5, 2.5], "delay": [1, 2, 3]}
+    synapses = myelin.listed(**columns | {name: np.c_[columns[name]] for name in upright})
+    assert {name: getattr(synapses, name).tolist() for name in columns} == columns
