@@ -24,6 +24,8 @@ constexpr Nanos kTimeToLearnClock = 3 * kSecond;
 constexpr Nanos kStartNotice = 100 * kMillisecond;
 // A holder that is a little behind may still recompute what the others lost.
 constexpr Nanos kLossTime = 3 * kSecond;
+// A stop must also end a run that cannot save.
+constexpr Nanos kTimeToSaveSteps = kSecond;
 // A Save lists every late tick of every module.
 constexpr std::size_t kBytesForEachPosition = 1024;
 
@@ -82,7 +84,8 @@ void Coordinator::receive(const msg::Resume& resume) {
 }
 
 void Coordinator::receive(const msg::Stop& stop) {
-  if (leads() && stop.clock == ledger_.progress().clock) stop_clock_ = stop.clock;
+  if (!leads() || stop.clock != ledger_.progress().clock) return;
+  if (std::exchange(stop_clock_, stop.clock) != stop.clock) stop_by_ = context_.now + kTimeToSaveSteps;
 }
 
 void Coordinator::applied(const Entry& entry) {
@@ -119,7 +122,8 @@ void Coordinator::saved(const entry::Save& save) {
   published_ = {save.to, context_.run_time() + transit};
 }
 
-void Coordinator::poll() {
+void Coordinator::poll(Tick stepping) {
+  stepping_ = stepping;
   if (leadership_ != log_.leadership()) {
     leadership_ = log_.leadership();
     leading_since_ = context_.now;
@@ -182,6 +186,13 @@ bool Coordinator::awaits_deadlines() const {
          std::ranges::any_of(progress.sealed, [&](Tick sealed) { return sealed < progress.saved; });
 }
 
+// A step returns a moment before its ticks are saved, and they belong to the run.
+bool Coordinator::awaits_steps() const {
+  const Progress& progress = ledger_.progress();
+  return context_.run->options.lockstep && context_.running() && context_.now < stop_by_ &&
+         progress.saved < std::min(stepping_, progress.end);
+}
+
 Entry Coordinator::next_phase() {
   const Progress& progress = ledger_.progress();
   const auto prepare = [&](Tick end) {
@@ -192,7 +203,7 @@ Entry Coordinator::next_phase() {
   if (resume && resume->after_clock == progress.clock && (progress.over() ? resume->even_if_over : halted()))
     return prepare(resume->end);
   if (progress.clock == 0) return prepare(progress.end);
-  if (stopping() && !awaits_deadlines()) return entry::Stop{};
+  if (stopping() && !awaits_deadlines() && !awaits_steps()) return entry::Stop{};
   if (progress.phase == Phase::kFailed) return {};
 
   for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
@@ -231,7 +242,7 @@ bool Coordinator::ready_to_start() const {
 Entry Coordinator::next_saved_mark() {
   const Progress& progress = ledger_.progress();
   // A halted run waits to hear where it is to end.
-  if (progress.over() || stopping() || !context_.has_clock()) return {};
+  if (progress.over() || (stopping() && !awaits_steps()) || !context_.has_clock()) return {};
   Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr) add_usage(*save);

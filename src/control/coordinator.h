@@ -19,10 +19,11 @@ class Coordinator {
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
   void applied(const Entry& entry);
-  void poll();
+  // `stepping` is how far all sensors are sealed, once what is under way is committed.
+  void poll(Tick stepping = 0);
 
-  // An entry that ends the run or replaces its clock is under way.
-  bool ending() const { return ending_; }
+  // An entry that ends the run or replaces its clock is under way, or waits only for the last steps.
+  bool ending() const { return ending_ || (context_.run->options.lockstep && stopping()); }
   // The saved mark, once what is under way is committed.
   Tick proposed_saved() const { return std::max(ledger_.progress().saved, proposed_saved_); }
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
@@ -33,6 +34,7 @@ class Coordinator {
   bool halted() const;
   bool stopping() const;
   bool awaits_deadlines() const;
+  bool awaits_steps() const;
   bool ready_to_start() const;
 
   void saved(const entry::Save& save);
@@ -59,12 +61,14 @@ class Coordinator {
   bool deciding_ = false;
   bool ending_ = false;
   Tick proposed_saved_ = 0;
+  Tick stepping_ = 0;
   Tick stepped_ = 0;       // as last announced
   bool reported_ = false;  // there may be more to save
   std::optional<entry::Publish> published_;
 
   std::optional<msg::Resume> resume_;
   std::uint64_t stop_clock_ = 0;  // under which the run has been told to stop
+  Nanos stop_by_ = 0;
   std::uint64_t proposed_clock_ = 0;
   NodeId followed_ = kNoNode;
   Nanos plead_at_ = 0;

@@ -175,7 +175,7 @@ void InputLogMember::poll() {
   follow_membership();
   if (log_->leadership() != 0) context_.keep_clock();
   if (seat_) {
-    seat_->coordinator.poll();
+    seat_->coordinator.poll(seat_->sealers.proposed());
     // Only a paced run cannot wait.
     if (run.options.paced || !log_->outruns_a_member()) seat_->sealers.poll();
     rereader_.poll(recent_);

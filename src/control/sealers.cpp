@@ -19,6 +19,10 @@ bool Sealers::closed() const {
          (coordinator_.proposed_saved() >= progress.end && std::ranges::all_of(sealers_, at_end));
 }
 
+Tick Sealers::proposed() const {
+  return sealers_.empty() ? 0 : std::ranges::min_element(sealers_, {}, &SampleSealer::proposed)->proposed();
+}
+
 void Sealers::poll() {
   std::optional<Tick> sensed;
   for (std::size_t sensor = 0; SampleSealer & sealer : sealers_) {

@@ -12,6 +12,8 @@ class Sealers {
 
   void receive(Peer from, msg::Offers& offers) { sealers_[offers.sensor].receive(from, offers); }
   void poll();
+  // The least of theirs, or 0 without sensors.
+  Tick proposed() const;
 
  private:
   bool closed() const;

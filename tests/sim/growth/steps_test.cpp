@@ -27,7 +27,7 @@ class Robot final : public Actor {
     const Nanos now = host_.now();
     Nanos wake = steps_.advance(now);
     if (steps_.ready()) {
-      steps_.take();
+      take();
       longest = std::max(longest, now - began_);
       ended_unsaved += steps_.seen_saved() < steps_.stepped() ? 1 : 0;
     }
@@ -40,10 +40,22 @@ class Robot final : public Actor {
   const Steps& steps() const { return steps_; }
 
   bool stepping = true;
+  bool may_fail = false;
+  Tick returned = 0;
   Nanos longest = 0;
   int ended_unsaved = 0;
 
  private:
+  void take() {
+    try {
+      steps_.take();
+      returned = steps_.next();
+    } catch (const std::exception&) {
+      if (!may_fail) throw;
+      stepping = false;
+    }
+  }
+
   Host& host_;
   Client client_;
   Steps steps_;
@@ -106,6 +118,22 @@ TEST(LostNode, HoldsNoStepUpForLong) { expect_quick_steps(true, 0); }
 TEST(LostNode, HoldsNoStepUpForLongWithoutAnActuator) { expect_quick_steps(false, 0); }
 TEST(LostNode, HoldsNoStepUpForLongAfterTheRobotWasIdle) {
   for (const bool actuator : {true, false}) expect_quick_steps(actuator, 2 * kSecond);
+}
+
+TEST(Stop, SavesEveryStepThatHasReturned) {
+  for (Tick before = 100; before < 200; before += 10) {
+    Brains run(stepped_setup(true), {.compute = 20 * kMicrosecond, .compute_threads = 2}, before);
+    run.client().commands().open(true);
+    Machine& machine = run.world.add_client();
+    machine.start([&](Host& host) { return std::make_unique<Robot>(host, run.setup); });
+    ASSERT_TRUE(run.world.run_until([&] { return run.saved() > before; }, 5 * kSecond));
+    auto& robot = *static_cast<Robot*>(machine.actor());
+    robot.may_fail = true;
+    run.client().commands().stop();
+    ASSERT_TRUE(run.world.run_until([&] { return run.view().ended(); }, kSecond / 2));
+    run.world.run_for(kSecond);
+    EXPECT_GE(run.saved(), robot.returned);
+  }
 }
 
 }  // namespace
