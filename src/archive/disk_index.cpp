@@ -90,18 +90,35 @@ void DiskIndex::erase(RunId run) {
           files.remove_folder(layout::module_log(run));
           bury();
         }
+        files.remove(layout::setup(run));
+        return true;
+      },
+      [this, run](bool buried, const std::string& error) {
+        if (!buried) return fail_to_erase(run, error);
+        changed_ |= deleted_.insert(run).second;
+        sweep(run);
+      },
+      DiskLane::kArchive);
+}
+
+// This may take long, so it is not on that lane, which a live run needs for its chunks and pages.
+void DiskIndex::sweep(RunId run) {
+  context_.on_disk(
+      [run](Files& files) {
         files.remove_folder(layout::run_folder(run));
         return true;
       },
-      [this, run](bool erased, const std::string& error) {
+      [this, run](bool swept, const std::string& error) {
+        if (!swept) return fail_to_erase(run, error);
         erasing_.erase(run);
-        if (!erased) return spdlog::error("run {} cannot be deleted: {}", layout::run_folder(run), error);
-        spdlog::info("deleted run {}", layout::run_folder(run));
-        runs_.erase(run);
-        deleted_.insert(run);
-        changed_ = true;
-      },
-      DiskLane::kArchive);
+        if (swept_.insert(run).second) spdlog::info("deleted run {}", layout::run_folder(run));
+        changed_ |= runs_.erase(run) > 0;
+      });
+}
+
+void DiskIndex::fail_to_erase(RunId run, const std::string& error) {
+  erasing_.erase(run);
+  spdlog::error("run {} cannot be deleted: {}", layout::run_folder(run), error);
 }
 
 void DiskIndex::list() {
@@ -127,7 +144,7 @@ void DiskIndex::take_listing(const Contents& listed) {
               });
   for (const Listing& listing : listed.runs) {
     if (deleted(listing.run)) erase(listing.run);  // a crash, or a late write, has left some of it
-    if (!runs_.try_emplace(listing.run).second) continue;
+    if (swept_.contains(listing.run) || !runs_.try_emplace(listing.run).second) continue;
     expired_.insert(listing.run);
     changed_ = true;
   }

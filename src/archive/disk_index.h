@@ -41,6 +41,8 @@ class DiskIndex {
   };
 
   bool is_held_live() const { return context_.open.live && runs_.contains(context_.open.run); }
+  void sweep(RunId run);
+  void fail_to_erase(RunId run, const std::string& error);
   void list();
   void take_listing(const Contents& listed);
   void publish();
@@ -52,6 +54,7 @@ class DiskIndex {
   std::map<RunId, Entry> runs_;
   std::set<RunId> deleted_;
   std::set<RunId> erasing_;
+  std::set<RunId> swept_;  // their folders may stay for as long as another program has a file open
   std::optional<Contents> contents_;
   Digest version_ = 0;
   bool changed_ = false;

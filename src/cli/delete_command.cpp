@@ -64,6 +64,8 @@ void delete_from_cluster(const Arguments& arguments, const std::vector<NodeSpec>
   require_two_machines(survey, survey.erase(run), "give the command again once they can");
   if (const auto silent = survey.silent(); !silent.empty())
     fmt::print(stderr, "to be removed once they are back from: {}\n", fmt::join(silent, ", "));
+  if (const auto holders = survey.holders(run); !holders.empty())
+    fmt::print(stderr, "not yet removed from: {}\n", fmt::join(holders, ", "));
 }
 
 // The deletion reaches only the cluster as it is now.
@@ -110,6 +112,7 @@ void delete_by_folder(const Arguments& arguments) {
       fmt::print(stderr, "{}\n", left);
   }
   fs::remove(folder.path() / kLockFile);
+  for (const std::string& left : await_closing(folder.path())) fmt::print(stderr, "{}\n", left);
   std::error_code not_empty;
   const bool gone = fs::remove(folder.path(), not_empty);
   fmt::print(stderr, "deleted {}{}\n", arguments.run,

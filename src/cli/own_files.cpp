@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <thread>
 #include <utility>
 
 #include "base/errors.h"
@@ -22,7 +23,7 @@ class Remover {
   std::vector<std::string> left;
 
   static void remove_file(const fs::path& file) {
-    if (!fs::is_directory(file)) fs::remove(file);
+    if (!fs::is_directory(file) && !is_removed_but_open(file)) fs::remove(file);
     posix::note_disk_progress();
   }
 
@@ -31,6 +32,7 @@ class Remover {
       return left.push_back(folder.string() + " is a link, so it stays with what it leads to");
     if (!fs::is_directory(folder) || RunFolder::holds_run(folder)) return;
     remove_contents(folder);
+    std::ranges::move(await_closing(folder), std::back_inserter(left));
     std::error_code error;
     if (fs::is_empty(folder)) fs::remove(folder, error);
     // Where a disk is mounted, the empty folder stays.
@@ -82,6 +84,19 @@ class Remover {
 };
 
 }  // namespace
+
+std::vector<std::string> await_closing(const fs::path& folder) {
+  for (int tries = 20;; --tries) {
+    std::vector<std::string> left;
+    std::error_code unlisted;
+    for (const fs::path& file : fs::directory_iterator(folder, unlisted)) {
+      if (is_removed_but_open(file)) left.push_back(file.string() + " stays while a program has it open");
+    }
+    posix::note_disk_progress();
+    if (left.empty() || tries == 0) return left;
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
 
 OwnFiles::OwnFiles(const Setup& setup, const RunManifest& manifest)
     : run_(setup.id),

@@ -24,4 +24,7 @@ class OwnFiles {
   std::vector<std::string> names_;  // at the top, in the order of their removal
 };
 
+// Removed files may linger for a moment after they were closed. Gives a line for each that stays longer.
+std::vector<std::string> await_closing(const std::filesystem::path& folder);
+
 }  // namespace myelin

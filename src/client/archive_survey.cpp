@@ -45,9 +45,17 @@ std::vector<std::string> ArchiveSurvey::silent() const {
 }
 
 std::vector<std::string> ArchiveSurvey::hung() const {
+  return names_where([](const Contact& contact) { return contact.catalog->disk_hangs; });
+}
+
+std::vector<std::string> ArchiveSurvey::holders(RunId run) const {
+  return names_where([&](const Contact& contact) { return holds(*contact.catalog, run); });
+}
+
+std::vector<std::string> ArchiveSurvey::names_where(const Test& test) const {
   std::vector<std::string> names;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (contacts_[node].catalog && contacts_[node].catalog->disk_hangs) names.push_back(nodes_[node].name);
+    if (contacts_[node].catalog && test(contacts_[node])) names.push_back(nodes_[node].name);
   }
   return names;
 }
@@ -108,7 +116,7 @@ std::size_t ArchiveSurvey::erase(RunId run) {
     return has_deleted(*contact.catalog, run) && !holds(*contact.catalog, run);
   };
   ask(run, archive::Delete{}, done, kLongestDeletion);
-  return machines_where(done);
+  return machines_where([&](const Contact& contact) { return has_deleted(*contact.catalog, run); });
 }
 
 void ArchiveSurvey::ask(RunId run, const archive::Message& request, Test done, Nanos patience) {

@@ -18,6 +18,7 @@ class ArchiveSurvey : Actor {
   std::vector<std::string> hung() const;
   // That any node holds, and none knows to be deleted.
   std::vector<RunId> runs() const;
+  std::vector<std::string> holders(RunId run) const;
   bool is_live(RunId run) const;
   bool knows_deleted(RunId run) const;
   // As the nodes last saw them, unless `afresh`. Of a live run they tell only the size.
@@ -37,6 +38,7 @@ class ArchiveSurvey : Actor {
   using Test = std::function<bool(const Contact&)>;
 
   void ask(RunId run, const archive::Message& request, Test done, Nanos patience);
+  std::vector<std::string> names_where(const Test& test) const;
   std::size_t machines_where(const Test& test) const;
   void settle_hung_disks(bool out_of_time);
   void receive(Peer from, ByteView bytes) override;

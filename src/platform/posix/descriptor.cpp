@@ -22,6 +22,14 @@ off_t lock_length(const std::filesystem::path& file) {
   return 1 + static_cast<off_t>(folder.st_ino % (INT32_MAX - 1));
 }
 
+// FUSE misses a file that is replaced between the look-up of its name and its opening.
+int open_by_name(const char* path, int flags) {
+  for (int tries = 4;; --tries) {
+    const int number = TEMP_FAILURE_RETRY(::open(path, flags | O_CLOEXEC, 0666));
+    if (number >= 0 || errno != ENOENT || tries == 0 || ::access(path, F_OK) != 0) return number;
+  }
+}
+
 }  // namespace
 
 void fail_disk(const char* action, const std::filesystem::path& path, std::error_code cause) {
@@ -29,7 +37,7 @@ void fail_disk(const char* action, const std::filesystem::path& path, std::error
 }
 
 Descriptor::Descriptor(std::filesystem::path path, int flags)
-    : path_(std::move(path)), number_(TEMP_FAILURE_RETRY(::open(path_.c_str(), flags | O_CLOEXEC, 0666))) {
+    : path_(std::move(path)), number_(open_by_name(path_.c_str(), flags)) {
   if (number_ < 0) fail("open");
   note_disk_progress();
 }

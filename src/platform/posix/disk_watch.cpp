@@ -69,9 +69,8 @@ class DiskWatch::WatchedFiles final : public Files {
   bool is_unsynced(const std::string& path) override { return files_.is_unsynced(path); }
   void rename(const std::string& from, const std::string& to) override { timed()->rename(from, to); }
   void remove(const std::string& path) override { timed()->remove(path); }
-  // These two go through any number of files.
-  void evict(const std::string& path) override { files_.evict(path); }
-  void remove_folder(const std::string& folder) override { files_.remove_folder(folder); }
+  void evict(const std::string& path) override { timed()->evict(path); }
+  void remove_folder(const std::string& folder) override { timed()->remove_folder(folder); }
 
  private:
   Files& files_;

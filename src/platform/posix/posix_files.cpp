@@ -49,6 +49,18 @@ bool make_folders(const fs::path& folder) {
   return true;
 }
 
+// Likewise. A folder in which something is still open, or has just been written, stays.
+void remove_tree(const fs::path& path) {
+  if (is_removed_but_open(path)) return;
+  if (fs::is_directory(fs::symlink_status(path))) {
+    for (const fs::path& entry : fs::directory_iterator(path)) remove_tree(entry);
+  }
+  std::error_code error;
+  fs::remove(path, error);
+  note_disk_progress();
+  if (error && error != std::errc::directory_not_empty) fail_disk("remove", path, error);
+}
+
 void sync_folder(const fs::path& folder) { Descriptor(folder, O_RDONLY | O_DIRECTORY).sync_all(); }
 
 // A file that is there only for its lock, and goes with it.
@@ -91,7 +103,7 @@ class PosixFiles final : public Files {
       for (const auto& entry : fs::directory_iterator(locate(folder))) {
         note_disk_progress();
         const fs::path name = entry.path().filename();
-        if (!is_temporary(name) && name != kLockFile) names.push_back(name);
+        if (!is_temporary(name) && !is_removed_but_open(name) && name != kLockFile) names.push_back(name);
       }
     });
     std::ranges::sort(names);
@@ -208,10 +220,11 @@ class PosixFiles final : public Files {
   void remove_folder(const std::string& folder) override {
     check_root();
     std::unique_lock lock(mutex_);
-    const auto closing = open_files_;  // after the lock has gone
+    auto closing = open_files_;  // after the lock has gone
     std::erase_if(open_files_, [&](const auto& file) { return file.first.starts_with(folder + '/'); });
     lock.unlock();
-    attempt("remove", locate(folder), [&] { fs::remove_all(locate(folder)); });
+    closing.clear();
+    attempt("remove", locate(folder), [&] { remove_tree(locate(folder)); });
   }
 
  private:
@@ -372,6 +385,11 @@ std::string name_to_be(const std::string& temporary) {
   const std::size_t dash = temporary.find('-', std::string_view(posix::kTemporaryPrefix).size());
   if (!temporary.starts_with(posix::kTemporaryPrefix) || dash == std::string::npos) return {};
   return temporary.substr(dash + 1);
+}
+
+bool is_removed_but_open(const std::filesystem::path& file) {
+  const std::string name = file.filename();
+  return name.starts_with(".nfs") || name.starts_with(".fuse_hidden");
 }
 
 // One that is there already may be new all the same.

@@ -18,6 +18,8 @@ void make_durable_folder(const std::filesystem::path& folder);
 void sync_into_parent(const std::filesystem::path& path);
 // The name that a replace() which was cut short would have given that file, or else nothing.
 std::string name_to_be(const std::string& temporary);
+// NFS and FUSE give a removed file such a name until its last user has closed it. Its folder stays as long.
+bool is_removed_but_open(const std::filesystem::path& file);
 
 // NFS shows other machines only the locks on files that are open for writing, so a folder is locked by one.
 inline constexpr const char* kLockFile = ".lock";

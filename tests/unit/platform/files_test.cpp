@@ -41,6 +41,14 @@ TEST_F(RealFiles, AFolderThatHasGoneIsNeitherEmptyNorMadeAnew) {
   EXPECT_EQ(files->read_if_there("run/file"), Bytes());
 }
 
+TEST_F(RealFiles, RemovedFilesThatAreStillOpenAreNeitherListedNorRemoved) {
+  for (const char* name : {"run/log/.nfs0001", "run/log/.fuse_hidden0001", "run/log/0", "run/record/0"})
+    files->append(name, text("one"));
+  files->remove_folder("run");
+  EXPECT_THAT(files->list("run"), ElementsAre("log"));
+  EXPECT_THAT(files->list("run/log"), ElementsAre());
+}
+
 TEST_F(RealFiles, EvictingChangesNothing) {
   files->evict("a");
   EXPECT_TRUE(fs::is_empty(folder.path));
