@@ -102,7 +102,8 @@ Nanos Service::poll(OpenRun open, Stage stage) {
   supplier_.poll();
   forks_.poll();
   fetcher_.poll();
-  coordinator_.poll(index_.has_anything());
+  // Its calls would keep the next node from taking over.
+  coordinator_.poll(index_.has_anything() && !context_.host.disk_hangs());
   context_.poll_disk();
   return context_.wake;
 }

@@ -12,6 +12,7 @@
 #include "client/given_up.h"
 #include "client/record_check.h"
 #include "client/record_stream.h"
+#include "client/stalled_disks.h"
 #include "client/steady_look.h"
 #include "client/stored_disks.h"
 #include "engine/engine.h"
@@ -90,6 +91,16 @@ RecordCheck check_through_nodes(const RunFolder& folder, std::vector<std::string
   return check;
 }
 
+// Until the disks answer again, or the repair has done without them.
+RecordCheck check_past_stalls(const RunFolder& folder, std::vector<std::string>& given_up) {
+  RecordCheck check = check_through_nodes(folder, given_up);
+  if (!check.worth_awaiting.empty()) fmt::print(stderr, "{}\n", waiting_for_disks(check.worth_awaiting));
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+  while (!check.worth_awaiting.empty() && std::chrono::steady_clock::now() < deadline)
+    check = check_through_nodes(folder, given_up);
+  return check;
+}
+
 void fail_with(const Problems& problems) {
   for (const std::string& problem : problems) fmt::print("{}\n", problem);
   std::fflush(stdout);
@@ -127,7 +138,7 @@ Verdict examine(const RunFolder& folder, bool rebuild) {
                     setup.numerics, kNumericsVersion));
   }
   std::vector<std::string> given_up;
-  RecordCheck check = check_through_nodes(folder, given_up);
+  RecordCheck check = check_past_stalls(folder, given_up);
   // Nodes store a run's end a moment after its command has heard of it, and the repair takes a few rounds.
   for (int seconds = check.progress.over() ? 15 : 2; seconds > 0 && check.intact() && !check.exposure.empty();
        --seconds) {

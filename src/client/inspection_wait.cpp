@@ -19,14 +19,13 @@ bool all_answered(Client& client) { return client.inspections().awaited().empty(
 
 bool only_lost_ones_left(Client& client) {
   const ClusterView& now = client.cluster();
-  const auto sound = [](const NodeView& view) {
-    return view.reachable && !(view.status && view.status->trouble == msg::kHungDisk);
+  const auto sound = [&](NodeId node) {
+    return now.nodes()[node].reachable && !client.inspections().stalled(node);
   };
   // Disks that stall together are waited for.
-  const bool stall =
-      std::ranges::count_if(now.members(), [&](NodeId node) { return sound(now.nodes()[node]); }) < 2;
+  const bool stall = std::ranges::count_if(now.members(), sound) < 2;
   const auto may_answer = [&](NodeId node) {
-    return now.stored() || (stall ? now.nodes()[node].reachable : sound(now.nodes()[node]));
+    return now.stored() || (stall ? now.nodes()[node].reachable : sound(node));
   };
   return std::ranges::none_of(client.inspections().awaited(), may_answer);
 }

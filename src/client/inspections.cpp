@@ -21,11 +21,13 @@ std::map<NodeId, msg::Inspection> Inspections::take() {
 void Inspections::receive(NodeId node, msg::Inspection inspection) {
   for (const HeldItems& held : inspection.held)
     MYELIN_WELL_FORMED(held.from >= 0 && held.from < std::int64_t{1} << 62);
-  if (inspection.request != request_) return;
-  if (inspection.at_work) {
-    at_work_ |= std::ranges::count(awaited_, node) > 0;
-  } else if (std::erase(awaited_, node) > 0) {
-    answers_.emplace(node, std::move(inspection));
+  if (inspection.request != request_ || std::ranges::count(awaited_, node) == 0) return;
+  if (inspection.at_work && inspection.problems.empty()) {
+    at_work_ = true;
+    answers_.erase(node);
+  } else {
+    if (!inspection.at_work) std::erase(awaited_, node);
+    answers_[node] = std::move(inspection);
   }
 }
 

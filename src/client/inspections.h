@@ -14,7 +14,9 @@ class Inspections {
   const std::vector<NodeId>& awaited() const { return awaited_; }
   // Whether one of those has said, since the last call, that it is at work.
   bool take_sign_of_work() { return std::exchange(at_work_, false); }
-  // Gives up on those that have not answered.
+  // Whether that one waits for a disk that hangs.
+  bool stalled(NodeId node) const { return answers_.contains(node) && answers_.at(node).at_work; }
+  // Gives up on those that have not answered. The stalled ones are in it, as `at_work`.
   std::map<NodeId, msg::Inspection> take();
 
   void receive(NodeId node, msg::Inspection inspection);

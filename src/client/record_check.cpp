@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "archive/redundancy.h"
@@ -22,6 +23,9 @@ struct Holdings {
   std::vector<Shortage> shortages;
 };
 
+// As a node words it, or a command that reads a local run's disks itself.
+bool tells_of_hang(const std::string& problem) { return problem.ends_with("does not answer"); }
+
 class Checker {
  public:
   Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all);
@@ -37,6 +41,7 @@ class Checker {
   int machines(const std::vector<NodeId>& nodes) const;
   std::vector<NodeId> lacking(StreamId stream, const std::vector<NodeId>& have) const;
   std::string names(const std::vector<NodeId>& nodes) const;
+  std::string beside_stalled_disks(const std::vector<NodeId>& have) const;
 
   const Setup& setup_;
   const AskNodes& ask_;
@@ -46,6 +51,7 @@ class Checker {
   std::map<NodeId, archive::Inventory> inventories_;
   std::map<StreamId, Holdings> streams_;
   std::set<NodeId> with_damage_;
+  std::map<NodeId, std::string> stalled_;  // their names. The repair may have put a copy on any disk
   bool lacks_state_ = false;
   RecordCheck result_;
 };
@@ -65,10 +71,12 @@ Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes&
 
 void Checker::inspect(const msg::Inspect& request) {
   auto answers = ask_(answering_, request);
-  std::erase_if(answering_, [&](NodeId node) { return !answers.contains(node); });
+  std::erase_if(answering_, [&](NodeId node) { return !answers.contains(node) || answers[node].at_work; });
   for (auto& [node, found] : answers) {
     archive::Inventory inventory = archive::decode_inventory(found.inventory);
     std::ranges::copy(inventory.problems, std::back_inserter(found.problems));
+    if (std::ranges::any_of(found.problems, tells_of_hang)) stalled_[node] = setup_.nodes[node].name;
+    if (found.at_work) continue;
     for (const std::string& problem : found.problems)
       result_.problems.push_back(fmt::format("on {}, {}", setup_.nodes[node].name, problem));
     for (const archive::RepairUnit& unit : inventory.damaged) {
@@ -128,6 +136,12 @@ std::string Checker::names(const std::vector<NodeId>& nodes) const {
   return list;
 }
 
+std::string Checker::beside_stalled_disks(const std::vector<NodeId>& have) const {
+  return fmt::format("{}; disks that do not answer may have it: {}",
+                     have.empty() ? "not found so far" : "so far found only on " + names(have),
+                     fmt::join(std::views::values(stalled_), ", "));
+}
+
 // Without a reason if all is well. Those that `have` it at the start count without being compared.
 Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have) const {
   struct Copy {
@@ -155,6 +169,7 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
   std::ranges::sort(have);
   if (differ) return {.reason = "the copies differ between " + names(have)};
   if (machines(have) >= 2) return {};
+  if (!stalled_.empty()) return {.copies = machines(have), .reason = beside_stalled_disks(have)};
   const std::vector<NodeId> lack = lacking(stream, have);
   const std::string left = have.empty() ? "no good copy is left" : "the only good copy is on " + names(have);
   return {.copies = machines(have),
@@ -192,9 +207,10 @@ void Checker::judge_state(ModuleId module) {
   }
   if (machines(have) >= 2 || result_.progress.saved == setup_.options.first_tick) return;
   lacks_state_ |= have.empty();
-  result_.problems.push_back(fmt::format("module {}, state at tick {}: missing or damaged on {}",
-                                         setup_.model.part_name(module), result_.progress.saved,
-                                         names(lacking(module, have))));
+  const std::string reason =
+      stalled_.empty() ? "missing or damaged on " + names(lacking(module, have)) : beside_stalled_disks(have);
+  result_.problems.push_back(fmt::format("module {}, state at tick {}: {}", setup_.model.part_name(module),
+                                         result_.progress.saved, reason));
 }
 
 std::string Checker::exposure() const {
@@ -266,7 +282,9 @@ RecordCheck Checker::check_all(Nanos reading_time) {
                           (lacks_state_ || std::ranges::count(result_.shortages, 0, &Shortage::copies) > 0);
   SnapshotCheck snapshots = check_snapshots(setup_, result_.progress, inventories_);
   std::ranges::move(snapshots.short_of_copies, std::back_inserter(result_.problems));
-  result_.lost_snapshots = std::move(snapshots.lost);
+  if (stalled_.empty()) result_.lost_snapshots = std::move(snapshots.lost);
+  if (!result_.intact() && with_damage_.empty() && !result_.from_disks)
+    std::ranges::copy(std::views::values(stalled_), std::back_inserter(result_.worth_awaiting));
   if (result_.intact()) result_.exposure = exposure();
   if (result_.intact() && result_.exposure.empty()) result_.exposure = std::move(snapshots.unwritten);
   return std::move(result_);

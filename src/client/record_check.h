@@ -28,6 +28,8 @@ struct RecordCheck {
   Tick unread_from = kMaxTick;
   // Something has no good copy, but several disks have damaged files, which the repair may put together.
   bool may_be_mended = false;
+  // Copies are lacking, none was found damaged, and the disks of these nodes hang, which may have them.
+  std::vector<std::string> worth_awaiting;
 
   bool intact() const { return shortages.empty() && problems.empty(); }
 };

@@ -11,10 +11,10 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
   };
   MYELIN_WELL_FORMED(request.of_logs() || (is_chunk_start(request.tick) && is_chunk_start(request.entry)));
   if (is_sending_much(host_, client) || !served_.insert(client).second) {
-    if (!host_.disk_hangs())
-      host_.send(client, Channel::kUrgent,
-                 encode_envelope({run, msg::Inspection{.request = request, .at_work = true}}));
-    return;
+    msg::Inspection pending{.request = request, .at_work = true};
+    // A disk that hangs at other work may still get on with this.
+    if (host_.disk_overdue(DiskLane::kArchive) > 0) pending.problems.emplace_back(msg::kHungDisk);
+    return host_.send(client, Channel::kUrgent, encode_envelope({run, std::move(pending)}));
   }
   if (!request.of_logs()) return answer(client, run, request, std::nullopt);
   scrub(client, run, request, std::make_shared<std::optional<archive::Scrub>>());

@@ -38,7 +38,7 @@ struct Inspection {
   std::vector<HeldItems> held;
   Bytes inventory;                    // an archive::Inventory. That of chunks lists only the damaged ones
   std::vector<std::string> problems;  // with the disk, and not with the run's files
-  bool at_work = false;               // this is no answer yet, but one will come
+  bool at_work = false;               // this is no answer yet. With a problem, the disk hangs
   MYELIN_FIELDS(request, held, inventory, problems, at_work)
 };
 

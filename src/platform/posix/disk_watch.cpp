@@ -7,6 +7,8 @@ namespace myelin::posix {
 namespace {
 
 constexpr Nanos kLeastPatience = 4 * kSecond;
+// On a busy machine that thread also waits long for a core.
+constexpr Nanos kLeastPatienceWithUpkeep = 9 * kSecond;
 constexpr Nanos kMostPatience = 20 * kSecond;
 constexpr Nanos kMemory = 60 * kSecond;
 constexpr Nanos kTimeForEachByte = 50;
@@ -78,7 +80,6 @@ class DiskWatch::WatchedFiles final : public Files {
 };
 
 void DiskWatch::run(DiskLane lane, Files& files, const std::function<void(Files&)>& work) {
-  if (lane == DiskLane::kUpkeep) return work(files);
   Lane& own = lanes_[static_cast<std::size_t>(lane)];
   WatchedFiles watched(files, own);
   work(watched);
@@ -87,9 +88,10 @@ void DiskWatch::run(DiskLane lane, Files& files, const std::function<void(Files&
 
 void DiskWatch::look(Nanos now) {
   const Nanos interval = std::clamp<Nanos>(now - std::exchange(looked_, now), 0, kLongestInterval);
-  // A sync may wait for what the other lanes write.
+  // A sync may wait for what the other lanes write. Upkeep mostly reads, and excuses only itself.
+  const Lane& upkeep = lanes_.back();
   std::int64_t bytes = 0;
-  for (const Lane& lane : lanes_) bytes += lane.bytes;
+  for (const Lane& lane : lanes_) bytes += &lane == &upkeep ? 0 : lane.bytes.load();
   for (Lane& lane : lanes_) {
     const std::uint64_t edges = lane.edges;
     if (std::exchange(lane.seen_edges, edges) != edges) {
@@ -101,7 +103,9 @@ void DiskWatch::look(Nanos now) {
     } else if (edges % 2 == 1) {
       // A call that has hung stays so, whatever else the disk is given to do.
       if (lane.waited <= lane.allowed) {
-        const Nanos patience = std::clamp(2 * slowest_call_, kLeastPatience, kMostPatience);
+        Nanos patience = std::clamp(2 * slowest_call_, kLeastPatience, kMostPatience);
+        if (&lane == &upkeep)
+          patience = std::max(patience, kLeastPatienceWithUpkeep) + lane.bytes * kTimeForEachByte;
         lane.allowed = std::max(lane.allowed, patience + bytes * kTimeForEachByte);
       }
       lane.waited += interval;
@@ -110,7 +114,6 @@ void DiskWatch::look(Nanos now) {
 }
 
 Nanos DiskWatch::overdue(DiskLane lane) const {
-  if (lane == DiskLane::kUpkeep) return 0;
   const Lane& own = lanes_[static_cast<std::size_t>(lane)];
   return std::max<Nanos>(own.waited - own.allowed, 0);
 }

@@ -40,8 +40,7 @@ class DiskWatch {
     Nanos allowed = 0;
   };
 
-  // Upkeep is left out: on a busy machine it gets no time.
-  std::array<Lane, static_cast<std::size_t>(DiskLane::kUpkeep)> lanes_;
+  std::array<Lane, static_cast<std::size_t>(DiskLane::kUpkeep) + 1> lanes_;
   Nanos looked_ = kNever;
   Nanos slowest_call_ = 0;  // of those that have lately returned
   Nanos slowest_at_ = 0;

@@ -25,6 +25,7 @@ namespace {
 using Task = std::function<void()>;
 
 constexpr Nanos kLongTurn = kMillisecond;
+constexpr Nanos kDiskLookGap = 100 * kMillisecond;
 constexpr int kClientMessages = 64;  // one that floods the node gains little from a long turn
 constexpr std::array kDiskThreadNames = {"disk-inputs", "disk-modules", "disk-archive",
                                          "disk-upkeep"};  // by DiskLane
@@ -119,9 +120,11 @@ class AsioHost final : public PosixHost {
 
   void disk(DiskLane lane, std::function<void(Files&)> work, Task done) override {
     MYELIN_CHECK(!disk_threads_.empty());
+    ++disk_jobs_;
     disk_threads_[static_cast<std::size_t>(lane)].submit(
         [this, lane, work = std::move(work), done = std::move(done)]() mutable {
           disk_watch_.run(lane, *files_, std::exchange(work, nullptr));
+          --disk_jobs_;
           deliver(completions_, std::move(done));
         });
   }
@@ -237,7 +240,9 @@ class AsioHost final : public PosixHost {
     disk_watch_.look(began);
     run_all(completions_);
     run_all(posted_);
-    const Nanos next_poll = actor_->poll();
+    Nanos next_poll = actor_->poll();
+    // An idle actor would sleep through a hang of its disk.
+    if (disk_jobs_ > 0) next_poll = std::min(next_poll, began + kDiskLookGap);
     network_.flush();
     acknowledge_carried();
     last_turn_ = now() - began;
@@ -293,6 +298,7 @@ class AsioHost final : public PosixHost {
   Mailbox<Task> completions_;
   Mailbox<Task> posted_;
   DiskWatch disk_watch_;
+  std::atomic<std::size_t> disk_jobs_ = 0;  // waiting or under way
 
   // Last, so that the threads end before anything that they use.
   std::shared_ptr<void> data_lock_;
