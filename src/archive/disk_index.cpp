@@ -95,6 +95,8 @@ void DiskIndex::erase(RunId run) {
       },
       [this, run](bool buried, const std::string& error) {
         if (!buried) return fail_to_erase(run, error);
+        // A command waits for as long as the run is listed.
+        if (!swept_.contains(run)) changed_ |= runs_.try_emplace(run).second;
         changed_ |= deleted_.insert(run).second;
         sweep(run);
       },

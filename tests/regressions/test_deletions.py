@@ -37,14 +37,18 @@ def on_fuse(cli):
         subprocess.run(["umount", "--lazy", folder], check=False)
 
 
+def copies_of(lab, run):
+    folders = {index: lab.data(index) / run_id(lab.myelin, run) for index in lab.listed}
+    return {index: folder for index, folder in folders.items() if (folder / "setup").exists()}
+
+
 def test_a_cluster_on_fuse_deletes_a_run_whose_files_are_open(cli, on_fuse):
     for index in range(3):
         on_fuse(f"data{index}")
     lab = Lab(cli).start()
     cli.run(cli.write(ring()), "run", 500, *ON_CLUSTER)
     await_verified(cli, "run")
-    copies = [lab.data(index) / run_id(cli, "run") for index in lab.listed]
-    wait_until(lambda: all((copy / "setup").exists() for copy in copies), "all nodes have the run")
+    copies = list(copies_of(lab, "run").values())
 
     with open(copies[0] / "setup"), open(copies[1] / "setup"):  # as a backup would
         delete = attempt(cli, "delete", "run", "--yes")
@@ -66,15 +70,14 @@ def test_a_delete_names_a_disk_that_hangs_in_the_midst_of_it(cli):
     lab = Lab(cli).start()
     cli.run(cli.write(ring()), "run", 500, *ON_CLUSTER)
     await_verified(cli, "run")
-    copy = lab.data(0) / run_id(cli, "run")
-    wait_until((copy / "setup").exists, "n0 has the run")
-    fault = inject(cli, lab.nodes[0], "unlinkat,?rmdir", "delay_enter=1000s")
+    hung, copy = copies_of(lab, "run").popitem()
+    fault = inject(cli, lab.nodes[hung], "unlinkat,?rmdir", "delay_enter=1000s")
 
     delete = attempt(cli, "delete", "run", "--yes")
     fault.signal(signal.SIGKILL)
     with promise():
         assert delete.returncode == 0, delete.stderr
-        assert "once they are back from: n0" in delete.stderr
+        assert f"once they are back from: n{hung}" in delete.stderr
         assert within(PATIENCE_S, lambda: not copy.exists())
 
 
