@@ -16,7 +16,9 @@ struct LogCopy {
   std::vector<Bytes> entries;
   std::vector<NodeId> predecessors;        // for seeding: the members of the generation before
   std::vector<std::string> written_off{};  // likewise: see Marks
-  MYELIN_FIELDS(generation, members, position, commit, first, snapshot, entries, predecessors, written_off)
+  Bytes setup_file{};  // likewise, if a new member has none: it could not answer for its log without
+  MYELIN_FIELDS(generation, members, position, commit, first, snapshot, entries, predecessors, written_off,
+                setup_file)
 };
 
 std::uint32_t generation_of(const consensus::Epoch& epoch);

@@ -156,7 +156,11 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
     set_aside_what_was_given_up(files, *old, roster);
   }
   store_roster(files, run, order.roster);
-  if (!order.log.empty()) seed_log(files, layout::input_log(run), run, decode<LogCopy>(order.log));
+  if (order.log.empty()) return;
+  auto log = decode<LogCopy>(order.log);
+  if (!log.setup_file.empty() && !files.exists(layout::setup(run)))
+    files.replace(layout::setup(run), log.setup_file);
+  seed_log(files, layout::input_log(run), run, std::move(log));
 }
 
 void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster) {

@@ -66,7 +66,8 @@ class Scales {
         continue;
       }
       // A log that has been overtaken hides nothing, but the number of one that nobody shows may.
-      if (!witness->has_log() || witness->generation != witness->founded)
+      if ((!witness->has_log() || witness->generation != witness->founded) &&
+          folder.begun != witness->founded)
         rumoured_ = std::max(rumoured_, witness->founded);
       if (witness->generation != finding_.generation) continue;
       if (std::pair(witness->entries, witness->over) > std::pair(finding_.entries, over_))

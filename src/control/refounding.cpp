@@ -95,9 +95,14 @@ class Planner {
     const auto answering = std::ranges::count_if(log.members, answers);
     if (resumes) {
       const bool crowded = log.members.size() < kMembers && !crowding.empty();
+      const auto has_lost_its_holders = [&](const entry::Move& move) {
+        return std::ranges::all_of(ledger.placement().holders[move.module],
+                                   [&](const Holder& holder) { return seats_[holder.node].retired; });
+      };
       // With fewer than three machines, new seats would gain nothing.
       const bool fits =
-          answering < 3 || (place.moves.empty() && crowding.empty() && fits_the_cluster(log, plan.roster));
+          crowding.empty() && (answering < 3 ? std::ranges::none_of(place.moves, has_lost_its_holders)
+                                             : place.moves.empty() && fits_the_cluster(log, plan.roster));
       // A founding that has been begun may have left its number on a disk that then failed.
       if (intent == Intent::kResume && !crowded && fits && !plan.unchecked && folder_.tried == 0 &&
           can_go_on(testimony_, finding_, present_.generation))
@@ -117,9 +122,13 @@ class Planner {
       if (!plan.obstacle.empty()) return plan;
     }
     if (answering < 2) return plan;
-    // An ended run needs no leader, so its third seat may be on any machine.
-    for (NodeId node = 0; log.members.size() < kMembers; ++node) {
-      if (std::ranges::count(log.members, node) == 0) log.members.push_back(node);
+    // A retired member is on no machine. An ended run needs no leader, so its third seat may be on any.
+    for (const bool retired : {true, false}) {
+      for (const NodeId node : log.predecessors) {
+        if (log.members.size() < kMembers && seats_[node].retired == retired &&
+            std::ranges::count(log.members, node) == 0)
+          log.members.push_back(node);
+      }
     }
     for (const NodeId member : log.members) {
       if (seats_[member].retired && is_written_off(member))
@@ -145,7 +154,16 @@ class Planner {
     const bool lossy = may_cut && (!finding_.whole || !plan.lack.empty());
     foundings.push_back({log.generation, log.position.end, saved, lossy,
                          may_cut ? ledger.progress().sealed : std::vector<Tick>()});
-    plan.order = {{log.generation, run_.nodes, std::move(foundings)}, encode(log)};
+    const msg::Roster roster{log.generation, run_.nodes, std::move(foundings)};
+    const auto is_new = [&](NodeId node) {
+      return answers(node) && seats_[node].holdings->roster.nodes.empty();
+    };
+    if (std::ranges::any_of(log.members, is_new)) {
+      Setup setup = without_lists(run_);
+      roster.put_into(setup);
+      log.setup_file = setup_file(setup);
+    }
+    plan.order = {roster, encode(log)};
     plan.end = {ledger.progress(), ledger.placement(), log.members, plan.order->roster};
     return plan;
   }
@@ -180,15 +198,22 @@ class Planner {
     }
   }
 
-  // Names two nodes that the roster counts as two machines, and that are now one.
+  // Names two nodes on one machine that are members, or that the roster counts as two machines.
   std::string crowding_in(const msg::Roster& roster) const {
-    std::map<std::uint32_t, const NodeSpec*> first_on;
+    const std::vector<NodeId> members = members_in(roster);
+    const auto is_member = [&](NodeId node) { return std::ranges::count(members, node) > 0; };
+    std::map<std::uint32_t, std::vector<NodeId>> nodes_on;
     for (NodeId node = 0; node < roster.nodes.size(); ++node) {
       if (seats_[node].retired) continue;
-      const NodeSpec& first =
-          *first_on.try_emplace(run_.nodes[node].machine, &roster.nodes[node]).first->second;
-      if (first.machine != roster.nodes[node].machine)
-        return fmt::format("nodes {} and {} are now on one machine", first.name, roster.nodes[node].name);
+      std::vector<NodeId>& neighbours = nodes_on[run_.nodes[node].machine];
+      for (const NodeId other : neighbours) {
+        if (roster.nodes[other].machine != roster.nodes[node].machine ||
+            (is_member(other) && is_member(node))) {
+          return fmt::format("nodes {} and {} are now on one machine", roster.nodes[other].name,
+                             roster.nodes[node].name);
+        }
+      }
+      neighbours.push_back(node);
     }
     return {};
   }

@@ -1,0 +1,107 @@
+#include "control/refounding.h"
+
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "consensus/log_copy.h"
+#include "consensus/log_file.h"
+#include "control/generation_files.h"
+#include "protocol/entries.h"
+#include "sim/world/world.h"
+#include "store/layout.h"
+#include "store/node_files.h"
+#include "unit/protocol/example.h"
+
+namespace myelin {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::UnorderedElementsAre;
+
+// A halted run on four nodes, of which the first three have its setup and its log.
+class FoundingAnew : public ::testing::Test {
+ protected:
+  FoundingAnew() {
+    setup.plan.members = {0, 1, 2};
+    for (NodeSpec& node : setup.nodes) node.host = node.name;
+    const consensus::Marks marks{.epoch = {.members = setup.plan.members},
+                                 .accepted = {.round = 1},
+                                 .standing = consensus::Standing::kVoter,
+                                 .commit = 1};
+    for (const NodeId node : setup.plan.members) {
+      write_setup(world[node].files(), setup.id, setup_file(setup));
+      consensus::LogFile(layout::input_log(setup.id), setup.id)
+          .replace(world[node].files(), {marks, {.entries = {encode_entry(entry::Prepare{5, 1000})}}});
+    }
+  }
+
+  Refounding plan(Intent intent, std::initializer_list<NodeId> answering) {
+    std::vector<std::optional<msg::Holdings>> holdings(setup.nodes.size());
+    for (const NodeId node : answering) holdings[node] = read_holdings(world[node].files(), setup.id);
+    return plan_refounding(setup, holdings, folder, intent, 0);
+  }
+
+  void give(const msg::Refound& order, std::initializer_list<NodeId> nodes) {
+    for (const NodeId node : nodes) obey_founding(world[node].files(), setup.id, order);
+  }
+
+  void stop(std::initializer_list<NodeId> members) {
+    const msg::Refound order = plan(Intent::kStop, members).order.value();
+    give(order, members);
+    order.roster.put_into(setup);
+    folder.generation = setup.generation;
+  }
+
+  void move(NodeId node, NodeId beside) {
+    setup.nodes[node].host = setup.nodes[beside].host;
+    setup.nodes[node].machine = setup.nodes[beside].machine;
+  }
+
+  myelin::Setup setup = testing::example_setup();
+  Recollection folder;
+  sim::World world{1, 4};
+};
+
+TEST_F(FoundingAnew, NoResumeGoesOnWithTwoMembersThatAStopLeftOnOneMachine) {
+  move(2, 1);
+  stop({0, 1, 2});
+  EXPECT_THAT(plan(Intent::kResume, {0, 1, 2}).obstacle, HasSubstr("n1 and n2 are now on one machine"));
+  EXPECT_THAT(plan(Intent::kResume, {0, 1, 2, 3}).end.members, UnorderedElementsAre(0, 1, 3));
+}
+
+TEST_F(FoundingAnew, TwoMachinesAreSeatedIfTheMembersThatAreLeftShareOne) {
+  setup.nodes[2].retired = true;
+  move(1, 0);
+  const Refounding resume = plan(Intent::kResume, {0, 1, 3});
+  EXPECT_TRUE(resume.order);
+  EXPECT_THAT(resume.end.members, UnorderedElementsAre(0, 2, 3));
+}
+
+TEST_F(FoundingAnew, TheLastTwoMachinesGetAModuleWhoseHoldersAreRetired) {
+  setup.plan.homes[0] = {2, 3};
+  setup.nodes[2].retired = setup.nodes[3].retired = true;
+  const Refounding resume = plan(Intent::kResume, {0, 1});
+  EXPECT_TRUE(resume.order);
+  EXPECT_THAT(resume.end.placement.staying(0), UnorderedElementsAre(0, 1));
+}
+
+TEST_F(FoundingAnew, ANewMemberAnswersForItsSeedThoughNoCommandOpenedTheRun) {
+  stop({0, 1, 3});
+  EXPECT_EQ(plan(Intent::kResume, {0, 3}).doubt, "");
+}
+
+TEST_F(FoundingAnew, ACommandThatBeginsAgainDoesNotTakeItsOwnNumberForARivals) {
+  stop({0, 1, 2});
+  const Refounding first = plan(Intent::kResume, {0, 1, 2, 3});
+  const msg::Roster& roster = first.order.value().roster;
+  auto seed = decode<LogCopy>(first.order.value().log);
+  seed.commit = first.committed;
+  give({roster, encode(seed)}, {0});
+  give({roster}, {1, 2});
+  EXPECT_NE(plan(Intent::kResume, {0, 1, 2}).doubt, "");
+  folder.begun = folder.tried = roster.generation;
+  EXPECT_EQ(plan(Intent::kResume, {0, 1, 2}).doubt, "");
+}
+
+}  // namespace
+}  // namespace myelin
