@@ -173,7 +173,9 @@ void Supervisor::look() {
     }
     for (NodeId node = 0; node < view.nodes().size(); ++node) {
       const std::optional<msg::Opened>& opened = view.nodes()[node].opened;
-      last_.may_have_setup |= opened ? opened->refusal.empty() : view.nodes()[node].reachable;
+      // One that has yet to be heard from may get it before the command has hung up.
+      const bool may_get_it = view.nodes()[node].reachable || view.nodes()[node].disconnections == 0;
+      last_.may_have_setup |= opened ? opened->refusal.empty() : may_get_it;
       if (!opened || opened->refusal.empty()) continue;
       const std::string& name = setup_.nodes[node].name;
       if (opened->disk_failed) {
