@@ -141,7 +141,10 @@ void copy_descriptive_files(const RunFolder& from, const fs::path& to) {
 // Whether a chunk has so many positions. A run's last is filled up with empty items.
 bool reaches(const std::vector<Bytes>& items, StreamId stream, std::int64_t positions) {
   const std::size_t last = (positions - 1) / positions_per_item(stream);
-  return last < items.size() && !items[last].empty();
+  if (last >= items.size()) return false;
+  // A change of members is empty too. A resume adds more than one entry.
+  const bool ends_in_a_change = stream == kLogStream && (last == 0 || !items[last - 1].empty());
+  return !items[last].empty() || ends_in_a_change;
 }
 
 }  // namespace

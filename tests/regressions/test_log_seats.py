@@ -25,3 +25,16 @@ def test_a_member_that_is_listed_again_under_a_live_command_is_no_longer_written
     stop = attempt(cli, "stop", "copy")
     with promise():
         assert "n0 did not answer" in stop.stderr, f"{goal} ticks were saved: {stop}"
+
+
+def test_a_gathered_run_is_whole_though_its_log_ends_in_a_change_of_members(cli):
+    lab = with_n2_written_off(cli)
+    lab.relist(0, 1, 2, 3)
+    lab.start(0, 1, 2)
+    lab.nodes[2].wait_for("has caught up and votes")
+    cli("gather", "run", "--out", "gathered")
+    verify = attempt(cli, "verify", "gathered")
+    with promise():
+        assert verify.returncode == 0, verify.stdout
+        assert cli.export("gathered", "inputs") == cli.export("run", "inputs")
+        assert cli.digest("gathered") == cli.digest("run")
