@@ -9,8 +9,8 @@ from harness import REPOSITORY
 from make_stored_run import SNAPSHOT, TICKS, reading
 
 FIXTURES = REPOSITORY / "tests" / "fixtures"
-# The second has a module in parts. The third has pages, packed samples, interventions and a snapshot.
-EVERY_FORMAT = ["format-1", "format-2", "format-2-learning"]
+# The second has a module in parts. The last two have pages, packed samples, interventions and a snapshot.
+EVERY_FORMAT = ["format-1", "format-2", "format-2-learning", "format-3"]
 
 
 def unpack(name, folder):
