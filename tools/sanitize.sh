@@ -18,8 +18,10 @@ rm -rf "$reports"
 mkdir "$reports"
 export {ASAN,UBSAN,TSAN}_OPTIONS="log_path=$reports/report:print_stacktrace=1"
 
+# A sanitizer's runtime needs more of the machine than the released program does.
 run_pytest() {
-  MYELIN=$build/myelin env --default-signal=INT,HUP .venv/bin/pytest --timeout $((600 * slowdown)) "$@"
+  MYELIN=$build/myelin env --default-signal=INT,HUP .venv/bin/pytest --timeout $((600 * slowdown)) \
+    --ignore tests/system/test_linkage.py "$@"
 }
 
 # fault_tests_on_slow_clock DIVISOR OPTION...
