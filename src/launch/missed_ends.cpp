@@ -6,7 +6,7 @@
 #include "archive/messages.h"
 #include "client/cluster_file.h"
 #include "platform/posix/posix_host.h"
-#include "protocol/messages.h"
+#include "protocol/end_notice.h"
 
 namespace myelin {
 namespace {
@@ -56,15 +56,16 @@ class Round final : Actor {
 
 // The node weighs each word as it would another node's: the run may have been resumed since.
 void tell_of_end(Round& round, RunId run, bool deleted) {
-  const Bytes question = encode_envelope({run, msg::StatusRequest{}});
+  const Bytes question = encode_envelope({run, msg::StatusRequest{.generation = 0}});
   const auto statuses = round.ask<msg::Status>(question);
   for (const auto& [node, own] : statuses) {
     if (own.role != msg::Status::Role::kWorker || own.progress.over()) continue;
     for (const auto& [teller, told] : statuses) {
-      if (told.progress.over())
-        round.send(node, encode_envelope({run, msg::Ended{told.progress.entries, told.progress.clock}}));
+      if (!told.progress.over()) continue;
+      const msg::Roster roster = told.roster.value_or(msg::Roster());
+      round.send(node, EndNotice::of(told.progress, roster.foundings).message(run));
     }
-    if (deleted) round.send(node, encode_envelope({run, msg::Ended{INT64_MAX, own.progress.clock}}));
+    if (deleted) round.send(node, EndNotice{UINT32_MAX, {INT64_MAX, own.progress.clock}}.message(run));
   }
   round.ask<msg::Status>(question);  // its answer shows that a node has had what went before
 }

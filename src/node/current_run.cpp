@@ -71,7 +71,8 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   if (auto* open = std::get_if<msg::Open>(&message))
     return receive({{from, run}, std::move(*open), generation});
   if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
-  if (const auto* ended = std::get_if<msg::Ended>(&message)) return current ? tenure_.hear(*ended) : void();
+  if (const auto* ended = std::get_if<msg::Ended>(&message))
+    return current ? tenure_.hear({generation, *ended}) : void();
   // The pieces of a log are in memory, whatever has become of the disk.
   const bool for_snapshot =
       current && !is_client(from) && std::holds_alternative<msg::ParcelRequest>(message);
@@ -125,7 +126,7 @@ Nanos CurrentRun::poll() {
       outlives_a_member(*participant_, identity_))
     participant_->vouch();
   if (missed_end()) {
-    Message stop = msg::Stop{tenure_.ended().clock};
+    Message stop = msg::Stop{tenure_.ended().at.clock};
     participant_->receive(*run_host_->in_run(identity_.id), stop);
   }
   return participant_->poll();

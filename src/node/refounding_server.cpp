@@ -9,6 +9,15 @@ namespace {
 constexpr Nanos kEndedGap = 200 * kMillisecond;
 constexpr Nanos kTimeToDismissAll = kSecond;
 
+// A setup may be large, so it is read only for another end than the `last`.
+std::optional<EndNotice> read_end(Files& files, RunId run, const EndNotice& last) {
+  const std::optional<Outcome> outcome = read_outcome(files, run);
+  if (!outcome || !outcome->progress.over()) return std::nullopt;
+  if (outcome->progress.entries == last.at.entries && outcome->progress.clock == last.at.clock) return last;
+  const std::optional<Setup> setup = if_readable([&] { return read_setup(files, run); });
+  return EndNotice::of(outcome->progress, setup ? setup->foundings : std::vector<Founding>());
+}
+
 }  // namespace
 
 bool is_about_a_parcel(const Message& message) {
@@ -140,17 +149,21 @@ bool RefoundingServer::may_tell(Peer peer) {
   return told_.insert(peer).second;
 }
 
-void RefoundingServer::pass_on_end(Peer to, RunId run, const msg::Ended& ended) {
-  if (may_tell(to)) send(to, run, ended);
+void RefoundingServer::pass_on_end(Peer to, RunId run, const EndNotice& ended) {
+  if (may_tell(to)) host_.send(to, Channel::kUrgent, ended.message(run));
 }
 
 void RefoundingServer::tell_of_end(Peer to, RunId run) {
   if (!may_tell(to)) return;
   lifeline_.on_disk(
-      host_, DiskLane::kArchive, [run](Files& files) { return read_outcome(files, run); },
-      [this, to, run](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
-        if (outcome && outcome->progress.over())
-          send(to, run, msg::Ended{outcome->progress.entries, outcome->progress.clock});
+      host_, DiskLane::kArchive,
+      [run, last = last_told_.first == run ? last_told_.second : EndNotice()](Files& files) {
+        return read_end(files, run, last);
+      },
+      [this, to, run](const std::optional<EndNotice>& end, const std::string& /*error*/) {
+        if (!end) return;
+        last_told_ = {run, *end};
+        host_.send(to, Channel::kUrgent, end->message(run));
       });
 }
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "platform/lifeline.h"
-#include "protocol/messages.h"
+#include "protocol/end_notice.h"
 
 namespace myelin {
 
@@ -26,7 +26,7 @@ class RefoundingServer {
   // For a node that still steers a run which this one is not in.
   void tell_of_end(Peer to, RunId run);
   // The same for one that this node is in.
-  void pass_on_end(Peer to, RunId run, const msg::Ended& ended);
+  void pass_on_end(Peer to, RunId run, const EndNotice& ended);
 
   // The run that a command has taken the node out of, or 0. Until the time is up, only a command brings it
   // back.
@@ -53,6 +53,7 @@ class RefoundingServer {
   bool busy_ = false;    // requests are dropped meanwhile, and come again
   std::set<Peer> told_;  // of an end, lately
   Nanos forget_told_at_ = INT64_MIN;
+  std::pair<RunId, EndNotice> last_told_;
   Parcel own_log_;  // as the last Holdings had it
   ParcelAssembly new_log_;
   Peer new_log_from_ = 0;

@@ -7,27 +7,30 @@
 
 namespace myelin {
 
-Tenure::Tenure(Files& files, std::shared_ptr<const Setup> setup) {
+Tenure::Tenure(Files& files, std::shared_ptr<const Setup> setup) : foundings_(setup->foundings) {
   try {
     const StoredRun run(std::move(setup), {&files});
     stored_ = run.progress();
     given_up_ = run.witness(0).given_up;
     // A stop may have been stored here without the members, whose log then does not have it.
-    if (stored_.over()) ended_ = {stored_.entries, stored_.clock};
+    if (stored_.over()) ended_ = EndNotice::of(stored_, foundings_);
   } catch (const RunError& error) {
     spdlog::warn("only the other nodes can tell whether the run is over: {}", error.what());
   }
 }
 
-void Tenure::hear(const msg::Ended& ended) {
-  if (!ended_ || ended.entries >= ended_->entries) ended_ = ended;
+void Tenure::hear(const EndNotice& ended) {
+  const auto age = [](const EndNotice& end) { return std::pair(end.generation, end.at.entries); };
+  if (!ended_ || age(ended) >= age(*ended_)) ended_ = ended;
 }
 
 bool Tenure::missed_end(const Progress& heard) const {
   const Progress& progress = newest(heard);
+  if (!ended_ || progress.over()) return false;
+  if (const std::uint32_t own = generation_of(progress, foundings_); ended_->generation != own)
+    return ended_->generation > own;
   // After its end a run goes on only under a new clock.
-  return ended_ && !progress.over() &&
-         (ended_->clock == progress.clock || ended_->entries >= progress.entries);
+  return ended_->at.clock == progress.clock || ended_->at.entries >= progress.entries;
 }
 
 bool Tenure::keeps_cluster(const Progress& heard) const {

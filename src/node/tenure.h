@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "platform/files.h"
-#include "protocol/refounding_messages.h"
+#include "protocol/end_notice.h"
 
 namespace myelin {
 
@@ -16,12 +16,12 @@ class Tenure {
   // A node that has just restarted knows only what its disk says.
   Tenure(Files& files, std::shared_ptr<const Setup> setup);
 
-  void hear(const msg::Ended& ended);
+  void hear(const EndNotice& ended);
   // Each takes the progress that the node has heard of since.
   bool keeps_cluster(const Progress& heard) const;
   // It was ended without this node, whose log does not say so yet.
   bool missed_end(const Progress& heard) const;
-  const msg::Ended& ended() const { return ended_.value(); }
+  const EndNotice& ended() const { return ended_.value(); }
   const std::vector<std::string>& given_up() const { return given_up_; }  // as in Witness
 
  private:
@@ -30,7 +30,8 @@ class Tenure {
   }
 
   Progress stored_;
-  std::optional<msg::Ended> ended_;
+  std::vector<Founding> foundings_;
+  std::optional<EndNotice> ended_;
   std::vector<std::string> given_up_;
 };
 
