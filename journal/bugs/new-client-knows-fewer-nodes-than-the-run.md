@@ -5,4 +5,4 @@
 - **Cause.** A later generation has more node numbers, and the client checked them against its own list.
 - **Fix.** It drops the members, placement and health that it cannot place, and asks every node that it knows.
 - **Test.** `sim.commands_*`, in which any refused message fails the seed.
-- **Left.** Such a client still cannot reach a machine that was added after it began. If that one has the only copy, or two of the log's seats, it must be started again.
+- **Left.** Such a client still cannot reach a machine that was added after it began. If that one has the only copy, it must be started again. For the log's seats, see [the later fix](kept-connection-hangs-when-an-added-machine-leads.md).

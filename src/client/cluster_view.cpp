@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/members.h"
 
 namespace myelin {
 namespace {
@@ -38,18 +39,29 @@ Nanos rest_until(const NodeView& node, bool surveying) {
   return awaited ? node.asked + kWaitForLeader : node.answered + std::min(kRestsForATrip * trip, kSecond);
 }
 
+bool is_later(const msg::Status& status, const Setup& setup) {
+  return std::max(status.witness.generation, status.witness.founded) > setup.generation;
+}
+
 // A later generation may have nodes that have joined the cluster since this client began, or left it again.
-// Readers then ask every node that they know.
+// Readers then ask every node that they know. The leader's number stays, for a plea that it hand over.
 void forget_unknown_nodes(msg::Status& status, std::size_t known) {
   const auto unknown = [&](NodeId node) { return node >= known; };
   const auto has_unknown = [&](const auto& holders) {
     return std::ranges::any_of(holders, unknown, &Holder::node);
   };
-  if (std::ranges::any_of(status.members, unknown)) status.members.clear();
-  if (unknown(status.leader)) status.leader = kNoNode;
+  std::erase_if(status.members, unknown);
   if (status.health.size() > known) status.health.clear();
   if (status.placement && std::ranges::any_of(status.placement->holders, has_unknown))
     status.placement.reset();
+}
+
+// Former members fill the seats of unknown nodes.
+std::vector<NodeId> filled_up(std::vector<NodeId> members, std::span<const NodeId> former) {
+  for (const NodeId node : former) {
+    if (members.size() < kMembers && std::ranges::count(members, node) == 0) members.push_back(node);
+  }
+  return members;
 }
 
 }  // namespace
@@ -173,7 +185,7 @@ void ClusterView::check(const msg::Status& status) const {
   const auto is_of_module = [&](const CopyStatus& copy) { return copy.module < setup_.model.part_count(); };
   MYELIN_WELL_FORMED(status.progress.sealed.size() == setup_.model.sensors.size());
   MYELIN_WELL_FORMED(std::ranges::all_of(status.members, is_node));
-  MYELIN_WELL_FORMED(status.leader == kNoNode || is_node(status.leader));
+  MYELIN_WELL_FORMED(status.leader == kNoNode || is_node(status.leader) || is_later(status, setup_));
   MYELIN_WELL_FORMED(status.health.size() <= nodes_.size());
   for (const NodeHealth& node : status.health) {
     MYELIN_WELL_FORMED(std::ranges::all_of(node.copies, is_of_module));
@@ -216,12 +228,11 @@ void ClusterView::follow_progress(const msg::Status& status) {
     std::ranges::fill(witnesses_, Witness());
   }
   progress_ = status.progress;
-  if (!status.members.empty()) members_ = status.members;
+  if (!status.members.empty()) members_ = filled_up(status.members, members_);
 }
 
 void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
-  if (std::max(status.witness.generation, status.witness.founded) > setup_.generation)
-    forget_unknown_nodes(status, nodes_.size());
+  if (is_later(status, setup_)) forget_unknown_nodes(status, nodes_.size());
   if (status.role != Role::kStranger) check(status);
   witnesses_[node] = status.witness;
   if (status.role != Role::kStranger) {

@@ -7,6 +7,12 @@ namespace {
 constexpr Nanos kUnreachedTime = 2 * kSecond;
 constexpr Nanos kPleaGap = 500 * kMillisecond;
 
+bool is_out_of_reach(const ClusterView& cluster, NodeId node, Nanos now) {
+  if (node >= cluster.nodes().size()) return true;  // it was added after this client began
+  const NodeView& view = cluster.nodes()[node];
+  return !view.reachable && view.disconnections > 0 && now >= view.answered + kUnreachedTime;
+}
+
 }  // namespace
 
 void LeaderPlea::poll(const ClusterView& cluster, Outbox& out) {
@@ -14,9 +20,7 @@ void LeaderPlea::poll(const ClusterView& cluster, Outbox& out) {
   for (const NodeId member : cluster.members()) {
     const NodeView& view = cluster.nodes()[member];
     if (!view.reachable || !view.status || view.status->leader == kNoNode) continue;
-    const NodeView& leader = cluster.nodes()[view.status->leader];
-    if (leader.reachable || leader.disconnections == 0 || out.now < leader.answered + kUnreachedTime)
-      continue;
+    if (!is_out_of_reach(cluster, view.status->leader, out.now)) continue;
     out.send(member, msg::HandOver{view.status->leader});
     next_ = out.now + kPleaGap;
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "client/added_leader.h"
 #include "protocol/step_repeat.h"
 
 namespace myelin {
@@ -21,6 +22,8 @@ constexpr Tick kMostRepeats = msg::kMaxTicksBehind / 2;
 constexpr Nanos kUsualWait = 6 * kMillisecond;
 // For word of a resume, from nodes that may have been shut down since the run ended.
 constexpr Nanos kWaitAfterEnd = 5 * kSecond;
+// For a member that this client knows to come back, or to get a seat.
+constexpr Nanos kWaitForKnownMember = 60 * kSecond;
 
 // The input log seals interventions along with the sensors, if there are any.
 bool is_awaited(const Setup& setup, std::uint32_t sensor) {
@@ -59,6 +62,13 @@ bool leader_is_seconded(const ClusterView& cluster, Nanos asked) {
     return status && status->request_sent >= asked && status->leader == leader;
   };
   return leader != kNoNode && names_it(leader) && std::ranges::count_if(cluster.members(), names_it) >= 2;
+}
+
+// A node that was added after this client began leads, and no member is in reach that could take over.
+bool is_shut_out(const ClusterView& cluster) {
+  const auto reachable = [&](NodeId node) { return cluster.nodes()[node].reachable; };
+  return any_follows_added_leader(
+      cluster, [&](const msg::Status& status) { return std::ranges::none_of(status.members, reachable); });
 }
 
 }  // namespace
@@ -419,6 +429,9 @@ Nanos Steps::watch_leader(Nanos now) {
   if (!waiting_since_) {
     waiting_since_ = now;
     next_look_ = now + kUsualWait;
+  } else if (now >= *waiting_since_ + kWaitForKnownMember && is_shut_out(client_.cluster())) {
+    throw RunError(
+        "the input log is on machines that were added after this connection was made: connect again");
   } else if (now >= next_look_) {
     client_.miss_leader();
     has_news_ = true;
