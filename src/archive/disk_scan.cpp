@@ -55,7 +55,7 @@ class DiskScan {
       : files_(files), run_(run), depth_(depth) {
     for (const RepairUnit& unit : std::set(suspects.begin(), suspects.end())) {
       attempt_on(unit, [&] {
-        if (files.exists(path_of(run, unit)) && !read_intact(files, run, unit)) insert(found_.damaged, unit);
+        if (files.exists(path_of(run, unit)) && !has_intact(files, run, unit)) insert(found_.damaged, unit);
       });
     }
     for (const auto& [stream, starts] : list_chunks(files, run)) {
@@ -100,13 +100,21 @@ class DiskScan {
   // Likewise, but only the snapshots.
   bool write_snapshots() {
     std::vector<ModuleId> modules;
+    std::map<ModuleId, Tick> from;
     for (const auto& [module, holding] : holdings_) {
-      if (!holding.unwritten_snapshots.empty()) modules.push_back(module);
+      if (holding.unwritten_snapshots.empty()) continue;
+      modules.push_back(module);
+      const Tick first = setup_->options.snapshots[holding.unwritten_snapshots.front()];
+      from[module] = module_log_.tails.at(module).checkpoint_by(snapshot_base(setup_->options, first))->tick;
     }
     if (modules.empty()) return false;
-    for (const auto& [module, tail] : recover_log(files_, *setup_, std::nullopt, modules).tails) {
+    const auto needed = [&](const RecordKey& key) {
+      return key.tick < from.at(key.module) ? Load::kLink : Load::kAll;
+    };
+    for (const auto& [module, tail] : recover_log(files_, *setup_, std::nullopt, modules, needed).tails) {
       for (const std::uint32_t number : holdings_[module].unwritten_snapshots) {
-        if (const auto snapshot = snapshot_to_keep(setup_->options, tail, number))
+        const auto snapshot = snapshot_to_keep(setup_->options, tail, number);
+        if (snapshot && snapshot->checkpoint->tick >= from.at(module))
           write_snapshot(files_, run_, number, *snapshot);
       }
     }
@@ -383,7 +391,7 @@ std::optional<RepairUnit> Scrub::take_next() {
 
 bool Scrub::check_next(Files& files) {
   const std::optional<RepairUnit> unit = take_next();
-  if (unit && !if_readable([&] { return read_intact(files, run_, *unit); })) damaged_.push_back(*unit);
+  if (unit && !if_readable([&] { return has_intact(files, run_, *unit); })) damaged_.push_back(*unit);
   return unit.has_value();
 }
 

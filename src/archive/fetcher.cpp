@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "archive/admission.h"
 #include "archive/repair_units.h"
 #include "base/hash.h"
@@ -15,6 +17,13 @@ constexpr Nanos kAskAgain = 250 * kMillisecond;
 constexpr Nanos kLongestWait = 2 * kSecond;
 constexpr unsigned kMostUnanswered = 12;
 constexpr Nanos kDistrustDisk = 10 * kSecond;
+
+// A unit is in memory whole. A small one is always worth a try.
+bool fits(std::size_t bytes, std::int64_t memory_limit) {
+  constexpr std::size_t kProcessBytes = 24 << 20;
+  return memory_limit == 0 || bytes <= kProcessBytes ||
+         std::cmp_less_equal(bytes + kProcessBytes, memory_limit);
+}
 
 }  // namespace
 
@@ -92,6 +101,9 @@ void Fetcher::receive(Peer from, RunId run, const Part& part) {
     return next();
   }
   MYELIN_WELL_FORMED(!part.bytes.empty() && part.size <= UINT32_MAX);
+  // As with a full disk, the repair turns to another node.
+  if (!fits(part.size, context_.host.memory_limit()))
+    return fail(fmt::format("this node lacks the memory to copy {} MB of it at once", part.size / 1'000'000));
   part_time_ = context_.now - waits_since_;
   file_.reserve(part.size);
   append(file_, part.bytes);

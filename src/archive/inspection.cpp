@@ -62,23 +62,22 @@ void inspect_chunks(Files& files, RunId run, msg::Inspection& found) {
     HeldItems held{stream, stream == kLogStream ? found.request.entry : found.request.tick};
     const std::string path = layout::chunk(run, stream, held.from);
     const RepairUnit chunk{RepairUnit::Kind::kChunk, stream, held.from};
-    Bytes file;
-    std::vector<ByteView> items;
+    bool whole = false;
+    bool ended = false;
+    const auto add = [&](ByteView item) {
+      ended |= item.empty() && stream != kLogStream;  // it only fills a run's last chunk
+      if (!ended) add_item(held, item);
+    };
     try {
       if (!files.exists(path)) continue;
       if (files.is_unsynced(path)) throw DiskError("cannot sync " + path);
       files.evict(path);
-      file = files.read_if_there(path);
-      items = items_of_chunk(file, run, stream, held.from);
+      whole = visit_chunk(files, run, stream, held.from, add);
     } catch (const DiskError& error) {
       inventory.unread.push_back(chunk);
       inventory.problems.emplace_back(error.what());
     }
-    for (const ByteView item : items) {
-      if (item.empty() && stream != kLogStream) break;  // it only fills a run's last chunk
-      add_item(held, item);
-    }
-    if (items.empty()) {
+    if (!whole) {
       inventory.damaged.push_back(chunk);
     } else {
       found.held.push_back(std::move(held));

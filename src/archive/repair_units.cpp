@@ -20,6 +20,13 @@ bool is_intact(ByteView file, RunId run, const RepairUnit& unit) {
                                    : is_module_file(file, run, unit.file());
 }
 
+std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
+  files.evict(path_of(run, unit));
+  Bytes file = files.read_if_there(path_of(run, unit));
+  if (!is_intact(file, run, unit)) return std::nullopt;
+  return file;
+}
+
 Bytes mended(ByteView one, ByteView other, RunId run, const RepairUnit& unit) {
   if (unit.kind == Kind::kChunk) return mend_chunk(one, other, run, unit.stream, unit.position);
   return unit.kind == Kind::kSnapshot ? mend_snapshot_file(one, other, run, unit.stream, unit.position)
@@ -94,11 +101,10 @@ std::string path_of(RunId run, const RepairUnit& unit) {
                                    : myelin::path_of(run, unit.file());
 }
 
-std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
+bool has_intact(Files& files, RunId run, const RepairUnit& unit) {
+  if (unit.kind != Kind::kChunk) return read_intact(files, run, unit).has_value();
   files.evict(path_of(run, unit));
-  Bytes file = files.read_if_there(path_of(run, unit));
-  if (!is_intact(file, run, unit)) return std::nullopt;
-  return file;
+  return visit_chunk(files, run, unit.stream, unit.position, [](ByteView) {});
 }
 
 std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit) {
@@ -144,7 +150,7 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
 
 void tidy(Files& files, RunId run, const Inventory& seen) {
   for (const RepairUnit& unit : seen.damaged) {
-    if (if_readable([&] { return !read_intact(files, run, unit); })) files.remove(path_of(run, unit));
+    if (if_readable([&] { return !has_intact(files, run, unit); })) files.remove(path_of(run, unit));
   }
   if (seen.module_log_damaged) {
     set_faulty_segments_aside(files, run, [&](const std::string& path) {

@@ -7,10 +7,10 @@
 
 namespace myelin::archive {
 
-// These two are for immutable units. Nothing if it is missing or damaged. Throws DiskError if it cannot be
+// These two are for immutable units. False if it is missing or damaged. Throws DiskError if it cannot be
 // read.
 std::string path_of(RunId run, const RepairUnit& unit);
-std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit);
+bool has_intact(Files& files, RunId run, const RepairUnit& unit);
 
 // Nothing unless the disk has a good copy that reaches as far as the unit says. Throws RunError.
 std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit);

@@ -26,7 +26,7 @@ std::vector<ByteView> items_in(ByteView file, const std::string& path, StreamId 
 // A node has no room for a large chunk beside its tail, so that is read in pieces.
 constexpr std::size_t kPieceBytes = kAnswerBytesOverNetwork;
 
-bool is_whole_by_pieces(Files& files, const std::string& path, StreamId stream) {
+bool is_whole_by_pieces(Files& files, const std::string& path, StreamId stream, const VisitItem& visit) {
   const Digest salt = salt_of(path);
   std::size_t offset = file_header(FileKind::kChunk, salt).size();
   if (!scan_records(files.read_part(path, 0, offset), FileKind::kChunk, salt).whole) return false;
@@ -34,8 +34,10 @@ bool is_whole_by_pieces(Files& files, const std::string& path, StreamId stream) 
     const Bytes piece = files.read_part(path, offset, wanted);
     if (piece.empty()) return items == items_per_chunk(stream);
     ByteView rest = piece;
-    for (; const std::optional<ByteView> record = first_record(rest, salt); ++items)
+    for (; const std::optional<ByteView> record = first_record(rest, salt); ++items) {
+      visit(*record);
       rest = rest.subspan(kRecordHeaderBytes + record->size());
+    }
     const std::size_t next = framed_size(rest, salt).value_or(0);
     if (rest.size() == piece.size() && next <= wanted) return false;
     offset += piece.size() - rest.size();
@@ -65,12 +67,17 @@ std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_
 
 }  // namespace
 
-std::vector<ByteView> items_of_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start) {
-  return items_in(file, layout::chunk(run, stream, start), stream);
+bool visit_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, const VisitItem& visit) {
+  const std::string path = layout::chunk(run, stream, start);
+  if (std::cmp_greater(files.size(path), kPieceBytes)) return is_whole_by_pieces(files, path, stream, visit);
+  const Bytes file = files.read_if_there(path);
+  const std::vector<ByteView> items = items_in(file, path, stream);
+  std::ranges::for_each(items, visit);
+  return !items.empty();
 }
 
 bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start) {
-  return !items_of_chunk(file, run, stream, start).empty();
+  return !items_in(file, layout::chunk(run, stream, start), stream).empty();
 }
 
 Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start) {
@@ -111,7 +118,7 @@ std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int
   if (first > 0 && std::cmp_greater(files.size(path), answer_bytes))
     return read_middle(files, path, first, answer_bytes, stream);
   if (first == 0 && std::cmp_greater(files.size(path), std::max(answer_bytes, kPieceBytes))) {
-    if (!is_whole_by_pieces(files, path, stream)) return {};
+    if (!is_whole_by_pieces(files, path, stream, [](ByteView) {})) return {};
     return read_middle(files, path, first, answer_bytes, stream);
   }
   const Bytes file = files.read_if_there(path);

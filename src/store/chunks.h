@@ -1,6 +1,8 @@
 // The record's files. Each holds one whole chunk of one stream, and never changes.
 #pragma once
 
+#include <functional>
+
 #include "platform/files.h"
 #include "protocol/blocks.h"
 
@@ -15,8 +17,10 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items);
 
-// None unless it is whole.
-std::vector<ByteView> items_of_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
+using VisitItem = std::function<void(ByteView)>;
+// Whether the file is there and whole. If not, what was visited counts for nothing. A large one is never all
+// in memory. Throws DiskError if it cannot be read.
+bool visit_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, const VisitItem& visit);
 bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
 // What two damaged copies make together, which may not be whole.
 Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start);

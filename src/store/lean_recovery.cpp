@@ -2,7 +2,6 @@
 
 #include "store/chunks.h"
 #include "store/layout.h"
-#include "store/snapshots.h"
 
 namespace myelin {
 namespace {
@@ -27,19 +26,74 @@ Tick needed_start(Files& files, const Setup& setup, ModuleId module, Tail tail) 
   return tail.start();
 }
 
+// A snapshot is written only once its tick is saved. So nothing is recomputed from before its checkpoint,
+// unless an earlier snapshot is still to be made.
+Tick needed_base(Files& files, const Setup& setup, ModuleId module, const Tail& tail) {
+  Tick base = 0;
+  for (std::uint32_t number = 0; number < setup.options.snapshots.size() && !tail.has_pages(); ++number) {
+    const std::optional<Snapshot> snapshot = snapshot_to_keep(setup.options, tail, number);
+    if (!snapshot) continue;
+    const Bytes file =
+        if_readable([&] { return files.read_if_there(layout::snapshot(setup.id, module, number)); });
+    if (!is_snapshot_file(file, setup.id, module, number)) break;
+    base = snapshot->checkpoint->tick;
+  }
+  return base;
+}
+
+std::int64_t log_bytes(Files& files, RunId run) {
+  return if_readable([&] { return files.size_of_folder(layout::module_log(run)); });
+}
+
 }  // namespace
 
 RecoveredLog recover_lean_log(Files& files, const Setup& setup, std::int64_t large_bytes) {
-  if (if_readable([&] { return files.size_of_folder(layout::module_log(setup.id)); }) <= large_bytes)
-    return recover_log(files, setup);
+  if (log_bytes(files, setup.id) <= large_bytes) return recover_log(files, setup);
   const RecoveredLog outline = recover_log(files, setup, kMaxTick);
   std::map<ModuleId, Tick> starts;
+  std::map<ModuleId, Tick> bases;
   for (const auto& [module, tail] : outline.tails) {
     const auto salvage = outline.salvage.find(module);
-    if (salvage == outline.salvage.end() || salvage->second.empty())
-      starts[module] = needed_start(files, setup, module, tail);
+    if (salvage != outline.salvage.end() && !salvage->second.empty()) continue;
+    starts[module] = needed_start(files, setup, module, tail);
+    bases[module] = std::max(starts[module], needed_base(files, setup, module, tail));
   }
-  return recover_log(files, setup, std::nullopt, {}, starts);
+  return recover_log(files, setup, std::nullopt, {}, [&](const RecordKey& key) {
+    return key.tick < (key.is_block() ? starts : bases)[key.module] ? Load::kNothing : Load::kAll;
+  });
+}
+
+std::map<ModuleId, Snapshot> snapshots_in_log(Files& files, const Setup& setup, Tick tick,
+                                              std::span<const ModuleId> modules, std::string& error,
+                                              const TrustPage& trust, std::int64_t large_bytes) {
+  const auto read_tails = [&](const ChooseLoad& choose) {
+    RecoveredLog log = recover_log(files, setup, std::nullopt, modules, choose);
+    if (!log.unread.empty()) error = log.unread.begin()->second;
+    return std::move(log.tails);
+  };
+  const bool large = log_bytes(files, setup.id) > large_bytes;
+  std::map<ModuleId, Tail> tails =
+      read_tails([&](const RecordKey&) { return large ? Load::kLink : Load::kAll; });
+  std::map<ModuleId, Tick> bases;
+  for (const auto& [module, tail] : tails) {
+    if (const auto whole = whole_checkpoint_by(files, setup, tail, snapshot_base(setup.options, tick), trust))
+      bases[module] = whole->tick;
+  }
+  if (large && !bases.empty()) {
+    tails = read_tails([&](const RecordKey& key) {
+      const Tick base = bases.contains(key.module) ? bases.at(key.module) : kMaxTick;
+      return key.tick == base || (key.is_block() && key.tick > base) ? Load::kAll : Load::kLink;
+    });
+  }
+  std::map<ModuleId, Snapshot> found;
+  for (const auto& [module, tail] : tails) {
+    // A running node may have pruned its log between the two readings.
+    const CheckpointPtr base = bases.contains(module) ? tail.checkpoint_by(bases.at(module)) : nullptr;
+    if (!base || base->tick != bases.at(module)) continue;
+    if (auto snapshot = snapshot_of(tail, base, tick, tail.reach()))
+      found.emplace(module, std::move(*snapshot));
+  }
+  return found;
 }
 
 }  // namespace myelin

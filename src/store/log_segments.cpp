@@ -190,7 +190,7 @@ BlockPtr read_block(Files& files, RunId run, const RecordPlace& place) {
 }
 
 RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from,
-                         std::span<const ModuleId> only_modules, const std::map<ModuleId, Tick>& starts) {
+                         std::span<const ModuleId> only_modules, const ChooseLoad& choose) {
   RecoveredLog log;
   std::map<ModuleId, Found> found;
   std::optional<std::map<ModuleId, Found>> before_damage;  // in each file; once that differs
@@ -212,11 +212,14 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
       log.fragments[key.module] += hash(bytes_of(std::vector{key.tick, key.reach}));
     const auto* block = std::get_if<BlockPtr>(&record);
     if (block != nullptr && is_record_only(setup.options, **block)) with_record_only.insert(key.module);
-    if (const auto start = starts.find(key.module); start != starts.end() && key.tick < start->second) {
+    const Load load = choose ? choose(key) : Load::kAll;
+    if (load == Load::kNothing) {
       log.salvage.try_emplace(key.module);
       return;
     }
-    if (only_record_from) {
+    if (load == Load::kLink) {
+      record = strip(record, kMaxTick);
+    } else if (only_record_from) {
       LogRecord link = strip(record, *only_record_from);
       if (block != nullptr)
         log.items[std::get<BlockPtr>(link)] = {hash((*block)->record), (*block)->record.size()};

@@ -20,6 +20,7 @@ struct RecordKey {
   ModuleId module = 0;
   Tick tick = 0;
   Tick reach = -1;  // of a block
+  bool is_block() const { return reach >= 0; }
   auto operator<=>(const RecordKey&) const = default;
 };
 RecordKey key_of(const LogRecord& record);
@@ -74,11 +75,17 @@ struct RecoveredLog {
   std::map<BlockPtr, ItemSummary> items;  // with `only_record_from`
 };
 
+// How much of a record is kept in memory.
+enum class Load : std::uint8_t {
+  kNothing,  // it is left on the disk, as empty salvage
+  kLink,     // what holds the chain together: nothing to read or to compute from
+  kAll
+};
+using ChooseLoad = std::function<Load(const RecordKey&)>;
+
 // With `only_record_from`, the tails have nothing to compute from, and no record before that tick.
-// `only_modules`, if there are any, are in order. A module's records before its entry in `starts` are left on
-// the disk, as empty salvage.
+// `only_modules`, if there are any, are in order.
 RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> only_record_from = {},
-                         std::span<const ModuleId> only_modules = {},
-                         const std::map<ModuleId, Tick>& starts = {});
+                         std::span<const ModuleId> only_modules = {}, const ChooseLoad& choose = {});
 
 }  // namespace myelin

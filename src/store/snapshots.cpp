@@ -6,7 +6,7 @@
 #include "protocol/checks.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
-#include "store/log_segments.h"
+#include "store/lean_recovery.h"
 #include "store/module_files.h"
 
 namespace myelin {
@@ -114,15 +114,7 @@ std::map<ModuleId, Snapshot> read_snapshots(Files& files, const Setup& setup, Ti
     }
     if (!found.contains(module)) lacking.push_back(module);
   }
-  if (lacking.empty()) return found;
-  const RecoveredLog log = recover_log(files, setup, std::nullopt, lacking);
-  if (!log.unread.empty()) error = log.unread.begin()->second;
-  for (const auto& [module, tail] : log.tails) {
-    const CheckpointPtr whole =
-        whole_checkpoint_by(files, setup, tail, snapshot_base(setup.options, tick), trust);
-    if (auto snapshot = snapshot_of(tail, whole, tick, tail.reach()))
-      found.emplace(module, std::move(*snapshot));
-  }
+  if (!lacking.empty()) found.merge(snapshots_in_log(files, setup, tick, lacking, error, trust));
   return found;
 }
 

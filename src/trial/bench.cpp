@@ -67,6 +67,15 @@ bool is_plastic(const Rig& rig) {
 
 double bytes_of_module(const Model& rig) { return expected_bytes(rig, Wiring(rig), 0); }
 
+// A node has its list as well, and the static table from which plastic synapses are made.
+double bytes_until_built(const Projection& projection) {
+  constexpr double kTargetBytes = 2;
+  constexpr double kListedBytes = 6;  // with a weight and a delay
+  const auto list = static_cast<double>(bytes_of(projection.list.packed).size());
+  if (!projection.plasticity || projection.is_redrawn()) return list;
+  return list + (projection.rule == Rule::kList ? kListedBytes : kTargetBytes) * projection.synapses();
+}
+
 // Plastic synapses also take memory for each source, so if fewer targets do not save enough, there are fewer
 // of both. Returns the share of the targets that are kept.
 double shrink_to(Rig& rig, double scale, double most_bytes) {
@@ -350,9 +359,8 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   const double rest =
       bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes()) - bytes_of_module(rig.model);
   timings.bytes = least + std::clamp(rest, 0.0, kBenchBytes) + std::max(rest - kBenchBytes, 0.0) / scale;
-  // A node has its lists as well, until the module is built.
   for (const std::uint32_t index : setting.wiring.modules[module].projections)
-    timings.bytes += static_cast<double>(bytes_of(setting.model.projections[index].list.packed).size());
+    timings.bytes += bytes_until_built(setting.model.projections[index]);
   return timings;
 }
 

@@ -118,6 +118,25 @@ TEST_F(ChunksTest, ALargeOneIsCheckedToItsEndWithoutBeingHeldWhole) {
   EXPECT_FALSE(passes(file));
 }
 
+TEST_F(ChunksTest, EveryItemIsVisitedWithoutALargeOneBeingHeldWhole) {
+  for (const std::size_t size : {100, 60'000}) {
+    std::vector<Bytes> items = chunk_items();
+    for (Bytes& item : items) item.resize(size, 1);
+    items.back().clear();
+    write_chunk(files(), run, 0, 0, items);
+    Bytes file = files().read(layout::chunk(run, 0, 0));
+    OneFile disk(file);
+    std::vector<Bytes> visited;
+    const auto note = [&](ByteView item) { visited.emplace_back(item.begin(), item.end()); };
+    EXPECT_TRUE(visit_chunk(disk, run, 0, 0, note));
+    EXPECT_TRUE(visited == items);
+    EXPECT_LE(disk.most_read, kAnswerBytesOverNetwork);
+    file[file.size() - 50] ^= 1U;
+    EXPECT_FALSE(visit_chunk(disk, run, 0, 0, note));
+    EXPECT_FALSE(visit_chunk(files(), run, 0, kChunkTicks, note));
+  }
+}
+
 TEST_F(ChunksTest, TwoCopiesThatAreDamagedInDifferentPlacesMakeAWholeOne) {
   std::vector<Bytes> items = chunk_items();
   items[3].assign(1000, 1);

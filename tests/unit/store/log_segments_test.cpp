@@ -1,5 +1,6 @@
 #include "store/log_segments.h"
 
+#include "base/codec.h"
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/lean_recovery.h"
@@ -55,6 +56,31 @@ TEST_F(LeanRecovery, LoadsOnlyWhatTheEarliestPossibleSavedMarkNeeds) {
 TEST_F(LeanRecovery, LoadsTheTicksOfADamagedChunk) {
   files().replace(layout::chunk(setup.id, 0, 2 * kChunkTicks), Bytes(1));
   EXPECT_EQ(start(), kChunkTicks);
+}
+
+TEST_F(LeanRecovery, LeavesOutTheCheckpointsBeforeThatOfAWrittenSnapshot) {
+  const std::vector<Tick> bases{4 * kChunkTicks + 512, 4 * kChunkTicks + 1024, 4 * kChunkTicks + 1536};
+  for (std::uint32_t number = 0; number < bases.size(); ++number) {
+    setup.options.snapshots.push_back(bases[number] + kLongestReach);
+    append_to_segment(files(), setup.id, 0, false, {testing::checkpoint_at(bases[number])});
+    write_snapshot(files(), setup.id, number, {testing::checkpoint_at(bases[number])});
+  }
+  const auto base = [&] { return recover_lean_log(files(), setup, 0).tails.at(0).base(); };
+  EXPECT_EQ(base(), bases[2]);
+  EXPECT_EQ(start(), 3 * kChunkTicks);
+  files().replace(layout::snapshot(setup.id, 0, 1), Bytes(1));
+  EXPECT_EQ(base(), bases[0]);
+}
+
+TEST_F(LeanRecovery, ALargeLogGivesTheSameSnapshotAsASmallOne) {
+  for (const Tick tick : {Tick{0}, 2 * kChunkTicks, 5 * kChunkTicks}) {
+    const auto snapshot = [&](std::int64_t large_bytes) {
+      std::string error;
+      return encode(
+          snapshots_in_log(files(), setup, tick, std::vector<ModuleId>{0}, error, {}, large_bytes).at(0));
+    };
+    EXPECT_TRUE(snapshot(0) == snapshot(INT64_MAX)) << tick;
+  }
 }
 
 TEST_F(LeanRecovery, LoadsWhatASnapshotIsYetToBeMadeFrom) {
