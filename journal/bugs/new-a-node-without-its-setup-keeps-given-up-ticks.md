@@ -10,3 +10,4 @@
 - **Cost.** After such a founding, a node that is no member may be unable to show that it took part. If it loses its setup, it sets good ticks aside and fetches them again, and `status` names it as knowing of entries that were given up.
   If the other copy is lost just then, those ticks are only in the files that were set aside.
 - **Not covered.** A founding that gave nothing up, as far as it knew. A node without its setup is not checked against that one's horizon, which every node that went on has passed.
+- **A relative,** found by reading: a founding's seed brings a new member the setup, and must do the same first (`FoundingAnew.ANewMemberWithoutASetupSetsAsideWhatWasGivenUp`).

@@ -158,8 +158,10 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
   store_roster(files, run, order.roster);
   if (order.log.empty()) return;
   auto log = decode<LogCopy>(order.log);
-  if (!log.setup_file.empty() && !files.exists(layout::setup(run)))
+  if (!log.setup_file.empty() && !files.exists(layout::setup(run))) {
+    presume_foundings_missed(files, read_setup_file(log.setup_file));
     files.replace(layout::setup(run), log.setup_file);
+  }
   seed_log(files, layout::input_log(run), run, std::move(log));
 }
 

@@ -90,6 +90,15 @@ TEST_F(FoundingAnew, ANewMemberAnswersForItsSeedThoughNoCommandOpenedTheRun) {
   EXPECT_EQ(plan(Intent::kResume, {0, 3}).doubt, "");
 }
 
+TEST_F(FoundingAnew, ANewMemberWithoutASetupSetsAsideWhatWasGivenUp) {
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  world[3].files().replace(chunk, Bytes(1));
+  setup.nodes[1].retired = setup.nodes[2].retired = true;
+  stop({0, 3});
+  ASSERT_TRUE(setup.foundings.back().lossy);
+  EXPECT_FALSE(world[3].files().exists(chunk));
+}
+
 TEST_F(FoundingAnew, ACommandThatBeginsAgainDoesNotTakeItsOwnNumberForARivals) {
   stop({0, 1, 2});
   const Refounding first = plan(Intent::kResume, {0, 1, 2, 3});
