@@ -77,16 +77,29 @@ class Feeder {
   }
 
  private:
+  // The source may have got markers for ticks since the replay sealed them. The log takes none twice.
+  Batch markers_before(Tick tick) {
+    Batch batch;
+    Tick values = 0;
+    while (next_ && next_->sample.tick < tick && values < kBatchValues &&
+           std::ssize(batch) < kMostBatchTicks) {
+      if (next_->late && next_->sample.tick >= connection_.setup().options.first_tick)
+        values += std::ssize(batch.emplace_back(next_->sensor, offer_of(*next_)).second.sample.values);
+      next_ = inputs_.next();
+    }
+    return batch;
+  }
+
   // Moves `tick` on to `stop`, or as far as fills a batch.
   Batch read(Tick& tick, Tick stop, const std::vector<Tick>& sealed) {
-    while (next_ && next_->sample.tick < tick) next_ = inputs_.next();
-    Batch batch;
+    Batch batch = markers_before(tick);
+    if (!batch.empty()) return batch;
     for (Tick values = 0; tick < stop && values < kBatchValues; ++tick) {
       for (std::uint32_t sensor = 0; sensor < sealed.size(); ++sensor) {
         bool any = false;
         for (; next_ && next_->sample.tick == tick && next_->sensor == sensor; next_ = inputs_.next()) {
           any = true;
-          if (tick >= sealed[sensor])
+          if (tick >= sealed[sensor] || next_->late)
             values += std::ssize(batch.emplace_back(sensor, offer_of(*next_)).second.sample.values);
         }
         // An intervention does not end its tick.
