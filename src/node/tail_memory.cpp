@@ -10,9 +10,12 @@ bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
   if (context_.host.memory_limit() == 0) return false;
   if (std::exchange(placement_version_, context_.placement.version) != context_.placement.version)
     measure_room();
-  if (static_cast<double>(bytes) < room_ + std::min(static_cast<double>(usual), planned_)) return false;
-  give_back_what_is_free();
-  return true;
+  const bool lacks = static_cast<double>(bytes) >= room_ + std::min(static_cast<double>(usual), planned_);
+  // The plan has no room for what tails have freed, either.
+  constexpr double kNegligibleBytes = 32 << 20;
+  most_bytes_ = std::max(most_bytes_, static_cast<double>(bytes));
+  if (lacks || most_bytes_ > std::max(room_, kNegligibleBytes)) give_back_what_is_free();
+  return lacks;
 }
 
 void TailMemory::measure_room() {

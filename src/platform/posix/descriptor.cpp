@@ -13,6 +13,9 @@ namespace {
 
 // So that a slow disk shows its progress through a large file.
 constexpr std::size_t kMostBytesAtOnce = 1 << 20;
+// Written pages count against a control group's memory. One of version 1 waits for those that are on their
+// way to the disk, but kills the process sooner than send them there.
+constexpr std::size_t kMostDirtyBytes = 4 << 20;
 
 // All locks on a file overlap, and their length tells from which folder they were taken. 0 if that is
 // unknown.
@@ -72,6 +75,12 @@ void Descriptor::write(ByteView bytes) {
         TEMP_FAILURE_RETRY(::write(number_, bytes.data(), std::min(bytes.size(), kMostBytesAtOnce)));
     if (written < 0) fail("write");
     bytes = bytes.subspan(written);
+    dirty_bytes_ += written;
+    if (dirty_bytes_ >= kMostDirtyBytes) {
+      // This promises nothing, and leaves any error for the next sync.
+      ::sync_file_range(number_, 0, 0, SYNC_FILE_RANGE_WRITE);
+      dirty_bytes_ = 0;
+    }
     note_disk_progress();
   }
 }
@@ -80,6 +89,7 @@ void Descriptor::drop_cached_pages() const { ::posix_fadvise(number_, 0, 0, POSI
 
 void Descriptor::sync_data() {
   if (::fdatasync(number_) != 0) fail("sync");
+  dirty_bytes_ = 0;
   note_disk_progress();
 }
 

@@ -37,6 +37,7 @@ class Descriptor {
 
   std::filesystem::path path_;
   int number_;
+  std::size_t dirty_bytes_ = 0;  // written, and not yet sent to the disk
 };
 
 }  // namespace myelin::posix
