@@ -36,12 +36,16 @@ def test_one_node_is_cut_off_from_the_others_but_not_from_clients(launch, role, 
 
 @pytest.mark.parametrize("followers_too", [0, 1])
 def test_clients_cannot_reach_the_leader(launch, followers_too):
+    def to_cut_off(status):
+        """Nothing while stand-ins or substitutes have mixed up the two pairs of twins."""
+        (leader,) = indices(status, "input_leader")
+        held = [set(node["modules"]) for node in status["nodes"]]
+        # Readers need one holder of every module.
+        followers = [index for index in indices(status, "input_log") if not held[index] & held[leader]]
+        return {leader, *followers[:followers_too]} if followers and all(held) else None
+
     rig = launch("relayed", 4, 2)
-    leader, status = rig.node("leader"), rig.status()
-    held = [set(node["modules"]) for node in status["nodes"]]
-    # Readers need one holder of every module.
-    followers = [index for index in indices(status, "input_log") if not held[index] & held[leader]]
-    unreachable = {leader, *followers[:followers_too]}
+    unreachable = to_cut_off(rig.status_once(to_cut_off, "a follower shares no module with the leader"))
     assert len(unreachable) == 1 + followers_too
     rig.until_burst()
     rig.cluster.cut({CLIENTS}, unreachable)
