@@ -26,6 +26,11 @@ std::vector<NodeId> first_apart(const Setup& setup, const std::vector<NodeId>& n
   return chosen;
 }
 
+bool joins_zone(const Setup& setup, NodeId node, NodeId twin) {
+  const std::string& zone = setup.nodes[node].zone;
+  return twin != kNoNode && twin != node && !zone.empty() && zone == setup.nodes[twin].zone;
+}
+
 }  // namespace
 
 bool Seat::has_state(ModuleId module, Tick saved) const {
@@ -71,9 +76,14 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
       continue;
 
     const auto fits = [&](NodeId node) { return memory.fits(module, node); };
-    std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-      return std::tuple(!has_state(node), !holds(node), !fits(node), load[node] / setup.nodes[node].threads);
-    });
+    const auto rank_beside = [&](NodeId twin) {
+      std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+        return std::tuple(!has_state(node), !holds(node), !fits(node), joins_zone(setup, node, twin),
+                          load[node] / setup.nodes[node].threads);
+      });
+    };
+    rank_beside(kNoNode);
+    if (const auto first = std::ranges::find_if(nodes, fits); first != nodes.end()) rank_beside(*first);
     std::vector<Holder> holders;
     std::vector<NodeId> computing;
     std::ranges::copy_if(nodes, std::back_inserter(computing), fits);

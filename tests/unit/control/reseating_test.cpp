@@ -45,6 +45,15 @@ TEST_F(Reseating, GivesTheStandbyToANodeThatHasTheMemory) {
   EXPECT_EQ(moves().at(0).holders, (Holders{{1, true}, {4, false}}));
 }
 
+TEST_F(Reseating, KeepsTheCopiesInTwoZonesIfTheMemoryAllows) {
+  setup.nodes[1].zone = setup.nodes[3].zone = setup.nodes[4].zone = "a";
+  setup.nodes[2].zone = "b";
+  holdings[4].memory = kLarge;
+  EXPECT_EQ(moves().at(0).holders, (Holders{{1, true}, {4, true}}));
+  holdings[2].memory = kLarge;
+  EXPECT_EQ(moves().at(0).holders, (Holders{{1, true}, {2, true}}));
+}
+
 TEST_F(Reseating, LetsASmallNodeOnlyStore) {
   EXPECT_EQ(moves().at(0).holders, (Holders{{1, true}, {3, false}}));
 }
