@@ -62,19 +62,19 @@ class PlacementRepair {
     for (const std::size_t slot : {0, 1}) {
       if (detector_.suspected(nodes_[slot])) add_stand_in(slot);
     }
+    if (standby_should_compute() && ready({nodes_[1], true}, 0)) std::swap(nodes_[0], nodes_[1]);
     std::vector<Holder> returning;
     for (const std::size_t slot : {0, 1}) {
       const Holder next{destination(context_, detector_, module, slot), computes(slot)};
       if (next.node == nodes_[slot] || !apart(next.node, slot) || !steady(next.node)) continue;
-      const bool ready =
-          complete(next, context_.progress.over() ? 0 : kCloseEnough) &&
-          (!next.computes || must_go(slot) || keeps_up(detector_, module, next.node, nodes_[slot]));
-      ready ? fill(slot, next.node) : returning.push_back(next);
+      ready(next, slot) ? fill(slot, next.node) : returning.push_back(next);
     }
 
     std::vector<Holder> holders{holder_in(0), holder_in(1)};
     // With no allowance: one of the two may be dead already, and not yet missed.
     const bool redundant = complete(holders[0], 0) && complete(holders[1], 0);
+    // Both compute until it has caught up, so that the run does not wait.
+    if (standby_should_compute()) holders[1] = computing(nodes_[1]);
     holders.insert(holders.end(), returning.begin(), returning.end());
     for (const NodeId node : nodes_) {
       if (!redundant && std::ranges::find(holders, node, &Holder::node) == holders.end())
@@ -112,12 +112,25 @@ class PlacementRepair {
            status->lists_lacking == 0;
   }
 
+  bool ready(const Holder& next, std::size_t slot) const {
+    return complete(next, context_.progress.over() ? 0 : kCloseEnough) &&
+           (!next.computes || must_go(slot) || keeps_up(detector_, module_, next.node, nodes_[slot]));
+  }
+  // A home that has come back as the standby cannot return by way of a third holder.
+  bool standby_should_compute() {
+    return !computes(1) && !context_.progress.over() &&
+           nodes_[1] == destination(context_, detector_, module_, 0) && steady(nodes_[1]) &&
+           has_memory(nodes_[1]);
+  }
+
   bool has_memory(NodeId node) { return memory_.fits(module_, node); }
   bool nobody_computes() { return !has_memory(nodes_[0]) && !(computes(1) && has_memory(nodes_[1])); }
   // Without the memory to compute, it still holds the blocks, so that saving goes on.
   Holder holder_in(std::size_t slot) {
     const NodeId node = nodes_[slot];
-    if (!computes(slot) || !has_memory(node)) return {node};
+    return computes(slot) && has_memory(node) ? computing(node) : Holder{node};
+  }
+  Holder computing(NodeId node) {
     memory_.take(module_, node);
     return {node, true};
   }

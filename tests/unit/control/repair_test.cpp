@@ -240,6 +240,15 @@ TEST_F(RepairWithOneCopyTest, TheStandbyComputes) {
   EXPECT_EQ(repaired(kSecond), (Holders{{1, true}, {3, false}, {0, false}}));
 }
 
+TEST_F(RepairWithOneCopyTest, AHomeThatHasBecomeTheStandbyComputesAgainOnceItHasCaughtUp) {
+  context.placement.holders[0] = {{1, true}, {0, false}};
+  catch_up(0, 0).live = false;
+  EXPECT_EQ(repaired(), (Holders{{1, true}, {0, true}}));
+  EXPECT_TRUE(repair_placement(context, detector).moves.empty());
+  catch_up(0, 0);
+  EXPECT_EQ(repaired(), (Holders{{0, true}, {1, false}}));
+}
+
 TEST_F(RepairTest, ASubstituteIsOneWithTheMemoryToCompute) {
   memory[3] = 1;
   up.erase(0);
