@@ -11,3 +11,4 @@
   If the other copy is lost just then, those ticks are only in the files that were set aside.
 - **Not covered.** A founding that gave nothing up, as far as it knew. A node without its setup is not checked against that one's horizon, which every node that went on has passed.
 - **A relative,** found by reading: a founding's seed brings a new member the setup, and must do the same first (`FoundingAnew.ANewMemberWithoutASetupSetsAsideWhatWasGivenUp`).
+- **Since then** the cost and the gap apply only to a disk [without its lineage](new-a-lost-setup-takes-the-lineage-along.md).

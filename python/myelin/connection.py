@@ -1,5 +1,6 @@
 """A program's way into a run, whether it is live or over."""
 
+import contextlib
 import json
 import operator
 import os
@@ -72,10 +73,17 @@ class _ReadMark:
         return noted
 
 
+def _when_written(file: Path) -> int | None:
+    with contextlib.suppress(OSError, ValueError):
+        return file.stat().st_mtime_ns
+    return None
+
+
 class Connection:
     """Any thread may use it. Every call that waits releases the GIL and hears Ctrl-C."""
 
     def __init__(self, run: str | os.PathLike[str]) -> None:
+        self._setup_written = _when_written(Path(run, "setup"))
         self._folder = in_thread(lambda: _core.RunFolder(run))
         self.path: Path = self._folder.path()
         self.info = run_info(self._folder.describe())
@@ -248,7 +256,7 @@ class Connection:
         """Saved ticks, without gaps, until the run ends. Without `follow`, only what is saved now."""
         selection = _selection(modules, start, stop, follow)
         return Stream(
-            self._keep(lambda: _core.spikes(self._folder, selection)), self._read.noting(SpikeBatch)
+            self._keep(lambda: _core.spikes(self._present_folder(), selection)), self._read.noting(SpikeBatch)
         )
 
     def probes(
@@ -278,7 +286,7 @@ class Connection:
             tick = self.saved()  # which is quicker to ask here
         with self._recomputing:
             state = self._while_open(self._states).pop(module, None) or self._keep(
-                lambda: _core.SavedSynapses(self._folder, module, len(os.sched_getaffinity(0)))
+                lambda: _core.SavedSynapses(self._present_folder(), module, len(os.sched_getaffinity(0)))
             )
             try:
                 columns = in_thread(lambda: state.read(int(projection) % count, tick))
@@ -325,24 +333,35 @@ class Connection:
     def status(self) -> dict[str, Any]:
         """What `myelin status --json` prints."""
         self._await_steps()
-        return dict(json.loads(in_thread(lambda: _core.status(self._folder))))
+        return dict(json.loads(in_thread(lambda: _core.status(self._present_folder()))))
 
     def report(self) -> dict[str, Any]:
         """What `myelin report --json` prints."""
         self._await_steps()
-        return dict(json.loads(in_thread(lambda: _core.report(self._folder))))
+        return dict(json.loads(in_thread(lambda: _core.report(self._present_folder()))))
 
     def digest(self) -> str:
         """What `myelin digest` prints."""
         self._await_steps()
-        return f"{in_thread(lambda: _core.digest(self._folder, _selection(None, 0, None, False))):016x}"
+        return f"{in_thread(lambda: _core.digest(self._present_folder(), _selection(None, 0, None, False))):016x}"
 
     def owns(self, file: str | os.PathLike[str]) -> bool:
         """Whether writing that file would harm the run."""
         return self._folder.owns(Path(file))
 
+    def _present_folder(self) -> _core.RunFolder:
+        """A founding rewrites the setup, and only that tells a reader which ticks were given up."""
+        written = _when_written(self.path / "setup")
+        if written != self._setup_written:
+            with contextlib.suppress(InputError, RunError):  # the folder may be gone, or another run's
+                folder = _core.RunFolder(self.path)
+                if folder.describe()["id"] == self.info.id:
+                    self._folder = folder
+                self._setup_written = written
+        return self._folder
+
     def _logged(self) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
-        reader = self._keep(lambda: _core.InputReader(self._folder))
+        reader = self._keep(lambda: _core.InputReader(self._present_folder()))
         end = self.end()
         while rows := in_thread(reader.next):
             for index, tick, late, values in rows:
@@ -367,7 +386,8 @@ class Connection:
 
     def _values(self, selection: _core.Selection, probes: bool) -> Stream[ValueBatch]:
         return Stream(
-            self._keep(lambda: _core.values(self._folder, selection, probes)), self._read.noting(ValueBatch)
+            self._keep(lambda: _core.values(self._present_folder(), selection, probes)),
+            self._read.noting(ValueBatch),
         )
 
 

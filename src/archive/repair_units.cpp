@@ -2,6 +2,7 @@
 
 #include "consensus/kept_log.h"
 #include "control/generation_files.h"
+#include "control/lineage.h"
 #include "control/stored_run.h"
 #include "store/chunks.h"
 #include "store/kept_tails.h"
@@ -79,9 +80,13 @@ void install_setup(Files& files, RunId run, ByteView file) {
   MYELIN_WELL_FORMED(setup.id == run);
   const auto old = if_readable([&] { return read_setup(files, run); });
   if (old && old->generation >= setup.generation) return;
-  if (!old) presume_foundings_missed(files, setup);
-  if (old) set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
-  if (old) files.remove(layout::outcome(run));  // it may count entries that the new log does not have
+  if (old) {
+    set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
+    files.remove(layout::outcome(run));  // it may count entries that the new log does not have
+    write_lineage(files, setup);
+  } else {
+    presume_foundings_missed(files, setup);
+  }
   files.replace(layout::setup(run), file);
 }
 

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "consensus/log_copy.h"
 #include "control/horizon.h"
+#include "control/lineage.h"
 #include "control/stored_run.h"
 #include "store/cut_tails.h"
 #include "store/kept_tails.h"
@@ -37,6 +38,7 @@ void store_roster(Files& files, RunId run, const msg::Roster& roster) {
   roster.put_into(*setup);
   // It may count entries that the new log does not have.
   files.remove(layout::outcome(run));
+  write_lineage(files, *setup);
   files.replace(layout::setup(run), setup_file(*setup));
 }
 
@@ -158,7 +160,7 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
   store_roster(files, run, order.roster);
   if (order.log.empty()) return;
   auto log = decode<LogCopy>(order.log);
-  if (!log.setup_file.empty() && !files.exists(layout::setup(run))) {
+  if (!log.setup_file.empty() && !read_setup(files, run)) {
     presume_foundings_missed(files, read_setup_file(log.setup_file));
     files.replace(layout::setup(run), log.setup_file);
   }
@@ -194,16 +196,21 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
 }
 
 void presume_foundings_missed(Files& files, const Setup& setup) {
-  // After any other founding, later ticks are far more likely the run's own, and may be their only copy.
+  if (setup.foundings.empty()) return;
   msg::Roster roster = msg::Roster::of(setup);
-  std::erase_if(roster.foundings, [](const Founding& one) { return !one.lossy; });
-  if (roster.foundings.empty()) return;
   Setup old = setup;
-  old.generation = least_generation(files, setup);
-  old.foundings = roster.foundings;
-  if (old.generation >= roster.foundings.back().generation) return;
-  set_aside_what_was_given_up(files, old, roster);
-  files.remove(layout::outcome(setup.id));
+  old.foundings = read_lineage(files, setup.id);
+  old.generation = old.foundings.empty() ? least_generation(files, setup) : old.foundings.back().generation;
+  if (old.foundings.empty()) {
+    // After any other founding, later ticks are far more likely the run's own, and may be their only copy.
+    std::erase_if(roster.foundings, [](const Founding& one) { return !one.lossy; });
+    old.foundings = roster.foundings;
+  }
+  if (!roster.foundings.empty() && old.generation < roster.foundings.back().generation) {
+    set_aside_what_was_given_up(files, old, roster);
+    files.remove(layout::outcome(setup.id));
+  }
+  if (old.generation <= setup.generation) write_lineage(files, setup);
 }
 
 void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
@@ -230,6 +237,7 @@ void undo_half_founding(Files& files, const Setup& setup) {
     set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
   }
   files.remove(layout::outcome(setup.id));
+  write_lineage(files, setup);
   files.replace(layout::setup(setup.id), setup_file(setup));
   if (has_other_generation(files, setup)) set_log_aside(files, layout::input_log(setup.id));
 }

@@ -1,6 +1,8 @@
 """A machine that was given up comes back, with ticks and samples that are no longer the run's."""
 
 import myelin
+import pytest
+from bad_disks import flip_at_share
 from commands import attempt, await_folder, await_verified, retry, run_id, status_if_any
 from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
@@ -72,7 +74,18 @@ def test_the_old_log_of_a_given_up_machine_does_not_count_as_the_runs(cli):
         assert retry(cli, "verify", "run", seconds=PATIENCE_S).returncode == 0
 
 
-def test_a_history_that_the_last_founding_does_not_descend_from_is_given_up(cli):
+def test_a_connection_from_before_the_founding_reads_no_tick_that_was_given_up(cli):
+    lab = verified_at_1000(cli, 3, (0, 2))
+    with myelin.connect("run") as kept:
+        go_on_without_what_n0_has(lab)
+        lab.cut_power()
+        lab.start(0)
+        with promise(), pytest.raises(myelin.RunError):
+            list(kept.spikes(stop=2000, follow=False))
+
+
+@pytest.mark.parametrize("damaged_setup", [False, True])
+def test_a_history_that_the_last_founding_does_not_descend_from_is_given_up(cli, damaged_setup):
     first, second = (0, 1, 3), (2, 4, 5)
     lab = verified_at_1000(cli, 6, (2, 0))
     lab.kill(*second)
@@ -83,6 +96,8 @@ def test_a_history_that_the_last_founding_does_not_descend_from_is_given_up(cli)
         cli("stop", "run", *without(*absent))
         extend(cli, end, value, *without(*absent))
     digest = cli.digest("run")
+    if damaged_setup:
+        flip_at_share(lab.data(2) / run_id(cli, "run") / "setup", 0.5)
     lab.start(*second)
     with promise():
         assert cli.digest("run") == digest

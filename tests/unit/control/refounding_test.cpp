@@ -99,6 +99,26 @@ TEST_F(FoundingAnew, ANewMemberWithoutASetupSetsAsideWhatWasGivenUp) {
   EXPECT_FALSE(world[3].files().exists(chunk));
 }
 
+TEST_F(FoundingAnew, ANewMemberWithADamagedSetupSetsAsideWhatWasGivenUp) {
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  for (const std::string& path : {chunk, layout::setup(setup.id)}) world[3].files().replace(path, Bytes(1));
+  setup.nodes[1].retired = setup.nodes[2].retired = true;
+  stop({0, 3});
+  EXPECT_FALSE(world[3].files().exists(chunk));
+}
+
+TEST_F(FoundingAnew, ANodeThatLosesItsSetupKeepsWhatItComputedAfterTheFounding) {
+  setup.nodes[1].retired = setup.nodes[2].retired = true;
+  stop({0, 3});
+  Files& files = world[3].files();
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  files.replace(chunk, Bytes(1));
+  files.remove_folder(layout::input_log(setup.id));
+  files.remove(layout::setup(setup.id));
+  presume_foundings_missed(files, setup);
+  EXPECT_TRUE(files.exists(chunk));
+}
+
 TEST_F(FoundingAnew, ACommandThatBeginsAgainDoesNotTakeItsOwnNumberForARivals) {
   stop({0, 1, 2});
   const Refounding first = plan(Intent::kResume, {0, 1, 2, 3});

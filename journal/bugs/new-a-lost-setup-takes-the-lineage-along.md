@@ -1,0 +1,12 @@
+# A node with a damaged setup guessed wrongly which foundings it had seen
+
+- **Found by** a model, as tester `givenup5`, in [the fix for a lost setup](new-a-node-without-its-setup-keeps-given-up-ticks.md).
+- **How it showed.** With one bad bit in a holder's `setup`:
+  1. long after a lossy founding, it set the only good copy aside. That was new;
+  2. given up and then made a member, it kept abandoned ticks, and `digest` gave them with status 0;
+  3. on a side branch, likewise.
+- **Cause.** Only the setup recorded the foundings, and the input log is no substitute: a holder may have none, or one that was just seeded.
+- **Fix.** The file `lineage` has them too. A seed replaces a damaged setup as it does a missing one, after setting aside.
+- **Tests.** `FoundingAnew.ANodeThatLosesItsSetupKeepsWhatItComputedAfterTheFounding`, `FoundingAnew.ANewMemberWithADamagedSetupSetsAsideWhatWasGivenUp`, and `test_a_history_that_the_last_founding_does_not_descend_from_is_given_up[True]`.
+- **Cost.** One more small file in store format 3, and its sync at each founding. A disk that loses both files still guesses.
+- **Left.** The same tester saw `resume` call a member with a damaged setup silent, after a founding was killed. This fix does not mend that, and nothing else was tried.
