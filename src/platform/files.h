@@ -29,10 +29,7 @@ class Files {
   }
   // Fewer than `size` bytes only at the file's end.
   virtual Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) {
-    const Bytes whole = read(path);
-    const ByteView rest = ByteView(whole).subspan(std::min(offset, whole.size()));
-    const ByteView part = rest.first(std::min(size, rest.size()));
-    return {part.begin(), part.end()};
+    return part_of(read(path), offset, size);
   }
   // How often a file that is there could not be read.
   virtual std::uint64_t failed_reads() const { return 0; }
@@ -84,6 +81,13 @@ class Files {
   virtual void remove_folder(const std::string& folder) {
     for (const std::string& name : list(folder)) remove_folder(folder + '/' + name);
     remove(folder);
+  }
+
+ protected:
+  static Bytes part_of(ByteView whole, std::size_t offset, std::size_t size) {
+    const ByteView rest = whole.subspan(std::min(offset, whole.size()));
+    const ByteView part = rest.first(std::min(size, rest.size()));
+    return {part.begin(), part.end()};
   }
 };
 

@@ -46,12 +46,16 @@ std::vector<std::string> Disk::list(const std::string& folder) {
   return names;
 }
 
-Bytes Disk::read(const std::string& path) {
+const Bytes& Disk::content(const std::string& path) const {
   check_alive();
   const auto found = files_.find(path);
   if (found == files_.end()) throw DiskError(path + ": No such file or directory");
   if (unreadable.contains(path)) throw DiskError(path + ": Input/output error");
   return found->second.bytes;
+}
+
+Bytes Disk::read_part(const std::string& path, std::size_t offset, std::size_t size) {
+  return part_of(content(path), offset, size);
 }
 
 std::int64_t Disk::size(const std::string& path) {

@@ -18,7 +18,8 @@ class Disk final : public Files {
 
   bool exists(const std::string& path) override;
   std::vector<std::string> list(const std::string& folder) override;
-  Bytes read(const std::string& path) override;
+  Bytes read(const std::string& path) override { return content(path); }
+  Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) override;
   std::int64_t size(const std::string& path) override;
   Digest identity(const std::string& /*path*/) override { return serial; }
   void append(const std::string& path, ByteView bytes) override;
@@ -65,6 +66,7 @@ class Disk final : public Files {
     Nanos time = 0;
   };
 
+  const Bytes& content(const std::string& path) const;
   bool interrupted_now(const std::string& path);
   void check_alive() const;
   void lose_unsynced(File& file);
