@@ -82,7 +82,7 @@ struct Founding {
   MYELIN_FIELDS(generation, entries, saved, lossy, sealed)
 };
 
-// How much of the history of generation `from` is also that of `to`.
+// How much of the history of generation `from` is also that of `to`. None, if it is not among its ancestors.
 Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std::uint32_t to);
 
 struct Setup {
