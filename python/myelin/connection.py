@@ -343,7 +343,8 @@ class Connection:
     def digest(self) -> str:
         """What `myelin digest` prints."""
         self._await_steps()
-        return f"{in_thread(lambda: _core.digest(self._present_folder(), _selection(None, 0, None, False))):016x}"
+        everything = _selection(None, 0, None, False)
+        return f"{in_thread(lambda: _core.digest(self._present_folder(), everything)):016x}"
 
     def owns(self, file: str | os.PathLike[str]) -> bool:
         """Whether writing that file would harm the run."""
