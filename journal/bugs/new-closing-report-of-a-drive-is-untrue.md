@@ -9,3 +9,6 @@
 - **Test.** `test_closing_reports.py`.
 - **Cost.** None.
 - **Left.** `rover.json` itself still has only the answers that the rover heard, as the manual says.
+- **A bug of the fix**, found by a model, as tester `answers5`. For 500 ticks of an unpaced fork of a paced drive, `report` had 548 samples sent, 500 accepted and none late.
+  The rover counted from the waypoint before the fork. It now counts samples from `from_tick`, and `report` takes at most one for each saved tick from its count.
+  Test: `test_an_unpaced_fork_counts_its_samples_from_where_it_forks`. Such a fork's `distance_m`, `contact_ticks` and `actuator_ticks` still begin at that waypoint, up to 49 ticks early.

@@ -97,7 +97,7 @@ def listed(source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: Array
 def _as_columns(given: list[NDArray[np.float64]]) -> list[NDArray[np.float64]]:
     """NumPy would cross a column of shape (n, 1) with a flat one. Only sources and targets span a grid."""
     source, target = given[:2]
-    if np.broadcast(source, target).size > max(source.size, target.size):
+    if sum(side != 1 for side in np.broadcast(source, target).shape) > 1:
         return given
     flat = [each.squeeze() for each in given]
     return flat if all(each.ndim <= 1 for each in flat) else given

@@ -59,8 +59,10 @@ class RoversSamples {
     take_back(rover, saved);
     rover.erase(kMarksKey);
     tally_.reach(saved);
+    // It sends one in each tick. An earlier release's fork also counted some of its parent's ticks.
+    const auto sent = std::min<std::int64_t>(rover[kSentKey].get<std::int64_t>(), saved - from_);
     // One that was killed has not stored its last count.
-    rover[kSentKey] = std::max(rover[kSentKey].get<std::int64_t>(), tally_.accepted + tally_.late);
+    rover[kSentKey] = std::max(sent, tally_.accepted + tally_.late);
     rover["samples_accepted"] = tally_.accepted;
     rover["samples_late"] = tally_.late;
     rover["longest_gap_ticks"] = tally_.longest_gap;

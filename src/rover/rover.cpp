@@ -75,7 +75,7 @@ void Rover::go_on_at(Tick tick) {
 
 Tick Rover::begin_again() {
   const Tick from = std::max(first_tick_, round_down(figures_.from, kWaypointTicks));
-  figures_ = {.from = figures_.from, .samples = {.gap_from = from}};
+  figures_ = {.from = figures_.from, .samples = {.gap_from = std::max(from, figures_.from)}};
   unwritten_path_ = read_path_between(folder_, 0, kMaxTick);
   if (!unwritten_path_.empty()) files_stay_until_ = unwritten_path_.back().tick;
   std::erase_if(unwritten_path_, [&](const Waypoint& point) { return point.tick > from; });
@@ -126,6 +126,7 @@ void Rover::send_bumper(Connection& connection, Tick tick) {
 
 void Rover::count_as_accepted(Tick tick) {
   const std::scoped_lock lock(mutex_);
+  if (tick < figures_.from) return;  // a fork sets out from its parent's last waypoint
   ++figures_.samples.sent;
   figures_.samples.accept(tick);
 }
