@@ -14,6 +14,7 @@
 #include "launch/partial_folder.h"
 #include "launch/received_folder.h"
 #include "platform/posix/posix_files.h"
+#include "protocol/entries.h"
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/module_files.h"
@@ -147,6 +148,15 @@ bool reaches(const std::vector<Bytes>& items, StreamId stream, std::int64_t posi
   return !items[last].empty() || ends_in_a_change;
 }
 
+// Any number of changes of members may follow it.
+bool has_last_save(const std::vector<Bytes>& entries, Tick saved) {
+  return std::ranges::any_of(entries, [&](const Bytes& bytes) {
+    const Entry entry = decode_entry(bytes);
+    const auto* save = std::get_if<entry::Save>(&entry);
+    return save != nullptr && save->to == saved;
+  });
+}
+
 }  // namespace
 
 void check_new_folder(const fs::path& out) {
@@ -212,6 +222,7 @@ Gathered check_gathered(const RunFolder& folder) {
       for (const Bytes& item : items) check.bytes += item.size();
       const std::int64_t stop = std::min(start + kChunkPositions, to);
       if (reaches(items, stream, stop - start)) continue;
+      if (stream == kLogStream && has_last_save(items, outcome->progress.saved)) continue;
       check.problems.push_back(describe(stream, start, stop, setup.model) +
                                (items.empty()
                                     ? ": the only copy is missing or damaged"
