@@ -7,4 +7,5 @@
 - **Fix.** That lane is timed too, with a limit of 10 s, and a node whose disk hangs stops coordinating. It answers a repeated `Inspect` by saying that its disk hangs.
   `verify` then does without it. If copies are lacking without such disks, it names them and tries again for 60 s. It calls nothing missing or lost while any disk hangs, since the repair may have put a copy on any.
 - **Test.** `test_idle_hung_disks.py`.
-- **Cost.** One more `stat` for each read of the patrol. A call that hangs on a stored run's file now costs the node its modules in the live run too.
+- **Cost.** One more `stat` for each read of the patrol.
+- **A regression,** found by a model, as tester `upkeep5`. At first one hung read of the patrol took the node out of the live run too, which then stopped saving when another node died. That lane now counts only for stored runs (`test_a_hung_read_of_an_earlier_run_leaves_the_node_in_the_live_one`).

@@ -3,6 +3,12 @@
 #include "base/overloaded.h"
 
 namespace myelin::archive {
+namespace {
+
+// That may be one bad file of a stored run, so it does not count against the live one.
+bool upkeep_hangs(Host& host) { return host.disk_hangs() || host.disk_overdue(DiskLane::kUpkeep) > kSecond; }
+
+}  // namespace
 
 Service::Service(Host& host, Peer self, std::vector<Machine> peers, NodeHooks hooks)
     : context_(host, self, std::move(peers)), hooks_(std::move(hooks)) {
@@ -35,7 +41,7 @@ void Service::handle(Peer from, RunId run, Message message) {
 
 void Service::send_catalog(Peer to, const CatalogRequest& request) {
   if (!index_.contents() || context_.stuck() || is_sending_much(context_.host, to)) return;
-  const bool hangs = context_.host.disk_hangs();
+  const bool hangs = upkeep_hangs(context_.host);
   if (hangs && !is_client(to)) return;
   if (!is_client(to)) coordinator_.heard(to);
   Catalog catalog{.version = index_.version(),
@@ -103,7 +109,7 @@ Nanos Service::poll(OpenRun open, Stage stage) {
   forks_.poll();
   fetcher_.poll();
   // Its calls would keep the next node from taking over.
-  coordinator_.poll(index_.has_anything() && !context_.host.disk_hangs());
+  coordinator_.poll(index_.has_anything() && !upkeep_hangs(context_.host));
   context_.poll_disk();
   return context_.wake;
 }

@@ -83,7 +83,7 @@ class Host {
   // one.
   bool disk_hangs() {
     return std::max({disk_overdue(DiskLane::kInputLog), disk_overdue(DiskLane::kModuleLog),
-                     disk_overdue(DiskLane::kArchive), disk_overdue(DiskLane::kUpkeep)}) > kSecond;
+                     disk_overdue(DiskLane::kArchive)}) > kSecond;
   }
 };
 

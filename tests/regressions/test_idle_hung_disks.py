@@ -3,7 +3,7 @@
 import signal
 
 from bad_disks import SYNCS, inject
-from commands import attempt, await_verified, begin, finish, run_id, within
+from commands import ENDLESS, attempt, await_verified, begin, finish, run_id, saved_if_any, within
 from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab
 from models import cells
@@ -38,6 +38,19 @@ def test_the_repair_and_commands_do_without_an_idle_node_whose_disk_hangs(cli):
         assert within(PATIENCE_S, lambda: len(with_the_record(lab, 0) - {0}) >= 2)
         assert "not counted: n0" in attempt(cli, "cluster", "runs", lab.file).stderr
     await_verified(cli, "run")
+
+
+def test_a_hung_read_of_an_earlier_run_leaves_the_node_in_the_live_one(cli):
+    lab = with_an_earlier_run(cli, 3)
+    chunks = list(lab.data(0).glob(f"{run_id(cli, 'run')}/record/0/*/[0-9]*"))
+    cli.start("run", "run/model.toml", "--out", "live", "--ticks", ENDLESS, *ON_CLUSTER)
+    cli.wait_for_saved("live", 1)
+    inject(cli, lab.nodes[0], "pread64", "delay_enter=1000s", chunks)
+    wait_until(lambda: "not counted: n0" in attempt(cli, "cluster", "runs", lab.file).stderr, "it is noticed")
+    lab.kill(2)
+    goal = cli.status("live")["saved_ticks"] + 3000
+    with promise():
+        assert within(PATIENCE_S, lambda: saved_if_any(cli, "live") > goal)
 
 
 def test_verify_waits_for_a_stalled_holder_and_the_stalled_copy_that_the_repair_made(cli):

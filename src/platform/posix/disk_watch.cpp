@@ -95,7 +95,7 @@ void DiskWatch::look(Nanos now) {
   for (Lane& lane : lanes_) {
     const std::uint64_t edges = lane.edges;
     if (std::exchange(lane.seen_edges, edges) != edges) {
-      if (2 * lane.waited > slowest_call_ || now > slowest_at_ + kMemory) {
+      if (&lane != &upkeep && (2 * lane.waited > slowest_call_ || now > slowest_at_ + kMemory)) {
         slowest_call_ = std::max(lane.waited, now > slowest_at_ + kMemory ? 0 : slowest_call_);
         slowest_at_ = now;
       }
