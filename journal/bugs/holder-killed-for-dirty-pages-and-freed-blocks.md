@@ -9,4 +9,4 @@
   In the same case its memory now falls to between 17 and 60 MB after each chunk.
 - **Test.** The one above, which shows these only now and then. Neither cause has a test of its own.
 - **Cost.** A system call for each 4 MiB of a large write, and more page faults on a node that is short of memory.
-- **Still open.** With eight cases at once on one disk, holders were still killed. Their memory grew past two chunks without a pruning, or they loaded that much as they started. Nothing holds saving back while a chunk waits to be written.
+- **A third cause.** With eight cases at once on one disk, holders were still killed. Their memory grew past two chunks without a pruning, or they loaded that much as they started. See [the tail that grew while its chunk waited](tail-grew-while-its-chunk-waited-for-the-disk.md).

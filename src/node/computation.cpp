@@ -22,11 +22,11 @@ bool has_room(const Tail& tail, Tick saved, bool learns, bool memory_is_short) {
 }
 
 Computation::Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port,
-                         ModuleId module, std::shared_ptr<const SynapseLists> lists, bool memory_is_short)
+                         ModuleId module, std::shared_ptr<const SynapseLists> lists, bool may_grow)
     : context_(context), log_(log), pages_(pages), port_(port), module_(module) {
   port.post([module, lists = std::move(lists)](Scheduler& scheduler) { scheduler.open(module, lists); });
   start_over();
-  poll(memory_is_short);
+  poll(may_grow);
 }
 
 Computation::~Computation() {
@@ -47,9 +47,9 @@ void Computation::start_over() {
   limits_.reset();
 }
 
-void Computation::poll(bool memory_is_short) {
+void Computation::poll(bool may_grow) {
   const Tail& tail = log_.tail(module_);
-  RunnerOrders orders{.room_until = room_until(memory_is_short),
+  RunnerOrders orders{.room_until = may_grow ? room_until() : tail.end(),
                       .wants_checkpoint = std::exchange(checkpoint_wanted_, false)};
   // Neither its own log nor the senders can carry an older tail forward. Its twin will replace it.
   if (tail.end() >= std::max(tail.base(), context_.progress.saved - kLongestReach)) offer_tail(orders);
@@ -117,11 +117,10 @@ void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders
 }
 
 // Far enough that no tick waits while this thread is held up, unless blocks are large.
-Tick Computation::room_until(bool memory_is_short) const {
+Tick Computation::room_until() const {
   constexpr std::size_t kMostBytesAhead = 8 << 20;
   constexpr std::size_t kMostBlocksAhead = 32;
   const Tail& tail = log_.tail(module_);
-  if (!has_room(tail, context_.progress.saved, learns_, memory_is_short)) return tail.end();
   const std::size_t fitting =
       tail.end() > tail.start() ? kMostBytesAhead / tail.block_at(tail.end() - 1)->bytes() : 0;
   return tail.end() + static_cast<Tick>(std::clamp<std::size_t>(fitting, 2, kMostBlocksAhead)) * kBlockTicks;

@@ -11,12 +11,12 @@ namespace myelin {
 class Computation {
  public:
   Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port, ModuleId module,
-              std::shared_ptr<const SynapseLists> lists, bool memory_is_short);
+              std::shared_ptr<const SynapseLists> lists, bool may_grow);
   ~Computation();
   Computation(const Computation&) = delete;
   Computation& operator=(const Computation&) = delete;
 
-  void poll(bool memory_is_short);
+  void poll(bool may_grow);
   // The tail has been replaced.
   void start_over();
   // One will be made within two blocks.
@@ -33,7 +33,7 @@ class Computation {
   void offer_tail(RunnerOrders& orders);
   CheckpointPtr checkpoint_to_load() const;
   void offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders);
-  Tick room_until(bool memory_is_short) const;
+  Tick room_until() const;
   void take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page);
   void fail(const std::string& failure);
 

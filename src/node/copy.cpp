@@ -48,7 +48,7 @@ CopyFacts Copy::facts() const {
                   .run_over = context_.progress.over(),
                   .wrong = confirmation_.wrong(),
                   .tail = tail_state(),
-                  .full = !has_room(tail(), saved, learns_, memory_is_short_),
+                  .full = !may_grow(),
                   .unconfirmed = confirmed().tick + kChunkTicks <= std::min(saved, tail().end()),
                   .runner = CopyFacts::Runner::kNone,
                   .late = late_,
@@ -111,6 +111,16 @@ bool Copy::all_archived() const {
   return chunk_store_.archived() + kChunkTicks > std::min(context_.progress.saved, confirmed().tick);
 }
 
+bool Copy::disk_lags() const {
+  return !all_archived() && tail().end() >= chunk_store_.archived() + 3 * kChunkTicks / 2;
+}
+
+bool Copy::may_grow() const {
+  // A chunk needs only this node's disk, so saving may wait for it.
+  if (memory_is_short_ && disk_lags()) return false;
+  return has_room(tail(), context_.progress.saved, learns_, memory_is_short_);
+}
+
 void Copy::poll(Tick paced_limit, bool memory_is_short) {
   memory_is_short_ = memory_is_short;
   start_or_stop_runner();
@@ -121,7 +131,7 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   // Saving waits for none of this. Once the run is over, the archive does it.
   if (held() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())
     snapshots_.complete();
-  if (computation_) computation_->poll(memory_is_short);
+  if (computation_) computation_->poll(may_grow());
   watch_pace(paced_limit);
   fetcher_.poll(tail(), facts());
   if (!confirmation_.wrong()) shipper_.poll(tail(), confirmed().tick);
@@ -134,7 +144,7 @@ void Copy::start_or_stop_runner() {
     lists_.forgo();
   } else if (action == RunnerAction::kStart) {
     if (auto lists = lists_.take())
-      computation_.emplace(context_, log_, pages_, port_, module_, std::move(lists), memory_is_short_);
+      computation_.emplace(context_, log_, pages_, port_, module_, std::move(lists), may_grow());
   }
 }
 

@@ -43,6 +43,8 @@ class Copy {
   void doubt(const FileId& id);
   // Nothing on the disk counts until it has been read again.
   void doubt_all();
+  // Half a chunk has come since the one that it has yet to write.
+  bool disk_lags() const;
   std::size_t bytes() const { return tail().bytes(); }
   // Of those, the share of the two chunks that a copy which computes has in a sound run.
   std::size_t usual_bytes() const {
@@ -67,6 +69,7 @@ class Copy {
   Tail& tail() const { return log_.tail(module_); }
   bool has_tick(Tick tick) const { return tick >= tail().start() && tick < tail().reach(); }
   bool all_archived() const;
+  bool may_grow() const;
   // Until its base is whole, it counts the pages of the checkpoint that is to be.
   std::uint32_t files_lacking() const;
   CopyFacts::Tail tail_state() const;

@@ -160,7 +160,9 @@ void Participant::poll_parts() {
   hear_own_ledger();
   port_.follow(member_.ledger());
   follow_placement();
-  const bool memory_is_short = !progress().over() && lacks_memory_for_tails();
+  const bool disk_lags =
+      std::ranges::any_of(copies_, [](const auto& entry) { return entry.second.disk_lags(); });
+  const bool memory_is_short = (!progress().over() || disk_lags) && lacks_memory_for_tails();
   if (reporter_.informed()) poll_copies(port_.paced_limit(), memory_is_short);
   if (reporter_.informed() && in_progress()) mender_.poll();
   poll_reserves(memory_is_short);

@@ -10,7 +10,8 @@ bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
   if (context_.host.memory_limit() == 0) return false;
   if (std::exchange(placement_version_, context_.placement.version) != context_.placement.version)
     measure_room();
-  const bool lacks = static_cast<double>(bytes) >= room_ + std::min(static_cast<double>(usual), planned_);
+  const bool lacks = static_cast<double>(bytes) >=
+                     std::min(room_ + std::min(static_cast<double>(usual), planned_), ceiling_);
   // The plan has no room for what tails have freed, either.
   constexpr double kNegligibleBytes = 32 << 20;
   most_bytes_ = std::max(most_bytes_, static_cast<double>(bytes));
@@ -21,6 +22,8 @@ bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
 void TailMemory::measure_room() {
   // The rest is for the copies that a repair or a founding makes of them.
   constexpr double kShareOfSpare = 0.25;
+  // The process itself, blocks on their way to the disk, and written pages that it has yet to take.
+  constexpr double kUnplannedBytes = 48 << 20;
   const Blueprint& run = *context_.run;
   // As in a local run, they may all be under one limit.
   const auto is_here = [&](const NodeSpec& node) { return node.host == run.nodes[context_.self].host; };
@@ -35,7 +38,9 @@ void TailMemory::measure_room() {
     }
   }
   const auto sharers = static_cast<double>(std::ranges::count_if(run.nodes, is_here));
-  room_ = kShareOfSpare * (spare / sharers - model_bytes(run.model));
+  const double own_spare = spare / sharers - model_bytes(run.model);
+  room_ = kShareOfSpare * own_spare;
+  ceiling_ = planned_ + own_spare - kUnplannedBytes;
 }
 
 // Blocks are recovered, fetched and computed by different threads, and each one's arena would keep the most

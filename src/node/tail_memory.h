@@ -22,6 +22,7 @@ class TailMemory {
   std::optional<std::int64_t> placement_version_;
   double room_ = 0;     // under that placement
   double planned_ = 0;  // likewise, for this node's copies
+  double ceiling_ = 0;  // likewise, for tails however usual
   double most_bytes_ = 0;
   Nanos give_back_at_ = 0;
   Lifeline lifeline_;
