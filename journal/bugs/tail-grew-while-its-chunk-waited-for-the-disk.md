@@ -10,3 +10,5 @@
 - **Test.** `test_a_small_holder_waits_for_a_chunk_that_is_slow_to_be_written`. Without the fix it failed in one of two runs: the run must outpace the delay.
 - **Cost.** Saving waits for such a node's disk, and a paced run may replace the node as too slow. When it gets its module back, it copies tails and chunks whole, which is a known issue.
 - **Still open.** Snapshots that wait for the disk hold nothing back.
+  With delays of 700 ms and 2.1 s, one of the two cases still lost its holder at the `resume`. That is not traced: the holder had been replaced, and lacked a chunk.
+  In that case `stop` also waited for minutes. A holder that catches up after the end queues a write of the outcome each time that it confirms more, ahead of its chunks. Neither has a test.
