@@ -33,7 +33,8 @@ void check_not_superseded(std::uint32_t stored, std::uint32_t wanted) {
 
 void store_roster(Files& files, RunId run, const msg::Roster& roster) {
   std::optional<Setup> setup = read_setup(files, run);
-  if (!setup || setup->generation == roster.generation) return;
+  if (!setup) return;
+  if (setup->generation == roster.generation) return mend_lineage(files, *setup);
   check_not_superseded(setup->generation, roster.generation);
   roster.put_into(*setup);
   // It may count entries that the new log does not have.
@@ -69,9 +70,13 @@ bool has_passed_the_horizon(Files& files, const Setup& setup, std::span<const Ti
 }
 
 // Either side may have foundings that the other does not descend from. The histories part at the first.
-Founding shared_history(const Setup& old, const msg::Roster& roster) {
-  std::vector<Founding> own = old.foundings;
-  std::erase_if(own, [&](const Founding& one) { return one.generation > old.generation; });
+Founding shared_history(Files& files, const Setup& old, const msg::Roster& roster) {
+  // The lineage knows more than a setup that was mended from a stale node.
+  std::vector<Founding> own = read_lineage(files, old.id);
+  if (own.empty() || own.back().generation <= old.generation) {
+    own = old.foundings;
+    std::erase_if(own, [&](const Founding& one) { return one.generation > old.generation; });
+  }
   std::vector<Founding> partings;
   std::ranges::set_symmetric_difference(own, roster.foundings, std::back_inserter(partings), {},
                                         &Founding::generation, &Founding::generation);
@@ -168,7 +173,7 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
 }
 
 void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster) {
-  const Founding kept = shared_history(old, roster);
+  const Founding kept = shared_history(files, old, roster);
   std::vector<std::string> paths;
   for (const auto& [stream, starts] : list_chunks(files, old.id)) {
     for (const std::int64_t start : starts) {

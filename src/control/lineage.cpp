@@ -1,5 +1,7 @@
 #include "control/lineage.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
 #include "platform/record_file.h"
 #include "store/layout.h"
@@ -15,6 +17,15 @@ void write_lineage(Files& files, const Setup& setup) {
   const std::string path = lineage_path(setup.id);
   if (!setup.foundings.empty() || files.exists(path))
     files.replace(path, single_record_file(FileKind::kSetup, encode(setup.foundings), setup.id));
+}
+
+void mend_lineage(Files& files, const Setup& setup) {
+  if (setup.foundings.empty() || !read_lineage(files, setup.id).empty()) return;
+  try {
+    write_lineage(files, setup);
+  } catch (const DiskError& error) {
+    spdlog::warn("{}", error.what());
+  }
 }
 
 std::vector<Founding> read_lineage(Files& files, RunId run) {

@@ -8,6 +8,8 @@ namespace myelin {
 
 // Before the disk takes that setup.
 void write_lineage(Files& files, const Setup& setup);
+// From the setup that the disk has. A full disk does without.
+void mend_lineage(Files& files, const Setup& setup);
 // Empty if the disk has seen no founding, or cannot tell.
 std::vector<Founding> read_lineage(Files& files, RunId run);
 

@@ -7,6 +7,7 @@
 
 #include "consensus/replicated_log.h"
 #include "control/generation_files.h"
+#include "control/lineage.h"
 #include "engine/engine.h"
 #include "protocol/roster.h"
 #include "store/layout.h"
@@ -67,6 +68,7 @@ Joined join_current(Files& files, const NodeIdentity& identity) {
   if (!setup || has_other_generation(files, *setup)) return {};
   check_can_join(*setup, identity, false);
   if (must_stand_aside(*setup, identity)) return {.declined = {setup->id, setup->generation}};
+  mend_lineage(files, *setup);
   return recover(files, std::move(*setup), false);
 }
 

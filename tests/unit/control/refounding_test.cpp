@@ -6,6 +6,7 @@
 #include "consensus/log_copy.h"
 #include "consensus/log_file.h"
 #include "control/generation_files.h"
+#include "control/lineage.h"
 #include "protocol/entries.h"
 #include "sim/world/world.h"
 #include "store/layout.h"
@@ -117,6 +118,25 @@ TEST_F(FoundingAnew, ANodeThatLosesItsSetupKeepsWhatItComputedAfterTheFounding) 
   files.remove(layout::setup(setup.id));
   presume_foundings_missed(files, setup);
   EXPECT_TRUE(files.exists(chunk));
+}
+
+TEST_F(FoundingAnew, ANodeWhoseSetupCameFromAStaleOneKeepsWhatItComputedAfterTheFounding) {
+  const Bytes stale = setup_file(setup);
+  stop({0, 1, 2});
+  Files& files = world[0].files();
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  files.replace(chunk, Bytes(1));
+  files.replace(layout::setup(setup.id), stale);
+  enter_generation(files, setup.id, msg::Roster::of(setup));
+  EXPECT_TRUE(files.exists(chunk));
+}
+
+TEST_F(FoundingAnew, ANodeThatIsOpenedGetsBackItsLineage) {
+  stop({0, 1, 2});
+  Files& files = world[0].files();
+  files.remove(layout::run_folder(setup.id) + "/lineage");
+  enter_generation(files, setup.id, msg::Roster::of(setup));
+  EXPECT_EQ(read_lineage(files, setup.id).size(), 1);
 }
 
 TEST_F(FoundingAnew, ACommandThatBeginsAgainDoesNotTakeItsOwnNumberForARivals) {
