@@ -201,7 +201,7 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
 }
 
 void presume_foundings_missed(Files& files, const Setup& setup) {
-  if (setup.foundings.empty()) return;
+  if (setup.generation == 0 || setup.foundings.empty()) return;
   msg::Roster roster = msg::Roster::of(setup);
   Setup old = setup;
   old.foundings = read_lineage(files, setup.id);

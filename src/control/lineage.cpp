@@ -11,16 +11,22 @@ namespace {
 
 std::string lineage_path(RunId run) { return layout::run_folder(run) + "/lineage"; }
 
+// A fork's or a replay's setup still lists those of the run that it was made from.
+std::vector<Founding> own_foundings(const Setup& setup) {
+  return setup.generation == 0 ? std::vector<Founding>() : setup.foundings;
+}
+
 }  // namespace
 
 void write_lineage(Files& files, const Setup& setup) {
   const std::string path = lineage_path(setup.id);
-  if (!setup.foundings.empty() || files.exists(path))
-    files.replace(path, single_record_file(FileKind::kSetup, encode(setup.foundings), setup.id));
+  const std::vector<Founding> foundings = own_foundings(setup);
+  if (!foundings.empty() || files.exists(path))
+    files.replace(path, single_record_file(FileKind::kSetup, encode(foundings), setup.id));
 }
 
 void mend_lineage(Files& files, const Setup& setup) {
-  if (setup.foundings.empty() || !read_lineage(files, setup.id).empty()) return;
+  if (own_foundings(setup).empty() || !read_lineage(files, setup.id).empty()) return;
   try {
     write_lineage(files, setup);
   } catch (const DiskError& error) {

@@ -139,6 +139,17 @@ TEST_F(FoundingAnew, ANodeThatIsOpenedGetsBackItsLineage) {
   EXPECT_EQ(read_lineage(files, setup.id).size(), 1);
 }
 
+TEST_F(FoundingAnew, AForkDoesNotTakeItsParentsFoundingsForItsOwn) {
+  setup.foundings = {{.generation = 1, .saved = setup.options.first_tick}};
+  Files& files = world[0].files();
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  files.replace(chunk, Bytes(1));
+  mend_lineage(files, setup);
+  write_lineage(files, setup);
+  set_aside_what_was_given_up(files, setup, {2, setup.nodes, {{.generation = 2}}});
+  EXPECT_TRUE(files.exists(chunk));
+}
+
 TEST_F(FoundingAnew, ACommandThatBeginsAgainDoesNotTakeItsOwnNumberForARivals) {
   stop({0, 1, 2});
   const Refounding first = plan(Intent::kResume, {0, 1, 2, 3});
