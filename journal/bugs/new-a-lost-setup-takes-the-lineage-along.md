@@ -10,7 +10,7 @@
 - **Tests.** `FoundingAnew.ANodeThatLosesItsSetupKeepsWhatItComputedAfterTheFounding`, `FoundingAnew.ANewMemberWithADamagedSetupSetsAsideWhatWasGivenUp`, and `test_a_history_that_the_last_founding_does_not_descend_from_is_given_up[True]`.
 - **Relatives,** found by a model, as tester `closing5`. A setup that was mended from a stale node made the holder set its record aside: the lineage now outranks it. A disk without a lineage never got one: it now does when it joins the run.
   Tests: `FoundingAnew.ANodeWhoseSetupCameFromAStaleOne...` and `FoundingAnew.ANodeThatIsOpenedGetsBackItsLineage`.
-- **A regression,** found by `myelin_sim --many-runs --seed 4002`. A fork's setup lists its parent's foundings. They became its lineage, and at its first founding every node set saved ticks aside.
+- **In the simulation,** `--many-runs --seed 4002` failed. Its stand-in for `fork` keeps the parent's foundings, which the real `fork` and `replay` do not. They became its lineage, and at its first founding every node set saved ticks aside.
   Generation 0 now has no lineage (`FoundingAnew.AForkDoesNotTakeItsParentsFoundingsForItsOwn`).
 - **Cost.** One more small file in store format 3, and its sync at each founding. A disk that loses both files still guesses.
 - **Left.** The same tester saw `resume` call a member with a damaged setup silent, after a founding was killed. This fix does not mend that, and nothing else was tried.

@@ -11,7 +11,7 @@ namespace {
 
 std::string lineage_path(RunId run) { return layout::run_folder(run) + "/lineage"; }
 
-// A fork's or a replay's setup still lists those of the run that it was made from.
+// Generation 0 descends from none, whatever its setup lists.
 std::vector<Founding> own_foundings(const Setup& setup) {
   return setup.generation == 0 ? std::vector<Founding>() : setup.foundings;
 }
