@@ -40,6 +40,14 @@ HWY_INLINE Floats counted_down(Floats countdown, Floats reset) {
                         hn::BitCast(kFloat, left));
 }
 
+// Under a drive of no more than the rheobase, `v` only approaches the threshold. If `next` has reached it all
+// the same, that was rounding, and `v` stays where it was.
+template <class Terms>
+HWY_INLINE Floats short_of_threshold(Floats v, Floats next, Floats drive, const Terms& term) {
+  const Mask rounded = hn::And(drive <= term(Term::kRheobase), next >= term(Term::kThreshold));
+  return hn::IfThenElse(hn::And(rounded, v < next), v, next);
+}
+
 // Takes `next` as the potential of the neurons that are not refractory, and tests it.
 template <class Terms>
 HWY_INLINE Mask settle(Neurons& n, Floats next, const Terms& term) {
@@ -94,7 +102,9 @@ struct CurrentBased {
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
     const Effects effects = Synapses::step(n, term);
     const Floats synaptic = effects.excitation - effects.inhibition;
-    return settle(n, n.v * term(Term::kLeak) + n.current * term(Term::kGain) + synaptic, term);
+    const Floats injected = n.current * term(Term::kGain);
+    const Floats next = n.v * term(Term::kLeak) + injected + synaptic;
+    return settle(n, short_of_threshold(n.v, next, injected + synaptic, term), term);
   }
 };
 
@@ -103,7 +113,10 @@ struct CurrDelta {
 
   template <class Terms>
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
-    return settle(n, n.v * term(Term::kLeak) + n.current * term(Term::kGain) + take_jump(n), term);
+    const Floats jump = take_jump(n);
+    const Floats injected = n.current * term(Term::kGain);
+    const Floats next = n.v * term(Term::kLeak) + injected + jump;
+    return settle(n, short_of_threshold(n.v, next, injected + jump, term), term);
   }
 };
 
@@ -127,6 +140,8 @@ struct Izhikevich {
 struct Membrane {
   Floats source;  // nA at v_rest
   Floats conductance;
+
+  HWY_INLINE Floats current_at(Floats v) const { return source - conductance * v; }
 };
 
 template <class Synapses, class Terms>
@@ -151,11 +166,11 @@ struct ConductanceBased {
     const Membrane membrane = next_substep<Synapses>(n, term);
     // As in NEST, above the threshold `v` moves as it would at the threshold.
     const Floats capped = hn::Min(n.moving, term(Term::kThreshold));
-    const Floats step =
-        (membrane.source - membrane.conductance * capped) * term(Term::kGain) + (n.moving - capped);
+    const Floats step = membrane.current_at(capped) * term(Term::kGain) + (n.moving - capped);
     const Mask stays_above = hn::And(n.moving > capped, step > splat(0));
-    n.moving =
+    const Floats next =
         capped + hn::IfThenElse(stays_above, step, step * relaxed(membrane.conductance * term(Term::kGain)));
+    n.moving = short_of_threshold(n.moving, next, membrane.current_at(term(Term::kThreshold)), term);
   }
 
   template <class Terms>
@@ -181,7 +196,7 @@ template <class Terms>
 HWY_INLINE Rise adaptive_rise(Floats v, Floats upswing, Floats adaptation, const Membrane& membrane,
                               Floats gain, const Terms& term) {
   const Floats sharpness = term(Term::kSharpness);
-  const Floats step = (membrane.source - membrane.conductance * v + upswing - adaptation) * gain;
+  const Floats step = (membrane.current_at(v) + upswing - adaptation) * gain;
   const Floats x = (membrane.conductance - upswing * sharpness) * gain;
   // Growth feeds on itself, and comes to about -log(1 + x) / x of the Euler step.
   const Floats bend = hn::IfThenElse(x < splat(0), splat(0.375F), splat(1.0F / 6));
@@ -201,8 +216,9 @@ struct Adaptive {
     // Going first makes up for taking `v` from the start of the substep.
     n.adaptation += term(Term::kRate) * (term(Term::kCoupling) * v - n.adaptation);
     const Rise rise = adaptive_rise(v, n.upswing, n.adaptation, membrane, term(Term::kGain), term);
+    const Floats risen = short_of_threshold(v, v + rise.size, membrane.current_at(peak) - n.adaptation, term);
     // A second spike waits at the peak for the next tick.
-    const Floats next = hn::IfThenElse(rise.growth >= splat(1), peak, hn::Min(v + rise.size, peak));
+    const Floats next = hn::IfThenElse(rise.growth >= splat(1), peak, hn::Min(risen, peak));
     const Mask fires = hn::AndNot(n.fired, next >= peak);
     n.moving = hn::IfThenElse(hn::And(n.fired, refractory), reset, next);
     if (HWY_LIKELY(hn::AllFalse(kFloat, fires))) return;

@@ -12,6 +12,10 @@
 namespace myelin::engine {
 namespace {
 
+// A drive counts as the rheobase if it is above it by no more than this share: eight roundings of a float.
+constexpr double kRheobaseMargin = 0x1p-21;
+constexpr double kNoRheobase = -limits::kInfinity;
+
 bool adapts(Cell cell) {
   const MembraneKind membrane = spec_of(cell).membrane;
   return membrane == MembraneKind::kIzhikevich || membrane == MembraneKind::kAdaptive;
@@ -43,6 +47,12 @@ class TermWriter {
   }
   void copy(Term term, const char* name) const { set(term, std::identity(), name); }
   void above_rest(Term term, const char* name) const { set(term, std::minus(), name, "v_rest"); }
+  // Before numerics 3, rounding could carry a cell at its rheobase onto the threshold.
+  template <class Formula, class... Names>
+  void set_rheobase(const Formula& formula, Names... names) const {
+    if (group_.numerics < 3) return set(Term::kRheobase, [] { return kNoRheobase; });
+    set(Term::kRheobase, formula, names...);
+  }
 
  private:
   void keep(Term term, const std::vector<float>& values) const {
@@ -102,6 +112,13 @@ void set_current_based(const TermWriter& terms, SynapseKind synapse) {
   terms.above_rest(Term::kThreshold, "v_thresh");
   terms.set(Term::kLeak, tick_decay, "tau_m");
   terms.set(Term::kGain, tick_effect, "tau_m", "cm");
+  const auto rheobase = [](double tau, double threshold, double rest) {
+    const double lost = exp_slope(-1 / tau) / tau;
+    // A membrane that forgets all within a step does not approach its goal, but takes it.
+    if (lost > 1 - 2 * kRheobaseMargin) return kNoRheobase;
+    return lost * (threshold - rest + kRheobaseMargin * std::abs(threshold - rest));
+  };
+  terms.set_rheobase(rheobase, "tau_m", "v_thresh", "v_rest");
   if (synapse == SynapseKind::kDelta) return;
   terms.set(Term::kDecayE, tick_decay, "tau_syn_E");
   terms.set(Term::kDecayI, tick_decay, "tau_syn_I");
@@ -149,12 +166,18 @@ void set_alpha_conductances(const TermWriter& terms, double step) {
        [](double tau) { return 0.5 - exp_moment(2, -1 / tau) / exp_moment(1, -1 / tau); });
 }
 
+// A conductance cell's drive is its net current at the threshold, which is 0 at the rheobase but for this.
+double rounding_of_leak(double cm, double tau, double threshold, double rest) {
+  return kRheobaseMargin * cm / tau * std::abs(threshold - rest);
+}
+
 void set_conductance_based(const TermWriter& terms, SynapseKind synapse, double step) {
   const auto decay = [&](double tau) { return exp(-step / tau); };
   const auto mean = [&](double tau) { return exp_slope(-step / tau); };
   set_reset(terms);
   terms.above_rest(Term::kThreshold, "v_thresh");
   terms.set(Term::kLeak, std::divides(), "cm", "tau_m");
+  terms.set_rheobase(rounding_of_leak, "cm", "tau_m", "v_thresh", "v_rest");
   terms.set(Term::kGain, [&](double cm) { return step / cm; }, "cm");
   terms.set(Term::kDecayE, decay, "tau_syn_E");
   terms.set(Term::kDecayI, decay, "tau_syn_I");
@@ -177,6 +200,10 @@ void set_adaptive(const TermWriter& terms, SynapseKind synapse) {
     return (kWidthAt(width, onset) < kLeastWidth ? onset : spike) - rest;
   };
   terms.set(Term::kThreshold, peak, "delta_T", "v_spike", "v_thresh", "v_rest");
+  const auto rheobase = [](double width, double cm, double tau, double onset, double rest) {
+    return width < kLeastWidth ? rounding_of_leak(cm, tau, onset, rest) : kNoRheobase;
+  };
+  terms.set_rheobase(rheobase, "delta_T", "cm", "tau_m", "v_thresh", "v_rest");
   const auto finite_onset = [](double onset, double rest) { return std::isinf(onset) ? 0 : onset - rest; };
   terms.set(Term::kOnset, finite_onset, "v_thresh", "v_rest");
   const auto sharpness = [](double width, double onset) {
@@ -274,11 +301,11 @@ void retune_cells(const Parameters& parameters, const std::set<std::string>& cha
 }
 
 CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, const SlotLayout& layout,
-                      CellState& state) {
+                      CellState& state, std::uint32_t numerics) {
   const Population& spec = model.modules[module].populations[population];
   const Parameters parameters(model, module, population, layout.own_neurons());
   CellGroup group{spec.cell, layout.own_among(layout.slots_of_population(population)),
-                  overlap(spec.neurons, layout.own_neurons()).first};
+                  overlap(spec.neurons, layout.own_neurons()).first, numerics};
   retune_cells(parameters, {}, group);
   set_initial_state(parameters, group, state);
   return group;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "engine/buffer.h"
+#include "engine/engine.h"
 #include "engine/parameters.h"
 #include "engine/slot_layout.h"
 
@@ -52,6 +53,7 @@ enum class Term : std::uint8_t {
   kOffset,     // i_offset
   kRest,       // what `v` counts from
   kThreshold,  // where it fires
+  kRheobase,   // the strongest drive that only approaches the threshold: see short_of_threshold()
   kReset,
   kAfterSpike,  // the reset, or a countdown
   kLeak,        // the share of `v` that a tick leaves; in conductance cells, the leak conductance
@@ -114,6 +116,7 @@ struct CellGroup {
   Cell cell = Cell::kIfCurrExp;
   NeuronRange slots;
   NeuronId first_neuron = 0;
+  std::uint32_t numerics = kNumericsVersion;
   bool varies = false;  // whether any term but the offset differs between neurons
   Terms<Column> terms;
   Terms<float> shared{};  // each term's first value
@@ -128,7 +131,7 @@ struct CellGroup {
 
 // Of the population's own slots, which must be some. Also sets their initial state.
 CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, const SlotLayout& layout,
-                      CellState& state);
+                      CellState& state, std::uint32_t numerics = kNumericsVersion);
 // Works out again the terms that depend on the `changed` parameters, or all if none is named.
 void retune_cells(const Parameters& parameters, const std::set<std::string>& changed, CellGroup& group);
 

@@ -14,7 +14,7 @@ namespace myelin {
 
 // Rises whenever any model could give other bits. A run keeps its version, and so do its replays and forks.
 // docs/formats.md lists what the versions differ in.
-inline constexpr std::uint32_t kNumericsVersion = 2;
+inline constexpr std::uint32_t kNumericsVersion = 3;
 inline bool knows_numerics(std::uint32_t version) { return version >= 1 && version <= kNumericsVersion; }
 
 // Engine::digest() is quickest at multiples of this, since the slices have then done most of it.

@@ -26,11 +26,11 @@ unsigned slices_for(const EngineOptions& options) {
 }
 
 std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const SlotLayout& layout,
-                                    CellState& state) {
+                                    CellState& state, std::uint32_t numerics) {
   std::vector<CellGroup> groups(model.modules[module].populations.size());
   for (std::uint32_t index = 0; index < groups.size(); ++index) {
     const NeuronRange slots = layout.own_among(layout.slots_of_population(index));
-    if (!is_empty(slots)) groups[index] = build_cells(model, module, index, layout, state);
+    if (!is_empty(slots)) groups[index] = build_cells(model, module, index, layout, state, numerics);
   }
   return groups;
 }
@@ -47,7 +47,7 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       layout_(model.module_of(module), model.part(module).neurons),
       slots_of_slices_(layout_.cut(slices_for(options))),
       state_(model.module_of(module), layout_),
-      groups_(build_groups(model, model.part(module).module, layout_, state_)),
+      groups_(build_groups(model, model.part(module).module, layout_, state_, numerics_)),
       sources_(model, model.part(module)),
       samples_(wiring.modules[module].sensors.size()),
       source_sensors_(model, wiring.modules[module], model.part(module), sources_),

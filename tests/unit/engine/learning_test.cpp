@@ -474,11 +474,15 @@ TEST(Stdp, KeepsWhatIsLeftOfALargeTrace) {
 Digest digest_of(const Model& model, Tick ticks, std::uint32_t numerics, Digest digest) {
   Recording recording(model, {.numerics = numerics});
   while (recording.run.tick() < ticks) recording.step();
-  return hash(recording.run.engine(1)->save({}), hash(bytes_of(recording.run.digests()), digest));
+  Bytes state = recording.run.engine(1)->save({});
+  // A checkpoint holds its version. With 2 in place of a later one, equal digests show equal arithmetic.
+  EXPECT_EQ(std::exchange(state.at(9), std::min(numerics, 2U)), numerics);
+  return hash(state, hash(bytes_of(recording.run.digests()), digest));
 }
 
 TEST(Numerics, OfLearningChangeOnlyWithTheirVersion) {
-  const std::array<Digest, kNumericsVersion> pinned = {0x34c07720e514ef23, 0xecc30e773f590601};
+  const std::array<Digest, kNumericsVersion> pinned = {0x34c07720e514ef23, 0xecc30e773f590601,
+                                                       0xecc30e773f590601};
   for (std::uint32_t numerics = 1; numerics <= kNumericsVersion; ++numerics) {
     Digest digest = 0;
     for (const auto& [name, rule] : kRules) {

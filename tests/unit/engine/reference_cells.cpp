@@ -20,6 +20,10 @@ struct OwnTerms {
   }
 };
 
+float short_of_threshold(float v, float next, float drive, const OwnTerms& t) {
+  return drive <= t[kRheobase] && next >= t[kThreshold] && v < next ? v : next;
+}
+
 bool settle(Neuron& n, float next, const OwnTerms& t) {
   if (n.refractory > 0) {
     --n.refractory;
@@ -29,6 +33,11 @@ bool settle(Neuron& n, float next, const OwnTerms& t) {
   n.v = fired ? t[kReset] : next;
   if (fired) n.refractory = t.refractory_ticks();
   return fired;
+}
+
+bool leak_and_settle(Neuron& n, const OwnTerms& t, float current, float synaptic) {
+  const float injected = current * t[kGain];
+  return settle(n, short_of_threshold(n.v, n.v * t[kLeak] + injected + synaptic, injected + synaptic, t), t);
 }
 
 float take_jump(Neuron& n) { return std::exchange(n.excitation, 0) - std::exchange(n.inhibition, 0); }
@@ -49,8 +58,7 @@ std::pair<float, float> step_synapses(Neuron& n, const OwnTerms& t) {
 
 bool current_based(Neuron& n, const OwnTerms& t, float current) {
   const auto [excitation, inhibition] = step_synapses(n, t);
-  const float synaptic = excitation - inhibition;
-  return settle(n, n.v * t[kLeak] + current * t[kGain] + synaptic, t);
+  return leak_and_settle(n, t, current, excitation - inhibition);
 }
 
 bool izhikevich(Neuron& n, const OwnTerms& t, float current) {
@@ -150,7 +158,8 @@ bool conductance_based(Neuron& n, const OwnTerms& t, float current) {
     const auto [source, conductance] = membrane(n, t, current);
     const float capped = std::min(v, t[kThreshold]);
     const float step = (source - conductance * capped) * t[kGain] + (v - capped);
-    v = capped + (v > capped && step > 0 ? step : step * relaxed(conductance * t[kGain]));
+    const float next = capped + (v > capped && step > 0 ? step : step * relaxed(conductance * t[kGain]));
+    v = short_of_threshold(v, next, source - conductance * t[kThreshold], t);
   }
   return settle(n, v, t);
 }
@@ -170,7 +179,9 @@ bool adaptive(Neuron& n, const OwnTerms& t, float current) {
     n.adaptation += t[kRate] * (t[kCoupling] * n.v - n.adaptation);
     if (n.refractory > 0) continue;
     const auto [rise, growth] = rise_and_growth(n.v, t[kGain]);
-    n.v = growth >= 1 ? t[kThreshold] : std::min(n.v + rise, t[kThreshold]);
+    const float risen =
+        short_of_threshold(n.v, n.v + rise, source - conductance * t[kThreshold] - n.adaptation, t);
+    n.v = growth >= 1 ? t[kThreshold] : std::min(risen, t[kThreshold]);
     if (fired || n.v < t[kThreshold]) continue;
     fired = true;
     n.adaptation += t[kJump];
@@ -201,7 +212,7 @@ bool advance_neuron(Neuron& neuron, const CellGroup& group, std::uint32_t slot, 
     return conductance_based(neuron, t, current);
   if (group.cell == Cell::kEifCondExp) return adaptive(neuron, t, current);
   if (group.cell == Cell::kIzhikevich) return izhikevich(neuron, t, current);
-  return settle(neuron, neuron.v * t[kLeak] + current * t[kGain] + take_jump(neuron), t);
+  return leak_and_settle(neuron, t, current, take_jump(neuron));
 }
 
 }  // namespace myelin::engine
