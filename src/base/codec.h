@@ -3,7 +3,8 @@
 //
 // A struct is an array of its members; members missing from the end keep their defaults, and unknown ones
 // are refused. A variant is [index, value], an enum its number, and a vector of numbers their little-endian
-// bytes.
+// bytes. A struct with a `kFixedFields` leaves out the trailing members past that many which have their
+// defaults, so that a new member changes no bytes that stored runs have hashed.
 #pragma once
 
 #include <algorithm>
@@ -53,10 +54,45 @@ struct Counter {
 };
 
 template <class Stream, class T>
+void write(msgpack::packer<Stream>& out, const T& value);
+
+template <class T>
+bool is_default(const T& value, const T& standard) {
+  if constexpr (std::is_scalar_v<T>) {
+    return value == standard;
+  } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
+    return !value && !standard;
+  } else if constexpr (Struct<T>) {
+    const auto bytes = [](const T& one) {
+      Bytes encoded;
+      Sink sink{encoded};
+      msgpack::packer<Sink> out(sink);
+      write(out, one);
+      return encoded;
+    };
+    return bytes(value) == bytes(standard);
+  } else {
+    return value.empty() && standard.empty();
+  }
+}
+
+template <class T>
+std::size_t fields_to_write(const T& value) {
+  static const T standard{};
+  const auto given = value.fields();
+  const auto defaults = standard.fields();
+  std::size_t count = T::kFixedFields;
+  [&]<std::size_t... I>(std::index_sequence<I...>) {
+    constexpr std::size_t kFirst = T::kFixedFields;
+    ((count = is_default(get<kFirst + I>(given), get<kFirst + I>(defaults)) ? count : kFirst + I + 1), ...);
+  }(std::make_index_sequence<std::tuple_size_v<decltype(given)> - T::kFixedFields>());
+  return count;
+}
+
+template <class Stream, class T>
 void write(msgpack::packer<Stream>& out, const T& value) {
-  if constexpr (requires { value.omits_last_field(); }) {
-    const std::size_t count =
-        std::tuple_size_v<decltype(value.fields())> - (value.omits_last_field() ? 1 : 0);
+  if constexpr (requires { T::kFixedFields; }) {
+    const std::size_t count = fields_to_write(value);
     out.pack_array(count);
     std::size_t next = 0;
     std::apply([&](const auto&... members) { ((next++ < count ? write(out, members) : void()), ...); },

@@ -51,7 +51,7 @@ class Interventions {
     // ends at v_reset, so a new one waits here until then. By population, and by index among its own neurons.
     std::map<std::uint32_t, std::map<NeuronId, double>> waiting_resets;
     MYELIN_FIELDS(populations, silent_until, waiting_resets)
-    bool omits_last_field() const { return waiting_resets.empty(); }  // the bytes are in digests
+    static constexpr std::size_t kFixedFields = 2;  // the bytes are in digests
   };
   // Own neurons of an intervention's group, and the index of the first within it.
   struct Run {

@@ -97,7 +97,7 @@ struct Projection {
   double sigma = 0;                          // of kGaussian
   std::optional<Plasticity> plasticity;
   // So that a static model has the bytes, and so the hash, that it had in runs already stored.
-  bool omits_last_field() const { return !plasticity; }
+  static constexpr std::size_t kFixedFields = 13;
   const Modulator* modulating_spikes() const {
     return plasticity ? plasticity->modulating_spikes() : nullptr;
   }
