@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(myelin VERSION 0.2.0 LANGUAGES CXX)
+project(myelin VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -36,6 +36,7 @@ set(CMAKE_FIND_PACKAGE_TARGETS_GLOBAL ON)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 include(cmake/linkage.cmake)
+include(cmake/unity.cmake)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
 # Linked statically: the shared HDF5 would load thirty more libraries, for cloud storage, into every node.

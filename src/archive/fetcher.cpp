@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kMostOrders = 64;
 constexpr Nanos kAskAgain = 250 * kMillisecond;
 constexpr Nanos kLongestWait = 2 * kSecond;
-constexpr unsigned kMostUnanswered = 12;
+constexpr unsigned kMostUnansweredFetches = 12;
 constexpr Nanos kDistrustDisk = 10 * kSecond;
 
 // A unit is in memory whole. A small one is always worth a try.
@@ -35,7 +35,7 @@ bool Fetcher::called_off() const { return index_.deleted(run_) || context_.open.
 
 void Fetcher::poll() {
   if (step_ == Step::kAsking && context_.reached(ask_at_))
-    unanswered_ < kMostUnanswered ? ask() : give_up_on_source();
+    unanswered_ < kMostUnansweredFetches ? ask() : give_up_on_source();
   while (step_ == Step::kIdle && !orders_.empty()) {
     const auto after = orders_.upper_bound(run_);
     auto order = orders_.extract(after == orders_.end() ? orders_.begin() : after);

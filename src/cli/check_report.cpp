@@ -17,7 +17,7 @@ constexpr std::size_t kMostRows = 40;
 constexpr std::size_t kLoopsShown = 5;
 constexpr double kNotablePeak = 1.25;
 
-using Row = std::vector<std::string>;
+using TableRow = std::vector<std::string>;
 
 std::string grouped(double count) {
   std::string digits = fmt::format("{:.0f}", count);
@@ -33,13 +33,13 @@ std::string counted(std::size_t count, std::string_view one, std::string_view ma
 std::string megabytes(double bytes) { return grouped(std::max(bytes / 1e6, 1.0)) + " MB"; }
 
 // The first and the last column are text, and those between are numbers.
-void print_table(const std::vector<Row>& rows, std::ostream& out) {
+void print_table(const std::vector<TableRow>& rows, std::ostream& out) {
   std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
+  for (const TableRow& row : rows) {
     for (std::size_t column = 0; column < row.size(); ++column)
       widths[column] = std::max(widths[column], row[column].size());
   }
-  for (const Row& row : rows) {
+  for (const TableRow& row : rows) {
     out << fmt::format("  {:<{}}", row.front(), widths.front());
     for (std::size_t column = 1; column + 1 < row.size(); ++column)
       out << fmt::format("  {:>{}}", row[column], widths[column]);
@@ -48,7 +48,7 @@ void print_table(const std::vector<Row>& rows, std::ostream& out) {
 }
 
 template <class MakeRow>
-void print_heaviest(const Row& header, const std::vector<double>& weights, const MakeRow& make_row,
+void print_heaviest(const TableRow& header, const std::vector<double>& weights, const MakeRow& make_row,
                     std::ostream& out, std::string_view weight = "work") {
   std::vector<std::uint32_t> ids(weights.size());
   std::iota(ids.begin(), ids.end(), 0);
@@ -56,7 +56,7 @@ void print_heaviest(const Row& header, const std::vector<double>& weights, const
     std::ranges::stable_sort(ids, std::greater(), [&](std::uint32_t id) { return weights[id]; });
     ids.resize(kMostRows / 4);
   }
-  std::vector<Row> rows = {header};
+  std::vector<TableRow> rows = {header};
   for (const std::uint32_t id : ids) rows.push_back(make_row(id));
   print_table(rows, out);
   if (ids.size() < weights.size())
@@ -89,7 +89,7 @@ class Report {
         counted(model_.sensors.size() - std::ranges::count_if(model_.sensors, &Sensor::takes_interventions),
                 "sensor"),
         counted(model_.actuators.size(), "actuator"), counted(model_.probes.size(), "probe"));
-    const auto row = [&](ModuleId id) -> Row {
+    const auto row = [&](ModuleId id) -> TableRow {
       return {model_.part_name(id),
               grouped(model_.part(id).neurons.size()),
               grouped(synapses[id]),
@@ -116,7 +116,7 @@ class Report {
     std::map<unsigned, std::vector<const Link*>> bands;
     for (const Link& link : wiring_.links)
       bands[std::bit_ceil(static_cast<unsigned>(link.lookahead))].push_back(&link);
-    std::vector<Row> rows = {{"lookahead", "links", "such as"}};
+    std::vector<TableRow> rows = {{"lookahead", "links", "such as"}};
     for (const auto& [band, links] : bands) {
       const auto [least, most] = std::ranges::minmax(links, {}, &Link::lookahead);
       const std::string upper =
@@ -151,7 +151,7 @@ class Report {
     out_ << fmt::format("\nPlacement: {} of each module on {}, {:.1f} messages a tick in all\n",
                         counted(checked_.copies, "computing copy", "computing copies"),
                         counted(nodes_.size(), "node"), messages);
-    const auto row = [&](NodeId id) -> Row {
+    const auto row = [&](NodeId id) -> TableRow {
       const NodeLoad& load = feasibility_.nodes[id];
       return {nodes_[id].name,
               fmt::to_string(nodes_[id].threads),
@@ -170,7 +170,7 @@ class Report {
   void machines() const {
     if (!usual_conditions(nodes_)) return;
     out_ << "\nMachines under load, in ms:\n";
-    const auto row = [&](NodeId id) -> Row {
+    const auto row = [&](NodeId id) -> TableRow {
       const Conditions& own = nodes_[id].conditions;
       if (!own.measured()) return {nodes_[id].name, "", "", "", "", "", "not measured"};
       return {nodes_[id].name,

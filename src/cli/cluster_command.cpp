@@ -15,18 +15,18 @@
 namespace myelin {
 namespace {
 
-void fail_with(const std::vector<std::string>& failures) {
+void fail_for_nodes(const std::vector<std::string>& failures) {
   if (!failures.empty()) throw RunError(fmt::format("{}", fmt::join(failures, "\n")));
 }
 
 void up(const ClusterFile& cluster) {
   catch_interrupts();
-  fail_with(start_nodes(cluster));
+  fail_for_nodes(start_nodes(cluster));
 }
 
 void down(const ClusterFile& cluster) {
   catch_interrupts();
-  fail_with(stop_nodes(cluster));
+  fail_for_nodes(stop_nodes(cluster));
 }
 
 void status(const ClusterFile& cluster) {

@@ -19,17 +19,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Arguments {
+struct DeleteArguments {
   std::string run;
   fs::path cluster;
   bool yes = false;
 };
 
-[[noreturn]] void refuse_in_progress(const Arguments& arguments) {
+[[noreturn]] void refuse_in_progress(const DeleteArguments& arguments) {
   throw InputError(arguments.run + " is in progress: wait for it, or end it with `myelin stop`");
 }
 
-void confirm(const Arguments& arguments, const char* what) {
+void confirm(const DeleteArguments& arguments, const char* what) {
   if (arguments.yes) return;
   fmt::print(stderr, "Delete {}{}? It cannot be brought back. [y/N] ", arguments.run, what);
   std::string answer;
@@ -46,14 +46,14 @@ void require_two_machines(const ArchiveSurvey& survey, std::size_t machines, con
                              silent.empty() ? "" : "; not answering: ", fmt::join(silent, ", ")));
 }
 
-void check_deletable(const Arguments& arguments, ArchiveSurvey& survey, RunId run) {
+void check_deletable(const DeleteArguments& arguments, ArchiveSurvey& survey, RunId run) {
   require_two_machines(survey, survey.machines_answering(), "nothing was deleted");
   if (archive::assess(run, survey.disks(run, false)).unfinished || survey.is_live(run))
     refuse_in_progress(arguments);
 }
 
-void delete_from_cluster(const Arguments& arguments, const std::vector<NodeSpec>& nodes, const Bytes& key,
-                         RunId run) {
+void delete_from_cluster(const DeleteArguments& arguments, const std::vector<NodeSpec>& nodes,
+                         const Bytes& key, RunId run) {
   if (!arguments.yes) {
     ArchiveSurvey before(nodes, key);
     check_deletable(arguments, before, run);
@@ -95,7 +95,7 @@ void check_reaches_the_record(const RunFolder& folder) {
   }
 }
 
-void delete_by_folder(const Arguments& arguments) {
+void delete_by_folder(const DeleteArguments& arguments) {
   const RunFolder folder = RunFolder::open(arguments.run);
   const Setup& setup = *folder.setup();
   if (RunClaim::stands(folder.path())) refuse_in_progress(arguments);
@@ -119,7 +119,7 @@ void delete_by_folder(const Arguments& arguments) {
              gone ? "" : "; the folder stays, with your other files");
 }
 
-void delete_by_id(const Arguments& arguments) {
+void delete_by_id(const DeleteArguments& arguments) {
   const ClusterFile cluster = read_cluster_file(arguments.cluster);
   const Bytes key = read_key(cluster.key_file);
   const RunId run = parse_run_id(arguments.run);
@@ -134,7 +134,7 @@ void delete_by_id(const Arguments& arguments) {
 }  // namespace
 
 void add_delete_command(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<DeleteArguments>();
   CLI::App& command = *app.add_subcommand("delete", "Remove a run and every copy of its record, for good");
   command.add_option("RUN", arguments->run, "The run's folder")->type_name("")->required();
   command.add_flag("--yes", arguments->yes, "Do not ask first");

@@ -98,7 +98,7 @@ void extend_column(hid_t group, const char* name, hid_t type, const void* values
 }
 
 // One population's spikes on their way to the file.
-struct Report {
+struct SpikeReport {
   std::string name;  // empty if it is left out
   std::vector<double> timestamps;
   std::vector<std::uint64_t> node_ids;
@@ -131,8 +131,8 @@ struct Report {
 };
 
 // By module and population.
-std::vector<std::vector<Report>> reports_for(const Model& model, const Selection& selection) {
-  std::vector<std::vector<Report>> reports(model.modules.size());
+std::vector<std::vector<SpikeReport>> reports_for(const Model& model, const Selection& selection) {
+  std::vector<std::vector<SpikeReport>> reports(model.modules.size());
   for (const ModuleId id : select_modules(model, selection.modules)) {
     const ModuleSpec& module = model.modules[id];
     for (const Population& population : module.populations) {
@@ -144,14 +144,14 @@ std::vector<std::vector<Report>> reports_for(const Model& model, const Selection
 
 void write_spikes(const RunFolder& run, const Selection& selection, hid_t spikes) {
   const Model& model = run.setup()->model;
-  std::vector<std::vector<Report>> reports = reports_for(model, selection);
+  std::vector<std::vector<SpikeReport>> reports = reports_for(model, selection);
   std::size_t held = 0;
   const auto add = [&](Tick tick, ModuleId id, std::span<const NeuronId> neurons) {
     held += neurons.size();
     const ModuleSpec& module = model.modules[id];
     for (auto neuron = neurons.begin(); neuron != neurons.end();) {
       const Population& population = population_of(module, *neuron);
-      Report& report = reports[id][&population - module.populations.data()];
+      SpikeReport& report = reports[id][&population - module.populations.data()];
       for (; neuron != neurons.end() && *neuron < population.neurons.last; ++neuron) {
         report.node_ids.push_back(*neuron - population.neurons.first);
       }
@@ -161,8 +161,8 @@ void write_spikes(const RunFolder& run, const Selection& selection, hid_t spikes
   SpikeReader reader(run, selection);
   for (bool more = true; more; held = 0) {
     while (more && held < kSpikesInMemory) more = reader.visit_next(add);
-    for (std::vector<Report>& of_module : reports) {
-      for (Report& report : of_module) report.write(spikes);
+    for (std::vector<SpikeReport>& of_module : reports) {
+      for (SpikeReport& report : of_module) report.write(spikes);
     }
   }
 }

@@ -27,7 +27,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Arguments {
+struct ForkArguments {
   fs::path parent;
   Tick at = 0;
   LaunchOptions options;
@@ -124,7 +124,7 @@ class ScratchRun {
   const fs::path path;
 };
 
-void check_ticks(const Arguments& arguments, const Parent& parent) {
+void check_ticks(const ForkArguments& arguments, const Parent& parent) {
   const Tick first = parent.run().setup()->options.first_tick;
   const LaunchOptions& options = arguments.options;
   if (options.first_tick != 0 && options.first_tick != first)
@@ -147,7 +147,7 @@ Model model_for(const Setup& parent, const MachineOptions& machines) {
 }
 
 // Replays the parent up to the fork's tick, from as late as it can.
-void recompute(Parent& parent, const Model& model, const Arguments& arguments, const fs::path& out) {
+void recompute(Parent& parent, const Model& model, const ForkArguments& arguments, const fs::path& out) {
   const Tick first = parent.run().setup()->options.first_tick;
   LaunchOptions options{.machines = arguments.options.machines,
                         .out = out,
@@ -186,7 +186,7 @@ void tell_of_short_path(const std::filesystem::path& fork, Tick at) {
   }
 }
 
-void fork_run(Arguments arguments) {
+void fork_run(ForkArguments arguments) {
   LaunchOptions& options = arguments.options;
   check_folder(options.out);
   start_nodes_for(RunFolder::open(arguments.parent), options.machines);
@@ -237,7 +237,7 @@ void fork_run(Arguments arguments) {
   exit_unless(launch(std::move(model), model_text, options, lineage));
 }
 
-void fork_on_fit_nodes(Arguments& arguments) {
+void fork_on_fit_nodes(ForkArguments& arguments) {
   for (;;) {
     try {
       return fork_run(arguments);
@@ -252,7 +252,7 @@ void fork_on_fit_nodes(Arguments& arguments) {
 }  // namespace
 
 void add_fork_command(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ForkArguments>();
   CLI::App& command = *app.add_subcommand("fork", "Begin a new run from a saved tick of another");
   command.add_option("RUN", arguments->parent)->type_name("")->required();
   add_number(command, "--at", arguments->at, Tick{0}, kMaxTick, "The first tick that is the fork's own")

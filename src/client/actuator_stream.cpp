@@ -7,7 +7,7 @@
 namespace myelin {
 namespace {
 
-constexpr Nanos kSilence = 40 * kMillisecond;
+constexpr Nanos kActuatorSilence = 40 * kMillisecond;
 constexpr std::size_t kQueueBytes = std::size_t{4} << 20;
 constexpr std::size_t kMostEarlyFrames = 32;
 
@@ -83,7 +83,7 @@ void ActuatorStream::receive(NodeId node, const Frame& frame, Nanos now) {
     return;
   }
   const auto source = std::ranges::find(sources_, node, &Source::node);
-  if (source != sources_.end()) source->renew = now + kSilence;
+  if (source != sources_.end()) source->renew = now + kActuatorSilence;
   deliver(frame, now);
   while (!early_.empty() && early_.begin()->first <= next_)
     deliver(early_.extract(early_.begin()).mapped(), now);
@@ -101,7 +101,7 @@ void ActuatorStream::fill_from_record(Outbox& out) {
   }
   if (next_ >= saved) {
     filler_.reset();
-  } else if (!filler_ && (cluster_.ended() || out.due(advanced_ + kSilence))) {
+  } else if (!filler_ && (cluster_.ended() || out.due(advanced_ + kActuatorSilence))) {
     filler_.emplace(setup_, cluster_, RecordStream::Request{part_, next_, saved}, 0);
   }
   if (filler_) filler_->poll(out);
@@ -113,7 +113,7 @@ void ActuatorStream::subscribe(Outbox& out) {
     if (!holder.computes) continue;
     const auto known = std::ranges::find(sources_, holder.node, &Source::node);
     Source& source = sources.emplace_back(known == sources_.end() ? Source{holder.node} : *known);
-    if (out.every(kSilence, source.renew)) out.send(source.node, msg::Subscribe{{{feed_, next_}}});
+    if (out.every(kActuatorSilence, source.renew)) out.send(source.node, msg::Subscribe{{{feed_, next_}}});
   }
   sources_ = std::move(sources);
 }

@@ -14,7 +14,7 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kRepeat = 100 * kMillisecond;
-constexpr Nanos kSilence = 3 * kSecond;
+constexpr Nanos kSurveySilence = 3 * kSecond;
 constexpr Nanos kLongestLook = 600 * kSecond;
 constexpr Nanos kLongestDeletion = 60 * kSecond;
 
@@ -175,7 +175,7 @@ Nanos ArchiveSurvey::poll() {
     Contact& contact = contacts_[node];
     if (contact.down || (contact.catalog && done_(contact))) continue;
     if (contact.inflow.flows(*host_, node)) contact.heard = now;
-    if (now > contact.heard + kSilence) disconnected(node);
+    if (now > contact.heard + kSurveySilence) disconnected(node);
     waiting |= !contact.down;
     if (!due || contact.down) continue;
     host_->send(node, Channel::kUrgent, request_);

@@ -16,7 +16,7 @@ constexpr Nanos kOpenPeriod = kSecond;
 constexpr Nanos kOpenTimePerByte = 100;          // a node stores the setup before it answers
 constexpr std::ptrdiff_t kMostLargeOpens = 3;    // at once, since each is a copy in memory
 constexpr Nanos kLongestIdleTurn = 5 * kSecond;  // of those, as for a node that is paused
-constexpr std::size_t kIdleBacklogBytes = 1 << 16;
+constexpr std::size_t kIdleCommandBacklogBytes = 1 << 16;
 
 Nanos time_to_open(std::size_t bytes) { return kOpenPeriod + kOpenTimePerByte * static_cast<Nanos>(bytes); }
 
@@ -62,7 +62,7 @@ void Commands::send_pieces(Outbox& out) {
 void Commands::send_opens(Outbox& out) {
   // A second large setup behind the first would overflow the connection, and both would be lost.
   const auto sending = [&](NodeId node) {
-    return opens_[node].parcel || out.host.backlog(node, Channel::kUrgent) > kIdleBacklogBytes;
+    return opens_[node].parcel || out.host.backlog(node, Channel::kUrgent) > kIdleCommandBacklogBytes;
   };
   const auto has_a_turn = [&](NodeId node) { return sending(node) && out.now < opens_[node].turn_until; };
   const auto nodes = std::views::iota(NodeId{0}, static_cast<NodeId>(opens_.size()));

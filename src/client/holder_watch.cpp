@@ -5,15 +5,15 @@
 namespace myelin {
 namespace {
 
-constexpr Nanos kUsualWait = 3 * kMillisecond;
-constexpr Nanos kSilence = 10 * kMillisecond;
+constexpr Nanos kUsualHolderWait = 3 * kMillisecond;
+constexpr Nanos kHolderSilence = 10 * kMillisecond;
 
 // By the leader's answer to a later question, so neither a long link nor a stall of this client counts.
 bool is_lost(const ClusterView& cluster, NodeId node) {
   const NodeView& view = cluster.nodes()[node];
   if (!view.reachable && view.disconnections > 0) return true;
   return cluster.leader() != kNoNode &&
-         cluster.nodes()[cluster.leader()].status->request_sent - kSilence >= view.probed;
+         cluster.nodes()[cluster.leader()].status->request_sent - kHolderSilence >= view.probed;
 }
 
 }  // namespace
@@ -42,7 +42,7 @@ Nanos HolderWatch::look(ClusterView& cluster, Tick saved, Tick end, Nanos now) {
   const bool behind = saved < excused_;
   if (std::exchange(end_, end) != end) {
     since_ = now;
-    next_look_ = now + (behind ? 0 : kUsualWait);
+    next_look_ = now + (behind ? 0 : kUsualHolderWait);
     awaited_.reset();
   }
   read_health(cluster);

@@ -13,7 +13,7 @@ constexpr int kMostSilentSeconds = 60;
 constexpr int kSecondsToTell = 30;
 constexpr int kMostWaits = 20;  // a node begins its check anew for each connection
 // A node's status may wait for its check.
-constexpr auto kEndure = Session::Silence::kIsEndured;
+constexpr auto kInspectionEndurance = Session::Silence::kIsEndured;
 
 bool all_answered(Client& client) { return client.inspections().awaited().empty(); }
 
@@ -42,7 +42,8 @@ bool await_those_at_work(Session& session) {
   const auto at_work = [](Client& client) {
     return client.inspections().take_sign_of_work() || client.cluster().stored();
   };
-  for (int seconds = 1, silent = 0; !session.wait(only_lost_ones_left, kSecond, kEndure); ++seconds) {
+  for (int seconds = 1, silent = 0; !session.wait(only_lost_ones_left, kSecond, kInspectionEndurance);
+       ++seconds) {
     silent = session.change(at_work) ? 0 : silent + 1;
     if (silent >= kMostSilentSeconds) return false;
     if (seconds == kSecondsToTell)
@@ -60,8 +61,8 @@ std::map<NodeId, msg::Inspection> await_inspections(Session& session, const std:
   const auto has_news = [](Client& client) { return all_answered(client) || !only_lost_ones_left(client); };
   for (int wait = 0; wait < kMostWaits; ++wait) {
     if (!await_those_at_work(session) ||
-        !session.wait(has_news, session.local() ? kTimeToStartOrExit : kTimeToAnswer, kEndure) ||
-        session.wait(all_answered, 0, kEndure))
+        !session.wait(has_news, session.local() ? kTimeToStartOrExit : kTimeToAnswer, kInspectionEndurance) ||
+        session.wait(all_answered, 0, kInspectionEndurance))
       break;
   }
   return session.change([](Client& client) { return client.inspections().take(); });

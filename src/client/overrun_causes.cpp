@@ -8,15 +8,15 @@ namespace myelin {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Kind = OverrunCause::Kind;
+using CauseKind = OverrunCause::Kind;
 
-constexpr std::size_t kListed = 10;
+constexpr std::size_t kListedCauses = 10;
 
 template <class Key>
 Json most_ticks(const std::map<Key, std::int64_t>& ticks, const auto& describe) {
   std::vector<std::pair<Key, std::int64_t>> ranked(ticks.begin(), ticks.end());
   std::ranges::stable_sort(ranked, std::greater(), [](const auto& item) { return item.second; });
-  ranked.resize(std::min(ranked.size(), kListed));
+  ranked.resize(std::min(ranked.size(), kListedCauses));
   Json list = Json::array();
   for (const auto& [key, count] : ranked) {
     list.push_back({{"late_ticks", count}});
@@ -34,8 +34,9 @@ void OverrunCauses::add(const Entry& entry) {
   const auto* save = std::get_if<entry::Save>(&entry);
   if (save == nullptr) return;
   for (const auto& [cause, ticks] : save->blames) {
-    const std::size_t count = cause.kind == Kind::kFeed ? feeds_.size() : setup_.model.part_count();
-    MYELIN_WELL_FORMED(cause.kind <= Kind::kGap && cause.index < count && cause.node < setup_.nodes.size());
+    const std::size_t count = cause.kind == CauseKind::kFeed ? feeds_.size() : setup_.model.part_count();
+    MYELIN_WELL_FORMED(cause.kind <= CauseKind::kGap && cause.index < count &&
+                       cause.node < setup_.nodes.size());
     blamed_[cause] += ticks;
   }
   for (const auto& [links, ticks] : save->loops) {
@@ -57,15 +58,15 @@ void OverrunCauses::describe(Json& report) const {
 Json OverrunCauses::describe(const OverrunCause& cause) const {
   const std::string& node = setup_.nodes[cause.node].name;
   switch (cause.kind) {
-    case Kind::kCompute:
+    case CauseKind::kCompute:
       return {{"cause", "slow_module"}, {"module", name(cause.index)}, {"node", node}};
-    case Kind::kStall:
+    case CauseKind::kStall:
       return {{"cause", "stalled_node"}, {"node", node}};
-    case Kind::kGap:
+    case CauseKind::kGap:
       return {{"cause", "stopped_module"}, {"module", name(cause.index)}};
-    case Kind::kUnknown:
+    case CauseKind::kUnknown:
       return {{"cause", "unknown"}};
-    case Kind::kFeed:
+    case CauseKind::kFeed:
       break;
   }
   const Feed& feed = feeds_[cause.index];

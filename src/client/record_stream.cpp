@@ -12,7 +12,7 @@ namespace {
 // Beside the piece in the reader's hands. One piece may be a whole chunk, and is then the only one.
 constexpr std::size_t kBytesAhead = std::size_t{256} << 10;
 constexpr std::int64_t kBacklog = 512;  // positions behind the limit, past which an answer may be large
-constexpr Nanos kSilence = 100 * kMillisecond;
+constexpr Nanos kRecordSilence = 100 * kMillisecond;
 constexpr Nanos kSilenceWithBacklog = 500 * kMillisecond;
 constexpr Nanos kPauseBetweenRounds = 20 * kMillisecond;
 constexpr Nanos kLongestRound = 3 * kSecond;
@@ -145,10 +145,11 @@ bool RecordStream::gave_up_on_asked(Outbox& out) {
   // so the other holders get the question too. Each keeps it until it can answer.
   if (next_ >= limit()) {
     const auto untried = [&](NodeId holder) { return !tried_.contains(holder); };
-    return cluster_.time(out.now) && std::ranges::any_of(holders(), untried) && out.due(asked_at_ + kSilence);
+    return cluster_.time(out.now) && std::ranges::any_of(holders(), untried) &&
+           out.due(asked_at_ + kRecordSilence);
   }
   expected_ = std::min(expected_, out.now);
-  const Nanos silence = asked_for_backlog_ ? kSilenceWithBacklog : kSilence;
+  const Nanos silence = asked_for_backlog_ ? kSilenceWithBacklog : kRecordSilence;
   Nanos since = std::max(expected_, node.loaded);
   if (asked_for_backlog_) since = std::clamp(cluster_.loaded(), since, since + kLongestCrowding);
   return out.due(since + (silence << std::min(rounds_ / 2, kMaxDoublings)));

@@ -7,18 +7,18 @@
 namespace myelin {
 namespace {
 
-using Outcome = msg::Answer::Outcome;
+using AnswerOutcome = msg::Answer::Outcome;
 
 std::string cause_of(const std::optional<msg::Answer>& answer) {
   if (!answer) return "the run had ended";
-  return answer->outcome == Outcome::kLate ? "it was late" : answer->error;
+  return answer->outcome == AnswerOutcome::kLate ? "it was late" : answer->error;
 }
 
 }  // namespace
 
 void RefusalWatch::note_single(const std::string& what, const std::optional<msg::Answer>& answer, Read read) {
-  if (answer && answer->outcome == Outcome::kAccepted) return;
-  const bool known = answer && answer->outcome != Outcome::kUnknown;
+  if (answer && answer->outcome == AnswerOutcome::kAccepted) return;
+  const bool known = answer && answer->outcome != AnswerOutcome::kUnknown;
   const std::lock_guard lock(mutex_);
   singles_.emplace_back(fmt::format("{} {}, because {}", what, known ? "has no effect" : "may have no effect",
                                     cause_of(answer)),
@@ -28,12 +28,12 @@ void RefusalWatch::note_single(const std::string& what, const std::optional<msg:
 void RefusalWatch::note(const std::string& sensor, const std::optional<msg::Answer>& answer) {
   const std::lock_guard lock(mutex_);
   Tally& tally = sensors_[sensor];
-  if (answer && answer->outcome == Outcome::kAccepted) {
+  if (answer && answer->outcome == AnswerOutcome::kAccepted) {
     ++tally.accepted;
     tally.in_a_row = 0;
     return;
   }
-  if (answer && answer->outcome == Outcome::kUnknown) return void(++tally.unknown);
+  if (answer && answer->outcome == AnswerOutcome::kUnknown) return void(++tally.unknown);
   ++tally.refused;
   tally.last_cause = cause_of(answer);
   if (++tally.in_a_row != kRefusalsInARow) return;

@@ -6,7 +6,7 @@ namespace myelin {
 namespace {
 
 using Kind = msg::Offer::Kind;
-using Outcome = msg::Answer::Outcome;
+using AnswerOutcome = msg::Answer::Outcome;
 
 constexpr Nanos kResendPeriod = 25 * kMillisecond;
 // It is the oldest that the run needs.
@@ -68,11 +68,12 @@ void SensorSender::receive(NodeId from, const msg::Answers& answers) {
   }
   const bool outdated = answers.clock != 0 && offered_under_ != 0 && answers.clock != offered_under_;
   for (const msg::Answer& answer : answers.answers) {
-    if (outdated && answer.outcome == Outcome::kError) continue;
+    if (outdated && answer.outcome == AnswerOutcome::kError) continue;
     const std::vector<Id> answered = std::exchange(named[answer.tick][answer.fingerprint], {});
     for (const Id& id : answered) {
       const Pending& pending = pending_.at(id);
-      if (answer.outcome == Outcome::kAccepted && !(intervenes_ && pending.offer.kind != Kind::kNothing))
+      if (answer.outcome == AnswerOutcome::kAccepted &&
+          !(intervenes_ && pending.offer.kind != Kind::kNothing))
         answered_to_ = std::max(answered_to_, answer.tick);
     }
     if (!answered.empty() && !intervenes_) wake_followers(answer);
@@ -110,7 +111,7 @@ bool SensorSender::follows_another(Id id) {
 
 // Once the log has a sample for the tick, the order of the others does not matter.
 void SensorSender::wake_followers(const msg::Answer& answer) {
-  const bool logged = answer.outcome == Outcome::kAccepted || answer.outcome == Outcome::kLate;
+  const bool logged = answer.outcome == AnswerOutcome::kAccepted || answer.outcome == AnswerOutcome::kLate;
   const bool decided =
       logged && std::ranges::any_of(of_tick(answer.tick), [&](const auto& other) {
         return other.second.fingerprint == answer.fingerprint && other.second.offer.kind != Kind::kNothing;
@@ -168,7 +169,7 @@ void SensorSender::release(Outbox& out, std::optional<Tick> held_from) {
     }
   }
   for (const Id& id : refused) {
-    const msg::Answer refusal{id.first, Outcome::kError, pending_.at(id).fingerprint,
+    const msg::Answer refusal{id.first, AnswerOutcome::kError, pending_.at(id).fingerprint,
                               fmt::format("tick {} is more than 10 s ahead", id.first)};
     finish(id)(refusal);
     out.wake = out.now;

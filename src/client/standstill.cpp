@@ -6,7 +6,7 @@
 namespace myelin {
 namespace {
 
-constexpr Nanos kPatience = 60 * kSecond;
+constexpr Nanos kStandstillPatience = 60 * kSecond;
 // With a run that waits for input from elsewhere, which the closing program itself may owe it.
 constexpr Nanos kPatienceWithStarvedRun = 12 * kSecond;
 constexpr Nanos kPatienceWithStep = 2 * kSecond;
@@ -24,7 +24,7 @@ bool Standstill::too_long(const ClusterView& cluster, std::size_t unanswered, bo
   const bool starved = lockstep_ && cluster.clocked() && progress.saved >= progress.stepped();
   lasted_ = answered || (computed && !mid_step) || building ? 0 : lasted_ + interval;
   starved_ = starved ? std::min(starved_ + interval, lasted_) : 0;
-  return lasted_ > (mid_step ? kPatienceWithStep : kPatience) || starved_ > kPatienceWithStarvedRun;
+  return lasted_ > (mid_step ? kPatienceWithStep : kStandstillPatience) || starved_ > kPatienceWithStarvedRun;
 }
 
 }  // namespace myelin

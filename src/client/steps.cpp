@@ -10,7 +10,7 @@ namespace myelin {
 namespace {
 
 using Kind = msg::Offer::Kind;
-using Outcome = msg::Answer::Outcome;
+using AnswerOutcome = msg::Answer::Outcome;
 
 // A long step goes out as the log takes it.
 constexpr Tick kMostTicksUnderWay = 4096;
@@ -31,12 +31,12 @@ bool is_awaited(const Setup& setup, std::uint32_t sensor) {
 }
 
 bool is_logged(const std::optional<msg::Answer>& answer) {
-  return answer && (answer->outcome == Outcome::kAccepted || answer->outcome == Outcome::kLate);
+  return answer && (answer->outcome == AnswerOutcome::kAccepted || answer->outcome == AnswerOutcome::kLate);
 }
 
 // It may be in the input log, or not.
 bool is_in_doubt(const std::optional<msg::Answer>& answer) {
-  return !answer || (!is_logged(answer) && answer->outcome != Outcome::kError);
+  return !answer || (!is_logged(answer) && answer->outcome != AnswerOutcome::kError);
 }
 
 bool has_samples(const Steps::Supply& supply) { return supply.same || !supply.each.empty(); }
@@ -47,7 +47,7 @@ bool has_sample(const Steps::Supply& supply, Tick offset) {
 
 // Empty if there is none.
 std::string loss_of(const Sensor& sensor, Tick tick, const std::optional<msg::Answer>& answer) {
-  if (answer && answer->outcome == Outcome::kAccepted) return {};
+  if (answer && answer->outcome == AnswerOutcome::kAccepted) return {};
   std::string cause = answer ? answer->error : "the run ended before the input log answered";
   if (cause.empty()) cause = "another connection stepped at the same time";
   return fmt::format("the step {} its sample for tick {} of sensor {}: {}",

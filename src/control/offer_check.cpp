@@ -7,12 +7,13 @@
 namespace myelin {
 namespace {
 
-using Kind = msg::Offer::Kind;
+using OfferKind = msg::Offer::Kind;
 
-bool takes(const Sensor& sensor, SensorMode mode, Kind kind) {
-  if (kind == Kind::kSample) return true;
-  if (kind == Kind::kLate) return mode == SensorMode::kReplay || sensor.takes_interventions();
-  return mode != SensorMode::kLive && (kind == Kind::kNothing || (kind == Kind::kRepeat && sensor.holds()));
+bool takes(const Sensor& sensor, SensorMode mode, OfferKind kind) {
+  if (kind == OfferKind::kSample) return true;
+  if (kind == OfferKind::kLate) return mode == SensorMode::kReplay || sensor.takes_interventions();
+  return mode != SensorMode::kLive &&
+         (kind == OfferKind::kNothing || (kind == OfferKind::kRepeat && sensor.holds()));
 }
 
 }  // namespace
@@ -25,7 +26,7 @@ std::string fault_in_offer(const Setup& run, const msg::Offers& offers, const ms
     return "a replay takes its inputs from the input log only";
   if (!takes(sensor, mode, offer.kind)) return "not a sample";
   if (offer.of_step && !run.options.lockstep) return "only a run in lock-step takes steps";
-  if (offer.kind == Kind::kSample || offer.kind == Kind::kLate) {
+  if (offer.kind == OfferKind::kSample || offer.kind == OfferKind::kLate) {
     if (std::string fault = fault_in_sample(run.model, sensor, sample.values); !fault.empty()) return fault;
   } else if (!sample.values.empty()) {
     return "a tick without a sample has no channels";

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::int64_t kTickUs = kTickLength / kMicrosecond;
 
-using Kind = OverrunCause::Kind;
+using CauseKind = OverrunCause::Kind;
 
 }  // namespace
 
@@ -67,10 +67,10 @@ OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickT
     // A node that stalls between finishing a tick and sending its frame shows that only in its next tick.
     if (const auto next = sent ? find(run_.feeds[feed].source, sent->tick + 1) : std::nullopt;
         next && next->lateness_us > sent->lateness_us + kTickUs &&
-        next->losses.front().cause.kind == Kind::kStall)
+        next->losses.front().cause.kind == CauseKind::kStall)
       sent = next;
     // A frame that lay unread while this node was stalled was not held up by its link.
-    const OverrunCause stall{Kind::kStall, 0, timing.node};
+    const OverrunCause stall{CauseKind::kStall, 0, timing.node};
     const bool lay_unread = sent && parent && parent->lateness_us > sent->lateness_us &&
                             parent->losses.front().cause == stall && sent->losses.front().cause != stall;
     if (sent && !lay_unread) {
@@ -99,11 +99,11 @@ OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickT
     lost_us -= us;
   };
   const std::int64_t compute_us = std::int64_t{timing.compute_us} - timing.stalled_us;
-  charge({Kind::kStall, 0, timing.node}, timing.stalled_us);
-  charge({Kind::kCompute, module, timing.node}, compute_us - kTickUs);
-  if (feed != kNoFeed) charge({Kind::kFeed, feed}, lost_us);
-  charge(lost_us > kTickUs ? OverrunCause{Kind::kGap, module}
-                           : OverrunCause{Kind::kCompute, module, timing.node},
+  charge({CauseKind::kStall, 0, timing.node}, timing.stalled_us);
+  charge({CauseKind::kCompute, module, timing.node}, compute_us - kTickUs);
+  if (feed != kNoFeed) charge({CauseKind::kFeed, feed}, lost_us);
+  charge(lost_us > kTickUs ? OverrunCause{CauseKind::kGap, module}
+                           : OverrunCause{CauseKind::kCompute, module, timing.node},
          lost_us);
   return step;
 }

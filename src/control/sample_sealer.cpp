@@ -14,10 +14,10 @@ namespace myelin {
 namespace {
 
 using Kind = msg::Offer::Kind;
-using Outcome = msg::Answer::Outcome;
+using AnswerOutcome = msg::Answer::Outcome;
 
 // Each chunk ends with a snapshot of the recent samples, which a chunk should outweigh.
-constexpr std::size_t kBytesForEachPosition = 8192;
+constexpr std::size_t kSealBytesForEachPosition = 8192;
 constexpr Tick kUnpacedStride = 1024;
 constexpr std::size_t kMaxWaiters = 64;
 // A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
@@ -208,7 +208,8 @@ void SampleSealer::watch_gaps() {
 
 void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
   answers_[waiter.peer].clock = clock_;
-  answers_[waiter.peer].answers.push_back({tick, Outcome::kError, waiter.fingerprint, std::move(error)});
+  answers_[waiter.peer].answers.push_back(
+      {tick, AnswerOutcome::kError, waiter.fingerprint, std::move(error)});
 }
 
 void SampleSealer::resolve() {
@@ -438,7 +439,7 @@ void SampleSealer::propose(Tick to) {
   spec_.takes_interventions() ? add_interventions(seal) : add_samples(seal);
   if (seal.to == seal.from && seal.accepted.empty() && seal.late.empty() && seal.refused.empty()) return;
   proposed_ = seal.to;
-  propose_padded(log_, std::move(seal), kBytesForEachPosition);
+  propose_padded(log_, std::move(seal), kSealBytesForEachPosition);
 }
 
 void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {

@@ -5,10 +5,10 @@
 namespace myelin {
 namespace {
 
-using Outcome = msg::Answer::Outcome;
+using AnswerOutcome = msg::Answer::Outcome;
 
 msg::Answer forgotten(Tick tick, msg::Fingerprint fingerprint) {
-  return {tick, Outcome::kUnknown, fingerprint,
+  return {tick, AnswerOutcome::kUnknown, fingerprint,
           fmt::format("the input log has gone too far past tick {} to tell whether it took this; the run's "
                       "list of inputs says",
                       tick)};
@@ -22,7 +22,8 @@ bool leads_back(msg::Fingerprint outcome) { return outcome <= kLateSample || is_
 std::optional<msg::Answer> Verdicts::answer(const InterventionKey& key, msg::Fingerprint fingerprint) {
   if (key.fingerprint != kFingerprintOfNothing) return of_intervention(key, fingerprint);
   if (key.tick >= ledger_.progress().sealed[sensor_]) return std::nullopt;
-  if (fingerprint == kFingerprintOfNothing) return msg::Answer{key.tick, Outcome::kAccepted, fingerprint};
+  if (fingerprint == kFingerprintOfNothing)
+    return msg::Answer{key.tick, AnswerOutcome::kAccepted, fingerprint};
   return of_sample(key.tick, fingerprint);
 }
 
@@ -33,26 +34,29 @@ std::optional<msg::Answer> Verdicts::of_intervention(const InterventionKey& key,
   if (!fate && key.tick >= ledger_.oldest_known(sensor_)) return std::nullopt;
   if (!fate) return forgotten(key.tick, offered);
   if (fate == Fate::kRefused)
-    return msg::Answer{key.tick, Outcome::kError, offered, "too many interventions wait for their ticks"};
-  return msg::Answer{key.tick, fate == Fate::kLate ? Outcome::kLate : Outcome::kAccepted, offered};
+    return msg::Answer{key.tick, AnswerOutcome::kError, offered,
+                       "too many interventions wait for their ticks"};
+  return msg::Answer{key.tick, fate == Fate::kLate ? AnswerOutcome::kLate : AnswerOutcome::kAccepted,
+                     offered};
 }
 
 std::optional<msg::Answer> Verdicts::of_sample(Tick tick, msg::Fingerprint offered) {
   std::optional<msg::Fingerprint> outcome = ledger_.outcome(sensor_, tick);
   if (outcome == kNoSample) return std::nullopt;
-  if (outcome == kLateSample) return msg::Answer{tick, Outcome::kLate, offered};
+  if (outcome == kLateSample) return msg::Answer{tick, AnswerOutcome::kLate, offered};
   if (outcome && !is_same_sample(*outcome, offered) && spec_.holds() && is_repeat(*outcome))
     outcome = repeated_in(tick);
   if (!outcome) return forgotten(tick, offered);
-  if (is_same_sample(*outcome, offered)) return msg::Answer{tick, Outcome::kAccepted, offered};
-  return msg::Answer{tick, Outcome::kError, offered, fmt::format("tick {} already has another sample", tick)};
+  if (is_same_sample(*outcome, offered)) return msg::Answer{tick, AnswerOutcome::kAccepted, offered};
+  return msg::Answer{tick, AnswerOutcome::kError, offered,
+                     fmt::format("tick {} already has another sample", tick)};
 }
 
 // It gets no marker, which would be read with the values of another sample.
 std::optional<msg::Answer> Verdicts::of_repeat(Tick tick, msg::Fingerprint repeated) {
   if (tick >= ledger_.progress().sealed[sensor_]) return std::nullopt;
-  msg::Answer answer = of_sample(tick, repeated).value_or(msg::Answer{tick, Outcome::kError});
-  if (answer.outcome == Outcome::kLate) answer.outcome = Outcome::kError;
+  msg::Answer answer = of_sample(tick, repeated).value_or(msg::Answer{tick, AnswerOutcome::kError});
+  if (answer.outcome == AnswerOutcome::kLate) answer.outcome = AnswerOutcome::kError;
   answer.fingerprint = fingerprint({});
   return answer;
 }

@@ -8,7 +8,7 @@
 namespace myelin::engine {
 namespace {
 
-using Kind = Distribution::Kind;
+using DrawKind = Distribution::Kind;
 using Halves = std::array<std::uint64_t, 2>;
 
 constexpr Halves kWeyl = {0x9e3779b97f4a7c15, 0xbb67ae8584caa73b};
@@ -124,13 +124,13 @@ double log_deviation(const Distribution& lognormal) {
 
 std::vector<double> draw_values(const Distribution& distribution, const Key& key, std::size_t count) {
   const auto [kind, a, b] = distribution;
-  const double spread = kind == Kind::kLognormal ? log_deviation(distribution) : 0;
+  const double spread = kind == DrawKind::kLognormal ? log_deviation(distribution) : 0;
   RandomStream stream(key);
   std::vector<double> values(count, a);
   for (double& value : values) {
-    if (kind == Kind::kUniform) value += (b - a) * stream.uniform();
-    if (kind == Kind::kNormal) value += b * stream.normal();
-    if (kind == Kind::kLognormal) value *= exp(spread * (stream.normal() - spread / 2));
+    if (kind == DrawKind::kUniform) value += (b - a) * stream.uniform();
+    if (kind == DrawKind::kNormal) value += b * stream.normal();
+    if (kind == DrawKind::kLognormal) value *= exp(spread * (stream.normal() - spread / 2));
   }
   return values;
 }

@@ -28,8 +28,8 @@
 namespace myelin {
 namespace {
 
-constexpr Nanos kTimeToLead = 3 * kSecond;
-constexpr Nanos kTimeToStop = 10 * kSecond;
+constexpr Nanos kTimeToFindLeader = 3 * kSecond;
+constexpr Nanos kTimeToEndRun = 10 * kSecond;
 
 constexpr Nanos kTimeToBoot = 10 * kSecond;
 constexpr Nanos kTimeToReadDisks = 300 * kSecond;
@@ -115,8 +115,8 @@ std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
   const auto answered = [](const ClusterView& view) { return view.ended() || view.leader() != kNoNode; };
   // The command of a local run starts its nodes again.
   const bool supervised = folder.manifest().local && RunClaim::stands(folder.path());
-  if (!connection.wait_until(answered, supervised ? kTimeToStop : kTimeToLead)) return std::nullopt;
-  connection.wait_until(&ClusterView::ended, kTimeToStop);
+  if (!connection.wait_until(answered, supervised ? kTimeToEndRun : kTimeToFindLeader)) return std::nullopt;
+  connection.wait_until(&ClusterView::ended, kTimeToEndRun);
   // Without a leader, the end may be that of an earlier stop which left the log as it was.
   const auto confirmed = [&](const ClusterView& view) {
     return view.ended() && view.certain() && view.progress().over() &&

@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Nanos kAskGap = 500 * kMillisecond;
-constexpr Nanos kSilence = 8 * kSecond;
+constexpr Nanos kLostFolderSilence = 8 * kSecond;
 
 // Any node that takes part in the run has it. One of an older generation serves, as an old folder does.
 class SetupFetcher final : Actor {
@@ -44,7 +44,7 @@ class SetupFetcher final : Actor {
     std::uint64_t received = 0;
     for (NodeId node = 0; node < nodes_; ++node) received += host_->bytes_received(node, Channel::kUrgent);
     if (std::exchange(received_, received) != received) heard_ = now;
-    if (setup || now > heard_ + kSilence) host_->stop();
+    if (setup || now > heard_ + kLostFolderSilence) host_->stop();
     if (now < ask_at_) return ask_at_;
     for (NodeId node = 0; node < nodes_; ++node)
       host_->send(node, Channel::kUrgent, encode_envelope({run_, msg::SetupRequest{}}));

@@ -20,7 +20,7 @@ using Kind = LaunchOrder::Kind;
 using Failures = std::map<NodeId, std::string>;
 
 constexpr std::size_t kLaunchesAtOnce = 128;
-constexpr auto kLookPeriod = std::chrono::milliseconds(50);
+constexpr auto kRemoteLookPeriod = std::chrono::milliseconds(50);
 constexpr Nanos kTimeForAnothersLaunch = 2 * kSecond;
 
 // A start is done once the node answers, even if its command has returned, as one that detaches it does.
@@ -39,7 +39,7 @@ void launch_together(const ClusterFile& cluster, std::span<const NodeId> nodes, 
   }
   const Nanos deadline = monotonic_now() + kLaunchPatience;
   while (!pending.empty() && monotonic_now() < deadline && !interrupted()) {
-    std::this_thread::sleep_for(kLookPeriod);
+    std::this_thread::sleep_for(kRemoteLookPeriod);
     const std::vector<Presence> roll = kind == Kind::kStart ? call_roll(cluster) : std::vector<Presence>();
     for (const NodeId node : nodes) {
       if (!pending.contains(node)) continue;
@@ -86,7 +86,7 @@ std::vector<std::string> start_nodes(const ClusterFile& cluster) {
   };
   for (const Nanos end = monotonic_now() + kTimeForAnothersLaunch;
        any_down() && monotonic_now() < end && !interrupted();) {
-    std::this_thread::sleep_for(kLookPeriod);
+    std::this_thread::sleep_for(kRemoteLookPeriod);
     roll = call_roll(cluster);
   }
   if (const auto started = std::ranges::count_if(absent, [&](NodeId node) { return roll[node].up; })) {

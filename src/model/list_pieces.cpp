@@ -9,7 +9,7 @@ namespace myelin {
 namespace {
 
 // Rows [first, last) of a projection's list.
-struct Rows {
+struct PieceRows {
   std::uint32_t projection;
   std::size_t first;
   std::size_t last;
@@ -19,8 +19,8 @@ std::size_t rows_into(ModuleId module, const Projection& projection) {
   return projection.to.module == module ? projection.list.size() + projection.rows_apart : 0;
 }
 
-std::vector<Rows> rows_of_piece(const Model& model, ModuleId module, std::uint32_t piece) {
-  std::vector<Rows> parts;
+std::vector<PieceRows> rows_of_piece(const Model& model, ModuleId module, std::uint32_t piece) {
+  std::vector<PieceRows> parts;
   std::size_t before = 0;
   for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
     const std::size_t rows = rows_into(module, model.projections[index]);

@@ -12,11 +12,11 @@
 namespace myelin {
 namespace {
 
-using Kind = Sensor::Kind;
+using SensorKind = Sensor::Kind;
 
-Kind read_kind(const Field& table, Kind standard) {
+SensorKind read_kind(const Field& table, SensorKind standard) {
   const std::optional<Field> field = table.find("kind");
-  return field ? static_cast<Kind>(field->index_among(kSensorKinds, "sensor kind")) : standard;
+  return field ? static_cast<SensorKind>(field->index_among(kSensorKinds, "sensor kind")) : standard;
 }
 
 // Only those of the group's populations that this kind drives.
@@ -28,7 +28,7 @@ Group read_driven(const Field& field, const Sensor& sensor, const std::vector<Mo
     return !sensor.drives(population_of(modules[group.module], range.first).cell);
   });
   if (group.ranges.empty()) {
-    const Cell wanted = sensor.kind == Kind::kRate ? Cell::kPoissonSource : Cell::kArraySource;
+    const Cell wanted = sensor.kind == SensorKind::kRate ? Cell::kPoissonSource : Cell::kArraySource;
     field.fail(fmt::format("a sensor of this kind drives a {}, and {} has none", spec_of(wanted).name,
                            in_quotes(field.text())));
   }
@@ -47,8 +47,8 @@ void read_lookahead(const Field& table, Sensor& sensor) {
 Sensor read_sensor(const Field& table, const std::map<std::string, Field>& modulated, GroupReader& groups) {
   Sensor sensor{table.at("name").text()};
   const bool modulates = modulated.contains(sensor.name);
-  sensor.kind = read_kind(table, modulates ? Kind::kLevel : Kind::kCurrent);
-  if (sensor.kind == Kind::kLevel && !modulates) {
+  sensor.kind = read_kind(table, modulates ? SensorKind::kLevel : SensorKind::kCurrent);
+  if (sensor.kind == SensorKind::kLevel && !modulates) {
     table.fail(
         fmt::format(R"(this level would have no effect: no projection has modulator = {{ sensor = "{}" }})",
                     sensor.name));
@@ -60,11 +60,12 @@ Sensor read_sensor(const Field& table, const std::map<std::string, Field>& modul
   }
   const Field to = modulates && !table.find("to") ? modulated.at(sensor.name) : table.at("to");
   sensor.to = read_driven(to, sensor, groups.modules(), groups);
-  sensor.channels = read_channels(table, sensor.to, sensor.kind == Kind::kSpikes ? sensor.to.size() : 1);
+  sensor.channels =
+      read_channels(table, sensor.to, sensor.kind == SensorKind::kSpikes ? sensor.to.size() : 1);
   if (sensor.channels > limits::kSourceChannels && !sensor.reaches_cells())
     table.fail(past_limit(limits::kSourceChannels, "channels of a sensor"));
   if (const auto gain = table.find("gain")) {
-    if (sensor.kind == Kind::kSpikes) gain->fail("a sensor of spikes has no gain");
+    if (sensor.kind == SensorKind::kSpikes) gain->fail("a sensor of spikes has no gain");
     sensor.gain = gain->number(limits::kAmplitude);
   }
   return sensor;
@@ -115,7 +116,7 @@ std::vector<Sensor> read_sensors(const std::vector<Field>& tables, const std::ve
       read_lookahead(*declared,
                      sensors.emplace_back(Sensor{.name = modules[module].name + kInterventionsSuffix,
                                                  .to = groups.read(table.at("name")),
-                                                 .kind = Kind::kInterventions}));
+                                                 .kind = SensorKind::kInterventions}));
     }
     check_arrays(table, module, modules[module], sensors);
   }

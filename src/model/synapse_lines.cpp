@@ -5,12 +5,12 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kNone = std::string_view::npos;
+constexpr std::size_t kNotFound = std::string_view::npos;
 
 // Not "#N/A", nor a label.
 bool is_comment(std::string_view line) {
   line.remove_prefix(std::min(line.find_first_not_of(' '), line.size()));
-  return line == "#" || (line.starts_with('#') && std::string_view(" \t,;").find(line[1]) != kNone);
+  return line == "#" || (line.starts_with('#') && std::string_view(" \t,;").find(line[1]) != kNotFound);
 }
 
 // Calls visit(start, end, comment) for each line that ends outside quotation marks.
@@ -40,7 +40,7 @@ std::size_t last_row_end(std::string_view text) {
 }
 
 void blank_comments(std::string& text) {
-  if (text.find('#') == kNone) return;
+  if (text.find('#') == kNotFound) return;
   for_each_line(text, [&](std::size_t start, std::size_t end, bool comment) {
     if (comment) std::fill(text.data() + start, text.data() + end, ' ');
   });

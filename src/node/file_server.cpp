@@ -6,7 +6,7 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kMaxBacklog = 4 << 20;
+constexpr std::size_t kMaxFileBacklog = 4 << 20;
 constexpr Nanos kKeptUnasked = 10 * kSecond;
 
 // Saving may be waiting for a list or a page, but never for a snapshot.
@@ -26,7 +26,7 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
     if (backlog == 0) context_.send(from, notice_of(offered->second.parcel), channel_for(id));
     return;
   }
-  if (leaving_[{from, channel_for(id)}].has(id, backlog) || backlog > kMaxBacklog ||
+  if (leaving_[{from, channel_for(id)}].has(id, backlog) || backlog > kMaxFileBacklog ||
       reading_.size() >= kMostReads || !reading_.emplace(from, id).second)
     return;
   lifeline_.on_disk(
@@ -67,7 +67,7 @@ void FileServer::receive(NodeId from, const msg::ParcelRequest& request) {
   const FileId id = offered->first.second;
   offered->second.asked = context_.now;
   std::optional<msg::ParcelPiece> piece = offered->second.parcel.answer(request);
-  if (!piece || context_.host.backlog(from, channel_for(id)) > kMaxBacklog) return;
+  if (!piece || context_.host.backlog(from, channel_for(id)) > kMaxFileBacklog) return;
   if (is_last(*piece)) {
     leaving_[{from, channel_for(id)}].add(id, piece->bytes.size());
     offered_.erase(offered);

@@ -9,8 +9,8 @@ namespace myelin {
 namespace {
 
 constexpr std::size_t kMaxReady = 16'384;
-constexpr std::size_t kMaxBacklog = 4 << 20;
-constexpr Nanos kBacklogWait = 2 * kMillisecond;
+constexpr std::size_t kMaxReaderBacklog = 4 << 20;
+constexpr Nanos kReaderBacklogWait = 2 * kMillisecond;
 // In bytes, so that readers cannot keep the node from its ticks.
 constexpr std::size_t kCostOfOnePoll = 64 << 10;
 constexpr std::size_t kCostOfAnAnswer = 2 << 10;
@@ -72,14 +72,14 @@ void RecordServer::poll() {
     auto& entry = next == readers_.end() ? *readers_.begin() : *next;
     auto& [peer, reader] = entry;
     turn_ = peer;
-    if (!has_work(entry) || context_.host.backlog(peer, Channel::kPast) > kMaxBacklog) continue;
+    if (!has_work(entry) || context_.host.backlog(peer, Channel::kPast) > kMaxReaderBacklog) continue;
     for (; has_work(entry) && cost_ < kCostOfOnePoll; reader.ready.pop_front())
       answer(peer, reader, reader.ready.front());
   }
   const bool keeps_time = context_.run->options.paced && context_.running();
   if (keeps_time) rest_until_ = context_.now + static_cast<Nanos>(cost_) * kRestForEachByte;
   if (std::ranges::any_of(readers_, has_work))
-    context_.wake_at(cost_ == 0 ? context_.now + kBacklogWait : std::max(rest_until_, context_.now));
+    context_.wake_at(cost_ == 0 ? context_.now + kReaderBacklogWait : std::max(rest_until_, context_.now));
 }
 
 void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {

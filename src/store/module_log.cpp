@@ -6,13 +6,13 @@
 #include <set>
 
 #include "store/kept_tails.h"
+#include "store/patience.h"
 
 namespace myelin {
 namespace {
 
 // Modules end a block at nearly the same time, so a short wait lets one sync serve them all.
 constexpr Nanos kGatherTime = 3 * kMillisecond;
-constexpr Nanos kRetryTime = 2 * kSecond;
 constexpr Nanos kTimeForErrorsToPass = 20 * kSecond;
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t kMostPhases = 64;
 // Stretches are alike if no more than this share of their work is in other modules, or is more.
-constexpr double kAlike = 0.1;
+constexpr double kAlikePhases = 0.1;
 
 double difference(const std::vector<float>& one, const std::vector<float>& other) {
   double apart = 0;
@@ -27,7 +27,7 @@ void find_phases(const std::vector<Stretch>& stretches, const std::vector<std::v
   // Each new phase is founded by the stretch that is furthest from all founders so far.
   std::vector<std::size_t> phase_of(stretches.size());
   std::vector<double> distance(stretches.size(), 2);
-  while (costs.phases.size() < kMostPhases && std::ranges::max(distance) > kAlike) {
+  while (costs.phases.size() < kMostPhases && std::ranges::max(distance) > kAlikePhases) {
     const std::size_t founder = std::ranges::max_element(distance) - distance.begin();
     for (std::size_t index = 0; index < stretches.size(); ++index) {
       const double to_founder = difference(cores[index], cores[founder]);

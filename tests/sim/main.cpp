@@ -47,12 +47,12 @@ class SimulatedLog final : public spdlog::sinks::base_sink<std::mutex> {
   void flush_() override {}
 };
 
-struct Outcome {
+struct SeedResult {
   std::string failure;
   Digest trace = 0;
 };
 
-Outcome outcome_of(auto& subject, const std::function<void()>& run) {
+SeedResult outcome_of(auto& subject, const std::function<void()>& run) {
   std::string failure;
   try {
     run();
@@ -66,7 +66,7 @@ Outcome outcome_of(auto& subject, const std::function<void()>& run) {
   return {failure, world.trace()};
 }
 
-Outcome run_once(std::uint64_t seed, const Options& options, Tally& tally) {
+SeedResult run_once(std::uint64_t seed, const Options& options, Tally& tally) {
   if (options.many_runs) {
     ClusterLife life(seed);
     return outcome_of(life, [&] { life.live(); });
@@ -87,7 +87,7 @@ Outcome run_once(std::uint64_t seed, const Options& options, Tally& tally) {
 }
 
 std::string run_seed(std::uint64_t seed, const Options& options, Tally& tally) {
-  const Outcome outcome = run_once(seed, options, tally);
+  const SeedResult outcome = run_once(seed, options, tally);
   Tally ignored;
   if (options.twice && run_once(seed, options, ignored).trace != outcome.trace)
     return "two runs of it differ";

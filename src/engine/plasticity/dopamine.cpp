@@ -15,7 +15,7 @@ constexpr Tick kPeriod = 480;  // with short delays, the modulation's past then 
 constexpr double kLeastSynapses = 20;
 
 // An eligibility has by then fallen to 1e-21.
-Settling settling_of(const RuleContext& context) {
+Settling dopamine_settling(const RuleContext& context) {
   const double fading = (context.numerics == 1 ? 20 : 48) * context.plasticity.tau_c;
   return {static_cast<Tick>(lifetime_of_trace(context) + fading), kPeriod};
 }
@@ -23,7 +23,7 @@ Settling settling_of(const RuleContext& context) {
 class Dopamine final : public PlasticityRule {
  public:
   explicit Dopamine(const RuleContext& context)
-      : PlasticityRule(settling_of(context)),
+      : PlasticityRule(dopamine_settling(context)),
         spec_(context.plasticity),
         precision_(context.synapses.precision),
         pairing_(context, kPeriod),

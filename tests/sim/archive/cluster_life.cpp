@@ -20,7 +20,7 @@ struct Silent final : Actor {
   Nanos poll() override { return kNever; }
 };
 
-Scenario empty_cluster(std::uint64_t seed) {
+Scenario cluster_without_runs(std::uint64_t seed) {
   Random random(seed);
   Setup setup;
   setup.nodes.resize(3 + seed % 4);
@@ -31,7 +31,7 @@ Scenario empty_cluster(std::uint64_t seed) {
 }  // namespace
 
 ClusterLife::ClusterLife(std::uint64_t seed)
-    : site_(seed, empty_cluster(seed)), in_parts_(has_parts(seed)), learns_(has_learning(seed)) {}
+    : site_(seed, cluster_without_runs(seed)), in_parts_(has_parts(seed)), learns_(has_learning(seed)) {}
 
 void ClusterLife::live() {
   add_run();

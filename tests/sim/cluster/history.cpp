@@ -14,7 +14,7 @@ using Kind = msg::Offer::Kind;
 using Outcome = msg::Answer::Outcome;
 
 // For rounding, and for the drift of a clock since its last reading.
-constexpr Nanos kClockError = kMillisecond;
+constexpr Nanos kDeadlineClockError = kMillisecond;
 
 template <class T>
 Digest chain(Digest digest, std::span<const T> values) {
@@ -204,7 +204,7 @@ void History::check_sensors() const {
       if (!setup_.options.paced || !log_.origins().contains(clock) || !clock_offsets_.contains(clock))
         continue;
       const Nanos over = arrived - start_of(tick + setup_.model.sensors[sensor].deadline, clock);
-      require(over <= kClockError, "the sample for tick {} was accepted {} us late", tick,
+      require(over <= kDeadlineClockError, "the sample for tick {} was accepted {} us late", tick,
               over / kMicrosecond);
     }
   }

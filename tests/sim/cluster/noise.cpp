@@ -7,7 +7,7 @@ namespace myelin::sim {
 namespace {
 
 constexpr Nanos kNoiseLasts = 5 * kSecond;
-constexpr Nanos kLongestStall = 40 * kMillisecond;
+constexpr Nanos kLongestNoiseStall = 40 * kMillisecond;
 constexpr double kLeastAccepted = 0.998;
 
 }  // namespace
@@ -18,11 +18,11 @@ void Trial::endure_noise() {
   const Tick from = cluster_.progress().saved;
   Wires& wires = world().network().wires;
   wires.stall_chance = wires.datagram_loss_chance = 0.001;
-  wires.stall = kLongestStall / 2;
+  wires.stall = kLongestNoiseStall / 2;
   for (const Nanos end = world().now() + kNoiseLasts; world().now() < end;) {
     Machine& machine = world()[random.chance(0.4) ? cluster_.leader() : random.below(cluster_.nodes())];
     machine.pause();
-    world().run_for(random.spread(kMillisecond, kLongestStall));
+    world().run_for(random.spread(kMillisecond, kLongestNoiseStall));
     machine.resume();
     world().run_for(random.spread(20, 400) * kMillisecond);
   }

@@ -13,7 +13,7 @@
 namespace myelin::sim {
 namespace {
 
-constexpr Nanos kPatience = 90 * kSecond;
+constexpr Nanos kSitePatience = 90 * kSecond;
 
 std::vector<std::string> all_names() {
   std::vector<std::string> names;
@@ -172,7 +172,7 @@ void Site::log_view() const {
 }
 
 void Site::await(const char* what, const std::function<bool()>& done) {
-  for (const Nanos give_up = world_.now() + kPatience; !done(); world_.run_for(5 * kMillisecond)) {
+  for (const Nanos give_up = world_.now() + kSitePatience; !done(); world_.run_for(5 * kMillisecond)) {
     if (world_.now() > give_up) {
       log_view();
       throw RunError(fmt::format("waited in vain for {}", what));
@@ -187,7 +187,7 @@ std::optional<Refounding> Site::refound(Intent intent, Nanos time) {
   }));
   if (!world_.run_until([&] { return refounder.done(); }, time)) return std::nullopt;
   const Refounding& plan = refounder.result();
-  if (time == kPatience && plan.needed.empty() && plan.roster.generation > stored_.generation) {
+  if (time == kSitePatience && plan.needed.empty() && plan.roster.generation > stored_.generation) {
     plan.roster.put_into(stored_);
   }
   return plan;
@@ -205,7 +205,7 @@ void Site::found(Tick saved) {
 }
 
 void Site::resume(Tick end, Tick saved) {
-  refound(Intent::kResume, kPatience);
+  refound(Intent::kResume, kSitePatience);
   extend(end, saved);
 }
 
@@ -229,7 +229,7 @@ Progress Site::stop() {
   const auto confirmed = [&] { return view().ended() && view().leader() != kNoNode; };
   if (world_.run_until(confirmed, 3 * kSecond)) return view().progress();
   const Progress seen = view().progress();
-  const Refounding plan = refound(Intent::kStop, kPatience).value();
+  const Refounding plan = refound(Intent::kStop, kSitePatience).value();
   if (!plan.needed.empty()) throw RunError(plan.doubt);
   // The plan's end counts the entries of a founding, also of one that was not needed.
   return plan.over && !plan.order ? seen : plan.end.progress;

@@ -14,10 +14,10 @@ static bool operator==(const Conditions& one, const Conditions& two) { return on
 
 namespace {
 
-using testing::HasSubstr;
-using testing::ThrowsMessage;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
 
-class ClusterFileTest : public testing::Test {
+class ClusterFileTest : public ::testing::Test {
  protected:
   ClusterFileTest() {
     create_directories(folder_);
@@ -37,7 +37,7 @@ class ClusterFileTest : public testing::Test {
   }
 
   const std::string key_ = "key_file = 'key'\n";
-  const std::filesystem::path folder_ = testing::TempDir() + "cluster-file-" + std::to_string(getpid());
+  const std::filesystem::path folder_ = ::testing::TempDir() + "cluster-file-" + std::to_string(getpid());
 };
 
 TEST_F(ClusterFileTest, NodesWithOneHostAreOneMachine) {
@@ -54,8 +54,8 @@ TEST_F(ClusterFileTest, AnAddressIsOneMachineHoweverItIsWritten) {
       read(key_ + node("a", "[fd00::1]:1") + node("b", "[FD00:0::01]:2") + node("c", "127.0.0.9:1") +
            node("d", "[::ffff:127.0.0.9]:2") + node("e", "[::1]:1") + node("f", "127.0.0.1:2"))
           .nodes;
-  const auto on = [](std::uint32_t machine) { return testing::Field(&NodeSpec::machine, machine); };
-  EXPECT_THAT(nodes, testing::ElementsAre(on(0), on(0), on(2), on(2), on(4), on(4)));
+  const auto on = [](std::uint32_t machine) { return ::testing::Field(&NodeSpec::machine, machine); };
+  EXPECT_THAT(nodes, ::testing::ElementsAre(on(0), on(0), on(2), on(2), on(4), on(4)));
 }
 
 TEST_F(ClusterFileTest, RefusesNumbersThatCouldBeAnotherAddressOrEveryOne) {

@@ -8,7 +8,7 @@
 namespace myelin {
 namespace {
 
-using Kind = OverrunCause::Kind;
+using CauseKind = OverrunCause::Kind;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
@@ -91,7 +91,7 @@ TEST_F(OverrunTracerTest, AStallIsToBlameUntilTheRunHasCaughtUp) {
   compute = [](ModuleId /*module*/, Tick tick) { return tick % 4 == 0 ? 2000 : 100; };
   play();
   EXPECT_GT(late_ticks, 300);
-  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{CauseKind::kStall, 0, 1}, late_ticks)));
 }
 
 TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotRead) {
@@ -99,7 +99,7 @@ TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotRead) 
   const auto reach = static_cast<std::int32_t>(run.feeds[run.feeds.into(1).front()].reach);
   transit = during(1, 101, 102, 200'000 + reach * 1000, 1000);
   play();
-  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{CauseKind::kStall, 0, 1}, late_ticks)));
 }
 
 TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotSent) {
@@ -108,23 +108,23 @@ TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotSent) 
   transit = during(0, 100 + link.reach, 101 + link.reach,
                    201'000 + 1000 * static_cast<std::int32_t>(link.reach), 1000);
   play();
-  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kStall, 0, 1}, late_ticks)));
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{CauseKind::kStall, 0, 1}, late_ticks)));
 }
 
 TEST_F(OverrunTracerTest, ASlowModuleIsToBlameEvenWhereItsReceiverIsLater) {
   compute = during(0, 100, 300, 1500, 300);
   transit = during(1, 0, kTicks, 5500, 100);
   play();
-  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{Kind::kCompute, 0, 0}, late_ticks)));
+  EXPECT_THAT(blamed, ElementsAre(std::pair(OverrunCause{CauseKind::kCompute, 0, 0}, late_ticks)));
 }
 
 TEST_F(OverrunTracerTest, TwoCausesAreToldApart) {
   stall = during(1, 100, 101, 50'000, 0);
   transit = during(0, 600, 601, 150'000, 1000);
   play();
-  const OverrunCause link{Kind::kFeed, run.feeds.into(0).front()};
+  const OverrunCause link{CauseKind::kFeed, run.feeds.into(0).front()};
   ASSERT_EQ(blamed.size(), 2);
-  EXPECT_GT(blamed.at(link), 2 * blamed.at({Kind::kStall, 0, 1}));
+  EXPECT_GT(blamed.at(link), 2 * blamed.at({CauseKind::kStall, 0, 1}));
 }
 
 TEST_F(OverrunTracerTest, ANewLeaderGoesOnFromTheSavedLosses) {
@@ -143,7 +143,7 @@ TEST_F(OverrunTracerTest, FindsTheLoopThatSetsThePace) {
   play();
   ASSERT_EQ(loops.size(), 1);
   EXPECT_NEAR(loops.at({0, 1}), late_ticks, late_ticks / 10.0);
-  for (const auto& [cause, ticks] : blamed) EXPECT_EQ(cause.kind, Kind::kFeed);
+  for (const auto& [cause, ticks] : blamed) EXPECT_EQ(cause.kind, CauseKind::kFeed);
 }
 
 // The look at a sender's next tick, which is not traced yet, must not make that the one that was waited for.
@@ -169,7 +169,7 @@ TEST(OverrunTracer, FindsNoLoopWhereTwoModulesWaitedForEachOthersCalmTicks) {
   entry::Save late{.from = kBlockTicks, .to = kBlockTicks + 1};
   tracer.examine(timings, late);
   ASSERT_EQ(late.blames.size(), 1);
-  EXPECT_EQ(late.blames[0].cause, (OverrunCause{Kind::kFeed, run.feeds.into(0).front()}));
+  EXPECT_EQ(late.blames[0].cause, (OverrunCause{CauseKind::kFeed, run.feeds.into(0).front()}));
   EXPECT_THAT(late.loops, IsEmpty());
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Nanos kUsual = 6 * kMillisecond;
 
-struct PatienceTest : testing::Test {
+struct PatienceTest : ::testing::Test {
   void lose_leaders(int count, Tick saved_by_each) {
     for (; count > 0; --count) {
       patience.see(now += kMillisecond, 1, saved += saved_by_each);

@@ -8,9 +8,9 @@ namespace myelin {
 namespace {
 
 using Log = Witness::Log;
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
 // Of a run whose members are a, b and c, with ten ticks saved for each entry.
 Witness log_of(std::int64_t entries, Log kind = Log::kOwn, bool over = false) {
@@ -39,7 +39,7 @@ Witness seeded(std::int64_t entries, std::vector<std::string> members) {
 const Witness kSilent;
 const Witness kEmpty{Log::kNone};
 
-class Quorum : public testing::Test {
+class Quorum : public ::testing::Test {
  protected:
   // Those that are left out are retired.
   Finding weighed(std::map<std::string, Witness> listed) {

@@ -8,7 +8,7 @@ namespace myelin {
 namespace {
 
 using Holders = std::vector<Holder>;
-constexpr Tick kSaved = 1024;
+constexpr Tick kSavedMark = 1024;
 constexpr std::int64_t kSmall = 100'000'000;
 constexpr std::int64_t kLarge = 1'000'000'000;
 
@@ -18,8 +18,8 @@ class Reseating : public ::testing::Test {
   Reseating() {
     setup.nodes.push_back({.name = "n4", .machine = 4});
     setup.plan.bytes = {6e8, 1e6};
-    holdings[1].states = {{0, 0, kSaved}, {1, 0, kSaved}};
-    holdings[2].states = {{1, 0, kSaved}};
+    holdings[1].states = {{0, 0, kSavedMark}, {1, 0, kSavedMark}};
+    holdings[2].states = {{1, 0, kSavedMark}};
     for (msg::Holdings& node : holdings) node.memory = kSmall;
     holdings[1].memory = kLarge;
   }
@@ -27,7 +27,7 @@ class Reseating : public ::testing::Test {
   std::vector<entry::Move> moves() {
     std::vector<Seat> seats(1);
     for (NodeId node = 1; node < holdings.size(); ++node) seats.push_back({false, &holdings[node]});
-    return follow_states(setup, seats, initial_placement(setup), kSaved).moves;
+    return follow_states(setup, seats, initial_placement(setup), kSavedMark).moves;
   }
 
   myelin::Setup setup = testing::example_setup();

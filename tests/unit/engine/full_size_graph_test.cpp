@@ -10,11 +10,11 @@
 namespace myelin {
 namespace {
 
-constexpr NeuronId kNeurons = 200'000;
+constexpr NeuronId kGraphNeurons = 200'000;
 #ifdef MYELIN_SANITIZED
-constexpr int kDegree = 100;  // a sanitizer would take ten minutes for each graph of the full degree
+constexpr int kGraphDegree = 100;  // a sanitizer would take ten minutes for each graph of the full degree
 #else
-constexpr int kDegree = 1000;
+constexpr int kGraphDegree = 1000;
 #endif
 
 struct Graph {
@@ -24,7 +24,7 @@ struct Graph {
   unsigned delays = 0;
 
   bool is(std::string_view kind) const { return rule.starts_with(kind); }
-  double density() const { return degree / kNeurons; }
+  double density() const { return degree / kGraphNeurons; }
   std::string text() const {
     return projection("m", "m", "{" + rule + "}", "{normal = [1, 0.1]}",
                       fmt::format("{{uniform = [1, {}]}}", delays));
@@ -37,7 +37,7 @@ class SampledPartners {
  public:
   static constexpr NeuronId kRun = 40;
   static constexpr NeuronId kPeriod = 8192;
-  static constexpr NeuronId kSampled = (kNeurons / kPeriod + 1) * kRun;
+  static constexpr NeuronId kSampled = (kGraphNeurons / kPeriod + 1) * kRun;
 
   void add(NeuronId neuron, NeuronId partner) {
     if (partner % kPeriod < kRun) partners_[neuron].push_back(partner / kPeriod * kRun + partner % kPeriod);
@@ -68,8 +68,8 @@ class SampledPartners {
     const double* count = counts.data();
     for (NeuronId b = 0; b < kSampled; ++b) {
       for (NeuronId a = 0; a < b; ++a, ++count) {
-        const double mean = degrees[a] * degrees[b] / kNeurons;
-        const double spread = mean * (1 - degrees[a] / kNeurons) * (1 - degrees[b] / kNeurons);
+        const double mean = degrees[a] * degrees[b] / kGraphNeurons;
+        const double spread = mean * (1 - degrees[a] / kGraphNeurons) * (1 - degrees[b] / kGraphNeurons);
         excess += (*count - mean) * (*count - mean) - spread;
         variance += spread + 2 * spread * spread;
       }
@@ -78,7 +78,7 @@ class SampledPartners {
   }
 
  private:
-  std::vector<std::vector<NeuronId>> partners_{kNeurons};
+  std::vector<std::vector<NeuronId>> partners_{kGraphNeurons};
 };
 
 // How often two targets of one source lie each distance apart, with the neurons on a ring. This is the input
@@ -92,12 +92,12 @@ class Distances {
   }
 
   double deviations() const {
-    std::vector<double> counts(kNeurons / 2 + 1);
+    std::vector<double> counts(kGraphNeurons / 2 + 1);
     for (const std::vector<NeuronId>& targets : targets_) {
       for (std::size_t b = 0; b < targets.size(); ++b) {
         for (std::size_t a = 0; a < b; ++a) {
           const NeuronId apart = std::max(targets[a], targets[b]) - std::min(targets[a], targets[b]);
-          ++counts[std::min(apart, kNeurons - apart)];
+          ++counts[std::min(apart, kGraphNeurons - apart)];
         }
       }
     }
@@ -107,7 +107,7 @@ class Distances {
 
  private:
   NeuronId every_;
-  std::vector<std::vector<NeuronId>> targets_{kNeurons};
+  std::vector<std::vector<NeuronId>> targets_{kGraphNeurons};
 };
 
 // The gaps between eight successive targets of one source and delay. By chance, a graph repeats such a run
@@ -148,7 +148,7 @@ struct Tally {
     by_target.add(synapse.target, weight);
     spread_by_target.add(synapse.target, (weight * weight - 1) / std::sqrt(2));
     by_delay.add(delay, weight);
-    by_offset.add((kNeurons + synapse.target - synapse.source) % kNeurons, weight);
+    by_offset.add((kGraphNeurons + synapse.target - synapse.source) % kGraphNeurons, weight);
     by_delay_and_target.add(synapse.target % 1000 * graph.delays + delay, weight);
     by_delay_and_source.add(synapse.source % 1000 * graph.delays + delay, weight);
     sampled_targets.add(synapse.source, synapse.target);
@@ -158,10 +158,10 @@ struct Tally {
   }
 
   const Graph& graph;
-  GroupSums by_source{kNeurons};
-  GroupSums by_target{kNeurons};
-  GroupSums spread_by_target{kNeurons};
-  GroupSums by_offset{kNeurons};
+  GroupSums by_source{kGraphNeurons};
+  GroupSums by_target{kGraphNeurons};
+  GroupSums spread_by_target{kGraphNeurons};
+  GroupSums by_offset{kGraphNeurons};
   GroupSums by_delay{graph.delays};
   GroupSums by_delay_and_target{std::size_t{1000} * graph.delays};
   GroupSums by_delay_and_source{std::size_t{1000} * graph.delays};
@@ -173,13 +173,13 @@ struct Tally {
 
 void expect_degrees(const std::vector<double>& degrees, const Graph& graph, bool fixed) {
   if (fixed) {
-    EXPECT_EQ(std::ranges::count(degrees, graph.degree), kNeurons);
+    EXPECT_EQ(std::ranges::count(degrees, graph.degree), kGraphNeurons);
     return;
   }
   EXPECT_LT(unevenness(degrees, graph.is("probability") ? graph.density() : 0), kDeviations);
   std::vector<double> histogram(3 * graph.degree);
   for (const double degree : degrees) ++histogram.at(degree);
-  EXPECT_LT(misfit(histogram, [&](std::size_t n) { return poisson(graph.degree, n) * kNeurons; }),
+  EXPECT_LT(misfit(histogram, [&](std::size_t n) { return poisson(graph.degree, n) * kGraphNeurons; }),
             kDeviations);
 }
 
@@ -199,7 +199,7 @@ class FullSizeGraphs : public testing::TestWithParam<Graph> {};
 TEST_P(FullSizeGraphs, AreRandomInDegreesDelaysWeightsAndSharedInputs) {
   const Graph& graph = GetParam();
   Tally tally(graph);
-  for_each_synapse(seeded(module("m") + integrator("p", kNeurons) + graph.text()), 0,
+  for_each_synapse(seeded(module("m") + integrator("p", kGraphNeurons) + graph.text()), 0,
                    [&](std::span<const Synapse> synapses) {
                      for (const Synapse& synapse : synapses) tally.add(synapse);
                    });
@@ -228,18 +228,19 @@ TEST_P(FullSizeGraphs, AreRandomInDegreesDelaysWeightsAndSharedInputs) {
 }
 
 Graph graph_of(const char* name, const char* rule, auto value, unsigned delays) {
-  return {name, fmt::format("{} = {}", rule, value), kDegree, delays};
+  return {name, fmt::format("{} = {}", rule, value), kGraphDegree, delays};
 }
 
-INSTANTIATE_TEST_SUITE_P(Rules, FullSizeGraphs,
-                         testing::Values(graph_of("fixed_outdegree", "fixed_outdegree", kDegree, 3),
-                                         graph_of("one_delay", "fixed_outdegree", kDegree, 1),
-                                         graph_of("many_delays", "fixed_outdegree", kDegree, 100),
-                                         Graph{"sparse", "fixed_outdegree = 100", 100, 20},
-                                         graph_of("fixed_total", "fixed_total", kDegree* kNeurons, 3),
-                                         graph_of("fixed_indegree", "fixed_indegree", kDegree, 3),
-                                         graph_of("probability", "probability", 1.0 * kDegree / kNeurons, 3)),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Rules, FullSizeGraphs,
+    testing::Values(graph_of("fixed_outdegree", "fixed_outdegree", kGraphDegree, 3),
+                    graph_of("one_delay", "fixed_outdegree", kGraphDegree, 1),
+                    graph_of("many_delays", "fixed_outdegree", kGraphDegree, 100),
+                    Graph{"sparse", "fixed_outdegree = 100", 100, 20},
+                    graph_of("fixed_total", "fixed_total", kGraphDegree* kGraphNeurons, 3),
+                    graph_of("fixed_indegree", "fixed_indegree", kGraphDegree, 3),
+                    graph_of("probability", "probability", 1.0 * kGraphDegree / kGraphNeurons, 3)),
+    testing::PrintToStringParamName());
 
 // As many as chance gives, of the pairs that the first joins, are in the second too.
 void expect_unrelated(const std::vector<Synapse>& first, const std::vector<Synapse>& second, double pairs) {
@@ -265,11 +266,11 @@ TEST(Projections, ThatAreAlikeOrOfTheNextSeedAreUnrelated) {
                            "{probability = 0.005}"}) {
     SCOPED_TRACE(rule);
     const std::string one = projection("m.p[:1000]", "m", rule, "{normal = [1, 0.1]}", "{uniform = [1, 3]}");
-    const std::string text = fmt::format("{}{}{}{}", module("m"), integrator("p", kNeurons), one, one);
+    const std::string text = fmt::format("{}{}{}{}", module("m"), integrator("p", kGraphNeurons), one, one);
     const std::vector<Synapse> second = synapses_of(seeded(text), 1);
-    expect_unrelated(synapses_of(seeded(text), 0), second, 1000.0 * kNeurons);
-    expect_unrelated(synapses_of(seeded(text, 2), 0), second, 1000.0 * kNeurons);
-    expect_unrelated(synapses_of(seeded(text, 2), 1), second, 1000.0 * kNeurons);
+    expect_unrelated(synapses_of(seeded(text), 0), second, 1000.0 * kGraphNeurons);
+    expect_unrelated(synapses_of(seeded(text, 2), 0), second, 1000.0 * kGraphNeurons);
+    expect_unrelated(synapses_of(seeded(text, 2), 1), second, 1000.0 * kGraphNeurons);
   }
 }
 

@@ -10,12 +10,12 @@
 namespace myelin {
 namespace {
 
-constexpr NeuronId kNeurons = 200'000;
-constexpr Tick kTicks = 512;
+constexpr NeuronId kNoisyNeurons = 200'000;
+constexpr Tick kNoisyTicks = 512;
 
 std::string detectors(unsigned least) {
   return population(
-      "p", kNeurons, "IF_curr_delta",
+      "p", kNoisyNeurons, "IF_curr_delta",
       fmt::format("tau_m = 1e-6, tau_refrac = 0, v_rest = 0, v_reset = 0, v_thresh = {}", least - 0.5));
 }
 
@@ -33,8 +33,8 @@ double chance_of_at_least(unsigned least, double mean) {
 class Raster {
  public:
   Raster(const std::string& text, double chance) : chance_(chance) {
-    const Trace trace = simulate(text, kTicks);
-    for (Tick tick = 0; tick < kTicks; ++tick) {
+    const Trace trace = simulate(text, kNoisyTicks);
+    for (Tick tick = 0; tick < kNoisyTicks; ++tick) {
       by_tick.push_back(trace.ticks[tick].fired.size());
       for (const NeuronId neuron : trace.ticks[tick].fired) {
         trains_[neuron][tick / 64] |= std::uint64_t{1} << tick % 64;
@@ -48,27 +48,27 @@ class Raster {
   // Of `a` with `b` so many ticks later, around a ring of 64 ticks. Standard normal if they are independent.
   double correlation(NeuronId a, NeuronId b, int later) const {
     int both = 0;
-    for (std::size_t word = 0; word < kTicks / 64; ++word) {
+    for (std::size_t word = 0; word < kNoisyTicks / 64; ++word) {
       both += std::popcount(trains_[a][word] & std::rotr(trains_[b][word], later));
     }
-    const double centred = both - chance_ * (by_neuron[a] + by_neuron[b]) + chance_ * chance_ * kTicks;
-    return centred / (chance_ * (1 - chance_) * std::sqrt(kTicks));
+    const double centred = both - chance_ * (by_neuron[a] + by_neuron[b]) + chance_ * chance_ * kNoisyTicks;
+    return centred / (chance_ * (1 - chance_) * std::sqrt(kNoisyTicks));
   }
 
-  std::vector<double> by_neuron = std::vector<double>(kNeurons);
+  std::vector<double> by_neuron = std::vector<double>(kNoisyNeurons);
   std::vector<double> by_tick;
 
  private:
   double chance_;
-  std::vector<std::array<std::uint64_t, kTicks / 64>> trains_{kNeurons};
+  std::vector<std::array<std::uint64_t, kNoisyTicks / 64>> trains_{kNoisyNeurons};
 };
 
 // The bits of 64 cells in a line are 64 tosses of a coin, so no line may occur twice, wherever it starts.
 void expect_no_repeats(const Raster& raster, Tick ticks, bool along_ticks) {
   std::vector<std::uint64_t> lines;
-  for (Tick across = 0; across < (along_ticks ? kNeurons : ticks); ++across) {
+  for (Tick across = 0; across < (along_ticks ? kNoisyNeurons : ticks); ++across) {
     std::uint64_t line = 0;
-    for (Tick along = 0; along < (along_ticks ? ticks : kNeurons); ++along) {
+    for (Tick along = 0; along < (along_ticks ? ticks : kNoisyNeurons); ++along) {
       const bool fired = along_ticks ? raster.fired(across, along) : raster.fired(along, across);
       line = line << 1U | (fired ? 1 : 0);
       if (along >= 63) lines.push_back(line);
@@ -82,7 +82,7 @@ void expect_no_repeats(const Raster& raster, Tick ticks, bool along_ticks) {
 void expect_uncorrelated(const Raster& raster, NeuronId apart, int later) {
   double sum = 0;
   double squares = 0;
-  const NeuronId pairs = kNeurons - apart;
+  const NeuronId pairs = kNoisyNeurons - apart;
   for (NeuronId neuron = 0; neuron < pairs; ++neuron) {
     const double correlation = raster.correlation(neuron, neuron + apart, later);
     sum += correlation;
@@ -111,7 +111,7 @@ class FullSizeNoise : public testing::TestWithParam<Coin> {};
 TEST_P(FullSizeNoise, IsIndependentAcrossNeuronsAndTicks) {
   const double chance = GetParam().chance;
   const Raster raster(GetParam().text, chance);
-  const double draws = 1.0 * kNeurons * kTicks;
+  const double draws = 1.0 * kNoisyNeurons * kNoisyTicks;
   EXPECT_NEAR(std::reduce(raster.by_tick.begin(), raster.by_tick.end()), chance * draws,
               kDeviations * std::sqrt(chance * (1 - chance) * draws));
   EXPECT_LT(unevenness(raster.by_neuron, chance), kDeviations);
@@ -121,18 +121,19 @@ TEST_P(FullSizeNoise, IsIndependentAcrossNeuronsAndTicks) {
   expect_no_repeats(raster, 96, true);
 
   for (int later = 1; later < 32; ++later) expect_uncorrelated(raster, 0, later);
-  for (NeuronId apart = 1; apart < kNeurons; apart += apart < 32 ? 1 : apart) {
+  for (NeuronId apart = 1; apart < kNoisyNeurons; apart += apart < 32 ? 1 : apart) {
     for (const int later : {-1, 0, 1}) expect_uncorrelated(raster, apart, later);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Drives, FullSizeNoise,
-    testing::Values(counted("region", 5, 4.66), counted("microcircuit", 24, 23.2), counted("heavy", 201, 200),
-                    counted("two_stimuli", 5, 4.66, 2),
-                    Coin{"sources",
-                         module("m") + population("p", kNeurons, "SpikeSourcePoisson", "rate = 500"), 0.5}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Drives, FullSizeNoise,
+                         testing::Values(counted("region", 5, 4.66), counted("microcircuit", 24, 23.2),
+                                         counted("heavy", 201, 200), counted("two_stimuli", 5, 4.66, 2),
+                                         Coin{"sources",
+                                              module("m") + population("p", kNoisyNeurons,
+                                                                       "SpikeSourcePoisson", "rate = 500"),
+                                              0.5}),
+                         testing::PrintToStringParamName());
 
 // Rare large counts are what makes a quiet neuron fire.
 TEST(Noise, HasAPoissonTail) {
@@ -140,7 +141,7 @@ TEST(Noise, HasAPoissonTail) {
     const Coin coin = counted("", least, mean);
     double fired = 0;
     for (const TickOutput& output : simulate(coin.text, 2000).ticks) fired += output.fired.size();
-    const double expected = coin.chance * kNeurons * 2000;
+    const double expected = coin.chance * kNoisyNeurons * 2000;
     EXPECT_NEAR(fired, expected, kDeviations * std::sqrt(expected)) << least << " with a mean of " << mean;
   }
 }

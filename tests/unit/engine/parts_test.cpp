@@ -9,7 +9,7 @@
 namespace myelin::engine {
 namespace {
 
-constexpr Tick kTicks = 30;
+constexpr Tick kPartedTicks = 30;
 
 // Anywhere but within an actuator: at random, at the edge of a population, and next to one.
 Model cut_at_random(Model model, std::uint64_t seed) {
@@ -67,7 +67,7 @@ void expect_the_same_ticks(const Model& uncut, const Model& model) {
   Serial serial;
   Lockstep whole(uncut, {}, serial, serial);
   Lockstep split(model, {}, serial, serial);
-  for (Tick tick = 0; tick < kTicks && !testing::Test::HasFailure(); ++tick) {
+  for (Tick tick = 0; tick < kPartedTicks && !testing::Test::HasFailure(); ++tick) {
     whole.step();
     split.step();
     expect_the_same(model, whole, split);
@@ -85,11 +85,11 @@ TEST_P(Parts, GiveTheWholeModulesBitsAlsoAfterLoading) {
   Threads threads;
   Lockstep whole(uncut, {}, serial, serial);
   Lockstep split(model, {.threads = 1 + static_cast<unsigned>(seed % 3)}, serial, threads);
-  for (Tick tick = 0; tick < kTicks && !HasFailure(); ++tick) {
+  for (Tick tick = 0; tick < kPartedTicks && !HasFailure(); ++tick) {
     step(whole);
     step(split);
     expect_the_same(model, whole, split);
-    if (tick != kTicks / 2) continue;
+    if (tick != kPartedTicks / 2) continue;
     const std::vector<Digest> digests = split.digests();
     for (ModuleId part = 0; part < model.part_count(); ++part) {
       const Bytes state = split.engine(part)->save({});

@@ -16,7 +16,7 @@
 namespace myelin::engine {
 namespace {
 
-constexpr Tick kTicks = 30;
+constexpr Tick kComparedTicks = 30;
 
 std::vector<float> sample_for(Tick tick, ModuleId module) {
   if (tick % 3 != module) return {};
@@ -24,7 +24,7 @@ std::vector<float> sample_for(Tick tick, ModuleId module) {
 }
 
 // The models have one sensor in each module.
-void step(Lockstep& run) {
+void step_with_samples(Lockstep& run) {
   for (ModuleId module = 0; module < run.outputs().size(); ++module) {
     run.samples(module)[0] = sample_for(run.tick(), module);
   }
@@ -34,7 +34,7 @@ void step(Lockstep& run) {
 std::vector<std::vector<TickOutput>> expected_of(const Model& model, Tick first_tick) {
   Reference reference(model, first_tick);
   std::vector<std::vector<TickOutput>> ticks;
-  for (Tick tick = first_tick; tick < first_tick + kTicks; ++tick) {
+  for (Tick tick = first_tick; tick < first_tick + kComparedTicks; ++tick) {
     for (ModuleId module = 0; module < model.modules.size(); ++module) {
       if (const auto sample = sample_for(tick, module); !sample.empty()) reference.sense(module, sample);
     }
@@ -72,8 +72,10 @@ void expect_same_bits_however_divided(const Model& model, Tick first_tick, std::
   SomeThreads some;
   Lockstep plain(model, {first_tick, 1}, serial, serial);
   Lockstep divided(model, {first_tick, 7}, serial, some);
-  const auto step_with_any_samples = [&](Lockstep& run) { model.sensors.empty() ? run.step() : step(run); };
-  for (Tick tick = 0; tick < 2 * kTicks; ++tick) {
+  const auto step_with_any_samples = [&](Lockstep& run) {
+    model.sensors.empty() ? run.step() : step_with_samples(run);
+  };
+  for (Tick tick = 0; tick < 2 * kComparedTicks; ++tick) {
     SCOPED_TRACE(fmt::format("tick {}", tick));
     ASSERT_EQ(divided.digests(), plain.digests());
     const ModuleId module = random() % model.modules.size();
@@ -114,7 +116,7 @@ TEST_P(SameBits, AsTheReferenceOnEveryInstructionSetAndThreadCount) {
     Lockstep run(model, {first_tick, std::array{3U, 1U, 2U, 64U, 4U, 1U}[count++]}, serial, threads);
     std::uint64_t events = 0;
     for (const std::vector<TickOutput>& tick : expected) {
-      step(run);
+      step_with_samples(run);
       for (ModuleId module = 0; module < tick.size(); ++module) {
         SCOPED_TRACE(fmt::format("{}, tick {}, module {}", set, run.tick() - 1, module));
         ASSERT_EQ(run.outputs()[module].probes, tick[module].probes);
@@ -135,7 +137,7 @@ TEST_P(SameBits, AfterLoadingACheckpointIntoAnyEngine) {
   Serial serial;
   Lockstep unbroken(model, {first_tick, 1}, serial, serial);
   Lockstep restarted(model, {first_tick, 2}, serial, serial);
-  for (Tick tick = 0; tick < kTicks; ++tick) {
+  for (Tick tick = 0; tick < kComparedTicks; ++tick) {
     const ModuleId module = tick % model.modules.size();
     const Bytes saved = restarted.engine(module)->save({});
     ASSERT_EQ(saved, unbroken.engine(module)->save({}));
@@ -143,8 +145,8 @@ TEST_P(SameBits, AfterLoadingACheckpointIntoAnyEngine) {
       restarted.engine(module) = Engine::build(model, restarted.wiring(), module, {0, 3}, serial);
     restarted.engine(module)->load(saved);
     ASSERT_EQ(restarted.engine(module)->tick(), first_tick + tick);
-    step(unbroken);
-    step(restarted);
+    step_with_samples(unbroken);
+    step_with_samples(restarted);
     ASSERT_EQ(restarted.digests(), unbroken.digests());
   }
 }
@@ -307,7 +309,7 @@ TEST(SharedSteps, GiveTheSameBitsInWhateverOrderTheyRun) {
   std::array runs = {Lockstep(model, {0, 1}, serial, serial), Lockstep(model, {0, 5}, serial, threads),
                      Lockstep(model, {0, 4}, serial, backwards)};
   std::uint64_t events = 0;
-  for (Tick tick = 0; tick < kTicks; ++tick) {
+  for (Tick tick = 0; tick < kComparedTicks; ++tick) {
     for (Lockstep& run : runs) {
       run.step();
       ASSERT_EQ(run.outputs()[0].fired, runs[0].outputs()[0].fired);
@@ -323,7 +325,7 @@ Digest digest_after_a_while(std::uint32_t numerics = kNumericsVersion) {
   const Model model = random_model(11, 40'000, 0);
   Serial serial;
   Lockstep run(model, {.numerics = numerics}, serial, serial);
-  for (Tick tick = 0; tick < kTicks; ++tick) step(run);
+  for (Tick tick = 0; tick < kComparedTicks; ++tick) step_with_samples(run);
   Bytes state = run.engine(0)->save({});
   // The version follows the header's length and the start of its array.
   EXPECT_EQ(std::exchange(state.at(9), 1), numerics);
@@ -342,7 +344,7 @@ TEST(Numerics, IgnoreAndKeepTheCallersFloatingPointMode) {
     _mm_setcsr(mode);
     Serial serial;
     Lockstep run(model, {}, serial, serial);
-    for (Tick tick = 0; tick < kTicks; ++tick) run.step();
+    for (Tick tick = 0; tick < kComparedTicks; ++tick) run.step();
     const unsigned after = _mm_getcsr();
     _mm_setcsr(before);
     EXPECT_EQ(after & ~_MM_EXCEPT_MASK, mode);
@@ -356,7 +358,7 @@ TEST(Numerics, RefuseAnUnknownInstructionSet) { EXPECT_THROW(limit_instruction_s
 class Checkpoints : public testing::Test {
  protected:
   Checkpoints() {
-    for (Tick tick = 0; tick < 5; ++tick) step(run);
+    for (Tick tick = 0; tick < 5; ++tick) step_with_samples(run);
   }
   Model model = random_model(13, 200, 0);
   Serial serial;
@@ -367,7 +369,7 @@ class Checkpoints : public testing::Test {
 TEST_F(Checkpoints, TakeAnEngineBack) {
   const Bytes saved = engine.save({});
   const Digest digest = engine.digest();
-  for (Tick tick = 0; tick < 20; ++tick) step(run);
+  for (Tick tick = 0; tick < 20; ++tick) step_with_samples(run);
   EXPECT_NE(engine.digest(), digest);
   engine.load(saved);
   EXPECT_EQ(engine.digest(), digest);

@@ -9,7 +9,7 @@
 namespace myelin {
 namespace {
 
-constexpr Tick kTicks = 48;
+constexpr Tick kStagedTicks = 48;
 
 // One module's ticks, as whole steps took and gave them.
 struct Script {
@@ -22,7 +22,7 @@ std::vector<Script> scripts_of(const Model& model) {
   Serial serial;
   Lockstep run(model, {}, serial, serial);
   std::vector<Script> scripts(model.modules.size());
-  for (Tick tick = 0; tick < kTicks; ++tick) {
+  for (Tick tick = 0; tick < kStagedTicks; ++tick) {
     for (ModuleId module = 0; Script & script : scripts) {
       for (std::vector<float>& sample : run.samples(module)) {
         if (tick % 3 != 0) sample = {0.1F * static_cast<float>(tick % 7), -1, 2};
@@ -45,7 +45,7 @@ class Shuffler {
       : engine_(engine), script_(script), senders_(senders), slice_ticks_(engine.slices()) {}
 
   void run(std::mt19937_64& random) {
-    while (engine_.tick() < kTicks && !testing::Test::HasFailure()) {
+    while (engine_.tick() < kStagedTicks && !testing::Test::HasFailure()) {
       const std::size_t choice = random() % (slice_ticks_.size() + 3);
       if (choice < slice_ticks_.size()) {
         if (slice_ticks_[choice] < opened_) engine_.advance(slice_ticks_[choice]++, choice);
@@ -62,7 +62,7 @@ class Shuffler {
 
  private:
   void open(std::mt19937_64& random) {
-    if (opened_ == kTicks) return;
+    if (opened_ == kStagedTicks) return;
     const Tick open_ticks = opened_ - engine_.tick();
     if (open_ticks > (engine_.may_overlap(script_.intakes[opened_]) ? 1 : 0)) return;
     overlaps += static_cast<int>(open_ticks);
@@ -86,7 +86,7 @@ class Shuffler {
   void send_and_close() {
     Tick senders_at = opened_;
     for (std::size_t slice = 0; slice < slice_ticks_.size(); ++slice)
-      senders_at = std::min(senders_at, engine_.sends(slice) ? slice_ticks_[slice] : kTicks);
+      senders_at = std::min(senders_at, engine_.sends(slice) ? slice_ticks_[slice] : kStagedTicks);
     for (std::vector<NeuronId> fired; sent_ < senders_at; ++sent_) {
       engine_.gather_sent(sent_, fired);
       EXPECT_EQ(crossing(fired), crossing(script_.outputs[sent_].fired)) << sent_;
@@ -166,7 +166,7 @@ TEST(Stages, OfTicksThatOverlapKeepQueuesInOrder) {
       projection("a.s", "b.u", "{fixed_outdegree = 3}", -0.001, delays) + probe("b.u"));
   for (const unsigned threads : {3, 7}) {
     const auto [overlaps, pieces] = expect_same_bits_in_any_order(model, threads);
-    EXPECT_GT(overlaps, kTicks / 2);
+    EXPECT_GT(overlaps, kStagedTicks / 2);
     EXPECT_GT(pieces, 0);
   }
 }
@@ -194,8 +194,8 @@ TEST(Stages, OfTicksThatOverlapGiveTheSameBitsWhateverTheirStrips) {
         projection("b.t[20000:30000]", "c", "{fixed_outdegree = 1}", 0.1, 1) + probe("b.t[17000:19000]") +
         "[[sensor]]\nname = 'x'\nto = 'b.t[0:60000]'\nchannels = 3\ngain = 0.5\ndeadline = 1\ndelay = 3\n");
     const auto [overlaps, pieces] = expect_same_bits_in_any_order(model, 7);
-    EXPECT_GT(overlaps, kTicks);
-    EXPECT_GT(pieces, kTicks);
+    EXPECT_GT(overlaps, kStagedTicks);
+    EXPECT_GT(pieces, kStagedTicks);
   }
 }
 

@@ -19,7 +19,7 @@ TEST(DenseTicks, ComeBackTheSameAndTakeAboutABitForEachNeuronAtMost) {
     std::vector<std::uint32_t> bitmap;
     const auto tick = packed(fired, bitmap);
     EXPECT_LE(tick.size(), std::min<std::size_t>(fired.size(), 1 + kNeurons / 32));
-    EXPECT_THAT(unpacked(tick, scratch), testing::ElementsAreArray(fired));
+    EXPECT_THAT(unpacked(tick, scratch), ::testing::ElementsAreArray(fired));
   }
 }
 

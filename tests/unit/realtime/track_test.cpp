@@ -18,7 +18,7 @@ std::vector<std::uint32_t> values_of(Tick tick) {
 Tick read_and_check(const Track& track, Tick from, Tick stop) {
   Tick tick = from;
   track.read(from, stop, [&](Track::Values values) {
-    EXPECT_THAT(values, testing::ElementsAreArray(values_of(tick++)));
+    EXPECT_THAT(values, ::testing::ElementsAreArray(values_of(tick++)));
     return true;
   });
   return tick - from;
@@ -49,7 +49,7 @@ TEST(Track, AReaderThatStallsHoldsNobodyUpAndStillReadsWhatItBegan) {
       track.push(values_of(track.to()));
       track.drop_before(track.to() - 5);
     }
-    EXPECT_THAT(values, testing::ElementsAreArray(values_of(tick++)));
+    EXPECT_THAT(values, ::testing::ElementsAreArray(values_of(tick++)));
     return true;
   });
   EXPECT_EQ(tick, 10);
