@@ -104,8 +104,10 @@ std::optional<bool> wait_until_steps_saved(const OpenConnection& link, double ti
   return saved ? std::optional(true) : std::nullopt;
 }
 
-void flush(const OpenConnection& link) {
-  link.get()->flush([] {
+void flush(const OpenConnection& link, double timeout) {
+  link.get()->flush([timeout, began = std::chrono::steady_clock::now()] {
+    if (std::chrono::steady_clock::now() - began > std::chrono::duration<double>(timeout))
+      throw RunError("an exception has left input unanswered, which the input log may or may not have");
     without_gil([] { std::this_thread::sleep_for(std::chrono::milliseconds(1)); });
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   });

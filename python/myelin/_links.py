@@ -2,16 +2,20 @@
 
 import atexit
 import contextlib
+import math
 import multiprocessing.util
 import os
 import sys
 import threading
 import warnings
+from collections.abc import Iterator
 
 from . import _core
 from ._core import InputError, RunError
 from ._waiting import in_slices, in_thread
 from ._weak import WeakBag
+
+_PATIENCE_AFTER_FAILURE_S = 2.0
 
 
 class Links:
@@ -77,11 +81,20 @@ class Links:
                 with contextlib.suppress(InputError):
                     in_slices(link.finish_step)
 
-    def flush(self) -> None:
+    def flush(self, timeout: float = math.inf) -> None:
         with contextlib.ExitStack() as stack:
             for link in self._all[:-1]:
-                stack.callback(link.flush)
-            self._all[-1].flush()
+                stack.callback(link.flush, timeout)
+            self._all[-1].flush(timeout)
+
+    def flush_beside(self, error: BaseException) -> None:
+        """Where an exception is on its way. A failure must not be kept waiting for long, or be hidden."""
+        ends_well = isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code)
+        if self.is_open():
+            with _warning_only():
+                self.flush(math.inf if ends_well else _PATIENCE_AFTER_FAILURE_S)
+                for link in self._all:
+                    link.give_last_warnings()
 
     def close(self, flush: bool) -> None:
         if not self.is_open():
@@ -95,12 +108,10 @@ class Links:
                 for link in self._all:
                     link.give_last_warnings()
 
-    def close_unasked(self, flush: bool = True) -> None:
+    def close_unasked(self) -> None:
         """Where no caller is left to raise to."""
-        try:
-            self.close(flush)
-        except RunError as error:
-            warnings.warn(str(error), RuntimeWarning, stacklevel=1)
+        with _warning_only():
+            self.close(flush=True)
 
     def _once_heard(self, link: _core.Connection) -> _core.Connection:
         if self._heard is not link:
@@ -116,16 +127,35 @@ def open_links() -> list[Links]:
     return [each for each in _every.alive() if each.is_open()]
 
 
+@contextlib.contextmanager
+def _warning_only() -> Iterator[None]:
+    try:
+        yield
+    except RunError as error:
+        warnings.warn(str(error), RuntimeWarning, stacklevel=1)
+
+
+def _fatal_error() -> BaseException | None:
+    """The one that has ended the script. A GUI or a prompt also leaves those that it survives in `sys`."""
+    trace = getattr(sys, "last_traceback", None)
+    if trace is None or trace.tb_frame.f_back or hasattr(sys, "ps1"):
+        return None
+    is_script = trace.tb_frame.f_code.co_name in ("<module>", "_run_module_as_main")
+    return sys.last_value if is_script else None
+
+
 @atexit.register
 def close_all() -> None:
     """Their threads must not outlive the libraries that they use."""
-    # As when an exception leaves a `with` block. At a prompt, that may be long ago.
-    failed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+    error = _fatal_error()
     with contextlib.ExitStack() as stack:
         for links in open_links():
             stack.callback(links.close, flush=False)
         for links in open_links():
-            links.close_unasked(flush=not failed)
+            if error is None:
+                links.close_unasked()
+            else:
+                links.flush_beside(error)
 
 
 def _close_after_threads() -> None:

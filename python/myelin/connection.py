@@ -100,8 +100,12 @@ class Connection:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
-        self.close(flush=error is None)
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        try:
+            if error is not None:
+                self._links.flush_beside(error)
+        finally:
+            self.close(flush=error is None)
 
     def close(self, flush: bool = True) -> None:
         """With `flush`, first waits for the answers to the samples already sent, so that none is dropped."""

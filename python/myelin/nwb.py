@@ -5,6 +5,7 @@ import json
 import os
 import tempfile
 import threading
+import uuid
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -148,7 +149,7 @@ def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWB
         description += f", forked from {fork.parent or 'another'} at tick {fork.tick} with seed {fork.seed}"
     defaults = {
         "session_description": description,
-        "identifier": f"myelin-{info.id:016x}-{window.start}-{window.stop}",
+        "identifier": f"myelin-{info.id:016x}-{window.start}-{window.stop}-{uuid.uuid4()}",
         "session_start_time": metadata.get("session_start_time") or _start_time(run),
         "was_generated_by": [["myelin", VERSION]],
     }

@@ -16,7 +16,7 @@ import numpy as np
 
 from . import _core
 from ._core import InputError, RunError
-from ._links import close_all
+from ._links import close_all, open_links
 from .connection import Connection, finish_supplied, goes_on
 from .model import Group, Model, model_file
 
@@ -90,9 +90,13 @@ class Job:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         try:
-            if error is None and self._owner == os.getpid() and self._can_finish():
+            if error is not None:
+                for links in open_links():  # the stop would refuse the input that is on its way
+                    if links.folder.path() == self.path.resolve():
+                        links.flush_beside(error)
+            elif self._owner == os.getpid() and self._can_finish():
                 self.wait()
         except BaseException:
             self._stop_or_warn()

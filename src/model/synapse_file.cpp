@@ -56,11 +56,13 @@ double number_in(std::string_view text) {
   return result.ec == std::errc() && result.ptr == text.end() ? value : NAN;
 }
 
-// Something that may be read in two ways. It is refused if the file is not all alike in that respect.
+// Something that may be read in two ways. It is refused if the file is not all alike in that respect,
+// unless some row settles it.
 struct Doubt {
   const char* cause;
   std::optional<std::size_t> line;  // where it first stands
   bool uneven = false;
+  bool settled = false;
 };
 
 // Turns fields and line ends into synapses.
@@ -95,6 +97,8 @@ class Rows {
     if (comment_ || (delimiter_ == ' ' && text.empty())) return;
     const std::size_t position = fields_++;
     if (position == kMostColumns) fail(past_limit(kMostColumns, "columns"));
+    // A file that keeps a place for an empty last cell has no room to spare for a decimal comma.
+    doubts_[kSpareColumn].settled |= text.empty() && !blank_ && fields_ == columns_.size();
     if (text.empty()) return;
     blank_ = false;
     if (!header_read_) return name_column(position, text);
@@ -104,9 +108,7 @@ class Rows {
     if (columns_[position] != kOther) return set(columns_[position], text);
     if (position == 0) read_label(text);
     if (position == projection_column_) read_projection(number_in(text));
-    // A comma in the weight would have pushed a number into the next column that is ignored.
-    if (std::exchange(whole_weight_, false) && delimiter_ == ',' && !std::isnan(number_in(text)))
-      note(kDecimalComma);
+    if (std::exchange(whole_weight_, false) && delimiter_ == ',') suspect_decimal_comma(text);
     line_ += std::ranges::count(text, '\n');
   }
 
@@ -124,7 +126,7 @@ class Rows {
 
   void check_doubts() {
     for (const Doubt& doubt : doubts_) {
-      if (!doubt.line || !doubt.uneven) continue;
+      if (!doubt.line || !doubt.uneven || doubt.settled) continue;
       line_ = *doubt.line;
       fail(doubt.cause);
     }
@@ -153,6 +155,7 @@ class Rows {
       Doubt& doubt = doubts_[kind++];
       if (found.line && !doubt.line) doubt.line = line_ + *found.line;
       doubt.uneven |= found.uneven;
+      doubt.settled |= found.settled;
     }
     line_ += later.line_;
     rows_ = std::move(later.rows_);
@@ -161,6 +164,14 @@ class Rows {
 
  private:
   void note(std::size_t kind) { doubts_[kind].line = doubts_[kind].line.value_or(line_); }
+
+  // One in the weight or the delay would have pushed a number into this, the next column that is ignored.
+  void suspect_decimal_comma(std::string_view text) {
+    if (std::isnan(number_in(text))) return;
+    note(kDecimalComma);
+    if (columns_.back() == kOther) note(kSpareColumn);
+    doubts_[kSpareColumn].settled |= text.find('.') != std::string_view::npos;
+  }
 
   void read_label(std::string_view text) {
     labelled_with_hash_ = text.starts_with('#');
@@ -209,7 +220,8 @@ class Rows {
                        comma ? "; write numbers with a decimal point and no commas" : ""));
     }
     const bool has_point = text.find('.') != std::string_view::npos;
-    if (column == kWeight) whole_weight_ = !has_point;
+    if (column == kWeight) whole_weight_ = text.find_first_of(".eE") == std::string_view::npos;
+    doubts_[kSpareColumn].settled |= has_point;
     if (column <= kTarget && (delimiter_ == ';' || delimiter_ == '\t')) {
       if (text.ends_with(".000") && value > 0) note(kThousands);
       doubts_[kThousands].uneven |= !has_point;
@@ -250,10 +262,13 @@ class Rows {
   bool indexed_ = true;  // the first column is pandas' index, which seldom has a name
   std::optional<std::size_t> projection_column_;
   std::optional<double> projection_;
-  enum : std::uint8_t { kDecimalComma, kThousands, kHash, kSummary };
-  std::array<Doubt, 4> doubts_{
+  enum : std::uint8_t { kDecimalComma, kSpareColumn, kThousands, kHash, kSummary };
+  std::array<Doubt, 5> doubts_{
       {{"the weight may have a decimal comma: write a decimal point, or give every row as many fields as the "
         "header"},
+       {.cause = "the row may have a decimal comma, which has pushed a number into a column that is ignored: "
+                 "write the weights with a decimal point, or remove that column",
+        .uneven = true},
        {"an index may have a point between its thousands: write it without"},
        {"the row may be a comment: write those with a space after the #, and other rows without a #"},
        {"the row may be a summary, such as a total: remove it, or number it as the others are"}}};

@@ -43,16 +43,16 @@ def regular_cells():
     return populations
 
 
-def interrupt_after(owner, name, action):
+def interrupt_after(owner, name, action, number=signal.SIGINT):
     method = getattr(owner, name)
 
-    def with_ctrl_c(*arguments):
+    def with_signal(*arguments):
         result = method(*arguments)
-        signal.raise_signal(signal.SIGINT)
+        signal.raise_signal(number)
         return result
 
     with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(owner, name, with_ctrl_c)
+        patch.setattr(owner, name, with_signal)
         action()
 
 
@@ -78,3 +78,16 @@ def test_ctrl_c_in_a_reset_leaves_no_population_in_the_old_trial():
     sim.run_until(100)
     with promise():
         assert [trains(each) for each in populations] == [expected] * 3
+
+
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGTERM])
+def test_another_handler_that_raises_doubles_no_spike(number):
+    populations = regular_cells()
+    sim.run(20)
+    earlier = signal.signal(number, signal.default_int_handler)
+    try:
+        interrupt_after(Trial, "add", lambda: sim.run(20), number)
+    finally:
+        assert signal.signal(number, earlier) is signal.default_int_handler
+    sim.run_until(45)
+    assert [trains(each) for each in populations] == [[[6, 13, 20, 27, 34, 41]] * 2] * 3

@@ -166,7 +166,7 @@ class Cells(Recorded, Sampled, common.BasePopulation):
 
 class PopulationView(Cells, common.PopulationView):
     def __init__(self, parent: Cells, selector: Any, label: str | None = None) -> None:
-        if not isinstance(selector, slice):
+        if not isinstance(selector, slice) or (selector.step or 1) < 0:
             selector = _ascending(
                 np.arange(parent.size)[list(selector) if isinstance(selector, tuple) else selector]
             )

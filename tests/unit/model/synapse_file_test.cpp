@@ -158,6 +158,21 @@ TEST(SynapseFile, GuessesNoColumnAndSkipsNoRow) {
   }
 }
 
+TEST(SynapseFile, RefusesDecimalCommasThatASpareColumnWouldHide) {
+  const std::string head = "source,target,weight,delay,note\n";
+  for (const std::string& text : {head + "0,1,0,25,2\n0,2,-1,5,3\n", head + "0,1,0,25,2\n0,0,1,2,strong\n",
+                                  std::string("source,target,delay,weight,note\n0,1,2,1,5e-3\n"),
+                                  std::string("source,target,weight,delay,a,b\n0,1,0,25,2,0\n"),
+                                  std::string("source,target,weight,delay,kind,note\n0,1,0,25,2,exc\n")}) {
+    EXPECT_THAT(refusal(text), StartsWith("s.csv:2: the row may have a decimal comma")) << text;
+  }
+  for (const char* clear : {"0,0,0.5,2,7\n", "0,0,1,2,7.5\n", "0,0,1,2,\n"})
+    EXPECT_EQ(rows_of(read(head + "0,1,3,25,2\n" + clear)).size(), 2) << clear;
+  EXPECT_EQ(rows_of(read(head + "0,1,1e-3,25,2\n")).size(), 1);
+  EXPECT_EQ(rows_of(read("source,target,weight,id,delay\n0,1,3,25,2\n")).size(), 1);
+  EXPECT_EQ(rows_of(read("source;target;weight;delay;id\n0;1;3;25;2\n")).size(), 1);
+}
+
 TEST(SynapseFile, RefusesARowThatMayMeanTwoThings) {
   EXPECT_THAT(refusal("0\t1\t2\t3\n5\t1\t0.04\t2\n"), StartsWith("s.csv:1: the row 0 1 2 3 may be a header"));
   const std::string head = "source,target,weight,delay,note\n";
