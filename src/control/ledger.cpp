@@ -21,7 +21,7 @@ struct Snapshot {
   Progress progress;
   Placement placement;
   std::vector<Frame> samples;
-  std::vector<std::vector<std::uint32_t>> outcomes;
+  std::vector<std::vector<std::uint32_t>> halved_outcomes;  // in place of `outcomes` before store format 4
   std::vector<NodeUsage> usage;
   Nanos timed_until = 0;
   std::vector<Ledger::ComparedDigests> compared;
@@ -31,8 +31,9 @@ struct Snapshot {
   std::map<std::uint32_t, Ledger::Backlog> backlogs;
   std::vector<OldOutcomes> old_outcomes;
   std::vector<msg::LoggedNote> notes;
-  MYELIN_FIELDS(progress, placement, samples, outcomes, usage, timed_until, compared, standings,
-                noted_members, interventions, backlogs, old_outcomes, notes)
+  std::vector<std::vector<msg::Fingerprint>> outcomes;
+  MYELIN_FIELDS(progress, placement, samples, halved_outcomes, usage, timed_until, compared, standings,
+                noted_members, interventions, backlogs, old_outcomes, notes, outcomes)
 };
 
 void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
@@ -138,12 +139,18 @@ std::optional<msg::Fingerprint> Ledger::outcome(std::uint32_t sensor, Tick tick)
   return old_outcomes_[sensor].at(tick);
 }
 
+bool Ledger::has_forgotten(std::uint32_t sensor, const InterventionKey& key) const {
+  if (key.tick < setup_.options.first_tick) return false;
+  if (!setup_.model.sensors[sensor].takes_interventions()) return old_outcomes_[sensor].has_dropped(key.tick);
+  return key.tick < oldest_known(sensor) && !interventions_[sensor].fate(key);
+}
+
 void Ledger::note_outcomes(const entry::Seal& seal) {
   std::vector<msg::Fingerprint>& recent = outcomes_[seal.sensor];
   OldOutcomes& old = old_outcomes_[seal.sensor];
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
     if (const msg::Fingerprint before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
-      old.add(tick - msg::kMaxTicksBehind, stored_half(before));
+      old.add(tick - msg::kMaxTicksBehind, before);
   }
   for (const Sample& sample : seal.accepted) recent[slot(sample.tick)] = fingerprint(sample.values);
   for (const Sample& late : seal.late) {
@@ -299,25 +306,25 @@ Bytes Ledger::snapshot() const {
   Snapshot snapshot{progress_,      placement_,     {},        {},
                     usage_,         timed_until_,   compared_, standings_,
                     noted_members_, interventions_, backlogs_, old_outcomes_,
-                    notes_};
+                    notes_,         outcomes_};
   for (std::size_t sensor = 0; const SampleWindow& source : samples_) {
     const Feed feed = feed_of(setup_.model.sensors[sensor++]);
     snapshot.samples.push_back({0, source.from(), source.to(), feed.encode(source.since(source.from()))});
   }
-  for (const std::vector<msg::Fingerprint>& recent : outcomes_)
-    std::ranges::transform(recent, snapshot.outcomes.emplace_back(recent.size()).begin(), stored_half);
   return encode(snapshot);
 }
 
 void Ledger::restore(ByteView bytes) {
   auto snapshot = decode<Snapshot>(bytes);
+  for (const std::vector<std::uint32_t>& halves : snapshot.halved_outcomes)
+    snapshot.outcomes.emplace_back(halves.begin(), halves.end());
   check_snapshot(setup_, snapshot);
   for (std::size_t sensor = 0; sensor < samples_.size(); ++sensor) {
     const Frame& frame = snapshot.samples[sensor];
     Raster ticks;
     feed_of(setup_.model.sensors[sensor]).decode(frame.data, frame.from, frame.to, ticks);
     samples_[sensor] = SampleWindow(std::move(ticks));
-    outcomes_[sensor].assign(snapshot.outcomes[sensor].begin(), snapshot.outcomes[sensor].end());
+    outcomes_[sensor] = std::move(snapshot.outcomes[sensor]);
     if (sensor < snapshot.interventions.size())
       interventions_[sensor] = std::move(snapshot.interventions[sensor]);
   }

@@ -35,8 +35,10 @@ class Ledger {
   // The first tick whose outcome, or whose interventions', is still known.
   Tick oldest_known(std::uint32_t sensor) const { return old_outcomes_[sensor].from(); }
   // Of a sealed tick. For an earlier one than that, nothing if it may have a sample.
-  // If it comes from a snapshot, or is over kMaxTicksBehind old, it has only a fingerprint's stored half.
+  // If it comes from a snapshot before store format 4, it has only a fingerprint's stored half.
   std::optional<msg::Fingerprint> outcome(std::uint32_t sensor, Tick tick) const;
+  // The input is so old that only the log's entries say whether they have it. A sample's key is its tick.
+  bool has_forgotten(std::uint32_t sensor, const InterventionKey& key) const;
   const InterventionBook& interventions(std::uint32_t sensor) const { return interventions_[sensor]; }
 
   // A sensor's seals that found no room in samples(). They must be read from the log again.

@@ -13,7 +13,7 @@ constexpr std::size_t kMostStretches = 1 << 15;
 
 }  // namespace
 
-std::optional<std::uint32_t> OldOutcomes::at(Tick tick) const {
+std::optional<std::uint64_t> OldOutcomes::at(Tick tick) const {
   if (tick >= from_) {
     const auto found = by_tick_.find(tick);
     return found == by_tick_.end() ? kNoSample : found->second;
@@ -23,8 +23,8 @@ std::optional<std::uint32_t> OldOutcomes::at(Tick tick) const {
   return next[-1].has == Has::kMarker ? kLateSample : kNoSample;
 }
 
-void OldOutcomes::add(Tick tick, std::uint32_t outcome) {
-  if (tick < (stretches_.empty() ? from_ : stretches_.front().from)) return;
+void OldOutcomes::add(Tick tick, std::uint64_t outcome) {
+  if (has_dropped(tick)) return;
   MYELIN_WELL_FORMED(at(tick) == kNoSample);
   tick >= from_ ? void(by_tick_.emplace_hint(by_tick_.end(), tick, outcome)) : mark(tick);
 }

@@ -8,11 +8,11 @@
 namespace myelin {
 
 // What has become of a sensor's tick: one of these, or the fingerprint of its accepted sample.
-inline constexpr std::uint32_t kNoSample = 0;
-inline constexpr std::uint32_t kLateSample = 1;
+inline constexpr std::uint64_t kNoSample = 0;
+inline constexpr std::uint64_t kLateSample = 1;
 
 // The outcomes of a sensor's ticks that lie over kMaxTicksBehind before the seal. Of the oldest it knows only
-// which have a sample or a marker, which takes little room and suffices to mark any late sample.
+// which have a sample or a marker, which takes little room and suffices to mark a late sample.
 class OldOutcomes {
  public:
   explicit OldOutcomes(Tick from = 0) : from_(from) {}
@@ -20,10 +20,12 @@ class OldOutcomes {
   // The first tick that is known in full.
   Tick from() const { return from_; }
   // Nothing if the tick has, or may have, a sample whose fingerprint is forgotten.
-  std::optional<std::uint32_t> at(Tick tick) const;
+  std::optional<std::uint64_t> at(Tick tick) const;
+  // It knows nothing at all of that tick.
+  bool has_dropped(Tick tick) const { return tick < (stretches_.empty() ? from_ : stretches_.front().from); }
 
   // For a tick that has none yet. Throws DecodeError.
-  void add(Tick tick, std::uint32_t outcome);
+  void add(Tick tick, std::uint64_t outcome);
   // Forgets the fingerprints before that tick, and any that are too many.
   void forget_before(Tick tick);
 
@@ -41,7 +43,7 @@ class OldOutcomes {
   void mark(Tick tick);
 
   Tick from_;
-  std::map<Tick, std::uint32_t> by_tick_;  // without kNoSample
+  std::map<Tick, std::uint64_t> by_tick_;  // without kNoSample
   std::vector<Stretch> stretches_;         // up to `from_`
 };
 

@@ -429,6 +429,37 @@ struct Stop {
   MYELIN_FIELDS(clock)
 };
 
+// From a robot in lock-step to the members: a stop must first save the ticks before `to`. The leader sends it
+// back, unless it has been told to stop.
+struct KeepSteps {
+  std::uint64_t clock = 0;
+  Tick to = 0;
+  Tick returned = 0;  // where the last step that has returned ends
+  MYELIN_FIELDS(clock, to, returned)
+};
+
+// How Progress::failure begins if a stop could not save them.
+inline constexpr const char* kStepsNotSaved = "the stop could not save the steps that had returned";
+
+// From `stop` to every node, which sends it back. A `resume` that began earlier then gives up.
+struct CallOff {
+  MYELIN_FIELDS()
+};
+
+// From a command to every node of a cluster, before it opens any. A node is claimed for one run at a time.
+struct Claim {
+  std::uint32_t attempt = 0;
+  bool takes = true;  // otherwise the command gives the node up, and only asks who has it
+  MYELIN_FIELDS(attempt, takes)
+};
+
+struct Claimed {
+  std::uint32_t attempt = 0;
+  RunId rival = 0;      // another run, whose command has the node
+  std::string refusal;  // if the node is in another run
+  MYELIN_FIELDS(attempt, rival, refusal)
+};
+
 // From a client that cannot reach the leader to the other members, who pass it on: let one of them lead.
 struct HandOver {
   NodeId leader = 0;
@@ -485,8 +516,11 @@ struct Status {
   bool awaits_order = false;      // a command has taken it out of the run, and may bring it back
   std::vector<LoggedNote> notes;  // the first of those that were asked for
   std::int64_t notes_to = 0;      // it has told all before this entry
+  bool saves_steps = false;       // leader only: a stop waits for that
+  std::optional<Nanos> since_call_off;
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
-                threads, survey, surveying, witness, trouble, roster, awaits_order, notes, notes_to)
+                threads, survey, surveying, witness, trouble, roster, awaits_order, notes, notes_to,
+                saves_steps, since_call_off)
 };
 
 // About stored runs: see archive/messages.h.
@@ -504,8 +538,8 @@ using Message =
                  msg::Open, msg::Opened, msg::Resume, msg::Stop, msg::StatusRequest, msg::Status,
                  msg::FileRequest, msg::FileCopy, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
                  msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
-                 msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver, msg::ParcelRequest,
-                 msg::ParcelPiece>;
+                 msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver, msg::ParcelRequest, msg::ParcelPiece,
+                 msg::KeepSteps, msg::CallOff, msg::Claim, msg::Claimed>;
 
 struct Envelope {
   RunId run = 0;
@@ -523,7 +557,7 @@ inline constexpr std::size_t kMaxClientValues = std::size_t{1} << 17;
 Envelope decode_envelope(ByteView bytes, std::size_t most_values = kMaxValues);  // throws DecodeError
 
 msg::Fingerprint fingerprint(const std::vector<float>& values);
-// What files have of it. Never below 2.
+// What an intervention's key, and a snapshot before store format 4, have of it. Never below 2.
 constexpr std::uint32_t stored_half(msg::Fingerprint whole) { return static_cast<std::uint32_t>(whole); }
 // `known` is a fingerprint, or its stored half.
 constexpr bool is_same_sample(msg::Fingerprint known, msg::Fingerprint offered) {

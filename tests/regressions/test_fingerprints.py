@@ -1,9 +1,8 @@
 """Two samples are not taken for one, though the lower 32 bits of their hashes are equal."""
 
 import myelin
-import pytest
 from robots import LOCKSTEP, REFUSALS, outcome, seeing_model
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 SAMPLE = [85_436, 0]
 DOUBLE = [64_669, 0]
@@ -19,7 +18,6 @@ def test_a_second_sample_is_refused_though_half_its_hash_is_the_firsts():
             assert outcome(run.send("camera", 0, SAMPLE)) == "accepted"
 
 
-@pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="a snapshot has half of each fingerprint")
 def test_a_sample_is_told_from_one_that_a_snapshot_has():
     model = seeing_model()
     for index in range(15):  # each adds an entry to each step

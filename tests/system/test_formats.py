@@ -62,14 +62,14 @@ def formats_of(*files):
 
 
 def test_a_new_or_resumed_run_is_in_a_format_that_earlier_programs_refuse(myelin, tmp_path):
-    """They read formats 1 and 2, and the oldest of them take a run that learns for a static one."""
+    """They read formats 1 to 3, and the oldest of them take a run that learns for a static one."""
     unpack("format-2-learning", tmp_path)
     myelin("keygen", "run/key")
     myelin("resume", "run", "--ticks", 10, status=2)
     assert formats_of(*tmp_path.glob("run/setup*")) == {2}
     myelin("resume", "run", "--ticks", TICKS + 100)
     myelin.run("run/model.toml", "new", 64)
-    assert formats_of(*tmp_path.glob("*/setup*"), *tmp_path.glob("new/nodes/*/*/setup")) == {3}
+    assert formats_of(*tmp_path.glob("*/setup*"), *tmp_path.glob("new/nodes/*/*/setup")) == {4}
 
 
 @pytest.mark.parametrize("node", range(3))

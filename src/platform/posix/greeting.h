@@ -7,7 +7,7 @@
 
 namespace myelin::posix {
 
-inline constexpr std::uint32_t kTransportVersion = 3;
+inline constexpr std::uint32_t kTransportVersion = 4;
 inline constexpr std::size_t kMaxGreetingBytes = 256;
 
 // Each side numbers the nodes by its own cluster file, so only the names say who is who.

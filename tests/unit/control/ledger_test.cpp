@@ -146,7 +146,7 @@ TEST_F(LedgerTest, GoesOnFromASnapshotAsIfItHadNeverStoppedAndDoesNotGrow) {
   EXPECT_EQ(restored.placement().holders[1].size(), 3);
   // Its slot last held the sample of tick 65,537.
   EXPECT_EQ(restored.outcome(0, 2 * msg::kMaxTicksBehind + 1), kNoSample);
-  EXPECT_EQ(restored.outcome(0, 2 * msg::kMaxTicksBehind + 2), stored_half(fingerprint(values)));
+  EXPECT_EQ(restored.outcome(0, 2 * msg::kMaxTicksBehind + 2), fingerprint(values));
 }
 
 TEST_F(LedgerTest, DoesNotGrowWithASampleInEveryTick) {
@@ -222,7 +222,7 @@ TEST_F(LedgerTest, KnowsTheOutcomesOfUnsavedTicksHoweverOldUntilThereAreTooMany)
   apply({Seal{0, 1'000'000, 1'000'000, {}, {{2, values}}}});
   ledger.restore(ledger.snapshot());
   EXPECT_LE(ledger.oldest_known(0), 0);
-  EXPECT_EQ(ledger.outcome(0, 1), stored_half(fingerprint(values)));
+  EXPECT_EQ(ledger.outcome(0, 1), fingerprint(values));
   EXPECT_EQ(ledger.outcome(0, 2), kLateSample);
   EXPECT_EQ(ledger.outcome(0, 3), kNoSample);
   seal_until(1'200'000, true);
