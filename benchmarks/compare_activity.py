@@ -71,7 +71,8 @@ def renew_nest(name: str, seeds: range, threads: int) -> None:
     for seed in seeds:
         network = NestNetwork(model, threads, seed)
         network.simulate(TICKS)
-        runs.append(activity(model, *network.spikes()))
+        steps, neurons = network.spikes()
+        runs.append(activity(model, steps // model.steps, neurons))
         figures = {figure: [float(f"{run[figure]:.5g}") for run in runs] for figure in runs[0]}
         kept_figures(name).write_text(json.dumps({"model": fingerprint(model), **figures}, indent=1) + "\n")
 
@@ -85,7 +86,7 @@ def myelin_activity(myelin: Program, text: str, seed: int, threads: int) -> Acti
         myelin.output("run", path, "--out", run, *options)
         myelin.output("export", run, "spikes", "--output", spikes)
         columns = [("tick", "i8"), ("module", "S16"), ("population", "S16"), ("neuron", "i8")]
-        rows = np.loadtxt(spikes, columns, delimiter=",", skiprows=1)
+        rows = np.loadtxt(spikes, columns, delimiter=",", skiprows=1, usecols=range(len(columns)))
     for each in model.populations:
         own = (rows["module"] == each.module.encode()) & (rows["population"] == each.name.encode())
         rows["neuron"][own] += each.neurons.start

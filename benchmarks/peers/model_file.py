@@ -39,6 +39,7 @@ class ModelFile:
         self.tables = tomllib.loads(text)
         self.populations: list[Population] = []
         self.size = 0
+        self.steps = round(1 / self.tables.get("step", 1))  # in a tick
         for module in self.tables["module"]:
             for each in module["population"]:
                 neurons = range(self.size, self.size + each["size"])

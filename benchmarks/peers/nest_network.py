@@ -1,4 +1,4 @@
-"""Builds a model file's cells, projections and steady Poisson stimuli in NEST, at a 1 ms step."""
+"""Builds a model file's cells, projections and steady Poisson stimuli in NEST, at the model's step."""
 
 import time
 from typing import Any
@@ -48,17 +48,23 @@ def weight(value: Any, factor: float) -> Any:
     return drawn
 
 
-def delay(value: Any) -> Any:
+def delay(value: Any, steps: int) -> Any:
     if not isinstance(value, dict):
         return float(value)
+    if "normal" in value:
+        return nest.math.redraw(
+            number({"normal": value["normal"]}), value.get("min", 1 / steps), value.get("max", 255.0)
+        )
     least, most = value["uniform"]
-    return nest.random.uniform_int(most - least + 1) + float(least)
+    return nest.random.uniform_int(round((most - least) * steps) + 1) / steps + float(least)
 
 
-def create(population: Population) -> Any:
+def create(population: Population, steps: int) -> Any:
     size, values = len(population.neurons), dict(population.params)
     if population.cell == "SpikeSourceArray":
-        trains = [{"spike_times": [tick + 1.0 for tick in sorted(ticks)]} for ticks in values["spike_ticks"]]
+        trains = [
+            {"spike_times": [tick + 1 / steps for tick in sorted(ticks)]} for ticks in values["spike_ticks"]
+        ]
         return nest.Create("spike_generator", size, trains)
     values |= {"v": -70.0, "u": -14.0} if population.cell == "Izhikevich" else {"v": values["v_rest"]}
     values |= population.initial
@@ -92,11 +98,11 @@ class NestNetwork:
     def __init__(self, model: ModelFile, threads: int = 1, seed: int = 1) -> None:
         nest.verbosity = nest.VerbosityLevel.ERROR
         nest.ResetKernel()
-        nest.set(resolution=1.0, local_num_threads=threads, rng_seed=seed)
+        nest.set(resolution=1 / model.steps, local_num_threads=threads, rng_seed=seed)
         self.model = model
         compact = model.size < COMPACT_SYNAPSE_NEURONS * threads
         self.synapse_model = "static_synapse_hpc" if compact else "static_synapse"
-        created = [create(population) for population in model.populations]
+        created = [create(population, model.steps) for population in model.populations]
         self.recorder = nest.Create("spike_recorder")
         for cells in created:
             nest.Connect(cells, self.recorder)
@@ -107,9 +113,10 @@ class NestNetwork:
                 self._drive(**stimulus)
 
     def spikes(self) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-        """Ticks and neurons, in no order. NEST stamps a spike with the end of its tick."""
+        """Steps and neurons, in no order. NEST stamps a spike with the end of its step."""
         events = self.recorder.events
-        return np.rint(events["times"]).astype(np.int64) - 1, np.asarray(events["senders"], np.int64) - 1
+        steps = np.rint(np.asarray(events["times"]) * self.model.steps).astype(np.int64) - 1
+        return steps, np.asarray(events["senders"], np.int64) - 1
 
     def simulate(self, ticks: int) -> float:
         """Returns the seconds that it took."""
@@ -135,7 +142,7 @@ class NestNetwork:
         synapse = {
             "synapse_model": self._synapse_model(projection.get("plasticity"), targets),
             "weight": weight(projection["weight"], self._unit(targets)),
-            "delay": delay(projection["delay"]),
+            "delay": delay(projection["delay"], self.model.steps),
         }
         nest.Connect(nodes(sources), nodes(targets), {"rule": name, key: count}, synapse)
 

@@ -105,7 +105,7 @@ def run_source(celltype):
         (lambda _: run_source(sim.SpikeSourceArray(spike_times=[0])), "above 0"),
         (lambda _: run_source(sim.SpikeSourcePoisson(rate=2000)), "2000 Hz"),
         (lambda cells: connect(cells, delay=1.5), "delay of 1.5"),
-        (lambda cells: connect(cells, delay=sim.RandomDistribution("uniform", (1, 2))), "delay of 1."),
+        (lambda cells: connect(cells, delay=sim.RandomDistribution("uniform", (0, 0.4))), "delay of 0."),
         (lambda cells: connect(cells, weight=-1), "must be positive"),
         (lambda cells: cells.record("isyn_exc"), "isyn_exc"),
         (lambda cells: cells.record("v", sampling_interval=0.5), "sampling_interval"),

@@ -228,7 +228,7 @@ def test_what_a_connector_cannot_do_is_refused_by_name(connector, named):
     [
         (200_000, {}, "limit is 100,000,000"),
         (10, {"delay": 0.5}, "delay of 0.5"),
-        (10, {"delay": sim.RandomDistribution("normal", (5, 1))}, "delay of"),
+        (10, {"delay": sim.RandomDistribution("normal", (1, 1))}, "delay of"),
         (10, {"weight": sim.RandomDistribution("normal", (0.1, 1))}, "all positive or all negative"),
     ],
 )

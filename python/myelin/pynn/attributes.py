@@ -14,7 +14,7 @@ from pyNN.recording import files
 from .listing import SOURCE, TARGET, TYPES, Columns
 from .plasticity import shared_value
 from .simulator import Floats, state
-from .synapse_values import Signs, over_pairs, values_at, whole_delays
+from .synapse_values import Signs, exact_delay, over_pairs, rounded_delays, values_at
 
 _OF_EACH = ("weight", "delay")
 # From all synapses' values and the index of each pair's first.
@@ -86,7 +86,9 @@ class Attributes(common.Projection):
 
     def checked(self, name: str, values: Any) -> Any:
         if name == "delay":
-            return whole_delays(values)
+            if np.size(values) and np.ptp(values) == 0:
+                exact_delay(np.ravel(values)[0])
+            return rounded_delays(values)
         self.signs.check(values)
         return values
 

@@ -129,8 +129,8 @@ def _trains(selection: Selection, trial: Trial) -> list[neo.SpikeTrain]:
     return [
         neo.SpikeTrain(
             times,
-            t_start=float(start) * pq.ms,
-            t_stop=float(trial.stop) * pq.ms,
+            t_start=trial.in_ms(start) * pq.ms,
+            t_stop=trial.in_ms(trial.stop) * pq.ms,
             units=pq.ms,
             source_population=population.label,
             channel_id=int(population.first_id) + cell,
@@ -150,8 +150,8 @@ def _signals(selection: Selection, trial: Trial) -> list[neo.AnalogSignal]:
         signal = neo.AnalogSignal(
             trial.signal(variable, cells) if trial.stop else population.initial(variable)[np.newaxis, cells],
             units=population.celltype.units[variable],
-            t_start=float(trial.starts(variable, cells).min()) * pq.ms,
-            sampling_period=float(trial.interval(variable, cells)) * pq.ms,
+            t_start=trial.in_ms(trial.starts(variable, cells).min()) * pq.ms,
+            sampling_period=trial.in_ms(trial.interval(variable, cells)) * pq.ms,
             name=variable,
             channel_ids=int(population.first_id) + cells,
             source_population=population.label,

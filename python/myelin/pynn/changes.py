@@ -114,13 +114,13 @@ class Changes:
             yield Change(time, population, cells, "i_offset", offsets[cells])
 
 
-def _flows(injection: Injection, tick: int) -> bool:
+def _flows(injection: Injection, step: int) -> bool:
     first, stop = injection.waveform.span
-    return first <= tick < stop
+    return first <= step < stop
 
 
 def _during(start: int, stop: int, injections: list[Injection]) -> list[Injection]:
-    """Those that flow in a tick from the one before `start` up to `stop`."""
+    """Those that flow in a step from the one before `start` up to `stop`."""
     return [each for each in injections if each.waveform.span[0] < stop and each.waveform.span[1] >= start]
 
 

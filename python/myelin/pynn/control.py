@@ -20,29 +20,33 @@ from .poisson import is_too_fast_for_spikes
 from .populations import Population
 from .projections import Projection
 from .segment import Segment
-from .simulator import snapped, state
+from .simulator import in_steps, snapped, state
 from .translation import all_inputs, translate, with_recorded_spikes
 from .waveforms import Steps
+
+_MOST_STEPS_PER_MS = 1
 
 
 class _Clock:
     """What PyNN's run() advances."""
 
-    dt = state.dt
-
     def __init__(self) -> None:
         self.segment = Segment()
+
+    @property
+    def dt(self) -> float:
+        return state.dt
 
     @property
     def t(self) -> float:
         return state.t
 
     def run_until(self, time: float) -> None:
-        ticks = snapped(time)
-        if ticks % 1:
-            raise NotImplementedError(f"cannot run until {time} ms: the time step is 1 ms")
-        if ticks > state.t:
-            self.segment.run_until(int(ticks))
+        stop = in_steps(time)
+        if stop % 1:
+            raise NotImplementedError(f"cannot run until {time} ms: the time step is {state.dt:g} ms")
+        if stop > state.now:
+            self.segment.run_until(int(stop))
         for population in state.all(Population):
             population.recorder.has_run = True
 
@@ -54,16 +58,20 @@ atexit.register(lambda: _clock.segment.discard())
 
 def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) -> int:
     """Also takes `rng_seed`, `out` and the options of `myelin.run`. Other backends' options are ignored."""
-    if snapped(timestep) != 1:
-        raise NotImplementedError(f"a timestep of {timestep} ms is not supported: it is always 1 ms")
+    steps_per_ms = round(1 / timestep) if timestep > 0 else 0
+    if steps_per_ms > _MOST_STEPS_PER_MS or snapped(steps_per_ms * timestep) != 1:
+        raise NotImplementedError(
+            f"a timestep of {timestep} ms is not supported: "
+            f"it must be 1/n ms, for a whole n from 1 to {_MOST_STEPS_PER_MS}"
+        )
     common.setup(timestep, min_delay, **extra)
     _clock.segment.discard()
     _clock.segment = Segment()
     for projection in state.all(Projection):
         projection.note_end_of_network()
-    state.clear()
+    state.clear(steps_per_ms)
     if min_delay != "auto":
-        state.given_min_delay = float(snapped(min_delay))
+        state.given_min_delay = float(in_steps(min_delay)) / steps_per_ms
     if extra.get("max_delay", "auto") != "auto":
         state.max_delay = float(snapped(extra["max_delay"]))
     state.rng_seed = int(extra.get("rng_seed", extra.get("seed")) or 0)
@@ -105,7 +113,7 @@ def reset(annotations: dict[str, Any] | None = None) -> None:
     _clock.segment.discard()
     with uninterrupted():
         _clock.segment = _clock.segment.successor()
-        state.t = 0.0
+        state.now = 0
         state.segment_counter += 1
         for population in state.all(Population):
             population.recorder.next_trial(annotations)

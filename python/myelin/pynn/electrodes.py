@@ -15,7 +15,7 @@ from pyNN.standardmodels import StandardCurrentSource, electrodes
 from .generators import seed_from
 from .models import SameNames
 from .populations import Cells, Population, parts_of
-from .simulator import NEVER, Floats, Indices, hashed, is_steps, snapped, state
+from .simulator import NEVER, Floats, Indices, hashed, in_steps, is_steps, snapped, state
 from .waveforms import Noise, Sine, Steps, Waveform
 
 
@@ -27,8 +27,8 @@ class Injection:
     targets: list[tuple[Population, Indices]]
     size: int  # of all targets together
 
-    def at(self, tick: int) -> Iterator[tuple[Population, Indices, Floats]]:
-        currents, first = self.waveform.at(tick, self.size), 0
+    def at(self, step: int) -> Iterator[tuple[Population, Indices, Floats]]:
+        currents, first = self.waveform.at(step, self.size), 0
         for population, cells in self.targets:
             yield population, cells, currents[first : first + len(cells)]
             first += len(cells)
@@ -47,6 +47,7 @@ class CurrentSource(StandardCurrentSource):
     def _join_network(self) -> None:
         self._network = state.all(CurrentSource)
         self._network.append(self)
+        self._steps_per_ms = state.steps_per_ms  # its record outlives the next setup()
 
     def __getattr__(self, name: str) -> Any:
         if name not in self.default_parameters:
@@ -112,27 +113,28 @@ class CurrentSource(StandardCurrentSource):
     def _get_data(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """The mean over the targets, as in NEST."""
         is_stale = self._network is not state.all(CurrentSource)
-        now = max((stop for _, stop, _ in self._delivered), default=0) if is_stale else int(state.t)
+        now = max((stop for _, stop, _ in self._delivered), default=0) if is_stale else state.now
         amplitudes = np.zeros(now + 1)
         for start, stop, injection in [*self._delivered, (now, now + 1, self.injection())]:
             ticks = [start, *injection.waveform.changes(start + 1, stop)]
             for first, end in zip(ticks, [*ticks[1:], stop]):
                 currents = injection.waveform.at(first, injection.size or 1)
                 amplitudes[first:end] = currents.mean() if np.ptp(currents) else currents[0]
-        return np.arange(len(amplitudes), dtype=float), amplitudes
+        return np.arange(len(amplitudes)) / self._steps_per_ms, amplitudes
 
 
 class DCSource(SameNames, CurrentSource, electrodes.DCSource):
     def _check(self, values: dict[str, Any]) -> None:
         start, stop = values["start"], values["stop"]
-        if values["amplitude"] and start < stop and _tick(start) == _tick(stop):
+        if values["amplitude"] and start < stop and _step(start) == _step(stop):
             warnings.warn(
-                f"a DCSource from {start} to {stop} ms is too short for the 1 ms step", stacklevel=2
+                f"a DCSource from {start} to {stop} ms is too short for the {state.dt:g} ms step",
+                stacklevel=2,
             )
 
     def waveform(self) -> Waveform:
-        start = _tick(self.start)
-        return Steps([start, max(start, _tick(self.stop))], [self.amplitude, 0.0])
+        start = _step(self.start)
+        return Steps([start, max(start, _step(self.stop))], [self.amplitude, 0.0])
 
 
 class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
@@ -140,27 +142,28 @@ class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
         times = values["times"]
         if not (np.all(snapped(times) >= 0) and np.all(np.diff(times) > 0)):
             raise ValueError("a StepCurrentSource's times must increase from 0 or later")
-        if np.any(np.diff(_ticks(times)) == 0):
+        if np.any(np.diff(_steps(times)) == 0):
             warnings.warn(
-                "of a StepCurrentSource's times in one 1 ms step, only the last counts", stacklevel=2
+                f"of a StepCurrentSource's times in one {state.dt:g} ms step, only the last counts",
+                stacklevel=2,
             )
 
     def waveform(self) -> Waveform:
         if len(self.times) != len(self.amplitudes):
             raise ValueError("a StepCurrentSource needs as many amplitudes as times")
-        return Steps(_ticks(self.times).tolist(), self.amplitudes.tolist())
+        return Steps(_steps(self.times).tolist(), self.amplitudes.tolist())
 
 
 class ACSource(SameNames, CurrentSource, electrodes.ACSource):
     def _check(self, values: dict[str, Any]) -> None:
-        if not abs(values["frequency"]) <= 500:
+        if not abs(values["frequency"]) <= 500 * state.steps_per_ms:
             raise NotImplementedError(
-                f"an ACSource of {values['frequency']:g} Hz is too fast for the 1 ms step"
+                f"an ACSource of {values['frequency']:g} Hz is too fast for the {state.dt:g} ms step"
             )
 
     def waveform(self) -> Waveform:
         return Sine(
-            _tick(self.start), _tick(self.stop), 1, self.offset, self.amplitude, self.frequency, self.phase
+            _step(self.start), _step(self.stop), 1, self.offset, self.amplitude, self.frequency, self.phase
         )
 
 
@@ -179,20 +182,20 @@ class NoisyCurrentSource(SameNames, CurrentSource, electrodes.NoisyCurrentSource
     def _check(self, values: dict[str, Any]) -> None:
         if not is_steps(values["dt"]):
             raise NotImplementedError(
-                f"a NoisyCurrentSource's dt of {values['dt']} ms is not a number of 1 ms steps"
+                f"a NoisyCurrentSource's dt of {values['dt']} ms is not a number of {state.dt:g} ms steps"
             )
         if not values["stdev"] >= 0:
             raise ValueError("a NoisyCurrentSource's stdev must be 0 or more")
 
     def waveform(self) -> Waveform:
         seed = hashed(self._seed or (state.rng_seed, self._number), state.segment_counter)
-        return Noise(_tick(self.start), _tick(self.stop), round(self.dt), self.mean, self.stdev, seed)
+        return Noise(_step(self.start), _step(self.stop), int(in_steps(self.dt)), self.mean, self.stdev, seed)
 
 
-def _tick(time: float) -> int:
-    return int(_ticks(time))
+def _step(time: float) -> int:
+    return int(_steps(time))
 
 
-def _ticks(times: ArrayLike) -> Indices:
-    """The nearest. Halves all go up, so that a pulse of whole ms keeps its length."""
-    return np.floor(snapped(np.clip(times, 0, NEVER)) + 0.5).astype(np.int64)
+def _steps(times: ArrayLike) -> Indices:
+    """The nearest. Halves all go up, so that a pulse of whole steps keeps its length."""
+    return np.floor(np.clip(in_steps(times), 0, NEVER) + 0.5).astype(np.int64)

@@ -44,7 +44,7 @@ class History:
 
     def note_present(self) -> None:
         """In place of what was noted for a run() that failed."""
-        now, populations = int(state.t), state.all(Population)
+        now, populations = state.now, state.all(Population)
         if self.epochs and self.epochs[-1].start == now:
             self.epochs.pop()
         last = self.epochs[-1] if self.epochs else None

@@ -12,7 +12,7 @@ from pyNN.random import RandomDistribution
 from .pairs import expected_count, pairs_of
 from .plasticity import shared_value
 from .rows import rows_of
-from .synapse_values import over_pairs, values_at, whole_delays
+from .synapse_values import over_pairs, rounded_delays, values_at
 
 Columns = dict[str, NDArray[Any]]
 
@@ -46,7 +46,7 @@ class Listing:
         elif (pairs := pairs_of(connector, projection)) is not None:
             weight, delay = self._array("weight"), self._array("delay")
             deepcopy(projection.signs).check(_first_draws(weight, expected))
-            whole_delays(_first_draws(delay, expected))
+            rounded_delays(_first_draws(delay, expected))
             for sources, targets in pairs:
                 self.add(
                     sources, targets, values_at(weight, sources, targets), values_at(delay, sources, targets)
@@ -67,7 +67,7 @@ class Listing:
         self._projection.signs.check(weights)
         self._refuse_more(len(sources))
         self._count += len(sources)
-        self._batches.append((sources, targets, weights, whole_delays(delays)))
+        self._batches.append((sources, targets, weights, rounded_delays(delays)))
 
     def _array(self, name: str) -> LazyArray:
         return over_pairs(name, self._projection.synapse_type.parameter_space[name], self._projection)

@@ -12,7 +12,8 @@ from .. import rules
 from ..model import Plasticity
 from .generators import is_default, is_unseeded, seed_from
 from .populations import Cells, parts_of
-from .synapse_values import whole_delays
+from .simulator import state
+from .synapse_values import exact_delay
 
 # Clipping or redrawing a normal distribution this far out touches fewer than one value in three million.
 _FAR_SIGMAS = 5
@@ -158,8 +159,8 @@ def _drawn_weight(value: Any, sign: int, allowed: int) -> rules.Number | None:
 
 def _delay(value: Any) -> rules.Number | None:
     if (constant := _constant(value)) is not None:
-        return int(whole_delays(constant))
+        return exact_delay(constant)
     name, given = _distribution(value)
-    if name == "uniform_int":
-        return rules.uniform(*whole_delays([given["low"], given["high"] - 1]).tolist())
+    if name == "uniform_int" and state.dt == 1:  # the engine draws from every step
+        return rules.uniform(exact_delay(given["low"]), exact_delay(given["high"] - 1))
     return None

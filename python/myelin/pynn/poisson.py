@@ -1,6 +1,6 @@
 """Poisson sources. One that only gives each target its own unrecorded train is a *drive*.
 
-A drive becomes a stimulus, which draws a count for each tick and so is exact at any rate. But a stimulus
+A drive becomes a stimulus, which draws a count for each step and so is exact at any rate. But a stimulus
 cannot be changed in a run. So from its first change on it is an ordinary source, if one can fire that fast.
 """
 
@@ -13,11 +13,16 @@ import numpy as np
 from .. import rules
 from .populations import Population, parts_of
 from .projections import Projection
-from .simulator import NEVER, Floats, snapped, state
+from .simulator import NEVER, Floats, in_steps, snapped, state
 
-# Above this rate, one spike a tick at most has a tenth less variance than a Poisson process.
-_NEARLY_POISSON_HZ = 100
-_EVERY_TICK_HZ = 1000
+
+def _every_step_hz() -> int:
+    return 1000 * state.steps_per_ms
+
+
+def _nearly_poisson_hz() -> int:
+    """Above this rate, one spike a step at most has a tenth less variance than a Poisson process."""
+    return _every_step_hz() // 10
 
 
 class Drive(NamedTuple):
@@ -46,7 +51,7 @@ def poisson_drives() -> dict[Population, Projection]:
 
 
 def is_too_fast_for_spikes(source: Population) -> bool:
-    return bool(source.parameters["rate"].max() > _NEARLY_POISSON_HZ)
+    return bool(source.parameters["rate"].max() > _nearly_poisson_hz())
 
 
 def drives_now(
@@ -58,7 +63,7 @@ def drives_now(
         if all(np.all(values == values[0]) for values in source.parameters.values()):
             first, stop = window(source, source.parameters)
             drive = Drive(float(source.parameters["rate"][0]), int(first[0]), int(stop[0]))
-            if before is None or before.get(source) == drive or drive.rate > _EVERY_TICK_HZ:
+            if before is None or before.get(source) == drive or drive.rate > _every_step_hz():
                 if len(source.recorder.indices("spikes")):
                     state.refuse_once_running(f"starting to record {source.label} at {drive.rate:g} Hz")
                 drives[source] = drive
@@ -66,22 +71,23 @@ def drives_now(
 
 
 def window(source: Population, parameters: dict[str, Floats]) -> tuple[Floats, Floats]:
-    """For each Poisson source, its first tick and the one after its last."""
+    """For each Poisson source, its first step and the one after its last."""
     start, duration = parameters["start"], parameters["duration"]
     if not (np.all(snapped(start) >= 0) and np.all(snapped(duration) >= 0)):
         raise ValueError(f"start and duration of {source.label} must be 0 or more")
-    first, stop = np.ceil(snapped(np.minimum([start, start + duration], NEVER)))
+    first, stop = np.ceil(np.minimum(in_steps([start, start + duration]), NEVER))
     return first, stop
 
 
 def check_rates(source: Population, rates: Floats) -> None:
     trouble = (
-        "fires at most once in 1 ms. It is exact if it is unrecorded, has one rate that does not change, "
-        "and feeds a single OneToOneConnector with one weight and delay"
+        f"fires at most once in {state.dt:g} ms. It is exact if it is unrecorded, "
+        "has one rate that does not change, and feeds a single OneToOneConnector with one weight and delay"
     )
-    if rates.max() > _EVERY_TICK_HZ:
+    if rates.max() > _every_step_hz():
         raise NotImplementedError(f"SpikeSourcePoisson {source.label} at {rates.max():g} Hz {trouble}")
-    if rates.max() > _NEARLY_POISSON_HZ:  # without the rate, or a loop would warn in every turn
+    if rates.max() > _nearly_poisson_hz():  # without the rate, or a loop would warn in every turn
         warnings.warn(
-            f"SpikeSourcePoisson {source.label} is over {_NEARLY_POISSON_HZ} Hz, and {trouble}", stacklevel=2
+            f"SpikeSourcePoisson {source.label} is over {_nearly_poisson_hz()} Hz, and {trouble}",
+            stacklevel=2,
         )

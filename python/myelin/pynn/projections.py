@@ -23,7 +23,7 @@ from .native import is_clipped, native_form
 from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rule_of, shared_parameters
 from .populations import Cells, FixedCells, Parameters, Population, parts_of, with_offsets
 from .simulator import Floats, Indices, hashed, state
-from .synapse_values import Signs
+from .synapse_values import Signs, exact_delay
 
 _MOST_TIME_CONSTANTS = 256  # each takes a projection of the model
 
@@ -122,6 +122,8 @@ class Projection(Attributes):
         return self._moment()[1] > 0 and isinstance(self.synapse_type, STDPMechanism)
 
     def _read_weights(self) -> Floats:
+        if state.t % 1:
+            raise NotImplementedError(f"learnt weights can be read at whole ms, and not at {state.t} ms")
         order = self._find_engine_order() if self._engine_order is None else self._engine_order
         weights = np.empty(len(order))
         weights[order] = self._engine_weights(int(state.t))
@@ -174,7 +176,7 @@ class Projection(Attributes):
             if name == "weight":
                 native = replace(self.native, weight=self.signs.in_model * value)
             else:
-                native = replace(self.native, delay=int(value))
+                native = replace(self.native, delay=exact_delay(value))
             if native != self.native:
                 state.refuse_once_running(f"changing a synapse's {name}")
             self.native = native

@@ -6,7 +6,7 @@ import numpy as np
 from pyNN import recording
 
 from . import simulator
-from .simulator import Indices, is_steps, state
+from .simulator import Indices, in_steps, is_steps, state
 from .trial import Trial
 
 
@@ -17,7 +17,7 @@ class Recorder(recording.Recorder):
     def __init__(self, population: Any, file: Any = None) -> None:
         super().__init__(population, file)
         self.earlier: list[Trial] = []
-        self.trial = Trial(state.segment_counter, population.size)
+        self.trial = Trial(state.segment_counter, population.size, state.steps_per_ms)
         self._indices: dict[str, Indices] = {}
         self.has_run = False  # in this trial, if only for 0 ms
 
@@ -32,8 +32,11 @@ class Recorder(recording.Recorder):
         if self.trial.stop:
             self.trial.annotations = dict(annotations or {})
             self.earlier.append(self.trial)
-        self.trial, self.has_run = Trial(state.segment_counter, self.population.size), False
-        self.trial.sampling_interval = round(self.sampling_interval)
+        self.trial, self.has_run = (
+            Trial(state.segment_counter, self.population.size, state.steps_per_ms),
+            False,
+        )
+        self.trial.sampling_interval = int(in_steps(self.sampling_interval))
 
     def cells_with_data(self, trial: Trial, variable: str, among: Indices) -> Indices:
         """Ascending. In the present trial, also those that are being recorded."""
@@ -49,7 +52,7 @@ class Recorder(recording.Recorder):
             raise NotImplementedError("locations are not supported: cells are points")
         if sampling_interval is not None and not is_steps(sampling_interval):
             raise NotImplementedError(
-                f"a sampling_interval of {sampling_interval} ms is not a number of 1 ms steps"
+                f"a sampling_interval of {sampling_interval} ms is not a number of {state.dt:g} ms steps"
             )
         is_all = isinstance(variables, str) and variables == "all"
         super().record(self.population.celltype.recordable if is_all else variables, ids, sampling_interval)
@@ -58,7 +61,7 @@ class Recorder(recording.Recorder):
         self._indices.pop(variable.name, None)
         if variable.name != "spikes":
             self.sampling_interval = sampling_interval or self.sampling_interval
-            self.trial.sampling_interval = round(self.sampling_interval)
+            self.trial.sampling_interval = int(in_steps(self.sampling_interval))
 
     def _local_count(self, variable: Any, filter_ids: Any = None) -> dict[int, int]:
         first = int(self.population.first_id)

@@ -16,36 +16,37 @@ class Segment:
     def __init__(self, first_tick: int = 0) -> None:
         self._first_tick = first_tick
         self._history = History()
-        self._ticks = 0
+        self._now = 0
         self._run: LiveRun | None = None
 
-    def run_until(self, ticks: int) -> None:
+    def run_until(self, stop: int) -> None:
         self._history.note_present()
-        pieces = self._simulate(ticks) if state.all(Population) else {}
+        pieces = self._simulate(stop) if state.all(Population) else {}
         with uninterrupted():
-            self._arrive_at(ticks, pieces)
+            self._arrive_at(stop, pieces)
 
-    def _arrive_at(self, ticks: int, pieces: Pieces) -> None:
+    def _arrive_at(self, stop: int, pieces: Pieces) -> None:
         for (population, variable), piece in pieces.items():
             population.recorder.trial.add(variable, piece)
         for population in state.all(Population):
-            population.recorder.trial.stop = ticks
+            population.recorder.trial.stop = stop
             population.assigned.clear()
         for source in state.all(CurrentSource):
-            source.note_run(self._ticks, ticks)
+            source.note_run(self._now, stop)
         for projection in state.all(Projection):
             projection.settled = True
-        self._ticks, state.t = ticks, float(ticks)
+        self._now = state.now = stop
 
-    def synapses(self, projection: int, time: int) -> Synapses:
+    def synapses(self, projection: int, tick: int) -> Synapses:
         if not (self._run and self._run.is_ours()):
             self.discard()
             self._run = LiveRun(self._history, self._first_tick)
-        return self._run.synapses(projection, time)
+        return self._run.synapses(projection, tick)
 
     def successor(self) -> "Segment":
         """Noise is drawn by tick, so a later segment gets new noise from later ticks, in the same network."""
-        return Segment(self._first_tick + -(-self._ticks // _FIRST_TICK_STEP) * _FIRST_TICK_STEP)
+        begun = -(-self._now // (_FIRST_TICK_STEP * state.steps_per_ms))
+        return Segment(self._first_tick + begun * _FIRST_TICK_STEP)
 
     def discard(self) -> None:
         """Stops the nodes, and removes a temporary run. What was read from it stays."""
@@ -53,13 +54,13 @@ class Segment:
         if run:
             run.close()
 
-    def _simulate(self, ticks: int) -> Pieces:
+    def _simulate(self, stop: int) -> Pieces:
         epoch = self._history.epochs[-1]
         try:
             if not (self._run and self._run.serves(epoch)):
                 self.discard()
                 self._run = LiveRun(self._history, self._first_tick)
-            return self._run.run_until(epoch, ticks)
+            return self._run.run_until(epoch, stop)
         except BaseException:
             self.discard()  # it is at no known tick
             raise

@@ -13,7 +13,7 @@ from ..running import RunOptions
 
 name = "Myelin"
 
-NEVER = 2**42  # no run gets this far
+NEVER = 2**42  # no run gets to this step
 
 Indices = NDArray[np.int64]
 Floats = NDArray[np.float64]
@@ -28,16 +28,16 @@ class ID(int, common.IDMixin):
 
 
 class State(common.control.BaseState):
-    dt = 1.0
     mpi_rank = 0
     num_processes = 1
-    synapses_at: Callable[[int, int], Synapses]  # of one of the running model's projections, at a time
+    synapses_at: Callable[[int, int], Synapses]  # of one of the running model's projections, at a tick
 
     def __init__(self) -> None:
         self.clear()
 
-    def clear(self) -> None:
+    def clear(self, steps_per_ms: int = 1) -> None:
         super().__init__()
+        self.steps_per_ms = steps_per_ms
         self.given_min_delay: float | None = None
         self.max_delay = 255.0
         self.options: RunOptions = {}
@@ -48,13 +48,21 @@ class State(common.control.BaseState):
         self.before_module_changes: list[Callable[[str], None]] = []
         self.least_delays: list[Callable[[], float | None]] = []  # one for each projection
         self.next_id = 0
-        self.t = 0.0
+        self.now = 0  # in steps, like all times that are whole numbers in this package
         self.segment_counter = 0
         self._members: dict[type, list[Any]] = {}
 
     def all(self, kind: type[_Member]) -> list[_Member]:
         """The network's populations, projections or current sources, in the order of creation."""
         return self._members.setdefault(kind, [])
+
+    @property
+    def dt(self) -> float:
+        return 1 / self.steps_per_ms
+
+    @property
+    def t(self) -> float:
+        return self.now / self.steps_per_ms
 
     @property
     def min_delay(self) -> float:
@@ -87,9 +95,19 @@ def snapped(times: ArrayLike) -> Floats:
     return np.round(np.asarray(times, float), 6)
 
 
+def in_steps(ms: ArrayLike) -> Floats:
+    return snapped(np.asarray(ms, float) * state.steps_per_ms)
+
+
+def in_ticks(steps: int, first_tick: int = 0) -> float:
+    """As a model has it. A time that is weeks away is whole, since a double would blur its fraction."""
+    tick, step = divmod(steps, state.steps_per_ms)
+    return first_tick + (steps / state.steps_per_ms if step and tick < 2**31 else tick)
+
+
 def is_steps(interval: float) -> bool:
     """Whether it is one time step, or several."""
-    steps = snapped(interval)
+    steps = in_steps(interval)
     return bool(steps >= 1 and steps % 1 == 0)
 
 

@@ -5,23 +5,29 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from .populations import Population
-from .simulator import NEVER, Floats, Indices, snapped, state
+from .simulator import NEVER, Floats, Indices, in_steps, state
 
 _SPIKES_AT_ONCE = 2**19  # of all populations together
 
-Portion = tuple[Indices, list[list[int]]]  # cells, and the ticks of each
+Portion = tuple[Indices, list[list[float]]]  # cells, and the spike_ticks of each
 
 
-def firing_ticks(population: Population, times: Floats) -> Indices:
-    """A spike's time is the end of its tick, so a time between two steps goes to the later, as in NEST."""
-    stamps = np.ceil(snapped(times))
+def firing_steps(population: Population, times: Floats) -> Indices:
+    """A spike's time is the end of its step, so a time between two steps goes to the later, as in NEST."""
+    stamps = np.ceil(in_steps(times))
     if not np.all(stamps >= 1):
         raise NotImplementedError(f"spike_times of {population.label}: only times above 0 ms are supported")
     if (repeats := stamps[1:][np.diff(stamps) == 0]).size:
         raise NotImplementedError(
-            f"spike_times of {population.label}: two spikes in the 1 ms step that ends at {repeats[0]:g} ms"
+            f"spike_times of {population.label}: "
+            f"two spikes in the {state.dt:g} ms step that ends at {repeats[0] * state.dt:g} ms"
         )
     return stamps[stamps < NEVER].astype(np.int64) - 1
+
+
+def as_ticks(steps: Indices, first_tick: int) -> list[float]:
+    ticks: list[float] = (first_tick + (steps if state.dt == 1 else steps / state.steps_per_ms)).tolist()
+    return ticks
 
 
 class SpikeFeed:
@@ -30,12 +36,12 @@ class SpikeFeed:
     def __init__(self, population: Population, first_tick: int) -> None:
         self.horizon = NEVER
         self._population, self._first_tick = population, first_tick
-        self._unfinished: dict[int, Indices] = {}  # the ticks of cells that the engine has only a part of
+        self._unfinished: dict[int, Indices] = {}  # the steps of cells that the engine has only a part of
         arrays = sum(each.cell == population.cell for each in state.all(Population))
-        self._most = max(_SPIKES_AT_ONCE // arrays, population.size)  # so that any one tick fits
+        self._most = max(_SPIKES_AT_ONCE // arrays, population.size)  # so that any one step fits
 
     def replace(self, now: int, cells: Indices, times: Iterable[Floats]) -> Portion:
-        trains = {cell: firing_ticks(self._population, each) for cell, each in zip(cells.tolist(), times)}
+        trains = {cell: firing_steps(self._population, each) for cell, each in zip(cells.tolist(), times)}
         return self._portion(now, trains)
 
     def until(self, stop: int) -> Iterator[tuple[int, Portion]]:
@@ -45,17 +51,17 @@ class SpikeFeed:
             yield now, self._portion(now, trains)
 
     def _portion(self, now: int, trains: dict[int, Indices]) -> Portion:
-        coming = {cell: ticks[ticks.searchsorted(now) :] for cell, ticks in sorted(trains.items())}
+        coming = {cell: steps[steps.searchsorted(now) :] for cell, steps in sorted(trains.items())}
         together = np.concatenate(
-            [np.empty(0, np.int64), *(ticks[: self._most + 1] for ticks in coming.values())]
+            [np.empty(0, np.int64), *(steps[: self._most + 1] for steps in coming.values())]
         )
         end = int(np.partition(together, self._most)[self._most]) if len(together) > self._most else NEVER
         self.horizon = min(self.horizon, end)
         lists = []
-        for cell, ticks in coming.items():
-            given = ticks[: ticks.searchsorted(end)]
-            lists.append((self._first_tick + given).tolist())
+        for cell, steps in coming.items():
+            given = steps[: steps.searchsorted(end)]
+            lists.append(as_ticks(given, self._first_tick))
             self._unfinished.pop(cell, None)
-            if len(given) < len(ticks):
-                self._unfinished[cell] = ticks
+            if len(given) < len(steps):
+                self._unfinished[cell] = steps
         return np.fromiter(coming, np.int64), lists

@@ -9,7 +9,9 @@ from pyNN.core import IndexBasedExpression
 from pyNN.parameters import LazyArray
 
 from .generators import live
-from .simulator import Floats, Indices, snapped
+from .simulator import Floats, Indices, in_steps, in_ticks, is_steps, state
+
+LONGEST_DELAY = 255
 
 
 class Signs:
@@ -43,13 +45,22 @@ class Signs:
         self.seen |= signs
 
 
-def whole_delays(delays: Any) -> Any:
-    ticks = snapped(delays)
-    if (wrong := ticks[(ticks != np.floor(ticks)) | (ticks < 1) | (ticks > 255)]).size:
+def rounded_delays(delays: Any) -> Any:
+    """In ms, at the nearest step. Halves go up, as in NEST."""
+    steps = np.floor(in_steps(delays) + 0.5)
+    if (wrong := np.asarray(delays)[~((steps >= 1) & (steps <= LONGEST_DELAY * state.steps_per_ms))]).size:
         raise NotImplementedError(
-            f"a delay of {wrong[0]:g} ms is not supported: delays are whole ms from 1 to 255"
+            f"a delay of {wrong[0]:g} ms is not supported: delays are from {state.dt:g} to {LONGEST_DELAY} ms"
         )
-    return ticks
+    return steps / state.steps_per_ms
+
+
+def exact_delay(delay: float) -> float:
+    """One for a whole projection is not rounded, since that would shift all its spikes the same way."""
+    rounded_delays(delay)
+    if not is_steps(delay):
+        raise NotImplementedError(f"a delay of {delay:g} ms is not a number of {state.dt:g} ms steps")
+    return in_ticks(int(in_steps(delay)))
 
 
 def distances(projection: Any) -> LazyArray:

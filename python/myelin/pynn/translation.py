@@ -14,8 +14,8 @@ from .layout import model_with
 from .poisson import check_rates, window
 from .populations import Parameters, Population, parts_of
 from .projections import Projection
-from .simulator import NEVER, Indices, state
-from .spike_feed import firing_ticks
+from .simulator import NEVER, Indices, in_steps, in_ticks, state
+from .spike_feed import as_ticks, firing_steps
 from .waveforms import Steps
 
 Probe = tuple[Population, str, range]
@@ -26,13 +26,13 @@ _MOST_STIMULI = 300_000  # about half of what a model file may hold
 class Inputs(NamedTuple):
     """Those that the model itself has. A run gets the rest as interventions."""
 
-    spike_ticks: dict[Population, list[list[int]]]
+    spike_ticks: dict[Population, list[list[float]]]
     steps: list[Injection]
 
 
 def all_inputs(epoch: Epoch) -> Inputs:
     spike_ticks = {
-        population: [firing_ticks(population, each.value).tolist() for each in values["spike_times"]]
+        population: [as_ticks(firing_steps(population, each.value), 0) for each in values["spike_times"]]
         for population, values in epoch.parameters.items()
         if "spike_times" in values
     }
@@ -42,7 +42,7 @@ def all_inputs(epoch: Epoch) -> Inputs:
 def steps_that_fit(epoch: Epoch) -> list[Injection]:
     """Each takes a stimulus for each step and slice. Those with the longest slices save the most."""
     sizes = {
-        each: (len(each.waveform.ticks), len(_groups_reached(each)))
+        each: (len(each.waveform.steps), len(_groups_reached(each)))
         for each in epoch.injections
         if isinstance(each.waveform, Steps)
     }
@@ -104,7 +104,8 @@ def engine_parameters(population: Population, epoch: Epoch, first_tick: int) -> 
     start, stop = window(population, values)
     rates = np.zeros(population.size) if population in epoch.drives else values["rate"]
     check_rates(population, rates)
-    return {"rate": rates, "start": first_tick + start, "duration": stop - start}
+    start, duration = start / state.steps_per_ms, (stop - start) / state.steps_per_ms
+    return {"rate": rates, "start": first_tick + start, "duration": duration}
 
 
 def _params(population: Population, epoch: Epoch, first_tick: int, inputs: Inputs) -> dict[str, Any]:
@@ -123,14 +124,14 @@ def _add_drives(model: Model, history: History, first_tick: int) -> None:
         if first >= drive.stop:
             continue
         stop = min(drive.stop, until or NEVER)
-        arrival = first_tick + int(native.delay)
+        delay = int(in_steps(native.delay))
         # One that was changed before it began is silent, but keeps its index.
         model.poisson(
             parts_of(projection.post)[0].group,
             rate=drive.rate if first < stop else 0,
             weight=native.weight,
-            start=arrival + first,
-            stop=arrival + max(stop, first + 1),
+            start=in_ticks(delay + first, first_tick),
+            stop=in_ticks(delay + max(stop, first + 1), first_tick),
         )
 
 
@@ -139,9 +140,9 @@ def _add_steps(model: Model, injections: list[Injection], first_tick: int) -> No
         if isinstance(injection.waveform, Steps):
             groups = _groups_reached(injection)
             for start, stop, amplitude in injection.waveform.pulses():
-                end = first_tick + stop if stop < NEVER else None
+                end = in_ticks(stop, first_tick) if stop < NEVER else None
                 for group in groups:
-                    model.current(group, amplitude, start=first_tick + start, stop=end)
+                    model.current(group, amplitude, start=in_ticks(start, first_tick), stop=end)
 
 
 def _groups_reached(injection: Injection) -> list[models.Population]:

@@ -18,13 +18,13 @@ class Piece(NamedTuple):
     start: int
     stop: int
     cells: Indices  # ascending
-    # For spikes, a row of indices and one of times. Otherwise a row for each ms, both ends included.
+    # For spikes, a row of indices and one of times. Otherwise a row for each step, both ends included.
     values: NDArray[Any]
     interval: int = 1  # of the samples that were asked for
 
 
 class Trial:
-    def __init__(self, number: int, size: int) -> None:
+    def __init__(self, number: int, size: int, steps_per_ms: int) -> None:
         self.number = number
         self.began = datetime.now()
         self.stop = 0
@@ -33,9 +33,13 @@ class Trial:
         self.pieces: dict[str, list[Piece]] = defaultdict(list)
         self.spike_counts = np.zeros(size, np.int64)
         self._size = size
+        self._steps_per_ms = steps_per_ms  # its data outlives the next setup()
         # By variable: for each cell, the time at which it was last cleared, and that at which its data ends.
         self._cleared: dict[str, Indices] = defaultdict(lambda: np.zeros(size, np.int64))
         self._ends: dict[str, Indices] = defaultdict(lambda: np.zeros(size, np.int64))
+
+    def in_ms(self, steps: int) -> float:
+        return float(steps / self._steps_per_ms)
 
     def add(self, variable: str, piece: Piece) -> None:
         self.pieces[variable].append(piece._replace(interval=self.sampling_interval))
@@ -60,7 +64,7 @@ class Trial:
         )
         kept = times > self._cleared["spikes"][indices]
         trains = np.split(*sorted_by_unit(indices[kept], times[kept], self._size))
-        return [trains[cell].astype(float) for cell in cells]
+        return [trains[cell] / self._steps_per_ms for cell in cells]
 
     def interval(self, variable: str, cells: Indices) -> int:
         """The longest that has all their samples, since record(None) lets a script choose another."""
