@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "base/hash.h"
 #include "store/layout.h"
 
@@ -22,17 +24,17 @@ const Listing* find(const Catalog& catalog, RunId run) {
 
 }  // namespace
 
-RepairCoordinator::RepairCoordinator(Context& context)
-    : context_(context), takes_over_at_(context.host.now() + patience()) {}
+RepairCoordinator::RepairCoordinator(Context& context) : context_(context), by_name_(context.peers.size()) {
+  std::iota(by_name_.begin(), by_name_.end(), 0);
+  std::ranges::sort(by_name_, {}, [&](Peer peer) -> const std::string& { return context.peers[peer].name; });
+  rank_ = std::ranges::find(by_name_, context.self) - by_name_.begin();
+}
 
 bool RepairCoordinator::Contact::present() const { return unanswered <= kMostUnanswered; }
 
 // Nodes take over in turn, so that they do not all call each other at once.
 Nanos RepairCoordinator::patience() const {
-  const auto& own = context_.peers[context_.self].name;
-  const auto earlier =
-      std::ranges::count_if(context_.peers, [&](const Machine& peer) { return peer.name < own; });
-  return earlier == 0 ? 0 : 2 * kRoundTime + earlier * kRoundTime / 10;
+  return rank_ == 0 ? 0 : 2 * kRoundTime + static_cast<Nanos>(rank_) * kRoundTime / 10;
 }
 
 void RepairCoordinator::heard(Peer coordinator) {
@@ -61,14 +63,15 @@ void RepairCoordinator::spread_deletions(Peer to) {
   for (const RunId run : unknown) context_.send(to, run, Delete{});
 }
 
-// One at a time, so that the answers of a large cluster do not come at once.
+// One at a time, so that the answers of a large cluster do not come at once. The next nodes to take over
+// come first, so their patience runs out in that order too.
 void RepairCoordinator::call_next() {
-  Contact& contact = contacts_[next_called_];
+  const Peer peer = by_name_[(rank_ + calls_++) % by_name_.size()];
+  Contact& contact = contacts_[peer];
   if (contact.present()) ++contact.unanswered;
-  context_.send(next_called_, 0, CatalogRequest{contact.catalog ? contact.catalog->version : 0});
+  context_.send(peer, 0, CatalogRequest{contact.catalog ? contact.catalog->version : 0});
   call_at_ = context_.now + kRoundTime / std::ssize(contacts_);
-  next_called_ = (next_called_ + 1) % contacts_.size();
-  sweep_due_ |= next_called_ == 0;
+  sweep_due_ |= calls_ % by_name_.size() == 0;
 }
 
 RunId RepairCoordinator::next_run() const {
@@ -161,7 +164,16 @@ void RepairCoordinator::give_orders(RunId run, Assessment assessment) {
 }
 
 void RepairCoordinator::poll(bool has_anything) {
-  if (!has_anything || !context_.reached(takes_over_at_)) {
+  // Patience counts only while this node could have taken over. Otherwise all would do so together, after
+  // their first run or a pause.
+  const bool was_paused = contacts_.empty() && context_.now - kRoundTime / 2 > takes_over_at_;
+  if (!has_anything) {
+    takes_over_at_ = kNever;
+  } else if (takes_over_at_ == kNever || was_paused) {
+    takes_over_at_ = context_.now + patience();
+  }
+  if (!context_.reached(takes_over_at_)) {
+    calls_ = 0;
     contacts_.clear();
     review_.reset();
     return;

@@ -46,9 +46,11 @@ class RepairCoordinator {
   void give_orders(RunId run, Assessment assessment);
 
   Context& context_;
-  Nanos takes_over_at_;
+  std::vector<Peer> by_name_;
+  std::size_t rank_ = 0;  // this node's place among those
+  Nanos takes_over_at_ = kNever;
   std::vector<Contact> contacts_;  // by peer; none unless this node is a coordinator
-  Peer next_called_ = 0;
+  std::size_t calls_ = 0;          // since it took over
   Nanos call_at_ = INT64_MIN;
   std::set<RunId> deleted_;
 
