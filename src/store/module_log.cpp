@@ -28,8 +28,8 @@ ModuleLog::ModuleLog(RunContext& context, RecoveredLog recovered)
   for (auto& [module, recovered_tail] : recovered.tails) put(module, std::move(recovered_tail));
   for (auto& [module, earlier] : recovered.to_mend) put(module, std::move(earlier));
   for (const SegmentNumber segment : recovered.segments) segments_[segment] = {};
-  // Without a tail nothing else would cause that write.
-  if (!recovered.fragments.empty()) written_starts_ = -1;
+  // Without a tail nothing else would cause that write. A segment may have only the torn start of a record.
+  if (!recovered.segments.empty() || !recovered.fragments.empty()) written_starts_ = -1;
   for (const auto& [path, error] : recovered.unread) unread_.push_back(path);
   for (const std::string& problem : recovered.problems) spdlog::warn("{}", problem);
 }

@@ -70,6 +70,15 @@ TEST_F(ModuleLogTest, AFileThatGivesNoTailIsRemovedOnceTheNodeKnowsThatItIsNoHol
   EXPECT_FALSE(files().exists(segment_path(run, 2)));
 }
 
+TEST_F(ModuleLogTest, AFileWithOnlyATornRecordIsRemovedThoughNothingElseIsWritten) {
+  const std::string path = segment_path(context.run->id, 0);
+  append_to_segment(files(), context.run->id, 0, true, {testing::block_at(0)});
+  files().replace(path, files().read_part(path, 0, files().size(path) - 1));
+  restart();
+  wait();
+  EXPECT_FALSE(files().exists(path));
+}
+
 TEST_F(ModuleLogTest, BlocksAfterASegmentThatLostItsEndOutliveRestartsUntilTheTailReachesThem) {
   const RunId run = context.run->id;
   append_to_segment(files(), run, 0, true, {testing::checkpoint_at(0), testing::block_at(0)});
