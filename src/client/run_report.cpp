@@ -63,6 +63,8 @@ class RoversSamples {
     const auto sent = std::min<std::int64_t>(rover[kSentKey].get<std::int64_t>(), saved - from_);
     // One that was killed has not stored its last count.
     rover[kSentKey] = std::max(sent, tally_.accepted + tally_.late);
+    // Values also come for ticks that a stop leaves unsaved.
+    rover["actuator_ticks"] = std::min(rover.value("actuator_ticks", Tick{0}), saved - from_);
     rover["samples_accepted"] = tally_.accepted;
     rover["samples_late"] = tally_.late;
     rover["longest_gap_ticks"] = tally_.longest_gap;

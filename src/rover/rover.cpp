@@ -8,7 +8,7 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kMostMarks = 1000;
+constexpr std::size_t kMostMarks = 2500;
 
 // A row is rounded, and a body that is inside a surface could never leave it.
 Point clear_of_surfaces(Point position) {
@@ -103,6 +103,7 @@ void Rover::go_back_to(std::span<const Waypoint> path) {
 void Rover::take(const ActuatorValue& wheels) {
   const std::scoped_lock lock(mutex_);
   wheels_ = {wheels.values[0], wheels.values[1]};
+  if (wheels.tick < figures_.from) return;
   ++figures_.actuator_ticks;
   if (wheels.lateness) figures_.actuator_lateness.add(*wheels.lateness);
 }
@@ -140,7 +141,15 @@ void Rover::move(Tick tick) {
   body_.step(wheels_);
   next_tick_ = tick + 1;
   std::vector<RoverMark>& marks = figures_.marks;
-  if (marks.empty() || next_tick_ % kWaypointTicks != 0) return;
+  // A fork sets out from its parent's last waypoint, and the way from there is not its own.
+  if (tick < figures_.from) {
+    BodyState uncounted = state;
+    uncounted.distance = 0;
+    uncounted.contact_ticks = 0;
+    body_ = {standard_arena(), uncounted};
+  }
+  // A stop ends the run with a block.
+  if (marks.empty() || (next_tick_ % kWaypointTicks != 0 && next_tick_ % kBlockTicks != 0)) return;
   marks.push_back(mark());
   // A run goes on from its saved tick or its sealed one, which are near the ends.
   if (marks.size() > kMostMarks) marks.erase(marks.begin() + kMostMarks / 2);

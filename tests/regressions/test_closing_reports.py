@@ -79,3 +79,18 @@ def test_report_leaves_out_what_an_unpaced_rover_drove_past_a_stop(cli):
     with promise():
         assert rover["samples_sent"] <= report["ticks"]
         assert rover["accepted_up_to_tick"] <= report["ticks"]
+        assert rover["actuator_ticks"] <= report["ticks"]
+
+
+def test_a_forks_rover_counts_only_from_where_it_forks(cli):
+    unpaced = ["--threads", 1, "--pace", "off"]
+    cli("demo", "--learn", "--out", "parent", "--ticks", 1000, *unpaced)
+    pace = cli.report("parent")["rover"]["distance_m"] / 1000
+    Path("parent/rover.json").unlink()  # as after a paced drive, the fork sets out from a waypoint
+    cli("fork", "parent", "--out", "run", "--at", 849, "--ticks", 851, "--rover", *unpaced)
+
+    rover = cli.report("run")["rover"]
+    with promise():
+        assert rover["from_tick"] == 849
+        assert figures()["actuator_ticks"] <= 2
+        assert 0 < rover["distance_m"] < 10 * pace
