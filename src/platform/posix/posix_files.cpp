@@ -341,12 +341,21 @@ void sync_if_just_changed(const fs::directory_entry& folder) {
   }
 }
 
+// One that stays does no harm, since nothing reads it.
+void remove_leftover(const fs::path& file) {
+  std::error_code error;
+  fs::remove(file, error);
+  if (error) spdlog::warn("cannot remove {}: {}", file.string(), error.message());
+}
+
 // A folder that cannot be listed is for its readers to report.
 void clean(const fs::path& folder, bool crashed) {
   std::error_code unlisted;
   for (fs::directory_iterator entry(folder, unlisted); !unlisted && entry != fs::directory_iterator();
        entry.increment(unlisted)) {
-    if (is_temporary(entry->path()) && entry->is_regular_file()) fs::remove(entry->path());
+    if (is_temporary(entry->path()) && entry->is_regular_file()) remove_leftover(entry->path());
+    // A node makes no hidden folders. File servers show their snapshots in such, as in `.snapshot` or `.zfs`.
+    if (entry->path().filename().string().starts_with('.')) continue;
     if (crashed && entry->is_directory()) sync_if_just_changed(*entry);
     if (!entry->is_symlink() && entry->is_directory()) clean(entry->path(), crashed);
   }
