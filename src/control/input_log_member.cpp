@@ -42,6 +42,7 @@ void InputLogMember::apply(LogIndex index, ByteView bytes) {
   MYELIN_CHECK(index == ledger_.progress().entries);
   const Entry entry = decode_entry(bytes);
   ledger_.apply(entry);
+  search_.see(entry);
   recent_.push_back(std::make_shared<Bytes>(bytes.begin(), bytes.end()));
   bytes_since_snapshot_ += bytes.size();
   if ((index + 1) % kChunkPositions == 0) end_chunk();
@@ -79,6 +80,7 @@ void InputLogMember::restore(LogIndex next, ByteView snapshot) {
   recent_from_ = next;
   recent_.clear();
   snapshots_.clear();
+  search_.clear();  // it has not seen the entries that the snapshot stands for
   chunk_store_.restart_at(next);
   context_.adopt(ledger_.progress(), &ledger_.placement());
 }
@@ -130,8 +132,11 @@ void InputLogMember::follow_membership() {
   // A former member's log tells who replaced it, unless a leader has told it of later entries.
   if (is_member || ledger_.progress().entries == context_.progress.entries)
     context_.suggest_members(members, log_->leadership() != 0);
-  if (!is_member) return seat_.reset();
-  if (!seat_) seat_.emplace(context_, ledger_, *log_);
+  if (!is_member) {
+    search_.clear();
+    return seat_.reset();
+  }
+  if (!seat_) seat_.emplace(context_, ledger_, search_, *log_);
 }
 
 void InputLogMember::archive() {

@@ -43,8 +43,8 @@ class InputLogMember final : private LogUser {
 
  private:
   struct Seat {
-    Seat(RunContext& context, const Ledger& ledger, ReplicatedLog& log)
-        : coordinator(context, ledger, log), sealers(context, ledger, log, coordinator) {}
+    Seat(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log)
+        : coordinator(context, ledger, log), sealers(context, ledger, search, log, coordinator) {}
     Coordinator coordinator;
     Sealers sealers;
   };
@@ -66,7 +66,8 @@ class InputLogMember final : private LogUser {
   SampleRereader::Entries recent_;
   std::deque<std::shared_ptr<Bytes>> snapshots_;
   ChunkStore chunk_store_;
-  SampleRereader rereader_{context_, ledger_, chunk_store_};
+  InputSearch search_{context_.run->model.sensors};
+  SampleRereader rereader_{context_, ledger_, search_, chunk_store_};
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<Seat> seat_;
   std::size_t snapshot_bytes_ = 0;  // of the last

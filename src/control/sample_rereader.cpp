@@ -31,17 +31,24 @@ void SampleRereader::poll(const Entries& recent) {
   constexpr std::size_t kCostOfAnEntry = 256;
   const LogIndex recent_from = ledger_.progress().entries - std::ssize(recent);
   std::size_t cost = 0;
-  while (const std::optional<LogIndex> index = ledger_.next_to_reread()) {
+  const auto read = [&](std::optional<LogIndex> index) -> const Bytes* {
+    if (!index) return nullptr;
     if (cost >= kCostOfOnePoll) {
       context_.wake_at(context_.now);
-      break;
+      return nullptr;
     }
     const Bytes* entry = *index >= recent_from ? recent[*index - recent_from].get() : stored_entry(*index);
-    if (entry == nullptr) break;
-    ledger_.reread(*index, decode_entry(*entry));
-    cost += kCostOfAnEntry + entry->size();
-  }
-  std::erase_if(chunks_, [&](const auto& chunk) {
+    if (entry != nullptr) cost += kCostOfAnEntry + entry->size();
+    return entry;
+  };
+  const auto searched = [&] { return search_.next_to_reread(ledger_.progress().entries); };
+  while (const Bytes* entry = read(ledger_.next_to_reread()))
+    ledger_.reread(ledger_.next_to_reread().value(), decode_entry(*entry));
+  const std::int64_t revision = search_.revision();
+  while (const Bytes* entry = read(searched())) search_.reread(decode_entry(*entry));
+  if (revision != search_.revision()) context_.wake_at(context_.now);
+  std::erase_if(chunks_, [&, next = searched()](const auto& chunk) {
+    if (next && round_down(*next, kChunkPositions) == chunk.first) return false;
     return std::ranges::none_of(ledger_.backlogs(), [&](const auto& backlog) {
       return round_down(backlog.second.next, kChunkPositions) == chunk.first;
     });

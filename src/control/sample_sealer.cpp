@@ -47,10 +47,11 @@ int rank(const msg::Offer& offer) {
 
 }  // namespace
 
-SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, ReplicatedLog& log,
+SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
                            std::uint32_t sensor)
     : context_(context),
       ledger_(ledger),
+      search_(search),
       log_(log),
       sensor_(sensor),
       spec_(context.run->model.sensors[sensor]),
@@ -79,6 +80,7 @@ Tick SampleSealer::current_tick() const {
 void SampleSealer::follow_clock() {
   const std::uint64_t before = std::exchange(clock_, ledger_.progress().clock);
   if (before == 0 || before == clock_) return;
+  for (const auto& [key, pending] : pending_) search_.drop({sensor_, key});
   pending_.clear();
   held_values_ = 0;
   overdue_.clear();
@@ -214,6 +216,7 @@ void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
 
 void SampleSealer::resolve() {
   resolved_at_entry_ = ledger_.progress().entries;
+  resolved_at_search_ = search_.revision();
   std::size_t values = 0;
   msg::Offers missed{.sensor = sensor_, .replayed = mode_ == SensorMode::kReplay, .clock = clock_};
   const bool over = ledger_.progress().over();
@@ -227,9 +230,11 @@ void SampleSealer::resolve() {
     });
     if (pending.waiters.empty() || over) {
       held_values_ -= pending.offer.sample.values.size();
+      search_.drop({sensor_, key});
       next = pending_.erase(next);
       continue;
     }
+    if (ledger_.has_forgotten(sensor_, key)) search_.want({sensor_, key});
     // The leader may never have got it, and it needs a marker.
     if (key.tick < sealed() && !pending.surplus && values < kMaxValuesForwarded &&
         !std::exchange(pending.forwarded, true))
@@ -380,6 +385,11 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
                                                : inputs_end(context_.run->options, spec_, progress.end));
 }
 
+// A marker beside an accepted sample would contradict that one's receipt.
+bool SampleSealer::awaits_search(const Key& key) const {
+  return ledger_.has_forgotten(sensor_, key) && !search_.is_absent({sensor_, key});
+}
+
 bool SampleSealer::may_repeat(msg::Fingerprint fingerprint) {
   if (!last_proposed_) last_proposed_ = verdicts_.last_accepted().value_or(kNoSample);
   return is_same_sample(*last_proposed_, fingerprint);
@@ -390,7 +400,7 @@ void SampleSealer::add_samples(entry::Seal& seal) {
   for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < seal.to; ++next) {
     const Tick tick = next->first.tick;
     Pending& pending = next->second;
-    if (pending.offer.kind == Kind::kNothing) continue;
+    if (pending.offer.kind == Kind::kNothing || awaits_search(next->first)) continue;
     if (values >= (tick >= sealed() && tick < catching_up_to_ ? kMaxValuesUnderWay : kValuesUnderWay)) {
       seal.to = std::max(seal.from, tick);
       break;
@@ -420,7 +430,7 @@ void SampleSealer::add_interventions(entry::Seal& seal) {
       context_.run->options.paced && ledger_.progress().phase == Phase::kRunning && !paced_now();
   turns_.forget_before(seal.from);
   for (auto& [key, pending] : pending_) {
-    if (!is_intervention(key) || pending.proposed_under == leadership_) continue;
+    if (!is_intervention(key) || pending.proposed_under == leadership_ || awaits_search(key)) continue;
     const bool open = key.tick >= seal.from && pending.offer.kind != Kind::kLate;
     const bool accepted = open && pending.on_time.value_or(!lacks_clock);
     if (open && !accepted && key.tick >= seal.to) continue;
@@ -444,7 +454,8 @@ void SampleSealer::propose(Tick to) {
 
 void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
   follow_clock();
-  bool changed = std::exchange(offered_, false) || resolved_at_entry_ != ledger_.progress().entries;
+  bool changed = std::exchange(offered_, false) || resolved_at_entry_ != ledger_.progress().entries ||
+                 resolved_at_search_ != search_.revision();
   if (changed) resolve();
   if (std::exchange(leadership_, log_.leadership()) != log_.leadership()) {
     proposed_ = sealed();

@@ -17,7 +17,8 @@ namespace myelin {
 // bear witness to a leader that lacks it.
 class SampleSealer {
  public:
-  SampleSealer(RunContext& context, const Ledger& ledger, ReplicatedLog& log, std::uint32_t sensor);
+  SampleSealer(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
+               std::uint32_t sensor);
 
   void receive(Peer from, msg::Offers& offers);
   // `may_log` is false once an entry that ends the run is under way. In lock-step a robot need not say that
@@ -88,6 +89,7 @@ class SampleSealer {
   Tick past_offers(Tick tick, Tick stop) const;
   bool awaits_last_sample() const;
   Tick sealable(std::optional<Tick> sensed) const;
+  bool awaits_search(const Key& key) const;
   bool may_repeat(msg::Fingerprint fingerprint);
   void add_samples(entry::Seal& seal);
   void add_interventions(entry::Seal& seal);
@@ -95,13 +97,14 @@ class SampleSealer {
 
   RunContext& context_;
   const Ledger& ledger_;
+  InputSearch& search_;
   ReplicatedLog& log_;
   const std::uint32_t sensor_;
   const Sensor& spec_;
   const SensorMode mode_;
   const Tick stride_;  // of a paced run's seals
   const Tick grace_;   // how long the leader waits for witnesses
-  Verdicts verdicts_{ledger_, spec_, sensor_};
+  Verdicts verdicts_{ledger_, search_, spec_, sensor_};
 
   Held pending_;
   std::size_t held_values_ = 0;  // in those
@@ -110,6 +113,7 @@ class SampleSealer {
   ClockGaps gaps_;               // meanwhile
   std::map<Peer, msg::Answers> answers_;
   std::int64_t resolved_at_entry_ = 0;
+  std::int64_t resolved_at_search_ = 0;
   bool offered_ = false;
   std::uint64_t leadership_ = 0;
   Tick proposed_ = 0;                              // under that leadership

@@ -4,11 +4,11 @@
 
 namespace myelin {
 
-Sealers::Sealers(RunContext& context, const Ledger& ledger, ReplicatedLog& log,
+Sealers::Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
                  const Coordinator& coordinator)
     : run_(*context.run), ledger_(ledger), coordinator_(coordinator) {
   for (std::uint32_t sensor = 0; sensor < run_.model.sensors.size(); ++sensor)
-    sealers_.emplace_back(context, ledger, log, sensor);
+    sealers_.emplace_back(context, ledger, search, log, sensor);
 }
 
 // No input may follow the entry that ends the run, since its readers stop there.

@@ -8,7 +8,8 @@ namespace myelin {
 // A member's sealers, one for each sensor.
 class Sealers {
  public:
-  Sealers(RunContext& context, const Ledger& ledger, ReplicatedLog& log, const Coordinator& coordinator);
+  Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
+          const Coordinator& coordinator);
 
   void receive(Peer from, msg::Offers& offers) { sealers_[offers.sensor].receive(from, offers); }
   void poll();

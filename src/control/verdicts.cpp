@@ -14,12 +14,21 @@ msg::Answer forgotten(Tick tick, msg::Fingerprint fingerprint) {
                       tick)};
 }
 
+msg::Answer answer_for(InterventionBook::Fate fate, Tick tick, msg::Fingerprint offered) {
+  using Fate = InterventionBook::Fate;
+  if (fate == Fate::kRefused)
+    return {tick, AnswerOutcome::kError, offered, "too many interventions wait for their ticks"};
+  return {tick, fate == Fate::kLate ? AnswerOutcome::kLate : AnswerOutcome::kAccepted, offered};
+}
+
 bool is_repeat(msg::Fingerprint outcome) { return is_same_sample(outcome, fingerprint({})); }
 bool leads_back(msg::Fingerprint outcome) { return outcome <= kLateSample || is_repeat(outcome); }
 
 }  // namespace
 
 std::optional<msg::Answer> Verdicts::answer(const InterventionKey& key, msg::Fingerprint fingerprint) {
+  if (fingerprint != kFingerprintOfNothing && ledger_.has_forgotten(sensor_, key))
+    return of_forgotten(key, fingerprint);
   if (key.fingerprint != kFingerprintOfNothing) return of_intervention(key, fingerprint);
   if (key.tick >= ledger_.progress().sealed[sensor_]) return std::nullopt;
   if (fingerprint == kFingerprintOfNothing)
@@ -29,15 +38,18 @@ std::optional<msg::Answer> Verdicts::answer(const InterventionKey& key, msg::Fin
 
 std::optional<msg::Answer> Verdicts::of_intervention(const InterventionKey& key,
                                                      msg::Fingerprint offered) const {
-  using Fate = InterventionBook::Fate;
-  const std::optional<Fate> fate = ledger_.interventions(sensor_).fate(key);
-  if (!fate && key.tick >= ledger_.oldest_known(sensor_)) return std::nullopt;
-  if (!fate) return forgotten(key.tick, offered);
-  if (fate == Fate::kRefused)
-    return msg::Answer{key.tick, AnswerOutcome::kError, offered,
-                       "too many interventions wait for their ticks"};
-  return msg::Answer{key.tick, fate == Fate::kLate ? AnswerOutcome::kLate : AnswerOutcome::kAccepted,
-                     offered};
+  const auto fate = ledger_.interventions(sensor_).fate(key);
+  return fate ? std::optional(answer_for(*fate, key.tick, offered)) : std::nullopt;
+}
+
+std::optional<msg::Answer> Verdicts::of_forgotten(const InterventionKey& key,
+                                                  msg::Fingerprint offered) const {
+  const std::optional<InputSearch::Logged> logged = search_.found({sensor_, key});
+  if (!logged) return std::nullopt;
+  // What differs may be a repeat that stands for these very values.
+  if (logged->fate == InterventionBook::Fate::kAccepted && logged->fingerprint != offered)
+    return forgotten(key.tick, offered);
+  return answer_for(logged->fate, key.tick, offered);
 }
 
 std::optional<msg::Answer> Verdicts::of_sample(Tick tick, msg::Fingerprint offered) {

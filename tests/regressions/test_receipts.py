@@ -406,25 +406,40 @@ def test_a_very_late_sample_gets_its_marker(cli):
         assert (told, logged) == ("late", [(5, "late")])
 
 
-@pytest.mark.xfail(raises=BrokenPromise, reason="the members remember only so many stretches of ticks")
 def test_a_late_sample_gets_its_marker_behind_any_number_of_samples(cli):
     with myelin.start(cli.write(touch()), "run", 200_000, **LOCKSTEP) as job, job.connect() as run:
         run.step(40_000, {"touch": [[1] * 4, None] * 20_000})
         run.step(70_000)
         run.saved()
-        told = outcome(run.send("touch", 1, [1] * 4))
+        told = [outcome(run.send("touch", tick, [1] * 4)) for tick in (1, 1, 0)]
+        other = outcome(run.send("touch", 2, [2] * 4))
     with promise():
-        assert told == "late"
+        assert told == ["late", "late", "accepted"]
+        assert isinstance(other, REFUSALS)
+        rows = cli.rows("run", "inputs", "--to", 4)
+        assert [row["status"] for row in rows] == ["accepted", "late", "accepted"]
 
 
-@pytest.mark.xfail(raises=BrokenPromise, reason="the input log takes nothing after the run's end")
-def test_a_sample_that_comes_after_the_end_gets_its_marker(cli):
+def test_a_late_intervention_gets_its_marker_behind_any_number_of_interventions(cli):
+    with myelin.start(cli.write(touch()), "run", 200_000, **LOCKSTEP) as job, job.connect() as run:
+        for tick in range(10, 4300):
+            run.silence("m.cells", tick=tick)
+        run.step(72_000)
+        run.saved()
+        told = outcome(run.silence("m.cells", tick=1))
+        with promise():
+            assert told == "late"
+            assert lesions_at(run, 1) == ["late"]
+
+
+def test_a_sample_that_comes_after_the_end_is_refused(cli):
     Lab(cli).start()
     start_run(cli, touch(), ticks=500).wait()
     with myelin.connect("run") as run:
         told = outcome(run.send("touch", 499, [1] * 4))
     with promise():
-        assert told == "late"
+        assert isinstance(told, myelin.RunError) and "ended" in str(told)
+        assert cli.rows("run", "inputs") == []
 
 
 def test_markers_that_come_long_after_their_ticks_are_listed_in_order_and_inherited(cli):

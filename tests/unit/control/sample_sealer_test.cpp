@@ -109,7 +109,8 @@ class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {
 
   HeldLog log;
   Ledger ledger{*context.run};
-  SampleSealer sealer{context, ledger, log, 0};
+  InputSearch search{context.run->model.sensors};
+  SampleSealer sealer{context, ledger, search, log, 0};
   bool replayed = false;
   std::uint64_t senders_clock = 1;
 };
