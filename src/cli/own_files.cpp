@@ -102,7 +102,8 @@ OwnFiles::OwnFiles(const Setup& setup, const RunManifest& manifest)
     : run_(setup.id),
       local_(manifest.local),
       logs_(LocalProcesses::log_names(setup, manifest)),
-      names_{run_file::kModel, run_file::kLog, run_file::kStartup, run_file::kRoverLock} {
+      names_{run_file::kModel, run_file::kLog, run_file::kStartup, run_file::kRoverLock,
+             run_file::kResumeLock} {
   if (std::ranges::count(setup.model.sensors, kRangeSensor, &Sensor::name) > 0)
     names_.insert(names_.end(), {run_file::kRoverFigures, run_file::kRoverLateness, run_file::kRoverPath});
   // A cluster's key and file are the user's, wherever they are.

@@ -104,11 +104,11 @@ void replay(Arguments& arguments) {
   exit_unless(launch(std::move(model), model_text_of(source), options, {.replayed = &source}));
 }
 
-bool supervise_resumed(RunFolder& folder, const RunClaim& claim, const GoneNodes& gone, Tick end) {
+bool supervise_resumed(RunFolder& folder, const CallOffWatch& stops, const GoneNodes& gone, Tick end) {
   for (bool again = false;; again = true) {
     try {
       Supervisor supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end);
-      supervisor.heed(claim);
+      supervisor.heed(stops);
       if (again) supervisor.take_over();
       return supervisor.run();
     } catch (const NeedsFounding& reason) {
@@ -120,6 +120,7 @@ bool supervise_resumed(RunFolder& folder, const RunClaim& claim, const GoneNodes
 }
 
 void resume(Arguments& arguments) {
+  const CallOffWatch stops(arguments.subject);
   RunFolder folder = RunFolder::open(arguments.subject);
   if (folder.gathered()) {
     throw InputError(arguments.subject.string() +
@@ -127,7 +128,7 @@ void resume(Arguments& arguments) {
   }
   check_numerics(folder);
   check_stays_inside(folder);
-  if (RunClaim::stands(folder.path())) {
+  if (stops.has_rival() || RunClaim::stands(folder.path())) {
     throw InputError(arguments.subject.string() +
                      " is still running under another command; `myelin stop` ends it");
   }
@@ -165,7 +166,7 @@ void resume(Arguments& arguments) {
   if (!folder.manifest().local) tell_of_missed_ends(setup.nodes, read_key(folder.key_file()));
   fit_to_nodes(folder, arguments.options.without, end);
   const auto go_on = [&] {
-    const bool complete = supervise_resumed(folder, claim, arguments.options.without, end);
+    const bool complete = supervise_resumed(folder, stops, arguments.options.without, end);
     if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);
     exit_unless(complete);
   };

@@ -60,6 +60,10 @@ void Client::receive(Peer from, ByteView message) {
     cluster_.receive(from, std::move(*status), now);
   } else if (auto* opened = std::get_if<msg::Opened>(&envelope.message)) {
     cluster_.receive(from, std::move(*opened));
+  } else if (auto* claimed = std::get_if<msg::Claimed>(&envelope.message)) {
+    claims_.receive(from, std::move(*claimed));
+  } else if (const auto* grant = std::get_if<msg::KeepSteps>(&envelope.message)) {
+    step_lease_.receive(*grant);
   } else if (const auto* request = std::get_if<msg::ParcelRequest>(&envelope.message)) {
     commands_.receive(from, *request);
   } else if (auto* inspection = std::get_if<msg::Inspection>(&envelope.message)) {
@@ -101,6 +105,8 @@ Nanos Client::poll() {
   // The members of an idle log would wait long for a lost leader.
   if (misses_leader_ && !sensors_.empty()) out.send(cluster_.members(), msg::Offers{});
   if (std::exchange(misses_leader_, false) || offers_wait) plea_.poll(cluster_, out);
+  step_lease_.poll(out);
+  claims_.poll(out);
   commands_.poll(out);
   inspections_.poll(out);
   std::erase_if(actuators_, [&](const auto& actuator) {

@@ -6,7 +6,9 @@
 #include "client/commands.h"
 #include "client/inspections.h"
 #include "client/leader_plea.h"
+#include "client/node_claims.h"
 #include "client/sensor_sender.h"
+#include "client/step_lease.h"
 
 namespace myelin {
 
@@ -16,6 +18,8 @@ class Client final : public Actor {
 
   ClusterView& cluster() { return cluster_; }
   Commands& commands() { return commands_; }
+  NodeClaims& claims() { return claims_; }
+  StepLease& step_lease() { return step_lease_; }
   Inspections& inspections() { return inspections_; }
   SensorSender& sensor(std::uint32_t sensor) { return sensors_.at(sensor); }
   // A stream ends when its owner drops it, and must not be used after the client is gone.
@@ -41,6 +45,8 @@ class Client final : public Actor {
   std::uint64_t spread_;
   ClusterView cluster_;
   Commands commands_;
+  NodeClaims claims_{cluster_};
+  StepLease step_lease_{cluster_};
   Inspections inspections_;
   std::vector<SensorSender> sensors_;
   LeaderPlea plea_;

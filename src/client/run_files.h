@@ -12,9 +12,10 @@ inline constexpr const char* kCluster = "cluster.toml";
 inline constexpr const char* kNodes = "nodes";
 inline constexpr const char* kProcessLogs = "logs";
 inline constexpr const char* kRoverLock = ".rover-lock";
+inline constexpr const char* kResumeLock = ".resume-lock";
 // What the run and its processes need, beside the key.
 inline constexpr std::array kWorking{kManifest, kSetup,       kSpareSetup, kCluster,
-                                     kNodes,    kProcessLogs, kRoverLock};
+                                     kNodes,    kProcessLogs, kRoverLock,  kResumeLock};
 
 inline constexpr const char* kModel = "model.toml";
 inline constexpr const char* kLog = "run.log";

@@ -1,6 +1,5 @@
 #include "client/run_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -13,7 +12,6 @@
 #include "client/key_file.h"
 #include "client/node_data.h"
 #include "client/present_cluster.h"
-#include "platform/posix/descriptor.h"
 #include "platform/posix/posix_files.h"
 #include "platform/record_file.h"
 
@@ -76,20 +74,10 @@ void make_output_folder(const fs::path& folder) {
   }
 }
 
-RunClaim::RunClaim(const fs::path& folder) : files_(open_files(folder)) {
+RunClaim::RunClaim(const fs::path& folder) {
   make_output_folder(folder);
   lock_ = lock_path(folder);
   if (!lock_) throw InputError(folder.string() + " is in use by another command");
-  first_size_ = files_->size(kLockFile);
-}
-
-void RunClaim::ask_to_stop(const fs::path& folder) {
-  try {
-    if (stands(folder))
-      posix::Descriptor(folder / kLockFile, O_WRONLY | O_APPEND | O_NOFOLLOW).write(bytes_of("stop\n"));
-  } catch (const DiskError&) {
-    return;  // a run that is under way is stopped without it
-  }
 }
 
 Tick RunManifest::ordered_end() const {

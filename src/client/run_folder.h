@@ -47,14 +47,8 @@ class RunClaim {
 
   static bool stands(const std::filesystem::path& folder) { return data_in_use(folder); }
 
-  // The nodes cannot stop what a `resume` has yet to order, so its claim gets the word: its file grows.
-  static void ask_to_stop(const std::filesystem::path& folder);
-  bool asked_to_stop() const { return files_->size(kLockFile) > first_size_; }
-
  private:
   std::shared_ptr<void> lock_;
-  std::unique_ptr<Files> files_;
-  std::int64_t first_size_ = 0;  // a command that was killed has left its file
 };
 
 class RunFolder {

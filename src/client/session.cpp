@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "client/disk_host.h"
 #include "client/key_file.h"
+#include "client/linked_copy.h"
 #include "client/present_cluster.h"
 #include "client/recollection.h"
 #include "client/steady_look.h"
@@ -26,6 +27,7 @@ Session::Session(const RunFolder& folder)
       addresses_(folder_.addresses()),
       patience_(folder_.manifest().local || RunClaim::stands(folder_.path()) ? kPatience
                                                                              : kPatienceWithoutSignOfLife) {
+  check_own_nodes(folder_);
   pick_host();
   thread_ = std::thread([this] { serve(); });
 }

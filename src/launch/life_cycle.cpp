@@ -17,6 +17,7 @@
 #include "client/refounder.h"
 #include "client/stalled_disks.h"
 #include "control/generation_files.h"
+#include "launch/call_off.h"
 #include "launch/child.h"
 #include "launch/interrupts.h"
 #include "launch/local_processes.h"
@@ -108,6 +109,23 @@ struct LoggedEnd {
   bool unbroken = false;  // the nodes still have the run's clock, so none has come back with an older log
 };
 
+// Steps that have returned take as long as they take to be saved, and the leader gives up if they stall.
+void await_stop(Connection& connection) {
+  bool saves_steps = false;
+  bool saw_it_going = false;
+  std::string failure;
+  const auto ended = [&](const ClusterView& view) {
+    const bool led = view.leader() != kNoNode;
+    saves_steps |= led && view.nodes()[view.leader()].status->saves_steps;
+    saw_it_going |= led && !view.progress().over();
+    failure = view.progress().failure;
+    return view.ended();
+  };
+  while (!connection.wait_until(ended, kTimeToEndRun) && std::exchange(saves_steps, false)) {
+  }
+  if (saw_it_going && failure.starts_with(msg::kStepsNotSaved)) throw RunError(failure);
+}
+
 // Nothing if the run has no leader to end it.
 std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
   Connection connection(folder);
@@ -116,7 +134,7 @@ std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
   // The command of a local run starts its nodes again.
   const bool supervised = folder.manifest().local && RunClaim::stands(folder.path());
   if (!connection.wait_until(answered, supervised ? kTimeToEndRun : kTimeToFindLeader)) return std::nullopt;
-  connection.wait_until(&ClusterView::ended, kTimeToEndRun);
+  await_stop(connection);
   // Without a leader, the end may be that of an earlier stop which left the log as it was.
   const auto confirmed = [&](const ClusterView& view) {
     return view.ended() && view.certain() && view.progress().over() &&
@@ -310,7 +328,7 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
 
 Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
   const Setup setup = without(folder, gone);
-  RunClaim::ask_to_stop(folder.path());
+  call_off_resumes(folder);
   const std::optional<LoggedEnd> end = stop_through_log(folder);
   if (end && (end->unbroken || !lacks_samples(folder, setup))) return {end->saved};
   if (folder.manifest().local) {

@@ -1,12 +1,11 @@
 #include "launch/received_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "client/linked_copy.h"
 #include "client/node_data.h"
 #include "launch/local_processes.h"
-#include "platform/posix/descriptor.h"
 #include "platform/posix/disk_watch.h"
 
 namespace myelin {
@@ -20,15 +19,6 @@ void check_all_in(const fs::path& path) {
   posix::note_disk_progress();
   std::error_code unreadable;
   for (const auto& entry : fs::directory_iterator(path, unreadable)) check_all_in(entry);
-}
-
-// Such a copy has the original's locks, ports and key, so the original's nodes would pass for its own.
-void check_own_lock(const fs::path& folder) {
-  if (if_readable([&] { return posix::Descriptor(folder / kLockFile, O_RDONLY).locked_elsewhere(); })) {
-    throw InputError(folder.string() +
-                     " is a hard-linked copy, and shares its files with a run that is in progress: wait for "
-                     "that one, or stop it by its own folder");
-  }
 }
 
 void check_node_data(const fs::path& data) {

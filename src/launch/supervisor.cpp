@@ -65,6 +65,7 @@ Supervisor::Supervisor(RunFolder folder, Mode mode, Tick end)
 
 bool Supervisor::run(std::function<void()> on_root) {
   on_root_ = std::move(on_root);
+  if (!folder_.manifest().local) claim_nodes();
   connection_.with_client([&](Client& client) {
     client.cluster().survey(true);
     client.cluster().ask_for_notes();
@@ -111,6 +112,18 @@ bool Supervisor::run(std::function<void()> on_root) {
   return complete;
 }
 
+// No node has stored anything for this command yet, so a refusal leaves nothing to take back.
+void Supervisor::claim_nodes() {
+  NodeClaims* claims = nullptr;
+  connection_.with_client([&](Client& client) { (claims = &client.claims())->begin(); });
+  std::string refusal;
+  connection_.wait_until([&](const ClusterView& /*view*/) {
+    refusal = claims->refusal();
+    return claims->settled();
+  });
+  if (!refusal.empty()) throw RunError(refusal);
+}
+
 void Supervisor::follow() {
   while (!interrupted()) {
     // A resumed run's clients would see the old run's end, and leave.
@@ -119,8 +132,11 @@ void Supervisor::follow() {
       line_.note(news);
     }
     look();
-    called_off_ = !under_way_ && last_.led && claim_ != nullptr && claim_->asked_to_stop();
+    called_off_ = !under_way_ && last_.led && last_.called_off;
     if (called_off_) return;
+    // That `stop` may have looked at the run just before it went on.
+    if (under_way_ && last_.called_off)
+      connection_.with_client([](Client& client) { client.commands().stop(); });
     under_way_ ? check_going() : check_start();
     steer();
     if (startup_pending_ && under_way_ && last_.progress.phase != Phase::kPreparing) record_startup();
@@ -139,6 +155,8 @@ void Supervisor::look() {
   connection_.with_client([&](Client& client) {
     const ClusterView& view = client.cluster();
     last_ = {.progress = view.progress(), .led = view.leader() != kNoNode, .halted = view.halted()};
+    last_.saves_steps = last_.led && view.nodes()[view.leader()].status->saves_steps;
+    last_.called_off = stops_ != nullptr && stops_->called_off(view);
     last_.disk_errors = processes_.disk_errors();
     last_.any_disk_failed = !last_.disk_errors.empty();
     last_.clocked = last_.led && view.nodes()[view.leader()].status->reading.clock == last_.progress.clock;
@@ -218,6 +236,8 @@ void Supervisor::check_start() {
 }
 
 void Supervisor::check_going() {
+  // A node that has refused the run has not got its synapse lists, so the modules might never be built.
+  if (mode_ == Mode::kFound && startup_pending_ && !last_.refusal.empty()) throw RunError(last_.refusal);
   const bool stuck = last_.beside_retired && last_.members_without_log == 1;
   left_waiting_ = mode_ == Mode::kResume && outage_.should_found(stuck, monotonic_now());
   if (left_waiting_) throw NeedsFounding("the input log is founded anew, without its retired member");
@@ -320,8 +340,14 @@ void Supervisor::stop() {
   if (stopped()) return;
   line_.note("stopping at a saved tick; Ctrl-C now ends at once");
   connection_.with_client([](Client& client) { client.commands().stop(); });
-  const Nanos deadline = monotonic_now() + kTimeToStop;
-  while (!stopped() && !impatient() && monotonic_now() < deadline) look();
+  for (Nanos deadline = monotonic_now() + kTimeToStop;
+       !stopped() && !impatient() && monotonic_now() < deadline;) {
+    look();
+    if (!last_.saves_steps) continue;
+    deadline = monotonic_now() + kTimeToStop;
+    for (const std::string& news : processes_.tend(last_.progress.saved, false)) line_.note(news);
+    report();
+  }
 }
 
 // The folder of a run that never began is removed, and nodes would otherwise look after its setup for good.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/connection.h"
+#include "launch/call_off.h"
 #include "launch/local_processes.h"
 #include "launch/outage_watch.h"
 #include "launch/progress_line.h"
@@ -26,8 +27,8 @@ class Supervisor {
   Supervisor(RunFolder folder, Mode mode, Tick end);
   // This command already had the run under way, so an end that it finds is somebody's `stop`.
   void take_over() { taken_over_ = true; }
-  // A `stop` may come before the run is under way. The claim must outlive this.
-  void heed(const RunClaim& claim) { claim_ = &claim; }
+  // A `stop` may come before the run is under way. The watch must outlive this.
+  void heed(const CallOffWatch& stops) { stops_ = &stops; }
 
   // True once every tick before the end is saved, and false if the run was stopped short of it. Throws
   // RunError. Until `on_root` is called no node has started the run, so its folder holds nothing of value.
@@ -39,6 +40,8 @@ class Supervisor {
     Progress progress;
     bool led = false;
     bool halted = false;
+    bool saves_steps = false;
+    bool called_off = false;
     bool clocked = false;  // the leader knows the time
     std::size_t members_reachable = 0;
     std::size_t members_opening = 0;  // or still being dialled
@@ -54,6 +57,7 @@ class Supervisor {
     std::string disk_errors;  // a line for each node that cannot open the run
   };
 
+  void claim_nodes();
   void follow();
   void look();
   void check_start();
@@ -85,7 +89,7 @@ class Supervisor {
   OutageWatch outage_;
   bool left_waiting_ = false;
   Look last_;
-  const RunClaim* claim_ = nullptr;
+  const CallOffWatch* stops_ = nullptr;
   bool called_off_ = false;
   bool taken_over_ = false;
   bool under_way_ = false;  // the log has taken on this command's end

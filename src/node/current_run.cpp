@@ -70,6 +70,7 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   const bool current = in(run) != nullptr;
   if (auto* open = std::get_if<msg::Open>(&message))
     return receive({{from, run}, std::move(*open), generation});
+  if (const auto* claim = std::get_if<msg::Claim>(&message)) return receive({from, run}, *claim);
   if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
   if (const auto* ended = std::get_if<msg::Ended>(&message))
     return current ? tenure_.hear({generation, *ended}) : void();
@@ -138,10 +139,28 @@ archive::OpenRun CurrentRun::open() const {
   return {refounding_.left(), refounding_.left() != 0};
 }
 
-bool CurrentRun::claimed() const { return claim_ && host_.now() < claim_->since + kLongestClaim; }
+RunId CurrentRun::claimant() const {
+  return claim_ && host_.now() < claim_->since + kLongestClaim ? claim_->run : 0;
+}
 
 void CurrentRun::claim_for(const Asker& asker) {
-  if (is_client(asker.peer)) claim_ = {asker.peer, host_.now()};
+  if (is_client(asker.peer)) claim_ = {asker.peer, asker.run, host_.now()};
+}
+
+std::string CurrentRun::occupation() const {
+  if (!running() && (!kept() || host_.now() < joined_at_ + kTimeToHear)) return {};
+  return fmt::format("another run is in progress{} (its id is {})",
+                     running() ? "" : ", though halted: resume or stop it",
+                     layout::run_folder(participant_->id()));
+}
+
+void CurrentRun::receive(const Asker& asker, const msg::Claim& claim) {
+  MYELIN_WELL_FORMED(is_client(asker.peer));
+  msg::Claimed answer{.attempt = claim.attempt,
+                      .rival = claimant() == asker.run ? 0 : claimant(),
+                      .refusal = in(asker.run) != nullptr ? "" : occupation()};
+  if (answer.rival == 0 && answer.refusal.empty()) claim.takes ? claim_for(asker) : claim_.reset();
+  host_.send(asker.peer, Channel::kUrgent, encode_envelope({asker.run, std::move(answer)}));
 }
 
 void CurrentRun::reply(const Asker& asker, std::string refusal, bool disk_failed) {
@@ -163,17 +182,9 @@ void CurrentRun::receive(OpenRequest request) {
     claim_for(asker);
     return store_lists(asker, std::move(request.open.lists));
   }
-  if (running()) {
-    return reply(asker, fmt::format("another run is in progress (its id is {})",
-                                    layout::run_folder(participant_->id())));
-  }
-  if (kept()) {
-    if (host_.now() < joined_at_ + kTimeToHear) return;  // the command asks again
-    return reply(asker,
-                 fmt::format("another run is in progress, though halted: resume or stop it (its id is {})",
-                             layout::run_folder(participant_->id())));
-  }
-  if (participant_ && claimed() && is_client(asker.peer)) {
+  if (std::string refusal = occupation(); !refusal.empty()) return reply(asker, std::move(refusal));
+  if (kept()) return;  // the command asks again
+  if (claimant() != 0 && claimant() != asker.run && is_client(asker.peer)) {
     if (host_.now() < claim_->since + kTimeToHear) return;  // of its end, or the end of its command
     return reply(asker, "another run is starting");
   }

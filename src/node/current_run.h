@@ -42,9 +42,10 @@ class CurrentRun {
     msg::Open open;
     std::uint32_t generation;
   };
-  // A command keeps the nodes that it has opened until its run is under way, or another could take them.
+  // A command keeps its nodes until its run is under way, or another could take them.
   struct Claim {
     Peer command;
+    RunId run;
     Nanos since;
   };
 
@@ -54,7 +55,11 @@ class CurrentRun {
 
   void hear_of_other_run(Peer from, const Envelope& envelope);
   void receive(OpenRequest request);
-  bool claimed() const;
+  void receive(const Asker& asker, const msg::Claim& claim);
+  // Why the node takes no other run. Empty if it does, or cannot tell yet.
+  std::string occupation() const;
+  RunId claimant() const;  // 0 if there is none
+  bool claimed() const { return participant_ && claimant() == participant_->id(); }
   void claim_for(const Asker& asker);
   void reply(const Asker& asker, std::string refusal, bool disk_failed = false);
   void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists);

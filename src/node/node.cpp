@@ -40,6 +40,7 @@ class NodeActor final : public Node {
       if (const std::optional<Bytes> whole = large_.receive(from, run, *piece)) receive(from, *whole);
       return;
     }
+    if (std::holds_alternative<msg::CallOff>(message) && is_client(from)) return call_off(from, run);
     if (!current_.admits(from, envelope)) return;
     if (is_client(from) && host_.disk_hangs() && needs_the_disk(run, message)) return;
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
@@ -79,6 +80,12 @@ class NodeActor final : public Node {
            (std::holds_alternative<msg::Open>(message) && current_.in(run) != nullptr);
   }
 
+  void call_off(Peer command, RunId run) {
+    called_off_ = run;
+    called_off_at_ = host_.now();
+    host_.send(command, Channel::kUrgent, encode_envelope({run, msg::CallOff{}}));
+  }
+
   void describe(Peer to, RunId run, const msg::StatusRequest& request) {
     const Participant* participant = current_.participant();
     if (request.with_survey && !current_.joining() && (participant == nullptr || !participant->in_progress()))
@@ -91,6 +98,7 @@ class NodeActor final : public Node {
                        .surveying = surveyor_.busy(),
                        .trouble = host_.disk_hangs() ? msg::kHungDisk : "",
                        .awaits_order = run != 0 && current_.left() == run};
+    if (called_off_ == run) status.since_call_off = host_.now() - called_off_at_;
     if (is_past(run)) return stored_.describe(to, run, request.generation, std::move(status));
     if (current_.in(run) != nullptr) {
       participant->describe(request, status);
@@ -130,6 +138,8 @@ class NodeActor final : public Node {
                              .repaired = [this](RunId run) { current_.note_repair(run); }}};
   InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
   Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
+  std::optional<RunId> called_off_;  // by the last `stop`
+  Nanos called_off_at_ = 0;
   Lifeline lifeline_;
 };
 
