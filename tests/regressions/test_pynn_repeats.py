@@ -91,3 +91,21 @@ def test_another_handler_that_raises_doubles_no_spike(number):
         assert signal.signal(number, earlier) is signal.default_int_handler
     sim.run_until(45)
     assert [trains(each) for each in populations] == [[[6, 13, 20, 27, 34, 41]] * 2] * 3
+
+
+def test_a_first_run_that_is_interrupted_at_its_end_has_its_data():
+    cells = regular_cells()[0]
+    interrupt_after(Trial, "add", lambda: sim.run(20))
+    assert (sim.get_current_time(), trains(cells)) == (20, [[6, 13, 20]] * 2)
+
+
+def test_a_run_whose_data_is_half_stored_does_not_go_on():
+    cells = regular_cells()[0]
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(Trial, "add", lambda *arguments, add=Trial.add: add(*arguments) or 1 / 0)
+        sim.run(20)
+    with pytest.raises(myelin.RunError, match="half stored"):
+        sim.run(20)
+    sim.reset()
+    sim.run(20)
+    assert trains(cells) == [[6, 13, 20]] * 2

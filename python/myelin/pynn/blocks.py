@@ -10,6 +10,7 @@ import quantities as pq
 from neo.core.spiketrainlist import SpikeTrainList
 from pyNN import recording
 
+from .interrupts import uninterrupted
 from .recording import Recorder
 from .simulator import Indices
 from .trial import Trial
@@ -91,8 +92,9 @@ class Recorded:
             self._clear(variables)
 
     def _clear(self, variables: Any) -> None:
-        for selection in self.selections(variables):
-            selection.clear()
+        with uninterrupted():
+            for selection in self.selections(variables):
+                selection.clear()
 
 
 def write(io: Any, block: neo.Block) -> None:

@@ -1,5 +1,6 @@
 """What a script runs between two resets: one run, unless it needs another model part of the way through."""
 
+from .._core import RunError
 from ..rules import Synapses
 from .electrodes import CurrentSource
 from .history import History
@@ -17,19 +18,25 @@ class Segment:
         self._first_tick = first_tick
         self._history = History()
         self._now = 0
+        self._half_stored = False
         self._run: LiveRun | None = None
 
     def run_until(self, stop: int) -> None:
+        if self._half_stored:
+            raise RunError("an error left the last run()'s data half stored: call reset() or setup()")
         self._history.note_present()
         pieces = self._simulate(stop) if state.all(Population) else {}
         with uninterrupted():
+            self._half_stored = True
             self._arrive_at(stop, pieces)
+            self._half_stored = False
 
     def _arrive_at(self, stop: int, pieces: Pieces) -> None:
         for (population, variable), piece in pieces.items():
             population.recorder.trial.add(variable, piece)
         for population in state.all(Population):
             population.recorder.trial.stop = stop
+            population.recorder.has_run = True
             population.assigned.clear()
         for source in state.all(CurrentSource):
             source.note_run(self._now, stop)
