@@ -91,15 +91,22 @@ Group = str | Module | Population
 class Model:
     """Each method adds one table of the model file, and takes that table's keys."""
 
-    def __init__(self, seed: int = 0) -> None:
+    def __init__(self, seed: int = 0, *, step: float | None = None) -> None:
+        """`step` is in ms, for every module without its own."""
         self.seed = seed
-        self._tables: Table = {}
+        self._tables: Table = {} if step is None else {"step": _plain(step)}
 
     def module(
-        self, name: str, *, nodes: Sequence[str] | None = None, interventions: Mapping[str, int] | None = None
+        self,
+        name: str,
+        *,
+        nodes: Sequence[str] | None = None,
+        interventions: Mapping[str, int] | None = None,
+        step: float | None = None,
     ) -> Module:
         """With `interventions`, as in {"deadline": 5, "delay": 20}, it takes set() and silence()."""
-        return Module(_append(self._tables, "module", name=name, nodes=nodes, interventions=interventions))
+        keys = {"nodes": nodes, "interventions": interventions, "step": step}
+        return Module(_append(self._tables, "module", name=name, **keys))
 
     def project(
         self,
@@ -126,9 +133,9 @@ class Model:
         *,
         rate: float,
         weight: float,
-        start: int | None = None,
-        stop: int | None = None,
-        every: int | None = None,
+        start: float | None = None,
+        stop: float | None = None,
+        every: float | None = None,
     ) -> None:
         poisson = {"rate": rate, "weight": weight}
         _append(self._tables, "stimulus", to=to, poisson=poisson, start=start, stop=stop, every=every)
@@ -138,9 +145,9 @@ class Model:
         to: Group,
         current: float,
         *,
-        start: int | None = None,
-        stop: int | None = None,
-        every: int | None = None,
+        start: float | None = None,
+        stop: float | None = None,
+        every: float | None = None,
     ) -> None:
         _append(self._tables, "stimulus", to=to, current=current, start=start, stop=stop, every=every)
 
@@ -171,9 +178,9 @@ class Model:
     def actuator(self, name: str, source: Group, *, tau: float, channels: int = 1) -> None:
         _append(self._tables, "actuator", name=name, **{"from": source}, channels=channels, tau=tau)
 
-    def probe(self, of: Group, variable: str = "v") -> int:
+    def probe(self, of: Group, variable: str = "v", *, every: float | None = None) -> int:
         """Returns the probe's index."""
-        _append(self._tables, "probe", of=of, variable=variable)
+        _append(self._tables, "probe", of=of, variable=variable, every=every)
         return len(self._tables["probe"]) - 1
 
     def save(self, path: str | os.PathLike[str]) -> Path:

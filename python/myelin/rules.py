@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ._core import InputError
 
-Distribution = dict[str, list[float]]
+Distribution = dict[str, Any]
 Number = float | Distribution
 
 
@@ -36,12 +36,14 @@ Rule = str | dict[str, Any] | Synapses
 
 
 def uniform(low: float, high: float) -> Distribution:
-    """As a delay: whole ticks, with both ends included."""
+    """As a delay: the target's steps, with both ends included."""
     return {"uniform": [low, high]}
 
 
-def normal(mean: float, sd: float) -> Distribution:
-    return {"normal": [mean, sd]}
+def normal(mean: float, sd: float, *, min: float | None = None, max: float | None = None) -> Distribution:
+    """Only a delay takes `min` and `max`, outside which it is drawn again."""
+    bounds = {"min": min, "max": max}
+    return {"normal": [mean, sd], **{name: bound for name, bound in bounds.items() if bound is not None}}
 
 
 def lognormal(mean: float, sd: float) -> Distribution:
