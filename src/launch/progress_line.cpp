@@ -34,12 +34,22 @@ std::string absence(const NodeView& node) {
   return node.status && node.status->role < msg::Status::Role::kWorker ? "has not opened the run" : "";
 }
 
+// This command's connection to it may be the last to recover from an outage.
+bool members_have_a_leader(const ClusterView& cluster) {
+  const auto follows_one = [&](NodeId member) {
+    const NodeView& node = cluster.nodes()[member];
+    return node.status && absence(node).empty() && node.status->leader != kNoNode;
+  };
+  return std::ranges::count_if(cluster.members(), follows_one) >= 2;
+}
+
 }  // namespace
 
 std::string trouble(const ClusterView& cluster, const Setup& setup) {
   std::vector<std::string> parts;
   // Disks that are full together leave no leader to tell of it.
-  if (cluster.leader() == kNoNode) parts.emplace_back("waiting for the input log");
+  if (cluster.leader() == kNoNode && !members_have_a_leader(cluster))
+    parts.emplace_back("waiting for the input log");
   for (NodeId node = 0; node < setup.nodes.size(); ++node) {
     const NodeView& view = cluster.nodes()[node];
     std::string cause = cluster.health().empty() ? "" : cluster.health()[node].trouble;
