@@ -31,6 +31,7 @@ _TOLD_STATUS = re.compile(r"myelin ends with status (\d+)\n")
 _STOPPED = re.compile(r"stopped at saved tick \d+\n")
 _UNHEARD = "left without word from the input log"
 _FAILED = "myelin: the run failed with"
+_STEPS_NOT_SAVED = re.compile(r"the stop could not save the steps.*")
 
 
 class MachineOptions(TypedDict, total=False):
@@ -126,13 +127,16 @@ class Job:
             _raise_for(status, self._last_words)
 
     def stop(self) -> None:
-        """Ends the run at a saved tick, from which `resume` can go on. Raises RunError if unconfirmed."""
+        """Ends the run at a saved tick, from which `resume` can go on. Raises RunError if that fails."""
         if self._owner != os.getpid():
             return  # a forked child leaves its parent's run alone
         if not self.done():
             self._stopped = True
             self._process.terminate()
         self._reap(None)
+        if not self._reported and (shortfall := _STEPS_NOT_SAVED.search(self._last_words)):
+            self._reported = True
+            raise RunError(shortfall[0])
         if not self._reported and self._may_go_on():
             self._reported = True
             last_line = _TOLD_STATUS.sub("", self._last_words).strip().rpartition("\n")[2]

@@ -476,6 +476,7 @@ void Steps::conclude() {
   const bool whole = !losses_.has(admitted_) && in_doubt_ >= end_;
   if (complete() && (whole || !client_.cluster().ended())) {
     stage_ = Stage::kOver;
+    client_.step_lease().note_returned(end_);
     if (in_doubt_ >= end_) return;
     losses_.note(admitted_,
                  fmt::format("the input log may lack what was sent for tick {}: it has not answered",
@@ -502,6 +503,7 @@ Nanos Steps::advance(Nanos now) {
   collect();
   const Nanos next_look_at_holders = watch_holders(now);
   if (stage_ == Stage::kRunning) {
+    ask_for_lease();
     conclude();
     has_news_ = has_news_ || (stage_ == Stage::kOver && (leaves_place_ || !calls_.empty()));
   }
@@ -560,9 +562,23 @@ bool Steps::sealed() const {
   return true;
 }
 
+// Without actuators a step waits to be saved, unless a holder is lost.
+void Steps::ask_for_lease() {
+  if (saved_ >= end_ || (actuators_.empty() && !holders_.excuses(end_))) return;
+  Tick reached = end_;
+  for (const ActuatorValue& value : newest_) reached = std::min(reached, value.tick + 1);
+  has_news_ |= client_.step_lease().ask_for(end_, reached);
+}
+
+bool Steps::outlasts_a_stop() const {
+  // One that does not wait for the input log learns of a stop from its next call.
+  if (saved_ >= end_ || (!confirm_ && !inputs_.empty())) return true;
+  return client_.step_lease().covers(end_) && !client_.cluster().progress().over();
+}
+
 bool Steps::complete() const {
   const auto at_end = [&](const ActuatorValue& value) { return value.tick + 1 == end_; };
-  return (confirm_ ? supplied() && sealed() : offered_ == end_) &&
+  return (confirm_ ? supplied() && sealed() : offered_ == end_) && outlasts_a_stop() &&
          (actuators_.empty() ? saved_ >= end_ || holders_.excuses(end_)
                              : std::ranges::all_of(newest_, at_end));
 }

@@ -123,6 +123,8 @@ class Steps {
   bool ends_early() const;
   bool supplied() const;
   bool sealed() const;
+  void ask_for_lease();
+  bool outlasts_a_stop() const;
   bool complete() const;
 
   const Setup& setup_;

@@ -24,8 +24,6 @@ constexpr Nanos kTimeToLearnClock = 3 * kSecond;
 constexpr Nanos kStartNotice = 100 * kMillisecond;
 // A holder that is a little behind may still recompute what the others lost.
 constexpr Nanos kLossTime = 3 * kSecond;
-// A stop must also end a run that cannot save.
-constexpr Nanos kTimeToSaveSteps = kSecond;
 // A Save lists every late tick of every module.
 constexpr std::size_t kBytesForEachPosition = 1024;
 
@@ -85,7 +83,14 @@ void Coordinator::receive(const msg::Resume& resume) {
 
 void Coordinator::receive(const msg::Stop& stop) {
   if (!leads() || stop.clock != ledger_.progress().clock) return;
-  if (std::exchange(stop_clock_, stop.clock) != stop.clock) stop_by_ = context_.now + kTimeToSaveSteps;
+  if (std::exchange(stop_clock_, stop.clock) != stop.clock) steps_.begin_stop();
+}
+
+void Coordinator::receive(Peer from, const msg::KeepSteps& request) {
+  if (request.clock != ledger_.progress().clock || ledger_.progress().over()) return;
+  const bool refuses = leads() && stopping();
+  steps_.receive(request, refuses);
+  if (leads() && !refuses) context_.send(from, request);
 }
 
 void Coordinator::applied(const Entry& entry) {
@@ -123,7 +128,7 @@ void Coordinator::saved(const entry::Save& save) {
 }
 
 void Coordinator::poll(Tick stepping) {
-  stepping_ = stepping;
+  steps_.poll(stepping);
   if (leadership_ != log_.leadership()) {
     leadership_ = log_.leadership();
     leading_since_ = context_.now;
@@ -186,13 +191,6 @@ bool Coordinator::awaits_deadlines() const {
          std::ranges::any_of(progress.sealed, [&](Tick sealed) { return sealed < progress.saved; });
 }
 
-// A step returns a moment before its ticks are saved, and they belong to the run.
-bool Coordinator::awaits_steps() const {
-  const Progress& progress = ledger_.progress();
-  return context_.run->options.lockstep && context_.running() && context_.now < stop_by_ &&
-         progress.saved < std::min(stepping_, progress.end);
-}
-
 Entry Coordinator::next_phase() {
   const Progress& progress = ledger_.progress();
   const auto prepare = [&](Tick end) {
@@ -203,7 +201,10 @@ Entry Coordinator::next_phase() {
   if (resume && resume->after_clock == progress.clock && (progress.over() ? resume->even_if_over : halted()))
     return prepare(resume->end);
   if (progress.clock == 0) return prepare(progress.end);
-  if (stopping() && !awaits_deadlines() && !awaits_steps()) return entry::Stop{};
+  if (stopping() && !awaits_deadlines() && !steps_.awaited()) {
+    if (std::string shortfall = steps_.shortfall(); !shortfall.empty()) return entry::Fail{shortfall};
+    return entry::Stop{};
+  }
   if (progress.phase == Phase::kFailed) return {};
 
   for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
@@ -242,7 +243,7 @@ bool Coordinator::ready_to_start() const {
 Entry Coordinator::next_saved_mark() {
   const Progress& progress = ledger_.progress();
   // A halted run waits to hear where it is to end.
-  if (progress.over() || (stopping() && !awaits_steps()) || !context_.has_clock()) return {};
+  if (progress.over() || (stopping() && !steps_.awaited()) || !context_.has_clock()) return {};
   Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr) add_usage(*save);
@@ -300,6 +301,7 @@ void Coordinator::describe(const msg::StatusRequest& request, msg::Status& statu
   if (!leads()) return;
   status.role = msg::Status::Role::kLeader;
   status.halted = halted() && ledger_.progress().phase == Phase::kRunning;
+  status.saves_steps = stopping() && steps_.awaited();
   if (request.with_health) status.health = detector_.health();
 }
 

@@ -4,6 +4,7 @@
 #include "control/bulletin_sender.h"
 #include "control/overrun_tracer.h"
 #include "control/rebalancer.h"
+#include "control/returned_steps.h"
 
 namespace myelin {
 
@@ -18,6 +19,7 @@ class Coordinator {
   void receive(const msg::ClockProbe& answer);
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
+  void receive(Peer from, const msg::KeepSteps& request);
   void applied(const Entry& entry);
   // `stepping` is how far all sensors are sealed, once what is under way is committed.
   void poll(Tick stepping = 0);
@@ -34,7 +36,6 @@ class Coordinator {
   bool halted() const;
   bool stopping() const;
   bool awaits_deadlines() const;
-  bool awaits_steps() const;
   bool ready_to_start() const;
 
   void saved(const entry::Save& save);
@@ -54,6 +55,7 @@ class Coordinator {
   Rebalancer rebalancer_{context_, detector_};
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};
+  ReturnedSteps steps_{context_, ledger_.progress()};
 
   std::uint64_t leadership_ = 0;
   Nanos leading_since_ = 0;
@@ -61,14 +63,12 @@ class Coordinator {
   bool deciding_ = false;
   bool ending_ = false;
   Tick proposed_saved_ = 0;
-  Tick stepping_ = 0;
   Tick stepped_ = 0;       // as last announced
   bool reported_ = false;  // there may be more to save
   std::optional<entry::Publish> published_;
 
   std::optional<msg::Resume> resume_;
   std::uint64_t stop_clock_ = 0;  // under which the run has been told to stop
-  Nanos stop_by_ = 0;
   std::uint64_t proposed_clock_ = 0;
   NodeId followed_ = kNoNode;
   Nanos plead_at_ = 0;

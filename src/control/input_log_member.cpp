@@ -120,6 +120,11 @@ void InputLogMember::receive(const msg::Stop& stop) {
   if (seat_) seat_->coordinator.receive(stop);
 }
 
+void InputLogMember::receive(Peer from, const msg::KeepSteps& request) {
+  MYELIN_WELL_FORMED(is_client(from));
+  if (seat_) seat_->coordinator.receive(from, request);
+}
+
 void InputLogMember::receive(Peer from, const msg::HandOver& plea) {
   if (!seat_ || plea.leader == kNoNode || plea.leader != log_->leader()) return;
   if (!is_client(from)) return log_->hand_over(from);

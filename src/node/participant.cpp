@@ -45,6 +45,7 @@ void Participant::receive(Peer from, Message& message) {
                  [&](msg::Offers& offers) { member_.receive(from, offers); },
                  [&](const msg::Resume& resume) { member_.receive(resume); },
                  [&](const msg::Stop& stop) { member_.receive(stop); },
+                 [&](const msg::KeepSteps& request) { member_.receive(from, request); },
                  [&](const msg::HandOver& plea) { member_.receive(from, plea); },
                  [&](const auto& /*between_nodes*/) {
                    MYELIN_WELL_FORMED(!is_client(from));

@@ -1,0 +1,48 @@
+#include "control/returned_steps.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace myelin {
+namespace {
+
+// A stop must also end a run that cannot save. For ticks that no step is known to have returned:
+constexpr Nanos kWaitForSuppliedTicks = kSecond;
+// For the others, long enough for a lost holder to be replaced.
+constexpr Nanos kWaitForReturnedSteps = 20 * kSecond;
+
+}  // namespace
+
+void ReturnedSteps::receive(const msg::KeepSteps& request, bool stopping) {
+  if (kept_.clock != request.clock) kept_ = {.clock = request.clock};
+  if (!stopping) kept_.to = std::max(kept_.to, request.to);
+  kept_.returned = std::max(kept_.returned, request.returned);
+}
+
+void ReturnedSteps::poll(Tick sealed) {
+  sealed_ = progress_.sealed.empty() ? kMaxTick : sealed;
+  if (std::exchange(saved_, progress_.saved) != progress_.saved) moved_at_ = context_.now;
+}
+
+bool ReturnedSteps::lacks(Tick to) const {
+  return kept_.clock == progress_.clock && progress_.saved < std::min({to, sealed_, progress_.end});
+}
+
+bool ReturnedSteps::awaited() const {
+  if (!context_.run->options.lockstep || !context_.running()) return false;
+  const Nanos stalled = context_.now - moved_at_;
+  if (lacks(kept_.returned)) return stalled < kWaitForReturnedSteps;
+  if (lacks(kept_.to)) return stalled < kWaitForSuppliedTicks;
+  return !progress_.sealed.empty() && progress_.saved < std::min(sealed_, progress_.end) &&
+         context_.now - stop_began_ < kWaitForSuppliedTicks;
+}
+
+std::string ReturnedSteps::shortfall() const {
+  if (!lacks(kept_.returned)) return {};
+  return fmt::format("{}, up to tick {}; `myelin resume` computes them again", msg::kStepsNotSaved,
+                     kept_.returned);
+}
+
+}  // namespace myelin
