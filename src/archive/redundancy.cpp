@@ -6,6 +6,8 @@
 
 #include "archive/admission.h"
 #include "base/hash.h"
+#include "model/wording.h"
+#include "protocol/failure_domains.h"
 #include "store/tail.h"
 
 namespace myelin::archive {
@@ -21,10 +23,11 @@ bool any_on(const Disks& disks, std::uint32_t machine) {
   return std::ranges::any_of(disks, [&](const Disk* disk) { return disk->machine.number == machine; });
 }
 
-unsigned machines_of(const Disks& disks) {
-  if (disks.empty()) return 0;
-  const auto apart = [&](const Disk* disk) { return disk->machine.number != disks[0]->machine.number; };
-  return std::ranges::any_of(disks, apart) ? 2 : 1;
+FailureDomains domains_of(const std::vector<Disk>& disks) {
+  std::vector<NodeSpec> nodes;
+  nodes.reserve(disks.size());
+  for (const Disk& disk : disks) nodes.push_back({.zone = disk.machine.zone, .machine = disk.machine.number});
+  return FailureDomains(nodes);
 }
 
 bool may_have_missed_a_founding(const Inventory& disk, const Inventory& newest) {
@@ -61,6 +64,13 @@ class Assessor {
   Assessment result{.copies = 2};
 
  private:
+  NodeId number_of(const Disk* disk) const { return disk - disks_.data(); }
+  std::vector<NodeId> numbers_of(const Disks& disks) const {
+    std::vector<NodeId> numbers(disks.size());
+    std::ranges::transform(disks, numbers.begin(), [&](const Disk* disk) { return number_of(disk); });
+    return numbers;
+  }
+
   // Until it has the run's setup, a disk that missed a founding may have ticks that were given up.
   bool is_behind(const Disk* disk) const { return may_have_missed_a_founding(disk->inventory, newest_); }
 
@@ -170,10 +180,7 @@ class Assessor {
       if (disk->inventory.holds(unit)) having.push_back(disk);
       if (std::ranges::binary_search(disk->inventory.damaged, unit)) wanting.push_back(disk);
     }
-    if (const unsigned copies = machines_of(having); copies < result.copies) {
-      result.copies = copies;
-      result.shortfall = name_of(unit);
-    }
+    count_copies(unit, numbers_of(having));
     if (having.empty()) return {};
     const Disk* source = having[unit.stream % having.size()];
     const auto add = [&](const Disk* target) {
@@ -184,19 +191,34 @@ class Assessor {
       if (unit.kind != Kind::kSetup) order(target, source, unit);
     };
     for (const Disk* disk : wanting) add(disk);
-    if (machines_of(having) < 2) add(substitute(unit.stream, having));
+    if (const std::vector<NodeId> nodes = numbers_of(having); !domains_.spread(nodes)) {
+      const Disk* other = substitute(unit.stream, having);
+      if (other != nullptr &&
+          (!domains_.on_two_machines(nodes) || domains_.apart(number_of(other), nodes[0])))
+        add(other);
+    }
     // It takes two logs to do without a silent node.
     if (unit.kind == Kind::kInputLog && member_retired_ && having.size() < 3)
       add(substitute(unit.stream, having));
     return having;
   }
 
+  void count_copies(const RepairUnit& unit, const std::vector<NodeId>& nodes) {
+    const unsigned copies = domains_.on_two_machines(nodes) ? 2 : nodes.empty() ? 0 : 1;
+    if (copies < result.copies) {
+      result.copies = copies;
+      result.shortfall = name_of(unit);
+    }
+    const std::string zone = domains_.sole_zone(nodes);
+    if (!zone.empty() && !result.sole_zones.contains(zone)) result.sole_zones[zone] = name_of(unit);
+  }
+
   // The same for all of a stream's units, and whichever node asks.
   const Disk* substitute(StreamId stream, const Disks& having) const {
+    const std::vector<NodeId> nodes = numbers_of(having);
     const auto merit = [&](const Disk& disk) {
-      const std::string& zone = disk.machine.zone;
       const std::vector<char> name(disk.machine.name.begin(), disk.machine.name.end());
-      return std::tuple(zone.empty() || zone != having[0]->machine.zone,
+      return std::tuple(domains_.lost_with(number_of(&disk), nodes) == 0,
                         disk.inventory.holding(stream).has_anything(), hash(bytes_of(name), run_ + stream));
     };
     const Disk* best = nullptr;
@@ -259,6 +281,7 @@ class Assessor {
 
   const RunId run_;
   const std::vector<Disk>& disks_;
+  const FailureDomains domains_ = domains_of(disks_);
   const Inventory& newest_;
   const bool member_retired_;
   const RepairUnit setup_{Kind::kSetup, 0, newest_.setup};
@@ -289,8 +312,10 @@ void spare_other_generations(const std::vector<Disk>& disks, const std::vector<s
 }  // namespace
 
 std::string Assessment::verdict() const {
-  if (copies == 2) return "two good copies";
-  return (copies == 0 ? "no good copy of " : "only one good copy of ") + shortfall;
+  if (copies < 2) return (copies == 0 ? "no good copy of " : "only one good copy of ") + shortfall;
+  if (sole_zones.empty()) return "two good copies";
+  const auto& [zone, unit] = *sole_zones.begin();
+  return fmt::format("two good copies, but only zone {} has {}", in_quotes(zone), unit);
 }
 
 const Inventory* newest_of(const std::vector<Disk>& disks) {

@@ -18,7 +18,8 @@ struct Disk {
 struct Assessment {
   // Of the unit that has the fewest, on different machines, and at most 2.
   unsigned copies = 0;
-  std::string shortfall;  // names that unit, unless there are two
+  std::string shortfall;                          // names that unit, unless there are two
+  std::map<std::string, std::string> sole_zones;  // those that have every copy of a unit, and the first such
   // It is not over, and a node has it open, so all but the pooling of damaged copies is left to its leader.
   bool unfinished = false;
   std::map<std::string, Order> orders;  // by node; a long repair takes several rounds

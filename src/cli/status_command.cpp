@@ -45,6 +45,9 @@ void print_readable(const Json& status) {
                text(waiting["for"]));
   }
   for (const Json& line : status["degraded"]) fmt::print("degraded: {}\n", text(line));
+  for (const Json& risk : status["zones_at_risk"]) {
+    if (risk["lasting"]) fmt::print("too few zones: {}\n", text(risk["reason"]));
+  }
   for (const Json& line : status.value("given_up", Json())) fmt::print("given up: {}\n", text(line));
   for (const Json& range : status["short_of_copies"]) {
     if (range["copies"].is_null()) {

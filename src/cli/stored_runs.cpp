@@ -51,7 +51,8 @@ nlohmann::ordered_json json_of(const Row& row) {
           {"saved_ticks", unless(row.live, row.ticks)},
           {"bytes", row.bytes},
           {"two_copies", unless(row.keeps_cluster(), row.assessment.copies == 2)},
-          {"shortfall", unless(row.keeps_cluster(), row.assessment.shortfall)}};
+          {"shortfall", unless(row.keeps_cluster(), row.assessment.shortfall)},
+          {"only_in_zone", unless(row.keeps_cluster(), row.assessment.sole_zones)}};
 }
 
 void print_row(const Row& row) {

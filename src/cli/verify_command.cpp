@@ -150,6 +150,9 @@ Verdict examine(const RunFolder& folder, bool rebuild) {
     problems.push_back(describe(stream, from, to, setup.model) + ": " + reason);
   std::ranges::copy(check.problems, std::back_inserter(problems));
   if (!check.exposure.empty()) problems.push_back(check.exposure);
+  for (const ZoneRisk& risk : check.zone_risks) {
+    if (!risk.lasting && risk.text != check.exposure) problems.push_back(risk.text);
+  }
   if (rebuild && check.from_disks) std::ranges::move(rebuild_all(folder), std::back_inserter(problems));
   return {std::move(check), std::move(given_up), std::move(problems)};
 }
@@ -170,6 +173,7 @@ void verify(const RunFolder& folder, bool rebuild) {
   fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",
              check.progress.saved - folder.setup()->options.first_tick, check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");
+  for (const ZoneRisk& risk : check.zone_risks) fmt::print("too few zones: {}\n", risk.text);
 }
 
 }  // namespace

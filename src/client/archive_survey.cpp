@@ -103,7 +103,7 @@ std::vector<archive::Disk> ArchiveSurvey::disks(RunId run, bool afresh) {
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     const Contact& contact = contacts_[node];
     if (!contact.catalog) continue;
-    disks.push_back({{nodes_[node].name, nodes_[node].machine},
+    disks.push_back({{nodes_[node].name, nodes_[node].machine, nodes_[node].zone},
                      contact.catalog->writable,
                      contact.catalog->open.run == run,
                      contact.inventory.value_or(archive::Inventory{})});

@@ -1,6 +1,7 @@
 // What the leader's view of the nodes says about the run's safety and pace.
 #pragma once
 
+#include "client/zone_risks.h"
 #include "protocol/messages.h"
 
 namespace myelin {
@@ -24,5 +25,9 @@ struct ModuleHealth {
 
 // By module. Only nodes that are up and without trouble count.
 std::vector<ModuleHealth> diagnose(const Setup& setup, std::span<const NodeHealth> nodes, Tick saved);
+
+// Here a node in trouble counts too, since it keeps what it has synced.
+std::vector<ZoneRisk> diagnose_zones(const Setup& setup, std::span<const NodeHealth> nodes,
+                                     const Progress& progress, const std::vector<NodeId>& members);
 
 }  // namespace myelin

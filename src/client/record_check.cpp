@@ -35,9 +35,10 @@ class Checker {
   void inspect(const msg::Inspect& request);
   void note_damage(NodeId node, const archive::RepairUnit& unit);
   void judge_chunk(StreamId stream, std::int64_t from, bool was_read);
-  Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have) const;
+  Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have);
   void judge_state(ModuleId module);
   std::string exposure() const;
+  void judge_zones();
   int machines(const std::vector<NodeId>& nodes) const;
   std::vector<NodeId> lacking(StreamId stream, const std::vector<NodeId>& have) const;
   std::string names(const std::vector<NodeId>& nodes) const;
@@ -54,6 +55,7 @@ class Checker {
   std::map<NodeId, std::string> stalled_;  // their names. The repair may have put a copy on any disk
   bool lacks_state_ = false;
   RecordCheck result_;
+  ZoneRisks risks_{setup_, result_.progress.over()};
 };
 
 Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all)
@@ -143,7 +145,7 @@ std::string Checker::beside_stalled_disks(const std::vector<NodeId>& have) const
 }
 
 // Without a reason if all is well. Those that `have` it at the start count without being compared.
-Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have) const {
+Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have) {
   struct Copy {
     NodeId node;
     Digest hash;
@@ -168,6 +170,15 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
   }
   std::ranges::sort(have);
   if (differ) return {.reason = "the copies differ between " + names(have)};
+  // A live run's last entries are still on their way to one member, so there the members' zones decide.
+  if (stream != kLogStream || result_.progress.over() ||
+      position + kChunkPositions < result_.progress.entries) {
+    risks_.see_copies(have, [&] {
+      const std::int64_t end =
+          stream == kLogStream ? position + 1 : std::min(position + kBlockTicks, result_.progress.saved);
+      return describe(stream, position, end, setup_.model);
+    });
+  }
   if (machines(have) >= 2) return {};
   if (!stalled_.empty()) return {.copies = machines(have), .reason = beside_stalled_disks(have)};
   const std::vector<NodeId> lack = lacking(stream, have);
@@ -182,7 +193,7 @@ void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
   for (const auto& [node, inventory] : inventories_) {
     if (!was_read && inventory.holding(stream).has_chunk(from)) listing.push_back(node);
   }
-  if (machines(listing) >= 2) return;
+  if (machines(listing) >= 2 && risks_.domains().sole_zone(listing).empty()) return;
   const std::int64_t limit = stream == kLogStream ? result_.progress.entries : result_.progress.saved;
   const std::int64_t step = positions_per_item(stream);
   std::vector<Shortage>& shortages = holdings.shortages;
@@ -205,7 +216,9 @@ void Checker::judge_state(ModuleId module) {
     const Tick from = latest_base(setup_.options.first_tick, progress.over() ? progress.saved : end);
     if (end >= progress.saved && base <= from && inventory.has_lists(module)) have.push_back(node);
   }
-  if (machines(have) >= 2 || result_.progress.saved == setup_.options.first_tick) return;
+  if (progress.saved == setup_.options.first_tick) return;
+  risks_.see_copies(have, [&] { return "the state of module " + setup_.model.part_name(module); });
+  if (machines(have) >= 2) return;
   lacks_state_ |= have.empty();
   const std::string reason =
       stalled_.empty() ? "missing or damaged on " + names(lacking(module, have)) : beside_stalled_disks(have);
@@ -231,8 +244,8 @@ std::string Checker::exposure() const {
   // The repair that follows a loss copies only what one disk alone can show to be saved.
   std::vector<archive::Disk> disks;
   for (const auto& [node, inventory] : inventories_) {
-    disks.push_back(
-        {.machine = {setup_.nodes[node].name, setup_.nodes[node].machine}, .inventory = inventory});
+    const NodeSpec& spec = setup_.nodes[node];
+    disks.push_back({.machine = {spec.name, spec.machine, spec.zone}, .inventory = inventory});
     for (archive::Holding& holding : disks.back().inventory.holdings) {
       // Forks can do without these. A tail that needs such pages has been judged already.
       holding.snapshots.clear();
@@ -245,7 +258,9 @@ std::string Checker::exposure() const {
       silent.push_back(setup_.nodes[node].name);
   }
   const archive::Assessment assessment = archive::assess(setup_.id, disks, silent);
-  if (assessment.copies < 2) return "the nodes count " + assessment.verdict();
+  const auto is_avoidable = [&](const auto& sole) { return risks_.has_node_outside(sole.first); };
+  if (assessment.copies < 2 || std::ranges::any_of(assessment.sole_zones, is_avoidable))
+    return "the nodes count " + assessment.verdict();
   for (const archive::Disk& disk : disks) {
     const auto order = assessment.orders.find(disk.machine.name);
     if (order == assessment.orders.end()) continue;
@@ -258,6 +273,13 @@ std::string Checker::exposure() const {
                          disk.machine.name);
   }
   return {};
+}
+
+void Checker::judge_zones() {
+  if (!result_.progress.over()) risks_.see_members(members_);
+  result_.zone_risks = risks_.all();
+  const auto avoidable = std::ranges::find(result_.zone_risks, false, &ZoneRisk::lasting);
+  if (avoidable != result_.zone_risks.end()) result_.exposure = avoidable->text;
 }
 
 RecordCheck Checker::check_all(Nanos reading_time) {
@@ -280,12 +302,13 @@ RecordCheck Checker::check_all(Nanos reading_time) {
   }
   result_.may_be_mended = with_damage_.size() >= 2 &&
                           (lacks_state_ || std::ranges::count(result_.shortages, 0, &Shortage::copies) > 0);
-  SnapshotCheck snapshots = check_snapshots(setup_, result_.progress, inventories_);
+  SnapshotCheck snapshots = check_snapshots(setup_, result_.progress, inventories_, risks_);
   std::ranges::move(snapshots.short_of_copies, std::back_inserter(result_.problems));
   if (stalled_.empty()) result_.lost_snapshots = std::move(snapshots.lost);
   if (!result_.intact() && with_damage_.empty() && !result_.from_disks)
     std::ranges::copy(std::views::values(stalled_), std::back_inserter(result_.worth_awaiting));
-  if (result_.intact()) result_.exposure = exposure();
+  judge_zones();
+  if (result_.intact() && result_.exposure.empty()) result_.exposure = exposure();
   if (result_.intact() && result_.exposure.empty()) result_.exposure = std::move(snapshots.unwritten);
   return std::move(result_);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/session.h"
+#include "client/zone_risks.h"
 
 namespace myelin {
 
@@ -20,9 +21,10 @@ struct RecordCheck {
   std::vector<Shortage> shortages;
   // Damaged files, even where two good copies remain, and states that fewer than two machines hold.
   std::vector<std::string> problems;
-  // Why the run might not get over the loss of a machine, though all of it is on two. A run that has
-  // only just begun or ended has such a reason for a moment.
+  // Why the run might not get over the loss of a machine or a zone, though all of it is on two machines. A
+  // run that has only just begun or ended has such a reason for a moment.
   std::string exposure;
+  std::vector<ZoneRisk> zone_risks;  // a lasting one is no exposure, since no repair could end it
   std::vector<Tick> lost_snapshots;  // which is no problem: a fork recomputes them
   // From here on, a module's chunk has counted if its file is there.
   Tick unread_from = kMaxTick;

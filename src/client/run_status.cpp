@@ -69,6 +69,7 @@ Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId i
   // The leader may hear a node that this client cannot.
   const bool up = answered || (health && health->up && view.disconnections == 0);
   Json node = {{"name", setup.nodes[id].name},
+               {"zone", setup.nodes[id].zone.empty() ? Json() : Json(setup.nodes[id].zone)},
                {"pid", nullptr},
                {"data", nullptr},
                {"up", up},
@@ -165,6 +166,17 @@ void add_ignorance(const Setup& setup, const ClusterView& cluster, Json& status)
     add_short_range(module.name, setup.options.first_tick, to, nullptr, status);
 }
 
+// In place of any that are listed. One that the nodes cannot avoid is no fault, so it is not under
+// "degraded".
+void set_zone_risks(const std::vector<ZoneRisk>& risks, Json& status) {
+  for (const Json& listed : std::exchange(status["zones_at_risk"], Json::array()))
+    std::erase(status["degraded"].get_ref<Json::array_t&>(), listed["reason"]);
+  for (const auto& [zone, text, lasting] : risks) {
+    status["zones_at_risk"].push_back({{"zone", zone}, {"reason", text}, {"lasting", lasting}});
+    if (!lasting) status["degraded"].push_back(text);
+  }
+}
+
 void add_check(const RunFolder& folder, const RecordCheck& check, Json& status) {
   const Setup& setup = *folder.setup();
   status["short_of_copies"] = Json::array();
@@ -182,11 +194,13 @@ void add_check(const RunFolder& folder, const RecordCheck& check, Json& status) 
   }
   if (folder.gathered()) return;  // it is not meant to have checkpoints
   for (const std::string& problem : check.problems) status["degraded"].push_back(problem);
+  set_zone_risks(check.zone_risks, status);
 }
 
 void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Json& status) {
-  const Tick saved = cluster.nodes()[cluster.leader()].status->progress.saved;
-  const std::vector<ModuleHealth> modules = diagnose(setup, cluster.health(), saved);
+  const Progress& progress = cluster.nodes()[cluster.leader()].status->progress;
+  const std::vector<ModuleHealth> modules = diagnose(setup, cluster.health(), progress.saved);
+  set_zone_risks(diagnose_zones(setup, cluster.health(), progress, cluster.members()), status);
   const bool running = status["phase"] == "running";
   for (ModuleId module = 0; module < modules.size(); ++module) {
     const ModuleHealth& health = modules[module];
@@ -223,6 +237,7 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
                  {"waiting", nullptr},
                  {"degraded", Json::array()},
                  {"short_of_copies", Json::array()},
+                 {"zones_at_risk", Json::array()},
                  {"nodes", Json::array()}};
   const std::set<NodeId> relays = relays_of(setup, cluster);
   for (NodeId id = 0; id < setup.nodes.size(); ++id) {
@@ -237,6 +252,11 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
   }
   cluster.health().empty() ? add_ignorance(setup, cluster, status)
                            : add_diagnosis(setup, cluster, now, status);
+  if (cluster.health().empty() && cluster.known() && !progress.over()) {
+    ZoneRisks risks(setup, false);
+    risks.see_members(cluster.members());
+    set_zone_risks(risks.all(), status);
+  }
   for (const std::string& line : describe_given_up(cluster)) status["given_up"].push_back(line);
   if (cluster.known() && !cluster.certain()) status["degraded"].push_back(cluster.doubt());
   if (cluster.known() && !cluster.ended() && !cluster.shelved() && cluster.leader() == kNoNode) {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "store/snapshots.h"
 
 namespace myelin {
@@ -26,15 +24,16 @@ bool can_be_put_together(const Inventories& inventories, ModuleId module, std::u
 
 }  // namespace
 
-SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress, const Inventories& inventories) {
+SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress, const Inventories& inventories,
+                              ZoneRisks& risks) {
   SnapshotCheck check;
   const std::vector<Tick>& ticks = setup.options.snapshots;
   for (std::uint32_t number = 0; number < ticks.size() && ticks[number] <= progress.saved; ++number) {
     const Tick tick = ticks[number];
     for (ModuleId module = 0; module < setup.model.part_count() && tick > setup.options.first_tick;
          ++module) {
-      std::set<std::uint32_t> with_file;  // machines, as is the next
-      std::set<std::uint32_t> with_any;
+      std::vector<NodeId> with_file;
+      std::vector<NodeId> with_any;
       std::vector<std::string> names;
       for (const auto& [node, inventory] : inventories) {
         const archive::Holding& holding = inventory.holding(module);
@@ -42,14 +41,15 @@ SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress, cons
         const bool logged = progress.over() ? std::ranges::binary_search(holding.unwritten_snapshots, number)
                                             : holding.state.from <= snapshot_base(setup.options, tick) &&
                                                   holding.state.to >= tick;
-        if (whole) with_file.insert(setup.nodes[node].machine);
+        if (whole) with_file.push_back(node);
         if (!whole && !logged) continue;
-        with_any.insert(setup.nodes[node].machine);
+        with_any.push_back(node);
         names.push_back(setup.nodes[node].name);
       }
-      if (with_file.size() >= 2) continue;
+      risks.see_copies(with_any, [&] { return describe_snapshot(setup, module, number); });
+      if (risks.domains().on_two_machines(with_file)) continue;
       const std::string name = describe_snapshot(setup, module, number);
-      if (with_any.size() >= 2) {
+      if (risks.domains().on_two_machines(with_any)) {
         if (progress.over()) check.unwritten = name + " is not yet in a file of its own on two machines";
       } else if (!with_any.empty()) {
         check.short_of_copies.push_back(

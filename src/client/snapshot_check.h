@@ -3,6 +3,7 @@
 #include <map>
 
 #include "archive/inventory.h"
+#include "client/zone_risks.h"
 #include "protocol/state.h"
 
 namespace myelin {
@@ -15,6 +16,6 @@ struct SnapshotCheck {
 };
 
 SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress,
-                              const std::map<NodeId, archive::Inventory>& inventories);
+                              const std::map<NodeId, archive::Inventory>& inventories, ZoneRisks& risks);
 
 }  // namespace myelin

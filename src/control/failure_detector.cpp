@@ -106,6 +106,14 @@ bool FailureDetector::missed(NodeId node) const {
   return context_.now >= nodes_[node].heard + (founding && !nodes_[node].report ? kTimeToAppear : kMissed);
 }
 
+std::vector<NodeId> FailureDetector::storing_apart_from(NodeId node) const {
+  std::vector<NodeId> found;
+  for (NodeId other = 0; other < nodes_.size(); ++other) {
+    if (context_.run->domains.apart(node, other) && can_store(other)) found.push_back(other);
+  }
+  return found;
+}
+
 std::optional<Tick> FailureDetector::due_tick() const {
   if (!context_.run->options.paced || !context_.running()) return std::nullopt;
   return std::min((context_.run_time() - context_.progress.origin) / kTickLength, context_.progress.end);
@@ -224,22 +232,26 @@ void FailureDetector::find_still_slow(NodeId node) {
 void FailureDetector::find_suspects() {
   // After a stall of its own, this member reads its sockets before it judges.
   const Nanos listened_until = std::min(context_.now, reviewed_ + kReviewGap);
-  std::size_t overdue = 0;
-  for (Entry& entry : nodes_) {
+  std::vector<NodeId> overdue;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    Entry& entry = nodes_[node];
     // It has had a review's gap to answer in.
     const bool asked = entry.overdue;
     entry.overdue = due_tick() && entry.trouble.empty() && listened_until >= entry.heard + kOverdueTime;
     entry.suspected = asked && entry.overdue && listened_until >= entry.heard + kSuspicionTime &&
                       context_.now >= entry.trusted_until;
-    overdue += entry.overdue ? 1 : 0;
+    if (entry.overdue) overdue.push_back(node);
   }
   // So many are more likely behind a busy network than gone, and copying would only add to that.
-  if (overdue <= most_failures()) return;
+  if (!are_too_many(overdue)) return;
   for (Entry& entry : nodes_) entry.suspected = false;
 }
 
-std::size_t FailureDetector::most_failures() const {
-  return std::max<std::size_t>(2, nodes_.size() / kNodesForEachSlowOne);
+// A zone's loss is one failure.
+bool FailureDetector::are_too_many(const std::vector<NodeId>& failed) const {
+  const FailureDomains& domains = context_.run->domains;
+  return failed.size() > std::max<std::size_t>(2, nodes_.size() / kNodesForEachSlowOne) &&
+         domains.spread(failed);
 }
 
 void FailureDetector::review() {
@@ -287,11 +299,11 @@ void FailureDetector::name_troubles() {
 }
 
 bool FailureDetector::swamped() const {
-  const auto lately_troubled = [&](const Entry& entry) {
-    return !entry.trouble.empty() && context_.now < entry.since + kSlowTime;
-  };
-  const std::size_t troubled = std::ranges::count_if(nodes_, lately_troubled);
-  return preparing() && troubled > most_failures();
+  std::vector<NodeId> troubled;
+  for (NodeId node = 0; preparing() && node < nodes_.size(); ++node) {
+    if (!trouble(node).empty() && unchanged_for(node) < kSlowTime) troubled.push_back(node);
+  }
+  return are_too_many(troubled);
 }
 
 std::vector<NodeHealth> FailureDetector::health() const {

@@ -56,6 +56,15 @@ class FailureDetector {
   // For how long that has been so, or not so.
   Nanos unchanged_for(NodeId node) const { return context_.now - nodes_[node].since; }
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
+  bool sound(NodeId node) const { return healthy(node) && !suspected(node); }
+  // A node that comes and goes should not drag modules and seats to and fro.
+  bool steady(NodeId node) const { return sound(node) && unchanged_for(node) > kSteadyTime; }
+  // It answers and can sync blocks, though it may be too slow to compute them.
+  bool can_store(NodeId node) const {
+    return up(node) && !suspected(node) && (trouble(node).empty() || only_slow(node));
+  }
+  // The nodes that can store, and would outlast any failure that takes this one.
+  std::vector<NodeId> storing_apart_from(NodeId node) const;
   bool link_broken(NodeId one, NodeId other) const { return links_.broken(one, other); }
   const BrokenLinks& links() const { return links_; }
   // Empty in an unpaced run.
@@ -91,6 +100,7 @@ class FailureDetector {
   };
 
   static constexpr const char* kTooSlow = "too slow";
+  static constexpr Nanos kSteadyTime = 2 * kSecond;
 
   bool preparing() const { return context_.progress.phase == Phase::kPreparing; }
   std::optional<Tick> due_tick() const;
@@ -107,7 +117,7 @@ class FailureDetector {
   bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
   void count_as_slow(Entry& entry) const;
   void find_suspects();
-  std::size_t most_failures() const;
+  bool are_too_many(const std::vector<NodeId>& failed) const;
   void name_troubles();
 
   RunContext& context_;

@@ -102,11 +102,10 @@ class Relief {
         pinned(module) || trends_.unfit[to] || !detector_.healthy(to) || detector_.ever_slow(to) ||
         to == holders(module)[copy.slot].node)
       return false;
-    const NodeSpec& from = run_.nodes[holders(module)[copy.slot].node];
+    const NodeId from = holders(module)[copy.slot].node;
     const auto apart = [&](NodeId twin) {
-      const NodeSpec& other = run_.nodes[twin];
-      const bool into_its_zone = run_.nodes[to].zone == other.zone && from.zone != other.zone;
-      return run_.nodes[to].machine != other.machine && !into_its_zone;
+      return run_.domains.apart(from, twin) ? run_.domains.apart(to, twin)
+                                            : !run_.domains.same_machine(to, twin);
     };
     const NodeId twin = holders(module)[1 - copy.slot].node;
     return detector_.healthy(twin) && apart(twin) && apart(homes(module)[1 - copy.slot]) &&

@@ -6,15 +6,11 @@
 
 #include "control/memory_budget.h"
 #include "control/outlook.h"
-#include "placement/delays.h"
 
 namespace myelin {
 namespace {
 
-// A node that comes and goes should not drag modules to and fro.
-constexpr Nanos kSteadyTime = 2 * kSecond;
 constexpr double kStandbyShare = 0.05;  // of a computing copy's work
-constexpr double kMsForEachHeldModule = 0.05;
 constexpr double kHeadStart = 0.8;
 // A third holder trails the two that move the saved mark.
 constexpr Tick kCloseEnough = 4 * kBlockTicks;
@@ -64,10 +60,17 @@ class PlacementRepair {
     }
     if (standby_should_compute() && ready({nodes_[1], true}, 0)) std::swap(nodes_[0], nodes_[1]);
     std::vector<Holder> returning;
+    const auto hand_over = [&](std::size_t slot, NodeId node) {
+      const Holder next{node, computes(slot)};
+      ready(next, slot) ? fill(slot, node) : returning.push_back(next);
+    };
     for (const std::size_t slot : {0, 1}) {
-      const Holder next{destination(context_, detector_, module, slot), computes(slot)};
-      if (next.node == nodes_[slot] || !apart(next.node, slot) || !steady(next.node)) continue;
-      ready(next, slot) ? fill(slot, next.node) : returning.push_back(next);
+      const NodeId next = destination(context_, detector_, module, slot);
+      if (next != nodes_[slot] && may_take_over(next, slot)) hand_over(slot, next);
+    }
+    if (returning.empty() && !run_.domains.apart(nodes_[0], nodes_[1])) {
+      const std::size_t slot = computes(1) && nodes_[0] != homes()[0] && nodes_[1] == homes()[1] ? 0 : 1;
+      if (const NodeId next = holder_in_another_zone(slot); next != kNoNode) hand_over(slot, next);
     }
 
     std::vector<Holder> holders{holder_in(0), holder_in(1)};
@@ -76,10 +79,17 @@ class PlacementRepair {
     // Both compute until it has caught up, so that the run does not wait.
     if (standby_should_compute()) holders[1] = computing(nodes_[1]);
     holders.insert(holders.end(), returning.begin(), returning.end());
+    const auto is_elsewhere = [&](NodeId node) { return run_.domains.apart(node, nodes_[0]); };
+    const auto whole_elsewhere =
+        std::ranges::find_if(nodes_, [&](NodeId node) { return is_elsewhere(node) && complete({node}, 0); });
     for (const NodeId node : nodes_) {
-      if (!redundant && std::ranges::find(holders, node, &Holder::node) == holders.end())
+      const bool for_its_zone = whole_elsewhere == nodes_.end()
+                                    ? is_elsewhere(node) && detector_.can_store(node)
+                                    : node == *whole_elsewhere;
+      if ((!redundant || for_its_zone) && std::ranges::count(holders, node, &Holder::node) == 0)
         holders.push_back({node});
     }
+    add_second_zone(holders);
     return holders;
   }
 
@@ -92,14 +102,22 @@ class PlacementRepair {
   // A slow copy is of more use than none until its successor has caught up.
   bool must_go(std::size_t slot) const {
     const NodeId next = destination(context_, detector_, module_, slot);
-    return failed(nodes_[slot]) &&
-           !(detector_.only_trails(nodes_[slot]) && steady(next) && apart(next, slot));
+    return failed(nodes_[slot]) && !(detector_.only_trails(nodes_[slot]) && may_take_over(next, slot));
   }
-  bool sound(NodeId node) const { return detector_.healthy(node) && !detector_.suspected(node); }
-  bool steady(NodeId node) const { return sound(node) && detector_.unchanged_for(node) > kSteadyTime; }
-  const NodeSpec& twin_of(std::size_t slot) const { return run_.nodes[nodes_[1 - slot]]; }
-  bool apart(NodeId node, std::size_t slot) const {
-    return run_.nodes[node].machine != twin_of(slot).machine;
+  bool sound(NodeId node) const { return detector_.sound(node); }
+  bool steady(NodeId node) const { return detector_.steady(node); }
+  const Homes& homes() const { return context_.placement.homes(run_.plan, module_); }
+  bool on_twins_machine(NodeId node, std::size_t slot) const {
+    return run_.domains.same_machine(node, nodes_[1 - slot]);
+  }
+  bool apart(NodeId node, std::size_t slot) const { return run_.domains.apart(node, nodes_[1 - slot]); }
+  // It may join the twin's zone only if the twin is about to leave that. Otherwise two copies that have
+  // traded zones could never go home.
+  bool may_take_over(NodeId node, std::size_t slot) const {
+    const NodeId twins_home = homes()[1 - slot];
+    return steady(node) && !on_twins_machine(node, slot) &&
+           (apart(node, slot) || !apart(nodes_[slot], slot) ||
+            (steady(twins_home) && run_.domains.apart(node, twins_home)));
   }
 
   bool complete(const Holder& holder, Tick allowance) const {
@@ -151,24 +169,23 @@ class PlacementRepair {
 
   NodeId substitute(std::size_t slot, bool must_compute = false) {
     const auto cost = [&](NodeId node) {
-      const NodeSpec& spec = run_.nodes[node];
       // A reserve was not chosen for computing, so its head start counts only for a little.
       const bool is_reserve = node == context_.placement.reserve(module_);
       const bool holds = !is_reserve && std::ranges::find(nodes_, node) != nodes_.end();
-      const bool same_zone = !spec.zone.empty() && spec.zone == twin_of(slot).zone;
       const double load = load_with_module(node, slot);
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
       // The plan does not say how much of a module's memory is its tail, which a standby needs too.
       const bool is_small = !has_memory(node);
-      return std::tuple(computes(slot) && is_small, !holds, same_zone, is_small, load > 1,
-                        alone_[node] || detector_.ever_slow(node), load > kFullLoad, is_member,
-                        strain_with_module(node, slot) * (is_reserve ? kHeadStart : 1));
+      // The nodes of a lost zone time out one after another, so one that is missed may be the next.
+      return std::tuple(computes(slot) && is_small, detector_.missed(node), !apart(node, slot), !holds,
+                        is_small, load > 1, alone_[node] || detector_.ever_slow(node), load > kFullLoad,
+                        is_member, strain_with_module(node, slot) * (is_reserve ? kHeadStart : 1));
     };
     NodeId best = kNoNode;
     decltype(cost(best)) best_cost;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
-      if (!sound(node) || !apart(node, slot) || !relieves(node, slot)) continue;
+      if (!sound(node) || on_twins_machine(node, slot) || !relieves(node, slot)) continue;
       // Holding alone is of use only beside a copy that computes.
       const bool needed_to_compute =
           computes(slot) && (!computes(1) || failed(nodes_[1 - slot]) || detector_.only_slow(nodes_[slot]));
@@ -185,11 +202,56 @@ class PlacementRepair {
   // It only stores the twin's blocks, so that saving goes on. If the slot's holder stays silent, it is
   // usually the substitute too.
   void add_stand_in(std::size_t slot) {
-    const auto stands_in = [&](NodeId node) { return sound(node) && apart(node, slot); };
+    const auto stands_in = [&](NodeId node) { return sound(node) && !on_twins_machine(node, slot); };
     if (!computes(1 - slot) || !sound(nodes_[1 - slot]) || std::ranges::any_of(nodes_, stands_in)) return;
     const NodeId reserve = context_.placement.reserve(module_);
-    const NodeId node = reserve != kNoNode && stands_in(reserve) ? reserve : substitute(slot);
+    const NodeId node =
+        reserve != kNoNode && sound(reserve) && apart(reserve, slot) ? reserve : substitute(slot);
     if (node != kNoNode) nodes_.push_back(node);
+  }
+
+  // To take over from one of two holders in one zone, or kNoNode.
+  NodeId holder_in_another_zone(std::size_t slot) {
+    const NodeId leaving = nodes_[slot];
+    const bool pinned = slot < run_.model.module_of(module_).nodes.size() && leaving == homes()[slot];
+    const auto will_return = [&](NodeId home) { return sound(home) && !steady(home) && apart(home, slot); };
+    if (pinned || std::ranges::any_of(homes(), will_return)) return kNoNode;
+    const auto qualifies = [&](NodeId node) { return steady(node) && apart(node, slot); };
+    for (const Holder& extra : context_.placement.extras(module_)) {
+      if (extra.computes == computes(slot) && qualifies(extra.node)) return extra.node;
+    }
+    const double most_load = std::max(kFullLoad, load_[leaving] / run_.nodes[leaving].threads);
+    std::vector<NodeId> candidates = detector_.storing_apart_from(leaving);
+    std::erase_if(candidates, [&](NodeId node) {
+      return !qualifies(node) ||
+             (computes(slot) && (load_with_module(node, slot) > most_load || !has_memory(node)));
+    });
+    if (candidates.empty()) return kNoNode;
+    const NodeId best = std::ranges::min(candidates, {}, [&](NodeId node) {
+      return std::tuple(detector_.ever_slow(node), std::ranges::count(nodes_, node) == 0,
+                        load_with_module(node, slot));
+    });
+    load_[best] += work(module_, computes(slot));
+    if (computes(slot)) memory_.take(module_, best);
+    return best;
+  }
+
+  // Saving waits for a second zone while one answers. So if all holders that answer are in one, a node of
+  // another stores the blocks too, even if it could not compute them.
+  void add_second_zone(std::vector<Holder>& holders) {
+    std::vector<NodeId> storing;
+    for (const Holder& holder : holders) {
+      if (detector_.can_store(holder.node)) storing.push_back(holder.node);
+    }
+    if (run_.domains.spread(storing) || !run_.domains.on_two_machines(storing)) return;
+    const std::vector<NodeId> candidates = detector_.storing_apart_from(storing[0]);
+    if (candidates.empty()) return;
+    const NodeId best = std::ranges::min(candidates, {}, [&](NodeId node) {
+      return std::tuple(!sound(node), std::ranges::count(homes(), node) == 0, !has_memory(node),
+                        load_[node] / run_.nodes[node].threads);
+    });
+    load_[best] += work(module_, false);
+    holders.push_back({best});
   }
 
   // The holder that had the slot moves to the back.
@@ -221,7 +283,7 @@ entry::Place repair_placement(const RunContext& context, const FailureDetector& 
     const Homes& homes = context.placement.homes(context.run->plan, module);
     return holders.size() == 2 && holders[0] == Holder{homes[0], true} &&
            holders[1] == Holder{homes[1], context.run->options.copies == 2} && !doubted[homes[0]] &&
-           !doubted[homes[1]];
+           !doubted[homes[1]] && context.run->domains.apart(homes[0], homes[1]);
   };
   std::optional<PlacementRepair> repair;
   entry::Place place;
@@ -252,34 +314,6 @@ bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, No
   // Its copies catch up one by one, so the first would be handed over to a machine that is as slow as ever.
   if (lag && detector.ever_slow(third) && detector.load(third).value_or(1) > kFullLoad) return false;
   return !lag || *lag <= std::max<Tick>(detector.lag(module, holder).value_or(*lag), 0);
-}
-
-std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector) {
-  const std::vector<NodeSpec>& nodes = context.run->nodes;
-  for (const NodeId out : context.members) {
-    if (out == context.self || detector.trouble(out).empty()) continue;
-    // One that is only slow still votes. Its successor would not until both others had admitted it.
-    if (detector.up(out) && detector.report(out)->trouble.empty() && detector.report(out)->voting) continue;
-    // Not one of the failed node's twins, which have twice as much to send. Otherwise the one that a sample
-    // reaches soonest, behind the messages of its modules.
-    std::vector<std::pair<bool, double>> burden;
-    for (const double delay_ms : sample_delays(nodes)) burden.emplace_back(false, delay_ms);
-    for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
-      for (const Holder& holder : context.placement.holders[module]) {
-        burden[holder.node].first |= context.placement.find(module, out) != nullptr;
-        burden[holder.node].second += kMsForEachHeldModule;
-      }
-    }
-    NodeId best = kNoNode;
-    for (NodeId in = 0; in < nodes.size(); ++in) {
-      const bool apart = std::ranges::all_of(context.members, [&](NodeId member) {
-        return member == out || nodes[member].machine != nodes[in].machine;
-      });
-      if (apart && detector.healthy(in) && (best == kNoNode || burden[in] < burden[best])) best = in;
-    }
-    if (best != kNoNode) return MemberChange{out, best};
-  }
-  return std::nullopt;
 }
 
 NodeId best_source(const RunContext& context, const FailureDetector& detector, ModuleId module, NodeId node) {

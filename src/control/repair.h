@@ -2,11 +2,12 @@
 #pragma once
 
 #include "control/failure_detector.h"
+#include "control/member_repair.h"
 
 namespace myelin {
 
-// Gives a failed holder's place to another machine, brings modules back to their homes, and lets a
-// holder go once two others have everything. No moves if all is as it should be.
+// Gives a failed holder's place to another machine, brings modules back to their homes, keeps each in two
+// zones, and lets a holder go once two others have everything. No moves if all is as it should be.
 entry::Place repair_placement(const RunContext& context, const FailureDetector& detector);
 
 // Where that holder's copy is to go: home, or from a node that only trails to its heir. That is a third
@@ -16,12 +17,6 @@ NodeId destination(const RunContext& context, const FailureDetector& detector, M
 
 // Whether a third copy could take the place of `holder`'s without making a tick late.
 bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, NodeId holder);
-
-struct MemberChange {
-  NodeId out;
-  NodeId in;
-};
-std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector);
 
 // The holder from which `node` should fetch a module's blocks, or kNoNode.
 NodeId best_source(const RunContext& context, const FailureDetector& detector, ModuleId module, NodeId node);

@@ -5,6 +5,7 @@
 
 #include "base/members.h"
 #include "control/memory_budget.h"
+#include "protocol/failure_domains.h"
 
 namespace myelin {
 namespace {
@@ -16,7 +17,7 @@ std::vector<NodeId> answering(std::span<const Seat> seats) {
   return nodes;
 }
 
-std::vector<NodeId> first_apart(const Setup& setup, const std::vector<NodeId>& nodes, std::size_t count) {
+std::vector<NodeId> one_per_machine(const Setup& setup, const std::vector<NodeId>& nodes, std::size_t count) {
   const auto machine = [&](NodeId node) { return setup.nodes[node].machine; };
   std::vector<NodeId> chosen;
   for (const NodeId node : nodes) {
@@ -24,11 +25,6 @@ std::vector<NodeId> first_apart(const Setup& setup, const std::vector<NodeId>& n
       chosen.push_back(node);
   }
   return chosen;
-}
-
-bool joins_zone(const Setup& setup, NodeId node, NodeId twin) {
-  const std::string& zone = setup.nodes[node].zone;
-  return twin != kNoNode && twin != node && !zone.empty() && zone == setup.nodes[twin].zone;
 }
 
 }  // namespace
@@ -43,12 +39,18 @@ bool Seat::has_state(ModuleId module, Tick saved) const {
 std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> seats,
                                    const std::vector<NodeId>& old) {
   std::vector<NodeId> nodes = answering(seats);
-  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-    return std::pair(std::ranges::count(old, node) == 0, seats[node].holdings->witness.end() == 0);
-  });
+  const FailureDomains domains(setup.nodes);
+  for (auto next = nodes.begin(); next != nodes.end(); ++next) {
+    const std::vector<NodeId> chosen = one_per_machine(setup, {nodes.begin(), next}, kMembers);
+    if (chosen.size() == kMembers) return chosen;
+    std::ranges::stable_sort(next, nodes.end(), {}, [&](NodeId node) {
+      return std::tuple(std::ranges::count(old, node) == 0, domains.lost_with(node, chosen),
+                        seats[node].holdings->witness.end() == 0);
+    });
+  }
   std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].silent(); });
   std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].retired; });
-  return first_apart(setup, nodes, kMembers);
+  return one_per_machine(setup, nodes, kMembers);
 }
 
 entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, const Placement& placement,
@@ -58,6 +60,7 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
     for (const Holder& holder : placement.holders[module]) load[holder.node] += setup.plan.work[module];
   }
   const Wiring wiring(setup.model);
+  const FailureDomains domains(setup.nodes);
   MemoryBudget memory(setup, wiring, placement, [&](NodeId node) { return seats[node].holdings->memory; });
   entry::Place place;
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
@@ -69,16 +72,17 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
         std::ranges::any_of(old, [&](NodeId node) { return seats[node].retired; }, &Holder::node);
     std::vector<NodeId> with_state;
     std::ranges::copy_if(nodes, std::back_inserter(with_state), has_state);
-    const std::size_t machines_with_state = first_apart(setup, with_state, 2).size();
+    const std::size_t machines_with_state = one_per_machine(setup, with_state, 2).size();
     std::erase_if(with_state, std::not_fn(holds));
-    if (!any_retired && first_apart(setup, placement.staying(module), 2).size() == 2 &&
-        first_apart(setup, with_state, 2).size() == machines_with_state)
+    if (!any_retired && one_per_machine(setup, placement.staying(module), 2).size() == 2 &&
+        one_per_machine(setup, with_state, 2).size() == machines_with_state)
       continue;
 
     const auto fits = [&](NodeId node) { return memory.fits(module, node); };
     const auto rank_beside = [&](NodeId twin) {
       std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-        return std::tuple(!has_state(node), !holds(node), !fits(node), joins_zone(setup, node, twin),
+        const bool joins_zone = twin != kNoNode && twin != node && !domains.apart(node, twin);
+        return std::tuple(!has_state(node), !holds(node), !fits(node), joins_zone,
                           load[node] / setup.nodes[node].threads);
       });
     };
@@ -87,11 +91,11 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
     std::vector<Holder> holders;
     std::vector<NodeId> computing;
     std::ranges::copy_if(nodes, std::back_inserter(computing), fits);
-    computing = first_apart(setup, computing, setup.options.copies);
+    computing = one_per_machine(setup, computing, setup.options.copies);
     // The others only store, which takes less memory.
     std::vector<NodeId> ranked = computing;
     ranked.insert(ranked.end(), nodes.begin(), nodes.end());
-    for (const NodeId node : first_apart(setup, ranked, 2)) {
+    for (const NodeId node : one_per_machine(setup, ranked, 2)) {
       holders.push_back({node, holders.size() < computing.size()});
       if (holders.back().computes) memory.take(module, node);
       if (!holds(node)) load[node] += setup.plan.work[module];
@@ -104,7 +108,7 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
     for (const Holder& holder : old) {
       if (!seats[holder.node].retired) keep(holder.node);
     }
-    for (const NodeId node : first_apart(setup, nodes, 2)) {
+    for (const NodeId node : one_per_machine(setup, nodes, 2)) {
       if (has_state(node)) keep(node);
     }
     place.moves.push_back({module, std::move(holders)});

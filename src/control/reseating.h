@@ -16,7 +16,8 @@ struct Seat {
 };
 
 // Three on different machines, or fewer if there are not so many. Of those that answer, old members come
-// first, so that they cannot go on with the old log. Silent and retired ones come last.
+// first, so that they cannot go on with the old log, and then those in other zones. Silent and retired ones
+// come last.
 std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> seats,
                                    const std::vector<NodeId>& old);
 

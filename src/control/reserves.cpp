@@ -30,31 +30,38 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
   if (!context.run->options.reserves || context.progress.over()) return place;
   const std::vector<NodeSpec>& nodes = context.run->nodes;
   const Placement& placement = context.placement;
+  const FailureDomains& domains = context.run->domains;
   const auto fits = [&](ModuleId module, NodeId node) {
-    const auto shares_machine = [&](const Holder& holder) {
-      return nodes[holder.node].machine == nodes[node].machine;
-    };
-    // A home that comes back takes over, so it needs all of the record, which a stand-in does not fetch.
+    const Homes staying = placement.staying(module);
+    const auto shares_machine = [&](NodeId holder) { return domains.same_machine(holder, node); };
+    // A stand-in does not fetch the record. A home that comes back needs it, and so does a second zone.
+    const bool needs_record = std::ranges::count(placement.homes(context.run->plan, module), node) > 0 ||
+                              (!domains.spread(staying) && placement.find(module, node) != nullptr);
     return node != kNoNode && detector.trouble(node).empty() &&
-           std::ranges::none_of(std::span(placement.holders[module]).first(2), shares_machine) &&
-           std::ranges::count(placement.homes(context.run->plan, module), node) == 0;
+           std::ranges::none_of(staying, shares_machine) && !needs_record;
   };
 
   std::vector<int> burden = burdens(context);
   std::map<NodeId, std::vector<NodeId>> chosen_for;  // by holder
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
     // A stand-in for one that learns would still wait for its weights.
-    if (fits(module, placement.reserve(module)) || learns(*context.run, module)) continue;
+    if (learns(*context.run, module)) continue;
     const Homes staying = placement.staying(module);
+    const NodeId present = placement.reserve(module);
+    if (fits(module, present) && domains.lost_with(present, staying) == 0) continue;
     std::vector<int> cost = burden;
     for (const NodeId holder : staying) {
       for (const NodeId node : chosen_for[holder]) cost[node] += kBurdenOfSameHolder;
     }
+    // Only one in a third zone can stand in for either holder.
+    const auto rank = [&](NodeId node) {
+      return std::tuple(domains.lost_with(node, staying), node != present, cost[node]);
+    };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < nodes.size(); ++node) {
-      if (fits(module, node) && (best == kNoNode || cost[node] < cost[best])) best = node;
+      if (fits(module, node) && (best == kNoNode || rank(node) < rank(best))) best = node;
     }
-    if (best == placement.reserve(module)) continue;
+    if (best == present) continue;
     place.moves.push_back({.module = module, .holders = placement.holders[module], .reserve = best});
     if (best == kNoNode) continue;
     ++burden[best];

@@ -44,7 +44,10 @@ class BlockSaving {
   }
 
  private:
-  bool apart(NodeId one, NodeId other) const { return run_.nodes[one].machine != run_.nodes[other].machine; }
+  bool are_enough(std::span<const NodeId> synced) const {
+    return run_.domains.spread(synced) ||
+           (run_.domains.on_two_machines(synced) && detector_.storing_apart_from(synced[0]).empty());
+  }
 
   bool add_pairs() {
     std::vector<std::pair<const msg::Pair*, const BlockTally*>> pairs;
@@ -57,7 +60,7 @@ class BlockSaving {
     save_.digests.resize(paired_.size());
     for (const auto& [pair, tally] : pairs) {
       // A relay that goes by an older placement passes the two on as they are once it has the new one.
-      if (!apart(pair->one.node, pair->other.node)) return false;
+      if (!are_enough(std::array{pair->one.node, pair->other.node})) return false;
       for (std::size_t index = 0; const ModuleId module : pair->modules) {
         if (!context_.placement.held_only_by(module, pair->one.node, pair->other.node)) return false;
         paired_[module] = true;
@@ -70,8 +73,7 @@ class BlockSaving {
 
   bool add_unpaired(ModuleId module) {
     copies_.clear();
-    NodeId first = kNoNode;
-    bool two_machines = false;
+    synced_.clear();
     for (const Holder& holder : context_.placement.holders[module]) {
       // The last report of a node that has fallen silent may be of a disk that is gone.
       const msg::CopyReport* copy = detector_.up(holder.node) ? detector_.copy(module, holder.node) : nullptr;
@@ -80,16 +82,15 @@ class BlockSaving {
         save_.absent.push_back({module, holder.node});
         continue;
       }
-      if (copies_.empty()) first = holder.node;
       copies_.push_back(block);
-      two_machines |= apart(first, holder.node);
+      synced_.push_back(holder.node);
       if (block->digest == copies_.front()->digest) continue;
       refusal_ = entry::Fail{fmt::format("the copies of module {} on {} and {} differ in ticks {} to {}",
-                                         run_.model.part_name(module), run_.nodes[first].name,
+                                         run_.model.part_name(module), run_.nodes[synced_[0]].name,
                                          run_.nodes[holder.node].name, save_.from, save_.to - 1)};
       return false;
     }
-    if (!two_machines) return false;
+    if (!are_enough(synced_)) return false;
     add_module(run_.options, module, copies_, tally_);
     save_.digests[module] = copies_.front()->digest;
     return true;
@@ -103,6 +104,7 @@ class BlockSaving {
   BlockTally tally_;
   std::vector<bool> paired_;  // by module
   std::vector<const BlockSummary*> copies_;
+  std::vector<NodeId> synced_;  // their nodes
 };
 
 Entry save_block(const RunContext& context, const FailureDetector& detector, OverrunTracer& tracer, Tick from,
@@ -118,11 +120,12 @@ Entry save_block(const RunContext& context, const FailureDetector& detector, Ove
 }  // namespace
 
 Entry next_save(const RunContext& context, const Progress& progress, const FailureDetector& detector,
-                OverrunTracer& tracer) {
+                OverrunTracer& tracer, Tick limit) {
   entry::Save all{.from = progress.saved, .to = progress.saved};
   const Tick end = saving_end(context.run->options, progress);
   while (all.to < end) {
     const Tick to = std::min(round_down(all.to, kBlockTicks) + kBlockTicks, end);
+    if (to > limit) break;
     Entry next = save_block(context, detector, tracer, all.to, to);
     const auto* block = std::get_if<entry::Save>(&next);
     if (block == nullptr && all.to == all.from) return next;

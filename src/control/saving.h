@@ -7,8 +7,9 @@
 namespace myelin {
 
 // An entry::Save for the next ticks that every module has synced on two machines with equal digests, an
-// entry::Fail if two copies differ there, or nothing.
+// entry::Fail if two copies differ there, or nothing. The machines must be in two zones while two answer. No
+// block that ends after `limit` is saved.
 Entry next_save(const RunContext& context, const Progress& progress, const FailureDetector& detector,
-                OverrunTracer& tracer);
+                OverrunTracer& tracer, Tick limit = kMaxTick);
 
 }  // namespace myelin

@@ -13,6 +13,7 @@
 #include "model/wording.h"
 #include "node/node.h"
 #include "platform/posix/background_log.h"
+#include "platform/posix/machines.h"
 #include "platform/posix/posix_host.h"
 
 namespace myelin {
@@ -66,6 +67,23 @@ class Lifetime final : public Actor {
   Tick saved_ = -1;
 };
 
+// Only this machine can tell that two addresses are its own. The others would give it both copies of a
+// module.
+void refuse_second_address(const ClusterFile& cluster, const NodeSpec& self) {
+  if (hosts_on_own_interfaces(std::array{self.host}).empty()) return;
+  std::vector<std::string> hosts(cluster.nodes.size());
+  std::ranges::transform(cluster.nodes, hosts.begin(), &NodeSpec::host);
+  for (const std::size_t index : hosts_on_own_interfaces(hosts)) {
+    const NodeSpec& other = cluster.nodes[index];
+    if (other.machine == self.machine) continue;
+    throw InputError(
+        fmt::format("nodes {} ({}) and {} ({}) are both on this machine, but would count as two machines; "
+                    "give them the same "
+                    "host and different ports in the cluster file",
+                    self.name, self.host, other.name, other.host));
+  }
+}
+
 }  // namespace
 
 void serve_node(const NodeOptions& options) {
@@ -81,6 +99,7 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
     throw InputError(options.cluster.string() + ": " +
                      unknown_name("node", options.name, names_of(cluster.nodes)));
   }
+  refuse_second_address(cluster, *self);
   HostOptions host_options{.nodes = addresses_of(cluster.nodes),
                            .self = static_cast<NodeId>(self - cluster.nodes.begin()),
                            .key = cluster.key,

@@ -8,10 +8,10 @@ namespace {
 class Matcher {
  public:
   Matcher(const std::vector<NodeSpec>& nodes, std::vector<NodeId> candidates,
-          const std::vector<double>& hop_ms, const Separation& separation)
+          const std::vector<double>& hop_ms, const FailureDomains& domains)
       : nodes_(nodes),
         hop_ms_(hop_ms),
-        separation_(separation),
+        domains_(domains),
         single_(std::move(candidates)),
         rivals_(nodes.size()) {
     for (const NodeId node : single_) count_rival(node, 1);
@@ -24,9 +24,9 @@ class Matcher {
           single_, {}, [&](NodeId id) { return std::tuple(threads(id), rivals_[id], -hop_ms_[id]); });
       take(node);
       const auto partner = std::ranges::max_element(single_, {}, [&](NodeId id) {
-        return std::tuple(separation_.apart(node, id), threads(id), rivals_[id], -hop_ms_[id]);
+        return std::tuple(domains_.apart(node, id), threads(id), rivals_[id], -hop_ms_[id]);
       });
-      if (partner == single_.end() || !separation_.apart(node, *partner)) {
+      if (partner == single_.end() || !domains_.apart(node, *partner)) {
         left_over.push_back(node);
         continue;
       }
@@ -52,7 +52,7 @@ class Matcher {
   }
 
   void count_rival(NodeId rival, int sign) {
-    for (const NodeId node : single_) rivals_[node] += separation_.apart(node, rival) ? 0 : sign;
+    for (const NodeId node : single_) rivals_[node] += domains_.apart(node, rival) ? 0 : sign;
   }
 
   void take(NodeId node) {
@@ -61,13 +61,13 @@ class Matcher {
   }
 
   void attach(NodeId node, Pair pair) {
-    if (separation_.apart(pair[1], node)) pairs_.push_back({pair[1], node});
-    if (separation_.apart(node, pair[0])) pairs_.push_back({node, pair[0]});
+    if (domains_.apart(pair[1], node)) pairs_.push_back({pair[1], node});
+    if (domains_.apart(node, pair[0])) pairs_.push_back({node, pair[0]});
   }
 
   const std::vector<NodeSpec>& nodes_;
   const std::vector<double>& hop_ms_;
-  const Separation& separation_;
+  const FailureDomains& domains_;
   std::vector<NodeId> single_;
   // By node: the single nodes that it cannot pair with. The most hemmed in go first.
   std::vector<int> rivals_;
@@ -76,33 +76,16 @@ class Matcher {
 
 }  // namespace
 
-Separation::Separation(const std::vector<NodeSpec>& nodes) {
-  std::map<std::string, std::size_t> named;
-  for (const NodeSpec& node : nodes) {
-    if (!node.zone.empty()) named.try_emplace(node.zone, nodes.size() + named.size());
-  }
-  for (const NodeSpec& node : nodes) {
-    zones_.push_back(named.size() < 2 || node.zone.empty() ? zones_.size() : named[node.zone]);
-    machines_.push_back(node.machine);
-  }
-}
-
-bool Separation::apart(NodeId first, NodeId second) const {
-  return machines_[first] != machines_[second] && zones_[first] != zones_[second];
-}
-
 std::vector<Pair> pair_up(const std::vector<NodeSpec>& nodes, std::vector<NodeId> candidates,
-                          const std::vector<double>& hop_ms, const Separation& separation) {
-  return Matcher(nodes, std::move(candidates), hop_ms, separation).match();
+                          const std::vector<double>& hop_ms, const FailureDomains& domains) {
+  return Matcher(nodes, std::move(candidates), hop_ms, domains).match();
 }
 
 void put_best_first(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes,
-                    const std::vector<double>& hop_ms, const Separation& separation) {
+                    const std::vector<double>& hop_ms, const FailureDomains& domains) {
   const auto pair_at = [&](std::size_t place) -> Pair& { return pairs[place % pairs.size()]; };
   const auto node_at = [&](std::size_t place) -> NodeId& { return pair_at(place)[place / pairs.size()]; };
-  const auto apart = [&](std::size_t place) {
-    return separation.apart(pair_at(place)[0], pair_at(place)[1]);
-  };
+  const auto apart = [&](std::size_t place) { return domains.apart(pair_at(place)[0], pair_at(place)[1]); };
   for (std::size_t place = 0; place < 2 * pairs.size(); ++place) {
     for (std::size_t later = place + 1; later < 2 * pairs.size(); ++later) {
       NodeId& one = node_at(place);
@@ -117,7 +100,7 @@ void put_best_first(std::vector<Pair>& pairs, const std::vector<NodeSpec>& nodes
 }
 
 std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vector<Pair>& pins,
-                                 const Separation& separation) {
+                                 const FailureDomains& domains) {
   if (nodes_in(pairs).size() != 2 * pairs.size()) return pairs;
   std::vector<Pair> moved = pairs;
   const auto pair_of = [&](NodeId node) {
@@ -130,7 +113,7 @@ std::vector<Pair> pair_as_pinned(const std::vector<Pair>& pairs, const std::vect
     if (const auto other = pair_of(second); other != moved.end())
       std::swap((*pair)[1], (*other)[(*other)[0] == second ? 0 : 1]);
   }
-  const auto apart = [&](const Pair& pair) { return separation.apart(pair[0], pair[1]); };
+  const auto apart = [&](const Pair& pair) { return domains.apart(pair[0], pair[1]); };
   return std::ranges::all_of(moved, apart) ? moved : pairs;
 }
 

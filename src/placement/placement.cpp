@@ -68,7 +68,7 @@ class Planner {
  public:
   explicit Planner(const Problem& problem)
       : problem_(problem),
-        separation_(problem.nodes),
+        domains_(problem.nodes),
         answering_(answering(problem.nodes)),
         hop_ms_(extra_delays(problem.nodes)) {
     // Every node of a loop is at two ends of its hops, and is taken to be half full.
@@ -122,9 +122,9 @@ class Planner {
     const std::vector<Pair> pairs = pairs_among(candidates);
     if (pairs.empty()) return {.fits = false};
     const std::vector<Pair> even =
-        pair_as_pinned(without_odd_node(pairs, candidates.size()), pins_, separation_);
+        pair_as_pinned(without_odd_node(pairs, candidates.size()), pins_, domains_);
     // A spare is given up only for its memory.
-    std::vector choices = {without_bad_nodes(even), even, pair_as_pinned(pairs, pins_, separation_)};
+    std::vector choices = {without_bad_nodes(even), even, pair_as_pinned(pairs, pins_, domains_)};
     choices.erase(std::ranges::unique(choices).begin(), choices.end());
     Draft draft;
     for (const std::vector<Pair>& choice : choices) {
@@ -136,7 +136,7 @@ class Planner {
   }
 
   std::vector<Pair> pairs_among(const std::vector<NodeId>& candidates) const {
-    std::vector<Pair> pairs = pair_up(problem_.nodes, candidates, hop_ms_, separation_);
+    std::vector<Pair> pairs = pair_up(problem_.nodes, candidates, hop_ms_, domains_);
     while (pairs.size() > 1 && nodes_in(pairs).size() > problem_.options.most_computing) pairs.pop_back();
     return pairs;
   }
@@ -158,7 +158,7 @@ class Planner {
     // The largest may share a zone or a host, so each is now followed by the largest that is apart from it.
     for (auto node = candidates.begin(); node != candidates.end(); ++node) {
       const auto partner = std::find_if(node + 1, candidates.end(),
-                                        [&](NodeId other) { return separation_.apart(*node, other); });
+                                        [&](NodeId other) { return domains_.apart(*node, other); });
       if (partner != candidates.end()) std::rotate(++node, partner, partner + 1);
     }
     return draft_on_first();
@@ -265,10 +265,10 @@ class Planner {
     std::vector<NodeSpec> nodes = problem_.nodes;
     Problem problem{problem_.model, problem_.wiring, nodes,           problem_.work,
                     problem_.costs, problem_.copies, problem_.options};
-    Freedom freedom{separation_, nodes_in(pairs), pins_};
+    Freedom freedom{domains_, nodes_in(pairs), pins_};
     std::vector<NodeId> mirror;
     if (may_mirror && can_mirror(pairs)) {
-      if (!pinned()) put_best_first(pairs, problem_.nodes, hop_ms_, separation_);
+      if (!pinned()) put_best_first(pairs, problem_.nodes, hop_ms_, domains_);
       problem.copies = 1;
       mirror.resize(problem.nodes.size());
       freedom.in_use.clear();
@@ -314,7 +314,7 @@ class Planner {
                           const std::function<bool(NodeId)>& is_full = {}) const {
     const std::vector<NodeSpec>& nodes = problem_.nodes;
     const auto rank = [&](NodeId other) {
-      return std::tuple(nodes[other].machine == nodes[node].machine, !separation_.apart(node, other),
+      return std::tuple(domains_.same_machine(node, other), !domains_.apart(node, other),
                         is_full && is_full(other), !std::ranges::binary_search(answering_, other),
                         work[other] / nodes[other].threads);
     };
@@ -349,7 +349,7 @@ class Planner {
   }
 
   const Problem& problem_;
-  Separation separation_;
+  FailureDomains domains_;
   std::vector<NodeId> answering_;
   std::vector<double> hop_ms_;  // by node: how bad it is to have in a loop
   std::vector<Pair> pins_;
@@ -366,18 +366,17 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arr
   std::set<NodeId> twins;
   std::vector<NodeId> candidates = answering(nodes);
   std::vector<NodeId> members;
-  std::multiset<std::string> zones;
+  const FailureDomains domains(nodes);
   while (members.size() < kMembers) {
     const NodeId member = std::ranges::min(candidates, {}, [&](NodeId node) {
-      return std::tuple(zones.count(nodes[node].zone), twins.contains(node), delay_ms(node),
+      return std::tuple(domains.lost_with(node, members), twins.contains(node), delay_ms(node),
                         arrangement.traffic(node));
     });
     members.push_back(member);
     for (const Pair& homes : arrangement.homes()) {
       if (homes[0] == member || homes[1] == member) twins.insert(homes.begin(), homes.end());
     }
-    if (!nodes[member].zone.empty()) zones.insert(nodes[member].zone);
-    std::erase_if(candidates, [&](NodeId node) { return nodes[node].machine == nodes[member].machine; });
+    std::erase_if(candidates, [&](NodeId node) { return domains.same_machine(node, member); });
   }
   return members;
 }

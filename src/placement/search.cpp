@@ -179,7 +179,7 @@ class Search {
     const auto keeps_pin = [&](unsigned copy) {
       return pins[copy] == kNoNode || pins[copy] == move.to[copy];
     };
-    return keeps_pin(0) && keeps_pin(1) && freedom_.separation.apart(move.to[0], move.to[1]);
+    return keeps_pin(0) && keeps_pin(1) && freedom_.domains.apart(move.to[0], move.to[1]);
   }
 
   void attempt(auto moves, const auto& acceptable) {

@@ -6,7 +6,7 @@
 namespace myelin {
 
 struct Freedom {
-  const Separation& separation;
+  const FailureDomains& domains;
   std::vector<NodeId> in_use;
   std::vector<Pair> pins;  // by module; kNoNode where a holder may move
 };

@@ -24,6 +24,7 @@ void readdress(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> cluster) 
     node.host = found->second->host;
     node.port = found->second->port;
     node.machine = found->second->machine;
+    node.zone = found->second->zone;
   }
 }
 

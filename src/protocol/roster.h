@@ -8,7 +8,7 @@
 
 namespace myelin {
 
-// Gives each of `nodes` the address and the machine that it has in the cluster, or retires it.
+// Gives each of `nodes` the address, machine and zone that it has in the cluster, or retires it.
 void readdress(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> cluster);
 // Also appends the cluster's other nodes, as outsiders.
 void fit_nodes(Setup& setup, std::span<const NodeSpec> cluster);

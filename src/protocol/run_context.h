@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "platform/host.h"
+#include "protocol/failure_domains.h"
 #include "protocol/run_clock.h"
 
 namespace myelin {
@@ -14,6 +15,7 @@ struct Blueprint : Setup {
       : Setup(std::move(setup)), wiring(model), feeds(model, wiring, plan.one_way_ms, plan.work) {}
   Wiring wiring;
   Feeds feeds;
+  FailureDomains domains{nodes};
 };
 
 // Whether any synapse into the module has a weight that changes.

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <net/if.h>
 
 #include <asio/executor_work_guard.hpp>
 #include <cstring>
@@ -24,13 +25,16 @@ Ip canonical(const Ip& address) {
   return address.is_loopback() ? Ip(asio::ip::address_v4::loopback()) : address;
 }
 
-std::vector<Ip> own_addresses() {
-  std::vector<Ip> own{asio::ip::address_v4::loopback()};
+// Those on the loopback device stand for machines in a trial.
+std::vector<Ip> own_addresses(bool with_loopback_device = true) {
+  std::vector<Ip> own;
+  if (with_loopback_device) own.emplace_back(asio::ip::address_v4::loopback());
   ifaddrs* interfaces = nullptr;
   if (::getifaddrs(&interfaces) != 0) return own;
   for (const ifaddrs* each = interfaces; each != nullptr; each = each->ifa_next) {
     const int family = each->ifa_addr != nullptr ? each->ifa_addr->sa_family : AF_UNSPEC;
     if (family != AF_INET && family != AF_INET6) continue;
+    if (!with_loopback_device && (each->ifa_flags & IFF_LOOPBACK) != 0) continue;
     asio::ip::tcp::endpoint endpoint;
     std::memcpy(endpoint.data(), each->ifa_addr,
                 family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
@@ -99,6 +103,16 @@ std::vector<std::uint32_t> machines_of(std::span<const std::string> hosts) {
     for (const Ip& address : addresses.at(hosts[index])) join_at(address.to_string());
   }
   return machines;
+}
+
+std::vector<std::size_t> hosts_on_own_interfaces(std::span<const std::string> hosts) {
+  const std::vector<Ip> own = own_addresses(false);
+  const auto addresses = addresses_by_host(hosts);
+  std::vector<std::size_t> found;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    if (std::ranges::find_first_of(own, addresses.at(hosts[index])) != own.end()) found.push_back(index);
+  }
+  return found;
 }
 
 }  // namespace myelin

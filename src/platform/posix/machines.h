@@ -18,4 +18,8 @@ bool is_wildcard_address(const std::string& host);
 // an IP address. Names get two seconds to be looked up.
 std::vector<std::uint32_t> machines_of(std::span<const std::string> hosts);
 
+// The indices of those that name an address of this machine's network interfaces, other than the loopback
+// device. A network namespace is a machine of its own.
+std::vector<std::size_t> hosts_on_own_interfaces(std::span<const std::string> hosts);
+
 }  // namespace myelin

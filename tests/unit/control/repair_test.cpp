@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/losses.h"
+#include "control/member_repair.h"
 #include "control/reserves.h"
 #include "control/time_outs.h"
 #include "placement/memory.h"

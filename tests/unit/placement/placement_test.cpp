@@ -566,7 +566,8 @@ TEST(Placement, GivesTheOddModuleToTheFastPair) {
 TEST(Pairing, LeavesNobodyOutWhenAZoneHasHalfTheNodes) {
   std::vector<NodeSpec> nodes = equal_nodes(8);
   for (NodeId node = 0; node < 8; ++node) nodes[node].zone = std::string(1, "aabbcccc"[node]);
-  const std::vector<Pair> pairs = pair_up(nodes, answering(nodes), std::vector<double>(8), Separation(nodes));
+  const std::vector<Pair> pairs =
+      pair_up(nodes, answering(nodes), std::vector<double>(8), FailureDomains(nodes));
   EXPECT_EQ(pairs.size(), 4);
   EXPECT_EQ(nodes_in(pairs).size(), 8);
 }
