@@ -37,21 +37,55 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
   return subrow();
 }
 
+// What one bundle holds of a projection.
+struct Subset {
+  double synapses;
+  Weights weights;
+  std::uint32_t min_delay;
+  std::uint32_t max_delay;
+  std::size_t band = 0;  // of a list's weights
+};
+
+Subset all_drawn(const Projection& projection) {
+  return {projection.synapses(), weights_of(projection.weight), projection.min_delay, projection.max_delay};
+}
+
+std::vector<Subset> subsets_of_list(const Projection& projection, const SynapseList& list,
+                                    const WeightBands& bands) {
+  const std::uint32_t spans = (projection.max_delay - projection.min_delay) / kListedDelays + 1;
+  std::vector<Subset> subsets;
+  for (std::size_t band = 0; band < bands.bands().size(); ++band) {
+    for (std::uint32_t least = projection.min_delay; least <= projection.max_delay; least += kListedDelays) {
+      const std::uint32_t most = std::min<std::uint32_t>(least + kListedDelays - 1, projection.max_delay);
+      subsets.push_back({spans == 1 ? 1.0 * bands.members(band) : 0, bands.bands()[band], least, most, band});
+    }
+  }
+  if (spans == 1) return subsets;
+  for (const std::uint64_t& packed : list.packed) {
+    const std::uint32_t span = (list.delay(packed) - projection.min_delay) / kListedDelays;
+    ++subsets[bands.band_of(unpacked(packed).weight) * spans + span].synapses;
+  }
+  std::erase_if(subsets, [](const Subset& subset) { return subset.synapses == 0; });
+  return subsets;
+}
+
 // Everything but the synapses.
-Bundle outline(const Projection& projection, double synapses, const SlotLayout& layout, const Key& key,
-               const Weights& weights) {
+Bundle outline(const Projection& projection, const Subset& subset, const SlotLayout& layout, const Key& key) {
   Bundle bundle{.source_module = projection.from.module,
                 .sources = extent(projection.from),
                 .targets = layout.slots_of(projection.to),
-                .min_delay = projection.min_delay,
-                .rows_per_source = projection.max_delay - projection.min_delay + 1U,
-                .weights = weights,
+                .min_delay = subset.min_delay,
+                .rows_per_source = subset.max_delay - subset.min_delay + 1,
+                .weights = subset.weights,
                 .key = key};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
-  const double degree = bundle.degree = synapses / bundle.sources.size();
+  const double degree = bundle.degree = subset.synapses / bundle.sources.size();
   const std::uint32_t widest =
       projection.is_redrawn() && bundle.delays() > 1 ? kWidestRedrawnStrip : kWidestStrip;
-  if (choose_strips(bundle, layout, degree, widest) < kLeastSubrow && degree <= kMostQueuedDegree) {
+  // The table grows with the steps in a tick, and the queues do not.
+  const bool is_sparse = choose_strips(bundle, layout, degree, widest) < kLeastSubrow &&
+                         degree <= kMostQueuedDegree * layout.module().steps;
+  if (is_sparse || std::uint64_t{bundle.sources.size()} * bundle.delays() > UINT32_MAX) {
     std::swap(bundle.rows_per_source, bundle.waits);
     choose_strips(bundle, layout, degree);
   }
@@ -96,12 +130,11 @@ std::vector<Bundle> outline_bundles(const Projection& projection, const SlotLayo
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
   if (projection.rule != Rule::kList) {
-    bundles.push_back(outline(projection, projection.synapses(), layout, {}, {}));
+    bundles.push_back(outline(projection, all_drawn(projection), layout, {}));
     return bundles;
   }
-  const WeightBands bands(projection.list);
-  for (std::size_t band = 0; band < bands.bands().size(); ++band)
-    bundles.push_back(outline(projection, bands.members(band), layout, {}, {}));
+  for (const Subset& subset : subsets_of_list(projection, projection.list, WeightBands(projection.list)))
+    bundles.push_back(outline(projection, subset, layout, {}));
   return bundles;
 }
 
@@ -112,7 +145,8 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   if (projection.synapses() == 0) return bundles;
   const Key key = weight_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
-    bundles.push_back(outline(projection, projection.synapses(), layout, key, weights_of(projection.weight)));
+    bundles.push_back(outline(projection, all_drawn(projection), layout, key));
+    bundles.back().delay_draw = DelayDraw(projection);
     connect_own(projection, layout, bundles.back(), parallel,
                 [&](Bundle& bundle) { connect_by_rule(model, index, bundle, parallel); });
     return bundles;
@@ -120,10 +154,10 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   MYELIN_CHECK(projection.rows_apart == 0 || apart != nullptr);
   const SynapseList& list = projection.rows_apart == 0 ? projection.list : apart->at(index);
   const WeightBands bands(list);
-  for (std::size_t band = 0; band < bands.bands().size(); ++band) {
-    bundles.push_back(outline(projection, bands.members(band), layout, key, bands.bands()[band]));
+  for (const Subset& subset : subsets_of_list(projection, list, bands)) {
+    bundles.push_back(outline(projection, subset, layout, key));
     connect_own(projection, layout, bundles.back(), parallel,
-                [&](Bundle& bundle) { connect_listed(list, bands, band, bundle, parallel); });
+                [&](Bundle& bundle) { connect_listed(list, bands, subset.band, bundle, parallel); });
   }
   return bundles;
 }

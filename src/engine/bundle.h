@@ -2,7 +2,7 @@
 //
 // The targets are cut into *strips*, each a whole number of bands. A *row* is a source with one delay, and a
 // *subrow* is a row's synapses in one strip. A table gives the size of every subrow, so any subrow can be
-// produced alone: by the thread that owns its targets, in the tick when it is due, while their sums are in
+// produced alone: by the thread that owns its targets, in the step when it is due, while their sums are in
 // cache.
 //
 // Few synapses with many delays would leave most subrows empty. Such a bundle is *queued*: it has one row for
@@ -14,7 +14,7 @@
 
 #include "base/parallel.h"
 #include "engine/buffer.h"
-#include "engine/random.h"
+#include "engine/delay_draw.h"
 #include "engine/slot_layout.h"
 #include "engine/subrow_table.h"
 #include "engine/weights.h"
@@ -52,7 +52,11 @@ struct StoredSynapses {
   bool narrowed = false;
 };
 
-// All of a projection's synapses, or for a list those of one band of weights.
+// A listed synapse has one byte for its wait in a queue.
+inline constexpr std::uint32_t kListedDelays = 256;
+
+// All of a projection's synapses, or for a list those of one band of weights and at most kListedDelays
+// delays.
 struct Bundle {
   ModuleId source_module = 0;
   NeuronRange sources;
@@ -70,6 +74,7 @@ struct Bundle {
   double degree = 0;               // a source's synapses, on average
   Weights weights;
   Key key;
+  DelayDraw delay_draw;
   SubrowTable subrows;
   StoredSynapses stored;
 

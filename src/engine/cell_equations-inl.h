@@ -70,53 +70,67 @@ struct Effects {
   Floats inhibition;
 };
 
+// See Term for why fine steps differ.
+template <bool kFine>
+HWY_INLINE Floats decayed(Floats value, Floats share) {
+  return kFine ? value - value * share : value * share;
+}
+
+// The potential of a current-based cell after a step. A fine step's small changes are summed first, so that
+// the large value is rounded only once.
+template <bool kFine, class Terms>
+HWY_INLINE Floats leaked(const Neurons& n, Floats synaptic, const Terms& term) {
+  const Floats leak = n.v * term(Term::kLeak);
+  const Floats injected = n.current * term(Term::kGain);
+  const Floats next = kFine ? n.v + (injected - leak + synaptic) : leak + injected + synaptic;
+  return short_of_threshold(n.v, next, injected + synaptic, term);
+}
+
 struct Exponential {
-  template <class Terms>
+  template <bool kFine = false, class Terms>
   static HWY_INLINE Effects step(Neurons& n, const Terms& term) {
     const Effects effects = {n.excitation * term(Term::kEffectE), n.inhibition * term(Term::kEffectI)};
-    n.excitation *= term(Term::kDecayE);
-    n.inhibition *= term(Term::kDecayI);
+    n.excitation = decayed<kFine>(n.excitation, term(Term::kDecayE));
+    n.inhibition = decayed<kFine>(n.inhibition, term(Term::kDecayI));
     return effects;
   }
 };
 
 struct Alpha {
-  template <class Terms>
+  template <bool kFine = false, class Terms>
   static HWY_INLINE Effects step(Neurons& n, const Terms& term) {
     const Effects effects = {
         n.alpha_excitation * term(Term::kEffectE) + n.excitation * term(Term::kFedEffectE),
         n.alpha_inhibition * term(Term::kEffectI) + n.inhibition * term(Term::kFedEffectI)};
-    n.alpha_excitation = n.alpha_excitation * term(Term::kDecayE) + n.excitation * term(Term::kFeedE);
-    n.alpha_inhibition = n.alpha_inhibition * term(Term::kDecayI) + n.inhibition * term(Term::kFeedI);
-    n.excitation *= term(Term::kDecayE);
-    n.inhibition *= term(Term::kDecayI);
+    n.alpha_excitation =
+        decayed<kFine>(n.alpha_excitation, term(Term::kDecayE)) + n.excitation * term(Term::kFeedE);
+    n.alpha_inhibition =
+        decayed<kFine>(n.alpha_inhibition, term(Term::kDecayI)) + n.inhibition * term(Term::kFeedI);
+    n.excitation = decayed<kFine>(n.excitation, term(Term::kDecayE));
+    n.inhibition = decayed<kFine>(n.inhibition, term(Term::kDecayI));
     return effects;
   }
 };
 
-template <class Synapses>
+template <class Synapses, bool kFine>
 struct CurrentBased {
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
-    const Effects effects = Synapses::step(n, term);
-    const Floats synaptic = effects.excitation - effects.inhibition;
-    const Floats injected = n.current * term(Term::kGain);
-    const Floats next = n.v * term(Term::kLeak) + injected + synaptic;
-    return settle(n, short_of_threshold(n.v, next, injected + synaptic, term), term);
+    const Effects effects = Synapses::template step<kFine>(n, term);
+    return settle(n, leaked<kFine>(n, effects.excitation - effects.inhibition, term), term);
   }
 };
 
+template <bool kFine>
 struct CurrDelta {
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
     const Floats jump = take_jump(n);
-    const Floats injected = n.current * term(Term::kGain);
-    const Floats next = n.v * term(Term::kLeak) + injected + jump;
-    return settle(n, short_of_threshold(n.v, next, injected + jump, term), term);
+    return settle(n, leaked<kFine>(n, jump, term), term);
   }
 };
 
@@ -127,7 +141,7 @@ struct Izhikevich {
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
     const Floats slope =
         (splat(0.04F) * n.v + splat(5)) * n.v + splat(140) - n.adaptation + n.current * splat(1000);
-    const Floats v = n.v + slope + take_jump(n);
+    const Floats v = n.v + slope * term(Term::kGain) + take_jump(n);
     const Floats u = n.adaptation + term(Term::kRate) * (term(Term::kCoupling) * n.v - n.adaptation);
     const Mask fired = v >= splat(30);
     n.v = hn::IfThenElse(fired, term(Term::kReset), v);
@@ -243,8 +257,10 @@ struct Adaptive {
 
 template <class Equations>
 inline constexpr bool kHasAlpha = false;
-template <template <class> class Cell>
-inline constexpr bool kHasAlpha<Cell<Alpha>> = true;
+template <bool kFine>
+inline constexpr bool kHasAlpha<CurrentBased<Alpha, kFine>> = true;
+template <>
+inline constexpr bool kHasAlpha<ConductanceBased<Alpha>> = true;
 
 }  // namespace myelin::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

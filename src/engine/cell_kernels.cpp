@@ -209,21 +209,25 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
 template <class Equations>
 constexpr std::array kAdvance = {advance_range<Equations, false>, advance_range<Equations, true>};
 
+using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich>)>;
+
+// In the order of Cell. Spike sources have none.
+template <bool kFine>
+constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>>,
+                                kAdvance<CurrDelta<kFine>>,
+                                kAdvance<ConductanceBased<Exponential>>,
+                                kAdvance<Adaptive>,
+                                kAdvance<Izhikevich>,
+                                Kernels{},
+                                Kernels{},
+                                kAdvance<CurrentBased<Alpha, kFine>>,
+                                kAdvance<ConductanceBased<Alpha>>};
+
 NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                   NeuronId* fired) {
-  static constexpr decltype(kAdvance<CurrDelta>) kSource{};
-  // In the order of Cell.
-  static constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential>>,
-                                         kAdvance<CurrDelta>,
-                                         kAdvance<ConductanceBased<Exponential>>,
-                                         kAdvance<Adaptive>,
-                                         kAdvance<Izhikevich>,
-                                         kSource,
-                                         kSource,
-                                         kAdvance<CurrentBased<Alpha>>,
-                                         kAdvance<ConductanceBased<Alpha>>};
-  return kByCell[static_cast<std::size_t>(group.cell)][group.varies ? 1 : 0](group, slots, currents, state,
-                                                                             fired);
+  const Kernels& kernels =
+      (group.steps > 1 ? kByCell<true> : kByCell<false>)[static_cast<std::size_t>(group.cell)];
+  return kernels[group.varies ? 1 : 0](group, slots, currents, state, fired);
 }
 
 void add(NeuronRange slots, float current, float* currents, std::uint32_t origin) {

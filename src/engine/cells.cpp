@@ -38,13 +38,14 @@ class TermWriter {
   void set(Term term, const Formula& formula, Names... names) const {
     if (!changed_.empty() && !(changed_.contains(names) || ...)) return;
     [&](const auto&... arguments) {
-      std::vector<float> values(std::max({std::size_t{1}, arguments.drawn.size()...}));
+      std::vector<float> values(std::max({std::size_t{1}, arguments.values.drawn.size()...}));
       for (std::size_t neuron = 0; neuron < values.size(); ++neuron) {
         values[neuron] = static_cast<float>(formula(arguments[neuron]...));
       }
       keep(term, values);
-    }(parameters_[names]...);
+    }(in_steps(names)...);
   }
+  std::uint32_t steps() const { return group_.steps; }
   void copy(Term term, const char* name) const { set(term, std::identity(), name); }
   void above_rest(Term term, const char* name) const { set(term, std::minus(), name, "v_rest"); }
   // Before numerics 3, rounding could carry a cell at its rheobase onto the threshold.
@@ -55,6 +56,19 @@ class TermWriter {
   }
 
  private:
+  struct Scaled {
+    const Parameters::Values& values;
+    double factor;
+    double operator[](std::size_t neuron) const { return values[neuron] * factor; }
+  };
+
+  // Formulas count time in steps. A capacitance is a time over a resistance. tau_refrac stays in ms, in which
+  // its rounding error is known.
+  Scaled in_steps(std::string_view name) const {
+    const bool is_time = name == "cm" || (name.starts_with("tau_") && name != "tau_refrac");
+    return {parameters_[name], is_time ? group_.steps : 1.0};
+  }
+
   void keep(Term term, const std::vector<float>& values) const {
     const bool varies = values.size() > 1;
     const std::uint32_t origin = round_down(group_.slots.first, kLanes);
@@ -74,6 +88,9 @@ class TermWriter {
 
 // The share of a decaying value that a tick leaves.
 double tick_decay(double tau) { return exp(-1 / tau); }
+
+// And the share that it takes.
+double step_loss(double tau) { return exp_slope(-1 / tau) / tau; }
 
 // The mean over a tick of a value that decays from 1, over the capacitance.
 double tick_effect(double tau, double cm) { return exp_slope(-1 / tau) / cm; }
@@ -100,9 +117,9 @@ double effect_of_fed_current(double tau_syn, double tau_m, double cm) {
 void set_reset(const TermWriter& terms) {
   terms.copy(Term::kRest, "v_rest");
   terms.above_rest(Term::kReset, "v_reset");
-  const auto after_spike = [](double refractory, double reset, double rest) {
-    const auto ticks = static_cast<std::int32_t>(std::ceil(refractory));
-    return ticks == 0 ? static_cast<float>(reset - rest) : std::bit_cast<float>(kHeld + ticks);
+  const auto after_spike = [&](double refractory, double reset, double rest) {
+    const auto steps = static_cast<std::int32_t>(steps_covering(refractory, terms.steps()));
+    return steps == 0 ? static_cast<float>(reset - rest) : std::bit_cast<float>(kHeld + steps);
   };
   terms.set(Term::kAfterSpike, after_spike, "tau_refrac", "v_reset", "v_rest");
 }
@@ -110,18 +127,19 @@ void set_reset(const TermWriter& terms) {
 void set_current_based(const TermWriter& terms, SynapseKind synapse) {
   set_reset(terms);
   terms.above_rest(Term::kThreshold, "v_thresh");
-  terms.set(Term::kLeak, tick_decay, "tau_m");
+  const auto decay = terms.steps() == 1 ? tick_decay : step_loss;
+  terms.set(Term::kLeak, decay, "tau_m");
   terms.set(Term::kGain, tick_effect, "tau_m", "cm");
   const auto rheobase = [](double tau, double threshold, double rest) {
-    const double lost = exp_slope(-1 / tau) / tau;
+    const double lost = step_loss(tau);
     // A membrane that forgets all within a step does not approach its goal, but takes it.
     if (lost > 1 - 2 * kRheobaseMargin) return kNoRheobase;
     return lost * (threshold - rest + kRheobaseMargin * std::abs(threshold - rest));
   };
   terms.set_rheobase(rheobase, "tau_m", "v_thresh", "v_rest");
   if (synapse == SynapseKind::kDelta) return;
-  terms.set(Term::kDecayE, tick_decay, "tau_syn_E");
-  terms.set(Term::kDecayI, tick_decay, "tau_syn_I");
+  terms.set(Term::kDecayE, decay, "tau_syn_E");
+  terms.set(Term::kDecayI, decay, "tau_syn_I");
   terms.set(Term::kEffectE, effect_of_current, "tau_syn_E", "tau_m", "cm");
   terms.set(Term::kEffectI, effect_of_current, "tau_syn_I", "tau_m", "cm");
   if (synapse != SynapseKind::kAlpha) return;
@@ -219,7 +237,7 @@ void set_adaptive(const TermWriter& terms, SynapseKind synapse) {
   terms.copy(Term::kJump, "b");
 
   terms.set(Term::kWidth, kWidthAt, "delta_T", "v_thresh");
-  terms.set(Term::kTickRate, [](double tau) { return exp_slope(-1 / tau) / tau; }, "tau_w");
+  terms.set(Term::kTickRate, step_loss, "tau_w");
   const auto far_below = [](double width, double spike, double onset, double rest) {
     return std::min(onset - 6 * width, spike) - rest;
   };
@@ -233,7 +251,8 @@ void set_adaptive(const TermWriter& terms, SynapseKind synapse) {
 
 void set_izhikevich(const TermWriter& terms) {
   terms.set(Term::kRest, [] { return 0.0; });
-  terms.copy(Term::kRate, "a");
+  terms.set(Term::kGain, [&] { return in_ms(1, terms.steps()); });
+  terms.set(Term::kRate, [&](double rate) { return rate / terms.steps(); }, "a");
   terms.copy(Term::kCoupling, "b");
   terms.copy(Term::kReset, "c");
   terms.copy(Term::kJump, "d");
@@ -305,7 +324,7 @@ CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t populat
   const Population& spec = model.modules[module].populations[population];
   const Parameters parameters(model, module, population, layout.own_neurons());
   CellGroup group{spec.cell, layout.own_among(layout.slots_of_population(population)),
-                  overlap(spec.neurons, layout.own_neurons()).first, numerics};
+                  overlap(spec.neurons, layout.own_neurons()).first, numerics, model.modules[module].steps};
   retune_cells(parameters, {}, group);
   set_initial_state(parameters, group, state);
   return group;

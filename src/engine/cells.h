@@ -48,7 +48,10 @@ class CellState {
   Buffer<float> values_;
 };
 
-// What a cell's update reads. Each cell uses some.
+// What a cell's update reads. Each cell uses some. Times are in steps.
+//
+// A fine step leaves so nearly all of a decaying value that single precision would miss the rate of decay by
+// up to 1e-4. So current-based cells then have the share that is lost in kLeak, kDecayE and kDecayI.
 enum class Term : std::uint8_t {
   kOffset,     // i_offset
   kRest,       // what `v` counts from
@@ -57,7 +60,7 @@ enum class Term : std::uint8_t {
   kReset,
   kAfterSpike,  // the reset, or a countdown
   kLeak,        // the share of `v` that a tick leaves; in conductance cells, the leak conductance
-  kGain,        // mV for 1 nA over a tick; in conductance cells, over a substep
+  kGain,        // mV for 1 nA over a tick; in conductance cells, over a substep; Izhikevich's step in ms
   kDecayE,      // the share of the synaptic state that a tick leaves; in conductance cells, a substep
   kDecayI,
   kEffectE,  // mV for 1 nA at the start of the tick; in conductance cells, the substep's mean over its start
@@ -117,7 +120,8 @@ struct CellGroup {
   NeuronRange slots;
   NeuronId first_neuron = 0;
   std::uint32_t numerics = kNumericsVersion;
-  bool varies = false;  // whether any term but the offset differs between neurons
+  std::uint32_t steps = 1;  // in a tick
+  bool varies = false;      // whether any term but the offset differs between neurons
   Terms<Column> terms;
   Terms<float> shared{};  // each term's first value
   Terms<Buffer<float>> storage;

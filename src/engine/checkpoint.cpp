@@ -58,7 +58,7 @@ ByteView bytes_at(const CellState& state, std::size_t array, NeuronRange slots) 
 
 Bytes ModuleEngine::save_unlearnt(Bytes room) const {
   Header header{numerics_, tick_, first_tick_, stimuli_.held(), readout_.rates()};
-  for (const History& history : histories_) header.histories.push_back(history.ticks());
+  for (const History& history : histories_) header.histories.push_back(history.steps());
   header.sensor_rates = source_sensors_.held();
   header.interventions = interventions_.save();
   std::uint64_t length = 0;
@@ -85,12 +85,12 @@ void ModuleEngine::load(ByteView state) {
   auto header = decode<Header>(state.subspan(sizeof length, length));
   MYELIN_WELL_FORMED(header.numerics_version == numerics_);
   MYELIN_WELL_FORMED(header.first_tick >= 0 && header.tick >= header.first_tick &&
-                     header.tick <= limits::kTick);
+                     header.tick <= limits::kTick / steps_);
   MYELIN_WELL_FORMED(header.sensor_currents.size() == stimuli_.held().size());
   MYELIN_WELL_FORMED(header.actuator_rates.size() == readout_.rates().size());
   MYELIN_WELL_FORMED(header.histories.size() == histories_.size());
   for (std::size_t index = 0; index < histories_.size(); ++index) {
-    MYELIN_WELL_FORMED(header.histories[index].size() == histories_[index].ticks().size());
+    MYELIN_WELL_FORMED(header.histories[index].size() == histories_[index].steps().size());
     // Delivery finds a bundle's sources by bisection, and so reads only its own rows.
     MYELIN_WELL_FORMED(std::ranges::all_of(header.histories[index], std::ranges::is_sorted));
   }
@@ -111,9 +111,9 @@ void ModuleEngine::load(ByteView state) {
                 state.data() + sizeof length + length + array * array_bytes, array_bytes);
   }
   if (!learnt.empty()) learnt_.load(learnt);
-  learning_.load(std::move(header.learning), tick_);
-  delivery_.restore(tick_);
-  if (fresh_input_) fresh_input_->restore(tick_);
+  learning_.load(std::move(header.learning), tick_ * steps_);
+  delivery_.restore(tick_ * steps_);
+  if (fresh_input_) fresh_input_->restore(tick_ * steps_);
 }
 
 Digest ModuleEngine::digest_of_band(std::uint32_t band) const {
@@ -137,7 +137,7 @@ Digest ModuleEngine::digest() const {
   digest = learning_.digest(interventions_.digest(digest));
   digest = hash(bytes_of(readout_.rates()), digest);
   for (const History& history : histories_) {
-    for (const std::vector<NeuronId>& spikes : history.ticks()) digest = hash(bytes_of(spikes), digest);
+    for (const std::vector<NeuronId>& spikes : history.steps()) digest = hash(bytes_of(spikes), digest);
   }
   return digest;
 }

@@ -74,11 +74,12 @@ class Decoder {
     }
   }
 
-  // It is drawn from what the choice of a target leaves over.
-  HWY_INLINE std::uint32_t wait(std::size_t at, std::uint32_t waits) const {
+  // It is drawn from what the choice of a target leaves over: uniformly, or else by `uneven`.
+  HWY_INLINE std::uint32_t wait(std::size_t at, std::uint32_t waits, const DelayDraw* uneven) const {
     std::uint32_t word = batch_.words[at];
     if constexpr (!kStored) choose(word, width_);
-    return kKind == Kind::kListed ? word >> 24U : choose(word, waits);
+    if constexpr (kKind == Kind::kListed) return word >> 24U;
+    return HWY_LIKELY(uneven == nullptr) ? choose(word, waits) : (*uneven)(word, waits);
   }
 
  private:

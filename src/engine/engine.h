@@ -1,5 +1,8 @@
-// Steps one module, or one part of it. Knows no socket, disk or clock: what comes out is a pure function of
+// Step one module, or one part of it. Knows no socket, disk or clock: what comes out is a pure function of
 // the model and of what went in, the same bits on every instruction set and thread count.
+//
+// It goes by whole ticks, whatever steps they have. A spike is spike_of(neuron, step, n) of model/steps.h,
+// with the n of the module that fired it.
 #pragma once
 
 #include <functional>
@@ -22,7 +25,7 @@ inline constexpr Tick kDigestTicks = 32;
 
 struct LinkSpikes {
   Tick sent = 0;                  // the engine checks that this is its tick minus the link's reach
-  std::vector<NeuronId> neurons;  // of the source module, ascending, all among the link's senders
+  std::vector<NeuronId> neurons;  // the source module's spikes, ascending, all fired by the link's senders
 };
 
 // All that a module learns from outside in one tick. The engine keeps what is not due yet.
@@ -33,9 +36,10 @@ struct Intake {
 };
 
 struct TickOutput {
-  std::vector<NeuronId> fired;   // ascending, recorded or not
-  std::vector<float> probes;     // probe by probe, in the order of ModuleWiring
-  std::vector<float> actuators;  // likewise
+  std::vector<NeuronId> fired;  // spikes, ascending, recorded or not
+  // By probe in the order of ModuleWiring, then by Probe::rows(), and then by neuron. Unused rows are 0.
+  std::vector<float> probes;
+  std::vector<float> actuators;  // in the order of ModuleWiring
   std::uint64_t synaptic_events = 0;
 };
 
@@ -52,7 +56,7 @@ struct Synapse {
   NeuronId source = 0;  // both count within the projection's groups
   NeuronId target = 0;
   float weight = 0;
-  std::uint8_t delay = 0;
+  std::uint16_t delay = 0;  // in the target's steps
 };
 
 class Engine {
@@ -74,7 +78,8 @@ class Engine {
   // Whether a tick with this intake may be opened before the last is closed. No more than two may be open.
   virtual bool may_overlap(const Intake& intake) const = 0;
   // Returns how many pieces of work come before the slices. They can be done side by side, and proceed() then
-  // says how many more there are. Once there are none, the next tick may be opened.
+  // says how many more there are. Once there are none, the next tick may be opened. Of several steps,
+  // all but the last are done in such pieces, and the slices do the last.
   virtual std::size_t open(const Intake& intake) = 0;
   virtual void work(std::size_t piece) = 0;
   virtual std::size_t proceed() = 0;

@@ -3,30 +3,38 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/types.h"
+#include "model/steps.h"
 
 namespace myelin::engine {
 
-// One module's spikes of the last few ticks: those that are still on their way along some synapse.
+// One module's spikes that are still on their way along some synapse, by the steps of the module that takes
+// them in. Each step has its neurons in order. A sender with other steps may have one there several times.
 class History {
  public:
-  // Makes room for spikes that arrive `reach` ticks after they were fired and are last needed after `age`.
-  void keep(Tick reach, Tick age) { ticks_.resize(std::max<Tick>(ticks_.size(), age - reach + 1)); }
+  // Makes room for spikes that come `reach` steps or more after they were fired and are last needed after
+  // `age`.
+  void keep(Step reach, Step age) { steps_.resize(std::max<Step>(steps_.size(), age - reach + 1)); }
 
-  // Takes the place of the oldest tick.
-  void put(Tick sent, const std::vector<NeuronId>& neurons) {
-    if (!ticks_.empty()) ticks_[place_of(sent)] = neurons;
+  // Takes the place of the oldest step.
+  void put(Step sent, const std::vector<NeuronId>& neurons) {
+    if (!steps_.empty()) steps_[place_of(sent)] = neurons;
   }
-  const std::vector<NeuronId>& at(Tick sent) const { return ticks_[place_of(sent)]; }
+  // The same for all `steps` of a tick, from the spikes that a link brings.
+  void put_tick(Tick sent, const std::vector<NeuronId>& spikes, std::uint32_t sender_steps,
+                std::uint32_t steps);
+  const std::vector<NeuronId>& at(Step sent) const { return steps_[place_of(sent)]; }
 
-  void load(std::vector<std::vector<NeuronId>> ticks) { ticks_ = std::move(ticks); }
-  const std::vector<std::vector<NeuronId>>& ticks() const { return ticks_; }
+  void load(std::vector<std::vector<NeuronId>> steps) { steps_ = std::move(steps); }
+  const std::vector<std::vector<NeuronId>>& steps() const { return steps_; }
 
  private:
-  // A delay before tick 0 gives a tick below it, though never by 512.
-  std::size_t place_of(Tick sent) const { return (sent + 512) % ticks_.size(); }
+  // A delay before tick 0 gives a step below it. Checkpoints hold the ring as it lies, so the 512 must stay.
+  std::size_t place_of(Step sent) const {
+    const Step place = (sent + 512) % std::ssize(steps_);
+    return place < 0 ? place + std::ssize(steps_) : place;
+  }
 
-  std::vector<std::vector<NeuronId>> ticks_;
+  std::vector<std::vector<NeuronId>> steps_;
 };
 
 }  // namespace myelin::engine

@@ -69,12 +69,10 @@ class Bins {
       places.resize(starts_[cell(bin + 1, 0)] - before);
       for (std::uint32_t strip = 0; strip < bundle_.strips; ++strip) {
         const std::size_t at = cell(bin, strip * runs_);
-        const auto draw = [next = places.data() + (starts_[at] - before),
-                           rows = sources.size() * bundle_.rows_per_source, strips = bundle_.strips, strip](
-                              std::uint32_t word) mutable { *next++ = choose(word, rows) * strips + strip; };
         const std::size_t among_all =
             std::size_t{bin} * bundle_.all_strips() + bundle_.strips_before() + strip;
-        for_each_word(key, among_all, starts_[at + runs_] - starts_[at], draw);
+        draw_subrows(key, among_all, sources.size(), strip,
+                     std::span(places).subspan(starts_[at] - before, starts_[at + runs_] - starts_[at]));
       }
       sorter.sort(sources, before, places);
       std::uint16_t* const first = &bundle_.stored.target[before];
@@ -85,6 +83,24 @@ class Bins {
 
  private:
   std::size_t cell(std::uint32_t bin, std::uint32_t run) const { return std::size_t{bin} * runs() + run; }
+
+  // Of a bin's synapses in one strip.
+  void draw_subrows(const Key& key, std::uint32_t sequence, std::uint32_t sources, std::uint32_t strip,
+                    std::span<std::uint32_t> subrows) const {
+    const std::uint32_t each = bundle_.rows_per_source;
+    const auto draw = [&](auto row_of) {
+      for_each_word(key, sequence, subrows.size(),
+                    [=, next = subrows.data(), strips = bundle_.strips](std::uint32_t word) mutable {
+                      *next++ = row_of(word) * strips + strip;
+                    });
+    };
+    if (bundle_.delay_draw.is_uniform() || each == 1)
+      return draw([=](std::uint32_t word) { return choose(word, sources * each); });
+    draw([&](std::uint32_t word) {
+      const std::uint32_t source = choose(word, sources);
+      return source * each + bundle_.delay_draw(word, each);
+    });
+  }
 
   // Calls visit(bin, target within the strip).
   template <class Visit>

@@ -34,11 +34,17 @@ NeuronRange Interventions::own(std::uint32_t population) const {
   return overlap(populations_[population].neurons, part_.neurons);
 }
 
-void Interventions::take(const std::vector<std::vector<float>>& samples, Tick tick) {
+void Interventions::take(const std::vector<std::vector<float>>& samples) {
   if (!sample_) return;
-  apply_waiting_resets();
-  for (const Intervention& intervention : unpack_interventions(samples[*sample_])) {
+  taken_ = unpack_interventions(samples[*sample_]);
+  for (const Intervention& intervention : taken_)
     MYELIN_WELL_FORMED(intervention.group.module == part_.module && fault_in(intervention, model_).empty());
+}
+
+void Interventions::carry_out(Tick tick, std::uint32_t step) {
+  apply_waiting_resets();
+  for (const Intervention& intervention : taken_) {
+    if (intervention.step != step) continue;
     digest_.reset();
     if (intervention.kind == Intervention::Kind::kSet) {
       set(intervention);

@@ -23,8 +23,10 @@ class Interventions {
   Interventions(const Model& model, const ModuleWiring& wiring, const Part& part, Targets targets,
                 std::uint32_t numerics);
 
-  // Carries out those among the samples, before `tick` is computed.
-  void take(const std::vector<std::vector<float>>& samples, Tick tick);
+  // Takes those among a tick's samples.
+  void take(const std::vector<std::vector<float>>& samples);
+  // Then this before each of its steps, which count from 0.
+  void carry_out(Tick tick, std::uint32_t step);
   bool acts_on(const std::vector<std::vector<float>>& samples) const {
     return sample_ && (!samples[*sample_].empty() || !state_.waiting_resets.empty());
   }
@@ -75,6 +77,7 @@ class Interventions {
   const std::uint32_t numerics_;
   std::optional<std::size_t> sample_;                  // which of a tick's is theirs
   std::vector<std::optional<Parameters>> parameters_;  // by population, as they are now
+  std::vector<Intervention> taken_;                    // in the present tick
   State state_;
   mutable std::optional<Digest> digest_;  // of the state, which seldom changes
 };

@@ -74,8 +74,9 @@ class Lockstep {
       std::vector<NeuronId>& crossing = spikes(link, tick_);
       crossing.clear();
       for (const NeuronRange& senders : wiring_.links[link].senders) {
-        crossing.insert(crossing.end(), std::ranges::lower_bound(fired, senders.first),
-                        std::ranges::lower_bound(fired, senders.last));
+        const NeuronRange theirs = spike_range(senders, wiring_.links[link].source_steps);
+        crossing.insert(crossing.end(), std::ranges::lower_bound(fired, theirs.first),
+                        std::ranges::lower_bound(fired, theirs.last));
       }
     }
   }

@@ -44,12 +44,13 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       first_tick_(options.first_tick),
       numerics_(options.numerics),
       threads_(std::max(options.threads, 1U)),
+      steps_(model.module_of(module).steps),
       layout_(model.module_of(module), model.part(module).neurons),
       slots_of_slices_(layout_.cut(slices_for(options))),
       state_(model.module_of(module), layout_),
       groups_(build_groups(model, model.part(module).module, layout_, state_, numerics_)),
       sources_(model, model.part(module)),
-      samples_(wiring.modules[module].sensors.size()),
+      no_intake_{.samples = std::vector<std::vector<float>>(wiring.modules[module].sensors.size())},
       source_sensors_(model, wiring.modules[module], model.part(module), sources_),
       interventions_(model, wiring.modules[module], model.part(module), {groups_, state_, sources_},
                      numerics_),
@@ -59,7 +60,7 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       delivery_(connect(model, wiring, module, options, parallel), layout_, slots_of_slices_,
                 std::max(slices_for(options) / 2, 1U)),
       band_digests_(layout_.bands()) {
-  MYELIN_CHECK(tick_ >= 0 && knows_numerics(numerics_));
+  MYELIN_CHECK(tick_ >= 0 && tick_ <= limits::kTick / steps_ && knows_numerics(numerics_));
   lay_slices(wiring, module, slices_for(options));
 }
 
@@ -75,7 +76,9 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
     for (const Share& sources : shares_of(model, group)) {
       const std::size_t link = std::ranges::find(links_, sources.part, &Link::source) - links_.begin();
       if (sources.part == module) origins.push_back({&histories_.back(), 1});
-      if (link < links_.size()) origins.push_back({&histories_[link], links_[link]->reach});
+      // A link brings a whole tick at once, whose last step is the nearest.
+      if (link < links_.size())
+        origins.push_back({&histories_[link], (links_[link]->reach - 1) * steps_ + 1});
     }
     return origins;
   };
@@ -84,7 +87,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
       learning_.add({model,
                      wiring.modules[module],
                      layout_,
-                     first_tick_,
+                     first_tick_ * steps_,
                      numerics_,
                      {&histories_.back(), 1},
                      origins_of},

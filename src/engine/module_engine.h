@@ -24,13 +24,13 @@ class ModuleEngine final : public Engine {
   LearntState& learnt() const override { return learnt_; }
   void for_each_synapse(std::uint32_t projection, NeuronRange sources,
                         const std::function<void(std::span<const Synapse>)>& visit) const override {
-    learning_.for_each_synapse(projection, sources, tick_, visit);
+    learning_.for_each_synapse(projection, sources, tick_ * steps_, visit);
   }
 
   // In module_step.cpp.
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
   bool may_overlap(const Intake& intake) const override;
-  std::size_t open(const Intake& intake) override { return open(intake, threads_); }
+  std::size_t open(const Intake& intake) override;
   void work(std::size_t piece) override;
   std::size_t proceed() override;
   void advance(Tick tick, std::size_t slice) override;
@@ -52,7 +52,7 @@ class ModuleEngine final : public Engine {
   };
   // What a slice has made of one tick.
   struct alignas(64) Harvest {
-    std::vector<NeuronId> fired;  // ascending
+    std::vector<NeuronId> fired;  // spikes, which ascend once the last step is done
     std::uint64_t events = 0;
   };
   // Either cells or spike sources.
@@ -61,7 +61,8 @@ class ModuleEngine final : public Engine {
     std::vector<Segment> segments;
     std::span<const Sources::Piece> sources;
     bool sends = false;
-    std::array<Harvest, 2> harvests;  // by the tick's parity
+    std::vector<NeuronId> fired_in_step;  // neurons, ascending, if a tick has several steps
+    std::array<Harvest, 2> harvests;      // by the tick's parity
   };
   // What a tick's slices share.
   struct OpenTick {
@@ -75,9 +76,19 @@ class ModuleEngine final : public Engine {
   void lay_slices(const Wiring& wiring, ModuleId module, unsigned wanted);
 
   // In module_step.cpp.
+  Step present_step() const { return (opened_ - 1) * steps_ + step_; }
+  bool is_last_step() const { return step_ + 1 == steps_; }
   void take_in(const Intake& intake);
-  std::size_t open(const Intake& intake, unsigned threads);
-  void advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace);
+  void take_samples(const Intake& intake);
+  std::size_t open_step(const Intake& intake, unsigned threads);
+  std::size_t proceed_in_step();
+  std::size_t pieces_or_slices(std::size_t pieces);
+  void advance(Tick tick, std::uint32_t step, Slice& slice, NeuronRange together, Workspace& workspace);
+  std::uint64_t advance_neurons(Tick tick, Step step, const Slice& slice, NeuronRange together,
+                                Workspace& workspace, std::vector<NeuronId>& fired);
+  void close_step(Step step, const std::vector<NeuronId>& fired);
+  void close_inner_step();
+  const std::vector<NeuronId>& gather_step();
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
   // In checkpoint.cpp.
@@ -88,12 +99,13 @@ class ModuleEngine final : public Engine {
   Tick first_tick_;
   const std::uint32_t numerics_;
   const unsigned threads_;
+  const std::uint32_t steps_;  // in a tick
   SlotLayout layout_;
   const std::vector<NeuronRange> slots_of_slices_;
   CellState state_;
   std::vector<CellGroup> groups_;  // by population
   Sources sources_;
-  std::size_t samples_;  // in each tick
+  const Intake no_intake_;  // what the steps after a tick's first take in: an empty sample for each sensor
   SourceSensors source_sensors_;
   Interventions interventions_;
   Stimuli stimuli_;
@@ -109,6 +121,11 @@ class ModuleEngine final : public Engine {
   // Of the present stage. The two go through their stages side by side.
   std::size_t learning_pieces_ = 0;
   std::size_t delivery_pieces_ = 0;
+  // Of the tick that was opened last.
+  std::uint32_t step_ = 0;
+  bool pieces_are_slices_ = false;
+  std::vector<NeuronId> fired_in_step_;
+  std::uint64_t events_ = 0;  // of the steps of tick() so far, without the slices' own
   std::vector<Slice> slices_;
   std::array<OpenTick, 2> open_ticks_;  // by parity
   std::vector<Digest> band_digests_;

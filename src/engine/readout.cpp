@@ -8,7 +8,7 @@ namespace myelin::engine {
 
 Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayout& layout,
                  const std::vector<CellGroup>& groups, const FreshInput* fresh_input)
-    : fresh_input_(fresh_input), rates_(wiring.actuator_values) {
+    : steps_(layout.module().steps), fresh_input_(fresh_input), rates_(wiring.actuator_values) {
   for (const std::uint32_t index : wiring.actuators) {
     const Actuator& actuator = model.actuators[index];
     const NeuronRange neurons = extent(actuator.from);
@@ -19,14 +19,18 @@ Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayou
   for (const std::uint32_t index : wiring.probes) {
     const Probe& probe = model.probes[index];
     const Group probed = clipped(probe.of, layout.own_neurons());
-    for (const NeuronRange& neurons : probed.ranges) {
+    const std::size_t row_size = probed.size();
+    for (std::size_t first_value = probe_values_; const NeuronRange& neurons : probed.ranges) {
       const std::uint32_t first = layout.slot_of(neurons.first);
       sampled_.push_back({&groups[layout.population_at(first)],
                           {first, first + neurons.size()},
                           variable_of(probe),
-                          probe_values_});
-      probe_values_ += neurons.size();
+                          first_value,
+                          row_size,
+                          probe.interval(steps_)});
+      first_value += neurons.size();
     }
+    probe_values_ += row_size * probe.rows(steps_);
   }
 }
 
@@ -44,22 +48,24 @@ float Readout::value_of(const Sampled& sampled, std::uint32_t slot, const CellSt
   return state.input(inhibitory)[slot] + fresh_input_->sums(inhibitory)[slot];
 }
 
-void Readout::sample(NeuronRange slots, const CellState& state, std::span<float> values) const {
+void Readout::sample(Step step, NeuronRange slots, const CellState& state, std::span<float> values) const {
   for (const Sampled& sampled : sampled_) {
     const NeuronRange own = overlap(sampled.slots, slots);
+    if (is_empty(own) || (step + 1) % sampled.interval != 0) continue;
+    const std::size_t first = sampled.first_value + step % steps_ / sampled.interval * sampled.row_size;
     for (std::uint32_t slot = own.first; slot < own.last; ++slot)
-      values[sampled.first_value + (slot - sampled.slots.first)] = value_of(sampled, slot, state);
+      values[first + (slot - sampled.slots.first)] = value_of(sampled, slot, state);
   }
 }
 
 void Readout::filter(const std::vector<NeuronId>& fired, std::vector<float>& values) {
   values.clear();
   for (const Filter& filter : filters_) {
-    auto spike = std::ranges::lower_bound(fired, filter.neurons.first);
+    auto spike = std::ranges::lower_bound(fired, spike_of(filter.neurons.first, 0, steps_));
     for (NeuronId end = filter.neurons.first + filter.width; end <= filter.neurons.last;
          end += filter.width) {
       std::uint32_t spikes = 0;
-      for (; spike != fired.end() && *spike < end; ++spike) ++spikes;
+      for (; spike != fired.end() && *spike < spike_of(end, 0, steps_); ++spike) ++spikes;
       double& rate = rates_[values.size()];
       rate += filter.share * (spikes * 1000.0 / filter.width - rate);
       values.push_back(static_cast<float>(rate));

@@ -13,8 +13,8 @@ class Readout {
           const std::vector<CellGroup>& groups, const FreshInput* fresh_input);
 
   std::size_t probe_values() const { return probe_values_; }
-  // Writes those of a tick's probed values that belong to `slots`.
-  void sample(NeuronRange slots, const CellState& state, std::span<float> values) const;
+  // Writes those of a tick's probed values that belong to `slots`, and are due at the end of `step`.
+  void sample(Step step, NeuronRange slots, const CellState& state, std::span<float> values) const;
   // Overwrites `values` with the actuators', after a tick with these spikes.
   void filter(const std::vector<NeuronId>& fired, std::vector<float>& values);
 
@@ -33,12 +33,15 @@ class Readout {
     const CellGroup* group;
     NeuronRange slots;
     Variable variable;
-    std::size_t first_value;
+    std::size_t first_value;  // in the probe's first row
+    std::size_t row_size;
+    Step interval;
   };
 
   static Variable variable_of(const Probe& probe);
   float value_of(const Sampled& sampled, std::uint32_t slot, const CellState& state) const;
 
+  std::uint32_t steps_;  // in a tick
   const FreshInput* fresh_input_;
   std::vector<Filter> filters_;
   std::vector<Sampled> sampled_;

@@ -14,13 +14,25 @@
 namespace myelin::engine {
 namespace {
 
+// Delays that are not uniform need a whole word, so each synapse draws two: for its delay and its target.
+void count_in_pairs(const Bundle& bundle, std::span<std::uint32_t> words, std::span<std::uint32_t> sizes) {
+  const StripFinder strip_of(bundle);
+  for (std::size_t at = 0; at < words.size(); at += 2) {
+    const std::uint32_t row = bundle.delay_draw(words[at], bundle.rows_per_source);
+    ++sizes[row * bundle.strips + strip_of(choose(words[at + 1], bundle.targets.size()))];
+  }
+}
+
 // Deals each source's synapses out among its subrows, each subrow as likely as its share of targets and
 // delays. Within a subrow the targets are redrawn uniformly at delivery. Together that is exactly an
-// independent, uniform choice of target and delay for every synapse.
+// independent choice of target and delay for every synapse.
 void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double work, Bundle& bundle,
               Parallel& parallel) {
   const double degree = std::ranges::max(degrees);
-  const double mean = degree / bundle.rows_per_source * bundle.strip_share();
+  const bool has_equal_rows = bundle.delay_draw.is_uniform() || bundle.rows_per_source == 1;
+  const double fullest_row =
+      has_equal_rows ? degree / bundle.rows_per_source : degree * bundle.delay_draw.largest_share();
+  const double mean = fullest_row * bundle.strip_share();
   // The table checks that no subrow is larger.
   const auto largest = static_cast<std::uint32_t>(std::min(sure_bound(mean), degree));
   bundle.subrows = SubrowTable(bundle.rows(), bundle.strips, largest);
@@ -36,7 +48,12 @@ void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double 
     std::uint64_t before = std::accumulate(degrees.begin(), degrees.begin() + part.first, std::uint64_t{0});
     for (std::uint32_t source = part.first; source < part.last; before += degrees[source++]) {
       std::ranges::fill(sizes, sizes.size() == 1 ? degrees[source] : 0);
-      if (sizes.size() > 1) for_each_block(key, source, degrees[source], count);
+      if (!has_equal_rows) {
+        for_each_block(key, source, std::uint64_t{2} * degrees[source],
+                       [&](std::span<std::uint32_t> words) { count_in_pairs(bundle, words, sizes); });
+      } else if (sizes.size() > 1) {
+        for_each_block(key, source, degrees[source], count);
+      }
       bundle.subrows.set_sizes(source * sizes.size(), before, sizes);
     }
   });
@@ -68,10 +85,12 @@ std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t so
   return degrees;
 }
 
-void draw_rows(const Key& key, std::uint32_t source, std::uint32_t rows, std::span<std::uint32_t> drawn) {
+void draw_rows(const Key& key, std::uint32_t source, const Bundle& bundle, std::span<std::uint32_t> drawn) {
+  const std::uint32_t rows = bundle.rows_per_source;
   if (rows == 1) return void(std::ranges::fill(drawn, 0));
-  for_each_word(key, source, drawn.size(),
-                [next = drawn.data(), rows](std::uint32_t word) mutable { *next++ = choose(word, rows); });
+  for_each_word(key, source, drawn.size(), [next = drawn.data(), rows, &bundle](std::uint32_t word) mutable {
+    *next++ = bundle.delay_draw(word, rows);
+  });
 }
 
 // For the rules that join a pair at most once: `targets_of(source, targets)` gives those, ascending.
@@ -87,7 +106,7 @@ void connect_pairs(const Key& key, double work, Bundle& bundle, Parallel& parall
   };
   store_by_source(bundle, work, parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
     targets_of(source, synapses.target);
-    draw_rows(key, source, bundle.rows_per_source, synapses.row);
+    draw_rows(key, source, bundle, synapses.row);
   });
 }
 
@@ -95,7 +114,7 @@ void connect_gaussian(const GaussianTargets& targets, std::uint32_t degree, cons
                       double work, Bundle& bundle, Parallel& parallel) {
   const auto write = [&](std::uint32_t source, NewSynapses& synapses) {
     targets.draw(source, synapses.target);
-    draw_rows(for_delays, source, bundle.rows_per_source, synapses.row);
+    draw_rows(for_delays, source, bundle, synapses.row);
   };
   const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
     if (kept.size() == bundle.targets.size()) return Degree{degree, degree};
@@ -179,20 +198,23 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
 
 void connect_listed(const SynapseList& list, const WeightBands& bands, std::size_t band, Bundle& bundle,
                     Parallel& parallel) {
-  const auto in_band = [&](std::uint64_t packed) { return bands.band_of(unpacked(packed).weight) == band; };
+  const auto belongs = [&](const std::uint64_t& packed) {
+    return bands.band_of(unpacked(packed).weight) == band &&
+           list.delay(packed) - bundle.min_delay < bundle.delays();
+  };
   const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
     Degree degree;
-    for (const std::uint64_t packed : list.of(source)) {
-      if (in_band(packed)) degree.count(unpacked(packed).target, kept);
+    for (const std::uint64_t& packed : list.of(source)) {
+      if (belongs(packed)) degree.count(unpacked(packed).target, kept);
     }
     return degree;
   };
   const float per_unit = std::ldexp(1.0F, -bundle.weights.exponent);
   store_by_source(bundle, list.size(), parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
-    for (std::size_t index = 0; const std::uint64_t packed : list.of(source)) {
-      if (!in_band(packed)) continue;
+    for (std::size_t index = 0; const std::uint64_t& packed : list.of(source)) {
+      if (!belongs(packed)) continue;
       const ListedSynapse synapse = unpacked(packed);
-      const std::uint32_t later = synapse.delay - bundle.min_delay;
+      const std::uint32_t later = list.delay(packed) - bundle.min_delay;
       const std::uint32_t wait = bundle.is_queued() ? later : 0;
       synapses.target[index] = synapse.target;
       synapses.row[index] = later - wait;

@@ -7,7 +7,7 @@ namespace myelin::engine {
 
 void connect_by_rule(const Model& model, std::uint32_t projection, Bundle& bundle, Parallel& parallel);
 
-// Takes the rows whose weights lie in `band`.
+// Takes the rows whose weights lie in `band`, and whose delays are the bundle's.
 void connect_listed(const SynapseList& list, const WeightBands& bands, std::size_t band, Bundle& bundle,
                     Parallel& parallel);
 

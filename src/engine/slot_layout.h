@@ -35,6 +35,7 @@ class SlotLayout {
   // For a part, which computes only its `own` neurons and keeps the whole module's layout.
   SlotLayout(const ModuleSpec& module, NeuronRange own);
 
+  const ModuleSpec& module() const { return module_; }
   std::uint32_t slots() const { return first_slots_.back(); }
   std::uint32_t bands() const { return bands_; }
   std::uint32_t band_width() const { return band_width_; }

@@ -11,7 +11,7 @@
 namespace myelin::engine {
 
 Sources::Sources(const Model& model, const Part& part)
-    : sources_(model.modules[part.module].populations.size()) {
+    : steps_(model.modules[part.module].steps), sources_(model.modules[part.module].populations.size()) {
   for (std::uint32_t index = 0; index < sources_.size(); ++index) {
     const Population& population = model.modules[part.module].populations[index];
     const NeuronRange own = overlap(population.neurons, part.neurons);
@@ -33,8 +33,8 @@ Sources::Sources(const Model& model, const Part& part)
 
 Sources::Spikes Sources::spikes_of(const Population& population) {
   Spikes spikes;
-  for (NeuronId neuron = population.neurons.first; const std::vector<Tick>& ticks : population.spike_ticks) {
-    for (const Tick tick : ticks) spikes.emplace_back(tick, neuron);
+  for (NeuronId neuron = population.neurons.first; const std::vector<Step>& steps : population.spike_ticks) {
+    for (const Step step : steps) spikes.emplace_back(step, neuron);
     ++neuron;
   }
   std::ranges::sort(spikes);
@@ -49,8 +49,8 @@ void Sources::tune(std::uint32_t population, const Parameters& parameters) {
   const Parameters::Values& duration = parameters["duration"];
   source.windows.clear();
   for (std::size_t index = 0; index < std::max(start.drawn.size(), duration.drawn.size()); ++index) {
-    source.windows.push_back({static_cast<Tick>(std::ceil(start[index])),
-                              static_cast<Tick>(std::ceil(start[index] + duration[index]))});
+    source.windows.push_back(
+        {steps_covering(start[index], steps_), steps_covering(start[index] + duration[index], steps_)});
   }
 }
 
@@ -63,10 +63,11 @@ std::span<float> Sources::added_rates(std::uint32_t population) {
 void Sources::follow_rates(std::uint32_t population) {
   Source& source = sources_[population];
   std::int32_t* own_limits = &source.limits[source.own.first - source.neurons.first];
+  const double steps_in_second = 1000.0 * steps_;
   for (NeuronId index = 0; index < source.own.size(); ++index) {
     const double sum = source.rates[index] + (source.added_rates.empty() ? 0 : source.added_rates[index]);
     const double chances =
-        std::clamp(sum, limits::kSourceRate.least, limits::kSourceRate.most) / 1000 * 0x1p31;
+        std::clamp(sum, limits::kSourceRate.least, limits::kSourceRate.most) / steps_in_second * 0x1p31;
     // Rounds as std::round would, without a call for each of a camera's pixels.
     own_limits[index] = static_cast<std::int32_t>((static_cast<std::int64_t>(2 * chances) + 1) / 2 - 1);
   }
@@ -82,22 +83,22 @@ void Sources::forget_events() {
   for (Source& source : sources_) std::ranges::fill(source.events, 0);
 }
 
-NeuronId* Sources::fire_poisson(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired) {
+NeuronId* Sources::fire_poisson(const Source& source, NeuronRange neurons, Step step, NeuronId* fired) const {
   const auto is_off = [&](NeuronId neuron) {
     const Window& window = source.windows[neuron - source.own.first];
-    return tick < window.start || tick >= window.stop;
+    return step < window.start || step >= window.stop;
   };
   const bool shared = source.windows.size() == 1;
   if (shared && is_off(source.own.first)) return fired;
   const NeuronId origin = source.neurons.first;
   NeuronId* end = fire_at_random(source.limits.data(), {neurons.first - origin, neurons.last - origin},
-                                 source.key.at(tick), tick, origin, fired);
+                                 source.key.at(step / steps_), step, origin, fired);
   return shared ? end : std::remove_if(fired, end, is_off);
 }
 
-NeuronId* Sources::fire_array(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired) {
-  auto listed = std::ranges::lower_bound(source.spikes, std::pair(tick, neurons.first));
-  const auto listed_end = std::ranges::lower_bound(source.spikes, std::pair(tick, neurons.last));
+NeuronId* Sources::fire_array(const Source& source, NeuronRange neurons, Step step, NeuronId* fired) {
+  auto listed = std::ranges::lower_bound(source.spikes, std::pair(step, neurons.first));
+  const auto listed_end = std::ranges::lower_bound(source.spikes, std::pair(step, neurons.last));
   const NeuronId origin = source.own.first;
   for (NeuronId word = (neurons.first - origin) / 64;
        word < source.events.size() && origin + word * 64 < neurons.last; ++word) {
@@ -113,10 +114,10 @@ NeuronId* Sources::fire_array(const Source& source, NeuronRange neurons, Tick ti
   return std::transform(listed, listed_end, fired, [](const auto& spike) { return spike.second; });
 }
 
-std::span<const NeuronId> Sources::fire(const Piece& piece, Tick tick, Buffer<NeuronId>& room) const {
+std::span<const NeuronId> Sources::fire(const Piece& piece, Step step, Buffer<NeuronId>& room) const {
   const Source& source = sources_[piece.population];
-  const auto fire_some = source.windows.empty() ? fire_array : fire_poisson;
-  return {room.data(), fire_some(source, piece.neurons, tick, room.data())};
+  return {room.data(), source.windows.empty() ? fire_array(source, piece.neurons, step, room.data())
+                                              : fire_poisson(source, piece.neurons, step, room.data())};
 }
 
 }  // namespace myelin::engine

@@ -6,7 +6,7 @@
 
 namespace myelin::engine {
 
-// A module's spike sources. What they fire depends on the tick, and on what sensors and interventions, which
+// A module's spike sources. What they fire depends on the step, and on what sensors and interventions, which
 // keep the state, have told them.
 class Sources {
  public:
@@ -21,7 +21,7 @@ class Sources {
   const std::vector<Piece>& pieces() const { return pieces_; }
 
   // Ascending, in `room` for kLargestPiece.
-  std::span<const NeuronId> fire(const Piece& piece, Tick tick, Buffer<NeuronId>& room) const;
+  std::span<const NeuronId> fire(const Piece& piece, Step step, Buffer<NeuronId>& room) const;
 
   // The rest is for populations that have own neurons, and counts from the first of those.
   NeuronRange own(std::uint32_t population) const { return sources_[population].own; }
@@ -32,7 +32,7 @@ class Sources {
   void follow_rates(std::uint32_t population);
 
   // SpikeSourceArray. Besides its spikes, it fires the neurons whose bits are set in events().
-  using Spikes = std::vector<std::pair<Tick, NeuronId>>;  // in order, by their module's numbers
+  using Spikes = std::vector<std::pair<Step, NeuronId>>;  // in order, by their module's numbers
   static Spikes spikes_of(const Population& population);
   const Spikes& spikes(std::uint32_t population) const { return sources_[population].spikes; }
   void set_spikes(std::uint32_t population, Spikes spikes) {
@@ -43,8 +43,8 @@ class Sources {
 
  private:
   struct Window {
-    Tick start;
-    Tick stop;
+    Step start;
+    Step stop;
   };
   struct Source {
     NeuronRange neurons;
@@ -60,9 +60,10 @@ class Sources {
     std::vector<std::uint64_t> events;
   };
 
-  static NeuronId* fire_array(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired);
-  static NeuronId* fire_poisson(const Source& source, NeuronRange neurons, Tick tick, NeuronId* fired);
+  static NeuronId* fire_array(const Source& source, NeuronRange neurons, Step step, NeuronId* fired);
+  NeuronId* fire_poisson(const Source& source, NeuronRange neurons, Step step, NeuronId* fired) const;
 
+  std::uint32_t steps_;          // in a tick
   std::vector<Source> sources_;  // by population
   std::vector<Piece> pieces_;
 };

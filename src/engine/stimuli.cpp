@@ -29,7 +29,8 @@ Timetable timetable(const std::vector<Input>& inputs, NeuronRange slots) {
 
 }  // namespace
 
-Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout) {
+Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout)
+    : steps_(model.modules[module].steps) {
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const Stimulus& stimulus = model.stimuli[index];
     if (stimulus.to.module != module) continue;
@@ -37,8 +38,8 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
     if (stimulus.kind == Stimulus::Kind::kCurrent) {
       currents_.push_back({stimulus, slots});
     } else if (stimulus.rate > 0) {
-      noises_.push_back(
-          {stimulus, slots, NoiseKey(model, Purpose::kStimulus, index), PoissonTable(stimulus.rate / 1000)});
+      noises_.push_back({stimulus, slots, NoiseKey(model, Purpose::kStimulus, index),
+                         PoissonTable(stimulus.rate / 1000 / steps_)});
     }
   }
   for (std::size_t sample = 0; sample < wiring.sensors.size(); ++sample) {
@@ -65,19 +66,19 @@ void Stimuli::hold(const std::vector<std::vector<float>>& samples) {
   }
 }
 
-void Stimuli::add_noise(const Selection& selection, Tick tick, NeuronRange slots, CellState& state) const {
-  for (const std::uint32_t index : selection.noises.on(tick)) {
+void Stimuli::add_noise(const Selection& selection, Step step, NeuronRange slots, CellState& state) const {
+  for (const std::uint32_t index : selection.noises.on(step)) {
     const Noise& noise = noises_[index];
     const NeuronRange driven = overlap(slots, noise.slots);
     if (is_empty(driven)) continue;
-    add_poisson(noise.table, noise.key.at(tick), tick, driven,
+    add_poisson(noise.table, noise.key.at(step / steps_), step, driven,
                 static_cast<float>(std::abs(noise.spec.amplitude)), state.input(noise.spec.amplitude < 0));
   }
 }
 
-Column Stimuli::currents(const Selection& selection, Tick tick, std::span<const float> held,
+Column Stimuli::currents(const Selection& selection, Step step, std::span<const float> held,
                          NeuronRange slots, const Column& offsets, float* scratch) const {
-  const std::span<const std::uint32_t> on = selection.currents.on(tick);
+  const std::span<const std::uint32_t> on = selection.currents.on(step);
   if (selection.sensors.empty() && on.empty()) return offsets;
   const std::uint32_t origin = round_down(slots.first, kLanes);
   for (std::uint32_t slot = origin; slot < slots.last; slot += kLanes) {

@@ -28,10 +28,10 @@ class Stimuli {
   std::vector<float>& held() { return held_; }
   const std::vector<float>& held() const { return held_; }
 
-  // Adds the Poisson input that is taken in during `tick`.
-  void add_noise(const Selection& selection, Tick tick, NeuronRange slots, CellState& state) const;
-  // The whole current into each slot, given held() as it was in that tick. `scratch` has room for a band.
-  Column currents(const Selection& selection, Tick tick, std::span<const float> held, NeuronRange slots,
+  // Adds the Poisson input that is taken in during `step`.
+  void add_noise(const Selection& selection, Step step, NeuronRange slots, CellState& state) const;
+  // The whole current into each slot, given held() as it was in that step. `scratch` has room for a band.
+  Column currents(const Selection& selection, Step step, std::span<const float> held, NeuronRange slots,
                   const Column& offsets, float* scratch) const;
 
  private:
@@ -52,6 +52,7 @@ class Stimuli {
     std::size_t first_held;
   };
 
+  std::uint32_t steps_;  // in a tick
   std::vector<Noise> noises_;
   std::vector<Current> currents_;
   std::vector<SensorInput> sensors_;

@@ -76,11 +76,13 @@ HWY_NOINLINE void queue_batch(const Subrows& subrows, const Batch& batch, std::s
                               std::vector<Event>* queues, std::uint32_t now) {
   Decoder<kStored, kKind> decoder(subrows, batch);
   const std::uint32_t waits = subrows.bundle.waits;
+  const DelayDraw& delays = subrows.bundle.delay_draw;
+  const DelayDraw* uneven = waits == 1 || delays.is_uniform() ? nullptr : &delays;
   DecodedGroup group;
   for (std::size_t first = 0; first < size; first += kGroup) {
     decoder.decode(first, group);
     for (std::size_t lane = 0; lane < std::min(kGroup, size - first); ++lane) {
-      const std::uint32_t later = now + decoder.wait(first + lane, waits);
+      const std::uint32_t later = now + decoder.wait(first + lane, waits, uneven);
       std::vector<Event>& queue = queues[later - (later >= waits ? waits : 0)];
       queue.push_back(decoder.event(first, group, lane));
       __builtin_prefetch(reinterpret_cast<const char*>(&queue.back()) + 64);

@@ -16,6 +16,7 @@ std::span<const Synapse> SynapseLister::of(std::span<const Bundle> bundles, Neur
 }
 
 void SynapseLister::append(const Bundle& bundle, NeuronId source) {
+  if (queues_.size() < bundle.waits) queues_.resize(bundle.waits);
   std::vector<std::uint64_t> sizes(LocatedRows::words(bundle));
   std::vector<std::uint64_t> places(bundle.is_stored() ? sizes.size() : 0);
   const float unit = std::ldexp(bundle.weights.inhibitory ? -1.0F : 1.0F, bundle.weights.exponent);
@@ -28,7 +29,7 @@ void SynapseLister::append(const Bundle& bundle, NeuronId source) {
     queue_subrows({bundle, strip, {&row, 1}, located.subrows(strip)}, queues_.data(), 0);
     const NeuronId first = bundle.slots_of_strip(strip).first - bundle.targets.first;
     for (std::uint32_t wait = 0; wait < bundle.waits; ++wait) {
-      const auto delay = static_cast<std::uint8_t>(bundle.min_delay + subrow / bundle.strips + wait);
+      const auto delay = static_cast<std::uint16_t>(bundle.min_delay + subrow / bundle.strips + wait);
       for (const auto [target, weight] : queues_[wait]) {
         synapses_.push_back(
             {source, first + target, weight == 0 ? 0 : static_cast<float>(weight) * unit, delay});

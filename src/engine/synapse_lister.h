@@ -14,7 +14,7 @@ class SynapseLister {
  private:
   void append(const Bundle& bundle, NeuronId source);
 
-  std::vector<std::vector<Event>> queues_{kMaxDelay};  // empty between calls
+  std::vector<std::vector<Event>> queues_;  // empty between calls
   std::vector<Synapse> synapses_;
 };
 

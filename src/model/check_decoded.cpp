@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "model/cells.h"
+#include "model/delays.h"
 #include "model/load.h"
 #include "model/parts.h"
 #include "model/read_plasticity.h"
@@ -60,6 +61,7 @@ void check_population(const Population& population) {
 void check_module(const ModuleSpec& module) {
   MYELIN_WELL_FORMED(limits::is_valid_name(module.name) && !module.populations.empty() &&
                      module.nodes.size() <= 2);
+  MYELIN_WELL_FORMED(module.steps >= 1 && module.steps <= limits::kSteps);
   NeuronId next = 0;
   for (const Population& population : module.populations) {
     MYELIN_WELL_FORMED(population.neurons.first == next && population.neurons.last > next);
@@ -93,9 +95,23 @@ void check_targets(const Model& model, const Group& group) {
   check_ranges(model, group, [](Cell cell) { return !is_source(cell); });
 }
 
+void check_delays(const DelayBounds& bounds, Step least, Step most) {
+  MYELIN_WELL_FORMED(bounds.least() <= least && least <= most && most <= bounds.most());
+}
+
+void check_normal_delay(const Projection& projection, const NormalDelay& normal) {
+  const limits::Bounds steps{0, kMaxDelay * limits::kSteps};
+  for (const double value : {normal.mean, normal.sd, normal.min, normal.max})
+    MYELIN_WELL_FORMED(steps.hold(value));
+  MYELIN_WELL_FORMED(projection.rule != Rule::kList && limits::kPositive.hold(normal.sd));
+  MYELIN_WELL_FORMED(nearest_step(normal.min) == projection.min_delay &&
+                     nearest_step(normal.max) >= projection.max_delay);
+}
+
 void check_plasticity(const Model& model, const Projection& projection, const Plasticity& plasticity) {
   MYELIN_WELL_FORMED(plasticity.rule <= Plasticity::Rule::kTsodyks &&
                      plasticity.delay_is <= Plasticity::DelayIs::kDendritic);
+  MYELIN_WELL_FORMED(model.steps_of(projection.to) == 1);
   Plasticity others = plasticity;
   for (const RuleParameter& parameter : parameters_of(plasticity.rule))
     MYELIN_WELL_FORMED(parameter.bounds.hold(std::exchange(others.*parameter.member, 0)));
@@ -106,7 +122,8 @@ void check_plasticity(const Model& model, const Projection& projection, const Pl
   MYELIN_WELL_FORMED(plasticity.modulator.has_value() == plasticity.is_modulated());
   if (const Modulator* spikes = plasticity.modulating_spikes()) {
     check_group(model, spikes->from);
-    MYELIN_WELL_FORMED(spikes->delay >= 1 && spikes->channels >= 1);
+    check_delays(delay_bounds(model.modules, spikes->from, projection.to), spikes->delay, spikes->delay);
+    MYELIN_WELL_FORMED(spikes->channels >= 1);
   } else if (plasticity.modulator) {
     MYELIN_WELL_FORMED(plasticity.rule == Plasticity::Rule::kDopamine &&
                        plasticity.modulator->sensor < model.sensors.size() &&
@@ -126,7 +143,9 @@ void check_projection(const Model& model, const Projection& projection) {
   MYELIN_WELL_FORMED(projection.rule == Rule::kFixedTotal || projection.count <= limits::kDegree);
   MYELIN_WELL_FORMED(projection.synapses() <= limits::kSynapses);
   MYELIN_WELL_FORMED(projection.synapses() / projection.from.size() <= limits::kSynapsesOfASource);
-  MYELIN_WELL_FORMED(projection.min_delay >= 1 && projection.min_delay <= projection.max_delay);
+  check_delays(delay_bounds(model.modules, projection.from, projection.to), projection.min_delay,
+               projection.max_delay);
+  if (projection.normal_delay) check_normal_delay(projection, *projection.normal_delay);
   check_distribution(projection.weight, limits::kAmplitude);
   check_decoded(projection, projection.list);
   MYELIN_WELL_FORMED(projection.rows_apart == 0 ||
@@ -187,7 +206,8 @@ void check_outputs(const Model& model) {
   for (const Probe& probe : model.probes) {
     check_group(model, probe.of);
     check_ranges(model, probe.of, [&](Cell cell) { return can_probe(cell, probe.variable); });
-    values[probe.of.module] += probe.of.size();
+    MYELIN_WELL_FORMED(probe.every >= 0 && probe.every <= limits::kTick);
+    values[probe.of.module] += std::size_t{probe.of.size()} * probe.rows(model.steps_of(probe.of));
     MYELIN_WELL_FORMED(values[probe.of.module] <= limits::kProbedValues);
   }
 }
@@ -200,13 +220,15 @@ void check_decoded(const Projection& projection, const SynapseList& list) {
   };
   MYELIN_WELL_FORMED(list.ends.size() == list.sources.size() && ascend(list.sources) && ascend(list.ends));
   MYELIN_WELL_FORMED(list.size() == (list.ends.empty() ? 0 : list.ends.back()));
+  MYELIN_WELL_FORMED(list.delay_highs.empty() || list.delay_highs.size() == list.size());
   if (list.sources.empty()) return;
   MYELIN_WELL_FORMED(projection.rule == Rule::kList && list.sources.back() < projection.from.size());
   const NeuronId targets = projection.to.size();
-  for (const std::uint64_t packed : list.packed) {
+  for (const std::uint64_t& packed : list.packed) {
     const ListedSynapse synapse = unpacked(packed);
     MYELIN_WELL_FORMED(synapse.target < targets && limits::kAmplitude.hold(synapse.weight));
-    MYELIN_WELL_FORMED(synapse.delay >= projection.min_delay && synapse.delay <= projection.max_delay);
+    MYELIN_WELL_FORMED(list.delay(packed) >= projection.min_delay &&
+                       list.delay(packed) <= projection.max_delay);
   }
   MYELIN_WELL_FORMED(!projection.plasticity || !listed_weight_fault(list, *projection.plasticity));
 }

@@ -64,13 +64,15 @@ std::string fault_in_spike_ticks(const Intervention& set, const ModuleSpec& modu
   }
   for (const std::vector<Tick>& ticks : set.spike_ticks) {
     if (std::ranges::any_of(ticks, [](Tick tick) { return tick < 0 || tick > limits::kTick; }))
-      return fmt::format("a tick in spike_ticks must be from 0 to {}", limits::kTick);
+      return fmt::format("a tick in spike_ticks must be from 0 to {}", limits::kTick / module.steps);
   }
   return {};
 }
 
 std::string fault_in_set(const Intervention& set, const ModuleSpec& module) {
   if (set.values.empty() && set.spike_ticks.empty()) return "there is nothing to set";
+  if (set.step >= module.steps)
+    return fmt::format("step must be from 0 to {} in this module, not {}", module.steps - 1, set.step);
   const NeuronId size = set.group.size();
   for (const auto& [name, values] : set.values) {
     if (values.size() != 1 && values.size() != size) {
@@ -124,6 +126,7 @@ std::string fault_in(const Intervention& intervention, const Model& model) {
     return "not an intervention";
   if (intervention.kind == Intervention::Kind::kSet)
     return fault_in_set(intervention, model.modules[intervention.group.module]);
+  if (intervention.step != 0) return "a lesion begins with its tick";
   const Tick duration = intervention.duration.value_or(0);
   return duration < 0 || duration > limits::kTick ? "a lesion cannot end before it begins" : "";
 }
@@ -144,8 +147,12 @@ std::string describe(const Intervention& intervention, const Model& model) {
   if (silences) return intervention.duration ? fmt::format("{} for {}", text, *intervention.duration) : text;
   for (const auto& [name, values] : intervention.values)
     fmt::format_to(out, " {}={}", name, fmt::join(values, " "));
-  for (const char* before = " spike_ticks="; const std::vector<Tick>& ticks : intervention.spike_ticks)
-    fmt::format_to(out, "{}[{}]", std::exchange(before, " "), fmt::join(ticks, " "));
+  for (const char* before = " spike_ticks="; const std::vector<Step>& steps : intervention.spike_ticks) {
+    std::vector<std::string> times(steps.size());
+    std::ranges::transform(steps, times.begin(), [&](Step step) { return ms_text(step, module.steps); });
+    fmt::format_to(out, "{}[{}]", std::exchange(before, " "), fmt::join(times, " "));
+  }
+  if (intervention.step != 0) fmt::format_to(out, " from step {}", intervention.step);
   return text;
 }
 

@@ -15,11 +15,14 @@ struct Intervention {
   Group group;
   // kSet. By parameter or variable: one value for all of the group's neurons, or one for each.
   std::map<std::string, std::vector<double>> values;
-  // kSet, of SpikeSourceArrays: none, or the ticks that replace each neuron's.
-  std::vector<std::vector<Tick>> spike_ticks;
+  // kSet, of SpikeSourceArrays: none, or the steps that replace each neuron's.
+  std::vector<std::vector<Step>> spike_ticks;
   // kSilence. 0 ends a lesion, and none makes it last.
   std::optional<Tick> duration;
-  MYELIN_FIELDS(kind, group, values, spike_ticks, duration)
+  // kSet. The step within its tick from which it acts.
+  std::uint32_t step = 0;
+  static constexpr std::size_t kFixedFields = 5;
+  MYELIN_FIELDS(kind, group, values, spike_ticks, duration, step)
 };
 
 // The index, among the sensors, of the one that takes a module's interventions. Throws InputError.

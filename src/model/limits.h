@@ -29,7 +29,8 @@ inline constexpr std::size_t kSampleValues = 1 << 22;
 
 // In one module.
 inline constexpr NeuronId kNeurons = 1U << 24U;
-inline constexpr std::size_t kProbedValues = 16'384;
+inline constexpr std::uint32_t kSteps = 100;          // in a tick
+inline constexpr std::size_t kProbedValues = 16'384;  // likewise
 inline constexpr std::size_t kActuatorChannels = 16'384;
 
 // In one projection.
@@ -40,7 +41,7 @@ inline constexpr std::int64_t kSynapses = std::int64_t{1} << 34;
 inline constexpr std::int64_t kSynapsesOfASource = 4'000'000'000;
 inline constexpr std::int64_t kLearningSynapses = 4'000'000'000;  // likewise, in all
 
-inline constexpr Tick kTick = Tick{1} << 61;  // sums of a few still fit
+inline constexpr Tick kTick = Tick{1} << 61;  // or as many steps; sums of a few still fit
 
 inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 

@@ -34,6 +34,8 @@ std::vector<PieceRows> rows_of_piece(const Model& model, ModuleId module, std::u
 
 SynapseList slice(const SynapseList& list, std::size_t first, std::size_t last) {
   SynapseList part{.packed = {list.packed.data() + first, list.packed.data() + last}};
+  if (!list.delay_highs.empty())
+    part.delay_highs = {list.delay_highs.data() + first, list.delay_highs.data() + last};
   for (std::size_t index = std::ranges::upper_bound(list.ends, first) - list.ends.begin();; ++index) {
     part.sources.push_back(list.sources[index]);
     part.ends.push_back(std::min<std::size_t>(list.ends[index], last) - first);
@@ -49,6 +51,8 @@ void extend(SynapseList& list, const SynapseList& part) {
   }
   list.sources.insert(list.sources.end(), part.sources.begin(), part.sources.end());
   for (const std::uint32_t end : part.ends) list.ends.push_back(list.size() + end);
+  MYELIN_WELL_FORMED(list.size() == 0 || list.delay_highs.empty() == part.delay_highs.empty());
+  append(list.delay_highs, part.delay_highs);
   list.packed.insert(list.packed.end(), part.packed.begin(), part.packed.end());
 }
 

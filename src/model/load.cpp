@@ -9,6 +9,7 @@
 #include "model/read_plasticity.h"
 #include "model/read_projection.h"
 #include "model/read_sensors.h"
+#include "model/read_times.h"
 #include "model/wiring.h"
 #include "model/wording.h"
 
@@ -32,30 +33,33 @@ std::vector<Field> named_tables(const Field& root, std::string_view key,
 std::vector<ModuleSpec> read_modules(const Field& root) {
   std::vector<ModuleSpec> modules;
   std::size_t populations = 0;
-  for (const Field& table : named_tables(root, "module", {"name", "population", "nodes", "interventions"})) {
+  const std::uint32_t steps = read_steps_in_tick(root, 1);
+  for (const Field& table :
+       named_tables(root, "module", {"name", "population", "nodes", "interventions", "step"})) {
     if (modules.size() == limits::kModules) table.fail(past_limit(limits::kModules, "modules in a model"));
     populations += table.tables("population").size();
     if (populations > limits::kPopulations)
       table.fail(past_limit(limits::kPopulations, "populations in a model"));
-    modules.push_back(read_module(table));
+    modules.push_back(read_module(table, steps));
   }
   if (modules.empty()) root.fail("the model has no [[module]]");
   return modules;
 }
 
-void read_window(const Field& table, Stimulus& stimulus) {
-  if (const auto start = table.find("start")) stimulus.start = start->whole(0, limits::kTick);
+void read_window(const Field& table, std::uint32_t steps, Stimulus& stimulus) {
+  if (const auto start = table.find("start")) stimulus.start = read_steps(*start, steps, 0);
   const std::optional<Field> stop = table.find("stop");
   if (stop) {
-    stimulus.stop = stop->whole(0, limits::kTick);
-    if (stimulus.stop <= stimulus.start) stop->must_be(fmt::format("after start ({})", stimulus.start));
+    stimulus.stop = read_steps(*stop, steps, 0);
+    if (stimulus.stop <= stimulus.start)
+      stop->must_be(fmt::format("after start ({})", ms_text(stimulus.start, steps)));
   }
   if (const auto every = table.find("every")) {
-    stimulus.every = every->whole(1, limits::kTick);
+    stimulus.every = read_steps(*every, steps, 1);
     if (!stop) every->fail("every needs a stop");
-    const Tick window = stimulus.stop - stimulus.start;
+    const Step window = stimulus.stop - stimulus.start;
     if (stimulus.every < window)
-      every->must_be(fmt::format("at least the {} ticks from start to stop", window));
+      every->must_be(fmt::format("at least the {} ticks from start to stop", ms_text(window, steps)));
   }
 }
 
@@ -73,7 +77,7 @@ Stimulus read_stimulus(const Field& table, GroupReader& groups) {
     stimulus.kind = Stimulus::Kind::kCurrent;
     stimulus.amplitude = table.at("current").number(limits::kAmplitude);
   }
-  read_window(table, stimulus);
+  read_window(table, groups.modules()[stimulus.to.module].steps, stimulus);
   return stimulus;
 }
 
@@ -97,7 +101,7 @@ std::vector<Probe> read_probes(const Field& root, GroupReader& groups,
   std::vector<Probe> probes;
   std::map<ModuleId, std::size_t> values;
   for (const Field& table : root.tables("probe")) {
-    table.allow_only({"of", "variable"}, "probe key");
+    table.allow_only({"of", "variable", "every"}, "probe key");
     Probe probe{groups.read(table.at("of")), table.at("variable").text()};
     for (const NeuronRange& range : probe.of.ranges) {
       const Population& population = population_of(modules[probe.of.module], range.first);
@@ -108,8 +112,13 @@ std::vector<Probe> read_probes(const Field& root, GroupReader& groups,
               "in population \"{}\": {}", population.name,
               unknown_name(fmt::format("{} variable", spec.name), probe.variable, spec.probed_variables())));
     }
-    if ((values[probe.of.module] += probe.of.size()) > limits::kProbedValues) {
-      table.at("of").fail(past_limit(limits::kProbedValues, "probed values in a module"));
+    const std::uint32_t steps = modules[probe.of.module].steps;
+    if (const auto every = table.find("every")) probe.every = read_steps(*every, steps, 1);
+    if (probe.every == steps) probe.every = 0;
+    if ((values[probe.of.module] += std::size_t{probe.of.size()} * probe.rows(steps)) >
+        limits::kProbedValues) {
+      table.at("of").fail(past_limit(limits::kProbedValues, "probed values in a module") +
+                          (steps > 1 ? ", where each sample within a tick counts" : ""));
     }
     probes.push_back(std::move(probe));
   }
@@ -123,7 +132,7 @@ Model load_model(const std::filesystem::path& file) { return parse_model(read_to
 Model parse_model(std::string_view text, const std::filesystem::path& file) {
   const toml::table document = parse_toml(text, file);
   const Field root(document, "the model");
-  root.allow_only({"seed", "module", "projection", "stimulus", "sensor", "actuator", "probe"});
+  root.allow_only({"seed", "step", "module", "projection", "stimulus", "sensor", "actuator", "probe"});
   Model model;
   if (const auto seed = root.find("seed")) model.seed = seed->whole(0, INT64_MAX);
   model.modules = read_modules(root);

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "model/plasticity.h"
+#include "model/steps.h"
 #include "model/synapse_list.h"
 
 namespace myelin {
@@ -36,7 +37,7 @@ enum class Cell : std::uint8_t {
 
 constexpr bool is_source(Cell cell) { return cell == Cell::kPoissonSource || cell == Cell::kArraySource; }
 
-// Whether input taken in during a tick first moves `v` in the next one.
+// Whether input taken in during a step first moves `v` in the next one.
 constexpr bool responds_next_tick(Cell cell) {
   return !is_source(cell) && cell != Cell::kIfCurrDelta && cell != Cell::kIzhikevich;
 }
@@ -55,7 +56,7 @@ struct Population {
   std::map<std::string, Distribution> params;   // every parameter of the cell, in PyNN's names and units
   std::map<std::string, Distribution> initial;  // only what the file gives
   bool record = true;
-  std::vector<std::vector<Tick>> spike_ticks;  // kArraySource: ascending, for each neuron or for none
+  std::vector<std::vector<Step>> spike_ticks;  // kArraySource: ascending, for each neuron or for none
   // By parameter or variable: a value for each neuron. Its entry above is then uniform over their range.
   std::map<std::string, std::vector<double>> listed;
   std::optional<Shape> shape;
@@ -66,8 +67,10 @@ struct ModuleSpec {
   std::string name;
   std::vector<Population> populations;
   std::vector<std::string> nodes;  // the names of its first, or both, holders, if the file pins it
+  std::uint32_t steps = 1;         // in a tick
+  static constexpr std::size_t kFixedFields = 3;
   NeuronId size() const { return populations.empty() ? 0 : populations.back().neurons.last; }
-  MYELIN_FIELDS(name, populations, nodes)
+  MYELIN_FIELDS(name, populations, nodes, steps)
 };
 
 enum class Rule : std::uint8_t {
@@ -81,21 +84,32 @@ enum class Rule : std::uint8_t {
   kGaussian,
 };
 
+// In the target's steps. A delay is drawn again while it lies outside the ends, and is then rounded.
+struct NormalDelay {
+  double mean = 0;
+  double sd = 0;
+  double min = 0;
+  double max = 0;
+  MYELIN_FIELDS(mean, sd, min, max)
+};
+
 struct Projection {
   Group from;
   Group to;
   Rule rule = Rule::kOneToOne;
   std::uint64_t count = 0;  // of the three fixed rules, and kGaussian's outdegree
   double probability = 0;
-  Distribution weight;         // unused by kList
-  std::uint8_t min_delay = 1;  // both ends included; for kList, the least and the greatest listed
-  std::uint8_t max_delay = 1;
+  Distribution weight;  // unused by kList
+  // In the target's steps, with both ends included. For kList, the least and the greatest listed.
+  std::uint16_t min_delay = 1;
+  std::uint16_t max_delay = 1;
   SynapseList list;
   std::optional<std::uint64_t> seed;  // of its draws, in place of the model's seed and its own index
   std::uint32_t rows_apart = 0;  // of a list that is kept apart from the model, whose `list` is then empty
   std::optional<std::uint64_t> weight_seed;  // in place of `seed`, for the draws that choose no pair
   double sigma = 0;                          // of kGaussian
   std::optional<Plasticity> plasticity;
+  std::optional<NormalDelay> normal_delay;  // without it, drawn delays are uniform
   // So that a static model has the bytes, and so the hash, that it had in runs already stored.
   static constexpr std::size_t kFixedFields = 13;
   const Modulator* modulating_spikes() const {
@@ -128,7 +142,7 @@ struct Projection {
     return static_cast<double>(list.size() + rows_apart);
   }
   MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart,
-                weight_seed, sigma, plasticity)
+                weight_seed, sigma, plasticity, normal_delay)
 };
 
 struct Stimulus {
@@ -137,11 +151,11 @@ struct Stimulus {
   Kind kind = Kind::kPoisson;
   double rate = 0;       // Hz, kPoisson only
   double amplitude = 0;  // the weight of one event, or the current
-  Tick start = 0;
-  Tick stop = INT64_MAX;
-  Tick every = 0;  // 0: the window does not repeat
-  bool is_on(Tick tick) const {
-    return tick >= start && (every == 0 ? tick < stop : (tick - start) % every < stop - start);
+  Step start = 0;
+  Step stop = INT64_MAX;
+  Step every = 0;  // 0: the window does not repeat
+  bool is_on(Step step) const {
+    return step >= start && (every == 0 ? step < stop : (step - start) % every < stop - start);
   }
   MYELIN_FIELDS(to, kind, rate, amplitude, start, stop, every)
 };
@@ -185,7 +199,19 @@ struct Actuator {
 struct Probe {
   Group of;
   std::string variable;  // one that every probed cell has
-  MYELIN_FIELDS(of, variable)
+  Step every = 0;        // it samples when a multiple of so many steps has ended; 0 stands for a tick
+  static constexpr std::size_t kFixedFields = 2;
+  MYELIN_FIELDS(of, variable, every)
+
+  // In these, `n` is the module's steps in a tick.
+  Step interval(std::uint32_t n) const { return every == 0 ? n : every; }
+  // The most samples that a tick has. Every tick's output has room for them all.
+  std::uint32_t rows(std::uint32_t n) const { return (n - 1) / interval(n) + 1; }
+  // The step within the tick at whose end a row is sampled. None if the tick leaves that row unused.
+  std::optional<std::uint32_t> sampled_step(Tick tick, std::uint32_t row, std::uint32_t n) const {
+    const Step step = (row + 1) * interval(n) - 1 - tick * n % interval(n);
+    return step < n ? std::optional<std::uint32_t>(step) : std::nullopt;
+  }
 };
 
 // Neurons of one module that are computed, placed and saved together. They keep their module's numbers.
@@ -219,6 +245,7 @@ struct Model {
   ModuleId part_count() const { return parts.empty() ? modules.size() : parts.size(); }
   Part part(ModuleId id) const { return parts.empty() ? Part{id, {0, modules[id].size()}} : parts[id]; }
   const ModuleSpec& module_of(ModuleId id) const { return modules[part(id).module]; }
+  std::uint32_t steps_of(const Group& group) const { return modules[group.module].steps; }
   // Such as "v1" for a whole module, or "v1[0:5000]".
   std::string part_name(ModuleId id) const;
 };

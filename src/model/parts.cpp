@@ -65,6 +65,17 @@ void check_parts(const Model& model) {
   MYELIN_WELL_FORMED(module == model.modules.size());
   for (const Actuator& actuator : model.actuators)
     MYELIN_WELL_FORMED(shares_of(model, actuator.from).size() == 1);
+  const auto check_uncut = [&](const Group& from, const Group& to, Step delay) {
+    if (delay >= model.steps_of(to)) return;
+    const std::vector<Share> sources = shares_of(model, from);
+    const std::vector<Share> targets = shares_of(model, to);
+    MYELIN_WELL_FORMED(sources.size() == 1 && targets.size() == 1 && sources[0].part == targets[0].part);
+  };
+  for (const Projection& projection : model.projections) {
+    check_uncut(projection.from, projection.to, projection.min_delay);
+    if (const Modulator* spikes = projection.modulating_spikes())
+      check_uncut(spikes->from, projection.to, spikes->delay);
+  }
 }
 
 }  // namespace myelin

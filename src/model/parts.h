@@ -28,7 +28,8 @@ Group clipped(const Group& group, NeuronRange neurons);
 // An actuator's values are due in the tick of its neurons' spikes, so one part holds them all.
 ModuleId part_of(const Model& model, const Actuator& actuator);
 
-// Throws DecodeError unless the parts cover every module once, and no cut divides an actuator.
+// Throws DecodeError unless the parts cover every module once, and no cut divides an actuator or lies
+// across a delay of less than a tick.
 void check_parts(const Model& model);
 
 }  // namespace myelin

@@ -13,9 +13,9 @@ namespace myelin {
 // The third factor of `dopamine` and `teacher`: spikes, or the level that a sensor holds.
 struct Modulator {
   // The spikes of the c-th of `channels` equal parts of `from` reach the synapses into the c-th equal part of
-  // the projection's `to`, `delay` ticks later. With a sensor, `from` has no ranges.
+  // the projection's `to`, `delay` of its steps later. With a sensor, `from` has no ranges.
   Group from;
-  std::uint8_t delay = 1;
+  std::uint16_t delay = 1;
   std::uint32_t channels = 1;
   // Of kind kLevel. Its `to` includes the projection's, and its channels divide its own `to`.
   std::optional<std::uint32_t> sensor;

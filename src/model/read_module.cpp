@@ -7,6 +7,7 @@
 #include <set>
 
 #include "model/cells.h"
+#include "model/read_times.h"
 #include "model/whole_ticks.h"
 #include "model/wording.h"
 
@@ -67,19 +68,19 @@ void read_params(const Field& table, Population& population) {
   if (const auto conflict = parameter_conflict(population)) given.value_or(table).fail(*conflict);
 }
 
-void read_spike_ticks(const Field& params, Population& population) {
+void read_spike_ticks(const Field& params, std::uint32_t steps, Population& population) {
   params.allow_only({"spike_ticks"}, "SpikeSourceArray parameter");
   if (!params.find("spike_ticks")) return;
   const NeuronId size = population.neurons.size();
   const std::string shape = fmt::format("an array of {}, with a list of ticks for each neuron", size);
   for (const Field& list : params.at("spike_ticks").items(shape, size)) {
-    std::vector<Tick>& ticks = population.spike_ticks.emplace_back();
+    std::vector<Step>& ticks = population.spike_ticks.emplace_back();
     for (const Field& tick : list.called("each neuron's spike_ticks").items("a list such as [3, 9]")) {
-      ticks.push_back(tick.called("a tick in spike_ticks").whole(0, limits::kTick));
+      ticks.push_back(read_steps(tick.called("a tick in spike_ticks"), steps, 0));
     }
     std::ranges::sort(ticks);
     if (const auto repeat = std::ranges::adjacent_find(ticks); repeat != ticks.end()) {
-      list.fail(fmt::format("spike_ticks repeats tick {} for neuron {}", *repeat,
+      list.fail(fmt::format("spike_ticks repeats tick {} for neuron {}", ms_text(*repeat, steps),
                             population.spike_ticks.size() - 1));
     }
   }
@@ -107,7 +108,7 @@ Shape read_shape(const Field& field, NeuronId size) {
   return shape;
 }
 
-Population read_population(const Field& table, NeuronId first) {
+Population read_population(const Field& table, NeuronId first, std::uint32_t steps) {
   table.allow_only({"name", "size", "shape", "cell", "params", "initial", "record"}, "population key");
   Population population;
   population.name = table.at("name").name();
@@ -120,7 +121,7 @@ Population read_population(const Field& table, NeuronId first) {
     population.shape = read_shape(*shape, population.neurons.size());
   population.cell = read_cell(table.at("cell"));
   if (population.cell == Cell::kArraySource) {
-    if (const auto params = table.find("params")) read_spike_ticks(*params, population);
+    if (const auto params = table.find("params")) read_spike_ticks(*params, steps, population);
   } else {
     read_params(table, population);
   }
@@ -158,15 +159,16 @@ Distribution read_distribution(const Field& field, limits::Bounds bounds) {
   return distribution;
 }
 
-ModuleSpec read_module(const Field& table) {
+ModuleSpec read_module(const Field& table, std::uint32_t steps) {
   ModuleSpec module;
   module.name = table.at("name").name();
+  module.steps = read_steps_in_tick(table, steps);
   std::set<std::string> names;
   const std::vector<Field> populations = table.tables("population");
   if (populations.empty()) table.fail(fmt::format("module \"{}\" has no [[module.population]]", module.name));
   for (const Field& population : populations) {
     const std::string& name =
-        module.populations.emplace_back(read_population(population, module.size())).name;
+        module.populations.emplace_back(read_population(population, module.size(), module.steps)).name;
     if (!names.insert(name).second) {
       population.at("name").fail(
           fmt::format(R"(duplicate population name "{}" in module "{}")", name, module.name));

@@ -6,7 +6,8 @@
 
 namespace myelin {
 
-ModuleSpec read_module(const Field& table);
+// It has `steps` in a tick unless it gives a step of its own.
+ModuleSpec read_module(const Field& table, std::uint32_t steps);
 
 // A number, or a table such as { normal = [mean, sd] }.
 Distribution read_distribution(const Field& field, limits::Bounds bounds);

@@ -7,6 +7,7 @@
 
 #include "model/cells.h"
 #include "model/parts.h"
+#include "model/read_times.h"
 #include "model/wiring.h"
 #include "model/wording.h"
 
@@ -64,8 +65,9 @@ Modulator read_modulator(const Field& table, const Plasticity& plasticity, const
     return {.sensor = found - sensors.begin()};
   }
   table.allow_only({"from", "delay", "channels", "sensor"}, fmt::format("{} key", table.label()));
-  Modulator modulator{groups.read(table.at("from")),
-                      static_cast<std::uint8_t>(table.at("delay").whole(1, kMaxDelay))};
+  Modulator modulator{groups.read(table.at("from"))};
+  modulator.delay =
+      read_delay(table.at("delay"), delay_bounds(groups.modules(), modulator.from, projection.to));
   if (teaches) modulator.channels = std::min(modulator.from.size(), projection.to.size());
   if (const auto channels = table.find("channels")) modulator.channels = channels->whole(1, limits::kNeurons);
   return modulator;

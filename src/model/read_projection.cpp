@@ -8,6 +8,7 @@
 
 #include "model/read_module.h"
 #include "model/read_plasticity.h"
+#include "model/read_times.h"
 #include "model/shapes.h"
 #include "model/synapse_file.h"
 #include "model/wording.h"
@@ -40,24 +41,6 @@ Rule read_rule(const Field& connect) {
   return rule;
 }
 
-std::uint8_t read_delay(const Field& field) {
-  return static_cast<std::uint8_t>(field.called("delay").whole(1, kMaxDelay));
-}
-
-void read_delays(const Field& delay, Projection& projection) {
-  if (!delay.is_table()) {
-    projection.min_delay = projection.max_delay = read_delay(delay);
-    return;
-  }
-  const std::vector<Field> ends = delay.choice({"uniform"}, "delay distribution").items("[lo, hi]", 2);
-  projection.min_delay = read_delay(ends[0]);
-  projection.max_delay = read_delay(ends[1]);
-  if (projection.min_delay > projection.max_delay) {
-    delay.fail(fmt::format("delay has its lower end, {}, above its upper end, {}", projection.min_delay,
-                           projection.max_delay));
-  }
-}
-
 void read_gaussian(const Field& gaussian, Projection& projection) {
   if (!gaussian.is_table()) gaussian.must_be("a table such as { sigma = 0.02, outdegree = 50 }");
   gaussian.allow_only({"sigma", "outdegree"}, "gaussian key");
@@ -65,7 +48,7 @@ void read_gaussian(const Field& gaussian, Projection& projection) {
   projection.count = gaussian.at("outdegree").whole(0, limits::kDegree);
 }
 
-void read_drawn(const Field& table, Projection& projection) {
+void read_drawn(const Field& table, const DelayBounds& delays, Projection& projection) {
   const Field connect = table.at("connect");
   const std::string_view name = rule_names()[static_cast<std::size_t>(projection.rule)];
   if (projection.rule == Rule::kProbability) {
@@ -84,7 +67,7 @@ void read_drawn(const Field& table, Projection& projection) {
   if (projection.synapses() / projection.from.size() > limits::kSynapsesOfASource)
     connect.fail(past_limit(limits::kSynapsesOfASource, "synapses for each source"));
   projection.weight = read_distribution(table.at("weight"), limits::kAmplitude);
-  read_delays(table.at("delay"), projection);
+  read_delays(table.at("delay"), delays, projection);
 }
 
 SynapseList read_list(const Field& field, const ListBounds& bounds) {
@@ -94,11 +77,10 @@ SynapseList read_list(const Field& field, const ListBounds& bounds) {
   std::vector<ListedRow> listed;
   for (const Field& row : rows) {
     const std::vector<Field> cells = row.called("a row of list").items("[source, target, weight, delay]", 4);
-    listed.push_back(
-        {static_cast<NeuronId>(cells[0].called("source").whole(0, bounds.sources - 1)),
-         {.target = static_cast<NeuronId>(cells[1].called("target").whole(0, bounds.targets - 1)),
-          .delay = read_delay(cells[3]),
-          .weight = static_cast<float>(cells[2].called("weight").number(limits::kAmplitude))}});
+    const NeuronId source = cells[0].called("source").whole(0, bounds.sources - 1);
+    const NeuronId target = cells[1].called("target").whole(0, bounds.targets - 1);
+    const std::uint16_t delay = read_delay(cells[3], bounds.delays);
+    listed.emplace_back(source, target, cells[2].called("weight").number(limits::kAmplitude), delay);
   }
   return sort_by_source({std::move(listed)});
 }
@@ -119,21 +101,21 @@ SynapseList read_file(const Field& field, const std::filesystem::path& folder, c
 }
 
 void read_listed(const Field& table, const std::filesystem::path& folder, std::size_t most_rows,
-                 Projection& projection) {
+                 const DelayBounds& delays, Projection& projection) {
   for (const std::string_view key : {"weight", "delay"}) {
     if (const auto unused = table.find(key)) {
       unused->fail(fmt::format("{0} would have no effect: each listed synapse has its own {0}", key));
     }
   }
   const Field connect = table.at("connect");
-  const ListBounds bounds{projection.from.size(), projection.to.size(), most_rows};
+  const ListBounds bounds{projection.from.size(), projection.to.size(), most_rows, delays};
   const std::optional<Field> file = connect.find("file");
   projection.list = file ? read_file(*file, folder, bounds) : read_list(connect.at("list"), bounds);
   // Without synapses, nobody should have to wait for this projection.
-  projection.min_delay = projection.max_delay = kMaxDelay;
+  projection.min_delay = projection.max_delay = delays.most();
   if (projection.list.size() == 0) return;
   const auto [least, greatest] = std::ranges::minmax(std::views::transform(
-      projection.list.packed, [](std::uint64_t packed) -> std::uint8_t { return unpacked(packed).delay; }));
+      projection.list.packed, [&](const std::uint64_t& packed) { return projection.list.delay(packed); }));
   projection.min_delay = least;
   projection.max_delay = greatest;
 }
@@ -161,11 +143,13 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
       if (projection.is_redrawn()) seed->fail("this rule draws each target and weight together, from seed");
       projection.weight_seed = seed->whole(0, INT64_MAX);
     }
+    const DelayBounds delays = delay_bounds(groups.modules(), projection.from, projection.to);
+    if (delays.n > 1 && table.find("plasticity")) table.fail("plasticity needs a target whose step is 1 ms");
     if (projection.rule == Rule::kList) {
-      read_listed(table, folder, rows_left, projection);
+      read_listed(table, folder, rows_left, delays, projection);
       rows_left -= projection.list.size();
     } else {
-      read_drawn(table, projection);
+      read_drawn(table, delays, projection);
     }
     if (const auto plasticity = table.find("plasticity"))
       projection.plasticity = read_plasticity(*plasticity, projection, sensors, groups);

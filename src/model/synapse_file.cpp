@@ -18,7 +18,6 @@
 #include "model/limits.h"
 #include "model/synapse_header.h"
 #include "model/synapse_lines.h"
-#include "model/whole_ticks.h"
 #include "model/wording.h"
 
 namespace myelin {
@@ -71,7 +70,11 @@ class Rows {
   Rows(const std::string& name, const ListBounds& bounds)
       : name_(name),
         rows_left_(bounds.rows),
-        bounds_{{{0, bounds.sources - 1.0}, {0, bounds.targets - 1.0}, limits::kAmplitude, {1, kMaxDelay}}} {}
+        bounds_{{{0, bounds.sources - 1.0},
+                 {0, bounds.targets - 1.0},
+                 limits::kAmplitude,
+                 {1.0 * bounds.delays.least(), 1.0 * bounds.delays.most()}}},
+        delays_(bounds.delays) {}
 
   [[noreturn]] void fail(std::string_view cause) const {
     throw InputError(fmt::format("{}:{}: {}", name_, line_, cause));
@@ -211,12 +214,16 @@ class Rows {
   }
 
   void set(Column column, std::string_view text) {
-    const double value = column == kDelay ? snapped(number_in(text)) : number_in(text);
+    const double value =
+        column == kDelay ? whole_steps(number_in(text), delays_.n).value_or(0) : number_in(text);
     const limits::Bounds bounds = bounds_[column];
     if (!bounds.hold(value) || (column != kWeight && value != static_cast<std::uint32_t>(value))) {
       const bool comma = text.find(',') != std::string_view::npos;
-      fail(fmt::format("{} must be a {}number from {} to {}, not {}{}", kColumnNames[column],
-                       column == kWeight ? "" : "whole ", bounds.least, bounds.most, in_quotes(text),
+      const std::string wanted =
+          column == kDelay ? delays_.wanted()
+                           : fmt::format("a {}number from {} to {}", column == kWeight ? "" : "whole ",
+                                         bounds.least, bounds.most);
+      fail(fmt::format("{} must be {}, not {}{}", kColumnNames[column], wanted, in_quotes(text),
                        comma ? "; write numbers with a decimal point and no commas" : ""));
     }
     const bool has_point = text.find('.') != std::string_view::npos;
@@ -239,10 +246,7 @@ class Rows {
     doubts_[kDecimalComma].uneven |= fields_ != header_fields_;
     labelled_with_hash_ ? note(kHash) : void(doubts_[kHash].uneven = true);
     if (rows_.size() == rows_left_) fail(past_limit(limits::kListedSynapses, "listed synapses in a model"));
-    rows_.push_back({static_cast<NeuronId>(values_[kSource]),
-                     {.target = static_cast<NeuronId>(values_[kTarget]),
-                      .delay = static_cast<std::uint32_t>(values_[kDelay]),
-                      .weight = static_cast<float>(sign_ * values_[kWeight])}});
+    rows_.emplace_back(values_[kSource], values_[kTarget], sign_ * values_[kWeight], values_[kDelay]);
   }
 
   std::string_view first_missing() const {
@@ -252,7 +256,8 @@ class Rows {
 
   const std::string& name_;
   std::size_t rows_left_;
-  std::array<limits::Bounds, 4> bounds_;
+  std::array<limits::Bounds, 4> bounds_;  // that of delays is in steps
+  DelayBounds delays_;
   std::vector<Column> columns_;
   bool header_read_ = false;
   bool named_ = true;

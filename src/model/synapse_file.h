@@ -3,7 +3,7 @@
 
 #include <istream>
 
-#include "model/model.h"
+#include "model/delays.h"
 
 namespace myelin {
 
@@ -11,6 +11,7 @@ struct ListBounds {
   NeuronId sources = 0;
   NeuronId targets = 0;
   std::size_t rows = 0;  // what earlier lists have left of limits::kListedSynapses
+  DelayBounds delays;
 };
 
 // Throws InputError, as "NAME:LINE: cause".

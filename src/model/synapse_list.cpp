@@ -14,9 +14,11 @@ std::span<const std::uint64_t> SynapseList::of(NeuronId source) const {
 
 SynapseList sort_by_source(std::vector<std::vector<ListedRow>> pieces) {
   std::vector<std::uint32_t> next;  // for each source: first its degree, then where its next synapse goes
+  bool has_long_delays = false;
   for (const ListedRow& row : std::views::join(pieces)) {
     if (row.source >= next.size()) next.resize(row.source + 1);
     ++next[row.source];
+    has_long_delays |= row.delay_high != 0;
   }
   SynapseList list;
   std::uint32_t rows = 0;
@@ -28,9 +30,12 @@ SynapseList sort_by_source(std::vector<std::vector<ListedRow>> pieces) {
     list.ends.push_back(rows);
   }
   list.packed.resize(rows);
+  list.delay_highs.resize(has_long_delays ? rows : 0);
   for (std::vector<ListedRow>& piece : pieces) {
-    for (const ListedRow& row : std::exchange(piece, {}))
+    for (const ListedRow& row : std::exchange(piece, {})) {
+      if (has_long_delays) list.delay_highs[next[row.source]] = row.delay_high;
       list.packed[next[row.source]++] = std::bit_cast<std::uint64_t>(row.synapse);
+    }
   }
   return list;
 }

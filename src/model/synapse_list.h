@@ -1,4 +1,4 @@
-// Listed synapses, packed into 8 bytes each for storing and sending.
+// Listed synapses, packed into 8 bytes each for storing and sending, or 9 if some delay passes 255 steps.
 #pragma once
 
 #include <bit>
@@ -11,12 +11,18 @@ namespace myelin {
 // Indices count within the groups.
 struct ListedSynapse {
   std::uint32_t target : 24;
-  std::uint32_t delay : 8;
+  std::uint32_t delay : 8;  // its low byte: SynapseList::delay() gives all of it
   float weight;
 };
 
 struct ListedRow {
-  NeuronId source;
+  ListedRow(NeuronId from, ListedSynapse rest) : source(from), synapse(rest) {}
+  // `delay` is in the target's steps.
+  ListedRow(NeuronId from, NeuronId target, float weight, std::uint32_t delay)
+      : source(from), delay_high(delay >> 8U), synapse{target, delay & 0xffU, weight} {}
+
+  NeuronId source : 24;
+  std::uint32_t delay_high : 8 = 0;
   ListedSynapse synapse;
 };
 
@@ -25,10 +31,17 @@ struct SynapseList {
   std::vector<NeuronId> sources;      // those that have any, ascending
   std::vector<std::uint32_t> ends;    // of each one's synapses
   std::vector<std::uint64_t> packed;  // the bytes of a ListedSynapse
-  MYELIN_FIELDS(sources, ends, packed)
+  Bytes delay_highs;                  // the high byte of each one's delay, or empty if all are 0
+  static constexpr std::size_t kFixedFields = 3;
+  MYELIN_FIELDS(sources, ends, packed, delay_highs)
 
   std::size_t size() const { return packed.size(); }
   std::span<const std::uint64_t> of(NeuronId source) const;
+  // In the target's steps. `element` must be a reference into `packed`, and no copy.
+  std::uint16_t delay(const std::uint64_t& element) const {
+    const unsigned high = delay_highs.empty() ? 0 : delay_highs.at(&element - packed.data());
+    return high << 8U | std::bit_cast<ListedSynapse>(element).delay;
+  }
 };
 
 // By the index of their projection.

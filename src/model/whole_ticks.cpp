@@ -6,8 +6,6 @@
 namespace myelin {
 namespace {
 
-constexpr double kRoundingError = 5e-7;  // PyNN's `snapped` has the same
-
 // One with which `start` does not add up to a little more than a whole number.
 double fitted(double duration, double start) {
   const double end = snapped(start + duration);
@@ -20,7 +18,7 @@ double fitted(double duration, double start) {
 
 double snapped(double value) {
   const double whole = std::round(value) + 0.0;  // never -0
-  return std::abs(value - whole) <= kRoundingError ? whole : value;
+  return std::abs(value - whole) <= kTimeError ? whole : value;
 }
 
 void snap_times(std::map<std::string, std::vector<double>>& parameters) {

@@ -8,6 +8,8 @@
 
 namespace myelin {
 
+inline constexpr double kTimeError = 5e-7;  // PyNN's `snapped` has the same
+
 // The whole number that `value` is but for a rounding error, or else `value`.
 double snapped(double value);
 

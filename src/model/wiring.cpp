@@ -27,15 +27,18 @@ std::vector<Link> links_of(const Model& model, const auto& divide) {
           by_ends.try_emplace({source, target}, Link{source, target, INT64_MAX, INT64_MAX}).first->second;
       link.lookahead = std::min(link.lookahead, lookahead);
       link.reach = std::min(link.reach, reach);
+      link.source_steps = model.steps_of(senders);
       link.senders.insert(link.senders.end(), senders.ranges.begin(), senders.ranges.end());
     }
   };
   for (const Projection& projection : model.projections) {
     const std::vector<Share> sources = divide(projection.from);
     const Modulator* modulator = projection.modulating_spikes();
+    const std::uint32_t n = model.steps_of(projection.to);
     for (const auto& [target, targets] : divide(projection.to)) {
-      join(sources, target, projection.min_delay, reach_of(model, projection, targets));
-      if (modulator != nullptr) join(divide(modulator->from), target, modulator->delay, modulator->delay);
+      join(sources, target, projection.min_delay / n, reach_of(model, projection, targets));
+      if (modulator != nullptr)
+        join(divide(modulator->from), target, modulator->delay / n, modulator->delay / n);
     }
   }
   std::vector<Link> links;
@@ -73,7 +76,9 @@ bool feels_input_at_once(const Model& model, const Group& targets) {
 
 // Weights that are read after a tick must show the spikes that were taken in during it.
 Tick reach_of(const Model& model, const Projection& projection, const Group& targets) {
-  return projection.min_delay + (projection.plasticity || feels_input_at_once(model, targets) ? 0 : 1);
+  const std::uint32_t n = model.steps_of(targets);
+  return projection.min_delay / n +
+         (n > 1 || projection.plasticity || feels_input_at_once(model, targets) ? 0 : 1);
 }
 
 const Population& population_of(const ModuleSpec& module, NeuronId neuron) {
@@ -111,7 +116,7 @@ Wiring::Wiring(const Model& model)
   for (std::uint32_t index = 0; index < model.probes.size(); ++index) {
     for (const auto& [part, probed] : shares_of(model, model.probes[index].of)) {
       modules[part].probes.push_back(index);
-      modules[part].probe_values += probed.size();
+      modules[part].probe_values += probed.size() * model.probes[index].rows(model.steps_of(probed));
     }
   }
 }

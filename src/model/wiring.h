@@ -11,12 +11,13 @@ using LinkId = std::uint32_t;
 struct Link {
   ModuleId source = 0;
   ModuleId target = 0;
-  Tick lookahead = 0;  // the least delay
+  Tick lookahead = 0;  // the least delay, rounded down to ticks
   // The target needs the spikes of tick k to compute tick k + reach. That is the lookahead, plus one
-  // where the cells behind the shortest delays respond in the next tick.
+  // where the target has one step in a tick, and the cells behind the shortest delays respond in the next.
   Tick reach = 0;
   std::vector<NeuronRange> senders;  // ascending and disjoint: only these neurons' spikes cross the link
   Tick reach_back = 0;               // of the link the other way, if there is one
+  std::uint32_t source_steps = 1;    // in a tick
 };
 
 // Each list is in declared order, links by source and then target.
@@ -29,7 +30,7 @@ struct ModuleWiring {
   std::vector<std::uint32_t> actuators;
   std::vector<std::uint32_t> probes;
   std::uint32_t actuator_values = 0;  // in each tick
-  std::uint32_t probe_values = 0;
+  std::uint32_t probe_values = 0;     // likewise, with all of each probe's rows
 };
 
 struct Wiring {
@@ -39,11 +40,11 @@ struct Wiring {
   std::vector<ModuleWiring> modules;
 };
 
-// Those of a module's neurons whose probes show input in the very tick when it is taken in: the conductances
+// Those of a module's neurons whose probes show input in the very step when it is taken in: the conductances
 // of exponential synapses.
 std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module);
 
-// Whether input moves some of these cells, or shows in their probes, in the tick when it is taken in.
+// Whether input moves some of these cells, or shows in their probes, in the step when it is taken in.
 bool feels_input_at_once(const Model& model, const Group& targets);
 
 // The reach of a projection into some of its targets.

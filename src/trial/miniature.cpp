@@ -149,7 +149,7 @@ class Shrinker {
     const Modulator* spikes = plasticity.modulating_spikes();
     Group from = cover(spikes != nullptr ? spikes->from : targets);
     from.ranges = {{from.ranges.front().first, from.ranges.front().first + 1}};
-    plasticity.modulator = Modulator{from, spikes != nullptr ? spikes->delay : std::uint8_t{1}};
+    plasticity.modulator = Modulator{from, spikes != nullptr ? spikes->delay : std::uint16_t{1}};
     plasticity.a_plus *= kNextToNothing;
     plasticity.a_minus *= kNextToNothing;
   }

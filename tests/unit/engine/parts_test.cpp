@@ -50,9 +50,11 @@ void expect_the_same(const Model& model, const Lockstep& whole, const Lockstep& 
     }
     std::vector<std::size_t> taken(model.part_count());
     for (const std::uint32_t probe : whole.wiring().modules[module].probes) {
-      for (const auto& [part, neurons] : shares_of(model, model.probes[probe].of)) {
-        for (NeuronId index = 0; index < neurons.size(); ++index)
-          joined.probes.push_back(split.outputs()[part].probes.at(taken[part]++));
+      for (std::uint32_t row = 0; row < model.probes[probe].rows(model.modules[module].steps); ++row) {
+        for (const auto& [part, neurons] : shares_of(model, model.probes[probe].of)) {
+          for (NeuronId index = 0; index < neurons.size(); ++index)
+            joined.probes.push_back(split.outputs()[part].probes.at(taken[part]++));
+        }
       }
     }
     const TickOutput& expected = whole.outputs()[module];
@@ -77,15 +79,13 @@ void expect_the_same_ticks(const Model& uncut, const Model& model) {
 
 class Parts : public testing::TestWithParam<std::pair<std::uint64_t, NeuronId>> {};
 
-TEST_P(Parts, GiveTheWholeModulesBitsAlsoAfterLoading) {
-  const auto [seed, largest] = GetParam();
-  const Model uncut = random_model(seed, largest, 0, seed % 2 == 0);
+void expect_the_same_also_after_loading(const Model& uncut, std::uint64_t seed) {
   const Model model = cut_at_random(uncut, seed);
   Serial serial;
   Threads threads;
   Lockstep whole(uncut, {}, serial, serial);
   Lockstep split(model, {.threads = 1 + static_cast<unsigned>(seed % 3)}, serial, threads);
-  for (Tick tick = 0; tick < kPartedTicks && !HasFailure(); ++tick) {
+  for (Tick tick = 0; tick < kPartedTicks && !testing::Test::HasFailure(); ++tick) {
     step(whole);
     step(split);
     expect_the_same(model, whole, split);
@@ -98,6 +98,17 @@ TEST_P(Parts, GiveTheWholeModulesBitsAlsoAfterLoading) {
     }
     EXPECT_EQ(split.digests(), digests);
   }
+}
+
+TEST_P(Parts, GiveTheWholeModulesBitsAlsoAfterLoading) {
+  const auto [seed, largest] = GetParam();
+  expect_the_same_also_after_loading(random_model(seed, largest, 0, seed % 2 == 0), seed);
+}
+
+TEST(Part, GivesTheWholeModulesBitsAtFineSteps) {
+  for (const NeuronId largest : {201, 2001, 70'002})
+    expect_the_same_also_after_loading(
+        in_finer_steps(random_model(largest, largest, 0, true), {4, 30, 1}, false), largest);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, Parts,

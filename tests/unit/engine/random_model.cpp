@@ -1,6 +1,7 @@
 #include "unit/engine/random_model.h"
 
 #include <random>
+#include <ranges>
 
 #include "unit/engine/simulation.h"
 
@@ -145,6 +146,38 @@ class Writer {
 
 Model random_model(std::uint64_t seed, NeuronId largest, Tick first_tick, bool alpha) {
   return seeded(Writer(seed, first_tick, alpha).write(largest), seed);
+}
+
+Model in_finer_steps(Model model, const std::array<std::uint32_t, 3>& steps, bool short_delays) {
+  for (ModuleId id = 0; ModuleSpec & module : model.modules) {
+    module.steps = steps.at(id++);
+    for (Population& population : module.populations) {
+      for (Step& step : std::views::join(population.spike_ticks))
+        step = step * module.steps + step % module.steps;
+    }
+  }
+  for (std::size_t index = 0; Projection & projection : model.projections) {
+    const std::uint32_t n = model.steps_of(projection.to);
+    const std::uint32_t shorter = short_delays && projection.from.module == projection.to.module ? n - 1 : 0;
+    projection.min_delay = projection.min_delay * n - shorter;
+    projection.max_delay = projection.max_delay * n - shorter;
+    std::vector<ListedRow> rows;
+    for (const NeuronId source : projection.list.sources) {
+      for (const ListedSynapse synapse : std::views::transform(projection.list.of(source), unpacked))
+        rows.emplace_back(source, synapse.target, synapse.weight, synapse.delay * n - shorter);
+    }
+    projection.list = sort_by_source({rows});
+    if (++index % 3 != 0 && rows.empty() && projection.min_delay < projection.max_delay)
+      projection.normal_delay = {2.5 * n, 1.0 * n, 1.0 * projection.min_delay, 1.0 * projection.max_delay};
+  }
+  for (Stimulus& stimulus : model.stimuli) {
+    if (stimulus.every == 0) continue;
+    stimulus.start *= model.steps_of(stimulus.to);
+    stimulus.stop = stimulus.start + 3;
+  }
+  for (Step every = 0; Probe & probe : model.probes) probe.every = 3 * (every++ % 5);
+  check_decoded(model);
+  return model;
 }
 
 }  // namespace myelin

@@ -156,6 +156,38 @@ TEST_P(SameBits, HoweverAStepIsDivided) {
   expect_same_bits_however_divided(random_model(seed, largest, first_tick, alpha), first_tick, seed);
 }
 
+TEST_P(SameBits, AtFineStepsOnEveryInstructionSetAndAfterACheckpoint) {
+  const auto [seed, largest, first_tick, alpha] = GetParam();
+  const Model model = in_finer_steps(random_model(seed, largest, first_tick, alpha),
+                                     {largest > 3000 ? 2U : 10U, 1, 40}, true);
+  Serial serial;
+  std::set<std::vector<Digest>> endings;
+  for (unsigned count = 1; const std::string& set : instruction_sets()) {
+    limit_instruction_set(set);
+    Lockstep run(model, {first_tick, count++}, serial, serial);
+    std::vector<Digest> outputs;
+    for (Tick tick = 0; tick < 12; ++tick) {
+      for (ModuleId module = 0; tick == count + 2 && module < model.modules.size(); ++module) {
+        const Bytes saved = run.engine(module)->save({});
+        run.engine(module) = Engine::build(model, run.wiring(), module, {}, serial);
+        run.engine(module)->load(saved);
+      }
+      step_with_samples(run);
+      for (const TickOutput& output : run.outputs())
+        outputs.push_back(
+            hash(bytes_of(output.fired), hash(bytes_of(output.probes), output.synaptic_events)));
+    }
+    EXPECT_GT(run.outputs()[0].synaptic_events, 0U);
+    outputs.push_back(hash(bytes_of(run.digests())));
+    endings.insert(outputs);
+  }
+  EXPECT_EQ(endings.size(), 1U);
+}
+
+TEST(FineSteps, GiveTheSameBitsOnAnyNumberOfThreads) {
+  expect_same_bits_however_divided(in_finer_steps(random_model(6, 70'000, 0), {4, 3, 1}, true), 0, 6);
+}
+
 TEST_P(SameBits, InTheListedSynapsesAsInTheReference) {
   const Model model = random_model(GetParam().seed, GetParam().largest, 0);
   Serial serial;

@@ -143,9 +143,22 @@ TEST(Stages, OfRandomModelsGiveTheSameBitsInAnyOrder) {
     expect_same_bits_in_any_order(random_model(largest, largest, 0, largest == 5000), 2 + largest % 7);
 }
 
-TEST(Stages, MakeTheDigestThatTheStateAloneGives) {
+TEST(Stages, OfFineStepsGiveTheSameBitsInAnyOrder) {
   for (const NeuronId largest : {200, 70'000}) {
-    const Model model = random_model(largest, largest, 0, false);
+    const Model model = in_finer_steps(random_model(largest, largest, 0), {5, 1, 10}, true);
+    EXPECT_GT(expect_same_bits_in_any_order(model, 5).second, 13 * kStagedTicks);
+  }
+  // Here the synapses have pieces too.
+  const Model busy =
+      seeded("step = 0.25\n" + module("a") + population("s", 8000, "SpikeSourcePoisson", "rate = 500") +
+             module("b") + population("t", 300, "IF_curr_exp") + probe("b") +
+             projection("a", "b", "{fixed_outdegree = 400}", 0.0002, "{normal = [1, 0.3], min = 1}"));
+  EXPECT_GT(expect_same_bits_in_any_order(busy, 5).second, 12 * kStagedTicks);
+}
+
+TEST(Stages, MakeTheDigestThatTheStateAloneGives) {
+  for (const Model& model : {random_model(200, 200, 0), random_model(70'000, 70'000, 0),
+                             in_finer_steps(random_model(1, 200, 0), {10, 4, 1}, true)}) {
     Serial serial;
     Lockstep run(model, {.threads = 4}, serial, serial);
     while (run.tick() < kDigestTicks) run.step();

@@ -168,8 +168,8 @@ TEST(Load, ReadsTheSameFromWindows) {
 
 TEST(Wiring, ReachIsOneMoreOnlyIfEveryTargetRespondsInTheNextTick) {
   const Wiring wiring(parse_model(kExample));
-  EXPECT_THAT(wiring.links, ElementsAre(FieldsAre(0, 1, 2, 3, ElementsAre(FieldsAre(6, 14)), 3),
-                                        FieldsAre(1, 0, 3, 3, ElementsAre(FieldsAre(0, 100)), 3)));
+  EXPECT_THAT(wiring.links, ElementsAre(FieldsAre(0, 1, 2, 3, ElementsAre(FieldsAre(6, 14)), 3, 1),
+                                        FieldsAre(1, 0, 3, 3, ElementsAre(FieldsAre(0, 100)), 3, 1)));
 }
 
 }  // namespace

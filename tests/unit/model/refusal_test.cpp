@@ -72,7 +72,7 @@ TEST(Refusal, UnknownNamesGetASuggestion) {
       {"u = -13", "w = 0", R"(unknown Izhikevich variable "w")"},
       {"uniform = [0.0, 0.1]", "value = [0.1]", R"(did you mean "values"?)"},
       {"lognormal", "gamma", R"(unknown distribution "gamma")"},
-      {"uniform = [2, 5]", "normal = [5, 1]", R"(unknown delay distribution "normal")"},
+      {"uniform = [2, 5]", "gamma = [5, 1]", R"(unknown delay distribution "gamma")"},
       {"fixed_outdegree", "fixed_out_degree", R"(did you mean "fixed_outdegree"?)"},
       {"{ fixed_outdegree = 50 }", "'all-to-all'", R"(did you mean "all_to_all"?)"},
       {"eye.input[2:10]", "eyes.input", R"(unknown module "eyes"; did you mean "eye"?)"},

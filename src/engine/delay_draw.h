@@ -1,0 +1,33 @@
+#pragma once
+
+#include "engine/random.h"
+
+namespace myelin::engine {
+
+// Turns a random word into one of a projection's delays, counting from its least.
+class DelayDraw {
+ public:
+  DelayDraw() = default;
+  explicit DelayDraw(const Projection& projection);
+
+  bool is_uniform() const { return last_words_.empty(); }
+  // Of the likeliest delay, unless they are uniform.
+  double largest_share() const { return largest_share_; }
+
+  // `count` is the number of delays.
+  std::uint32_t operator()(std::uint32_t word, std::uint32_t count) const {
+    if (is_uniform()) return choose(word, count);
+    std::uint32_t delay = guide_[word >> kGuideShift];
+    while (word > last_words_[delay]) ++delay;
+    return delay;
+  }
+
+ private:
+  static constexpr unsigned kGuideShift = 22;
+
+  std::vector<std::int64_t> last_words_;  // that give each delay or a shorter one; -1 if none does
+  std::vector<std::uint16_t> guide_;      // the least delay of the words with the same high bits
+  double largest_share_ = 0;
+};
+
+}  // namespace myelin::engine
