@@ -20,6 +20,7 @@ inline constexpr std::size_t kPopulations = 65'536;
 inline constexpr std::size_t kProjections = 262'144;
 inline constexpr std::size_t kGroupRanges = 4'194'304;  // a group counts once for each of its populations
 inline constexpr std::size_t kListedSynapses = 100'000'000;
+inline constexpr std::size_t kArrayValues = 1U << 27U;
 inline constexpr std::size_t kSensorChannels = 4096;  // of currents and levels
 
 // In one sensor of rates or spikes.

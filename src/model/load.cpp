@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "model/array_file.h"
 #include "model/cells.h"
 #include "model/read_module.h"
 #include "model/read_plasticity.h"
@@ -33,6 +34,7 @@ std::vector<Field> named_tables(const Field& root, std::string_view key,
 std::vector<ModuleSpec> read_modules(const Field& root) {
   std::vector<ModuleSpec> modules;
   std::size_t populations = 0;
+  check_array_sizes(root.tables("module"));
   const std::uint32_t steps = read_steps_in_tick(root, 1);
   for (const Field& table :
        named_tables(root, "module", {"name", "population", "nodes", "interventions", "step"})) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "model/array_file.h"
 #include "model/cells.h"
 #include "model/read_times.h"
 #include "model/whole_ticks.h"
@@ -18,18 +19,30 @@ Cell read_cell(const Field& field) {
   return static_cast<Cell>(field.index_among(names_of(cell_specs()), "cell"));
 }
 
-// A distribution, or { values = [...] }.
+std::vector<double> read_listed_values(const Field& field, limits::Bounds bounds, NeuronId size) {
+  const std::string shape = fmt::format("an array of {}, with a number for each neuron", size);
+  std::vector<double> values;
+  values.reserve(size);
+  if (ArrayFile::is_named_by(field)) {
+    const ArrayFile file(field);
+    if (file.size() != size) file.size_must_be(shape);
+    file.for_each([&](std::size_t, const Field& value) { values.push_back(value.number(bounds)); });
+  } else {
+    for (const Field& value : field.at("values").called(field.label()).items(shape, size))
+      values.push_back(value.number(bounds));
+  }
+  return values;
+}
+
+// A distribution, { values = [...] }, or an array file.
 Distribution read_neuron_values(const Field& field, limits::Bounds bounds, Population& population) {
   if (field.is_array()) field.must_be("a number, or { values = [...] } with one for each neuron");
   if (!field.is_table()) return read_distribution(field, bounds);
-  const Field list = field.choice({"uniform", "normal", "lognormal", "values"}, "distribution");
-  if (list.label() != "values") return read_distribution(field, bounds);
-  const NeuronId size = population.neurons.size();
-  const std::string shape = fmt::format("an array of {}, with a number for each neuron", size);
+  if (!ArrayFile::is_named_by(field) &&
+      field.choice({"uniform", "normal", "lognormal", "values", "file"}, "distribution").label() != "values")
+    return read_distribution(field, bounds);
   std::vector<double>& values = population.listed[std::string(field.label())];
-  for (const Field& value : list.called(field.label()).items(shape, size)) {
-    values.push_back(value.called(field.label()).number(bounds));
-  }
+  values = read_listed_values(field, bounds, population.neurons.size());
   const auto [least, most] = std::ranges::minmax(values);
   return {Distribution::Kind::kUniform, least, most};
 }
@@ -70,19 +83,35 @@ void read_params(const Field& table, Population& population) {
 
 void read_spike_ticks(const Field& params, std::uint32_t steps, Population& population) {
   params.allow_only({"spike_ticks"}, "SpikeSourceArray parameter");
-  if (!params.find("spike_ticks")) return;
+  const std::optional<Field> field = params.find("spike_ticks");
+  if (!field) return;
   const NeuronId size = population.neurons.size();
-  const std::string shape = fmt::format("an array of {}, with a list of ticks for each neuron", size);
-  for (const Field& list : params.at("spike_ticks").items(shape, size)) {
-    std::vector<Step>& ticks = population.spike_ticks.emplace_back();
-    for (const Field& tick : list.called("each neuron's spike_ticks").items("a list such as [3, 9]")) {
-      ticks.push_back(read_steps(tick.called("a tick in spike_ticks"), steps, 0));
-    }
+  const auto add = [&](NeuronId neuron, const Field& tick) {
+    population.spike_ticks[neuron].push_back(read_steps(tick.called("a tick in spike_ticks"), steps, 0));
+  };
+  const auto put_in_order = [&](NeuronId neuron, const Field& list) {
+    std::vector<Step>& ticks = population.spike_ticks[neuron];
     std::ranges::sort(ticks);
-    if (const auto repeat = std::ranges::adjacent_find(ticks); repeat != ticks.end()) {
-      list.fail(fmt::format("spike_ticks repeats tick {} for neuron {}", ms_text(*repeat, steps),
-                            population.spike_ticks.size() - 1));
-    }
+    if (const auto repeat = std::ranges::adjacent_find(ticks); repeat != ticks.end())
+      list.fail(fmt::format("spike_ticks repeats tick {} for neuron {}", ms_text(*repeat, steps), neuron));
+  };
+  population.spike_ticks.resize(size);
+  NeuronId neuron = 0;
+  if (ArrayFile::is_named_by(*field)) {
+    const ArrayFile file(*field);
+    if (file.size() % 2 != 0) file.size_must_be("pairs of a neuron and a tick");
+    file.for_each([&](std::size_t index, const Field& number) {
+      if (index % 2 != 0) return add(neuron, number);
+      neuron = number.called("a neuron in spike_ticks").whole(0, size - 1);
+    });
+    for (neuron = 0; neuron < size; ++neuron) put_in_order(neuron, *field);
+    return;
+  }
+  const std::string shape = fmt::format("an array of {}, with a list of ticks for each neuron", size);
+  for (const Field& list : field->items(shape, size)) {
+    for (const Field& tick : list.called("each neuron's spike_ticks").items("a list such as [3, 9]"))
+      add(neuron, tick);
+    put_in_order(neuron++, list);
   }
 }
 

@@ -84,7 +84,8 @@ std::string read_toml_text(const std::filesystem::path& file) {
 toml::table parse_toml(std::string_view text, const std::filesystem::path& file) {
   if (text.size() > limits::kModelFileBytes) {
     throw InputError(
-        fmt::format("{}: larger than the limit of {} MiB; long lists of synapses belong in CSV files",
+        fmt::format("{}: larger than the limit of {} MiB; long lists of synapses belong in CSV files, and "
+                    "those of values or spikes in array files",
                     file.string(), limits::kModelFileBytes >> 20U));
   }
   if (text.substr(0, 4).find('\0') != std::string_view::npos) {
@@ -118,6 +119,11 @@ const std::string& Field::name() const {
   if (!limits::is_valid_name(text()))
     must_be(fmt::format("1 to {} letters, digits, _ and -", limits::kNameLength));
   return text();
+}
+
+std::filesystem::path Field::path() const {
+  const toml::source_path_ptr& file = node_->source().path;
+  return std::filesystem::path(file ? *file : "").parent_path() / text();
 }
 
 double Field::number() const {
@@ -177,6 +183,12 @@ void Field::allow_only(const std::vector<std::string_view>& keys, std::string_vi
   for (const auto& [key, value] : table()) {
     if (std::ranges::count(keys, key.str()) == 0) fail_at(key.source(), unknown_name(what, key.str(), keys));
   }
+}
+
+std::vector<Field> Field::entries() const {
+  std::vector<Field> fields;
+  for (const auto& [key, value] : table()) fields.emplace_back(value, key.str());
+  return fields;
 }
 
 std::optional<Field> Field::find(std::string_view key) const {

@@ -31,8 +31,9 @@ class Field {
 
   bool boolean() const;
   const std::string& text() const;
-  const std::string& name() const;  // text that limits::is_valid_name
-  double number() const;            // finite
+  const std::string& name() const;     // text that limits::is_valid_name
+  std::filesystem::path path() const;  // text, found from the folder of its file
+  double number() const;               // finite
   double number(limits::Bounds bounds) const;
   std::int64_t whole(std::int64_t least, std::int64_t most) const;  // 2.0 counts
   // Which of the names this text is. An empty one is never meant.
@@ -44,6 +45,8 @@ class Field {
 
   // Of a table.
   void allow_only(const std::vector<std::string_view>& keys, std::string_view what = "key") const;
+  // By key, and labelled with it.
+  std::vector<Field> entries() const;
   std::optional<Field> find(std::string_view key) const;
   Field at(std::string_view key) const;
   // The one entry of a table such as { uniform = [0, 1] }, labelled with its key.
