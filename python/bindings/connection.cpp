@@ -3,6 +3,8 @@
 
 #include <thread>
 
+#include <fmt/core.h>
+
 #include "bindings.h"
 #include "client/figures.h"
 #include "rover/rover.h"
@@ -53,12 +55,34 @@ Group group_of(const Connection& connection, const std::string& name, const Indi
   return neurons ? picked(group, {neurons->data(), neurons->data() + neurons->size()}) : group;
 }
 
-Receipt set(const OpenConnection& link, const std::string& group, const Indices& neurons, Tick tick,
-            const std::map<std::string, Numbers>& values, std::vector<std::vector<Tick>> spike_ticks) {
-  Intervention change{.group = group_of(*link.get(), group, neurons), .spike_ticks = std::move(spike_ticks)};
+// In ticks. A float may have a fraction.
+using Time = std::variant<Tick, double>;
+
+Step steps_in(Time time, std::uint32_t steps) {
+  if (const Tick* tick = std::get_if<Tick>(&time)) {
+    const Tick too_far = limits::kTick / steps + 1;
+    return std::clamp(*tick, -too_far, too_far) * steps;
+  }
+  if (const auto whole = whole_steps(std::get<double>(time), steps)) return *whole;
+  throw InputError(fmt::format("times are whole numbers of the module's {} ms steps, and {} is not",
+                               ms_text(1, steps), std::get<double>(time)));
+}
+
+Receipt set(const OpenConnection& link, const std::string& group, const Indices& neurons, Time time,
+            const std::map<std::string, Numbers>& values, const std::vector<std::vector<Time>>& spike_ticks) {
+  Intervention change{.group = group_of(*link.get(), group, neurons)};
+  const std::uint32_t steps = link.get()->setup().model.steps_of(change.group);
   for (const auto& [name, numbers] : values)
     change.values[name].assign(numbers.data(), numbers.data() + numbers.size());
-  return link.get()->intervene(tick, std::move(change));
+  for (const std::vector<Time>& train : spike_ticks) {
+    std::vector<Step>& own = change.spike_ticks.emplace_back();
+    for (const Time spike : train) own.push_back(steps_in(spike, steps));
+  }
+  if (const Tick* tick = std::get_if<Tick>(&time)) return link.get()->intervene(*tick, std::move(change));
+  const Step first = steps_in(time, steps);
+  if (first < 0) throw InputError("a tick cannot be negative");
+  change.step = first % steps;
+  return link.get()->intervene(first / steps, std::move(change));
 }
 
 Receipt silence(const OpenConnection& link, const std::string& group, const Indices& neurons, Tick tick,

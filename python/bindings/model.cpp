@@ -29,7 +29,8 @@ py::dict describe_module(const ModuleSpec& module) {
                     "size"_a = population.neurons.size(), "cell"_a = spec_of(population.cell).name,
                     "record"_a = population.record, "shape"_a = shape);
   };
-  return py::dict("name"_a = module.name, "populations"_a = describe_each(module.populations, describe));
+  return py::dict("name"_a = module.name, "steps"_a = module.steps,
+                  "populations"_a = describe_each(module.populations, describe));
 }
 
 py::dict describe_sensor(const Sensor& sensor) {
@@ -43,9 +44,11 @@ py::dict describe_actuator(const Actuator& actuator) {
                   "channels"_a = actuator.channels);
 }
 
-py::dict describe_probe(const Probe& probe) {
+py::dict describe_probe(const Model& model, const Probe& probe) {
+  const std::uint32_t steps = model.steps_of(probe.of);
   return py::dict("module"_a = probe.of.module, "first"_a = probe.of.ranges.front().first,
-                  "size"_a = probe.of.size(), "variable"_a = probe.variable);
+                  "size"_a = probe.of.size(), "variable"_a = probe.variable,
+                  "every"_a = in_ms(probe.interval(steps), steps));
 }
 
 py::dict describe_projection(const Projection& projection) {
@@ -70,7 +73,7 @@ py::dict describe_run(const RunFolder& folder) {
                   "projections"_a = describe_each(model.projections, describe_projection),
                   "sensors"_a = describe_each(sensors, describe_sensor),
                   "actuators"_a = describe_each(model.actuators, describe_actuator),
-                  "probes"_a = describe_each(model.probes, describe_probe),
+                  "probes"_a = describe_each(model.probes, std::bind_front(describe_probe, std::cref(model))),
                   "fork"_a = json_text(fork_facts(*folder.setup()), -1));
 }
 

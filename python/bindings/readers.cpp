@@ -61,15 +61,17 @@ struct NextSpikes {
     batch.tick.reserve(expected);
     batch.module.reserve(expected);
     batch.neuron.reserve(expected);
+    batch.step.reserve(expected);
     Span span;
     const auto add = [&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
       span.add(tick, neurons.size());
-      batch.add(tick, module, neurons);
+      batch.add(tick, module, neurons, reader.steps());
     };
     if (!fill(reader, timeout, span, add)) return py::none();
     expected = span.items + span.items / 8;
     return py::make_tuple(span.start, span.stop, to_array(std::move(batch.tick)),
-                          to_array(std::move(batch.module)), to_array(std::move(batch.neuron)));
+                          to_array(std::move(batch.module)), to_array(std::move(batch.neuron)),
+                          to_array(std::move(batch.step)));
   }
 
   std::size_t expected = 0;
@@ -85,7 +87,8 @@ py::object next_values(ValueReader& reader, double timeout) {
   if (!fill(reader, timeout, span, add)) return py::none();
   py::dict arrays;
   for (auto& [index, values] : rows) {
-    arrays[py::int_(index)] = to_array(std::move(values)).reshape({span.stop - span.start, Tick{-1}});
+    const std::array shape{values.size() / reader.width(index), reader.width(index)};
+    arrays[py::int_(index)] = to_array(std::move(values)).reshape(shape);
   }
   return py::make_tuple(span.start, span.stop, arrays);
 }

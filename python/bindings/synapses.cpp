@@ -9,9 +9,11 @@ namespace myelin::python {
 namespace {
 
 struct Columns {
-  // `list` passes about that many synapses to its argument.
-  Columns(double synapses, const std::function<void(const VisitSynapses&)>& list) {
-    const auto room = static_cast<std::size_t>(synapses * 1.01);  // a count may be random
+  // `list` passes the projection's synapses to its argument.
+  Columns(const Model& model, const Projection& projection,
+          const std::function<void(const VisitSynapses&)>& list)
+      : steps(model.steps_of(projection.to)) {
+    const auto room = static_cast<std::size_t>(projection.synapses() * 1.01);  // a count may be random
     std::apply([&](auto&... column) { (column.reserve(room), ...); },
                std::tie(source, target, weight, delay));
     list([&](std::span<const Synapse> batch) {
@@ -28,21 +30,29 @@ struct Columns {
     std::ranges::transform(batch, column.end() - std::ssize(batch), member);
   }
 
-  py::tuple to_arrays() && {
-    return py::make_tuple(to_array(std::move(source)), to_array(std::move(target)),
-                          to_array(std::move(weight)), to_array(std::move(delay)));
+  py::array delays_in_ms() const {
+    if (steps == 1) return to_array(std::vector<std::uint8_t>(delay.begin(), delay.end()));
+    std::vector<double> ms(delay.size());
+    std::ranges::transform(delay, ms.begin(), [&](Step each) { return in_ms(each, steps); });
+    return to_array(std::move(ms));
   }
 
+  py::tuple to_arrays() && {
+    return py::make_tuple(to_array(std::move(source)), to_array(std::move(target)),
+                          to_array(std::move(weight)), delays_in_ms());
+  }
+
+  std::uint32_t steps;  // of the target, in a tick
   std::vector<NeuronId> source;
   std::vector<NeuronId> target;
   std::vector<float> weight;
-  std::vector<std::uint8_t> delay;
+  std::vector<std::uint16_t> delay;
 };
 
 py::tuple initial_synapses(const std::filesystem::path& file, std::uint32_t projection) {
   Columns columns = without_gil([&] {
     Model model = load_model(file);
-    return Columns(model.projections.at(projection).synapses(), [&](const VisitSynapses& visit) {
+    return Columns(model, model.projections.at(projection), [&](const VisitSynapses& visit) {
       for_each_initial_synapse(std::move(model), projection, visit);
     });
   });
@@ -64,7 +74,7 @@ class ModuleSynapses {
       } else if (tick) {
         synapses->check_saved(*tick);
       }
-      return Columns(spec.synapses(),
+      return Columns(setup_->model, spec,
                      [&](const VisitSynapses& visit) { synapses->for_each(projection, visit); });
     });
     return std::move(columns).to_arrays();

@@ -55,11 +55,13 @@ def parameter(name: str, values: ArrayLike) -> NDArray[np.float64]:
     return array.astype(np.float64).ravel()
 
 
-def spike_ticks(lists: Any) -> list[list[int]]:
+def spike_ticks(lists: Any) -> list[list[float]]:
     try:
-        return [[tick(each) for each in ticks] for ticks in lists]
+        return [[time(each) for each in ticks] for ticks in lists]
     except TypeError as error:
-        raise InputError(f"spike_ticks has a sequence of whole numbers for each neuron: {error}") from None
+        raise InputError(
+            f"spike_ticks has a sequence of times, in whole numbers of steps, for each neuron: {error}"
+        ) from None
 
 
 def indices(neurons: ArrayLike | None) -> NDArray[np.int64] | None:
@@ -76,6 +78,11 @@ def tick(value: Any) -> int:
     if isinstance(value, bool | np.bool_):
         raise TypeError(f"ticks are whole numbers, not {value}")
     return operator.index(value)
+
+
+def time(value: Any) -> float:
+    """In ticks, with a fraction for a step within one."""
+    return float(value) if isinstance(value, float | np.floating) else tick(value)
 
 
 def _numbers(values: ArrayLike, what: str) -> NDArray[Any]:

@@ -4,6 +4,7 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,8 +13,10 @@ from .connection import Connection, Modules, module_names
 from .records import Lesion, ModuleInfo, PopulationInfo, SpikeBatch
 
 Ints = NDArray[np.int64]
+Times = NDArray[np.float64]
+_Time = TypeVar("_Time", np.int64, np.float64)
 
-_SPIKE = np.dtype([("unit", np.int64), ("tick", np.int64)])
+_SPIKE = np.dtype([("unit", np.int64), ("time", np.float64)])
 
 SPIKES_IN_MEMORY = 1 << 21
 
@@ -56,8 +59,8 @@ class Window:
     def units(self) -> int:
         return sum(population.size for _, population in self.populations())
 
-    def spikes(self) -> Iterator[tuple[Ints, Ints]]:
-        """Columns of unit and tick, in order of time, about SPIKES_IN_MEMORY rows at once."""
+    def spikes(self) -> Iterator[tuple[Ints, Times]]:
+        """Columns of unit and time in ms, tick by tick, about SPIKES_IN_MEMORY rows at once."""
         modules = self.run.info.modules
         first_neuron = np.cumsum([0, *(module.size for module in modules)])
         is_unit = [
@@ -68,7 +71,10 @@ class Window:
         unit_of = np.cumsum(np.concatenate(is_unit)) - 1
         for batches in _grouped(self.run.spikes(self.modules, self.start, self.stop)):
             units = [unit_of[first_neuron[batch.module] + batch.neuron] for batch in batches]
-            yield np.concatenate(units), np.concatenate([batch.tick for batch in batches])
+            yield (
+                np.concatenate(units),
+                np.concatenate([self.run.info.spike_times(batch) for batch in batches]),
+            )
 
     def counts(self) -> Ints:
         """The number of spikes of each unit."""
@@ -78,8 +84,8 @@ class Window:
         return counts
 
 
-def ticks_by_unit(window: Window, counts: Ints, scratch: Path) -> Iterator[Ints]:
-    """All ticks, by unit and then time, in pieces. Sorts through a temporary file in `scratch`.
+def times_by_unit(window: Window, counts: Ints, scratch: Path) -> Iterator[Times]:
+    """All times, by unit and then ascending, in pieces. Sorts through a temporary file in `scratch`.
 
     Neighbouring units share a bucket that fits in memory. One pass deals the spikes out to the buckets,
     whose sizes `counts` gives, and another sorts each.
@@ -89,11 +95,11 @@ def ticks_by_unit(window: Window, counts: Ints, scratch: Path) -> Iterator[Ints]
     cursors = starts[first_unit]
     sizes = np.diff(cursors, append=counts.sum())
     with tempfile.TemporaryFile(dir=scratch) as file:
-        for units, ticks in window.spikes():
+        for units, times in window.spikes():
             buckets = bucket_of[units]
             order = _stable_order(buckets)
             spikes = np.empty(len(order), _SPIKE)
-            spikes["unit"], spikes["tick"] = units[order], ticks[order]
+            spikes["unit"], spikes["time"] = units[order], times[order]
             shares = np.bincount(buckets, minlength=len(sizes))
             for cursor, share in zip(cursors, np.split(spikes, np.cumsum(shares))):
                 file.seek(cursor * _SPIKE.itemsize)
@@ -102,12 +108,12 @@ def ticks_by_unit(window: Window, counts: Ints, scratch: Path) -> Iterator[Ints]
         file.seek(0)
         for first, size in zip(first_unit, sizes):
             spikes = np.frombuffer(file.read(size * _SPIKE.itemsize), _SPIKE)
-            yield spikes["tick"][_stable_order(spikes["unit"] - first)]
+            yield spikes["time"][_stable_order(spikes["unit"] - first)]
 
 
-def sorted_by_unit(units: Ints, ticks: Ints, count: int) -> tuple[Ints, Ints]:
-    """The ticks, in memory, and where those of each of `count` units end."""
-    return ticks[_stable_order(units)], np.cumsum(np.bincount(units, minlength=count))
+def sorted_by_unit(units: Ints, times: NDArray[_Time], count: int) -> tuple[NDArray[_Time], Ints]:
+    """The times, in memory, and where those of each of `count` units end."""
+    return times[_stable_order(units)], np.cumsum(np.bincount(units, minlength=count))
 
 
 def _stable_order(keys: Ints) -> Ints:

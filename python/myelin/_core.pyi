@@ -68,9 +68,9 @@ class Connection:
         self,
         group: str,
         neurons: NDArray[np.int64] | None,
-        tick: int,
+        tick: float,
         values: dict[str, NDArray[np.float64]],
-        spike_ticks: list[list[int]],
+        spike_ticks: list[list[float]],
         /,
     ) -> Receipt: ...
     def silence(

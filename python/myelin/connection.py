@@ -186,16 +186,17 @@ class Connection:
         sample = _arrays.sample(self._sensors.get(sensor), values)
         return Receipt(self._links.for_input().send(sensor, _arrays.tick(tick), sample), self)
 
-    def set(self, group: Group, tick: int, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
+    def set(self, group: Group, tick: float, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
         """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
 
         Each is a number, or has one for each neuron. `neurons` picks some by their indices in the group.
+        A fraction of `tick` names a step within it.
         """
         spike_ticks = _arrays.spike_ticks(params.pop("spike_ticks", []))
         values = {name: _arrays.parameter(name, value) for name, value in params.items()}
         link = self._links.for_input()
         return Receipt(
-            link.set(str(group), _arrays.indices(neurons), _arrays.tick(tick), values, spike_ticks), self
+            link.set(str(group), _arrays.indices(neurons), _arrays.time(tick), values, spike_ticks), self
         )
 
     def silence(

@@ -73,11 +73,11 @@ def _epoch(acting: list[tuple[Lesion, int, int]]) -> neo.Epoch:
 
 def _spike_trains(window: Window, segment: neo.Segment) -> Iterator[neo.SpikeTrain]:
     """Views of one train with all the spikes, since Neo's checks of a new one take most of the time."""
-    nothing = np.empty(0, np.int64)
-    units, ticks = (np.concatenate(column) for column in zip((nothing, nothing), *window.spikes()))
-    ticks, ends = sorted_by_unit(units, ticks, window.units())
+    nothing = np.empty(0, np.int64), np.empty(0)
+    units, times = (np.concatenate(column) for column in zip(nothing, *window.spikes()))
+    times, ends = sorted_by_unit(units, times, window.units())
     spans = pairwise([0, *ends.tolist()])
-    whole = neo.SpikeTrain(ticks + 1.0, units=pq.ms, t_start=window.start * pq.ms, t_stop=window.stop * pq.ms)
+    whole = neo.SpikeTrain(times, units=pq.ms, t_start=window.start * pq.ms, t_stop=window.stop * pq.ms)
     whole.segment = segment
     for module, population in window.populations():
         for neuron, span in zip(range(population.size), spans):
@@ -98,8 +98,8 @@ def _signals(window: Window) -> Iterator[neo.AnalogSignal]:
         yield neo.AnalogSignal(
             np.concatenate([batch.values[index] for batch in batches]),
             units=UNITS[probe.variable],
-            t_start=(window.start + 1) * pq.ms,
-            sampling_period=1 * pq.ms,
+            t_start=window.run.info.first_sample_time(index, window.start) * pq.ms,
+            sampling_period=probe.every * pq.ms,
             name=probe.variable,
             module=window.run.info.modules[probe.module].name,
             array_annotations={"population": np.array(populations), "neuron": np.array(neurons)},

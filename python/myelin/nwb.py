@@ -20,7 +20,7 @@ import pynwb
 from hdmf.common import VectorData, VectorIndex
 from numpy.typing import DTypeLike, NDArray
 
-from ._by_neuron import Ints, Window, ticks_by_unit
+from ._by_neuron import Ints, Window, times_by_unit
 from ._core import VERSION, InputError
 from .connection import Connection, Modules
 from .records import UNITS, Input, Lesion, SensorInfo, ValueBatch
@@ -211,7 +211,9 @@ def _units(window: Window, counts: Ints) -> pynwb.misc.Units:
         return VectorData(name=column, description=f"the name of the {column}", data=data)
 
     neurons = np.concatenate([np.arange(size) for size in sizes])
-    times = VectorData(name="spike_times", description="the end of the tick", data=_growing(np.float64))
+    steps = max(module.steps for module, _ in populations)
+    stamp = f"the end of the {'tick' if steps == 1 else 'step'}"
+    times = VectorData(name="spike_times", description=stamp, data=_growing(np.float64))
     # Wrapped, or hdmf would narrow it to fit the times, of which there are none yet.
     ends = pynwb.H5DataIO(np.cumsum(counts).astype(np.uint64))
     span = np.tile(np.array([window.start, window.stop]) / _TICKS_PER_S, (len(counts), 1))
@@ -231,28 +233,36 @@ def _units(window: Window, counts: Ints) -> pynwb.misc.Units:
         for name, data in zip(["row", "column"], places):
             columns.append(VectorData(name=name, description="in the population's shape, or -1", data=data))
     return pynwb.misc.Units(
-        name="units", id=np.arange(len(counts)), columns=columns, resolution=1 / _TICKS_PER_S
+        name="units", id=np.arange(len(counts)), columns=columns, resolution=1 / (_TICKS_PER_S * steps)
     )
 
 
 def _sampled_series(window: Window) -> Iterator[pynwb.TimeSeries]:
     info = window.run.info
 
-    def series(name: str, description: str, unit: str, width: int) -> pynwb.TimeSeries:
+    def series(
+        name: str,
+        description: str,
+        unit: str,
+        width: int,
+        first_ms: float = window.start + 1,
+        every_ms: float = 1,
+    ) -> pynwb.TimeSeries:
         return pynwb.TimeSeries(
             name=name,
             description=description,
             unit=unit,
             data=_growing(np.float32, width),
-            starting_time=(window.start + 1) / _TICKS_PER_S,
-            rate=_TICKS_PER_S,
+            starting_time=first_ms / _TICKS_PER_S,
+            rate=_TICKS_PER_S / every_ms,
         )
 
     for index, probe in enumerate(info.probes):
         if window.takes(probe.module):
             neurons = f"neurons {probe.first} to {probe.first + probe.size - 1}"
             about = f"{probe.variable} of {neurons} of module {info.modules[probe.module].name}"
-            yield series(f"probe_{index}", about, UNITS[probe.variable], probe.size)
+            first_ms = info.first_sample_time(index, window.start)
+            yield series(f"probe_{index}", about, UNITS[probe.variable], probe.size, first_ms, probe.every)
     for actuator in info.actuators:
         if window.takes(actuator.module):
             yield series(f"actuator_{actuator.name}", "each channel's filtered rate", "Hz", actuator.channels)
@@ -265,8 +275,8 @@ def _growing(dtype: DTypeLike, *width: int) -> pynwb.H5DataIO:
 
 def _contents(file: h5py.File, window: Window, counts: Ints, scratch: Path) -> Iterator[_Rows]:
     run, ticks = window.run, (window.modules, window.start, window.stop)
-    for piece in ticks_by_unit(window, counts, scratch):
-        yield "units/spike_times", (piece + 1) / _TICKS_PER_S
+    for piece in times_by_unit(window, counts, scratch):
+        yield "units/spike_times", piece / _TICKS_PER_S
     yield from _values([f"probe_{index}" for index in range(len(run.info.probes))], run.probes(*ticks))
     yield from _values([f"actuator_{each.name}" for each in run.info.actuators], run.actuators(*ticks))
     for sensor in run.info.sensors:

@@ -29,6 +29,7 @@ class PopulationInfo:
 class ModuleInfo:
     name: str
     populations: tuple[PopulationInfo, ...]
+    steps: int  # in a tick
 
     @property
     def size(self) -> int:
@@ -67,6 +68,7 @@ class ProbeInfo:
     first: int  # counted within the module
     size: int
     variable: str
+    every: float  # ms
 
 
 @dataclass(frozen=True)
@@ -110,6 +112,28 @@ class RunInfo:
             for neuron in range(max(of.first, each.first), min(of.first + of.size, each.first + each.size))
         ]
 
+    def spike_times(self, batch: "SpikeBatch") -> NDArray[np.float64]:
+        """In ms: the end of each spike's step."""
+        if all(module.steps == 1 for module in self.modules):
+            return np.add(batch.tick, 1, dtype=np.float64)
+        steps = np.array([module.steps for module in self.modules])[batch.module]
+        return np.asarray((batch.tick * steps + batch.step + 1) / steps)
+
+    def sample_times(self, probe: int, start: int, stop: int) -> NDArray[np.float64]:
+        """In ms: when a probe samples in the ticks [start, stop)."""
+        steps, interval = self._sampling(probe)
+        return (np.arange(start * steps // interval, stop * steps // interval) + 1) * interval / steps
+
+    def first_sample_time(self, probe: int, start: int) -> float:
+        """The first of those, if the run goes on for long enough."""
+        steps, interval = self._sampling(probe)
+        return (start * steps // interval + 1) * interval / steps
+
+    def _sampling(self, probe: int) -> tuple[int, int]:
+        """The steps in a tick, and between two samples."""
+        steps = self.modules[self.probes[probe].module].steps
+        return steps, round(self.probes[probe].every * steps)
+
 
 def run_info(described: dict[str, Any]) -> RunInfo:
     fork = json.loads(described["fork"])
@@ -119,7 +143,11 @@ def run_info(described: dict[str, Any]) -> RunInfo:
         described["first_tick"],
         described["paced"],
         tuple(
-            ModuleInfo(module["name"], tuple(PopulationInfo(**each) for each in module["populations"]))
+            ModuleInfo(
+                module["name"],
+                tuple(PopulationInfo(**each) for each in module["populations"]),
+                module["steps"],
+            )
             for module in described["modules"]
         ),
         tuple(SensorInfo(**each) for each in described["sensors"]),
@@ -134,18 +162,22 @@ def run_info(described: dict[str, Any]) -> RunInfo:
 
 @dataclass(frozen=True, slots=True, eq=False)
 class SpikeBatch:
-    """The spikes of ticks [start, stop): by tick, then module, then neuron."""
+    """The spikes of ticks [start, stop): by tick, then module, then neuron, then step."""
 
     start: int
     stop: int
     tick: NDArray[np.int64]
     module: NDArray[np.uint32]  # by declared index
     neuron: NDArray[np.uint32]  # within the module
+    step: NDArray[np.uint8]  # within the tick
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class ValueBatch:
-    """For each probe or actuator, by declared index: a row for each tick of [start, stop)."""
+    """For each probe or actuator, by declared index: a row for each tick of [start, stop).
+
+    A probe with `every` has a row for each of RunInfo.sample_times() instead.
+    """
 
     start: int
     stop: int

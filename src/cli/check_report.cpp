@@ -80,7 +80,7 @@ class Report {
     const auto all_synapses =
         static_cast<std::size_t>(std::accumulate(synapses.begin(), synapses.end(), 0.5));
     out_ << fmt::format(
-        "Model: {}, {}, {} in {}\n  {}, {}, {}, {}\n\n", counted(model_.modules.size(), "module"),
+        "Model: {}, {}, {} in {}\n  {}, {}, {}, {}\n", counted(model_.modules.size(), "module"),
         counted(neurons, "neuron"),
         counted(all_synapses, "synapse") +
             (plastic > 0 ? fmt::format(" ({} plastic)", grouped(plastic)) : ""),
@@ -89,6 +89,12 @@ class Report {
         counted(model_.sensors.size() - std::ranges::count_if(model_.sensors, &Sensor::takes_interventions),
                 "sensor"),
         counted(model_.actuators.size(), "actuator"), counted(model_.probes.size(), "probe"));
+    std::map<std::uint32_t, std::size_t> by_steps;
+    for (const ModuleSpec& module : model_.modules) ++by_steps[module.steps];
+    by_steps.erase(1);
+    for (const auto& [steps, modules] : by_steps)
+      out_ << fmt::format("  {} with a step of {:g} ms\n", counted(modules, "module"), in_ms(1, steps));
+    out_ << '\n';
     const auto row = [&](ModuleId id) -> TableRow {
       return {model_.part_name(id),
               grouped(model_.part(id).neurons.size()),

@@ -38,6 +38,42 @@ void visit_all(Reader& reader, const Selection& selection, Output& out, const Vi
   } while (reader.visit_next(visit));
 }
 
+bool has_steps(const Model& model) {
+  return std::ranges::any_of(model.modules, [](const ModuleSpec& module) { return module.steps > 1; });
+}
+
+// Ends a row with that value, and with the step if the table has such a column.
+char* put_last(char* at, auto value, bool with_step, std::uint32_t step) {
+  return with_step ? put(put(at, value, ','), step, '\n') : put(at, value, '\n');
+}
+
+// Writes a tick's spikes by time and then by sender, whatever their modules' steps.
+class NestTick {
+ public:
+  void add(std::uint64_t sender, std::uint32_t step, std::uint32_t steps) {
+    spikes_.emplace_back(((step + 1) * kTickLength + steps / 2) / steps, sender);
+  }
+
+  void write(Tick tick, Output& out) {
+    if (!std::ranges::is_sorted(spikes_)) std::ranges::sort(spikes_);
+    for (Nanos last = 0; const auto& [end, sender] : spikes_) {
+      if (std::exchange(last, end) != end) {
+        // NEST's three decimals, unless the time has more.
+        std::string decimals = fmt::format(".{:06}", end % kTickLength);
+        if (decimals.ends_with("000")) decimals.resize(decimals.size() - 3);
+        time_.assign(text_of(fmt::format_int(tick + end / kTickLength)), decimals + '\n');
+      }
+      out.wrote(time_.put(put(out.room(kNumberBytes + time_.room()), sender, '\t')));
+    }
+    spikes_.clear();
+  }
+
+ private:
+  std::vector<std::pair<Nanos, std::uint64_t>>
+      spikes_;  // the end of the step within the tick, and the sender
+  Repeated time_;
+};
+
 }  // namespace
 
 void write_values(std::span<const float> values, Output& out) {
@@ -58,16 +94,20 @@ void export_spikes_csv(const RunFolder& run, const Selection& selection, Output&
     }
   }
   SpikeReader reader(run, selection);
-  out.write("tick,module,population,neuron\n");
+  const bool with_step = has_steps(run.setup()->model);
+  out.write(with_step ? "tick,module,population,neuron,step\n" : "tick,module,population,neuron\n");
   Repeated head;
   visit_all(reader, selection, out, [&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
+    const ByteView steps = reader.steps();
     for (auto neuron = neurons.begin(); neuron != neurons.end();) {
       const Population& population = population_of(modules[module], *neuron);
       head.assign(text_of(fmt::format_int(tick)),
                   labels[module][&population - modules[module].populations.data()]);
       for (const NeuronRange range = population.neurons; neuron != neurons.end() && *neuron < range.last;
            ++neuron) {
-        out.wrote(put(head.put(out.room(head.room() + kNumberBytes)), *neuron - range.first, '\n'));
+        char* at = head.put(out.room(head.room() + 2 * kNumberBytes));
+        out.wrote(put_last(at, *neuron - range.first, with_step,
+                           steps.empty() ? 0 : steps[neuron - neurons.begin()]));
       }
     }
   });
@@ -80,12 +120,16 @@ void export_spikes_nest(const RunFolder& run, const Selection& selection, Output
   }
   SpikeReader reader(run, selection);
   out.write("# Myelin version: " MYELIN_VERSION "\n# RecordingBackendASCII version: 2\nsender\ttime_ms\n");
-  Repeated time;
+  const Model& model = run.setup()->model;
+  const ModuleId last = select_modules(model, selection.modules).back();
+  NestTick spikes;
   visit_all(reader, selection, out, [&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
-    if (!neurons.empty()) time.assign(text_of(fmt::format_int(tick + 1)), ".000\n");
-    for (const NeuronId neuron : neurons) {
-      out.wrote(time.put(put(out.room(kNumberBytes + time.room()), first_sender[module] + neuron, '\t')));
+    const ByteView steps = reader.steps();
+    for (std::size_t index = 0; index < neurons.size(); ++index) {
+      spikes.add(first_sender[module] + neurons[index], steps.empty() ? 0 : steps[index],
+                 model.modules[module].steps);
     }
+    if (module == last) spikes.write(tick, out);
   });
 }
 
@@ -104,12 +148,18 @@ void export_probes_csv(const RunFolder& run, const Selection& selection, Output&
     }
   }
   ValueReader reader(run, ValueReader::Kind::kProbes, selection);
-  out.write("tick,module,population,neuron,variable,value\n");
+  const bool with_step = has_steps(model);
+  out.write("tick,module,population,neuron,variable,value");
+  out.write(with_step ? ",step\n" : "\n");
   visit_all(reader, selection, out, [&](Tick tick, std::uint32_t probe, std::span<const float> values) {
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      const std::string& label = labels[probe][index];
-      char* at = put(out.room(label.size() + 2 * kNumberBytes), tick, ',');
-      out.wrote(put(std::ranges::copy(label, at).out, values[index], '\n'));
+    const Probe& spec = model.probes[probe];
+    auto value = values.begin();
+    for (std::uint32_t row = 0; value != values.end(); ++row) {
+      const std::uint32_t step = spec.sampled_step(tick, row, model.steps_of(spec.of)).value();
+      for (const std::string& label : labels[probe]) {
+        char* at = put(out.room(label.size() + 3 * kNumberBytes), tick, ',');
+        out.wrote(put_last(std::ranges::copy(label, at).out, *value++, with_step, step));
+      }
     }
   });
 }

@@ -146,19 +146,26 @@ void write_spikes(const RunFolder& run, const Selection& selection, hid_t spikes
   const Model& model = run.setup()->model;
   std::vector<std::vector<SpikeReport>> reports = reports_for(model, selection);
   std::size_t held = 0;
+  SpikeReader reader(run, selection);
+  std::vector<std::pair<std::uint32_t, NeuronId>> by_step;
   const auto add = [&](Tick tick, ModuleId id, std::span<const NeuronId> neurons) {
     held += neurons.size();
     const ModuleSpec& module = model.modules[id];
     for (auto neuron = neurons.begin(); neuron != neurons.end();) {
       const Population& population = population_of(module, *neuron);
       SpikeReport& report = reports[id][&population - module.populations.data()];
+      by_step.clear();
       for (; neuron != neurons.end() && *neuron < population.neurons.last; ++neuron) {
-        report.node_ids.push_back(*neuron - population.neurons.first);
+        by_step.emplace_back(module.steps == 1 ? 0 : reader.steps()[neuron - neurons.begin()],
+                             *neuron - population.neurons.first);
       }
-      report.timestamps.resize(report.node_ids.size(), static_cast<double>(tick + 1));
+      if (module.steps > 1) std::ranges::sort(by_step);
+      for (const auto& [step, node] : by_step) {
+        report.node_ids.push_back(node);
+        report.timestamps.push_back(in_ms(tick * module.steps + step + 1, module.steps));
+      }
     }
   };
-  SpikeReader reader(run, selection);
   for (bool more = true; more; held = 0) {
     while (more && held < kSpikesInMemory) more = reader.visit_next(add);
     for (std::vector<SpikeReport>& of_module : reports) {

@@ -11,7 +11,8 @@ namespace {
 // Turns rows into text on all threads, and writes it while the next rows are found.
 class RowWriter {
  public:
-  RowWriter(Output& out, Parallel& parallel) : out_(out), parallel_(parallel) {}
+  RowWriter(const Model& model, Output& out, Parallel& parallel)
+      : model_(model), out_(out), parallel_(parallel) {}
 
   void add(std::span<const Synapse> synapses, std::uint32_t projection) {
     if (projection != projection_ || rows_.size() >= kRowsInPiece * parallel_.width()) begin_writing();
@@ -36,19 +37,23 @@ class RowWriter {
   void write(std::uint32_t projection) {
     texts_.resize((taken_.size() + kRowsInPiece - 1) / kRowsInPiece);
     parallel_.for_each(texts_.size(), [&](std::size_t index) {
+      const std::uint32_t steps = model_.steps_of(model_.projections[projection].to);
       const std::span<const Synapse> rest = std::span(taken_).subspan(index * kRowsInPiece);
       std::string text = std::move(texts_[index]);
       text.clear();
       std::array<char, 5 * (kNumberBytes + 1)> line{};
       for (const Synapse& synapse : rest.first(std::min(rest.size(), kRowsInPiece))) {
         char* at = put(put(put(line.data(), projection, ','), synapse.source, ','), synapse.target, ',');
-        text.append(line.data(), put(put(at, synapse.weight, ','), synapse.delay, '\n') - line.data());
+        at = put(at, synapse.weight, ',');
+        at = steps == 1 ? put(at, synapse.delay, '\n') : put(at, in_ms(synapse.delay, steps), '\n');
+        text.append(line.data(), at - line.data());
       }
       texts_[index] = std::move(text);
     });
     for (const std::string& text : texts_) out_.write(text);
   }
 
+  const Model& model_;
   Output& out_;
   Parallel& parallel_;
   std::uint32_t projection_ = 0;
@@ -74,7 +79,7 @@ void export_synapses_csv(const RunFolder& run, const ExportSelection& selection,
   SavedSynapses synapses(run, targets, static_cast<unsigned>(std::ceil(usable_cores())));
   synapses.go_to(selection.at, {.recomputing = announce_recomputing});
   out.write("projection,source,target,weight,delay\n");
-  RowWriter writer(out, synapses.parallel());
+  RowWriter writer(model, out, synapses.parallel());
   for (std::uint32_t projection = 0; projection < model.projections.size(); ++projection) {
     if (!std::ranges::binary_search(targets, model.projections[projection].to.module)) continue;
     synapses.for_each(projection, [&](std::span<const Synapse> rows) { writer.add(rows, projection); });

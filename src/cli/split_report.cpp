@@ -8,7 +8,7 @@
 namespace myelin {
 namespace {
 
-std::string obstacle(const Verdict& verdict) {
+std::string obstacle(const Verdict& verdict, const ModuleSpec& module) {
   switch (verdict.limit) {
     case Verdict::Limit::kLoop:
       return fmt::format("a hop of the loop between its parts has {:.3g} ms and needs {:.2f}",
@@ -19,7 +19,9 @@ std::string obstacle(const Verdict& verdict) {
     case Verdict::Limit::kCuts:
       break;
   }
-  return "no cut divides its work, which lies in an actuator's neurons or in one strip of targets";
+  return fmt::format(
+      "no cut divides its work, which lies {}in an actuator's neurons or in one strip of targets",
+      module.steps > 1 ? "among neurons that delays under 1 ms join, " : "");
 }
 
 std::vector<std::string> cures(const Verdict& verdict, const ModuleSpec& module, double round_trip_ms) {
@@ -45,7 +47,7 @@ std::string describe(const Verdict& verdict, const Model& model, double round_tr
   std::string text = fmt::format("{} takes {:.2f} ms a tick whole", module.name, verdict.whole_ms);
   if (verdict.parts > 1) text += fmt::format(", and {:.2f} in {} parts", verdict.tick_ms, verdict.parts);
   if (verdict.limit == Verdict::Limit::kNone) return text;
-  return fmt::format("{}: {}. It would keep time with {}", text, obstacle(verdict),
+  return fmt::format("{}: {}. It would keep time with {}", text, obstacle(verdict, module),
                      fmt::join(cures(verdict, module, round_trip_ms), ", or "));
 }
 

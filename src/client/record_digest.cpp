@@ -18,11 +18,13 @@ Digest chain(Digest digest, std::span<const T> values) {
 Digest record_digest(const RunFolder& folder, const Selection& selection) {
   Digest digest = 0;
   Tick stop = 0;
+  SpikeReader reader(folder, selection);
   const auto add = [&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
     stop = tick + 1;
     if (!neurons.empty()) digest = chain(chain<Tick>(digest, std::array<Tick, 2>{tick, module}), neurons);
+    if (!reader.steps().empty()) digest = hash(reader.steps(), digest);
   };
-  for (SpikeReader reader(folder, selection); reader.visit_next(add);) continue;
+  while (reader.visit_next(add)) continue;
   return chain<Tick>(digest, std::array{stop});
 }
 

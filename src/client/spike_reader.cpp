@@ -10,7 +10,7 @@ SpikeReader::SpikeReader(const RunFolder& folder, const Selection& selection)
 
 void SpikeReader::decode_row() {
   for (std::size_t index = 0; index < rasters_.size(); ++index) {
-    const NeuronId width = setup_->model.module_of(blocks_.modules()[index]).size();
+    const NeuronId width = spike_width(setup_->model.module_of(blocks_.modules()[index]));
     decode_spikes(row_.blocks[index].spikes, row_.first(), row_.first() + kBlockTicks, width,
                   rasters_[index]);
   }
@@ -23,12 +23,25 @@ std::span<const NeuronId> SpikeReader::joined(std::span<const Raster> parts, Tic
   return joined_;
 }
 
+std::span<const NeuronId> SpikeReader::without_steps(std::span<const NeuronId> spikes, ModuleId module) {
+  const std::uint32_t steps = setup_->model.modules[module].steps;
+  steps_.clear();
+  if (steps == 1) return spikes;
+  neurons_.clear();
+  for (const NeuronId spike : spikes) {
+    neurons_.push_back(neuron_of(spike, steps));
+    steps_.push_back(step_of(spike, steps));
+  }
+  return neurons_;
+}
+
 bool SpikeReader::next(SpikeBatch& batch) {
   batch.tick.clear();
   batch.module.clear();
   batch.neuron.clear();
+  batch.step.clear();
   const bool any = visit_next([&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
-    batch.add(tick, module, neurons);
+    batch.add(tick, module, neurons, steps_);
   });
   batch.start = row_.from;
   batch.stop = any ? row_.to : row_.from;

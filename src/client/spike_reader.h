@@ -5,18 +5,22 @@
 
 namespace myelin {
 
-// The spikes of ticks [start, stop): by tick, then module, then neuron.
+// The spikes of ticks [start, stop): by tick, then module, then neuron, then step.
 struct SpikeBatch {
   Tick start = 0;
   Tick stop = 0;
   std::vector<Tick> tick;
   std::vector<ModuleId> module;
   std::vector<NeuronId> neuron;
+  std::vector<std::uint8_t> step;  // within the tick
 
-  void add(Tick fired, ModuleId in, std::span<const NeuronId> neurons) {
+  // Without `steps`, all are 0.
+  void add(Tick fired, ModuleId in, std::span<const NeuronId> neurons, ByteView steps = {}) {
     tick.insert(tick.end(), neurons.size(), fired);
     module.insert(module.end(), neurons.size(), in);
     neuron.insert(neuron.end(), neurons.begin(), neurons.end());
+    append(step, steps);
+    step.resize(neuron.size());
   }
 };
 
@@ -28,7 +32,7 @@ class SpikeReader {
   // Overwrites `batch`. False at the end. Throws RunError.
   bool next(SpikeBatch& batch);
   // The same without the copying: calls visit(tick, module, neurons) for each tick and module, in order,
-  // up to the end of a block.
+  // up to the end of a block. A neuron is there once for each step in which it fired.
   template <class Visit>
   bool visit_next(Visit&& visit) {
     return blocks_.use_next(row_, [&] {
@@ -37,18 +41,21 @@ class SpikeReader {
         std::span<const Raster> rest = rasters_;
         for (const ModuleId module : modules_) {
           const std::size_t parts = parts_of(setup_->model, module).size();
-          visit(tick, module, joined(rest.first(parts), tick));
+          visit(tick, module, without_steps(joined(rest.first(parts), tick), module));
           rest = rest.subspan(parts);
         }
       }
     });
   }
+  // During a visit: the step of each of its spikes. Empty if the module has one step in a tick.
+  ByteView steps() const { return steps_; }
   // Whether either would return within that time.
   bool wait(Nanos timeout) { return blocks_.wait(timeout); }
 
  private:
   void decode_row();
   std::span<const NeuronId> joined(std::span<const Raster> parts, Tick tick);
+  std::span<const NeuronId> without_steps(std::span<const NeuronId> spikes, ModuleId module);
 
   std::shared_ptr<const Setup> setup_;
   std::vector<ModuleId> modules_;
@@ -56,6 +63,8 @@ class SpikeReader {
   BlockRow row_;
   std::vector<Raster> rasters_;  // by part
   std::vector<NeuronId> joined_;
+  std::vector<NeuronId> neurons_;
+  Bytes steps_;
 };
 
 }  // namespace myelin

@@ -16,7 +16,7 @@ ValueReader::Sources ValueReader::sources_of(const Model& model, Kind kind, cons
     for (const auto& [part, neurons] : shares_of(model, group)) {
       const std::size_t width = probes ? neurons.size() : model.actuators[index].channels;
       source.shares.push_back({part, recorded[part], width});
-      recorded[part] += width;
+      recorded[part] += width * (probes ? model.probes[index].rows(model.steps_of(group)) : 1);
     }
   }
   Sources sources;
@@ -34,17 +34,30 @@ std::vector<ModuleId> ValueReader::parts_holding(const Sources& sources) {
 }
 
 ValueReader::ValueReader(const RunFolder& folder, Kind kind, const Selection& selection)
-    : kind_(kind),
+    : setup_(folder.setup()),
+      kind_(kind),
       sources_(sources_of(folder.setup()->model, kind, selection)),
       blocks_(folder, parts_holding(sources_), selection) {}
 
-std::span<const float> ValueReader::values_of(const Share& share, Tick tick) const {
+std::span<const float> ValueReader::values_of(const Share& share, Tick tick, std::uint32_t row) const {
   const std::vector<ModuleId>& parts = blocks_.modules();
   const RecordBlock& block = row_.blocks[std::ranges::lower_bound(parts, share.part) - parts.begin()];
   const std::span<const float> all = kind_ == Kind::kProbes ? block.probes : block.actuators;
   const std::size_t stride = all.size() / kBlockTicks;
-  MYELIN_WELL_FORMED(share.offset + share.width <= stride);
-  return all.subspan((tick - row_.first()) * stride + share.offset, share.width);
+  const std::size_t offset = share.offset + row * share.width;
+  MYELIN_WELL_FORMED(offset + share.width <= stride);
+  return all.subspan((tick - row_.first()) * stride + offset, share.width);
+}
+
+bool ValueReader::has_row(const Source& source, Tick tick, std::uint32_t row) const {
+  if (kind_ == Kind::kActuators) return row == 0;
+  const Probe& probe = setup_->model.probes[source.index];
+  return probe.sampled_step(tick, row, setup_->model.steps_of(probe.of)).has_value();
+}
+
+std::size_t ValueReader::width(std::uint32_t index) const {
+  const Model& model = setup_->model;
+  return kind_ == Kind::kProbes ? model.probes[index].of.size() : model.actuators[index].channels;
 }
 
 bool ValueReader::visit_next(const Visit& visit) {
@@ -52,9 +65,11 @@ bool ValueReader::visit_next(const Visit& visit) {
     for (Tick tick = row_.from; tick < row_.to; ++tick) {
       for (const Source& source : sources_) {
         joined_.clear();
-        for (const Share& share : source.shares) {
-          const std::span<const float> values = values_of(share, tick);
-          joined_.insert(joined_.end(), values.begin(), values.end());
+        for (std::uint32_t row = 0; has_row(source, tick, row); ++row) {
+          for (const Share& share : source.shares) {
+            const std::span<const float> values = values_of(share, tick, row);
+            joined_.insert(joined_.end(), values.begin(), values.end());
+          }
         }
         visit(tick, source.index, joined_);
       }

@@ -120,8 +120,8 @@ void Recomputation::advance(const StreamReader& record, Tick tick, const std::fu
       const Bytes& encoded = row.blocks[index++].spikes;
       spikes.drop_before(tick_ - kLongestReach);
       if (steppers_.contains(part)) continue;
-      decode_spikes(encoded, row.first(), row.first() + kBlockTicks, blueprint_->model.module_of(part).size(),
-                    recorded);
+      decode_spikes(encoded, row.first(), row.first() + kBlockTicks,
+                    spike_width(blueprint_->model.module_of(part)), recorded);
       for (Tick sent = row.from; sent < row.to; ++sent) spikes.push(packed(recorded.at(sent), scratch));
     }
     if (row.to <= tick_) continue;

@@ -14,7 +14,7 @@ constexpr int kAttempts = 3;
 // Synapses that are alike in all three stay in the order in which they were drawn or listed.
 void sort_synapses(std::span<Synapse> synapses) {
   std::ranges::stable_sort(synapses, {}, [](const Synapse& synapse) {
-    return std::uint64_t{synapse.source} << 40U | std::uint64_t{synapse.target} << 8U | synapse.delay;
+    return std::uint64_t{synapse.source} << 40U | std::uint64_t{synapse.target} << 16U | synapse.delay;
   });
 }
 
@@ -26,7 +26,9 @@ void for_each_initial_synapse(Model model, std::uint32_t projection, const Visit
   // Only an engine clips and rounds weights as a run does. The other projections keep their places, on which
   // the draws depend.
   for (Projection& other : model.projections) {
-    if (&other != &spec) other = {other.from, other.to, Rule::kFixedTotal};
+    if (&other == &spec) continue;
+    other = {other.from, other.to, Rule::kFixedTotal};
+    other.min_delay = other.max_delay = model.steps_of(other.to);
   }
   const Wiring wiring(model);
   Serial serial;

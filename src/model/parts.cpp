@@ -51,6 +51,26 @@ ModuleId part_of(const Model& model, const Actuator& actuator) {
   return shares_of(model, actuator.from).front().part;
 }
 
+std::vector<NeuronRange> inseparable_neurons(const Model& model, ModuleId module) {
+  std::vector<NeuronRange> ranges;
+  const auto join = [&](const Group& one, const Group& other) {
+    ranges.push_back({std::min(one.ranges.front().first, other.ranges.front().first),
+                      std::max(one.ranges.back().last, other.ranges.back().last)});
+  };
+  for (const Actuator& actuator : model.actuators) {
+    if (actuator.from.module == module) join(actuator.from, actuator.from);
+  }
+  const std::uint32_t steps = model.modules[module].steps;
+  if (steps == 1) return ranges;
+  for (const Projection& projection : model.projections) {
+    if (projection.to.module != module) continue;
+    if (projection.min_delay < steps) join(projection.from, projection.to);
+    const Modulator* spikes = projection.modulating_spikes();
+    if (spikes != nullptr && spikes->delay < steps) join(spikes->from, projection.to);
+  }
+  return ranges;
+}
+
 void check_parts(const Model& model) {
   if (model.parts.empty()) return;
   MYELIN_WELL_FORMED(model.parts.size() <= limits::kModules);

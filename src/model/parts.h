@@ -27,6 +27,8 @@ Group clipped(const Group& group, NeuronRange neurons);
 
 // An actuator's values are due in the tick of its neurons' spikes, so one part holds them all.
 ModuleId part_of(const Model& model, const Actuator& actuator);
+// Ranges that no cut may divide: an actuator's neurons, and those that a delay of under a tick joins.
+std::vector<NeuronRange> inseparable_neurons(const Model& model, ModuleId module);
 
 // Throws DecodeError unless the parts cover every module once, and no cut divides an actuator or lies
 // across a delay of less than a tick.

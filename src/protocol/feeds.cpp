@@ -34,8 +34,8 @@ Feeds::Feeds(const Model& model, const Wiring& wiring, double one_way_ms, std::s
                       .target = link.target,
                       .reach = link.reach,
                       .batch = batch_ticks(link, one_way_ms, cores),
-                      .width = model.module_of(link.source).size(),
-                      .senders = link.senders});
+                      .width = spike_width(model.module_of(link.source)),
+                      .senders = spike_ranges(link.senders, link.source_steps)});
   }
   for (std::uint32_t index = 0; const Sensor& sensor : model.sensors) {
     first_of_sensor_.push_back(feeds_.size());

@@ -27,8 +27,8 @@ struct Feed {
   ModuleId target = 0;               // not of an actuator
   Tick reach = 0;                    // the target needs the feed's tick k to compute tick k + reach
   Tick batch = 1;                    // a frame is due once this many ticks are unsent
-  std::uint32_t width = 0;           // the source's neurons, the channels, or 0: any number of values
-  std::vector<NeuronRange> senders;  // of a link
+  std::uint32_t width = 0;           // the source's spike_width(), the channels, or 0: any number of values
+  std::vector<NeuronRange> senders;  // of a link: the spikes that cross it
 
   Bytes encode(const Raster& raster) const;
   // Overwrites `raster`. Throws DecodeError.

@@ -61,6 +61,11 @@ void Raster::reset(Tick from) {
   values_.clear();
 }
 
+std::vector<NeuronRange> spike_ranges(std::vector<NeuronRange> neurons, std::uint32_t steps) {
+  for (NeuronRange& range : neurons) range = spike_range(range, steps);
+  return neurons;
+}
+
 std::size_t count_within(std::span<const NeuronId> fired, std::span<const NeuronRange> ranges) {
   std::size_t count = 0;
   for (const NeuronRange& range : ranges) {

@@ -5,7 +5,7 @@
 
 namespace myelin {
 
-// A list of numbers for each of a range of ticks: the neurons that fired, or the bits of some floats.
+// A list of numbers for each of a range of ticks: spikes as in model/steps.h, or the bits of some floats.
 class Raster {
  public:
   explicit Raster(Tick from = 0) : from_(from) {}
@@ -51,10 +51,15 @@ class Raster {
   std::vector<std::uint32_t> values_;
 };
 
+// The spikes that those neurons can fire in a tick of so many steps.
+std::vector<NeuronRange> spike_ranges(std::vector<NeuronRange> neurons, std::uint32_t steps);
+// Every spike of the module is below this.
+inline NeuronId spike_width(const ModuleSpec& module) { return module.size() * module.steps; }
+
 // How many of `fired` lie in the ranges. Both ascend.
 std::size_t count_within(std::span<const NeuronId> fired, std::span<const NeuronRange> ranges);
 
-// Ascending neurons below `width` in each tick, Elias-Fano coded: about 2 + log2(mean gap) bits a spike.
+// Ascending spikes below `width` in each tick, Elias-Fano coded: about 2 + log2(mean gap) bits a spike.
 Bytes encode_spikes(const Raster& spikes, NeuronId width);
 // Overwrites `spikes`. Throws DecodeError.
 void decode_spikes(ByteView bytes, Tick from, Tick to, NeuronId width, Raster& spikes);

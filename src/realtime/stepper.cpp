@@ -33,18 +33,22 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
       threads_(threads),
       share_(share),
       wiring_(run_->wiring.modules[module]),
-      size_(run_->model.module_of(module).size()),
+      width_(spike_width(run_->model.module_of(module))),
       lists_(std::move(lists)),
       intake_(run_->feeds.into(module).size()) {
+  const std::uint32_t steps = run_->model.module_of(module).steps;
+  for (const LinkId tract : wiring_.tracts)
+    tract_ranges_.push_back(spike_ranges(run_->wiring.tracts[tract].senders, steps));
   for (const Population& population : run_->model.module_of(module).populations) {
-    (population.record ? recorded_ranges_ : unrecorded_ranges_).push_back(population.neurons);
+    (population.record ? recorded_ranges_ : unrecorded_ranges_)
+        .push_back(spike_range(population.neurons, steps));
   }
-  NeuronRange hull{size_, 0};
+  NeuronRange hull{width_, 0};
   for (const LinkId link : wiring_.outgoing) {
     const std::vector<NeuronRange>& senders = run_->wiring.links[link].senders;
     hull = {std::min(hull.first, senders.front().first), std::max(hull.last, senders.back().last)};
   }
-  if (!wiring_.outgoing.empty()) projecting_ = hull;
+  if (!wiring_.outgoing.empty()) projecting_ = spike_range(hull, steps);
   actuators.resize(wiring_.actuators.size());
   step_intake_.links.resize(wiring_.incoming.size());
   step_intake_.samples.resize(wiring_.sensors.size());
@@ -222,9 +226,7 @@ void Stepper::record() {
   }
 
   std::uint64_t link_spikes = 0;
-  for (const LinkId tract : wiring_.tracts) {
-    link_spikes += count_within(output_.fired, run_->wiring.tracts[tract].senders);
-  }
+  for (const auto& ranges : tract_ranges_) link_spikes += count_within(output_.fired, ranges);
   open_.spikes.push_back(output_.fired.size());
   open_.link_spikes.push_back(link_spikes);
   open_.synaptic_events.push_back(output_.synaptic_events);
@@ -246,7 +248,7 @@ void Stepper::cut_stub() {
   MYELIN_CHECK(block->is_stub());
   const auto padded = [&](Raster spikes) {
     while (spikes.to() < open_.to()) spikes.close_tick();
-    return encode_spikes(spikes, size_);
+    return encode_spikes(spikes, width_);
   };
   RecordBlock record{open_.tick_digests.back(), padded(recorded_), record_.probes, record_.actuators};
   record.probes.resize(kBlockTicks * wiring_.probe_values);
@@ -268,8 +270,8 @@ void Stepper::cut_stub() {
 void Stepper::close_block() {
   MYELIN_CHECK(tick() == open_.to());
   const std::vector<Digest> state{engine_->digest()};
-  record_.spikes = encode_spikes(recorded_, size_);
-  open_.unrecorded = encode_spikes(unrecorded_, size_);
+  record_.spikes = encode_spikes(recorded_, width_);
+  open_.unrecorded = encode_spikes(unrecorded_, width_);
   for (std::size_t index = 0; const FeedId feed : run_->feeds.into(module_)) {
     open_.intake.push_back(run_->feeds[feed].encode(intake_[index++]));
   }
@@ -347,8 +349,8 @@ Bytes Stepper::take_room(std::size_t bytes) {
 void Stepper::decode_fired(ByteView recorded, ByteView unrecorded, Tick from,
                            const std::function<void(std::span<const NeuronId>)>& take) const {
   std::array<Raster, 2> spikes;
-  decode_spikes(recorded, from, from + kBlockTicks, size_, spikes[0]);
-  decode_spikes(unrecorded, from, from + kBlockTicks, size_, spikes[1]);
+  decode_spikes(recorded, from, from + kBlockTicks, width_, spikes[0]);
+  decode_spikes(unrecorded, from, from + kBlockTicks, width_, spikes[1]);
   std::vector<NeuronId> fired;
   for (Tick at = from; at < from + kBlockTicks; ++at) {
     fired.clear();

@@ -77,7 +77,9 @@ class Stepper {
   const unsigned threads_;
   const double share_;
   const ModuleWiring& wiring_;
-  const NeuronId size_;
+  // These count spikes, of which a neuron has one for each step.
+  const NeuronId width_;
+  std::vector<std::vector<NeuronRange>> tract_ranges_;
   std::vector<NeuronRange> recorded_ranges_;
   std::vector<NeuronRange> unrecorded_ranges_;
   NeuronRange projecting_;  // around all senders

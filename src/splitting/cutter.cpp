@@ -124,7 +124,7 @@ Cutter::Reaches Cutter::reaches(ModuleId module, const std::vector<NeuronRange>&
       if (targets.ranges.empty()) continue;
       join(projection->from, target, reach_of(model_, *projection, targets));
       if (const Modulator* modulator = projection->modulating_spikes())
-        join(modulator->from, target, modulator->delay);
+        join(modulator->from, target, modulator->delay / model_.modules[module].steps);
     }
   }
   return least;

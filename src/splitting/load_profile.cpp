@@ -44,15 +44,10 @@ std::set<NeuronId> possible_cuts(const Model& model, ModuleId module, const Slot
   }
   for (std::uint32_t slot = 0; slot < layout.slots(); slot += layout.band_width())
     cuts.insert(neuron_at(spec, layout, slot));
-  for (const Actuator& actuator : model.actuators) {
-    if (actuator.from.module == module)
-      cuts.insert({engine::extent(actuator.from).first, engine::extent(actuator.from).last});
-  }
-  for (const Actuator& actuator : model.actuators) {
-    const NeuronRange whole = engine::extent(actuator.from);
-    if (actuator.from.module == module)
-      cuts.erase(cuts.upper_bound(whole.first), cuts.lower_bound(whole.last));
-  }
+  const std::vector<NeuronRange> uncut = inseparable_neurons(model, module);
+  for (const NeuronRange whole : uncut) cuts.insert({whole.first, whole.last});
+  for (const NeuronRange whole : uncut)
+    cuts.erase(cuts.upper_bound(whole.first), cuts.lower_bound(whole.last));
   return cuts;
 }
 
@@ -66,7 +61,7 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
   for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
     const Projection& projection = model.projections[index];
     if (projection.to.module != module) continue;
-    if (projection.from.module == module) add_crossings(projection);
+    if (projection.from.module == module) add_crossings(projection, projection.min_delay / spec.steps);
     const double events_a_tick = events[index] / 1000.0 * (projection.learns() ? kLearningWork : 1);
     const std::vector<engine::Bundle> bundles = engine::build_bundles(model, index, layout, serial);
     for (const engine::Bundle& bundle : bundles) {
@@ -86,7 +81,7 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
     }
   }
   for (const Population& population : spec.populations) {
-    const double work = population.neurons.size() * work_of(population.cell);
+    const double work = population.neurons.size() * work_of(population.cell) * spec.steps;
     is_source(population.cell) ? add_strip(population.neurons, work)
                                : add_divisible(population.neurons, work);
   }
@@ -125,12 +120,12 @@ void LoadProfile::add_divisible(NeuronRange neurons, double work) {
   }
 }
 
-void LoadProfile::add_crossings(const Projection& inner) {
+void LoadProfile::add_crossings(const Projection& inner, Tick delay) {
   const NeuronRange from = engine::extent(inner.from);
   const NeuronRange to = engine::extent(inner.to);
   for (auto& [neuron, begun, ended, onward, back] : edges_) {
-    if (from.first < neuron && neuron < to.last) onward = std::min<Tick>(onward, inner.min_delay);
-    if (to.first < neuron && neuron < from.last) back = std::min<Tick>(back, inner.min_delay);
+    if (from.first < neuron && neuron < to.last) onward = std::min(onward, delay);
+    if (to.first < neuron && neuron < from.last) back = std::min(back, delay);
   }
 }
 

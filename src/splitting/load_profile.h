@@ -35,7 +35,7 @@ class LoadProfile {
   double share_of(const std::vector<Edge>& edges, NeuronRange part) const;
   void add_divisible(NeuronRange neurons, double work);
   void add_strip(NeuronRange targets, double work);
-  void add_crossings(const Projection& inner);
+  void add_crossings(const Projection& inner, Tick delay);
   std::size_t edge_from(NeuronId neuron) const;
   std::vector<NeuronRange> cut_within(double most, std::size_t parts) const;
 

@@ -32,7 +32,7 @@ struct Verdict {
     kNone,
     kLoop,      // between its parts: more of them would only wait for each other
     kMachines,  // there are no more, or it is pinned to some
-    kCuts,      // its work lies in an actuator's neurons, or in one strip of targets
+    kCuts,      // its work lies in neurons that must stay together, or in one strip of targets
   };
   ModuleId module = 0;
   std::size_t parts = 1;

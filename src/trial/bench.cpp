@@ -106,7 +106,8 @@ Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
     const auto [stand_in, is_new] = stand_ins.try_emplace(from.module, rig.originals.size());
     if (is_new) {
       rig.originals.push_back(from.module);
-      std::vector<Population>& sources = rig.model.modules.emplace_back().populations;
+      std::vector<Population>& sources =
+          rig.model.modules.emplace_back(ModuleSpec{.steps = model.steps_of(from)}).populations;
       for (const Population& population : model.modules[from.module].populations)
         sources.push_back(
             {.neurons = population.neurons, .cell = Cell::kArraySource, .shape = population.shape});
@@ -251,11 +252,13 @@ class Bench {
     spikes.sent = tick() - link.reach;
     spikes.neurons.clear();
     if (spikes.sent < 0) return;
-    for (const auto& [id, part] : senders_[&link - wiring_.links.data()]) {
+    for (const auto& [id, neurons] : senders_[&link - wiring_.links.data()]) {
       if (stretch.rates[id] <= 0) continue;
-      std::geometric_distribution<std::uint64_t> gap(std::min(double{stretch.rates[id]}, 0.999));
-      for (std::uint64_t neuron = part.first + gap(random_); neuron < part.last; neuron += 1 + gap(random_))
-        spikes.neurons.push_back(neuron);
+      std::geometric_distribution<std::uint64_t> gap(
+          std::min(double{stretch.rates[id]} / link.source_steps, 0.999));
+      const NeuronRange part = spike_range(neurons, link.source_steps);
+      for (std::uint64_t spike = part.first + gap(random_); spike < part.last; spike += 1 + gap(random_))
+        spikes.neurons.push_back(spike);
     }
   }
 
@@ -280,11 +283,11 @@ class Bench {
 
   // Spikes are coded for the record. Those of a link are coded by its sender, decoded, and coded for the log.
   void code_spikes() {
-    encode_spikes(fired_, rig_.model.modules[0].size());
+    encode_spikes(fired_, spike_width(rig_.model.modules[0]));
     for (LinkId link = 0; link < heard_.size(); ++link) {
       const ModuleId source = wiring_.links[link].source;
       if (rig_.originals[source] == rig_.originals[0]) continue;
-      const NeuronId width = rig_.model.modules[source].size();
+      const NeuronId width = spike_width(rig_.model.modules[source]);
       decode_spikes(encode_spikes(heard_[link], width), 0, heard_[link].to(), width, heard_[link]);
       encode_spikes(heard_[link], width);
     }
@@ -311,16 +314,17 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
                     const std::vector<const Stretch*>& stretches) {
   Rig rig = isolate(setting.model, setting.wiring.modules[module], module);
   // No link carries spikes before its reach has passed, and a change of rate takes the rest of the delays.
+  const Step steps = rig.model.modules[0].steps;
   Tick lead_in = 0;
   Tick settling = 0;
   std::map<ModuleId, Tick> least_delays;
   for (const Projection& projection : rig.model.projections) {
     Tick& least = least_delays.try_emplace(projection.from.module, kMaxDelay).first->second;
-    least = std::min<Tick>(least, projection.min_delay);
+    least = std::min<Tick>(least, projection.min_delay / steps);
   }
   for (const Projection& projection : rig.model.projections) {
     lead_in = std::max(lead_in, least_delays[projection.from.module]);
-    settling = std::max(settling, projection.max_delay - least_delays[projection.from.module]);
+    settling = std::max(settling, projection.max_delay / steps - least_delays[projection.from.module]);
   }
   const Tick each = settling + 2 + kTimedTicks;
   const auto ticks = static_cast<double>(lead_in + each * std::ssize(stretches));
@@ -328,11 +332,11 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   if (std::ranges::any_of(rig.model.projections, &Projection::learns)) lead_in += kLearningLeadIn;
   for (Tick start = 0, stop = lead_in + each; const Stretch* stretch : stretches) {
     for (const Stimulus* stimulus : stimuli) {
-      if (!stimulus->is_on(stretch->middle)) continue;
+      if (!stimulus->is_on(stretch->middle * steps)) continue;
       Stimulus& held = rig.model.stimuli.emplace_back(*stimulus);
       held.to.module = 0;
-      held.start = start;
-      held.stop = stretch == stretches.back() ? INT64_MAX : stop;
+      held.start = start * steps;
+      held.stop = stretch == stretches.back() ? INT64_MAX : stop * steps;
       held.every = 0;
     }
     start = std::exchange(stop, stop + each);

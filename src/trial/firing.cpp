@@ -58,8 +58,9 @@ class Observer {
     stretch.share += weight;
     for (ModuleId module = 0; module < outputs.size(); ++module) {
       SegmentId id = segments_.of(module).front();
-      for (const NeuronId neuron : outputs[module].fired) {
-        while (neuron >= small_.neurons[id].last) ++id;
+      const std::uint32_t steps = small_.model.modules[module].steps;
+      for (const NeuronId spike : outputs[module].fired) {
+        while (spike >= spike_range(small_.neurons[id], steps).last) ++id;
         ++stretch.rates[id];
         weighted_spikes_[id] += weight;
       }

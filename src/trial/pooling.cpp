@@ -10,7 +10,7 @@ namespace {
 // A module that is further from the median than this really differs.
 constexpr double kNoise = 1.2;
 
-// Its populations, and how much it stores.
+// Its populations with the steps of their cells in a tick, and how much it stores.
 using Build = std::pair<std::vector<std::pair<Cell, NeuronId>>, double>;
 
 double median(const std::vector<ModuleId>& modules, const auto& value_of) {
@@ -28,7 +28,7 @@ void pool_like_modules(const Model& model, const Wiring& wiring, const std::vect
   for (ModuleId module = 0; module < costs.size(); ++module) {
     Build build{{}, least_bytes(model, wiring, module)};
     for (const Population& population : model.modules[module].populations)
-      build.first.emplace_back(population.cell, population.neurons.size());
+      build.first.emplace_back(population.cell, population.neurons.size() * model.modules[module].steps);
     by_build[build].push_back(module);
   }
   const auto unit_cost = [&](ModuleId module) { return costs[module].cores / busyness[module]; };

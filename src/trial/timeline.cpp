@@ -30,19 +30,22 @@ void add_span(Changes& changes, Tick start, Tick stop, Digest what) {
   if (stop < kLastTick) changes[stop] ^= what;
 }
 
-bool repeats_slowly(const Stimulus& stimulus) { return stimulus.every > kQuickPeriod; }
+bool repeats_slowly(const Stimulus& stimulus, Step steps) { return stimulus.every > kQuickPeriod * steps; }
+
+// How many ticks have some of the steps before `stop`.
+Tick ticks_until(Step stop, Step steps) { return stop / steps + (stop % steps > 0 ? 1 : 0); }
 
 Tick tick_of(double ms) { return static_cast<Tick>(std::clamp<double>(std::ceil(ms), 0, kLastTick)); }
 
-void add_sources(Changes& changes, const Population& population, std::uint64_t index) {
+void add_sources(Changes& changes, const Population& population, Step steps, std::uint64_t index) {
   if (population.cell == Cell::kPoissonSource) {
     const double start = population.params.at("start").mean();
     add_span(changes, tick_of(start), tick_of(start + population.params.at("duration").mean()),
              mark(1, index));
   }
   std::map<Tick, std::uint64_t> counts;
-  for (const std::vector<Tick>& ticks : population.spike_ticks) {
-    for (const Tick tick : ticks) ++counts[round_down(tick, kCountedTicks)];
+  for (const std::vector<Step>& train : population.spike_ticks) {
+    for (const Step step : train) ++counts[round_down(step / steps, kCountedTicks)];
   }
   for (const auto& [tick, count] : counts) {
     const std::uint64_t hz = count * 1000 / kCountedTicks / population.neurons.size();
@@ -59,28 +62,35 @@ Drive drive_of(const Model& model, Tick follow) {
   Drive drive;
   std::uint64_t index = 0;
   for (const ModuleSpec& module : model.modules) {
-    for (const Population& population : module.populations) add_sources(drive.changes, population, index++);
+    for (const Population& population : module.populations)
+      add_sources(drive.changes, population, module.steps, index++);
   }
   for (const Stimulus& stimulus : model.stimuli) {
-    if (!repeats_slowly(stimulus))
-      add_span(drive.changes, stimulus.start, stimulus.every == 0 ? stimulus.stop : kLastTick,
-               mark(0, index));
+    const Step steps = model.steps_of(stimulus.to);
+    if (!repeats_slowly(stimulus, steps)) {
+      add_span(drive.changes, stimulus.start / steps,
+               stimulus.every == 0 ? ticks_until(stimulus.stop, steps) : kLastTick, mark(0, index));
+    }
     ++index;
   }
   // What stays for ever counts as much as all that went before.
   const Tick last = drive.changes.rbegin()->first;
   drive.end = last + std::max(last, follow);
   for (const Stimulus& stimulus : model.stimuli) {
-    if (repeats_slowly(stimulus) && stimulus.start < kLastTick)
-      drive.end = std::max({drive.end, stimulus.every, std::min(stimulus.stop, kLastTick) + follow});
+    const Step steps = model.steps_of(stimulus.to);
+    if (!repeats_slowly(stimulus, steps) || stimulus.start / steps >= kLastTick) continue;
+    const Tick stop = std::min(ticks_until(stimulus.stop, steps), kLastTick);
+    drive.end = std::max({drive.end, stimulus.every / steps, stop + follow});
   }
   drive.end = std::min(drive.end, kLastTick);
   for (const Stimulus& stimulus : model.stimuli) {
     ++index;
-    if (!repeats_slowly(stimulus)) continue;
-    const Tick length = std::min(stimulus.stop - stimulus.start, kLastTick);
-    for (Tick start = stimulus.start, repeat = 0; start < drive.end && repeat < kMostRepeats; ++repeat) {
-      add_span(drive.changes, start, start + length, mark(0, index));
+    const Step steps = model.steps_of(stimulus.to);
+    if (!repeats_slowly(stimulus, steps)) continue;
+    const Step length = std::min(stimulus.stop - stimulus.start, kLastTick * steps);
+    for (Step start = stimulus.start, repeat = 0; start / steps < drive.end && repeat < kMostRepeats;
+         ++repeat) {
+      add_span(drive.changes, start / steps, ticks_until(start + length, steps), mark(0, index));
       start += stimulus.every;
     }
   }
@@ -118,62 +128,67 @@ std::vector<Window> windows_of(const Drive& drive, Tick follow, Tick settling) {
   return windows;
 }
 
-// Maps a run's ticks to a trial's. Those that are cut out go to the start of the next window.
+// Maps a run's steps to a trial's, in a module with so many in a tick. Those that are cut out go to the start
+// of the next window.
 class Splicer {
  public:
-  explicit Splicer(const std::vector<Window>& windows) : windows_(windows), starts_{0} {
-    for (const Window& window : windows) starts_.push_back(starts_.back() + window.ticks);
+  Splicer(const std::vector<Window>& windows, std::uint32_t steps)
+      : windows_(windows), steps_(steps), starts_{0} {
+    for (const Window& window : windows) starts_.push_back(starts_.back() + window.ticks * steps);
   }
 
-  Tick operator()(Tick tick) const {
-    const std::size_t index = window_from(tick);
-    return starts_[index] + (index < windows_.size() ? std::max<Tick>(0, tick - windows_[index].first) : 0);
+  Step operator()(Step step) const {
+    const std::size_t index = window_from(step);
+    return starts_[index] +
+           (index < windows_.size() ? std::max<Step>(0, step - windows_[index].first * steps_) : 0);
   }
 
   void add(std::vector<Stimulus>& spliced, const Stimulus& stimulus) const {
     Stimulus piece = stimulus;
-    const Tick length = stimulus.stop - stimulus.start;
-    if (!repeats_slowly(stimulus)) {
+    const Step length = stimulus.stop - stimulus.start;
+    if (!repeats_slowly(stimulus, steps_)) {
       piece.start = (*this)(stimulus.start);
       piece.stop = stimulus.every == 0 ? (*this)(stimulus.stop) : piece.start + length;
       if (piece.start < piece.stop) spliced.push_back(piece);
       return;
     }
     piece.every = 0;
-    for (Tick start = stimulus.start; window_from(start) < windows_.size();) {
+    for (Step start = stimulus.start; window_from(start) < windows_.size();) {
       piece.start = (*this)(start);
       piece.stop = (*this)(start + length);
       if (piece.start < piece.stop) spliced.push_back(piece);
-      const Tick gap = windows_[window_from(start)].first - start;
+      const Step gap = windows_[window_from(start)].first * steps_ - start;
       start += std::max(stimulus.every, round_down(gap, stimulus.every));
     }
   }
 
   void retime(Population& population) const {
-    for (std::vector<Tick>& ticks : population.spike_ticks) {
-      std::erase_if(ticks, [&](Tick tick) { return (*this)(tick) == (*this)(tick + 1); });
-      for (Tick& tick : ticks) tick = (*this)(tick);
+    for (std::vector<Step>& train : population.spike_ticks) {
+      std::erase_if(train, [&](Step step) { return (*this)(step) == (*this)(step + 1); });
+      for (Step& step : train) step = (*this)(step);
     }
     if (population.cell != Cell::kPoissonSource) return;
     // All of them together, which can only raise their peak.
     Distribution& start = population.params.at("start");
     Distribution& duration = population.params.at("duration");
-    const Tick stop = (*this)(tick_of(start.mean() + duration.mean()));
-    start = {.a = static_cast<double>((*this)(tick_of(start.mean())))};
-    duration = {.a = static_cast<double>(stop) - start.a};
+    const auto retimed = [&](double ms) { return in_ms((*this)(tick_of(ms) * steps_), steps_); };
+    const double stop = retimed(start.mean() + duration.mean());
+    start = {.a = retimed(start.mean())};
+    duration = {.a = stop - start.a};
     population.listed.erase("start");
     population.listed.erase("duration");
   }
 
  private:
-  // The first that ends after the tick.
-  std::size_t window_from(Tick tick) const {
-    const auto ended = [&](const Window& window) { return window.first + window.ticks <= tick; };
+  // The first that ends after the step.
+  std::size_t window_from(Step step) const {
+    const auto ended = [&](const Window& window) { return (window.first + window.ticks) * steps_ <= step; };
     return std::ranges::partition_point(windows_, ended) - windows_.begin();
   }
 
   const std::vector<Window>& windows_;
-  std::vector<Tick> starts_;
+  std::uint32_t steps_;
+  std::vector<Step> starts_;
 };
 
 }  // namespace
@@ -191,12 +206,14 @@ std::vector<Window> choose_windows(const Model& model, Tick follow) {
 }
 
 void splice(Model& model, const std::vector<Window>& windows) {
-  const Splicer splicer(windows);
+  std::map<std::uint32_t, Splicer> splicers;
+  for (const ModuleSpec& module : model.modules) splicers.try_emplace(module.steps, windows, module.steps);
   std::vector<Stimulus> stimuli;
-  for (const Stimulus& stimulus : model.stimuli) splicer.add(stimuli, stimulus);
+  for (const Stimulus& stimulus : model.stimuli)
+    splicers.at(model.steps_of(stimulus.to)).add(stimuli, stimulus);
   model.stimuli = std::move(stimuli);
   for (ModuleSpec& module : model.modules) {
-    for (Population& population : module.populations) splicer.retime(population);
+    for (Population& population : module.populations) splicers.at(module.steps).retime(population);
   }
 }
 

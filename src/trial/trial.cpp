@@ -93,7 +93,8 @@ class Trial {
   // The things that a tick does, all counted alike. Their cost is measured, so this only has to rise with it.
   double busyness(ModuleId module, const std::vector<float>& rates) const {
     const NeuronRange all{0, model_.modules[module].size()};
-    double things = all.size() + spikes_of(segments_, rates, module, {&all, 1});
+    double things =
+        all.size() * model_.modules[module].steps + spikes_of(segments_, rates, module, {&all, 1});
     for (const std::uint32_t index : wiring_.modules[module].projections)
       things += events_of(segments_, rates, model_.projections[index]);
     return things;
@@ -118,9 +119,10 @@ class Trial {
   }
 
   double draws(ModuleId module, Tick tick) const {
+    const std::uint32_t steps = model_.modules[module].steps;
     double neurons = 0;
     for (const Stimulus* stimulus : noises_[module]) {
-      if (stimulus->is_on(tick)) neurons += stimulus->to.size();
+      if (stimulus->is_on(tick * steps)) neurons += stimulus->to.size() * steps;
     }
     return neurons;
   }

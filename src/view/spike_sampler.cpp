@@ -44,18 +44,20 @@ SpikeSampler::SpikeSampler(std::shared_ptr<const Setup> setup)
 
 void SpikeSampler::keep(ModuleId part, const ItemRange& piece) {
   const ModuleId module = setup_->model.part(part).module;
+  const ModuleSpec& spec = setup_->model.modules[module];
   const std::vector<NeuronId>& rows = modules_[module].shown;
   for (Tick first = piece.from; const Bytes& item : piece.items) {
     bytes_read_ += item.size();
-    decode_spikes(decode_record_block(item).spikes, first, first + kBlockTicks,
-                  setup_->model.modules[module].size(), decoded_);
+    decode_spikes(decode_record_block(item).spikes, first, first + kBlockTicks, spike_width(spec), decoded_);
     Sample sample{.ticks = std::min(kBlockTicks, piece.to - first)};
     std::vector<Dot> dots;
     for (Tick tick = 0; tick < sample.ticks; ++tick) {
       const auto fired = decoded_.at(first + tick);
       sample.spikes += fired.size();
       for (std::size_t row = 0; row < rows.size(); ++row) {
-        if (std::ranges::binary_search(fired, rows[row]))
+        const NeuronRange own = spike_range({rows[row], rows[row] + 1}, spec.steps);
+        if (const auto spike = std::ranges::lower_bound(fired, own.first);
+            spike != fired.end() && *spike < own.last)
           dots.push_back({static_cast<std::uint8_t>(tick), static_cast<std::uint8_t>(row)});
       }
     }

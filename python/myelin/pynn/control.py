@@ -24,7 +24,7 @@ from .simulator import in_steps, snapped, state
 from .translation import all_inputs, translate, with_recorded_spikes
 from .waveforms import Steps
 
-_MOST_STEPS_PER_MS = 1
+_MOST_STEPS_PER_MS = 100
 
 
 class _Clock:

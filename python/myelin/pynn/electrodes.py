@@ -116,8 +116,8 @@ class CurrentSource(StandardCurrentSource):
         now = max((stop for _, stop, _ in self._delivered), default=0) if is_stale else state.now
         amplitudes = np.zeros(now + 1)
         for start, stop, injection in [*self._delivered, (now, now + 1, self.injection())]:
-            ticks = [start, *injection.waveform.changes(start + 1, stop)]
-            for first, end in zip(ticks, [*ticks[1:], stop]):
+            steps = [start, *injection.waveform.changes(start + 1, stop)]
+            for first, end in zip(steps, [*steps[1:], stop]):
                 currents = injection.waveform.at(first, injection.size or 1)
                 amplitudes[first:end] = currents.mean() if np.ptp(currents) else currents[0]
         return np.arange(len(amplitudes)) / self._steps_per_ms, amplitudes
@@ -163,7 +163,14 @@ class ACSource(SameNames, CurrentSource, electrodes.ACSource):
 
     def waveform(self) -> Waveform:
         return Sine(
-            _step(self.start), _step(self.stop), 1, self.offset, self.amplitude, self.frequency, self.phase
+            _step(self.start),
+            _step(self.stop),
+            1,
+            self.offset,
+            self.amplitude,
+            self.frequency,
+            self.phase,
+            1000 * state.steps_per_ms,
         )
 
 

@@ -16,7 +16,7 @@ def by_module() -> dict[str, list[Population]]:
 
 def model_with(keys: dict[Population, dict[str, Any]], interventions: dict[str, int] | None = None) -> Model:
     """The modules and populations, each with those keys of its table."""
-    model = Model(state.seed())
+    model = Model(state.seed(), step=state.dt if state.dt < 1 else None)
     for name, populations in by_module().items():
         module = model.module(name, interventions=interventions)
         for population in populations:

@@ -38,8 +38,9 @@ _inherited: list["LiveRun"] = []
 
 
 class LiveRun:
-    def __init__(self, history: History, first_tick: int) -> None:
-        """Starts the nodes, and brings them to the script's present time."""
+    def __init__(self, history: History, first_tick: int, stride: int) -> None:
+        """Starts the nodes, and brings them to the script's present time. `stride` is as in Piece."""
+        self._stride = stride
         self._first_tick, self._time, self._owner = first_tick, state.now, os.getpid()
         self._ticks = 0  # that have been computed
         self._sent = 0  # the step before which all changes have been sent
@@ -50,7 +51,7 @@ class LiveRun:
         self._values_waiting = 0
         self._spiking = with_recorded_spikes()
         model, self._probes = translate(
-            history, first_tick, self._spiking, self._changes.in_model, _IN_THE_NEXT_TICK
+            history, first_tick, self._spiking, self._changes.in_model, _IN_THE_NEXT_TICK, stride
         )
         self._probed = {
             (each, name): each.recorder.indices(name) for each in state.all(Population) for name in UNITS
@@ -87,12 +88,13 @@ class LiveRun:
         else:
             _inherited.append(self)
 
-    def serves(self, epoch: Epoch) -> bool:
+    def serves(self, epoch: Epoch, stride: int) -> bool:
         """Whether it is at the script's time, and its model has the stimuli and the probes needed now."""
         return (
             self.is_ours()
             and self._time == state.now
             and (epoch is self._epoch or epoch.start == self._sent)
+            and (stride % self._stride == 0 or not self._probes)
             and epoch.drives == self._drives
             and all(each in self._spiking for each in with_recorded_spikes())
             and all(
@@ -158,7 +160,7 @@ class LiveRun:
             return {}
         rows = [self._spikes_ahead]
         for batch in self._computed(self._spikes, self._spikes_read):
-            ends = (batch.tick - self._first_tick) * state.steps_per_ms + 1
+            ends = (batch.tick - self._first_tick) * state.steps_per_ms + batch.step + 1
             rows.append(np.array([batch.module, batch.neuron, ends], np.int64))
         known = np.hstack(rows)
         self._spikes_read, self._spikes_ahead = self._ticks, known[:, known[2] > stop]
@@ -184,12 +186,14 @@ class LiveRun:
         columns: dict[tuple[Population, str], list[NDArray[np.floating]]] = {}
         for rows, (population, variable, _) in zip(self._rows, self._probes):
             samples = np.vstack(rows)
-            end = len(samples) - (self._ticks * state.steps_per_ms - stop)
-            columns.setdefault((population, variable), []).append(samples[end - 1 - (stop - start) : end])
+            end = len(samples) - (self._ticks * state.steps_per_ms - stop) // self._stride
+            first = end - 1 - (stop - start) // self._stride
+            columns.setdefault((population, variable), []).append(samples[first:end])
             rows[:] = [samples[end - 1 :].astype(np.float32)]
         pieces = {}
         for (population, variable), each in columns.items():
             if len(cells := population.recorder.indices(variable)):
                 wanted = np.searchsorted(self._probed[population, variable], cells)
-                pieces[population, variable] = Piece(start, stop, cells, np.hstack(each)[:, wanted])
+                signals = np.hstack(each)[:, wanted]
+                pieces[population, variable] = Piece(start, stop, cells, signals, self._stride)
         return pieces

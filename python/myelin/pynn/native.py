@@ -12,8 +12,8 @@ from .. import rules
 from ..model import Plasticity
 from .generators import is_default, is_unseeded, seed_from
 from .populations import Cells, parts_of
-from .simulator import state
-from .synapse_values import exact_delay
+from .simulator import in_steps, state
+from .synapse_values import LONGEST_DELAY, exact_delay
 
 # Clipping or redrawing a normal distribution this far out touches fewer than one value in three million.
 _FAR_SIGMAS = 5
@@ -163,4 +163,10 @@ def _delay(value: Any) -> rules.Number | None:
     name, given = _distribution(value)
     if name == "uniform_int" and state.dt == 1:  # the engine draws from every step
         return rules.uniform(exact_delay(given["low"]), exact_delay(given["high"] - 1))
+    if name in ("normal", "normal_clipped") and given["sigma"] > 0:
+        mean, reach = given["mu"], _FAR_SIGMAS * given["sigma"]
+        least = max(given.get("low", -math.inf), mean - reach)
+        most = min(given.get("high", math.inf), mean + reach)
+        if in_steps(least) >= 0.5 and least <= mean <= most <= LONGEST_DELAY:
+            return rules.normal(mean, given["sigma"], min=least, max=most)
     return None

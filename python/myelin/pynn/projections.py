@@ -23,7 +23,7 @@ from .native import is_clipped, native_form
 from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rule_of, shared_parameters
 from .populations import Cells, FixedCells, Parameters, Population, parts_of, with_offsets
 from .simulator import Floats, Indices, hashed, state
-from .synapse_values import Signs, exact_delay
+from .synapse_values import Signs, exact_delay, rounded_delays
 
 _MOST_TIME_CONSTANTS = 256  # each takes a projection of the model
 
@@ -162,7 +162,9 @@ class Projection(Attributes):
         if self.native is None:
             return float(self.columns()["delay"].min()) if len(self) else None
         delay = self.native.delay
-        return delay["uniform"][0] if isinstance(delay, dict) else delay
+        if not isinstance(delay, dict):
+            return delay
+        return float(delay["uniform"][0] if "uniform" in delay else rounded_delays(delay["min"]))
 
     def change(self, name: str, which: int | slice, values: Any) -> None:
         if name == "weight" and self._is_learning():

@@ -1,5 +1,7 @@
 """What a script runs between two resets: one run, unless it needs another model part of the way through."""
 
+import math
+
 from .._core import RunError
 from ..rules import Synapses
 from .electrodes import CurrentSource
@@ -9,6 +11,7 @@ from .live_run import LiveRun, Pieces
 from .populations import Population
 from .projections import Projection
 from .simulator import state
+from .translation import sampling_stride
 
 _FIRST_TICK_STEP = 4096  # what --first-tick must be a multiple of
 
@@ -18,6 +21,7 @@ class Segment:
         self._first_tick = first_tick
         self._history = History()
         self._now = 0
+        self._grid = 0  # every run() has ended at a multiple of this, and a signal may begin at any such end
         self._half_stored = False
         self._run: LiveRun | None = None
 
@@ -25,6 +29,7 @@ class Segment:
         if self._half_stored:
             raise RunError("an error left the last run()'s data half stored: call reset() or setup()")
         self._history.note_present()
+        self._grid = math.gcd(self._grid, stop)
         pieces = self._simulate(stop) if state.all(Population) else {}
         with uninterrupted():
             self._half_stored = True
@@ -47,7 +52,7 @@ class Segment:
     def synapses(self, projection: int, tick: int) -> Synapses:
         if not (self._run and self._run.is_ours()):
             self.discard()
-            self._run = LiveRun(self._history, self._first_tick)
+            self._run = LiveRun(self._history, self._first_tick, self._stride())
         return self._run.synapses(projection, tick)
 
     def successor(self) -> "Segment":
@@ -61,12 +66,15 @@ class Segment:
         if run:
             run.close()
 
+    def _stride(self) -> int:
+        return math.gcd(self._grid, sampling_stride())
+
     def _simulate(self, stop: int) -> Pieces:
         epoch = self._history.epochs[-1]
         try:
-            if not (self._run and self._run.serves(epoch)):
+            if not (self._run and self._run.serves(epoch, self._stride())):
                 self.discard()
-                self._run = LiveRun(self._history, self._first_tick)
+                self._run = LiveRun(self._history, self._first_tick, self._stride())
             return self._run.run_until(epoch, stop)
         except BaseException:
             self.discard()  # it is at no known tick

@@ -1,5 +1,6 @@
 """Writes the script's network as a model."""
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -59,14 +60,24 @@ def with_recorded_spikes() -> list[Population]:
     return [each for each in state.all(Population) if len(each.recorder.indices("spikes"))]
 
 
+def sampling_stride() -> int:
+    """The most steps between samples that give every recorded one, and one at each tick's end."""
+    sampled = [each for each in state.all(Population) if any(len(each.recorder.indices(v)) for v in UNITS)]
+    return math.gcd(state.steps_per_ms, *(each.recorder.trial.sampling_interval for each in sampled))
+
+
 def translate(
     history: History,
     first_tick: int,
     recorded: list[Population],
     inputs: Inputs,
     interventions: dict[str, int] | None = None,
+    stride: int | None = None,
 ) -> tuple[Model, list[Probe]]:
-    """The model as it is at 0 ms, which is `first_tick`, and what each of its probes samples."""
+    """The model as it is at 0 ms, which is `first_tick`, and what each of its probes samples.
+
+    They do so every `stride` steps, or by default as sampling_stride() says.
+    """
     first = history.epochs[0]
     model = model_with(
         {
@@ -88,11 +99,11 @@ def translate(
     # Before the currents: a stimulus's draws depend on its index.
     _add_drives(model, history, first_tick)
     _add_steps(model, inputs.steps, first_tick)
-    probes = []
+    probes, every = [], in_ticks(stride or sampling_stride())
     for population in state.all(Population):
         for variable in UNITS:
             for group in _groups_of(population, population.recorder.indices(variable)):
-                model.probe(group, variable)
+                model.probe(group, variable, every=every if every < 1 else None)
                 probes.append((population, variable, group.neurons))
     return model, probes
 

@@ -18,8 +18,9 @@ class Piece(NamedTuple):
     start: int
     stop: int
     cells: Indices  # ascending
-    # For spikes, a row of indices and one of times. Otherwise a row for each step, both ends included.
+    # For spikes, a row of indices and one of times. Otherwise a row for each stride, both ends included.
     values: NDArray[Any]
+    stride: int = 1  # the steps between two rows
     interval: int = 1  # of the samples that were asked for
 
 
@@ -87,7 +88,9 @@ class Trial:
             rows = np.arange(*np.searchsorted(times, [piece.start, piece.stop + 1]))
             rows = rows[(times[rows] - times[0]) % piece.interval == 0]
             _, columns, own = np.intersect1d(cells, piece.cells, return_indices=True)
-            values[np.ix_(rows, columns)] = piece.values[np.ix_(times[rows] - piece.start, own)]
+            values[np.ix_(rows, columns)] = piece.values[
+                np.ix_((times[rows] - piece.start) // piece.stride, own)
+            ]
         values[times[:, np.newaxis] < starts] = np.nan
         return values
 

@@ -69,9 +69,10 @@ class Sine(_Sampled):
     amplitude: float
     hertz: float
     degrees: float  # at the start
+    steps_per_s: int
 
     def _sample(self, step: int, cells: int) -> Floats:
-        turns = self.hertz * (step - self.start) / 1000 + self.degrees / 360
+        turns = self.hertz * (step - self.start) / self.steps_per_s + self.degrees / 360
         return np.full(cells, self.offset + self.amplitude * math.sin(math.tau * turns))
 
 

@@ -56,7 +56,8 @@ void History::see_block(ModuleId module, Tick from, Tick to, ByteView item, cons
   const Tick first = round_down(from, kBlockTicks);
   const RecordBlock block = decode_record_block(item);
   Raster spikes;
-  decode_spikes(block.spikes, first, first + kBlockTicks, setup_.model.module_of(module).size(), spikes);
+  decode_spikes(block.spikes, first, first + kBlockTicks, spike_width(setup_.model.module_of(module)),
+                spikes);
   const ModuleWiring& wiring = wiring_.modules[module];
   const auto row = [&](const std::vector<float>& values, std::size_t width, Tick tick) {
     require(values.size() == width * kBlockTicks, "{} has a block of the wrong size", observer);
@@ -89,8 +90,9 @@ void History::see_actuator(std::uint32_t actuator, Tick tick, std::span<const fl
 void History::see_oracle(ModuleId module, Tick tick, const Intake& intake, const TickOutput& output) {
   constexpr const char* kObserver = "the oracle";
   std::vector<NeuronId> recorded = output.fired;
+  const ModuleSpec& spec = setup_.model.module_of(module);
   std::erase_if(recorded,
-                [&](NeuronId id) { return !population_of(setup_.model.module_of(module), id).record; });
+                [&](NeuronId spike) { return !population_of(spec, neuron_of(spike, spec.steps)).record; });
   see_tick(module, tick, recorded, output.probes, output.actuators, kObserver);
   see_intake(module, tick, intake, kObserver);
   std::span<const float> values = output.actuators;

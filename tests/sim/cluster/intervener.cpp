@@ -36,6 +36,8 @@ Intervention random_intervention(Random& random, const Model& model, ModuleId mo
   } else {
     random.chance(0.5) ? set("tau_m", 15, 25) : set("v_rest", -67, -62);
   }
+  const std::uint32_t steps = model.modules[module].steps;
+  if (steps > 1 && change.kind == Intervention::Kind::kSet) change.step = random.below(steps);
   return change;
 }
 

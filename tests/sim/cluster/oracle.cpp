@@ -18,14 +18,19 @@ std::vector<float> sample_for(const InputLog::Sensor& sensor, Tick tick) {
 
 // What those neurons add to their module's output.
 TickOutput share_of(const TickOutput& output, const Model& model, const ModuleWiring& wiring,
-                    NeuronRange own) {
+                    const Part& part) {
+  const NeuronRange own = part.neurons;
+  const std::uint32_t steps = model.modules[part.module].steps;
   const auto is_own = [&](NeuronId neuron) { return neuron >= own.first && neuron < own.last; };
   TickOutput share;
-  std::ranges::copy_if(output.fired, std::back_inserter(share.fired), is_own);
+  std::ranges::copy_if(output.fired, std::back_inserter(share.fired),
+                       [&](NeuronId spike) { return is_own(neuron_of(spike, steps)); });
   for (auto value = output.probes.begin(); const std::uint32_t probe : wiring.probes) {
-    for (const NeuronRange& range : model.probes[probe].of.ranges) {
-      for (NeuronId neuron = range.first; neuron < range.last; ++neuron, ++value) {
-        if (is_own(neuron)) share.probes.push_back(*value);
+    for (std::uint32_t row = 0; row < model.probes[probe].rows(steps); ++row) {
+      for (const NeuronRange& range : model.probes[probe].of.ranges) {
+        for (NeuronId neuron = range.first; neuron < range.last; ++neuron, ++value) {
+          if (is_own(neuron)) share.probes.push_back(*value);
+        }
       }
     }
   }
@@ -41,7 +46,8 @@ TickOutput share_of(const TickOutput& output, const Model& model, const ModuleWi
 }  // namespace
 
 std::vector<NeuronId> crossing(const Link& link, std::vector<NeuronId> fired) {
-  std::erase_if(fired, [&](NeuronId neuron) {
+  std::erase_if(fired, [&](NeuronId spike) {
+    const NeuronId neuron = neuron_of(spike, link.source_steps);
     return std::ranges::none_of(
         link.senders, [&](NeuronRange range) { return neuron >= range.first && neuron < range.last; });
   });
@@ -82,7 +88,7 @@ Activity run_oracle(const Setup& setup, const Wiring& wiring, const InputLog& lo
       fired[module].push_back(output.fired);
       for (const ModuleId part : parts_of(setup.model, module)) {
         visit(part, tick, intake_of(setup.model, wiring, part, tick),
-              share_of(output, whole, whole_wiring.modules[module], setup.model.part(part).neurons));
+              share_of(output, whole, whole_wiring.modules[module], setup.model.part(part)));
       }
       activity += {.spikes = output.fired.size(), .synaptic_events = output.synaptic_events};
       for (const LinkId link : whole_wiring.modules[module].outgoing) {

@@ -7,6 +7,9 @@
 
 #include <array>
 
+#include "model/load.h"
+#include "model/parts.h"
+
 namespace myelin::sim {
 namespace {
 
@@ -137,6 +140,23 @@ std::string with_experiments(Random& random, std::string file) {
   return file;
 }
 
+std::string with_steps(Random& random, std::string file) {
+  const Model model = parse_model(file);
+  for (const ModuleSpec& module : model.modules) {
+    const int steps = random.one_of({1, 2, 3, 4, 10});
+    const std::string header = fmt::format("[[module]]\nname = '{}'\n", module.name);
+    file.insert(file.find(header) + header.size(), fmt::format("step = {}\n", in_ms(1, steps)));
+    if (!module.name.starts_with('m')) continue;
+    const auto some_ms = [&](Tick most) { return in_ms(random.spread(1, most * steps), steps); };
+    file += fmt::format("[[projection]]\nfrom = '{0}.main[0:4]'\nto = '{0}.main[2:6]'\n", module.name);
+    file +=
+        fmt::format("connect = 'all_to_all'\nweight = 0.1\ndelay = {{ normal = [{}, 0.5] }}\n", some_ms(2));
+    file +=
+        fmt::format("[[probe]]\nof = '{}.main[5:8]'\nvariable = 'v'\nevery = {}\n", module.name, some_ms(50));
+  }
+  return file;
+}
+
 std::string random_lists(Random& random, const Model& model) {
   std::string text;
   for (const ModuleSpec& module : model.modules) {
@@ -199,11 +219,8 @@ std::vector<Part> random_parts(Random& random, const Model& model) {
     const NeuronId size = model.modules[module].size();
     std::set<NeuronId> cuts{size};
     for (auto left = random.between(0, 2); left > 0; --left) cuts.insert(random.between(1, size));
-    for (const Actuator& actuator : model.actuators) {
-      const NeuronRange whole = actuator.from.ranges.front();
-      if (actuator.from.module == module)
-        cuts.erase(cuts.upper_bound(whole.first), cuts.lower_bound(whole.last));
-    }
+    for (const NeuronRange whole : inseparable_neurons(model, module))
+      cuts.erase(cuts.upper_bound(whole.first), cuts.lower_bound(whole.last));
     for (NeuronId first = 0; const NeuronId cut : cuts)
       parts.push_back({module, {std::exchange(first, cut), cut}});
   }

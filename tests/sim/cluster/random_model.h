@@ -22,6 +22,12 @@ constexpr bool has_parts(std::uint64_t seed) { return seed / 1000 % 2 == 1; }
 // Whether some of them learn.
 constexpr bool has_learning(std::uint64_t seed) { return seed / 4000 % 2 == 1; }
 
+// Whether they have different steps.
+constexpr bool has_steps(std::uint64_t seed) { return seed / 96'000 % 2 == 1; }
+
+// That file with a step for each module, delays of under a tick, and probes with `every`.
+std::string with_steps(Random& random, std::string file);
+
 // Plastic projections of any rule, to append to that model's file.
 std::string random_learning(Random& random, const Model& model, bool lab_timing);
 // So that those few synapses fill from none to hundreds of pages, with checkpoints near or far apart.
@@ -30,7 +36,7 @@ void draw_paging(Random& random, RunOptions& options);
 // That file with a module of sources, which sensors of rates and of spikes drive, and with interventions.
 std::string with_experiments(Random& random, std::string file);
 
-// Cuts some of its modules anywhere but within an actuator.
+// Cuts some of its modules wherever they may be cut.
 std::vector<Part> random_parts(Random& random, const Model& model);
 
 }  // namespace myelin::sim

@@ -117,6 +117,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   Random for_experiments(seed ^ 0xe8be7U);
   const bool experiments = seed / 2000 % 2 == 1 && mode == Mode::kStorm;
   if (experiments) scenario.model_file = with_experiments(for_experiments, scenario.model_file);
+  if (Random for_steps(seed ^ 0x57e95U); has_steps(seed) && mode != Mode::kLate)
+    scenario.model_file = with_steps(for_steps, scenario.model_file);
   setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
   Random for_parts(seed ^ 0x9a275U);
