@@ -11,4 +11,6 @@
 - **Left.** `rover.json` itself still has only the answers that the rover heard, as the manual says.
 - **A bug of the fix**, found by a model, as tester `answers5`. For 500 ticks of an unpaced fork of a paced drive, `report` had 548 samples sent, 500 accepted and none late.
   The rover counted from the waypoint before the fork. It now counts samples from `from_tick`, and `report` takes at most one for each saved tick from its count.
-  Test: `test_an_unpaced_fork_counts_its_samples_from_where_it_forks`. Such a fork's `distance_m`, `contact_ticks` and `actuator_ticks` still begin at that waypoint, up to 49 ticks early.
+  Test: `test_an_unpaced_fork_counts_its_samples_from_where_it_forks`.
+- **Its relatives.** Such a fork's `distance_m`, `contact_ticks` and `actuator_ticks` began at that waypoint too, and now begin at `from_tick` (`test_a_forks_rover_counts_only_from_where_it_forks`).
+  After a stop, `report` counted actuator values of unsaved ticks, and gave a pose up to 49 ticks old. It now caps the count, and the rover keeps a mark at the end of each block, where a stop ends.

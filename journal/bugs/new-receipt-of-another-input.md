@@ -7,5 +7,5 @@
 - **Fix.** Answers, a step's repeats and the members' memory have all 64 bits. Files keep the lower 32, as before.
 - **Tests.** `Sending.AnAnswerIsNotTakenForAnotherInterventionWhoseHashHasTheSameLowerHalf`, `test_a_second_sample_is_refused_though_half_its_hash_is_the_firsts`.
 - **Cost.** Protocol 3 changed before its release: an answer is 4 bytes longer. A member needs up to 256 KiB more for each sensor, in each copy of its ledger.
-- **What is left.** A member knows only 32 bits of a sample that it has from a snapshot, or that is over 65,536 ticks old. One in 2³² of other samples for such a tick is called accepted
-  (`test_a_sample_is_told_from_one_that_a_snapshot_has`). Mending that takes another format of snapshots. Interventions are not affected, since their stamps are stored.
+- **Then in files.** After a restart, a member had only 32 bits from its snapshot. Store format 4 keeps all 64, at up to 256 KiB more for each sensor (`test_a_sample_is_told_from_one_that_a_snapshot_has`).
+  A snapshot of an earlier format is read as before.

@@ -6,5 +6,4 @@
 - **Fix.** Once told to stop, the leader of a lock-step run seals no more, and first saves what it has sealed.
 - **Test.** `Stop.SavesEveryStepThatHasReturned`. On the real programs `saved()` was short in 3 of 3 runs with confirmed steps, and then in none of 3.
 - **Cost.** A stop of a lock-step run takes up to 1 s longer.
-- **What is left.** A stop must also end a run that cannot save, so after that second it ends at the saved mark as before. The later steps' samples stay in the log for a resume.
-  Without sensors or interventions the leader knows of no steps, and does not wait.
+- **That was not enough.** Behind a slow module the second ran out, with 800 of 2,000 ticks saved. Without inputs the leader knew of no steps. [A lease](../leases-for-returned-steps.md) mends both.

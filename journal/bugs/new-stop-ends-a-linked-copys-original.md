@@ -7,4 +7,5 @@
   They cannot end the copy on its own, since the original is still writing to its logs.
 - **Test.** `test_what_stop_ends.py::test_stop_on_a_hard_linked_copy_leaves_the_original_running`.
 - **Cost.** None. All locks begin at the first byte, so they exclude each other and those of earlier releases as before.
-- **Left.** Readers and robots that are given such a copy are not checked.
+- **A relative.** A robot that was given such a copy drove the original, and readers read it. Every session now makes the same check
+  (`test_a_robot_that_is_given_a_hard_linked_copy_does_not_drive_the_original`).
