@@ -136,5 +136,30 @@ TEST(Stop, SavesEveryStepThatHasReturned) {
   }
 }
 
+TEST(Stop, WaitsForReturnedStepsAlsoUnderANewLeader) {
+  // The actuator is moved to m0, which does not wait for m1.
+  auto setup = std::make_shared<myelin::Setup>(*stepped_setup(true));
+  setup->model.actuators[0].from.module = 0;
+  setup->plan.homes[1] = {3, 4};
+  Brains run(setup, {.compute = 20 * kMicrosecond, .compute_threads = 2});
+  run.client().commands().open(true);
+  Machine& machine = run.world.add_client();
+  machine.start([&](Host& host) { return std::make_unique<Robot>(host, run.setup); });
+  ASSERT_TRUE(run.world.run_until([&] { return run.saved() > 100; }, 5 * kSecond));
+  auto& robot = *static_cast<Robot*>(machine.actor());
+  robot.may_fail = true;
+  for (const NodeId holder : {3, 4}) run.world[holder].pause();
+  ASSERT_TRUE(run.world.run_until([&] { return robot.returned > run.saved() + 200; }, 5 * kSecond));
+
+  run.client().commands().stop();
+  run.world.run_for(2 * kSecond);
+  run.world[run.view().leader()].kill();
+  run.world.run_for(3 * kSecond);
+  for (const NodeId holder : {3, 4}) run.world[holder].resume();
+  ASSERT_TRUE(run.world.run_until([&] { return run.view().ended(); }, 10 * kSecond));
+  EXPECT_EQ(run.view().progress().failure, "");
+  EXPECT_GE(run.saved(), robot.returned);
+}
+
 }  // namespace
 }  // namespace myelin::sim

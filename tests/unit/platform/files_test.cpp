@@ -93,6 +93,14 @@ TEST_F(RealFiles, AnInterruptedReplaceIsHiddenAndThenCleanedUp) {
   EXPECT_EQ(files->read("a/state"), text("old"));
 }
 
+TEST_F(RealFiles, ANodeLeavesAFileServersSnapshotsAlone) {
+  const fs::path caught = root / ".snapshot/hourly/.replacing-123-current";
+  fs::create_directories(caught.parent_path());
+  std::ofstream(caught) << "read-only on a real server";
+  posix::claim_data_folder(root);
+  EXPECT_TRUE(fs::exists(caught));
+}
+
 TEST_F(RealFiles, AFailedReplaceLeavesNothingBehind) {
   files->replace("folder/file", text("kept"));
   EXPECT_THROW(files->replace("folder", text("lost")), DiskError);
