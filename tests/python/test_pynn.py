@@ -95,7 +95,7 @@ def run_source(celltype):
 @pytest.mark.parametrize(
     ("attempt", "named"),
     [
-        (lambda _: sim.setup(timestep=0.1), "timestep of 0.1"),
+        (lambda _: sim.setup(timestep=0.3), "timestep of 0.3"),
         (lambda _: sim.HH_cond_exp(), "HH_cond_exp"),
         (lambda _: sim.STDPMechanism(), "STDPMechanism"),
         (lambda _: sim.NoisyCurrentSource(dt=0.1), "dt of 0.1"),

@@ -164,7 +164,7 @@ class LiveRun:
             rows.append(np.array([batch.module, batch.neuron, ends], np.int64))
         known = np.hstack(rows)
         self._spikes_read, self._spikes_ahead = self._ticks, known[:, known[2] > stop]
-        modules, neurons, times = known[:, known[2] <= stop]
+        modules, neurons, times = known[:, (start < known[2]) & (known[2] <= stop)]
         pieces = {}
         for index, (module, populations) in enumerate(zip(self._run.info.modules, by_module().values())):
             here = np.flatnonzero(modules == index)

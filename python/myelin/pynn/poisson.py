@@ -15,14 +15,12 @@ from .populations import Population, parts_of
 from .projections import Projection
 from .simulator import NEVER, Floats, in_steps, snapped, state
 
-
-def _every_step_hz() -> int:
-    return 1000 * state.steps_per_ms
+_FASTEST_HZ = 1000  # of a source in a model
 
 
 def _nearly_poisson_hz() -> int:
     """Above this rate, one spike a step at most has a tenth less variance than a Poisson process."""
-    return _every_step_hz() // 10
+    return min(100 * state.steps_per_ms, _FASTEST_HZ)
 
 
 class Drive(NamedTuple):
@@ -63,7 +61,7 @@ def drives_now(
         if all(np.all(values == values[0]) for values in source.parameters.values()):
             first, stop = window(source, source.parameters)
             drive = Drive(float(source.parameters["rate"][0]), int(first[0]), int(stop[0]))
-            if before is None or before.get(source) == drive or drive.rate > _every_step_hz():
+            if before is None or before.get(source) == drive or drive.rate > _FASTEST_HZ:
                 if len(source.recorder.indices("spikes")):
                     state.refuse_once_running(f"starting to record {source.label} at {drive.rate:g} Hz")
                 drives[source] = drive
@@ -81,10 +79,10 @@ def window(source: Population, parameters: dict[str, Floats]) -> tuple[Floats, F
 
 def check_rates(source: Population, rates: Floats) -> None:
     trouble = (
-        f"fires at most once in {state.dt:g} ms. It is exact if it is unrecorded, "
+        f"fires at most once in {state.dt:g} ms, at up to {_FASTEST_HZ} Hz. It is exact if it is unrecorded, "
         "has one rate that does not change, and feeds a single OneToOneConnector with one weight and delay"
     )
-    if rates.max() > _every_step_hz():
+    if rates.max() > _FASTEST_HZ:
         raise NotImplementedError(f"SpikeSourcePoisson {source.label} at {rates.max():g} Hz {trouble}")
     if rates.max() > _nearly_poisson_hz():  # without the rate, or a loop would warn in every turn
         warnings.warn(

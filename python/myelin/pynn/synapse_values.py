@@ -47,7 +47,7 @@ class Signs:
 
 def rounded_delays(delays: Any) -> Any:
     """In ms, at the nearest step. Halves go up, as in NEST."""
-    steps = np.floor(in_steps(delays) + 0.5)
+    steps = np.floor(np.asarray(delays, float) * state.steps_per_ms + 0.5)
     if (wrong := np.asarray(delays)[~((steps >= 1) & (steps <= LONGEST_DELAY * state.steps_per_ms))]).size:
         raise NotImplementedError(
             f"a delay of {wrong[0]:g} ms is not supported: delays are from {state.dt:g} to {LONGEST_DELAY} ms"
