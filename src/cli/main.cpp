@@ -15,6 +15,7 @@
 #include "cli/export_command.h"
 #include "cli/fork_command.h"
 #include "cli/gather_command.h"
+#include "cli/import_command.h"
 #include "cli/node_commands.h"
 #include "cli/report_command.h"
 #include "cli/rover_command.h"
@@ -65,11 +66,12 @@ int main(int argc, char** argv) {
   app.add_option_function<pid_t>("--end-with", end_with)->group("");  // for the Python package
   app.add_flag_callback("--tell-status", tell_status_at_exit)->trigger_on_parse()->group("");
   app.require_subcommand(0, 1);
-  for (const auto add : {add_demo_command,   add_check_command,  add_run_command,    add_replay_command,
-                         add_resume_command, add_fork_command,   add_stop_command,   add_status_command,
-                         add_export_command, add_digest_command, add_verify_command, add_report_command,
-                         add_view_command,   add_gather_command, add_delete_command, add_cluster_command,
-                         add_node_command,   add_keygen_command, add_rover_command,  add_feeder_command}) {
+  for (const auto add :
+       {add_demo_command,    add_check_command,  add_run_command,    add_replay_command, add_resume_command,
+        add_fork_command,    add_stop_command,   add_status_command, add_export_command, add_digest_command,
+        add_verify_command,  add_report_command, add_view_command,   add_gather_command, add_delete_command,
+        add_cluster_command, add_node_command,   add_keygen_command, add_import_command, add_rover_command,
+        add_feeder_command}) {
     add(app);
   }
 
