@@ -20,4 +20,10 @@ Intervention lesion(Group group, Tick tick, std::optional<Tick> until) {
           .duration = until ? std::optional(*until - tick) : std::nullopt};
 }
 
+Intervention set_projection(const Model& model, ProjectionChange change) {
+  if (const std::string fault = fault_in(change, model); !fault.empty()) throw InputError(fault);
+  const Group& targets = model.projections[change.projection].to;
+  return {.kind = Intervention::Kind::kProjection, .group = targets, .change = std::move(change)};
+}
+
 }  // namespace myelin

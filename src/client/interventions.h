@@ -11,4 +11,7 @@ Group group_named(const Model& model, const std::string& name);
 // For a lesion from `tick` to `until`, which both act a module's delay later.
 Intervention lesion(Group group, Tick tick, std::optional<Tick> until = {});
 
+// Freezes, scales or sets a projection. It is an intervention of the targets' module.
+Intervention set_projection(const Model& model, ProjectionChange change);
+
 }  // namespace myelin

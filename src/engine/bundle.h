@@ -52,6 +52,14 @@ struct StoredSynapses {
   bool narrowed = false;
 };
 
+// The factor by which interventions have scaled a bundle's weights.
+struct Gain {
+  double before = 1;
+  double after = 1;
+  Step since = 0;
+  double at(Step taken_in) const { return taken_in < since ? before : after; }
+};
+
 // A listed synapse has one byte for its wait in a queue.
 inline constexpr std::uint32_t kListedDelays = 256;
 
@@ -72,6 +80,7 @@ struct Bundle {
   std::uint32_t strips = 1;
   std::uint32_t usual_subrow = 0;  // few are larger
   double degree = 0;               // a source's synapses, on average
+  std::optional<Gain> gain;
   Weights weights;
   Key key;
   DelayDraw delay_draw;

@@ -97,7 +97,7 @@ void ModuleEngine::load(ByteView state) {
 
   const FloatMode mode;
   source_sensors_.load(std::move(header.sensor_rates));
-  interventions_.load(header.interventions);
+  interventions_.load(header.interventions, header.tick * steps_);
   tick_ = opened_ = header.tick;
   digested_ = -1;
   first_tick_ = header.first_tick;

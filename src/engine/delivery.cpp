@@ -29,23 +29,39 @@ std::size_t pieces_for(Cost cost, Cost least, unsigned threads) {
 Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices,
                    unsigned own_threads)
     : channels_(std::move(channels)),
+      layout_(layout),
       band_width_(layout.band_width()),
-      windows_over_(layout.bands()),
       slices_(slices.begin(), slices.end()),
       own_threads_(own_threads) {
-  for (std::uint32_t index = 0; InputChannel & channel : channels_.channels()) {
+  for (InputChannel& channel : channels_.channels()) {
     for (Route& route : channel.routes) {
       inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()),
                           channel.shift_of(route.bundle()), route.locating_cost()});
-      lay_windows(inflows_.back(), index, layout);
     }
-    ++index;
+  }
+  lay_windows();
+}
+
+void Delivery::lay_windows() {
+  summed_.clear();
+  windows_.clear();
+  windows_over_.assign(layout_.bands(), {});
+  for (auto inflow = inflows_.begin(); const InputChannel& channel : channels_.channels()) {
+    const std::uint32_t unscaled = summed_.size();
+    summed_.push_back({channel});
+    for (const auto end = inflow + std::ssize(channel.routes); inflow != end; ++inflow) {
+      inflow->is_scaled = inflow->bundle.gain.has_value();
+      if (inflow->is_scaled && summed_.back().scaled != &inflow->bundle)
+        summed_.push_back({channel, &inflow->bundle});
+      inflow->strips.clear();
+      lay_windows(*inflow, inflow->is_scaled ? summed_.size() - 1 : unscaled);
+    }
   }
   for (Window& window : windows_) {
-    const NeuronRange own = layout.own_among(window.targets);
+    const NeuronRange own = layout_.own_among(window.targets);
     window.first_own = own.first;
     const auto slice_of = [&](std::uint32_t slot) -> std::uint32_t {
-      return std::ranges::upper_bound(slices, slot, {}, &NeuronRange::last) - slices.begin();
+      return std::ranges::upper_bound(slices_, slot, {}, &NeuronRange::last) - slices_.begin();
     };
     window.slices = {slice_of(own.first), slice_of(own.last - 1) + 1};
   }
@@ -54,8 +70,8 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
                              [](const Window* window) { return window->slots.size(); });
   }
   // A part drops the synapses onto other parts, if that spares enough adds.
-  const NeuronRange own = {layout.own_slots().first / kLanes * kLanes,
-                           (layout.own_slots().last + kLanes - 1) / kLanes * kLanes};
+  const NeuronRange own = {layout_.own_slots().first / kLanes * kLanes,
+                           (layout_.own_slots().last + kLanes - 1) / kLanes * kLanes};
   for (Window& window : windows_) {
     const auto is_narrowed = [&](const Strip& strip) {
       return inflows_[strip.inflow].bundle.stored.narrowed;
@@ -66,12 +82,12 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
   }
 }
 
-void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayout& layout) {
+void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel) {
   const Bundle& bundle = inflow.route.bundle();
-  const Tick lag = channels_.channels()[channel].lag;
+  const Tick lag = summed_[channel].planned.lag;
   for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) {
     const NeuronRange targets = bundle.slots_of_strip(strip);
-    if (!channels_.has_lag(layout.own_among(targets), lag)) continue;
+    if (!channels_.has_lag(layout_.own_among(targets), lag)) continue;
     // A strip whose targets lie in fewer bands goes in the narrowest window that has them.
     const std::uint32_t first = targets.first / band_width_;
     const std::uint32_t bands = 1U << std::bit_width(first ^ (targets.last - 1) / band_width_);
@@ -87,7 +103,7 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayo
       for (std::uint32_t band = over.first; band < over.last; ++band) windows_over_[band].push_back(&window);
     }
     const bool counted = bundle.stored.narrowed ||
-                         channels_.has_lag(layout.own_among({targets.first, targets.first + 1}), lag);
+                         channels_.has_lag(layout_.own_among({targets.first, targets.first + 1}), lag);
     window.strips.push_back({inflow.index, strip, inflow.route.row_cost(strip), targets, counted});
     window.targets = hull(window.targets, targets);
     window.has_queues |= inflow.route.has_queues();
@@ -103,7 +119,6 @@ std::size_t Delivery::open(Tick tick, unsigned threads, bool overlaps) {
   pass_index_[tick % 2] = threads == 1 ? 0 : 1 - pass_index_[(tick + 1) % 2];
   Pass& pass = pass_of(tick);
   pass.due.resize(inflows_.size());
-  pass.windows.assign(windows_.size(), {});
   pass.shared_events = 0;
 
   // When many modules take turns, all this is in main memory, and each pointer followed would be a wait.
@@ -115,6 +130,11 @@ std::size_t Delivery::open(Tick tick, unsigned threads, bool overlaps) {
   }
   for (const Window& window : windows_) prefetch(window.strips.data(), window.strips.size());
   for (const Inflow& inflow : inflows_) inflow.route.prefetch();
+  const auto is_stale = [](const Inflow& inflow) {
+    return inflow.is_scaled != inflow.bundle.gain.has_value();
+  };
+  if (std::ranges::any_of(inflows_, is_stale)) lay_windows();
+  pass.windows.assign(windows_.size(), {});
   cost_ = 0;
   for (const Inflow& inflow : inflows_) {
     pass.due[inflow.index] = inflow.route.begin_tick(tick, threads);
@@ -324,11 +344,14 @@ std::uint64_t Delivery::deliver(Tick tick, NeuronRange slice, NeuronRange slots,
   for (auto first = workspace.parts.begin(); first != workspace.parts.end();) {
     const auto last =
         std::ranges::upper_bound(first, workspace.parts.end(), (*first)->channel, {}, &PartialSums::channel);
-    const InputChannel& channel = channels_.channels()[(*first)->channel];
-    const auto unit = std::bit_cast<float>((channel.exponent + 127) << 23);
+    const auto& [channel, scaled] = summed_[(*first)->channel];
+    auto unit = std::bit_cast<float>((channel.exponent + 127) << 23);
+    if (scaled != nullptr) unit = static_cast<float>(unit * scaled->gain.value().at(tick - channel.lag));
+    const auto carries = scaled != nullptr ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
     for (const LagRun& run : channels_.lag_runs()) {
       if (run.lag != channel.lag || is_empty(overlap(slots, run.slots))) continue;
-      workspace.space.fold({first, last}, overlap(slots, run.slots), unit, state.input(channel.inhibitory));
+      workspace.space.fold({first, last}, overlap(slots, run.slots), unit, state.input(channel.inhibitory),
+                           carries);
     }
     first = last;
   }

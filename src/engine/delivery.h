@@ -52,6 +52,12 @@ class Delivery {
     int shift;
     Cost locating_cost;
     std::vector<std::uint32_t> strips;
+    bool is_scaled = false;  // when the windows were laid
+  };
+  // A bundle with a gain leaves its channel for one of its own.
+  struct Channel {
+    const InputChannel& planned;
+    const Bundle* scaled = nullptr;
   };
   struct Strip {
     std::uint32_t inflow;
@@ -90,7 +96,8 @@ class Delivery {
     std::uint64_t shared_events = 0;
   };
 
-  void lay_windows(Inflow& inflow, std::uint32_t channel, const SlotLayout& layout);
+  void lay_windows();
+  void lay_windows(Inflow& inflow, std::uint32_t channel);
   Pass& pass_of(Tick tick) { return passes_[pass_index_[tick % 2]]; }
   const Pass& pass_of(Tick tick) const { return passes_[pass_index_[tick % 2]]; }
   void lend_memory(Pass& pass);
@@ -104,6 +111,8 @@ class Delivery {
                    Workspace& workspace, Upcoming& upcoming, std::uint64_t& events);
 
   InputChannels channels_;
+  const SlotLayout& layout_;
+  std::vector<Channel> summed_;  // which windows and sums mean by their channel
   std::uint32_t band_width_;
   std::vector<Inflow> inflows_;
   std::deque<Window> windows_;

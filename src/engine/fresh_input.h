@@ -4,7 +4,7 @@
 #pragma once
 
 #include "engine/delivery.h"
-#include "engine/plasticity/learning.h"
+#include "engine/projection_changes.h"
 #include "engine/stimuli.h"
 
 namespace myelin::engine {
@@ -22,8 +22,10 @@ class FreshInput {
   // Once the histories have the tick's intake.
   void sum(Tick tick);
   // Then this for each slice's slots, a band at most at a time.
-  void add_previews(const Learning& learning, NeuronRange slots, SumSpace& space) {
+  void add_previews(const Learning& learning, const ProjectionChanges& changes, Step step, NeuronRange slots,
+                    SumSpace& space) {
     learning.deliver(0, layout_.own_among(slots), space, sums_);
+    changes.deliver(step, layout_.own_among(slots), sums_);
   }
   void restore(Tick tick) { delivery_->restore(tick); }
   // By slot.

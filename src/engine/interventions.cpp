@@ -46,6 +46,10 @@ void Interventions::carry_out(Tick tick, std::uint32_t step) {
   for (const Intervention& intervention : taken_) {
     if (intervention.step != step) continue;
     digest_.reset();
+    if (intervention.change) {
+      targets_.projections.apply(*intervention.change, tick * model_.modules[part_.module].steps + step);
+      continue;
+    }
     if (intervention.kind == Intervention::Kind::kSet) {
       set(intervention);
       continue;
@@ -189,11 +193,14 @@ void Interventions::retune(std::uint32_t population, const std::set<std::string>
 }
 
 Bytes Interventions::save() const {
+  if (const Bytes projections = targets_.projections.save(); !projections.empty())
+    return encode(std::tie(state_.populations, state_.silent_until, state_.waiting_resets, projections));
   return state_.populations.empty() && state_.silent_until.empty() ? Bytes() : encode(state_);
 }
 
-void Interventions::load(ByteView saved) {
+void Interventions::load(ByteView saved, Step step) {
   State state = saved.empty() ? State() : decode<State>(saved);
+  targets_.projections.load(std::exchange(state.projections, {}), step);
   MYELIN_WELL_FORMED(state.silent_until.empty() || state.silent_until.size() == part_.neurons.size());
   for (const auto& [population, resets] : state.waiting_resets) {
     MYELIN_WELL_FORMED(population < populations_.size() &&

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "engine/cells.h"
+#include "engine/projection_changes.h"
 #include "engine/sources.h"
 #include "model/intervention.h"
 #include "model/wiring.h"
@@ -18,6 +19,7 @@ class Interventions {
     std::vector<CellGroup>& groups;  // by population
     CellState& state;
     Sources& sources;
+    ProjectionChanges& projections;
   };
 
   Interventions(const Model& model, const ModuleWiring& wiring, const Part& part, Targets targets,
@@ -36,7 +38,7 @@ class Interventions {
   // Empty until something has changed.
   Bytes save() const;
   // Throws DecodeError.
-  void load(ByteView saved);
+  void load(ByteView saved, Step step);
   Digest digest(Digest before) const;
 
  private:
@@ -52,7 +54,8 @@ class Interventions {
     // A refractory current-based cell stays where it was reset to, as in NEST. Its `v` is a countdown that
     // ends at v_reset, so a new one waits here until then. By population, and by index among its own neurons.
     std::map<std::uint32_t, std::map<NeuronId, double>> waiting_resets;
-    MYELIN_FIELDS(populations, silent_until, waiting_resets)
+    Bytes projections;  // only while it is saved
+    MYELIN_FIELDS(populations, silent_until, waiting_resets, projections)
     static constexpr std::size_t kFixedFields = 2;  // the bytes are in digests
   };
   // Own neurons of an intervention's group, and the index of the first within it.

@@ -52,8 +52,9 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       sources_(model, model.part(module)),
       no_intake_{.samples = std::vector<std::vector<float>>(wiring.modules[module].sensors.size())},
       source_sensors_(model, wiring.modules[module], model.part(module), sources_),
-      interventions_(model, wiring.modules[module], model.part(module), {groups_, state_, sources_},
-                     numerics_),
+      projection_changes_(model, layout_, learning_),
+      interventions_(model, wiring.modules[module], model.part(module),
+                     {groups_, state_, sources_, projection_changes_}, numerics_),
       stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
       fresh_input_(FreshInput::of(model, model.part(module), stimuli_)),
       readout_(model, wiring.modules[module], layout_, groups_, fresh_input_.get()),
@@ -97,6 +98,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
     const std::vector<InputChannels::Origin> origins = origins_of(model.projections[projection].from);
     for (Bundle& bundle : built[index++]) {
       channels.add(bundles_.emplace_back(std::move(bundle)), origins);
+      projection_changes_.add(projection, bundles_.back(), origins);
       if (fresh_input_) fresh_input_->add(bundles_.back(), origins);
     }
   }

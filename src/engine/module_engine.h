@@ -107,6 +107,8 @@ class ModuleEngine final : public Engine {
   Sources sources_;
   const Intake no_intake_;  // what the steps after a tick's first take in: an empty sample for each sensor
   SourceSensors source_sensors_;
+  Learning learning_;
+  ProjectionChanges projection_changes_;
   Interventions interventions_;
   Stimuli stimuli_;
   std::unique_ptr<FreshInput> fresh_input_;  // if a probe needs it
@@ -115,7 +117,6 @@ class ModuleEngine final : public Engine {
   std::vector<History> histories_;  // of each link, and last of the module itself
   std::deque<Bundle> bundles_;
   mutable LearntState learnt_;
-  Learning learning_;
   bool hears_own_last_tick_ = false;
   Delivery delivery_;
   // Of the present stage. The two go through their stages side by side.

@@ -95,7 +95,8 @@ void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired
 // Several steps are mostly pieces, which need the last tick's neurons to be done.
 bool ModuleEngine::may_overlap(const Intake& intake) const {
   return steps_ == 1 && !hears_own_last_tick_ && learning_.empty() && !fresh_input_ &&
-         !source_sensors_.acts_on(intake.samples) && !interventions_.acts_on(intake.samples);
+         !projection_changes_.delivers() && !source_sensors_.acts_on(intake.samples) &&
+         !interventions_.acts_on(intake.samples);
 }
 
 void ModuleEngine::take_in(const Intake& intake) {
@@ -200,8 +201,10 @@ std::uint64_t ModuleEngine::advance_neurons(Tick tick, Step step, const Slice& s
       events += delivery_.deliver(step, together, band, workspace.delivery, upcoming, state_);
     }
     learning_.deliver(lag_of(group->cell), slots, workspace.delivery.space, state_);
-    if (fresh_input_) fresh_input_->add_previews(learning_, slots, workspace.delivery.space);
+    if (fresh_input_)
+      fresh_input_->add_previews(learning_, projection_changes_, step, slots, workspace.delivery.space);
     const Step taken_in = step - lag_of(group->cell);
+    projection_changes_.deliver(taken_in, slots, state_);
     if (taken_in >= first_tick_ * steps_) stimuli_.add_noise(stimuli, taken_in, slots, state_);
     const Column currents = stimuli_.currents(stimuli, step, shared.sensor_currents, slots,
                                               group->terms[Term::kOffset], workspace.currents.data());

@@ -23,6 +23,7 @@ enum class Purpose : std::uint32_t {
   kOutDegrees,
   kConnections,
   kSynapses,
+  kSynapseParameter,
 };
 
 class Key {

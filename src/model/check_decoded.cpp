@@ -111,7 +111,11 @@ void check_normal_delay(const Projection& projection, const NormalDelay& normal)
 void check_plasticity(const Model& model, const Projection& projection, const Plasticity& plasticity) {
   MYELIN_WELL_FORMED(plasticity.rule <= Plasticity::Rule::kTsodyks &&
                      plasticity.delay_is <= Plasticity::DelayIs::kDendritic);
-  MYELIN_WELL_FORMED(model.steps_of(projection.to) == 1);
+  for (const auto& [name, distribution] : plasticity.drawn) {
+    const auto parameter = std::ranges::find(parameters_of(plasticity.rule), name, &RuleParameter::name);
+    MYELIN_WELL_FORMED(parameter != parameters_of(plasticity.rule).end() && parameter->may_be_drawn);
+    check_distribution(distribution, parameter->bounds);
+  }
   Plasticity others = plasticity;
   for (const RuleParameter& parameter : parameters_of(plasticity.rule))
     MYELIN_WELL_FORMED(parameter.bounds.hold(std::exchange(others.*parameter.member, 0)));

@@ -71,8 +71,6 @@ std::string fault_in_spike_ticks(const Intervention& set, const ModuleSpec& modu
 
 std::string fault_in_set(const Intervention& set, const ModuleSpec& module) {
   if (set.values.empty() && set.spike_ticks.empty()) return "there is nothing to set";
-  if (set.step >= module.steps)
-    return fmt::format("step must be from 0 to {} in this module, not {}", module.steps - 1, set.step);
   const NeuronId size = set.group.size();
   for (const auto& [name, values] : set.values) {
     if (values.size() != 1 && values.size() != size) {
@@ -122,8 +120,17 @@ Group picked(const Group& group, std::span<const std::int64_t> indices) {
 }
 
 std::string fault_in(const Intervention& intervention, const Model& model) {
-  if (intervention.kind > Intervention::Kind::kSilence || !is_well_formed(intervention.group, model))
+  if (intervention.kind > Intervention::Kind::kProjection || !is_well_formed(intervention.group, model) ||
+      intervention.change.has_value() != (intervention.kind == Intervention::Kind::kProjection))
     return "not an intervention";
+  if (const std::uint32_t steps = model.steps_of(intervention.group); intervention.step >= steps)
+    return fmt::format("step must be from 0 to {} in this module, not {}", steps - 1, intervention.step);
+  if (const auto& change = intervention.change) {
+    if (std::string fault = fault_in(*change, model); !fault.empty()) return fault;
+    return model.projections[change->projection].to.module == intervention.group.module
+               ? ""
+               : "not an intervention";
+  }
   if (intervention.kind == Intervention::Kind::kSet)
     return fault_in_set(intervention, model.modules[intervention.group.module]);
   if (intervention.step != 0) return "a lesion begins with its tick";
@@ -134,6 +141,8 @@ std::string fault_in(const Intervention& intervention, const Model& model) {
 std::string describe(const Intervention& intervention, const Model& model) {
   MYELIN_WELL_FORMED(fault_in(intervention, model).empty());
   const ModuleSpec& module = model.modules[intervention.group.module];
+  const std::string from = intervention.step == 0 ? "" : fmt::format(" from step {}", intervention.step);
+  if (intervention.change) return describe(*intervention.change) + from;
   const bool silences = intervention.kind == Intervention::Kind::kSilence;
   std::string text = silences ? "silence" : "set";
   const auto out = std::back_inserter(text);
@@ -152,8 +161,7 @@ std::string describe(const Intervention& intervention, const Model& model) {
     std::ranges::transform(steps, times.begin(), [&](Step step) { return ms_text(step, module.steps); });
     fmt::format_to(out, "{}[{}]", std::exchange(before, " "), fmt::join(times, " "));
   }
-  if (intervention.step != 0) fmt::format_to(out, " from step {}", intervention.step);
-  return text;
+  return text + from;
 }
 
 std::vector<float> pack_intervention(const Intervention& intervention, std::uint64_t stamp) {

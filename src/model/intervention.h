@@ -4,14 +4,15 @@
 
 #include <span>
 
-#include "model/model.h"
+#include "model/projection_change.h"
 
 namespace myelin {
 
 struct Intervention {
-  enum class Kind : std::uint8_t { kSet, kSilence };
+  enum class Kind : std::uint8_t { kSet, kSilence, kProjection };
   Kind kind = Kind::kSet;
-  // Its ranges ascend and lie within one population each, but need not adjoin.
+  // Its ranges ascend and lie within one population each, but need not adjoin. For kProjection, its
+  // targets.
   Group group;
   // kSet. By parameter or variable: one value for all of the group's neurons, or one for each.
   std::map<std::string, std::vector<double>> values;
@@ -19,10 +20,11 @@ struct Intervention {
   std::vector<std::vector<Step>> spike_ticks;
   // kSilence. 0 ends a lesion, and none makes it last.
   std::optional<Tick> duration;
-  // kSet. The step within its tick from which it acts.
+  // Not for kSilence. The step within its tick from which it acts.
   std::uint32_t step = 0;
+  std::optional<ProjectionChange> change;  // kProjection
   static constexpr std::size_t kFixedFields = 5;
-  MYELIN_FIELDS(kind, group, values, spike_ticks, duration, step)
+  MYELIN_FIELDS(kind, group, values, spike_ticks, duration, step, change)
 };
 
 // The index, among the sensors, of the one that takes a module's interventions. Throws InputError.

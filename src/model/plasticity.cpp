@@ -10,7 +10,7 @@ namespace myelin {
 const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
   using P = Plasticity;
   constexpr limits::Bounds kShare{0, 1};
-  constexpr limits::Bounds kMagnitude{0, limits::kAmplitude.most};
+  constexpr limits::Bounds kSignedShare{-1, 1};
   constexpr limits::Bounds kTimeOrNone{0, limits::kSlowTime.most};
   static const RuleParameter w_max{"w_max", &P::w_max, std::nullopt, limits::kAmplitude};
   static const RuleParameter w_min{"w_min", &P::w_min, 0, limits::kAmplitude};
@@ -21,16 +21,17 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
        w_min,
        tau_plus,
        tau_minus,
-       {"A_plus", &P::a_plus, 0.01, kShare},
-       {"A_minus", &P::a_minus, 0.01, kShare},
+       {"A_plus", &P::a_plus, 0.01, kSignedShare},
+       {"A_minus", &P::a_minus, 0.01, kSignedShare},
        {"mu_plus", &P::mu_plus, 0, kShare},
-       {"mu_minus", &P::mu_minus, 0, kShare}},
+       {"mu_minus", &P::mu_minus, 0, kShare},
+       {"pre_offset", &P::pre_offset, 0, kSignedShare}},
       {w_max,
        w_min,
        tau_plus,
        tau_minus,
-       {"A_plus", &P::a_plus, 1, kMagnitude},
-       {"A_minus", &P::a_minus, 1.5, kMagnitude},
+       {"A_plus", &P::a_plus, 1, limits::kAmplitude},
+       {"A_minus", &P::a_minus, 1.5, limits::kAmplitude},
        {"tau_c", &P::tau_c, 1000, limits::kSlowTime},
        {"tau_n", &P::tau_n, 200, limits::kSlowTime},
        {"b", &P::b, 0, limits::kAmplitude}},
@@ -40,9 +41,9 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
        {"A_minus", &P::a_minus, 0.001, kShare},
        {"onset", &P::onset, 70, limits::kKernelTime},
        {"peak", &P::peak, 100, limits::kKernelTime}},
-      {{"U", &P::u, 0.5, kShare},
-       {"tau_rec", &P::tau_rec, 100, limits::kSlowTime},
-       {"tau_facil", &P::tau_facil, 0, kTimeOrNone},
+      {{"U", &P::u, 0.5, kShare, true},
+       {"tau_rec", &P::tau_rec, 100, limits::kSlowTime, true},
+       {"tau_facil", &P::tau_facil, 0, kTimeOrNone, true},
        {"tau_psc", &P::tau_psc, 0, kTimeOrNone}},
   }};
   return parameters.at(static_cast<std::size_t>(rule));
@@ -51,7 +52,7 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
 std::optional<std::string> parameter_conflict(const Plasticity& plasticity) {
   const Plasticity& p = plasticity;
   if (!p.changes_weights()) {
-    if (p.tau_rec != p.tau_psc) return std::nullopt;
+    if (p.tau_rec != p.tau_psc || p.drawn.contains("tau_rec")) return std::nullopt;
     return fmt::format("tau_rec must differ from tau_psc, the synapse's time constant ({})", p.tau_psc);
   }
   if (std::max(std::abs(p.w_max), std::abs(p.w_min)) < limits::kLeastWeightBound)

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 
+#include "model/distribution.h"
 #include "model/group.h"
 #include "model/limits.h"
 
@@ -17,7 +19,8 @@ struct Modulator {
   Group from;
   std::uint16_t delay = 1;
   std::uint32_t channels = 1;
-  // Of kind kLevel. Its `to` includes the projection's, and its channels divide its own `to`.
+  // Of kind kLevel. In its own module its `to` includes the projection's, and its channels divide that `to`.
+  // In any other they divide the projection's.
   std::optional<std::uint32_t> sensor;
   MYELIN_FIELDS(from, delay, channels, sensor)
 };
@@ -50,10 +53,15 @@ struct Plasticity {
   double tau_facil = 0;
   double tau_psc = 0;  // never tau_rec; at 0, what a spike used starts to recover at once
   std::optional<Modulator> modulator;
+  double pre_offset = 0;  // a share of w_max
+  // By parameter: those that are drawn for each synapse. Their members then hold the means.
+  std::map<std::string, Distribution> drawn;
+  static constexpr std::size_t kFixedFields = 20;
   MYELIN_FIELDS(rule, delay_is, w_min, w_max, a_plus, a_minus, tau_plus, tau_minus, mu_plus, mu_minus, tau_c,
-                tau_n, b, onset, peak, u, tau_rec, tau_facil, tau_psc, modulator)
+                tau_n, b, onset, peak, u, tau_rec, tau_facil, tau_psc, modulator, pre_offset, drawn)
 
   bool changes_weights() const { return rule != Rule::kTsodyks; }
+  bool changes_each_synapse() const { return changes_weights() || !drawn.empty(); }
   bool pairs_spikes() const { return rule == Rule::kStdp || rule == Rule::kDopamine; }
   bool is_modulated() const { return rule == Rule::kDopamine || rule == Rule::kTeacher; }
   // The modulator, if it is a group's spikes.
@@ -71,6 +79,7 @@ struct RuleParameter {
   double Plasticity::* member = nullptr;
   std::optional<double> standard;
   limits::Bounds bounds;
+  bool may_be_drawn = false;
 };
 
 const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule);

@@ -7,6 +7,7 @@
 
 #include "model/cells.h"
 #include "model/parts.h"
+#include "model/read_module.h"
 #include "model/read_times.h"
 #include "model/wiring.h"
 #include "model/wording.h"
@@ -90,9 +91,13 @@ std::optional<std::string> modulator_fault(const Projection& projection, const M
   const Sensor& sensor = sensors.at(*modulator.sensor);
   if (sensor.kind != Sensor::Kind::kLevel)
     return fmt::format(R"(the sensor "{}" must be of kind "level" to modulate)", sensor.name);
+  if (sensor.to.module != projection.to.module) {
+    if (projection.to.size() % sensor.channels == 0) return std::nullopt;
+    return fmt::format(R"(the {} channels of the sensor "{}" must divide this projection's {} targets)",
+                       sensor.channels, sensor.name, projection.to.size());
+  }
   const auto is_covered = [&](NeuronRange range) { return clipped(sensor.to, range).size() == range.size(); };
-  if (sensor.to.module == projection.to.module && std::ranges::all_of(projection.to.ranges, is_covered))
-    return std::nullopt;
+  if (std::ranges::all_of(projection.to.ranges, is_covered)) return std::nullopt;
   return fmt::format(R"(the sensor "{}" needs a `to` that includes all of this projection's targets)",
                      sensor.name);
 }
@@ -111,9 +116,15 @@ Plasticity read_plasticity(const Field& table, const Projection& projection,
   table.allow_only(keys, fmt::format("{} key", table.at("rule").text()));
 
   for (const RuleParameter& parameter : parameters_of(plasticity.rule)) {
-    const bool is_left_out = parameter.standard && !table.find(parameter.name);
-    plasticity.*parameter.member =
-        is_left_out ? *parameter.standard : table.at(parameter.name).number(parameter.bounds);
+    double& value = plasticity.*parameter.member;
+    if (parameter.standard && !table.find(parameter.name)) {
+      value = *parameter.standard;
+    } else if (const Field field = table.at(parameter.name); parameter.may_be_drawn && field.is_table()) {
+      value =
+          (plasticity.drawn[std::string(parameter.name)] = read_distribution(field, parameter.bounds)).mean();
+    } else {
+      value = field.number(parameter.bounds);
+    }
   }
   if (!plasticity.changes_weights() && !table.find("tau_psc"))
     plasticity.tau_psc = synaptic_time_constant(table, projection, groups.modules()[projection.to.module]);
@@ -151,6 +162,9 @@ std::optional<std::string> plasticity_fault(const Projection& projection, const 
     return "the weights of a projection with tsodyks must have one sign";
   if (projection.synapses() > limits::kLearningSynapses)
     return past_limit(limits::kLearningSynapses, "synapses in a plastic projection");
+  if (projection.from.size() * (projection.max_delay - projection.min_delay + 1.0) >
+      limits::kLearningSynapses)
+    return past_limit(limits::kLearningSynapses, "pairs of a source and a delay in a plastic projection");
   if (auto fault = listed_weight_fault(projection.list, plasticity)) return fault;
   if (plasticity.rule == Plasticity::Rule::kDopamine &&
       plasticity.modulator->channels > limits::kModulatorChannels) {

@@ -144,7 +144,6 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
       projection.weight_seed = seed->whole(0, INT64_MAX);
     }
     const DelayBounds delays = delay_bounds(groups.modules(), projection.from, projection.to);
-    if (delays.n > 1 && table.find("plasticity")) table.fail("plasticity needs a target whose step is 1 ms");
     if (projection.rule == Rule::kList) {
       read_listed(table, folder, rows_left, delays, projection);
       rows_left -= projection.list.size();

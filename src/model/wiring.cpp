@@ -51,6 +51,19 @@ std::vector<Link> links_of(const Model& model, const auto& divide) {
   return links;
 }
 
+std::vector<std::set<ModuleId>> targets_of_sensors(const Model& model) {
+  std::vector<std::set<ModuleId>> targets(model.sensors.size());
+  const auto add = [&](std::uint32_t sensor, const Group& group) {
+    for (const Share& share : shares_of(model, group)) targets[sensor].insert(share.part);
+  };
+  for (std::uint32_t index = 0; index < model.sensors.size(); ++index) add(index, model.sensors[index].to);
+  for (const Projection& projection : model.projections) {
+    if (!projection.plasticity || !projection.plasticity->modulator) continue;
+    if (const auto sensor = projection.plasticity->modulator->sensor) add(*sensor, projection.to);
+  }
+  return targets;
+}
+
 }  // namespace
 
 std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module) {
@@ -92,7 +105,8 @@ Wiring::Wiring(const Model& model)
                  ? links
                  : links_of(model,
                             [](const Group& group) { return std::vector<Share>{{group.module, group}}; })),
-      modules(model.part_count()) {
+      modules(model.part_count()),
+      sensor_targets(targets_of_sensors(model)) {
   for (LinkId link = 0; link < links.size(); ++link) {
     modules[links[link].source].outgoing.push_back(link);
     modules[links[link].target].incoming.push_back(link);
@@ -105,8 +119,7 @@ Wiring::Wiring(const Model& model)
       modules[part].projections.push_back(index);
   }
   for (std::uint32_t index = 0; index < model.sensors.size(); ++index) {
-    for (const Share& share : shares_of(model, model.sensors[index].to))
-      modules[share.part].sensors.push_back(index);
+    for (const ModuleId part : sensor_targets[index]) modules[part].sensors.push_back(index);
   }
   for (std::uint32_t index = 0; index < model.actuators.size(); ++index) {
     ModuleWiring& module = modules[part_of(model, model.actuators[index])];

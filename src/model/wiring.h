@@ -1,6 +1,8 @@
 // What each module needs from, and owes to, the rest of the model. Here each part counts as a module.
 #pragma once
 
+#include <set>
+
 #include "model/parts.h"
 
 namespace myelin {
@@ -38,6 +40,7 @@ struct Wiring {
   std::vector<Link> links;
   std::vector<Link> tracts;  // the links between whole modules, as users know them
   std::vector<ModuleWiring> modules;
+  std::vector<std::set<ModuleId>> sensor_targets;  // by sensor: the modules that take its samples
 };
 
 // Those of a module's neurons whose probes show input in the very step when it is taken in: the conductances

@@ -54,10 +54,10 @@ Limit tightest_path(const Problem& problem, const Timing& timing) {
   }
   // A seal goes to a second member and back, is synced, and goes on to the module.
   const double agreement_ms = 3 * timing.transit_ms() + kSyncMs;
-  for (const Sensor& sensor : problem.model.sensors) {
-    for (const Share& share : shares_of(problem.model, sensor.to)) {
+  for (std::size_t index = 0; const Sensor& sensor : problem.model.sensors) {
+    for (const ModuleId part : problem.wiring.sensor_targets[index++]) {
       for (unsigned copy = 0; copy < problem.copies; ++copy) {
-        edges.push_back({clock, timing.vertex_of(share.part, copy), agreement_ms,
+        edges.push_back({clock, timing.vertex_of(part, copy), agreement_ms,
                          static_cast<double>(sensor.delay - sensor.deadline)});
       }
     }

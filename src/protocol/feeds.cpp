@@ -39,11 +39,11 @@ Feeds::Feeds(const Model& model, const Wiring& wiring, double one_way_ms, std::s
   }
   for (std::uint32_t index = 0; const Sensor& sensor : model.sensors) {
     first_of_sensor_.push_back(feeds_.size());
-    for (const Share& share : shares_of(model, sensor.to)) {
-      into_[share.part].push_back(feeds_.size());
+    for (const ModuleId part : wiring.sensor_targets[index]) {
+      into_[part].push_back(feeds_.size());
       Feed& feed = feeds_.emplace_back(feed_of(sensor));
       feed.index = index;
-      feed.target = share.part;
+      feed.target = part;
     }
     ++index;
   }

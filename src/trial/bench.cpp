@@ -126,8 +126,14 @@ Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
       hear(modulator.from);
     }
   }
-  for (const std::uint32_t index : wiring.sensors)
-    rig.model.sensors.emplace_back(model.sensors[index]).to.module = 0;
+  for (const std::uint32_t index : wiring.sensors) {
+    Group& to = rig.model.sensors.emplace_back(model.sensors[index]).to;
+    if (to.module == module) {
+      to.module = 0;
+    } else {
+      hear(to);  // a level that serves several modules
+    }
+  }
   for (const std::uint32_t index : wiring.probes)
     rig.model.probes.emplace_back(model.probes[index]).of.module = 0;
   for (const std::uint32_t index : wiring.actuators)

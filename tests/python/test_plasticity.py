@@ -104,3 +104,19 @@ def test_bad_requests_leave_the_connection_usable():
         assert len(run.synapses(1, 50)) == 20
     with pytest.raises(myelin.RunError, match="closed"):
         run.synapses(1)
+
+
+def test_one_level_teaches_several_modules():
+    model = rewarded()
+    cells = model.module("other").population("cells", 40, "IF_curr_delta", params={"i_offset": 1})
+    rule = myelin.dopamine(w_max=1, A_plus=1e-4, A_minus=0, delay_is="axonal", modulator={"sensor": "reward"})
+    model.project("eye", cells, myelin.all_to_all(), weight=0.5, delay=1, plasticity=rule)
+    myelin.check(model)
+    with myelin.start(model, "run", 400, pace="lockstep", split="other=2") as job, job.connect() as run:
+        run.step(400, {"reward": [1, -1]})
+        for index, half in [(1, 1), (2, 20)]:
+            learnt = run.synapses(index)
+            assert np.array_equal(np.sign(learnt.weight - 0.5), np.where(learnt.target < half, 1, -1))
+    model.project("eye", cells[:3], myelin.all_to_all(), weight=0.5, delay=1, plasticity=rule)
+    with pytest.raises(myelin.InputError, match="must divide this projection's 3 targets"):
+        myelin.check(model)

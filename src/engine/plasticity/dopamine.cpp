@@ -69,6 +69,10 @@ class Dopamine final : public PlasticityRule {
 
   void change(const Stretch& stretch, const SynapseValues& values) const override {
     const Tick lead = pairing_.lead(stretch.delay);
+    // An amendment comes before the target's spike of its tick, where a visit comes after it.
+    Stretch paired = stretch;
+    if (stretch.follows_amendment) --paired.from;
+    if (stretch.ends_in_amendment) --paired.to;
     for (std::size_t index = 0; index < values.slots.size(); ++index) {
       const std::uint32_t slot = values.slots[index];
       double eligibility = values.eligibilities[index];
@@ -77,7 +81,7 @@ class Dopamine final : public PlasticityRule {
         modulation_.follow(slot, std::exchange(reached, tick) - lead, tick - lead, values.weights[index],
                            eligibility);
       };
-      pairing_.for_each_pair(stretch, slot, [&](Tick tick, double trace) {
+      pairing_.for_each_pair(paired, slot, [&](Tick tick, double trace) {
         go_to(tick);
         eligibility += spec_.a_plus * trace;
       });

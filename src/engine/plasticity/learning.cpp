@@ -17,6 +17,19 @@ void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<c
   for (Stage& stage : stages_) stage.sums.resize(projections_.size());
 }
 
+void Learning::amend(const ProjectionChange& change, const Amendment& after) {
+  for (PlasticProjection& projection : projections_) {
+    if (projection.index() == change.projection) projection.amend(change, after);
+  }
+  amends_ = true;
+}
+
+void Learning::restore(std::uint32_t projection, const Amendment& amendment) {
+  for (PlasticProjection& each : projections_) {
+    if (each.index() == projection) each.restore(amendment);
+  }
+}
+
 std::size_t Learning::open(Tick tick, const Intake& intake, unsigned threads, bool sending) {
   if (empty()) return 0;
   tick_ = tick;
@@ -31,8 +44,10 @@ std::size_t Learning::begin(Pass pass) {
   pass_ = pass;
   Stage& now = stage();
   now.cost = 0;
+  now.units.clear();
   for (PlasticProjection& projection : projections_) {
     projection.begin(pass, tick_, sending_);
+    now.units.push_back(projection.unit_sent());
     for (std::uint32_t strip = 0; strip < projection.synapses().shape.strips; ++strip)
       now.cost += projection.load_of(strip).cost;
   }
@@ -86,15 +101,16 @@ std::size_t Learning::proceed() {
     for (const PartialSums* part : piece.sums) done.sums[part->channel].push_back(part);
     tally_.add(piece.tally);
   }
-  return pass_ == Pass::kLearning ? begin(Pass::kPreview) : 0;
+  if (pass_ == Pass::kPreview) return 0;
+  return begin(std::exchange(amends_, false) ? Pass::kAmending : Pass::kPreview);
 }
 
 void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const {
   const Stage& done = stages_[static_cast<std::size_t>(lag == 0 ? Pass::kPreview : Pass::kLearning)];
   for (std::size_t index = 0; const PlasticProjection& projection : projections_) {
-    const PlasticSynapses& synapses = projection.synapses();
-    space.fold(done.sums[index++], slots, static_cast<float>(synapses.unit),
-               state.input(synapses.shape.weights.inhibitory), carries_);
+    space.fold(done.sums[index], slots, done.units[index],
+               state.input(projection.synapses().shape.weights.inhibitory), carries_);
+    ++index;
   }
 }
 

@@ -18,6 +18,10 @@ class Learning {
            LearntState& learnt, Parallel& parallel);
   bool empty() const { return projections_.empty(); }
 
+  // As in PlasticProjection.
+  void amend(const ProjectionChange& change, const Amendment& after);
+  void restore(std::uint32_t projection, const Amendment& amendment);
+
   // As in Engine, but every tick must be closed before the next is opened. Without `sending`, synapses learn
   // and no input is summed.
   std::size_t open(Tick tick, const Intake& intake, unsigned threads, bool sending);
@@ -49,7 +53,9 @@ class Learning {
     std::deque<Piece> pieces;
     std::size_t count = 0;
     Cost cost = 0;
-    std::vector<std::vector<const PartialSums*>> sums;  // by projection
+    // By projection.
+    std::vector<std::vector<const PartialSums*>> sums;
+    std::vector<float> units;
   };
 
   Stage& stage() { return stages_[static_cast<std::size_t>(pass_)]; }
@@ -58,7 +64,7 @@ class Learning {
 
   std::deque<PlasticProjection> projections_;  // one for each group of bundles
   SumSpace::Carries carries_{};
-  std::array<Stage, 2> stages_;  // by pass
+  std::array<Stage, 3> stages_;  // by pass
   // Chains the checksums of all that each tick wrote. So the digest covers the weights without reading them.
   Digest written_ = 0;
 
@@ -66,6 +72,7 @@ class Learning {
   Tick tick_ = 0;
   unsigned threads_ = 1;
   bool sending_ = true;
+  bool amends_ = false;
   Pass pass_ = Pass::kLearning;
   Tally tally_;
 };

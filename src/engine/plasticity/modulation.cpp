@@ -19,16 +19,18 @@ Modulation::Modulation(const RuleContext& context, Tick depth)
   NeuronRange slots = context.synapses.shape.targets;
   if (modulator_.sensor) {
     const Sensor& sensor = context.model.sensors[*modulator_.sensor];
-    slots = context.layout.slots_of(sensor.to);
+    if (sensor.to.module == context.projection.to.module) slots = context.layout.slots_of(sensor.to);
     all_channels_ = sensor.channels;
     sample_ = std::ranges::find(context.wiring.sensors, *modulator_.sensor) - context.wiring.sensors.begin();
     gain_ = sensor.gain;
   } else {
     spikes_.emplace(modulator_.from, context.origins_of(modulator_.from), modulator_.delay);
     level_decay_ = exp(-1 / spec_.tau_n);
+    rise_ = context.steps_in_a_ms() / spec_.tau_n;
   }
-  of_level_ = exp_slope(-1 / spec_.tau_c - (spikes_ ? 1 / spec_.tau_n : 0)) / context.synapses.unit;
-  of_baseline_ = exp_slope(-1 / spec_.tau_c) / context.synapses.unit * spec_.b;
+  const double unit = context.synapses.unit * context.steps_in_a_ms();  // since levels are by the ms
+  of_level_ = exp_slope(-1 / spec_.tau_c - (spikes_ ? 1 / spec_.tau_n : 0)) / unit;
+  of_baseline_ = exp_slope(-1 / spec_.tau_c) / unit * spec_.b;
 
   const std::uint32_t width = slots.size() / all_channels_;
   channel_of_ = Divider(width);
@@ -53,7 +55,7 @@ void Modulation::raise_levels(Tick tick, const Intake& intake) {
   const std::uint32_t width = modulator_.from.size() / modulator_.channels;
   for (const std::uint32_t source : spikes_->fired(tick - modulator_.delay)) {
     const std::uint32_t index = source / width - first_channel_;
-    if (index < channels_.size()) channels_[index].level += 1 / spec_.tau_n;
+    if (index < channels_.size()) channels_[index].level += rise_;
   }
 }
 

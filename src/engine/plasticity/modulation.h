@@ -51,6 +51,7 @@ class Modulation {
   double of_level_ = 0;
   double of_baseline_ = 0;
   double level_decay_ = 1;
+  double rise_ = 0;  // of the level, at a spike
   std::optional<SpikeFeed> spikes_;
   std::size_t sample_ = 0;  // which of a tick's, without spikes
   double gain_ = 0;

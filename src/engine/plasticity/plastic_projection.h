@@ -3,16 +3,28 @@
 // The spikes that are taken in during a tick change their synapses in the next, since a target's spike of the
 // same tick comes first. That suits the cells which add their input a tick later. For the others, and for
 // probes of conductances, a tick also *previews* its own spikes' weights, and changes nothing.
+//
+// An intervention *amends* the projection between those two passes: it brings every synapse up to date under
+// the old terms, and then changes it.
 #pragma once
 
 #include "engine/learnt_state.h"
 #include "engine/plasticity/visit_plan.h"
+#include "model/projection_change.h"
 
 namespace myelin::engine {
 
+// What interventions have done to a projection, besides writing its weights.
+struct Amendment {
+  std::optional<Tick> tick;  // of the last
+  bool frozen = false;
+  double gain = 1;  // of weights that no rule changes
+  MYELIN_FIELDS(tick, frozen, gain)
+};
+
 class PlasticProjection {
  public:
-  enum class Pass : std::uint8_t { kLearning, kPreview };
+  enum class Pass : std::uint8_t { kLearning, kAmending, kPreview };
 
   // `bundles` are as in PlasticSynapses.
   PlasticProjection(const TargetPart& part, std::uint32_t index, std::span<const Bundle> bundles,
@@ -22,6 +34,8 @@ class PlasticProjection {
   const PlasticSynapses& synapses() const { return synapses_; }
   void share_with(LearntState& learnt);
 
+  // Before the tick of `after` is opened. The change must last until that is closed.
+  void amend(const ProjectionChange& change, const Amendment& after);
   // Returns what the tick adds to the digest.
   std::uint32_t open(Tick tick, const Intake& intake);
   // Of the open tick or the one before. Making that of the open one while others visit() saves begin() the
@@ -31,6 +45,7 @@ class PlasticProjection {
   void begin(Pass pass, Tick tick, bool sending);
   Load load_of(std::uint32_t strip) const;
   bool sends() const { return sends_; }
+  float unit_sent() const { return static_cast<float>(synapses_.unit * amendment_.gain); }
   // For every part of the rows in every strip, on any threads. `sums` are needed if it sends().
   Tally visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums);
   void close(Tick tick) { rule_->close(tick); }
@@ -43,6 +58,8 @@ class PlasticProjection {
   StateView save() const { return {visits_.save(), rule_->save()}; }
   // Once the histories are loaded. Throws DecodeError.
   void load(State saved, Tick tick);
+  // For weights that have it already.
+  void restore(const Amendment& amendment);
 
  private:
   struct Scratch;
@@ -50,25 +67,38 @@ class PlasticProjection {
   RuleContext context(const TargetPart& part) const {
     return {part, part.model.projections[index_], spec_, synapses_};
   }
+  bool uses_kernel() const;
   double subrow_size(std::uint32_t strip) const;  // on average
   Tally visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
   Tally visit_plainly(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
   // Of the synapses from `place` on, whose targets `scratch` has.
   SynapseValues read(std::uint32_t place, Scratch& scratch) const;
-  // Also appends their events to `scratch`. Returns the checksum.
+  // Takes them through a stretch, and calls at_spike() after each of its spikes but the last.
+  void follow(const Stretch& stretch, const SynapseValues& values, Scratch& scratch,
+              const auto& at_spike) const;
+  // These return the checksum. With `sums` they append the synapses' events to `scratch`.
+  std::uint32_t write(const SynapseValues& values, std::uint32_t seed, const StripSums* sums,
+                      Scratch& scratch);
+  std::uint32_t amend_source(NeuronId source, Scratch& scratch);
   std::uint32_t update(const DueRow& due, std::uint32_t place, const StripSums* sums, Scratch& scratch);
 
   const std::uint32_t index_;
-  const Plasticity& spec_;
+  const Plasticity spec_;  // in steps
   PlasticSynapses synapses_;
   std::unique_ptr<PlasticityRule> rule_;
   Visits visits_;
   bool has_late_targets_ = false;  // that add their input a tick later
   bool needs_preview_ = false;
+  Amendment amendment_;
+  // Those of the open tick, until they are made, and what they lead to.
+  std::vector<const ProjectionChange*> changes_;
+  Amendment next_amendment_;
 
   std::array<VisitPlan, 2> plans_;  // by the tick's parity
 
   // Of the present pass.
+  Tick tick_ = 0;
+  bool amends_ = false;  // and then its rows are whole sources, all under the first strip
   VisitPlan* plan_ = nullptr;
   std::uint32_t rows_ = 0;  // the first so many of that
   bool stores_ = false;

@@ -48,4 +48,34 @@ class RecentSpikes {
   Buffer<std::uint64_t> words_;
 };
 
+// The same for senders, which can fire several times in a tick if their own steps are finer.
+class RecentInputs {
+ public:
+  RecentInputs(std::size_t neurons, Tick depth) : neurons_(neurons), depth_(depth) {
+    layers_.emplace_back(neurons, depth);
+  }
+
+  void clear() { std::ranges::for_each(layers_, &RecentSpikes::clear); }
+  void prefetch(std::uint32_t neuron) const { layers_.front().prefetch(neuron); }
+
+  // `fired` is in order, and has a neuron once for each spike.
+  void add(std::span<const std::uint32_t> fired, Tick tick) {
+    for (std::size_t index = 0, layer = 0; index < fired.size(); ++index) {
+      layer = index > 0 && fired[index - 1] == fired[index] ? layer + 1 : 0;
+      if (layer == layers_.size()) layers_.emplace_back(neurons_, depth_);
+      layers_[layer].add(fired[index], tick);
+    }
+  }
+
+  template <class Visit>
+  void for_each(std::uint32_t neuron, Tick from, Tick to, const Visit& visit) const {
+    for (const RecentSpikes& layer : layers_) layer.for_each(neuron, from, to, visit);
+  }
+
+ private:
+  std::size_t neurons_;
+  Tick depth_;
+  std::vector<RecentSpikes> layers_;  // of each tick's first spikes, of its second, and so on
+};
+
 }  // namespace myelin::engine

@@ -1,5 +1,7 @@
 // What a rule of plasticity has to say. A synapse is brought up to date only when its row is *visited*: by a
 // spike, or after a long silence, to *settle* it while the spikes that it depends on are still remembered.
+//
+// In this folder a tick is one step of the target's module, and delays and time constants count such steps.
 #pragma once
 
 #include <utility>
@@ -19,6 +21,13 @@ struct Stretch {
   double trace = 0;  // what fire() returned
   std::uint32_t source = 0;
   Tick delay = 0;
+  // Further spikes at its end, from a source whose steps are finer. Each ends a stretch of no length.
+  std::uint8_t repeats = 0;
+  // Whether an amendment takes the place of a visit at its start, or at its end.
+  bool follows_amendment = false;
+  bool ends_in_amendment = false;
+
+  Stretch of_a_repeat() const { return {to, to, true, to, 0, source, delay}; }
 };
 
 // A row, and the stretch that its visit ends.
@@ -32,6 +41,7 @@ struct SynapseValues {
   std::span<const std::uint32_t> slots;
   std::span<double> weights;
   std::span<double> eligibilities;
+  std::uint32_t place = 0;  // of the first
 };
 
 // The part that synapses end in.
@@ -51,6 +61,8 @@ struct RuleContext : TargetPart {
   const Projection& projection;
   const Plasticity& plasticity;
   const PlasticSynapses& synapses;
+
+  double steps_in_a_ms() const { return model.steps_of(projection.to); }
 };
 
 // For how long after a spike a row's synapses may change, and how often they are settled meanwhile.
@@ -73,7 +85,9 @@ class PlasticityRule {
   virtual double fire(std::uint32_t source, Tick tick, Tick age, double& trace) = 0;
   // From the weights after the visit that begins the stretch to those after the one that ends it.
   virtual void change(const Stretch& stretch, const SynapseValues& values) const = 0;
-  // What that will read of a target.
+  // From those weights to what all spikes at the stretch's end send, if the rule changes no weight.
+  virtual void release(const Stretch& /*stretch*/, const SynapseValues& /*values*/, bool /*stores*/) {}
+  // What change() will read of a target.
   virtual void prefetch(std::uint32_t /*slot*/) const {}
   // Whether a kernel does that for most synapses, given what fill_in() adds to the rows' numbers and seeds.
   // Its bits differ from change()'s, so which synapses it leaves must not depend on the part.
@@ -82,7 +96,9 @@ class PlasticityRule {
   // Where a stretch must end to have all that has happened before `tick`.
   virtual Tick present(Tick tick, Tick /*delay*/) const { return tick - 1; }
 
-  // What does not follow from the histories.
+  // Its own values for each synapse that change.
+  virtual std::vector<LearntState::Column> columns() { return {}; }
+  // What else does not follow from the histories.
   virtual Bytes save() const { return {}; }
   // Once the histories are loaded. Throws DecodeError.
   virtual void load(ByteView saved, Tick tick) = 0;

@@ -10,7 +10,8 @@ constexpr int kFractionBits = 48;
 constexpr int kCodesInOctave = 1 << (23 - kCodeShift);
 constexpr int kOctaves = 30;  // without the lowest, which has no floats, and the highest, where codes stop
 constexpr int kTicksAtOnce = 16'384;
-constexpr int kTicksAhead = 1024;  // of the records, that have codes too
+constexpr int kTicksAhead = 1024;             // of the records, that have codes too
+constexpr double kSlowestExponential = 1000;  // tau_plus: a longer one would give two ticks the same code
 
 Tick lag_of(const RuleContext& context, const Pairing& pairing) {
   return std::max<Tick>(2 * pairing.lead(context.projection.min_delay) - 1, 0);
@@ -27,7 +28,8 @@ double spare_octaves(const RuleContext& context, Tick span) {
 }  // namespace
 
 bool SpikeCodes::can_be_exponential(const RuleContext& context, const Pairing& pairing, Tick period) {
-  return spare_octaves(context, span_of(context, pairing, period)) >= 2;
+  return context.plasticity.tau_plus <= kSlowestExponential &&
+         spare_octaves(context, span_of(context, pairing, period)) >= 2;
 }
 
 SpikeCodes::SpikeCodes(const RuleContext& context, Pairing& pairing, Tick period, bool exponential)

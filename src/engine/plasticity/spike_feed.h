@@ -13,7 +13,7 @@ class SpikeFeed {
     for (const auto [history, reach] : origins_) history->keep(reach, age);
   }
 
-  // Ascending, and counting within the group. It lasts until the next call.
+  // In order, once for each spike, and counting within the group. It lasts until the next call.
   std::span<const std::uint32_t> fired(Tick tick) {
     members_.clear();
     if (tick < 0) return members_;

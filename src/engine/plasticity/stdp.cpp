@@ -1,4 +1,4 @@
-// NEST's stdp_synapse.
+// NEST's stdp_synapse, with amplitudes of either sign and an offset at each input.
 #include <cmath>
 
 #include "base/codec.h"
@@ -21,10 +21,14 @@ Settling settling_of(const RuleContext& context) {
           std::min<Tick>(std::ceil(16 * context.plasticity.tau_plus), kLongestPeriod)};
 }
 
-// A kernel's steps are floats, and a regular train repeats their error. Bounds that are all but hard would
-// not forget it.
-bool suits_a_kernel(const RuleContext& context) {
-  return context.numerics == 1 || context.plasticity.mu_plus + context.plasticity.mu_minus >= kLeastSoftness;
+bool suits_a_kernel(const RuleContext& context, const Pairing& pairing) {
+  const Plasticity& spec = context.plasticity;
+  // Kernels clip a target's spikes only from above and inputs from below, and codes reach only so far ahead.
+  if (spec.a_plus < 0 || spec.a_minus < 0 || spec.pre_offset != 0) return false;
+  if (pairing.lead(context.projection.max_delay) > kMaxDelay) return false;
+  // A kernel's steps are floats, and a regular train repeats their error. Bounds that are all but hard would
+  // not forget it.
+  return context.numerics == 1 || spec.mu_plus + spec.mu_minus >= kLeastSoftness;
 }
 
 bool suits_exponential_codes(const RuleContext& context, const Pairing& pairing, Tick period) {
@@ -45,7 +49,7 @@ class Stdp final : public PlasticityRule {
         least_(context.synapses.least),
         full_(context.synapses.full),
         pairing_(context, settling.period) {
-    if (suits_a_kernel(context))
+    if (suits_a_kernel(context, pairing_))
       codes_.emplace(context, pairing_, settling.period,
                      suits_exponential_codes(context, pairing_, settling.period));
   }
@@ -96,12 +100,12 @@ class Stdp final : public PlasticityRule {
       const std::uint32_t slot = values.slots[index++];
       pairing_.for_each_pair(stretch, slot, [&](Tick /*tick*/, double trace) {
         weight += spec_.a_plus * full_ * power((full_ - weight) / full_, spec_.mu_plus) * trace;
-        weight = std::min(weight, full_);
+        weight = std::clamp(weight, least_, full_);
       });
       if (!stretch.ends_in_spike) continue;
       weight -= spec_.a_minus * full_ * power((weight - least_) / full_, spec_.mu_minus) *
                 pairing_.target_trace(stretch, slot);
-      weight = std::max(weight, least_);
+      weight = std::clamp(weight + spec_.pre_offset * full_, least_, full_);
     }
   }
 

@@ -13,10 +13,11 @@ bool can_be_redrawn(const Bundle& bundle) { return !bundle.is_stored() && !bundl
 
 Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
   const Bundle& widest = *std::ranges::max_element(bundles, {}, &Bundle::strip_width);
+  const auto [soonest, latest] = std::ranges::minmax_element(bundles, {}, &Bundle::min_delay);
   Bundle shape{.sources = widest.sources,
                .targets = widest.targets,
-               .min_delay = widest.min_delay,
-               .rows_per_source = widest.delays(),
+               .min_delay = soonest->min_delay,
+               .rows_per_source = latest->min_delay + latest->delays() - soonest->min_delay,
                .strip_bands = widest.strip_bands,
                .strip_width = widest.strip_width,
                .first_strip = own_slots.first / widest.strip_width,
@@ -135,7 +136,7 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   list_synapses(bundles, shape, kept, parallel, [&](std::size_t subrow, std::uint32_t slot, float weight) {
     const std::uint32_t place = next[subrow]++;
     if (!redrawn) targets[place] = slot - shape.slots_of_strip(subrow % shape.strips).first;
-    set_weight(place, std::clamp<double>(weight / unit + 0.5, least, full));
+    set_nearest(place, weight / unit);
   });
 }
 

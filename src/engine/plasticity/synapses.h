@@ -53,11 +53,17 @@ struct PlasticSynapses {
     const std::uint32_t* start = &starts[std::size_t{row} * shape.strips + strip];
     return {row, strip, start[0], start[1] - start[0]};
   }
+  bool has_none_in(std::uint32_t row) const {
+    return starts[std::size_t{row} * shape.strips] == starts[(row + std::size_t{1}) * shape.strips];
+  }
   std::uint32_t weight(std::uint32_t place) const {
     return are_narrow() ? narrow_weights[place] : wide_weights[place];
   }
   void set_weight(std::uint32_t place, std::uint32_t weight) {
     are_narrow() ? void(narrow_weights[place] = weight) : void(wide_weights[place] = weight);
+  }
+  void set_nearest(std::uint32_t place, double weight) {
+    set_weight(place, std::clamp<double>(weight + 0.5, least, full));
   }
   // Overwrites `listed` with the slots of the subrow's targets.
   void list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const;

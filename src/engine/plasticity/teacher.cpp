@@ -84,14 +84,11 @@ class Teacher final : public PlasticityRule {
   }
 
  private:
-  void remember_inputs(Tick sent) {
-    for (const std::uint32_t source : input_feed_.fired(sent)) inputs_.add(source, sent);
-  }
+  void remember_inputs(Tick sent) { inputs_.add(input_feed_.fired(sent), sent); }
   void remember_lessons(Tick tick) {
-    for (const std::uint32_t teacher : teacher_feed_.fired(tick - teacher_.delay)) {
-      lessons_.add(teacher, tick);
-      last_lessons_[teacher / teachers_in_channel_] = tick;
-    }
+    const std::span<const std::uint32_t> fired = teacher_feed_.fired(tick - teacher_.delay);
+    lessons_.add(fired, tick);
+    for (const std::uint32_t teacher : fired) last_lessons_[teacher / teachers_in_channel_] = tick;
   }
   // The kernel, summed over all pairs of an input and a later spike of the channel's teachers.
   double taught(const Stretch& stretch, std::uint32_t channel) const {
@@ -115,8 +112,8 @@ class Teacher final : public PlasticityRule {
   const Tick input_depth_;
   SpikeFeed input_feed_;
   SpikeFeed teacher_feed_;
-  RecentSpikes inputs_;                      // as they were fired
-  RecentSpikes lessons_;                     // the teachers' spikes, as they are taken in
+  RecentInputs inputs_;                      // as they were fired
+  RecentInputs lessons_;                     // the teachers' spikes, as they are taken in
   std::vector<std::uint32_t> last_lessons_;  // as in TeacherTerms
 };
 

@@ -1,4 +1,4 @@
-// NEST's tsodyks_synapse. Its state depends on the source's spikes alone, so a source's synapses share one.
+// NEST's tsodyks_synapse.
 #include "base/codec.h"
 #include "engine/numerics.h"
 #include "engine/plasticity/rule.h"
@@ -8,30 +8,65 @@ namespace {
 
 double left_after(double time, double tau) { return tau == 0 ? 0 : exp(-time / tau); }
 
+// Shares, just after a spike.
+struct Resources {
+  double active = 0;
+  double inactive = 0;
+  double use = 0;
+};
+
+struct Kinetics {
+  double u;
+  double tau_rec;
+  double tau_facil;
+  double tau_psc;
+
+  // Returns the share of the resources that a spike releases, so long after the last.
+  double release(Resources& state, double time) const {
+    const double active = state.active * left_after(time, tau_psc);
+    const double inactive = state.inactive * left_after(time, tau_rec) + state.active * inactivated(time);
+    double use = state.use * left_after(time, tau_facil);
+    use += u * (1 - use);
+    const double released = use * std::max(1 - active - inactive, 0.0);
+    state = {active + released, inactive, use};
+    return released;
+  }
+
+  // The share of what was active that is inactive after so long. This form holds for close time constants
+  // too.
+  double inactivated(double time) const {
+    if (tau_psc == 0) return left_after(time, tau_rec);
+    return time / tau_psc * left_after(time, std::max(tau_psc, tau_rec)) *
+           exp_slope(-time * std::abs(1 / tau_psc - 1 / tau_rec));
+  }
+};
+
+// With the same parameters, the state depends on the source's spikes alone, so its synapses share one.
 class Tsodyks final : public PlasticityRule {
  public:
   explicit Tsodyks(const RuleContext& context)
-      : PlasticityRule({}), spec_(context.plasticity), precision_(context.synapses.precision) {
+      : PlasticityRule({}),
+        kinetics_{context.plasticity.u, context.plasticity.tau_rec, context.plasticity.tau_facil,
+                  context.plasticity.tau_psc},
+        precision_(context.synapses.precision) {
     state_.active = state_.inactive = state_.use = precision_.zeros(context.projection.from.size());
   }
 
   // Returns the share of the resources that the spike releases.
   double fire(std::uint32_t source, Tick /*tick*/, Tick age, double& /*trace*/) override {
-    const auto time = static_cast<double>(age);
-    const double was_active = precision_.at(state_.active, source);
-    const double active = was_active * left_after(time, spec_.tau_psc);
-    const double inactive = precision_.at(state_.inactive, source) * left_after(time, spec_.tau_rec) +
-                            was_active * inactivated(time);
-    double use = precision_.at(state_.use, source) * left_after(time, spec_.tau_facil);
-    use += spec_.u * (1 - use);
-    const double released = use * std::max(1 - active - inactive, 0.0);
-    precision_.set(state_.active, source, active + released);
-    precision_.set(state_.inactive, source, inactive);
-    precision_.set(state_.use, source, use);
+    Resources resources{precision_.at(state_.active, source), precision_.at(state_.inactive, source),
+                        precision_.at(state_.use, source)};
+    const double released = kinetics_.release(resources, static_cast<double>(age));
+    precision_.set(state_.active, source, resources.active);
+    precision_.set(state_.inactive, source, resources.inactive);
+    precision_.set(state_.use, source, resources.use);
     return released;
   }
   // It leaves the weights that are kept as they are, and its kernel leaves no synapse.
   void change(const Stretch& /*stretch*/, const SynapseValues& /*values*/) const override {}
+  void release(const Stretch& stretch, const SynapseValues& values, bool /*stores*/) override {
+    for (double& weight : values.weights) weight *= stretch.trace;
+  }
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
     for (std::size_t index = 0; index < rows.size(); ++index)
       terms.rows[index].scale = static_cast<float>(rows[index].stretch.trace);
@@ -46,7 +81,7 @@ class Tsodyks final : public PlasticityRule {
   }
 
  private:
-  // Shares, by source, just after its last spike.
+  // Resources, by source.
   struct State {
     Bytes active;
     Bytes inactive;
@@ -54,23 +89,90 @@ class Tsodyks final : public PlasticityRule {
     MYELIN_FIELDS(active, inactive, use)
   };
 
-  // The share of what was active that is inactive after so long. This form holds for close time constants
-  // too.
-  double inactivated(double time) const {
-    if (spec_.tau_psc == 0) return left_after(time, spec_.tau_rec);
-    return time / spec_.tau_psc * left_after(time, std::max(spec_.tau_psc, spec_.tau_rec)) *
-           exp_slope(-time * std::abs(1 / spec_.tau_psc - 1 / spec_.tau_rec));
-  }
-
-  const Plasticity& spec_;
+  const Kinetics kinetics_;
   const Precision precision_;
   State state_;
+};
+
+// By place. A value follows from its synapse's source, delay and target, and from how many synapses with the
+// same three precede it, so no part needs another's synapses.
+Buffer<float> draw_for_synapses(const RuleContext& context, double Plasticity::* member) {
+  const PlasticSynapses& synapses = context.synapses;
+  const Plasticity& spec = context.projection.plasticity.value();
+  const std::vector<RuleParameter>& parameters = parameters_of(spec.rule);
+  const auto parameter = std::ranges::find(parameters, member, &RuleParameter::member);
+  Buffer<float> values(synapses.size());
+  const auto drawn = spec.drawn.find(std::string(parameter->name));
+  if (drawn == spec.drawn.end()) {
+    std::fill_n(values.data(), values.size(), static_cast<float>(spec.*member));
+    return values;
+  }
+  const Quad root = weight_key(context.model, &context.projection - context.model.projections.data(),
+                               Purpose::kSynapseParameter)
+                        .draw({static_cast<std::uint32_t>(parameter - parameters.begin()), 0, 0, 0});
+  std::vector<std::uint32_t> slots;
+  std::vector<std::uint32_t> preceding(synapses.slots.size());
+  for (std::size_t next = 0; next + 1 < synapses.starts.size(); ++next) {
+    const Subrow subrow = synapses.subrow(next / synapses.shape.strips, next % synapses.shape.strips);
+    synapses.list_targets(subrow, slots);
+    for (std::uint32_t place = subrow.first; const std::uint32_t slot : slots) {
+      const Key key({root[0] ^ subrow.row, root[1] ^ (slot - synapses.shape.targets.first),
+                     root[2] ^ preceding[slot - synapses.slots.first]++, root[3]});
+      values[place++] = static_cast<float>(
+          std::clamp(draw_values(drawn->second, key, 1)[0], parameter->bounds.least, parameter->bounds.most));
+    }
+    for (const std::uint32_t slot : slots) preceding[slot - synapses.slots.first] = 0;
+  }
+  return values;
+}
+
+// Each synapse has its own parameters, and so its own state.
+class DrawnTsodyks final : public PlasticityRule {
+ public:
+  explicit DrawnTsodyks(const RuleContext& context)
+      : PlasticityRule({}),
+        steps_(context.steps_in_a_ms()),
+        u_(draw_for_synapses(context, &Plasticity::u)),
+        tau_rec_(draw_for_synapses(context, &Plasticity::tau_rec)),
+        tau_facil_(draw_for_synapses(context, &Plasticity::tau_facil)),
+        tau_psc_(context.projection.plasticity.value().tau_psc),
+        resources_(context.synapses.size()) {}
+
+  double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick /*age*/, double& /*trace*/) override { return 0; }
+  void change(const Stretch& /*stretch*/, const SynapseValues& /*values*/) const override {}
+  void release(const Stretch& stretch, const SynapseValues& values, bool stores) override {
+    const double time = static_cast<double>(stretch.to - stretch.last_spike) / steps_;
+    for (std::uint32_t place = values.place; double& weight : values.weights) {
+      const Kinetics kinetics{u_[place], tau_rec_[place], tau_facil_[place], tau_psc_};
+      Resources resources = resources_[place];
+      double released = kinetics.release(resources, time);
+      for (unsigned repeat = 0; repeat < stretch.repeats; ++repeat)
+        released += kinetics.release(resources, 0);
+      weight *= released;
+      if (stores) resources_[place] = resources;
+      ++place;
+    }
+  }
+  bool has_kernel() const override { return false; }
+  void fill_in(std::span<const DueRow> /*rows*/, BulkTerms& /*terms*/) override {}
+
+  std::vector<LearntState::Column> columns() override { return {{resources_.data(), sizeof(Resources)}}; }
+  void load(ByteView saved, Tick /*tick*/) override { MYELIN_WELL_FORMED(saved.empty()); }
+
+ private:
+  const double steps_;  // in a ms, which its times are in
+  const Buffer<float> u_;
+  const Buffer<float> tau_rec_;
+  const Buffer<float> tau_facil_;
+  const double tau_psc_;
+  Buffer<Resources> resources_;
 };
 
 }  // namespace
 
 std::unique_ptr<PlasticityRule> tsodyks_rule(const RuleContext& context) {
-  return std::make_unique<Tsodyks>(context);
+  if (context.plasticity.drawn.empty()) return std::make_unique<Tsodyks>(context);
+  return std::make_unique<DrawnTsodyks>(context);
 }
 
 }  // namespace myelin::engine

@@ -7,6 +7,8 @@ void VisitPlan::make(Tick of, const Visits& visits, const PlasticSynapses& synap
   rows.clear();
   visits.list(of, true, rows);
   spiking = rows.size();
+  repeating = spiking -
+              std::ranges::partition(rows, [](const DueRow& due) { return due.stretch.repeats > 0; }).size();
   visits.list(of, false, rows);
   terms.rows.clear();
   for (const auto& [row, stretch] : rows) terms.rows.push_back({row, dither_seed(row, stretch.to)});

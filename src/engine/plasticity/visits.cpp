@@ -14,6 +14,7 @@ void clear(Visits::Past& past) {
 Visits::Visits(const RuleContext& context, PlasticityRule& rule)
     : rule_(rule),
       settling_(rule.settling),
+      changes_weights_(context.plasticity.changes_weights()),
       precision_(context.synapses.precision),
       shape_(context.synapses.shape),
       feed_(context.projection.from, context.origins_of(context.projection.from), shape_.min_delay),
@@ -59,6 +60,7 @@ std::uint32_t Visits::open(Tick tick) {
   if (settling_.lifetime > 0) {
     const auto middle = unsettled.insert(unsettled.end(), fired.begin(), fired.end());
     std::inplace_merge(unsettled.begin(), middle, unsettled.end());
+    unsettled.erase(std::ranges::unique(unsettled).begin(), unsettled.end());
   }
   return checksum;
 }
@@ -70,20 +72,35 @@ Stretch Visits::stretch_of(std::uint32_t source, Tick later, Tick tick, Tick las
   return {from + later, tick + later, false, last_spike + later, trace, source, shape_.min_delay + later};
 }
 
+void Visits::cut_at_amendment(Stretch& stretch) const {
+  if (!amended_) return;
+  const Tick reached = rule_.present(*amended_, stretch.delay);
+  if (stretch.from >= reached) return;
+  stretch.from = std::min(reached, stretch.to);
+  stretch.follows_amendment = reached <= stretch.to;
+}
+
 void Visits::list(Tick tick, bool spiking, std::vector<DueRow>& rows) const {
   for (std::uint32_t later = 0; later < shape_.rows_per_source; ++later) {
     const Past& past = (spiking ? state_.spiking : state_.settling)[place_of(tick - later)];
-    for (std::size_t index = 0; const std::uint32_t source : past.sources) {
+    for (std::size_t index = 0; index < past.sources.size(); ++index) {
+      const std::uint32_t source = past.sources[index];
+      const double trace = precision_.at(past.traces, index);
+      // A synapse is written once in a pass, so one visit takes all of a source's spikes.
+      if (index > 0 && past.sources[index - 1] == source) {
+        ++rows.back().stretch.repeats;
+        if (!changes_weights_) rows.back().stretch.trace += trace;  // the shares that they release
+        continue;
+      }
       rows.push_back({source * shape_.rows_per_source + later,
-                      stretch_of(source, later, tick - later, past.last_spikes[index],
-                                 precision_.at(past.traces, index))});
+                      stretch_of(source, later, tick - later, past.last_spikes[index], trace)});
       rows.back().stretch.ends_in_spike = spiking;
-      ++index;
+      cut_at_amendment(rows.back().stretch);
     }
   }
 }
 
-std::array<Stretch, 2> Visits::until_present(std::uint32_t row, Tick tick) const {
+std::array<Stretch, 2> Visits::until_present(std::uint32_t row, Tick tick, bool is_open) const {
   const std::uint32_t source = row / shape_.rows_per_source;
   const Tick later = row % shape_.rows_per_source;
   const Tick due = tick - 1 - later;
@@ -91,18 +108,22 @@ std::array<Stretch, 2> Visits::until_present(std::uint32_t row, Tick tick) const
       stretch_of(source, later, due, 0, 0),
       stretch_of(source, later, due + 1, state_.last_spikes[source], trace_of(source))};
   // Visits that have not got to this row yet know what came before them.
-  for (Tick first = tick - 1; first >= due; --first) {
+  for (Tick first = is_open ? tick : tick - 1; first >= due; --first) {
     for (const bool spiking : {false, true}) {
       const Past& past = (spiking ? state_.spiking : state_.settling)[place_of(first)];
-      const std::size_t index = std::ranges::lower_bound(past.sources, source) - past.sources.begin();
-      if (index == past.sources.size() || past.sources[index] != source) continue;
+      const auto found = std::ranges::equal_range(past.sources, source);
+      if (found.empty()) continue;
+      const std::size_t index = found.begin() - past.sources.begin();
       Stretch& stretch = stretches[first == due ? 0 : 1];
       stretch = stretch_of(source, later, std::min(first, due + 1), past.last_spikes[index],
                            precision_.at(past.traces, index));
       stretch.ends_in_spike = spiking && first == due;
+      stretch.repeats = stretch.ends_in_spike ? found.size() - 1 : 0;
     }
   }
   if (stretches[1].trace != 0) stretches[1].to = rule_.present(tick, stretches[1].delay);
+  for (Stretch& stretch : stretches) cut_at_amendment(stretch);
+  stretches[1].ends_in_amendment = is_open;
   return stretches;
 }
 

@@ -10,7 +10,7 @@ class Visits {
  public:
   // A source's first row just before a visit.
   struct Past {
-    std::vector<std::uint32_t> sources;  // ascending
+    std::vector<std::uint32_t> sources;  // in order, once for each spike
     std::vector<Tick> last_spikes;
     Bytes traces;  // see Precision
     MYELIN_FIELDS(sources, last_spikes, traces)
@@ -31,24 +31,32 @@ class Visits {
   std::uint32_t open(Tick tick);
   // Appends the rows of the open tick, or of the one before.
   void list(Tick tick, bool spiking, std::vector<DueRow>& rows) const;
-  // Between ticks: the stretches that bring a row up to date. The visits of the last tick are still to come.
-  std::array<Stretch, 2> until_present(std::uint32_t row, Tick tick) const;
+  // The stretches that bring a row up to the start of `tick`. The first is its visit of the tick before.
+  // Only for an amendment is the tick open.
+  std::array<Stretch, 2> until_present(std::uint32_t row, Tick tick, bool is_open) const;
+  // Says when all rows were last brought up to date so. No stretch then begins before that.
+  void set_amended(std::optional<Tick> tick) { amended_ = tick; }
 
   const State& save() const { return state_; }
   void load(State saved, Tick tick);
 
  private:
-  std::size_t place_of(Tick tick) const { return (tick + 2 * kMaxDelay) % state_.spiking.size(); }
+  std::size_t place_of(Tick tick) const {
+    return (tick + 2 * kMaxDelay + std::ssize(state_.spiking)) % state_.spiking.size();
+  }
   Stretch stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, double trace) const;
+  void cut_at_amendment(Stretch& stretch) const;
   double trace_of(std::uint32_t source) const { return precision_.at(state_.traces, source); }
   void append(Past& past, std::uint32_t source, Tick last_spike, double trace) const;
 
   PlasticityRule& rule_;
   const Settling settling_;
+  const bool changes_weights_;
   const Precision precision_;
   const Bundle& shape_;
   SpikeFeed feed_;
   State state_;
+  std::optional<Tick> amended_;
   // A ring by tick: the sources that are settled then, unless they have fired meanwhile. Ascending.
   std::vector<std::vector<std::uint32_t>> unsettled_;
 };

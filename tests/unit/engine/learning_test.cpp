@@ -1,15 +1,9 @@
-#include <gtest/gtest.h>
-
-#include <cmath>
 #include <numbers>
-#include <random>
 
 #include "base/hash.h"
-#include "engine/isa.h"
-#include "unit/engine/reference_learning.h"
-#include "unit/engine/simulation.h"
+#include "unit/engine/learning_rig.h"
 
-namespace myelin {
+namespace myelin::learning_rig {
 namespace {
 
 // The `plasticity` of each case, for weights of about 0.5.
@@ -41,152 +35,20 @@ const std::map<std::string, std::string> kRules = {
     {"Tsodyks", "rule = 'tsodyks', U = 0.2, tau_rec = 80, tau_facil = 150, tau_psc = 3"},
 };
 
-std::string learns(const std::string& rule) { return "plasticity = {" + rule + "}\n"; }
-
-std::string reward_for(const std::string& rule) {
-  if (rule.find("reward") == std::string::npos) return "";
-  return "[[sensor]]\nname = 'reward'\nkind = 'level'\nto = 'b'\nchannels = 3\ngain = 0.1\ndeadline = "
-         "1\ndelay = 2\n";
-}
-
-// Cells of both lags, from silent to firing in every other tick, with sources between them. Everything is
-// quiet from tick 700 to 2,000.
-std::string cells(NeuronId size) {
-  const std::string params = "tau_refrac = 1, i_offset = {uniform = [0, 0.7]}";
-  return population("late", size, "IF_curr_exp", params) +
-         population("gap", 4, "SpikeSourcePoisson", "rate = 20") +
-         population("soon", size / 2, "IF_curr_delta", params) +
-         population("probed", size / 2, "IF_cond_exp", params + ", e_rev_E = -64");
-}
-
-std::string drive(const std::string& to) {
-  return stimulus(to, "poisson = {rate = 200, weight = 0.8}\nstart = 0\nstop = 700\nevery = 2000") +
-         stimulus(to, "current = -20\nstart = 700\nstop = 1950") +
-         stimulus(to, "current = 30\nstart = 300\nstop = 380");
-}
-
-// Every rule of connection, within `b` and into it.
-Model small_network(const std::string& rule) {
-  const char* const drawn = "{normal = [0.5, 0.2]}";
-  std::string text = module("a") + cells(6) + population("third", 4, "SpikeSourcePoisson", "rate = 8") +
-                     module("b") + cells(12) + drive("a") + drive("b") + probe("b.probed", "gsyn_exc") +
-                     reward_for(rule);
-  for (const std::string& projection_text :
-       {projection("a", "b", "{fixed_outdegree = 9}", drawn, "{uniform = [1, 3]}"),
-        projection("a", "b", "{fixed_total = 60}", 0.5, "{uniform = [2, 40]}"),  // queued, if it were static
-        projection("b", "b.late", "{fixed_indegree = 4}", "{uniform = [0.3, 0.7]}", 1),
-        projection("b.late", "b.soon", "{probability = 0.4}", drawn, "{uniform = [4, 5]}"),
-        projection("a.soon", "b.probed", "'all_to_all'", 0.5, 20),
-        projection("b.soon", "b.probed", "'one_to_one'", 0.4, 2),
-        listed("a", "b", "[0, 3, 0.9, 1], [0, 3, 0.3, 7], [7, 20, 0.5, 255], [7, 14, 0.25, 2]")})
-    text += projection_text + learns(rule);
-  return seeded(text);
-}
-
-// Runs a model, and keeps all that its synapses depend on.
-class Recording {
- public:
-  explicit Recording(const Model& model, const EngineOptions& options = {})
-      : run(model, options, serial, threads), model_(model), first_(options.first_tick) {}
-
-  void step() {
-    const Tick tick = run.tick();
-    for (ModuleId part = 0; part < model_.part_count(); ++part) {
-      for (std::vector<float>& sample : run.samples(part)) {
-        if (tick % 37 != 5) continue;
-        levels_[tick] = sample = {std::sin(0.1F * (tick % 1000)), -0.5F, tick % 2 == 0 ? 2.0F : -2.0F};
-      }
-    }
-    run.step();
-    for (ModuleId part = 0; part < model_.part_count(); ++part) {
-      for (const NeuronId neuron : run.outputs()[part].fired)
-        spikes_[{model_.part(part).module, neuron}].insert(tick);
-    }
-  }
-
-  // In an order that does not depend on the weights or the parts.
-  std::vector<Synapse> synapses(std::uint32_t index) {
-    std::vector<Synapse> all;
-    for (const ModuleId part : parts_of(model_, model_.projections[index].to.module)) {
-      run.engine(part)->for_each_synapse(
-          index, {0, model_.projections[index].from.size()},
-          [&](std::span<const Synapse> some) { all.insert(all.end(), some.begin(), some.end()); });
-    }
-    return sorted(std::move(all));
-  }
-  static std::vector<Synapse> sorted(std::vector<Synapse> all) {
-    std::ranges::stable_sort(all, {},
-                             [](const Synapse& s) { return std::tuple(s.source, s.target, s.delay); });
-    return all;
-  }
-
-  SynapseFate fate(std::uint32_t index, const Synapse& initial) {
-    const Projection& projection = model_.projections[index];
-    SynapseEvents events{initial.delay, spikes_of(projection.from, initial.source),
-                         spikes_of(projection.to, initial.target)};
-    if (const Modulator* modulator = projection.modulating_spikes()) {
-      const NeuronId width = modulator->from.size() / modulator->channels;
-      const NeuronId first = initial.target / (projection.to.size() / modulator->channels) * width;
-      for (NeuronId member = first; member < first + width; ++member)
-        std::ranges::copy(spikes_of(modulator->from, member),
-                          std::inserter(events.modulator, events.modulator.end()));
-    } else if (projection.plasticity->modulator) {
-      const Sensor& sensor = model_.sensors.front();
-      const NeuronId before = clipped(sensor.to, {0, member_of(projection.to, initial.target)}).size();
-      for (const auto& [tick, sample] : levels_)
-        events.levels[tick] = sensor.gain * sample[before * 3 / sensor.to.size()];
-    }
-    return fate_of(*projection.plasticity, initial.weight, events, first_, run.tick());
-  }
-
-  // Of every so many synapses of all plastic projections, as a share of w_max. Also counts those that have
-  // moved.
-  double worst_error(std::size_t every = 1) {
-    double worst = 0;
-    for (std::uint32_t index = 0; index < model_.projections.size(); ++index) {
-      if (!model_.projections[index].plasticity) continue;
-      const std::vector<Synapse> before = sorted(synapses_of(model_, index));
-      const std::vector<Synapse> now = synapses(index);
-      EXPECT_EQ(now.size(), before.size());
-      const double scale = model_.projections[index].plasticity->changes_weights()
-                               ? std::abs(model_.projections[index].plasticity->w_max)
-                               : 1;
-      for (std::size_t place = 0; place < now.size(); place += every) {
-        EXPECT_EQ(std::tie(now[place].source, now[place].target, now[place].delay),
-                  std::tie(before.at(place).source, before[place].target, before[place].delay));
-        worst = std::max(worst, std::abs(now[place].weight - fate(index, before[place]).weight) / scale);
-        moved += std::abs(now[place].weight - before[place].weight) > 0.005 * scale ? 1 : 0;
-      }
-    }
-    return worst;
-  }
-  const std::vector<float>& last_sample() const { return levels_.rbegin()->second; }
-
-  Serial serial;
-  Threads threads;
-  Lockstep run;
-  std::size_t moved = 0;
-
- private:
-  static NeuronId member_of(const Group& group, NeuronId index) {
-    auto range = group.ranges.begin();
-    for (; index >= range->size(); ++range) index -= range->size();
-    return range->first + index;
-  }
-  const std::set<Tick>& spikes_of(const Group& group, NeuronId index) {
-    return spikes_[{group.module, member_of(group, index)}];
-  }
-
-  const Model& model_;
-  Tick first_;
-  std::map<std::pair<ModuleId, NeuronId>, std::set<Tick>> spikes_;
-  std::map<Tick, std::vector<float>> levels_;
-};
-
-class EachRule : public testing::TestWithParam<std::pair<const std::string, std::string>> {
- protected:
-  static const std::string& rule() { return GetParam().second; }
-  void TearDown() override { engine::limit_instruction_set("avx512-vaes"); }
+// Those that earlier numerics have no pinned digest for.
+const std::map<std::string, std::string> kLaterRules = {
+    {"Vogels",
+     "rule = 'stdp', w_max = 1, A_plus = 0.01, A_minus = -0.01, pre_offset = -0.02, delay_is = 'axonal'"},
+    {"AntiHebbian",
+     "rule = 'stdp', w_max = 1, w_min = 0.1, A_plus = -0.02, A_minus = -0.02, mu_plus = 1, delay_is = "
+     "'dendritic'"},
+    {"BothLobesDepress",
+     "rule = 'dopamine', w_max = 1, w_min = 0.1, A_plus = -0.1, A_minus = 0.1, tau_c = 40, tau_n = 20, "
+     "delay_is = "
+     "'axonal', modulator = {from = 'a.third', delay = 1}"},
+    {"TsodyksBySynapse",
+     "rule = 'tsodyks', U = {uniform = [0.2, 0.2]}, tau_rec = 80, tau_facil = {normal = [150, 0]}, tau_psc = "
+     "3"},
 };
 
 TEST_P(EachRule, GivesTheReferencesWeightsAtAnyTick) {
@@ -196,123 +58,53 @@ TEST_P(EachRule, GivesTheReferencesWeightsAtAnyTick) {
     while (recording.run.tick() < tick) recording.step();
     ASSERT_LT(recording.worst_error(), 3e-4) << "at " << tick;
   }
-  EXPECT_EQ(recording.moved > 1000, GetParam().first != "Tsodyks") << recording.moved;
+  EXPECT_EQ(recording.moved > 1000, !GetParam().first.starts_with("Tsodyks")) << recording.moved;
 }
 
-// A potential or a conductance that does not decay rises by what is sent.
 TEST_P(EachRule, SendsTheReferencesWeightsInTheirTicks) {
-  const std::string rest = "v_thresh = 6, v_rest = 0, v_reset = 0, tau_m = 1e12, tau_refrac = 0";
-  const Model model = seeded(
-      module("a") + population("in", 5, "SpikeSourcePoisson", "rate = 40") +
-      population("third", 4, "SpikeSourcePoisson", "rate = 8") + module("b") +
-      population("late", 3, "IF_cond_exp",
-                 rest + ", tau_syn_E = 1e12, e_rev_E = 7, cm = 1e4, i_offset = 1e3") +
-      population("soon", 3, "IF_curr_delta", rest) + probe("b.late", "gsyn_exc") + probe("b.soon") +
-      reward_for(rule()) +
-      projection("a.in", "b", "{fixed_outdegree = 8}", "{uniform = [0.3, 0.7]}", "{uniform = [1, 4]}") +
-      learns(rule()));
-  Recording recording(model);
-  Trace trace;
-  while (recording.run.tick() < 1500) {
-    recording.step();
-    trace.ticks.push_back(recording.run.outputs().back());
-  }
-  std::vector<std::map<Tick, double>> sent(6);
-  for (const Synapse& synapse : synapses_of(model)) {
-    for (const auto& [tick, weight] : recording.fate(0, synapse).sent) sent[synapse.target][tick] += weight;
-  }
-  for (NeuronId target = 0; target < sent.size(); ++target) {
-    const std::vector<Tick> spikes = trace.spikes_of(target);
-    EXPECT_GT(spikes.size(), 2U);
-    for (Tick tick = 1; tick < 1500; ++tick) {
-      // A spike resets the potential, and changes a weight after a probe has shown it.
-      if (std::ranges::binary_search(spikes, tick) ||
-          (target < 3 && std::ranges::binary_search(spikes, tick - 1)))
-        continue;
-      ASSERT_NEAR(trace.probed(tick, target) - trace.probed(tick - 1, target), sent[target][tick], 1e-3)
-          << target << " at " << tick;
-    }
-  }
-}
-
-// Cuts through populations and strips.
-Model in_parts(Model model) {
-  for (ModuleId id = 0; id < model.modules.size(); ++id) {
-    const NeuronId size = model.modules[id].size();
-    for (NeuronId first = 0; const NeuronId last : {size / 5, size * 2 / 3, size})
-      model.parts.push_back({id, {std::exchange(first, last), last}});
-  }
-  check_decoded(model);
-  return model;
-}
-
-std::vector<float> weights_of(Recording& recording, const Model& model) {
-  std::vector<float> weights;
-  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
-    for (const Synapse& synapse : recording.synapses(index)) weights.push_back(synapse.weight);
-  }
-  return weights;
-}
-
-template <class Value>
-std::vector<Value> joined(const Lockstep& run, std::vector<Value> TickOutput::* member) {
-  std::vector<Value> all;
-  for (const TickOutput& output : run.outputs())
-    all.insert(all.end(), (output.*member).begin(), (output.*member).end());
-  return all;
-}
-
-std::uint64_t events_of(const Lockstep& run) {
-  std::uint64_t events = 0;
-  for (const TickOutput& output : run.outputs()) events += output.synaptic_events;
-  return events;
-}
-
-// Against one thread and whole modules, with another instruction set in each tick, and with checkpoints
-// loaded into new engines about so often.
-void expect_the_same_bits(const Model& model, Tick first_tick, Tick ticks, Tick between_loads,
-                          std::uint32_t numerics = kNumericsVersion) {
-  const auto options = [&](unsigned threads) {
-    return EngineOptions{.first_tick = first_tick, .threads = threads, .numerics = numerics};
-  };
-  const Model cut = in_parts(model);
-  Recording plain(model, options(1));
-  Recording divided(model, options(5));
-  Recording split(cut, options(2));
-  std::mt19937_64 random(ticks);
-  Serial serial;
-  for (Tick tick = 0; tick < ticks; ++tick) {
-    SCOPED_TRACE(fmt::format("tick {}", tick));
-    engine::limit_instruction_set("avx512-vaes");
-    plain.step();
-    if (random() % between_loads == 0) {
-      for (const auto& [other, its] : {std::pair{&divided, &model}, std::pair{&split, &cut}}) {
-        const ModuleId part = its->part_count() - 1;
-        const Bytes saved = other->run.engine(part)->save({});
-        if (random() % 2 == 0)
-          other->run.engine(part) =
-              Engine::build(*its, other->run.wiring(), part, {.threads = 5, .numerics = numerics}, serial);
-        other->run.engine(part)->load(saved);
-      }
-    }
-    engine::limit_instruction_set(std::array{"sse4", "avx2", "avx2-vaes", "avx512", "avx512-vaes",
-                                             "scalar"}[tick % (tick % 50 == 5 ? 6 : 5)]);
-    divided.step();
-    split.step();
-    ASSERT_EQ(divided.run.digests(), plain.run.digests());
-    ASSERT_EQ(joined(split.run, &TickOutput::fired), joined(plain.run, &TickOutput::fired));
-    ASSERT_EQ(joined(split.run, &TickOutput::probes), joined(plain.run, &TickOutput::probes));
-    ASSERT_EQ(events_of(divided.run), events_of(plain.run));
-    if (numerics == 1) continue;  // which counts them by part
-    ASSERT_EQ(events_of(split.run), events_of(plain.run));
-  }
-  EXPECT_TRUE(divided.run.engine(1)->save({}) == plain.run.engine(1)->save({}));
-  EXPECT_TRUE(weights_of(split, model) == weights_of(plain, model));
+  expect_the_references_input(summing_network(rule()));
 }
 
 TEST_P(EachRule, GivesTheSameBitsHoweverItIsComputed) {
   expect_the_same_bits(small_network(rule()), 0, 2200, 20);
   expect_the_same_bits(small_network(rule()), (Tick{1} << 50) / 2000 * 2000 + 100, 600, 20);
+}
+
+TEST_P(EachRule, HoldsAtStepsWithinTheTick) {
+  for (const auto& [of_a, of_b] : {std::pair{"", "step = 0.2\n"}, {"step = 0.2\n", "step = 0.5\n"}}) {
+    const Model model = small_network(rule(), of_a, of_b);
+    Recording recording(model);
+    for (const Tick tick : {0, 1, 333, 334, 900}) {
+      while (recording.run.tick() < tick) recording.step();
+      ASSERT_LT(recording.worst_error(), 3e-4) << of_b << "at " << tick;
+    }
+    expect_the_references_input(summing_network(rule(), 40, of_a, of_b));
+    expect_the_same_bits(model, 280, 40, 10);
+    expect_to_be_relearnt(model);
+  }
+}
+
+TEST_P(EachRule, CountsEachOfASourcesSpikesInOneStep) {
+  const Model model = summing_network(rule(), 300, "step = 0.1\n");
+  expect_the_references_input(model);
+  expect_the_same_bits(model, 0, 150, 10);
+  Recording recording(model);
+  while (recording.run.tick() < 100) {
+    recording.step();
+    ASSERT_LT(recording.worst_error(), 3e-4) << "at " << recording.run.tick();
+  }
+}
+
+TEST(Dopamine, TakesOneSensorsLevelInSeveralModules) {
+  const std::string rule = kRules.at("DopamineLevel");
+  const Model model = seeded(module("a") + cells(6) + module("b") + cells(12) + drive("a") + drive("b") +
+                             reward_for(rule) + projection("a", "b", "{fixed_outdegree = 9}", 0.5, 2) +
+                             learns(rule) + projection("b", "a.late", "'all_to_all'", 0.5, 2) + learns(rule));
+  Recording recording(model);
+  while (recording.run.tick() < 500) recording.step();
+  EXPECT_LT(recording.worst_error(), 3e-4);
+  EXPECT_LT(std::ranges::count(recording.synapses(1), 0.5F, &Synapse::weight), 30);
+  expect_the_same_bits(model, 0, 400, 20);
 }
 
 TEST(OlderRuns, CountAPartsEventsInTheTickThatTheyAlwaysDid) {
@@ -354,23 +146,11 @@ TEST_P(EachRule, HoldsInLargeModules) {
   EXPECT_LT(recording.worst_error(197), 3e-4);
 }
 
-TEST_P(EachRule, IsRelearntFromKnownSpikes) {
-  const Model model = small_network(rule());
-  Recording recording(model);
-  Serial serial;
-  const auto other = Engine::build(model, recording.run.wiring(), 1, {}, serial);
-  while (recording.run.tick() < 900) {
-    const bool has_sample = recording.run.tick() % 37 == 5;
-    recording.step();
-    Intake intake = recording.run.intake(1);
-    if (has_sample && !intake.samples.empty()) intake.samples[0] = recording.last_sample();
-    other->relearn(intake, recording.run.outputs()[1].fired, serial);
-  }
-  other->load(recording.run.engine(1)->save_unlearnt({}));
-  EXPECT_TRUE(other->save({}) == recording.run.engine(1)->save({}));
-}
+TEST_P(EachRule, IsRelearntFromKnownSpikes) { expect_to_be_relearnt(small_network(rule())); }
 
 INSTANTIATE_TEST_SUITE_P(Learning, EachRule, testing::ValuesIn(kRules),
+                         [](const auto& test) { return test.param.first; });
+INSTANTIATE_TEST_SUITE_P(LaterLearning, EachRule, testing::ValuesIn(kLaterRules),
                          [](const auto& test) { return test.param.first; });
 
 // So many synapses that their weights have 16 bits under numerics 1, if the rule allows it.
@@ -543,6 +323,35 @@ TEST(Tsodyks, SendsAListedWeightWhateverOthersThereAre) {
   expect_the_same_bits(seeded(module("z") + integrator("t", 5) + text), 0, 20, 3);
 }
 
+// The first spike shows a synapse's U, and the second its tau_rec. They must then explain the third.
+TEST(Tsodyks, DrawsItsParametersForEachSynapse) {
+  constexpr NeuronId kTargets = 4000;
+  const Trace trace =
+      simulate(module("a") + firing_at("in", "0, 40, 110") + integrator("t", kTargets) + probe("a.t") +
+                   projection("a.in", "a.t", "'all_to_all'", 1, 1) +
+                   learns("rule = 'tsodyks', U = {uniform = [0.2, 0.8]}, tau_rec = {normal = [100, 15]}"),
+               112);
+  std::array<double, 6> moments{};
+  for (NeuronId target = 0; target < kTargets; ++target) {
+    const auto sent = [&](Tick tick) -> double {
+      return trace.probed(tick + 1, target) - trace.probed(tick, target);
+    };
+    const double u = sent(0);
+    const double tau = -40 / std::log((1 - sent(40) / u) / u);
+    ASSERT_NEAR(sent(110), u * (1 - (1 - sent(40) / u + sent(40)) * std::exp(-70 / tau)), 1e-5);
+    const double x = (u - 0.5) / std::sqrt(0.03);
+    const double y = (tau - 100) / 15;
+    const double next = (trace.probed(1, (target + 1) % kTargets) - 0.5) / std::sqrt(0.03);
+    for (std::size_t index = 0; const double term : {x, y, x * x - 1, y * y - 1, x * y, x * next})
+      moments[index++] += term / kTargets;
+  }
+  for (const double moment : moments) EXPECT_NEAR(moment, 0, 0.08);
+  const Model model = small_network(
+      "rule = 'tsodyks', U = {normal = [0.5, 0.25]}, tau_facil = {lognormal = [50, 25]}, tau_psc = 3");
+  expect_the_same_bits(model, 0, 400, 20);
+  expect_to_be_relearnt(model);
+}
+
 TEST(Tsodyks, FacilitatesSlowlyAtAHighRate) {
   const Model model =
       seeded(module("a") + population("in", 1, "SpikeSourcePoisson", "rate = 1000") + module("b") +
@@ -569,4 +378,4 @@ TEST(Tsodyks, ScalesInhibitoryListedWeightsOfAnySize) {
 }
 
 }  // namespace
-}  // namespace myelin
+}  // namespace myelin::learning_rig

@@ -6,23 +6,29 @@
 namespace myelin {
 namespace {
 
-double left_by_a_tick(double tau) { return tau == 0 ? 0 : std::exp(-1 / tau); }
-
 // Weights are sizes here.
 class PlainSynapse {
  public:
-  PlainSynapse(const Plasticity& rule, double weight)
-      : rule_(rule), least_(std::abs(rule.w_min)), most_(std::abs(rule.w_max)), weight_(weight) {
+  PlainSynapse(const Plasticity& rule, double weight, double step)
+      : rule_(rule), step_(step), least_(std::abs(rule.w_min)), most_(std::abs(rule.w_max)), weight_(weight) {
     if (rule.changes_weights()) add(0);
   }
 
   double weight() const { return weight_; }
   void set_level(double level) { level_ = level; }
+  double post_trace() const { return post_trace_; }
+  void edit(const SynapseEdit& edit) {
+    weight_ = std::abs(edit.weight.value_or(weight_)) * edit.scale.value_or(1);
+    learns_ = edit.learning.value_or(learns_);
+    if (rule_.changes_weights()) add(0);
+  }
+  // For an input that passed the synapse so long ago.
+  void trace_late(Tick age) { pre_trace_ += std::pow(left_by_a_step(rule_.tau_plus), age); }
 
   void modulate(Tick tick) {
     if (rule_.rule == Plasticity::Rule::kDopamine) return void(level_ += 1 / rule_.tau_n);
     for (const Tick input : inputs_) {
-      const double z = (tick - input - rule_.onset) / (rule_.peak - rule_.onset);
+      const double z = ((tick - input) * step_ - rule_.onset) / (rule_.peak - rule_.onset);
       if (z > 0) add(-rule_.a_minus * most_ * z * std::exp(1 - z));
     }
   }
@@ -32,13 +38,14 @@ class PlainSynapse {
       add(rule_.a_plus * most_ * std::pow((most_ - weight_) / most_, rule_.mu_plus) * pre_trace_);
   }
   // Returns what it sends.
-  double pre(Tick tick) {
+  double pre(Tick tick, double post_trace) {
     switch (rule_.rule) {
       case Plasticity::Rule::kStdp:
-        add(-rule_.a_minus * most_ * std::pow((weight_ - least_) / most_, rule_.mu_minus) * post_trace_);
+        add(-rule_.a_minus * most_ * std::pow((weight_ - least_) / most_, rule_.mu_minus) * post_trace +
+            rule_.pre_offset * most_);
         break;
       case Plasticity::Rule::kDopamine:
-        eligibility_ -= rule_.a_minus * post_trace_;
+        eligibility_ -= rule_.a_minus * post_trace;
         break;
       case Plasticity::Rule::kTeacher:
         inputs_.push_back(tick);
@@ -53,33 +60,36 @@ class PlainSynapse {
     return weight_;
   }
   // To the next tick. A tick's own spikes enter the traces only now, so a coincident pair does nothing.
-  void age(bool had_pre, bool had_post) {
-    pre_trace_ = (pre_trace_ + (had_pre ? 1 : 0)) * left_by_a_tick(rule_.tau_plus);
-    post_trace_ = (post_trace_ + (had_post ? 1 : 0)) * left_by_a_tick(rule_.tau_minus);
+  void age(std::size_t inputs, bool had_post) {
+    pre_trace_ = (pre_trace_ + inputs) * left_by_a_step(rule_.tau_plus);
+    post_trace_ = (post_trace_ + (had_post ? 1 : 0)) * left_by_a_step(rule_.tau_minus);
     if (rule_.rule == Plasticity::Rule::kDopamine) follow_dopamine();
     if (rule_.rule == Plasticity::Rule::kTsodyks) recover();
   }
 
  private:
-  void add(double change) { weight_ = std::clamp(weight_ + change, least_, most_); }
+  double left_by_a_step(double tau) const { return tau == 0 ? 0 : std::exp(-step_ / tau); }
+  void add(double change) { weight_ = std::clamp(weight_ + (learns_ ? change : 0), least_, most_); }
   void follow_dopamine() {
     const double fading = rule_.modulating_spikes() != nullptr ? 1 / rule_.tau_n : 0;
     const double rate = 1 / rule_.tau_c + fading;
-    add(eligibility_ *
-        (rule_.b * rule_.tau_c * std::expm1(-1 / rule_.tau_c) - level_ * std::expm1(-rate) / rate));
-    eligibility_ *= left_by_a_tick(rule_.tau_c);
-    level_ *= std::exp(-fading);
+    add(eligibility_ * (rule_.b * rule_.tau_c * std::expm1(-step_ / rule_.tau_c) -
+                        level_ * std::expm1(-rate * step_) / rate));
+    eligibility_ *= left_by_a_step(rule_.tau_c);
+    level_ *= std::exp(-fading * step_);
   }
   void recover() {
-    const double of_active = left_by_a_tick(rule_.tau_psc);
-    const double of_inactive = left_by_a_tick(rule_.tau_rec);
+    const double of_active = left_by_a_step(rule_.tau_psc);
+    const double of_inactive = left_by_a_step(rule_.tau_rec);
     inactive_ = inactive_ * of_inactive +
                 active_ * (of_inactive - of_active) * rule_.tau_rec / (rule_.tau_rec - rule_.tau_psc);
     active_ *= of_active;
-    use_ *= left_by_a_tick(rule_.tau_facil);
+    use_ *= left_by_a_step(rule_.tau_facil);
   }
 
   const Plasticity& rule_;
+  double step_;
+  bool learns_ = true;
   double least_;
   double most_;
   double weight_;
@@ -99,17 +109,31 @@ SynapseFate fate_of(const Plasticity& rule, double weight, const SynapseEvents& 
                     Tick last) {
   const double sign = (rule.changes_weights() ? rule.w_max : weight) < 0 ? -1 : 1;
   const Tick dendrite = rule.delay_is == Plasticity::DelayIs::kDendritic ? events.delay : 0;
-  PlainSynapse synapse(rule, std::abs(weight));
+  PlainSynapse synapse(rule, std::abs(weight), events.step);
+  // An input that is under way at an edit counts after it. By that edit: its tick, and the trace that it
+  // found.
+  std::map<Tick, std::vector<std::pair<Tick, double>>> under_way;
   SynapseFate fate;
   for (Tick tick = first; tick < last; ++tick) {
+    for (auto [edit, end] = events.edits.equal_range(tick); edit != end; ++edit) synapse.edit(edit->second);
+    if (const auto waiting = under_way.extract(tick)) {
+      for (const auto& [passed, trace] : waiting.mapped()) {
+        fate.sent[passed + dendrite] += sign * synapse.pre(passed, trace);
+        synapse.trace_late(tick - passed);
+      }
+    }
     if (events.levels.contains(tick)) synapse.set_level(events.levels.at(tick));
     const std::size_t spikes = rule.modulator ? events.modulator.count(tick - rule.modulator->delay) : 0;
     for (std::size_t spike = 0; spike < spikes; ++spike) synapse.modulate(tick);
     const bool has_post = events.post.contains(tick - dendrite);
-    const bool has_pre = events.pre.contains(tick + dendrite - events.delay) && tick + dendrite < last;
+    std::size_t inputs = tick + dendrite < last ? events.pre.count(tick + dendrite - events.delay) : 0;
+    const auto later = events.edits.upper_bound(tick + dendrite);
+    for (; inputs > 0 && later != events.edits.upper_bound(tick); --inputs)
+      under_way[std::prev(later)->first].emplace_back(tick, synapse.post_trace());
     if (has_post) synapse.post();
-    if (has_pre) fate.sent[tick + dendrite] = sign * synapse.pre(tick);
-    synapse.age(has_pre, has_post);
+    for (std::size_t input = 0; input < inputs; ++input)
+      fate.sent[tick + dendrite] += sign * synapse.pre(tick, synapse.post_trace());
+    synapse.age(inputs, has_post);
   }
   fate.weight = sign * synapse.weight();
   return fate;

@@ -1,4 +1,4 @@
-// The rules of plasticity as docs/learning.md states them: one synapse, tick by tick, in double precision,
+// The rules of plasticity as docs/learning.md states them: one synapse, step by step, in double precision,
 // with nothing put off, rounded or forgotten. It shares no code with the engine.
 #pragma once
 
@@ -8,13 +8,22 @@
 
 namespace myelin {
 
-// All that one synapse has to do with. Ticks are those of firing.
+// What an intervention does to one synapse.
+struct SynapseEdit {
+  std::optional<bool> learning;
+  std::optional<double> scale;
+  std::optional<double> weight;
+};
+
+// All that one synapse has to do with. Ticks are the target's steps, and for spikes those of firing.
 struct SynapseEvents {
   Tick delay = 1;
-  std::set<Tick> pre;
+  std::multiset<Tick> pre;
   std::set<Tick> post;
   std::multiset<Tick> modulator;
   std::map<Tick, double> levels;  // from the tick in which a sensor's sample acts
+  std::multimap<Tick, SynapseEdit> edits;
+  double step = 1;  // ms
 };
 
 struct SynapseFate {

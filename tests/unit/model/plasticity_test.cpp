@@ -94,7 +94,11 @@ TEST(Plasticity, SlipsAreRefusedByTheirCause) {
       {"w_min = -0.1, w_max = -1", "w_min = -1, w_max = -0.1", "w_max is the bound further from 0"},
       {"w_min = -0.1, w_max = -1", "w_min = -1, w_max = 0", "w_max is the bound further from 0"},
       {"mu_minus = 1", "mu_minus = 2", "mu_minus must be from 0 to 1"},
-      {"mu_minus = 1", "A_minus = -0.01", "A_minus must be from 0 to 1"},
+      {"mu_minus = 1", "A_minus = -1.01", "A_minus must be from -1 to 1"},
+      {"mu_minus = 1", "pre_offset = 2", "pre_offset must be from -1 to 1"},
+      {"peak = 9", "A_minus = -0.01", "A_minus must be from 0 to 1"},
+      {"U = 0.2", "U = { uniform = [0.5, 2] }", "U must be from 0 to 1"},
+      {"U = 0.2", "tau_psc = { uniform = [1, 2] }", "tau_psc must be a finite number"},
       {"mu_minus = 1", "tau_plus = { uniform = [1, 2] }", "tau_plus must be a finite number"},
       {"mu_minus = 1", R"(modulator = { sensor = "reward" })", R"(unknown stdp key "modulator")"},
       {R"({ rule = "tsodyks", U = 0.2 })", R"("tsodyks")", "plasticity must be a table such as"},
@@ -143,6 +147,8 @@ TEST(Plasticity, EachBrokenPromiseOfADecodedModelIsRefused) {
       {2, [](Plasticity& p) { p.modulator = Modulator{{1, {{0, 4}}}, 1, 0}; }},
       {2, [](Plasticity& p) { p.modulator = Modulator{{1, {{0, 4}}}, 1, 3}; }},
       {2, [](Plasticity& p) { p.w_max = 0.05; }},
+      {0, [](Plasticity& p) { p.drawn["A_plus"] = {}; }},
+      {3, [](Plasticity& p) { p.drawn["U"] = {.a = 2}; }},
       {3, [](Plasticity& p) { p.tau_psc = p.tau_rec; }},
   };
   for (std::size_t index = 0; const auto& [projection, damage] : damages) {

@@ -1,0 +1,80 @@
+#include "model/projection_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace myelin {
+namespace {
+
+NeuronId source_in(std::uint64_t key) { return key / kMostTwins / limits::kNeurons; }
+NeuronId target_in(std::uint64_t key) { return key / kMostTwins % limits::kNeurons; }
+
+std::string fault_in_keys(const ProjectionChange& change, const Projection& projection) {
+  if (change.weights.size() != std::max<std::size_t>(change.synapses.size(), 1))
+    return "give one weight, or one for each synapse that is named";
+  if (change.weights.size() > kMostWeightsAtOnce) {
+    return fmt::format(
+        "one call sets at most {} weights, not {}: make several, each for some of the synapses",
+        kMostWeightsAtOnce, change.weights.size());
+  }
+  const auto is_within = [sources = projection.from.size(),
+                          targets = projection.to.size()](std::uint64_t key) {
+    return source_in(key) < sources && target_in(key) < targets;
+  };
+  if (!std::ranges::all_of(change.synapses, is_within) ||
+      std::ranges::adjacent_find(change.synapses, std::greater_equal()) != change.synapses.end())
+    return "synapses must be named in ascending order, each once, and within the projection's groups";
+  return {};
+}
+
+std::string fault_in_weights(const ProjectionChange& change, const Projection& projection) {
+  if (change.scale) return "give scale or weights, not both";
+  if (projection.plasticity && !projection.learns())
+    return "the weights of a projection with tsodyks can be scaled, but not set";
+  if (!projection.plasticity && projection.synapses() > kMostSetSynapses) {
+    return fmt::format("the weights of a static projection of over {} synapses can be scaled, but not set",
+                       kMostSetSynapses);
+  }
+  // In single precision, a weight at a bound may lie just past it.
+  const limits::Bounds bounds =
+      projection.plasticity ? weight_bounds(*projection.plasticity) : limits::kAmplitude;
+  const limits::Bounds rounded{static_cast<float>(bounds.least), static_cast<float>(bounds.most)};
+  for (const float weight : change.weights) {
+    if (!rounded.hold(weight))
+      return fmt::format("a weight must be from {:g} to {:g}, not {}", bounds.least, bounds.most, weight);
+  }
+  return fault_in_keys(change, projection);
+}
+
+}  // namespace
+
+std::string fault_in(const ProjectionChange& change, const Model& model) {
+  if (change.projection >= model.projections.size())
+    return fmt::format("there is no projection {}: the model has {}", change.projection,
+                       model.projections.size());
+  const Projection& projection = model.projections[change.projection];
+  if (change.learning.value_or(false) && !projection.learns())
+    return fmt::format("projection {} has no rule to learn by", change.projection);
+  if (change.scale && !limits::Bounds{0, limits::kAmplitude.most}.hold(*change.scale))
+    return fmt::format("scale must be from 0 to {:g}, not {}", limits::kAmplitude.most, *change.scale);
+  if (!change.weights.empty() || !change.synapses.empty()) return fault_in_weights(change, projection);
+  return change.learning || change.scale ? "" : "there is nothing to set: give learning, scale or weights";
+}
+
+std::string describe(const ProjectionChange& change) {
+  std::string text = fmt::format("set_projection {}", change.projection);
+  const auto out = std::back_inserter(text);
+  if (change.learning) fmt::format_to(out, " learning={}", *change.learning);
+  if (change.scale) fmt::format_to(out, " scale={}", *change.scale);
+  for (std::size_t index = 0; index < change.weights.size(); ++index) {
+    text += index == 0 ? " weights=" : " ";
+    if (!change.synapses.empty())
+      fmt::format_to(out, "{}>{}:", source_in(change.synapses[index]), target_in(change.synapses[index]));
+    fmt::format_to(out, "{}", change.weights[index]);
+  }
+  return text;
+}
+
+}  // namespace myelin
