@@ -1,12 +1,10 @@
 """Random networks at full size, against the figures that NEST gave for the same model files."""
 
 from collections import Counter
-from statistics import NormalDist
 
 import numpy as np
 import pytest
 from compare_activity import compare, model_text
-from models import cells, module, projection, stimulus
 from peers.activity import BIN_TICKS, correlations, irregularity
 from peers.model_file import ModelFile
 from program import Program
@@ -46,32 +44,8 @@ def test_microcircuit_settles_after_a_volley_of_layer_4(myelin):
     assert len(myelin.rows("run", "spikes", "--from", 200, "--to", 201)) > 15_000
 
 
-def microcircuit_in_slow_motion():
-    """The example with the paper's currents and delays, and every time tenfold, so that a tick is 0.1 ms."""
-    model = ModelFile(model_text("microcircuit"))
-    slow = {"cm": 2.5, "tau_m": 100.0, "tau_refrac": 20.0, "tau_syn_E": 5.0, "tau_syn_I": 5.0}
-    nanoamps_a_millivolt = slow["cm"] / slow["tau_syn_E"]
-    populations = [cells(p.name, len(p.neurons), "IF_curr_exp", p.initial, **slow) for p in model.populations]
-    text = module("column", *populations)
-    totals = Counter()
-    for each in model.all("projection"):
-        totals[each["from"], each["to"], *each["weight"]["normal"]] += each["connect"]["fixed_total"]
-    for (source, target, mean, sd), total in totals.items():
-        weight = {"normal": [mean * nanoamps_a_millivolt, sd * nanoamps_a_millivolt]}
-        below = (NormalDist(15, 7.5) if mean > 0 else NormalDist(7.5, 3.75)).cdf
-        for delay in range(1, 46):
-            share = (below(delay + 0.5) - below(delay - 0.5)) / (1 - below(0.5))
-            if count := round(total * share):
-                text += projection(source, target, {"fixed_total": count}, weight, delay)
-    for each in model.all("stimulus"):
-        rate, weight = each["poisson"]["rate"], each["poisson"]["weight"]
-        text += stimulus(each["to"], poisson={"rate": rate / 10, "weight": weight * nanoamps_a_millivolt})
-    return text
-
-
-def test_microcircuit_at_a_tenth_of_the_step_has_the_published_rates(myelin):
-    rates = rates_from(myelin, microcircuit_in_slow_motion(), 2000, 12_000)
-    assert {name: 10 * rate for name, rate in rates.items()} == pytest.approx(PUBLISHED_HZ, rel=0.1)
+def test_microcircuit_has_the_published_rates(myelin):
+    assert rates_from(myelin, model_text("microcircuit"), 200, 1200) == pytest.approx(PUBLISHED_HZ, rel=0.1)
 
 
 def test_irregularity_of_known_trains():

@@ -103,10 +103,12 @@ class Cells(Recorded, Sampled, common.BasePopulation):
     ) -> None:
         self.refuse_if_stale()
         file = os.fspath(to_file) if isinstance(to_file, os.PathLike) else to_file
-        if not (file is None or file is False or isinstance(file, str) or hasattr(file, "write_block")):
+        if isinstance(file, bool):  # as from record_v(), where it names no file
+            file = None
+        if not (file is None or isinstance(file, str) or hasattr(file, "write_block")):
             raise TypeError(f"to_file is a file's name or a Neo IO, not {file!r}")
         super().record(variables, None, sampling_interval, locations)
-        if file is not None and file is not False:
+        if file is not None:
             self.recorder.file = file
             state.write_on_end.append((self, copy(variables), file))
 

@@ -50,7 +50,8 @@ def rounded_delays(delays: Any) -> Any:
     steps = np.floor(np.asarray(delays, float) * state.steps_per_ms + 0.5)
     if (wrong := np.asarray(delays)[~((steps >= 1) & (steps <= LONGEST_DELAY * state.steps_per_ms))]).size:
         raise NotImplementedError(
-            f"a delay of {wrong[0]:g} ms is not supported: delays are from {state.dt:g} to {LONGEST_DELAY} ms"
+            f"a delay of {wrong[0]:g} ms is not supported: "
+            f"delays are from setup()'s timestep of {state.dt:g} ms to {LONGEST_DELAY} ms"
         )
     return steps / state.steps_per_ms
 
@@ -59,7 +60,9 @@ def exact_delay(delay: float) -> float:
     """One for a whole projection is not rounded, since that would shift all its spikes the same way."""
     rounded_delays(delay)
     if not is_steps(delay):
-        raise NotImplementedError(f"a delay of {delay:g} ms is not a number of {state.dt:g} ms steps")
+        raise NotImplementedError(
+            f"a delay of {delay:g} ms is not a number of {state.dt:g} ms steps: give setup() another timestep"
+        )
     return in_ticks(int(in_steps(delay)))
 
 
