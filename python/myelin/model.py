@@ -2,28 +2,24 @@
 
 import contextlib
 import os
-import re
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeGuard
+from typing import Any
 
 import numpy as np
-import tomli_w
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from . import _core
 from ._core import InputError
+from ._model_files import ModelFiles, Table
+from ._neuron_values import for_each_neuron
 from ._waiting import in_thread
 from .records import SensorKind
 from .rules import Number, Rule, Synapses
 
-Table = dict[str, Any]
 Plasticity = Mapping[str, Any]
-
-_ROWS_AT_ONCE = 100_000
 
 
 @dataclass(frozen=True)
@@ -69,7 +65,7 @@ class Module:
         shape: Sequence[int] | None = None,
     ) -> Population:
         """A value is a number, a distribution, or a sequence with a number for each neuron."""
-        params, initial = _per_neuron(params), _per_neuron(initial)
+        params, initial = _per_neuron(params, size), _per_neuron(initial, size)
         neurons = range(size)
         _append(
             self._table,
@@ -94,7 +90,7 @@ class Model:
     def __init__(self, seed: int = 0, *, step: float | None = None) -> None:
         """`step` is in ms, for every module without its own."""
         self.seed = seed
-        self._tables: Table = {} if step is None else {"step": _plain(step)}
+        self._tables = Table("model", {} if step is None else {"step": _plain(step)})
 
     def module(
         self,
@@ -184,25 +180,9 @@ class Model:
         return len(self._tables["probe"]) - 1
 
     def save(self, path: str | os.PathLike[str]) -> Path:
-        """Writes NAME.toml, and beside it NAME-projection-N.csv for each projection that is listed."""
-        file = Path(path)
-        document = {"seed": _plain(self.seed), **self._tables}
-        projections = [dict(table) for table in document.get("projection", [])]
-        rules = [table.get("connect") for table in projections]
-        read = {(file.parent / rule["file"]).resolve() for rule in rules if _is_file(rule)}
-        # No two models' names give the same prefix.
-        prefix = f"{file.stem}-" if file.suffix == ".toml" else f"{file.name}."
-        lists: dict[Path, Synapses] = {}
-        for index, (table, rule) in enumerate(zip(projections, rules)):
-            if isinstance(rule, Synapses):
-                csv = file.with_name(f"{prefix}projection-{index}.csv")
-                if csv.resolve() in read:
-                    raise InputError(f"saving as {file} would replace {csv}, which this model reads")
-                lists[csv], table["connect"] = rule, {"file": csv.name}
-        text = tomli_w.dumps(document | ({"projection": projections} if projections else {}))
-        _write_lists(lists, file.parent)
-        file.write_text(text, encoding="utf-8")
-        return file
+        """Writes NAME.toml, and beside it NAME-projection-N.csv and NAME-arrays.f64 where it needs them."""
+        self._files(Path(path)).write()
+        return Path(path)
 
     def synapses(self, projection: int) -> Synapses:
         """A projection's synapses exactly as a run would begin with them."""
@@ -210,37 +190,29 @@ class Model:
         with model_file(self) as file:
             return Synapses(*in_thread(lambda: _core.synapses(file, index)))
 
+    def _files(self, file: Path) -> ModelFiles:
+        self._tables["seed"] = _plain(self.seed)
+        return ModelFiles(self._tables, file)
+
 
 @contextlib.contextmanager
 def model_file(model: Model | str | os.PathLike[str]) -> Iterator[Path]:
-    """A file that holds the model. If it is a temporary one, the loader's errors quote it."""
+    """A file that holds the model. If it is a temporary one, the loader's errors name the script's call."""
     if not isinstance(model, Model):
         yield Path(model).absolute()
         return
     with tempfile.TemporaryDirectory(prefix="myelin-model-") as folder:
+        file = Path(folder, "model.toml")
+        files = model._files(file)
+        files.write()
         try:
-            yield model.save(Path(folder) / "model.toml")
+            yield file
         except InputError as error:
-            raise InputError(_quoting(str(error), Path(folder))) from None
-
-
-def _quoting(message: str, folder: Path) -> str:
-    """Names the table that a line belongs to, since the file is about to go."""
-    place = re.match(rf"{re.escape(str(folder))}/model\.toml:(\d+): ", message)
-    cause = message[place.end() if place else 0 :].replace(f"{folder}/", "")
-    if not place:
-        return cause
-    lines = (folder / "model.toml").read_text(encoding="utf-8").split("\n")
-    at = int(place[1]) - 1
-    headers = [index for index in range(at + 1) if lines[index].startswith("[[")]
-    opening = lines[headers[-1] : headers[-1] + 3] if headers else []
-    names = [line for line in opening if line.startswith(("[[", "name ", "from ", "to "))]
-    quoted = dict.fromkeys([*names, lines[at].strip()])
-    return "\n    ".join([cause, *quoted])
+            raise files.traced(error) from None
 
 
 def _append(parent: Table, kind: str, /, **keys: object) -> Table:
-    table = {key: _plain(value) for key, value in keys.items() if value is not None}
+    table = Table(kind, {key: _plain(value) for key, value in keys.items() if value is not None})
     parent.setdefault(kind, []).append(table)
     return table
 
@@ -250,7 +222,7 @@ def _plain(value: Any) -> Any:
     if isinstance(value, Module | Population):
         return str(value)
     if isinstance(value, Synapses):
-        return Synapses(*(np.array(column) for column in _columns(value)))
+        return Synapses(*map(np.array, (value.source, value.target, value.weight, value.delay)))
     if hasattr(value, "__array__"):
         if np.ma.is_masked(value):
             raise InputError("a model takes numbers, not masked ones: use filled()")
@@ -262,39 +234,5 @@ def _plain(value: Any) -> Any:
     return value
 
 
-def _per_neuron(values: Mapping[str, Any] | None) -> Table | None:
-    if not values:
-        return None
-    return {
-        name: {"values": value} if isinstance(value, list) and name != "spike_ticks" else value
-        for name, value in _plain(values).items()
-    }
-
-
-def _is_file(rule: object) -> TypeGuard[Table]:
-    return isinstance(rule, dict) and isinstance(rule.get("file"), str)
-
-
-def _columns(synapses: Synapses) -> tuple[NDArray[Any], ...]:
-    return synapses.source, synapses.target, synapses.weight, synapses.delay
-
-
-def _write_lists(lists: Mapping[Path, Synapses], folder: Path) -> None:
-    """All or none, since a list that is cut short or mixed with earlier ones is a valid, other network."""
-    if not lists:
-        return
-    with tempfile.TemporaryDirectory(prefix="synapses.partial-", dir=folder) as scratch:
-        for file, synapses in lists.items():
-            _write_list(Path(scratch) / file.name, synapses)
-        for file in lists:
-            (Path(scratch) / file.name).replace(file)
-
-
-def _write_list(file: Path, synapses: Synapses) -> None:
-    with file.open("wb") as out, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        out.write(b"source,target,weight,delay\n")
-        starts = range(0, len(synapses), _ROWS_AT_ONCE)
-        pieces = (
-            [column[start : start + _ROWS_AT_ONCE] for column in _columns(synapses)] for start in starts
-        )
-        out.writelines(threads.map(_core.synapse_lines, pieces))
+def _per_neuron(values: Mapping[str, Any] | None, size: int) -> dict[str, Any] | None:
+    return {name: for_each_neuron(name, value, size) for name, value in values.items()} if values else None

@@ -73,7 +73,7 @@ def test_an_exception_stops_the_run(cli):
 @pytest.mark.parametrize(
     ("keys", "cause"),
     [
-        ({"params": {"tau_n": 1}}, r'did you mean "tau_m"\?[\s\S]*name = "p"[\s\S]*tau_n = 1'),
+        ({"params": {"tau_n": 1}}, r'test_model.py:\d+: population "p": .*"tau_n"; did you mean "tau_m"\?'),
         ({"params": {"cm": [1, 2]}}, "an array of 3"),
         ({"params": {"cm": [1, 2, -3]}}, "cm must be"),
         ({"cell": 'x"\n[[module]]'}, "unknown cell"),
@@ -93,7 +93,7 @@ def test_a_mistake_outside_every_table_is_blamed_on_none():
     model.module("m").population("cells", 4, "IF_curr_exp", params={"i_offset": [1.0, 2.0, 3.0, 4.0]})
     with pytest.raises(myelin.InputError) as refusal:
         myelin.check(model)
-    assert str(refusal.value).split("\n    ")[1:] == [f"seed = {2**64}"]
+    assert str(refusal.value).split("\n    ")[1:] == ["model = myelin.Model(seed=2**64)"]
 
 
 def test_other_mistakes_are_named():

@@ -92,7 +92,7 @@ def test_each_rule_is_written_as_the_model_file_has_it():
     model.project(
         cells, cells, "one_to_one", weight=2, delay=1, plasticity=myelin.stdp(w_max=1, delay_is="axonal")
     )
-    with pytest.raises(myelin.InputError, match=r"initial weight 2 is not between(.|\n)*from = \"m.cells"):
+    with pytest.raises(myelin.InputError, match=r'from "m.cells.*initial weight 2 is not between'):
         myelin.check(model)
 
 
