@@ -193,7 +193,10 @@ void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
   for (const auto& [node, inventory] : inventories_) {
     if (!was_read && inventory.holding(stream).has_chunk(from)) listing.push_back(node);
   }
-  if (machines(listing) >= 2 && risks_.domains().sole_zone(listing).empty()) return;
+  if (machines(listing) >= 2) {
+    return risks_.see_copies(listing,
+                             [&] { return describe(stream, from, from + kChunkPositions, setup_.model); });
+  }
   const std::int64_t limit = stream == kLogStream ? result_.progress.entries : result_.progress.saved;
   const std::int64_t step = positions_per_item(stream);
   std::vector<Shortage>& shortages = holdings.shortages;

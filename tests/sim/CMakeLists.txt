@@ -73,6 +73,8 @@ add_test(NAME sim.steps_in_parts_with_experiments COMMAND myelin_sim --seeds 990
 add_test(NAME sim.steps_in_forks COMMAND myelin_sim --forks --seeds 99000..99014)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
+add_test(NAME sim.zones COMMAND myelin_sim --seeds 700..739)
+add_test(NAME sim.zones_in_forks COMMAND myelin_sim --forks --seeds 700..709)
 add_test(NAME sim.forks COMMAND myelin_sim --forks --seeds 0..39)
 add_test(NAME sim.forks_of_experiments_in_parts COMMAND myelin_sim --forks --seeds 3000..3029)
 foreach(first 0 50 100)

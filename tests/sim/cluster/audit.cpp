@@ -6,6 +6,7 @@
 #include "platform/record_file.h"
 #include "protocol/list_file.h"
 #include "sim/cluster/violation.h"
+#include "sim/cluster/zones.h"
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/log_segments.h"
@@ -17,12 +18,16 @@ constexpr std::int64_t kLongestKept = 4 * kChunkPositions;
 
 }  // namespace
 
-Audit::Audit(Cluster& cluster) : cluster_(cluster), copies_(cluster.degraded == kNoNode ? 2 : 1) {
+Audit::Audit(Cluster& cluster, Unit unit) : cluster_(cluster), copies_(cluster.degraded == kNoNode ? 2 : 1) {
   std::vector<Files*> files;
   files.reserve(cluster.nodes());
   disks_.reserve(cluster.nodes());
   for (NodeId node = 0; node < cluster.nodes(); ++node) {
     files.push_back(&disks_.emplace_back(cluster.world()[node].files().durable()));
+    const std::vector<NodeSpec>& specs = cluster.setup().nodes;
+    units_.push_back(unit == Unit::kZone
+                         ? std::ranges::find(specs, domain_of(specs[node]), domain_of)->machine
+                         : specs[node].machine);
   }
   stored_.emplace(cluster.scenario().setup, std::move(files));
 }
@@ -103,11 +108,14 @@ void Audit::check_stream(StreamId stream, std::int64_t from, std::int64_t to) {
   }
 }
 
-void Audit::check_archive() {
-  const Tick saved = std::min(progress().saved, cluster_.history().saved());
+void Audit::check_record(Tick saved) {
   for (ModuleId module = 0; module < cluster_.setup().model.part_count(); ++module) {
     check_stream(module, cluster_.setup().options.first_tick, saved);
   }
+}
+
+void Audit::check_archive() {
+  check_record(std::min(progress().saved, cluster_.history().saved()));
   check_stream(kLogStream, 0, progress().entries);
 }
 

@@ -11,12 +11,16 @@ namespace myelin::sim {
 // Each check throws Violation. While a machine's data is lost, they ask for one copy less.
 class Audit {
  public:
-  explicit Audit(Cluster& cluster);
+  // What two copies must not share.
+  enum class Unit : std::uint8_t { kMachine, kZone };
+  explicit Audit(Cluster& cluster, Unit unit = Unit::kMachine);
 
   // The disks show the saved mark, and two of them hold each module's state at it.
   void check_saved(bool rebuild);
   // Two of them hold every saved block and every entry of the log.
   void check_archive();
+  // The same for the blocks before a tick only.
+  void check_record(Tick saved);
   // What is no longer needed has been removed.
   void check_pruned() const;
 
@@ -25,7 +29,7 @@ class Audit {
  private:
   using Machines = std::bitset<64>;
 
-  std::uint32_t machine_of(std::size_t disk) const { return cluster_.setup().nodes[disk].machine; }
+  std::uint32_t machine_of(std::size_t disk) const { return units_[disk]; }
   bool holds_state(std::size_t disk, ModuleId module, bool rebuild);
   void keep_own_entries(std::size_t disk, std::int64_t from, std::vector<Bytes>& entries);
   void check_stream(StreamId stream, std::int64_t from, std::int64_t to);
@@ -33,6 +37,7 @@ class Audit {
 
   Cluster& cluster_;
   std::vector<Disk> disks_;
+  std::vector<std::uint32_t> units_;  // by disk: its machine, or the first of its zone
   std::optional<StoredRun> stored_;
   unsigned copies_;
 };

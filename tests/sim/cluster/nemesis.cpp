@@ -37,6 +37,8 @@ Nemesis::Nemesis(Cluster& cluster, Operator& person, const std::vector<std::uniq
                             &Nemesis::flood}) {
     if (random_.chance(share)) faults_.push_back(fault);
   }
+  if (cluster.scenario().has_zones)
+    faults_.insert(faults_.end(), {&Nemesis::crash_zone, &Nemesis::isolate_zone});
 }
 
 void Nemesis::storm(Nanos duration, bool loses_data) {

@@ -38,6 +38,10 @@ class Nemesis {
   void upset_client();
   void flood();
 
+  // In zones.cpp.
+  void crash_zone();
+  void isolate_zone();
+
   // In data_loss.cpp.
   void take_snapshot();
   void lose_data();

@@ -6,6 +6,7 @@
 #include "model/load.h"
 #include "placement/placement.h"
 #include "sim/cluster/random_model.h"
+#include "sim/cluster/zones.h"
 #include "unit/placement/assumed_costs.h"
 
 namespace myelin::sim {
@@ -82,6 +83,20 @@ void mirror_under_relays(Setup& setup) {
   }
 }
 
+// Now and then the plan knows nothing of them, as when zones are named before a resume.
+void add_zones(std::uint64_t seed, Random& random, Setup& setup) {
+  for (auto more = random.between(0, 3); more > 0; --more) {
+    const std::string name = fmt::format("n{}", setup.nodes.size());
+    setup.nodes.push_back(
+        {.name = name, .host = name, .threads = 2, .machine = static_cast<NodeId>(setup.nodes.size())});
+  }
+  const std::vector<std::string> zones = draw_zones(seed, setup.nodes.size());
+  for (NodeSpec& node : setup.nodes) node.zone = zones[node.machine];
+  if (random.chance(0.2)) return;
+  setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
+                              setup.options.copies);
+}
+
 void crowd_two_nodes(Random& random, Setup& setup) {
   for (NodeId node = setup.nodes.size(); node < 5; ++node) {
     const std::string name = fmt::format("n{}", node);
@@ -144,6 +159,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   setup.options.fan_out = std::array{1, 1, 2, 6}[seed / 40 % 4];
   setup.plan = plan_placement(setup.model, Wiring(setup.model), assumed_costs(setup.model), setup.nodes,
                               setup.options.copies);
+  scenario.has_zones = has_zones(seed) && mode == Mode::kStorm;
+  if (scenario.has_zones) add_zones(seed, random, setup);
   if (mirrored) mirror_under_relays(setup);
   if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
@@ -184,6 +201,8 @@ std::string describe(const Scenario& scenario) {
   const RunOptions& options = setup.options;
   std::string homes;
   for (const Homes& pair : setup.plan.homes) homes += fmt::format(" {}+{}", pair[0], pair[1]);
+  if (scenario.has_zones) homes += ", zones";
+  for (const NodeSpec& node : setup.nodes) homes += scenario.has_zones ? " " + domain_of(node) : "";
   return fmt::format(
       "{} nodes, members {}, homes{}, {} copies, {}, ticks {} to {}, {} sensors, {} us one way, {} us a sync",
       setup.nodes.size(), fmt::join(setup.plan.members, ","), homes, options.copies,

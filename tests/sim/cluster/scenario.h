@@ -37,6 +37,7 @@ struct Scenario {
   std::shared_ptr<const Setup> setup;
   Wires wires;  // without faults
   Speed speed;
+  bool has_zones = false;
 };
 
 Mode usual_mode(std::uint64_t seed);

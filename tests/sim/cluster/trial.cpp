@@ -163,6 +163,7 @@ void Trial::weather_storms() {
     nemesis.heal();
     repeat_failed_launch();
     if (cluster_.degraded != kNoNode) await_redundancy();
+    if (scenario_.has_zones && random.chance(0.4)) lose_zone();
     if (finished() && random.chance(0.3)) {
       cluster_.note("run extended");
       operator_.wanted += random.spread(1, 1000);
@@ -183,6 +184,7 @@ void Trial::finish() {
   await_ticks(operator_.wanted);
   cluster_.await("the end", kLongestStall, [&] { return finished(); });
   await_redundancy();
+  await_spread();
   cluster_.await("every node to settle", kLongestRepair,
                  [&] { return cluster_.all_settled() && finished(); });
   add_user<Reader>(all_streams());

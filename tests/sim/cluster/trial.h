@@ -3,6 +3,7 @@
 
 #include "sim/cluster/nemesis.h"
 #include "sim/cluster/stopwatch.h"
+#include "sim/cluster/zone_watcher.h"
 
 namespace myelin::sim {
 
@@ -27,6 +28,8 @@ class Trial {
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);
+  void lose_zone();
+  void await_spread();
 
   template <class Kind, class... Arguments>
   Kind& add_user(Arguments&&... arguments) {
@@ -52,6 +55,7 @@ class Trial {
   Cluster cluster_;
   std::vector<std::unique_ptr<User>> users_;
   Operator& operator_;
+  const ZoneWatcher* zone_watcher_ = scenario_.has_zones ? &add_user<ZoneWatcher>() : nullptr;
 };
 
 }  // namespace myelin::sim
