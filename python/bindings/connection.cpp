@@ -68,6 +68,15 @@ Step steps_in(Time time, std::uint32_t steps) {
                                ms_text(1, steps), std::get<double>(time)));
 }
 
+Receipt intervene_at(Connection& connection, Time time, Intervention change) {
+  const std::uint32_t steps = connection.setup().model.steps_of(change.group);
+  if (const Tick* tick = std::get_if<Tick>(&time)) return connection.intervene(*tick, std::move(change));
+  const Step first = steps_in(time, steps);
+  if (first < 0) throw InputError("a tick cannot be negative");
+  change.step = first % steps;
+  return connection.intervene(first / steps, std::move(change));
+}
+
 Receipt set(const OpenConnection& link, const std::string& group, const Indices& neurons, Time time,
             const std::map<std::string, Numbers>& values, const std::vector<std::vector<Time>>& spike_ticks) {
   Intervention change{.group = group_of(*link.get(), group, neurons)};
@@ -78,16 +87,23 @@ Receipt set(const OpenConnection& link, const std::string& group, const Indices&
     std::vector<Step>& own = change.spike_ticks.emplace_back();
     for (const Time spike : train) own.push_back(steps_in(spike, steps));
   }
-  if (const Tick* tick = std::get_if<Tick>(&time)) return link.get()->intervene(*tick, std::move(change));
-  const Step first = steps_in(time, steps);
-  if (first < 0) throw InputError("a tick cannot be negative");
-  change.step = first % steps;
-  return link.get()->intervene(first / steps, std::move(change));
+  return intervene_at(*link.get(), time, std::move(change));
 }
 
 Receipt silence(const OpenConnection& link, const std::string& group, const Indices& neurons, Tick tick,
                 std::optional<Tick> until) {
   return link.get()->intervene(tick, lesion(group_of(*link.get(), group, neurons), tick, until));
+}
+
+using Keys = py::array_t<std::uint64_t, py::array::c_style>;
+
+Receipt change_projection(const OpenConnection& link, std::uint32_t projection, Time time,
+                          std::optional<bool> learning, std::optional<double> scale, const Sample& weights,
+                          const Keys& keys) {
+  return intervene_at(
+      *link.get(), time,
+      set_projection(link.get()->setup().model,
+                     {projection, learning, scale, flat(weights), {keys.data(), keys.data() + keys.size()}}));
 }
 
 StepCall step_call(Tick ticks, const std::map<std::string, Sample>& samples,
@@ -227,6 +243,7 @@ void bind_connection(py::module_& module) {
       .def("wait_until_running", wait_until_running)
       .def("send", send)
       .def("set", set)
+      .def("set_projection", change_projection)
       .def("silence", silence)
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)

@@ -59,6 +59,22 @@ py::tuple initial_synapses(const std::filesystem::path& file, std::uint32_t proj
   return std::move(columns).to_arrays();
 }
 
+using Members = py::array_t<NeuronId, py::array::c_style | py::array::forcecast>;
+
+// Of synapses that are in order of source, target and delay.
+py::array synapse_keys(const Members& sources, const Members& targets) {
+  std::vector<std::uint64_t> keys;
+  for (py::ssize_t index = 0, twin = 0; index < sources.size(); ++index) {
+    const bool repeats =
+        index > 0 && sources.at(index) == sources.at(index - 1) && targets.at(index) == targets.at(index - 1);
+    twin = repeats ? twin + 1 : 0;
+    if (twin == kMostTwins)
+      throw InputError("weights cannot be set one by one where over 65536 synapses join two cells");
+    keys.push_back(synapse_key(sources.at(index), targets.at(index), twin));
+  }
+  return to_array(std::move(keys));
+}
+
 // Those into one module.
 class ModuleSynapses {
  public:
@@ -71,8 +87,8 @@ class ModuleSynapses {
     Columns columns = without_gil([&] {
       if (spec.learns()) {
         synapses->go_to(tick, {.interrupted = [this] { return closed_.load(); }});
-      } else if (tick) {
-        synapses->check_saved(*tick);
+      } else {
+        synapses->go_to_without_learning(tick);
       }
       return Columns(setup_->model, spec,
                      [&](const VisitSynapses& visit) { synapses->for_each(projection, visit); });
@@ -95,6 +111,7 @@ class ModuleSynapses {
 
 void bind_synapses(py::module_& module) {
   module.def("synapses", initial_synapses);
+  module.def("synapse_keys", synapse_keys);
   py::class_<ModuleSynapses>(module, "SavedSynapses")
       .def(py::init<const RunFolder&, ModuleId, unsigned>())
       .def("read", &ModuleSynapses::read)

@@ -64,12 +64,14 @@ def spike_ticks(lists: Any) -> list[list[float]]:
         ) from None
 
 
-def indices(neurons: ArrayLike | None) -> NDArray[np.int64] | None:
+def indices(
+    neurons: ArrayLike | None, name: str = "neurons", whole: str = "group"
+) -> NDArray[np.int64] | None:
     if neurons is None:
         return None
-    array = _numbers(neurons, "neurons")
+    array = _numbers(neurons, name)
     if array.dtype.kind not in "iu" or array.ndim != 1:
-        raise InputError("neurons is a flat sequence of indices within the group")
+        raise InputError(f"{name} is a flat sequence of indices within the {whole}")
     return array.astype(np.int64)
 
 

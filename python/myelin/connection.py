@@ -22,6 +22,7 @@ from ._lesions import Silence, lesions_of
 from ._links import Links, open_links
 from ._waiting import in_slices, in_thread
 from ._weak import WeakBag
+from ._weights import SynapseKeys
 from .model import Group
 from .records import Input, Intervention, Lesion, SpikeBatch, Status, ValueBatch, run_info
 from .rules import Synapses
@@ -92,6 +93,7 @@ class Connection:
         self._stepping = threading.Lock()
         self._recomputing = threading.Lock()
         self._states: dict[int, _core.SavedSynapses] = {}  # by module
+        self._keys: dict[int, SynapseKeys] = {}  # by projection
         self._readers: WeakBag[Any] = WeakBag()
         self._read = _ReadMark()
         self._when_freed = weakref.finalize(self, self._links.close_unasked)
@@ -210,6 +212,41 @@ class Connection:
         link = self._links.for_input()
         return Receipt(link.silence(str(group), _arrays.indices(neurons), _arrays.tick(tick), end), self)
 
+    def set_projection(
+        self,
+        index: int,
+        tick: float,
+        *,
+        learning: bool | None = None,
+        scale: float | None = None,
+        weights: ArrayLike | None = None,
+        synapses: ArrayLike | None = None,
+    ) -> Receipt:
+        """Changes a projection for the spikes that arrive from `tick` plus its target module's delay on.
+
+        `learning` stops or restarts its rule, and `scale` multiplies its present weights. `weights` is a
+        number, or has one for each row of synapses(), or for each row that `synapses` picks by index.
+        """
+        index, tick = self._projection(index), _arrays.time(tick)
+        if learning not in (None, False, True):
+            raise InputError(f"learning is True or False, not {learning!r}")
+        values = _arrays.parameter("weights", [] if weights is None else weights)
+        chosen, keys = _arrays.indices(synapses, "synapses", "projection"), np.empty(0, np.uint64)
+        if weights is None and chosen is not None:
+            raise InputError("synapses goes with weights: learning and scale are for the whole projection")
+        link = self._links.for_input()
+        if weights is not None and (len(values) != 1 or chosen is not None):
+            if index not in self._keys:
+                self._keys[index] = SynapseKeys(self.synapses(index, self.info.first_tick))
+            values, keys = self._keys[index].name(values, chosen)
+        return Receipt(link.set_projection(index, tick, learning, scale, values, keys), self)
+
+    def _projection(self, index: int) -> int:
+        count = len(self.info.projections)
+        if not -count <= operator.index(index) < count:
+            raise InputError(f"there is no projection {index}: the model has {count}")
+        return int(index) % count
+
     def step(
         self,
         n: int,
@@ -281,9 +318,7 @@ class Connection:
 
         The connection keeps the module's state, so that a later tick costs only the ticks between.
         """
-        count = len(self.info.projections)
-        if not -count <= operator.index(projection) < count:
-            raise InputError(f"there is no projection {projection}: the model has {count}")
+        projection = self._projection(projection)
         module = self.info.projections[projection].target_module
         tick = None if at is None else _arrays.tick(at)
         self._await_steps()
@@ -294,7 +329,7 @@ class Connection:
                 lambda: _core.SavedSynapses(self._present_folder(), module, len(os.sched_getaffinity(0)))
             )
             try:
-                columns = in_thread(lambda: state.read(int(projection) % count, tick))
+                columns = in_thread(lambda: state.read(projection, tick))
             except BaseException:
                 state.close()  # which also stops its work, after Ctrl-C
                 raise
@@ -314,7 +349,7 @@ class Connection:
                 )
 
     def interventions(self) -> Iterator[Intervention]:
-        """The same for set() and silence(), in the order in which they act on each module."""
+        """The same for set(), set_projection() and silence(), in the order in which they act on a module."""
         return WholeOrError(self._interventions())
 
     def _interventions(self) -> Iterator[Intervention]:

@@ -4,12 +4,13 @@ from collections.abc import Mapping
 from typing import Any, Literal
 
 from .model import Group, Plasticity
+from .rules import Number
 
 DelayIs = Literal["axonal", "dendritic"]
 
 
 def stdp(*, w_max: float, delay_is: DelayIs, **keys: float) -> Plasticity:
-    """Also w_min, tau_plus, tau_minus, A_plus, A_minus, mu_plus and mu_minus."""
+    """Also w_min, tau_plus, tau_minus, A_plus, A_minus, mu_plus, mu_minus and pre_offset."""
     return {"rule": "stdp", "w_max": w_max, "delay_is": delay_is, **keys}
 
 
@@ -26,6 +27,6 @@ def teacher(*, w_max: float, teacher: Mapping[str, Group | int], **keys: float) 
     return {"rule": "teacher", "w_max": w_max, "teacher": teacher, **keys}
 
 
-def tsodyks(**keys: float) -> Plasticity:
-    """Takes U, tau_rec, tau_facil and tau_psc."""
+def tsodyks(**keys: Number) -> Plasticity:
+    """Takes U, tau_rec, tau_facil and tau_psc. The first three may be distributions, drawn by synapse."""
     return {"rule": "tsodyks", **keys}

@@ -42,7 +42,7 @@ void for_each_initial_synapse(Model model, std::uint32_t projection, const Visit
 }
 
 SavedSynapses::SavedSynapses(RunFolder run, std::span<const ModuleId> modules, unsigned threads)
-    : run_(std::move(run)), pool_(threads) {
+    : run_(std::move(run)), pool_(threads), logged_(*run_.setup(), modules) {
   const Setup& setup = *run_.setup();
   if (!knows_numerics(setup.numerics)) {
     throw RunError(
@@ -68,10 +68,14 @@ StreamReader SavedSynapses::record_to(std::optional<Tick> tick) {
       fmt::format("the tick must be from {} to {}, where the saved ticks end, not {}", first, saved, *tick));
 }
 
+void SavedSynapses::go_to_without_learning(std::optional<Tick> tick) {
+  if (tick) record_to(tick);
+  tick_ = tick;
+}
+
 void SavedSynapses::go_to(std::optional<Tick> tick, const Listener& listener) {
-  if (!tick && learning_.empty()) return;
+  if (learning_.empty()) return go_to_without_learning(tick);
   StreamReader record = record_to(tick);
-  if (learning_.empty()) return;
   if (!state_) state_.emplace(run_, learning_, pool_);
   try {
     const auto wanted = [&] { return tick.value_or(record.progress().saved); };
@@ -85,6 +89,7 @@ void SavedSynapses::go_to(std::optional<Tick> tick, const Listener& listener) {
     }
     listener.recomputing(from, wanted());
     state_->advance(record, wanted(), listener.interrupted);
+    tick_ = wanted();
   } catch (...) {
     state_.reset();
     throw;
@@ -94,7 +99,13 @@ void SavedSynapses::go_to(std::optional<Tick> tick, const Listener& listener) {
 void SavedSynapses::for_each(std::uint32_t projection, const VisitSynapses& visit) {
   const Model& model = run_.setup()->model;
   const Projection& spec = model.projections.at(projection);
-  if (!spec.learns()) return for_each_synapse(model, projection, visit);
+  if (!spec.learns()) {
+    if (logged_.may_change(spec)) {
+      const StreamReader record = record_to(tick_);
+      logged_.go_to(record, tick_.emplace(tick_.value_or(record.progress().saved)));
+    }
+    return logged_.for_each(projection, visit);
+  }
   MYELIN_CHECK(state_);
   const std::vector<Share> shares = shares_of(model, spec.to);
   const std::uint64_t sources = spec.from.size();

@@ -1,12 +1,11 @@
 // A run's synapses, with the weights that they have after some saved tick.
 #pragma once
 
+#include "fork/logged_weights.h"
 #include "fork/recomputation.h"
 #include "platform/posix/compute_pool.h"
 
 namespace myelin {
-
-using VisitSynapses = std::function<void(std::span<const Synapse>)>;
 
 // A projection's synapses before the first tick, in the order of SavedSynapses. The model has no parts.
 void for_each_initial_synapse(Model model, std::uint32_t projection, const VisitSynapses& visit);
@@ -24,7 +23,8 @@ class SavedSynapses {
   // To the start of that tick, or to the end of those saved. Going forward costs only the ticks between.
   // Throws InputError for a tick that is not saved, and RunError.
   void go_to(std::optional<Tick> tick, const Listener& listener);
-  void check_saved(Tick tick) { record_to(tick); }
+  // The same for the projections that do not learn.
+  void go_to_without_learning(std::optional<Tick> tick);
   // Synapses that learn come by source, target and delay, however the run was split.
   void for_each(std::uint32_t projection, const VisitSynapses& visit);
   Parallel& parallel() { return pool_; }
@@ -37,6 +37,8 @@ class SavedSynapses {
   posix::ComputePool pool_;
   std::optional<StreamReader> record_;
   std::optional<Recomputation> state_;
+  LoggedWeights logged_;
+  std::optional<Tick> tick_;  // that it is to go to when it is needed
 };
 
 }  // namespace myelin

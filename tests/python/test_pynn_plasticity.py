@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import warnings
 from pathlib import Path
 
 import myelin.pynn as sim
@@ -84,9 +85,8 @@ def test_weights_between_runs_after_the_end_and_after_a_reset():
     sim.run(30, callbacks=[lambda time: seen.append(projection[0].weight) or time + 1])
     assert seen == [pytest.approx(0.005, abs=1e-7)] * 20 + [learnt] * 11
     projection.set(weight=projection.get("weight", "array"))
-    for change in ({"weight": 0.005}, {"A_plus": 0.02}):
-        with pytest.raises(NotImplementedError, match="between two run"):
-            projection.set(**change)
+    with pytest.raises(NotImplementedError, match="between two run"):
+        projection.set(A_plus=0.02)
     sim.run(1)
     sim.end()
     assert projection.get("weight", "list", with_address=False) == [learnt]
@@ -97,6 +97,61 @@ def test_weights_between_runs_after_the_end_and_after_a_reset():
     assert projection.get(["weight", "A_plus"], "list") == [
         (0, 0, pytest.approx(0.002 + 2 * change_by(7), abs=1e-7), 0.02)
     ]
+
+
+def test_learning_goes_on_from_a_weight_that_is_set_between_runs():
+    projection = sim.Projection(
+        fired_at([10, 510]), fired_at([20, 520]), sim.OneToOneConnector(), mechanism(fraction=0)
+    )
+    sim.run(100)
+    with pytest.raises(sim.errors.ConnectionError, match=r"from 0 to 0\.01"):
+        projection.set(weight=0.02)
+    projection[1].weight = 0.001
+    assert projection[1].weight == 0.001
+    sim.run(500)
+    expected = np.array([0.005, 0.001]) + change_by(7)
+    np.testing.assert_allclose(projection.get("weight", "list", with_address=False), expected, atol=1e-7)
+
+
+@pytest.mark.parametrize("timestep", [1, 0.1])
+def test_static_weights_that_are_set_between_runs_reach_their_own_synapses(timestep):
+    sim.setup(timestep)
+    times = [[5.0 + each, 25.0 + each] for each in range(5)]
+    sources = sim.Population(5, sim.SpikeSourceArray(spike_times=times))
+    summing = sim.IF_curr_delta(tau_m=1e12, v_rest=0, v_thresh=1e6)
+    one, other = (sim.Population(size, summing, initial_values={"v": 0}) for size in (3, 4))
+    targets = other[1:] + one
+    drawn = sim.StaticSynapse(weight=0, delay=sim.RandomDistribution("uniform_int", (1, 4)))
+    rows = [(4, 0, 0, 2), (0, 5, 0, 1), (4, 0, 0, 2), (4, 0, 0, 1)]
+    projections = [
+        sim.Projection(sources, targets, connector, drawn)
+        for connector in (sim.FixedProbabilityConnector(0.8), sim.FromListConnector(rows))
+    ]
+    sim.run(20 + 3 * timestep)
+    for projection in projections:
+        projection.set(weight=np.random.default_rng(1).uniform(1, 9, len(projection)))
+    totals = sum(np.nansum(each.get("weight", "array"), axis=0) for each in projections)
+    sim.run(2)
+    targets.record("v")  # which repeats the trial in a new run
+    sim.run(18 - 3 * timestep)
+    sim.reset()
+    sim.run(20)
+    for segment in targets.get_data().segments:
+        np.testing.assert_allclose(segment.analogsignals[0].magnitude[-1], totals, rtol=1e-5)
+
+
+@pytest.mark.parametrize(("rate", "weights"), [(400, [2, 0]), (4000, [2, 2])])
+def test_the_weight_of_poisson_input_can_be_set_between_runs(rate, weights):
+    cells = sim.Population(2, sim.IF_curr_delta(tau_m=1e12, v_thresh=1e6))
+    noise = sim.Population(2, sim.SpikeSourcePoisson(rate=rate))
+    projection = sim.Projection(noise, cells, sim.OneToOneConnector(), sim.StaticSynapse(weight=1))
+    cells.record("v")
+    sim.run(100)
+    projection.set(weight=weights)
+    with warnings.catch_warnings(action="ignore"):  # a source fires once in a step at most
+        sim.run(1002)
+    v = cells.get_data().segments[0].analogsignals[0].magnitude
+    np.testing.assert_allclose(v[-1] - v[102], rate * np.array(weights), rtol=0.15)
 
 
 def test_a_poisson_source_keeps_its_spikes_for_a_synapse_that_needs_them():

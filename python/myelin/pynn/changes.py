@@ -13,6 +13,7 @@ from .populations import Parameters, Population
 from .simulator import Floats, Indices
 from .spike_feed import SpikeFeed
 from .translation import Inputs, engine_parameters, steps_that_fit
+from .weight_changes import WeightChange
 
 
 class Change(NamedTuple):
@@ -50,10 +51,11 @@ class Changes:
             each: values["i_offset"] for each, values in first.parameters.items() if "i_offset" in values
         }
 
-    def between(self, start: int, stop: int, epoch: Epoch) -> Iterator[Change]:
+    def between(self, start: int, stop: int, epoch: Epoch) -> Iterator[Change | WeightChange]:
         """In the order of time. The epoch holds throughout."""
         if epoch is not self._epoch:
             yield from self._entering(epoch)
+            yield from epoch.weights
             self._epoch = epoch
         spikes = [self._more_spikes(each, stop) for each in self._feeds]
         yield from heapq.merge(self._offsets_between(start, stop), *spikes, key=lambda change: change.time)
@@ -81,7 +83,8 @@ class Changes:
 
     def _entering(self, epoch: Epoch) -> Iterator[Change]:
         for population, values in epoch.parameters.items():
-            if values is not self._epoch.parameters[population]:
+            changes_kind = (population in epoch.drives) != (population in self._epoch.drives)
+            if changes_kind or values is not self._epoch.parameters[population]:
                 _check_levels(population, values)
                 yield from self._parameters(population, epoch)
         for each in epoch.assignments:

@@ -120,6 +120,8 @@ def reset(annotations: dict[str, Any] | None = None) -> None:
             population.assigned.clear()
         for source in state.all(CurrentSource):
             source.restart()
+        for projection in state.all(Projection):
+            projection.note_reset()
 
 
 def to_model() -> Model:

@@ -15,6 +15,7 @@ from .poisson import Drive, drives_now, poisson_drives
 from .populations import VARIABLES, Parameters, Population
 from .projections import Projection
 from .simulator import Floats, Indices, state
+from .weight_changes import WeightChange
 
 
 class Assignment(NamedTuple):
@@ -33,6 +34,7 @@ class Epoch:
     injections: list[Injection]
     drives: dict[Population, Drive]
     assignments: list[Assignment]  # made at its start
+    weights: list[WeightChange]  # likewise
 
 
 class History:
@@ -66,6 +68,7 @@ class History:
                 for each in populations
                 for name, chosen in each.assigned.items()
             ],
+            [change for each in state.all(Projection) for change in each.weight_changes],
         )
         if last is None or _differs(epoch, last):
             self.epochs.append(epoch)
@@ -88,6 +91,7 @@ class History:
 def _differs(epoch: Epoch, last: Epoch) -> bool:
     return bool(
         epoch.assignments
+        or epoch.weights
         or epoch.injections != last.injections
         or epoch.drives != last.drives
         or any(values is not last.parameters[each] for each, values in epoch.parameters.items())

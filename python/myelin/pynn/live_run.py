@@ -25,6 +25,7 @@ from .populations import Population
 from .simulator import in_ticks, state
 from .translation import translate, with_recorded_spikes
 from .trial import Piece
+from .weight_changes import WeightChange
 
 Pieces = dict[tuple[Population, str], Piece]
 _Batch = TypeVar("_Batch", SpikeBatch, ValueBatch)
@@ -120,8 +121,18 @@ class LiveRun:
         for change in self._changes.between(self._sent, stop, epoch) if self._sent < stop else ():
             if self._values_waiting > _VALUES_AT_ONCE:
                 self._step_to(change.time // state.steps_per_ms)
-            self._send(change)
+            if isinstance(change, WeightChange):
+                self._send_weights(change)
+            else:
+                self._send(change)
         self._sent = stop
+
+    def _send_weights(self, change: WeightChange) -> None:
+        self._values_waiting += len(change.rows)
+        tick = in_ticks(change.time, self._first_tick)
+        self._receipts.append(
+            self._run.set_projection(change.projection, tick, weights=change.weights, synapses=change.rows)
+        )
 
     def _send(self, change: Change) -> None:
         sizes = change.sizes()

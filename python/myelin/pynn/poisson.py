@@ -5,7 +5,6 @@ cannot be changed in a run. So from its first change on it is an ordinary source
 """
 
 import warnings
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +26,7 @@ class Drive(NamedTuple):
     rate: float
     first: int
     stop: int
+    weight: float
 
 
 def poisson_drives() -> dict[Population, Projection]:
@@ -53,14 +53,15 @@ def is_too_fast_for_spikes(source: Population) -> bool:
 
 
 def drives_now(
-    sources: Iterable[Population], before: dict[Population, Drive] | None
+    sources: dict[Population, Projection], before: dict[Population, Drive] | None
 ) -> dict[Population, Drive]:
     """Those of the sources that are stimuli from now on."""
     drives = {}
-    for source in sources:
-        if all(np.all(values == values[0]) for values in source.parameters.values()):
+    for source, projection in sources.items():
+        weight = projection.shared_weight()
+        if weight is not None and all(np.all(values == values[0]) for values in source.parameters.values()):
             first, stop = window(source, source.parameters)
-            drive = Drive(float(source.parameters["rate"][0]), int(first[0]), int(stop[0]))
+            drive = Drive(float(source.parameters["rate"][0]), int(first[0]), int(stop[0]), weight)
             if before is None or before.get(source) == drive or drive.rate > _FASTEST_HZ:
                 if len(source.recorder.indices("spikes")):
                     state.refuse_once_running(f"starting to record {source.label} at {drive.rate:g} Hz")

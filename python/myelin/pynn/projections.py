@@ -24,6 +24,7 @@ from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rul
 from .populations import Cells, FixedCells, Parameters, Population, parts_of, with_offsets
 from .simulator import Floats, Indices, hashed, state
 from .synapse_values import Signs, exact_delay, rounded_delays
+from .weight_changes import MOST_SYNAPSES, WeightChange, by_ends, weight_changes
 
 _MOST_TIME_CONSTANTS = 256  # each takes a projection of the model
 
@@ -70,6 +71,9 @@ class Projection(Attributes):
         self._learnt: tuple[tuple[int, float], Floats] | None = None  # a trial and time, and its weights
         self._last_moment: tuple[int, float] | None = None  # of its network, once there is another
         self._engine_order: Indices | None = None
+        self._engine_rows: dict[int, Indices] = {}  # by index in the model, once a weight has been set
+        self._later_weights: Floats | None = None  # static ones, if they have been set since 0 ms
+        self.weight_changes: list[WeightChange] = []  # since the last run()
         self.settled = False  # whether its synapses have been read or run
         self._may_have_moved = False
         self._size: int | None = None
@@ -105,12 +109,26 @@ class Projection(Attributes):
 
     def weights_now(self) -> Floats:
         if not self._is_learning():
-            return self.columns()["weight"]
+            return self.columns()["weight"] if self._later_weights is None else self._later_weights
         now = self._moment()
         if self._learnt is None or self._learnt[0] != now:
             self.refuse_if_stale()
             self._learnt = (now, self._read_weights())
         return self._learnt[1]
+
+    def shared_weight(self) -> float | None:
+        """The model's for all synapses now, if they began with one number and still agree."""
+        assert self.native and not isinstance(self.native.weight, dict)
+        if (weights := self._later_weights) is None:
+            return self.native.weight
+        return None if np.ptp(weights) else float(self.signs.in_model * weights[0])
+
+    def note_reset(self) -> None:
+        """Static weights stay as they were last set. Those that learn go back."""
+        self.weight_changes = []
+        weights, self._later_weights = self._later_weights, None
+        if weights is not None:
+            self.change("weight", slice(None), weights)
 
     def note_end_of_network(self) -> None:
         self._last_moment = self._moment()
@@ -124,17 +142,53 @@ class Projection(Attributes):
     def _read_weights(self) -> Floats:
         if state.t % 1:
             raise NotImplementedError(f"learnt weights can be read at whole ms, and not at {state.t} ms")
-        order = self._find_engine_order() if self._engine_order is None else self._engine_order
+        order = self._places()
         weights = np.empty(len(order))
         weights[order] = self._engine_weights(int(state.t))
-        self._engine_order = order
         return self.signs.in_model * weights + 0.0
 
+    def _set_running_weights(self, which: int | slice, values: Any) -> None:
+        before = self.weights_now()
+        weights = before.copy()
+        weights[which] = values
+        if np.array_equal(weights, before):
+            return
+        if isinstance(self.synapse_type, TsodyksMarkramSynapse):
+            state.refuse_once_running("changing the weight of a TsodyksMarkramSynapse")
+        if len(weights) > MOST_SYNAPSES:
+            state.refuse_once_running(f"changing weights in a projection of over {MOST_SYNAPSES} synapses")
+        changed = np.where(weights == before, np.nan, self.signs.in_model * weights)
+        least, most = np.clip(self._bounds(), -1e9, 1e9)
+        if np.any((changed < least) | (changed > most)):
+            low, high = sorted(self.signs.in_model * each + 0.0 for each in (least, most))
+            raise errors.ConnectionError(f"the weights of {self.label} must be from {low:g} to {high:g}")
+        in_order = changed[self._places()]
+        self.weight_changes += weight_changes({each: self._rows_of(each) for each in self._indices}, in_order)
+        if self._is_learning():
+            self._learnt = (self._moment(), weights)
+        else:
+            self._later_weights = weights
+
+    def _rows_of(self, index: int) -> Indices:
+        if index not in self._engine_rows:
+            self._engine_rows[index] = by_ends(state.synapses_at(index, 0))
+        return self._engine_rows[index]
+
     def _engine_weights(self, time: int) -> Floats:
-        return np.concatenate([self._weights_of(state.synapses_at(each, time)) for each in self._indices])
+        """By projection of the model, source, target and delay."""
+        weights = []
+        for each in self._indices:
+            listed = self._weights_of(state.synapses_at(each, time))
+            weights.append(listed if self._is_learning() else listed[self._rows_of(each)])
+        return np.concatenate(weights)
+
+    def _places(self) -> Indices:
+        if self._engine_order is None:
+            self._engine_order = self._find_engine_order()
+        return self._engine_order
 
     def _find_engine_order(self) -> Indices:
-        """For each synapse as the run lists them, its place in the columns."""
+        """For each synapse in the order of _engine_weights(), its place in the columns."""
         columns = self.columns()
         keys: list[Any] = [columns["delay"]]
         part: Any = 0
@@ -167,9 +221,8 @@ class Projection(Attributes):
         return float(delay["uniform"][0] if "uniform" in delay else rounded_delays(delay["min"]))
 
     def change(self, name: str, which: int | slice, values: Any) -> None:
-        if name == "weight" and self._is_learning():
-            if np.any(self.weights_now()[which] != values):
-                state.refuse_once_running("changing a synapse's weight")
+        if name == "weight" and state.now > 0:
+            self._set_running_weights(which, values)
             return
         is_uniform = which == slice(None) and np.size(values) > 0 and np.ptp(values) == 0
         # A drawn delay decides where a synapse is kept, and with that its other draws.
@@ -217,7 +270,7 @@ class Projection(Attributes):
     def add_to(self, model: Model, parameters: dict[Population, Parameters]) -> list[Callable[[], int]]:
         """As many projections for a rule as for a list. Returns calls that add any more that it needs."""
         self._list_if_moved()
-        self._engine_order = None
+        self._engine_order, self._engine_rows = None, {}
         time_constants = self._time_constants(parameters)
         if self.native and time_constants is None:
             self._indices = self._add_rule(model)

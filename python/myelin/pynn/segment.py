@@ -47,6 +47,7 @@ class Segment:
             source.note_run(self._now, stop)
         for projection in state.all(Projection):
             projection.settled = True
+            projection.weight_changes = []
         self._now = state.now = stop
 
     def synapses(self, projection: int, tick: int) -> Synapses:

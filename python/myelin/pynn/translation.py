@@ -130,7 +130,7 @@ def _add_drives(model: Model, history: History, first_tick: int) -> None:
     for source, drive, since, until in history.drives():
         projection = history.drive_projections[source]
         native = projection.native
-        assert native and not isinstance(native.weight, dict) and not isinstance(native.delay, dict)
+        assert native and not isinstance(native.delay, dict)
         first = max(drive.first, since)
         if first >= drive.stop:
             continue
@@ -140,7 +140,7 @@ def _add_drives(model: Model, history: History, first_tick: int) -> None:
         model.poisson(
             parts_of(projection.post)[0].group,
             rate=drive.rate if first < stop else 0,
-            weight=native.weight,
+            weight=drive.weight,
             start=in_ticks(delay + first, first_tick),
             stop=in_ticks(delay + max(stop, first + 1), first_tick),
         )
