@@ -138,6 +138,7 @@ void bind_model(py::module_& module) {
   module.def("holds_run", RunFolder::holds_run);
   py::class_<RunFolder>(module, "RunFolder")
       .def(py::init(&RunFolder::open), py::call_guard<DefaultFloatMode>())
+      .def("without", &RunFolder::without)
       .def("path", &RunFolder::path)
       .def("has_command", [](const RunFolder& folder) { return RunClaim::stands(folder.path()); })
       .def("owns", &RunFolder::owns)

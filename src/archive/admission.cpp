@@ -1,7 +1,5 @@
 #include "archive/admission.h"
 
-#include <set>
-
 #include "consensus/kept_log.h"
 #include "store/layout.h"
 
@@ -31,68 +29,29 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
                                             const std::vector<std::string>& silent) {
   const Finding finding = weigh_disks(disks, silent);
   if (!finding.doubt.empty() || finding.newest.witness == nullptr) return {};
-  const std::vector<std::string> retired = retired_members(disks, silent);
   const Witness& newest = *finding.newest.witness;
   // A lone seed must not get a second while old members can still vote.
   const auto unmarked = [&](const Disk& disk) {
     return disk.inventory.witness.has_log() && disk.inventory.witness.founded < finding.generation;
   };
   if (!newest.had_a_leader() && std::ranges::any_of(disks, unmarked)) return {};
-  // One member may go on without another only if that one will not take a retired one for a witness.
-  const auto is_member = [&](const std::string& name) {
-    return std::ranges::count(finding.members, name) > 0;
-  };
-  const auto knows = [&](const Disk& disk) {
-    const Witness& log = disk.inventory.witness;
-    return log.epoch == finding.epoch && std::ranges::all_of(retired, [&](const std::string& name) {
-             return std::ranges::count(log.written_off, name) > 0;
-           });
-  };
-  const bool outsiders_may_remember = !silent.empty() || std::ranges::any_of(disks, [&](const Disk& disk) {
-    const Witness& log = disk.inventory.witness;
-    return !is_member(disk.machine.name) && log.epoch == finding.epoch &&
-           std::ranges::any_of(log.written_off, [&](const std::string& name) {
-             return std::ranges::count(retired, name) == 0;
-           });
-  });
-  const bool members_know =
-      std::ranges::any_of(disks,
-                          [&](const Disk& disk) { return !is_member(disk.machine.name) && knows(disk); }) ||
-      (std::ranges::none_of(silent, is_member) && std::ranges::all_of(disks, [&](const Disk& disk) {
-         return !is_member(disk.machine.name) || knows(disk);
-       }));
-  std::set<std::string> remembered;
-  for (const Disk& disk : disks) {
-    const Witness& log = disk.inventory.witness;
-    if (log.epoch == finding.epoch) remembered.insert(log.written_off.begin(), log.written_off.end());
-  }
   std::map<std::string, Admission> found;
   for (const auto& [machine, writable, open, inventory] : disks) {
     const Witness& log = inventory.witness;
     const bool has_all = log.has_log() && log.epoch == finding.epoch &&
                          (log.position == newest.position || log.commit >= newest.end());
-    std::vector<std::string> written_off = retired;
-    if (!is_member(machine.name) && !members_know)
-      std::erase_if(written_off,
-                    [&](const std::string& name) { return std::ranges::count(log.written_off, name) == 0; });
-    // The members are also the last to forget it, so that a resume hears of it. One with a new disk is told.
-    if (is_member(machine.name) && outsiders_may_remember) {
-      for (const std::string& name : remembered) {
-        if (std::ranges::count(written_off, name) == 0) written_off.push_back(name);
-      }
-    }
-    const bool counts =
-        log.log == Witness::Log::kOwn && std::ranges::is_permutation(log.written_off, written_off);
+    // Members that have the run open store their commit marks themselves, once they have a leader.
+    const std::int64_t commit = open || !finding.absent.empty() ? 0 : finding.readable;
+    const bool counts = log.intact() && (log.commit >= commit || commit == finding.entries);
     if (has_all && !counts && writable && !inventory.input_log_damaged)
-      found[machine.name] = {version_of(inventory), std::move(written_off)};
+      found[machine.name] = {version_of(inventory), commit};
   }
   return found;
 }
 
 void admit(Files& files, RunId run, const Inventory& seen, const Admission& admission) {
   const auto [epoch, round, node, incarnation, end] = seen.witness.position;
-  admit_log(files, layout::input_log(run), run, {{epoch, round, node, incarnation}, end},
-            admission.written_off);
+  admit_log(files, layout::input_log(run), run, {{epoch, round, node, incarnation}, end}, admission.commit);
 }
 
 }  // namespace myelin::archive

@@ -19,9 +19,6 @@ class MeteredFiles final : public Files {
   Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) override {
     return counted(files_.read_part(path, offset, size));
   }
-  Digest identity(const std::string& path) override { return files_.identity(path); }
-  Times times(const std::string& path) override { return files_.times(path); }
-  void renew_times(const std::string& path) override { files_.renew_times(path); }
   void evict(const std::string& path) override { files_.evict(path); }
   std::int64_t size(const std::string& path) override { return files_.size(path); }
   void append(const std::string& path, ByteView bytes) override { touch(bytes.size()).append(path, bytes); }

@@ -66,9 +66,9 @@ struct Transfer {
 
 // The node's input log lacks nothing.
 struct Admission {
-  Digest inventory = 0;  // the version by which that was found, or else 0
-  std::vector<std::string> written_off;
-  MYELIN_FIELDS(inventory, written_off)
+  Digest inventory = 0;     // the version by which that was found, or else 0
+  std::int64_t commit = 0;  // so many of its entries count
+  MYELIN_FIELDS(inventory, commit)
 };
 
 // From the coordinator. It replaces any that the node has not begun.

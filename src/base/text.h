@@ -1,7 +1,11 @@
 #pragma once
 
+#include <algorithm>
+#include <cctype>
 #include <charconv>
+#include <cstring>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/types.h"
@@ -19,6 +23,15 @@ std::optional<Number> parse_number(std::string_view text) {
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
   return value;
+}
+
+// As a shell must be given it.
+inline std::string shell_word(const std::string& text) {
+  const auto plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("_-./", c); };
+  if (std::ranges::all_of(text, plain)) return text;
+  std::string quoted = "'";
+  for (const char letter : text) quoted += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return quoted + "'";
 }
 
 }  // namespace myelin

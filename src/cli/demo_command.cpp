@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/text.h"
 #include "cli/launch.h"
 #include "cli/number_option.h"
 #include "client/connection.h"
@@ -33,13 +34,6 @@ std::filesystem::path fresh_folder() {
     std::filesystem::path folder = fmt::format("runs/demo-{}", number);
     if (!std::filesystem::exists(folder)) return folder;
   }
-}
-
-// As a shell must be given it.
-std::string shell_word(const std::string& text) {
-  const auto plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("_-./", c); };
-  return std::ranges::all_of(text, plain) ? text
-                                          : "'" + CLI::detail::find_and_replace(text, "'", "'\\''") + "'";
 }
 
 void print_suggestions(const DemoOptions& options) {

@@ -15,8 +15,17 @@ CLI::App& add_reading_command(CLI::App& app, const std::string& name, const std:
   CLI::App& command = *app.add_subcommand(name, description);
   const auto path = std::make_shared<std::string>();
   command.add_option("RUN", *path, "The run's folder")->required();
-  command.callback([path, action = std::move(action)] { action(RunFolder::open(*path)); });
+  const auto gone = std::make_shared<std::vector<std::string>>();
+  add_without_option(command, *gone);
+  command.callback(
+      [path, gone, action = std::move(action)] { action(RunFolder::open(*path).without(*gone)); });
   return command;
+}
+
+void add_without_option(CLI::App& command, std::vector<std::string>& names) {
+  command.add_option("--without", names, "A node that is gone for good, with all that only it has")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
 }
 
 void add_selection_options(CLI::App& command, Selection& selection) {

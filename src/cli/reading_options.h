@@ -12,6 +12,8 @@ namespace myelin {
 CLI::App& add_reading_command(CLI::App& app, const std::string& name, const std::string& description,
                               std::function<void(const RunFolder&)> action);
 
+void add_without_option(CLI::App& command, std::vector<std::string>& names);
+
 // --module, --from, --to and --follow.
 void add_selection_options(CLI::App& command, Selection& selection);
 // Throws InputError.

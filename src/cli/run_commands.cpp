@@ -105,16 +105,17 @@ void replay(Arguments& arguments) {
 }
 
 bool supervise_resumed(RunFolder& folder, const CallOffWatch& stops, const GoneNodes& gone, Tick end) {
-  for (bool again = false;; again = true) {
+  for (Supervisor::Attempt attempt{gone};;) {
     try {
       Supervisor supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end);
       supervisor.heed(stops);
-      if (again) supervisor.take_over();
+      supervisor.follow_on(attempt);
       return supervisor.run();
     } catch (const NeedsFounding& reason) {
       std::cerr << reason.what() << '\n';
       folder = folder.as_it_is_now();
-      fit_to_nodes(folder, gone, end);
+      attempt = reason.attempt;
+      fit_to_nodes(folder, gone, end, true);
     }
   }
 }
@@ -203,12 +204,6 @@ void stop(Arguments& arguments) {
   if (!stopped.caveat.empty()) std::cerr << stopped.caveat << '\n';
 }
 
-void add_without_option(CLI::App& command, LaunchOptions& options) {
-  command.add_option("--without", options.without, "A node that is gone for good, with all that only it has")
-      ->type_name("NAME")
-      ->allow_extra_args(false);
-}
-
 }  // namespace
 
 void add_check_command(CLI::App& app) {
@@ -243,14 +238,14 @@ void add_replay_command(CLI::App& app) {
 void add_resume_command(CLI::App& app) {
   const auto add_options = [](CLI::App& command, LaunchOptions& options) {
     add_ticks_option(command, options.ticks, "How many ticks in all (default: as last asked for)");
-    add_without_option(command, options);
+    add_without_option(command, options.without);
   };
   add_command(app, "resume", "RUN", "Go on from the last saved tick", add_options, resume);
 }
 
 void add_stop_command(CLI::App& app) {
   const auto add_options = [](CLI::App& command, LaunchOptions& options) {
-    add_without_option(command, options);
+    add_without_option(command, options.without);
     add_lost_folder_option(command, options.machines.cluster);
   };
   add_command(app, "stop", "RUN", "End a run at a saved tick, as Ctrl-C does", add_options, stop);

@@ -90,17 +90,30 @@ std::string ClusterView::weigh_testimony() const {
   const Finding found = finding();
   if (!found.doubt.empty()) return found.doubt;
   if (found.entries > progress_.entries) return "a node once knew more of the input log than can be read now";
-  const Witness* log = found.newest.witness;
-  if (stored_ || leader_ != kNoNode || log == nullptr || log->readable <= progress_.entries) return {};
-  return fmt::format(
-      "the last entries on {} may have been committed; {}`myelin stop` or `resume` settles that",
-      found.newest.node,
-      found.needed.empty() ? "" : fmt::format("starting {}, ", fmt::join(found.needed, ", ")));
+  if (stored_ || leader_ != kNoNode || found.readable <= progress_.entries) return {};
+  return fmt::format("the last entries on {} may have been committed, and it has not given them",
+                     found.newest.node);
 }
 
 std::string ClusterView::doubt() const {
-  return fmt::format("cannot tell whether the run saved more than the ticks before {}: {}", surely_saved(),
-                     weigh_testimony());
+  std::string text = fmt::format("cannot tell whether the run saved more than the ticks before {}: {}",
+                                 surely_saved(), weigh_testimony());
+  if (const Finding found = finding(); !found.doubt.empty() && !found.needed.empty())
+    text += "; " + how_to_give_up("", std::vector<std::string>(found.needed.begin(), found.needed.end()));
+  return text;
+}
+
+// No leader is there to commit them, so this reader takes them as the next leader will.
+void ClusterView::adopt_last_entries(Outbox& out) {
+  const Finding found = finding();
+  const bool electing = std::ranges::count(witnesses_, true, &Witness::voting) >= 2;
+  if (leader_ != kNoNode || electing || !found.doubt.empty() || found.newest.witness == nullptr ||
+      found.readable <= progress_.entries || !out.every(kRoundPeriod, next_adoption_))
+    return;
+  adopter_ = std::ranges::find(setup_.nodes, found.newest.node, &NodeSpec::name) - setup_.nodes.begin();
+  msg::StatusRequest question = request(out, false);
+  question.adopted = adopted_ = found.readable;
+  out.send(adopter_, question);
 }
 
 bool ClusterView::shelved() const {
@@ -270,6 +283,7 @@ void ClusterView::disconnected(NodeId node) {
   nodes_[node].reachable = false;
   nodes_[node].probed = kNever;
   ++nodes_[node].disconnections;
+  witnesses_[node].voting = false;
   if (node == leader_) leader_ = kNoNode;
 }
 
@@ -350,6 +364,7 @@ void ClusterView::poll(Outbox& out) {
     const bool newest_had_a_say =
         known_ || (progress_.over() ? std::ranges::all_of(nodes_, has_spoken) : leader_ != kNoNode);
     certain_ = newest_had_a_say && weigh_testimony().empty();
+    if (known_ && !certain_) adopt_last_entries(out);
     known_ = known_ || certain_;
   }
   const bool leaderless = leader_ == kNoNode || out.now > nodes_[leader_].answered + kLeaderSilence;

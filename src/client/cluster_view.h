@@ -38,8 +38,10 @@ class ClusterView {
   bool certain() const { return certain_; }
   // The saved mark, without the ticks that a later generation is known to have given up.
   Tick surely_saved() const { return std::min(progress_.saved, kept_of(generation_).saved); }
-  // Says why it is not certain.
+  // Says why it is not certain, and what to do.
   std::string doubt() const;
+  // Without a leader, the entries that count on that node though they are past its commit mark; or 0.
+  std::int64_t adopted_on(NodeId node) const { return leader_ == kNoNode && node == adopter_ ? adopted_ : 0; }
   // What the nodes have said of the input log, as far as this view has heard. It does not outlive a poll.
   Finding finding() const;
   // The run's nodes, if they are of a later generation than the setup's.
@@ -113,6 +115,7 @@ class ClusterView {
   void check(const msg::Status& status) const;
   Founding kept_of(std::uint32_t generation) const;
   std::string weigh_testimony() const;
+  void adopt_last_entries(Outbox& out);
   msg::StatusRequest request(Outbox& out, bool with_health) const;
   void ask_for_health(std::vector<NodeId> doubted, Outbox& out);
   void note_load(NodeView& node, Nanos now);
@@ -134,6 +137,9 @@ class ClusterView {
   std::optional<msg::Roster> roster_;
   RunClock clock_;
   NodeId leader_ = kNoNode;
+  NodeId adopter_ = kNoNode;
+  std::int64_t adopted_ = 0;
+  Nanos next_adoption_ = 0;
   bool known_ = false;
   bool certain_ = false;
   bool stored_ = false;

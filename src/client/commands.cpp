@@ -59,6 +59,18 @@ void Commands::send_pieces(Outbox& out) {
   }
 }
 
+// One that has restarted may have lost its disk too. But it took another founder to begin the log, and the
+// only one says that it has not.
+bool Commands::cannot_have_voted(NodeId node) const {
+  std::vector<NodeId> founders = setup_.plan.members;
+  std::erase_if(founders,
+                [&](NodeId other) { return other == node || !opens_[other].disconnections_at_first; });
+  if (founders.size() != 1 || setup_.options.forked_at) return false;
+  const NodeView& other = cluster_.nodes()[founders.front()];
+  return other.reachable && other.status && other.status->witness.voting &&
+         !other.status->witness.had_a_leader();
+}
+
 void Commands::send_opens(Outbox& out) {
   // A second large setup behind the first would overflow the connection, and both would be lost.
   const auto sending = [&](NodeId node) {
@@ -78,7 +90,7 @@ void Commands::send_opens(Outbox& out) {
         std::ranges::count_if(nodes, has_a_turn) >= kMostLargeOpens)
       continue;
     const auto at_first = sent.disconnections_at_first.value_or(view.disconnections);
-    const bool founding = open_->founding && at_first == view.disconnections;
+    const bool founding = open_->founding && (at_first == view.disconnections || cannot_have_voted(node));
     if (open_->setup_file.empty()) open_->setup_file = setup_file(without_lists(setup_));
     Bytes message = encode_envelope(
         {out.run,
@@ -97,8 +109,6 @@ void Commands::send_opens(Outbox& out) {
 
 void Commands::poll(Outbox& out) {
   if (resume_ && cluster_.known() && cluster_.progress().clock != resume_->after_clock) resume_.reset();
-  // A run that kept its clock leaves the order standing, and it must not cover disks that go bad later.
-  if (resume_ && cluster_.leader() != kNoNode) resume_->vouch = false;
   if (!resume_ && cluster_.ended()) stopping_ = false;
   send_pieces(out);
   if (cluster_.stored() || !(open_ || resume_ || stopping_)) return;

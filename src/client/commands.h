@@ -21,6 +21,7 @@ class Commands {
   void poll(Outbox& out);
 
  private:
+  bool cannot_have_voted(NodeId node) const;
   void send_opens(Outbox& out);
   void send_pieces(Outbox& out);
 

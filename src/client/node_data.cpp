@@ -50,13 +50,8 @@ class CalledFiles final : public Files {
     }
   }
   std::int64_t size(Path path) override { return look(&Files::size, path); }
-  Digest identity(Path path) override { return look(&Files::identity, path); }
-  Times times(Path path) override { return look(&Files::times, path); }
   bool is_unsynced(Path path) override { return files_->is_unsynced(path); }
 
-  void renew_times(Path path) override {
-    caller_.to_its_end([&] { files_->renew_times(path); });
-  }
   void append(Path path, ByteView bytes) override {
     caller_.to_its_end([&] { files_->append(path, bytes); });
   }

@@ -211,7 +211,8 @@ void RecordStream::ask_next(Outbox& out) {
     asked_for_backlog_ = limit() - next_ > kBacklog;
     asked_at_ = out.now;
     expected_ = kNever;
-    out.send(asked_, msg::Read{request_.stream, next_, known_limit()});
+    out.send(asked_, msg::Read{request_.stream, next_, known_limit(),
+                               request_.stream == kLogStream ? cluster_.adopted_on(asked_) : 0});
     gave_up_on_asked(out);  // starts the wait
     return;
   }

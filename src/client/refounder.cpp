@@ -97,28 +97,9 @@ void Refounder::take_answer(NodeId node, const msg::Opened& answer) {
     awaited.ask_at = began_ = host_.now();
     return;
   }
-  // After the first seed, a new plan would have to hear that disk.
-  const bool passed_over =
-      answer.disk_failed && step_ != Step::kFirstSeed && step_ != Step::kDismiss && can_go_on_without(node);
   if (!answer.refusal.empty()) do_without(node, answer.refusal);
   if (!answer.refusal.empty() && !answer.disk_failed) failure_ = mishap_;
-  if (passed_over) mishap_.clear();
   awaited_.erase(node);
-}
-
-// All others must take part. It and a retired member, who knows of no founding either, would pass for the
-// run.
-bool Refounder::can_go_on_without(NodeId failed) const {
-  if (std::ssize(answering()) != std::ranges::count(setup_.nodes, false, &NodeSpec::retired)) return false;
-  const Witness& log = holdings_[failed]->witness;
-  const auto may_join_it = [&](const std::string& member) {
-    const auto node = std::ranges::find(setup_.nodes, member, &NodeSpec::name);
-    return (node == setup_.nodes.end() || node->retired) && std::ranges::count(log.written_off, member) == 0;
-  };
-  return std::ranges::none_of(std::array{&plan_.predecessors, &log.members}, [&](const auto* members) {
-    return std::ranges::count(*members, setup_.nodes[failed].name) > 0 &&
-           std::ranges::any_of(*members, may_join_it);
-  });
 }
 
 void Refounder::go_on_recalling(NodeId node, const msg::Holdings& holdings) {
@@ -242,7 +223,7 @@ void Refounder::plan(bool left) {
     failure_ = mishap_.empty() ? "no node answers, so the run may still be going" : mishap_;
   if (!mishap_.empty() && !plan_.needed.empty()) plan_.doubt += "; " + mishap_;
   mishap_.clear();
-  if (!failure_.empty()) return;
+  if (!failure_.empty() || !plan_.needed.empty()) return;
   if (!left) {
     const bool needed = intent_ == Intent::kStop ? !plan_.over : plan_.order.has_value();
     return needed ? ask_all(Step::kLeave) : plan_.order.reset();
@@ -258,10 +239,11 @@ void Refounder::decide() {
   if (finished == Step::kDismiss || !failure_.empty()) return;
   if (finished <= Step::kLeave) return plan(finished == Step::kLeave);
   folder_.tried = plan_.order->roster.generation;
-  if (!plan_.from_a_first_seed) folder_.begun = plan_.order->roster.generation;
   if (!mishap_.empty()) return ask_all(Step::kLeave);
   if (finished == Step::kFirstSeed) return begin(Step::kMark, msg::Refound{plan_.order->roster}, answering());
-  if (finished == Step::kMark) return begin(Step::kSeed, *plan_.order, new_members());
+  const std::vector<NodeId> members = new_members();
+  if (finished == Step::kMark) return begin(Step::kSeed, *plan_.order, {members.begin() + 1, members.end()});
+  if (finished == Step::kSeed) return begin(Step::kCommit, *plan_.order, {members.front()});
   plan_.roster = plan_.order->roster;
   if (intent_ == Intent::kStop) begin(Step::kDismiss, plan_.end, answering());
 }

@@ -33,7 +33,8 @@ class Refounder final : public Actor {
  private:
   // It first looks without disturbing, since most runs need nothing more.
   // The second seed makes the new log the run's, so all who answer have stopped using the old one by then.
-  enum class Step : std::uint8_t { kLook, kLeave, kFirstSeed, kMark, kSeed, kDismiss, kDone };
+  // The first member calls it committed last, so that no reader gets an entry that only one disk has.
+  enum class Step : std::uint8_t { kLook, kLeave, kFirstSeed, kMark, kSeed, kCommit, kDismiss, kDone };
   struct Awaited {
     Nanos heard = 0;
     Nanos ask_at = 0;
@@ -48,7 +49,6 @@ class Refounder final : public Actor {
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
   void ask_all(Step step);
   void take_answer(NodeId node, const msg::Opened& answer);
-  bool can_go_on_without(NodeId failed) const;
   void go_on_recalling(NodeId node, const msg::Holdings& holdings);
   bool still_fits_the_plan(NodeId node, const msg::Holdings& holdings) const;
   Nanos time_for_disks() const;

@@ -174,6 +174,19 @@ void RunFolder::write_manifest(RunManifest manifest) {
   manifest_ = std::move(manifest);
 }
 
+RunFolder RunFolder::without(const std::vector<std::string>& names) const {
+  if (names.empty()) return *this;
+  const auto setup = std::make_shared<Setup>(*setup_);
+  for (const std::string& name : names) {
+    const auto node = std::ranges::find(setup->nodes, name, &NodeSpec::name);
+    if (node == setup->nodes.end()) throw InputError("the run's cluster has no node " + name);
+    node->retired = true;
+  }
+  RunFolder folder = *this;
+  folder.setup_ = setup;
+  return folder;
+}
+
 void RunFolder::adopt(const msg::Roster& roster) {
   if (roster.generation <= setup_->generation) return;
   Setup setup = *setup_;

@@ -78,6 +78,8 @@ class RunFolder {
   void reread_manifest();
   // With the ports, processes and end of the run's latest start, unless the folder is gone.
   RunFolder as_it_is_now() const;
+  // With those nodes given up by the operator, as if they were retired. Throws InputError.
+  RunFolder without(const std::vector<std::string>& names) const;
   // Stores the nodes that the run has now, if they are of a later generation, and opens the folder again.
   void adopt(const msg::Roster& roster);
 

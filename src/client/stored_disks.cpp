@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "client/node_data.h"
+#include "control/quorum.h"
 #include "store/layout.h"
 
 namespace myelin {
@@ -42,10 +43,13 @@ StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nod
     throw RunError("cannot tell whether the record is whole, since no outcome can be read: " +
                    problems.at(0));
   const std::vector<Witness> found = witnesses();
-  const auto may_lack_votes = [&](NodeId member) { return found[member].log < Witness::Log::kRestored; };
-  const auto has_more = [&](const Witness& log) { return log.readable > run_->progress().entries; };
-  if (std::ranges::any_of(run_->members(), may_lack_votes) && std::ranges::any_of(found, has_more))
-    run_.emplace(folder.setup(), disks, true);
+  std::vector<Testimony> nodes;
+  for (NodeId node = 0; node < found.size(); ++node) {
+    const NodeSpec& spec = folder.setup()->nodes[node];
+    if (!spec.retired) nodes.push_back({spec.name, &found[node]});
+  }
+  if (const std::int64_t readable = weigh(nodes, {}).readable; readable > run_->progress().entries)
+    run_.emplace(folder.setup(), disks, readable);
 }
 
 std::vector<Witness> StoredDisks::witnesses() const {

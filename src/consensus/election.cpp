@@ -1,5 +1,8 @@
 #include <spdlog/spdlog.h>
 
+#include <functional>
+#include <ranges>
+
 #include "base/errors.h"
 #include "consensus/log_copy.h"
 #include "consensus/member.h"
@@ -148,17 +151,26 @@ bool Member::campaign_won() const {
   const auto was_led = [](const auto& answer) { return answer.second.promise.log.ballot.round > 0; };
   const bool only_seeded = generation_of(log_.epoch) != 0 && log_.accepted.round == 0 &&
                            std::ranges::none_of(campaign_->answers, was_led);
+  // One that is written off has cast no vote in this epoch, so both others have every commit.
+  const auto counts = [&](NodeId node) { return !is_written_off(node) || only_seeded; };
+  if (std::ranges::none_of(std::views::keys(campaign_->answers), counts)) return false;
+  std::vector<NodeId> silent = members();
+  std::erase_if(silent, [&](NodeId node) {
+    return node == options_.self || campaign_->answers.contains(node) || !counts(node);
+  });
   const auto lost_its_log = [&](NodeId node, Standing standing) {
+    if (!silent.empty()) return standing <= Standing::kCopy;
     return standing <= (only_seeded ? Standing::kCopy : Standing::kBlank) && node != log_.epoch.newcomer;
   };
   int voters = voting() ? 1 : 0;
-  int lost = lost_its_log(options_.self, log_.standing) ? 1 : 0;
+  std::size_t lost = silent.size() + (lost_its_log(options_.self, log_.standing) ? 1 : 0);
   for (const auto& [node, answer] : campaign_->answers) {
     voters += answer.standing == Standing::kVoter ? 1 : 0;
-    lost += lost_its_log(node, answer.standing) ? 1 : 0;
+    lost += counts(node) && lost_its_log(node, answer.standing) ? 1 : 0;
   }
-  // Among all three, one lost or old disk hides nothing. Two might.
-  return voters >= 2 || (campaign_->answers.size() == kMembers - 1 && lost <= 1);
+  // Among all three, one lost or old disk hides nothing. Two might. One that is given up is a lost disk.
+  return voters >= 2 ||
+         (std::ranges::all_of(silent, std::bind_front(&Member::is_given_up, this)) && lost <= 1);
 }
 
 void Member::lead() {
@@ -172,7 +184,7 @@ void Member::lead() {
     if (!best.suffix || !log_.adopt(best.log.ballot, std::move(*best.suffix))) return;
     reign_.reset();
   }
-  // After a vouch, a member that stays and the new one may both lack the change, or hold an earlier attempt.
+  // Earlier releases could commit a change without one member that stays, which may then lack it.
   if (log_.position() < Position{log_.epoch.agreed_in, log_.epoch.start}) return;
   MYELIN_CHECK(won.ballot > promised_ && log_.end() >= log_.epoch.start);
   promised_ = won.ballot;

@@ -19,7 +19,6 @@ LogRecord as_copy(const consensus::LogState& state) {
 Bytes kept_file(const LogFile& log, const consensus::LogState& state) {
   LogRecord whole = as_copy(state);
   whole.marks.votes.clear();  // on two disks, one member's vote would pass for a commit
-  whole.marks.written_off.clear();
   return log.file_of(whole);
 }
 
@@ -57,12 +56,12 @@ void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std:
 }
 
 void admit_log(Files& files, const std::string& folder, Digest salt, const consensus::Position& position,
-               std::vector<std::string> written_off) {
+               LogIndex commit) {
   const LogFile log(folder, salt);
   auto state = log.load(files).state;
   if (!state || state->position() != position) return;
-  state->admit(consensus::Standing::kIntact);
-  state->written_off = std::move(written_off);
+  state->standing = consensus::Standing::kIntact;
+  state->commit = std::clamp(commit, state->commit, state->end());
   log.replace(files, {*state, state->suffix(-1)});
   files.remove(log.kept_path());
 }

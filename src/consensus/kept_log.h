@@ -16,14 +16,13 @@ void keep_log(Files& files, const std::string& folder, Digest salt, ByteView fil
 
 // For entries that the disk has, and that the caller knows to be committed.
 void keep_commit_mark(Files& files, const std::string& folder, Digest salt, std::int64_t entries);
-// Makes the log the disk's own, if it is still at the position at which it was found to lack nothing. No
-// member may have it open.
+// Makes the log count as intact, with at least that commit mark, if it is still at the position at which it
+// was found to lack nothing. No member may have it open.
 void admit_log(Files& files, const std::string& folder, Digest salt, const consensus::Position& position,
-               std::vector<std::string> written_off);
+               LogIndex commit);
 // Leaves of a damaged log what is intact. No member may have it open. A read that fails changes nothing.
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
-// For a member that has just stored `state` whole. Otherwise every restart would find damage, and nobody
-// could vouch for it.
+// For a member that has just stored `state` whole. Otherwise every restart would find damage.
 void drop_damaged_kept_log(Files& files, const consensus::LogFile& log, const consensus::LogState& state);
 
 }  // namespace myelin

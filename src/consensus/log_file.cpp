@@ -8,22 +8,6 @@
 namespace myelin::consensus {
 namespace {
 
-// Some disks keep only whole seconds.
-constexpr Nanos kTimeToWrite = kSecond;
-constexpr int kMostRestamps = 3;
-
-// A backup made of hard links has the same file in another folder.
-Digest identity_of(Files& files, const std::string& path) {
-  const Digest file = files.identity(path);
-  const std::size_t slash = path.rfind('/');
-  if (file == 0 || slash == std::string::npos) return file;
-  return hash(bytes_of(std::vector{files.identity(path.substr(0, slash))}), file);
-}
-
-LogRecord no_change_after(const LogRecord& record) {
-  return {record.marks, {.from = record.suffix.end(), .successors = record.suffix.successors}};
-}
-
 void replay(LogRecord record, NodeId nodes, LogState& state) {
   const LogIndex from = record.suffix.from;
   check_members(record.marks.epoch.members, nodes);
@@ -33,14 +17,6 @@ void replay(LogRecord record, NodeId nodes, LogState& state) {
   for (const Position& vote : record.marks.votes) MYELIN_WELL_FORMED(is_index(vote.end));
   state.overwrite(from, std::move(record.suffix));
   static_cast<Marks&>(state) = std::move(record.marks);
-}
-
-// An earlier release noted neither the file nor the time.
-void note_copying(LoadedLog& log, Digest identity, Files::Times times) {
-  const bool changed_since = times.changed > (log.written != 0 ? log.written : times.written) + kTimeToWrite;
-  const bool another_file = log.file != 0 ? log.file != identity : changed_since;
-  log.state->restored |= another_file;
-  log.state->torn |= changed_since && !another_file;
 }
 
 // A log that supersedes the kept one has all that it committed.
@@ -63,8 +39,6 @@ void catch_up(LogState& own, LogState kept) {
     kept.standing = std::max(kept.standing, own.standing);
   }
   kept.ceiling = std::max(kept.ceiling, own.ceiling);
-  kept.torn = own.torn;
-  kept.restored = own.restored;
   own = std::move(kept);
 }
 
@@ -79,11 +53,7 @@ LogFile::LogFile(const std::string& folder, Digest salt)
 
 LoadedLog LogFile::load(Files& files, NodeId nodes) const {
   LoadedLog own;
-  if (files.exists(path_)) {
-    const Files::Times times = files.times(path_);  // first, since its member may be writing
-    own = parse(files.read(path_), nodes);
-    if (own.state) note_copying(own, identity_of(files, path_), times);
-  }
+  if (files.exists(path_)) own = parse(files.read(path_), nodes);
   if (!files.exists(kept_path_)) return own;
   LoadedLog kept = parse(files.read(kept_path_), nodes);
   kept.damaged |= own.damaged;
@@ -101,14 +71,10 @@ LoadedLog LogFile::parse(ByteView file, NodeId nodes) const {
   if (scanned.records.empty()) return {.damaged = true};
 
   LogState state;
-  Digest identity = 0;
-  Nanos written = 0;
   try {
     for (const ByteView bytes : scanned.records) {
       MYELIN_WELL_FORMED(bytes.size() >= marker_.size());
       auto record = decode<LogRecord>(bytes.subspan(marker_.size()));
-      if (record.file != 0) identity = record.file;
-      written = record.written;
       replay(std::move(record), nodes, state);
     }
   } catch (const DecodeError&) {
@@ -123,8 +89,7 @@ LoadedLog LogFile::parse(ByteView file, NodeId nodes) const {
   const ByteView beyond = rest.subspan(std::min(rest.size(), spoiled_opening.size()));
   const bool damaged = !std::ranges::search(beyond, marker_).empty();
   if (damaged) state.standing = std::min(state.standing, Standing::kCopy);
-  state.torn |= !scanned.whole;
-  return {std::move(state), damaged, !scanned.whole && !scanned.torn, identity, written};
+  return {std::move(state), damaged, !scanned.whole && !scanned.torn};
 }
 
 Bytes LogFile::file_of(const LogRecord& whole) const {
@@ -133,30 +98,13 @@ Bytes LogFile::file_of(const LogRecord& whole) const {
   return file;
 }
 
-void LogFile::replace(Files& files, const LogRecord& whole) const {
-  files.replace(path_, file_of(whole));
-  LogRecord second = no_change_after(whole);
-  second.file = identity_of(files, path_);
-  if (second.file != 0) extend(files, std::move(second));
-}
+void LogFile::replace(Files& files, const LogRecord& whole) const { files.replace(path_, file_of(whole)); }
 
-void LogFile::extend(Files& files, LogRecord change) const {
-  // A write that stalls would pass for a later change to the file, so another follows that allows for the
-  // stall.
-  Nanos stall = 0;
-  for (int restamps = 0; restamps <= kMostRestamps; ++restamps) {
-    files.renew_times(path_);
-    const Nanos began = files.times(path_).written;
-    change.written = began + stall;
-    Bytes tail;
-    frame(tail, change);
-    files.append(path_, tail);
-    const Nanos changed = files.times(path_).changed;
-    files.sync(path_);
-    if (changed <= change.written + kTimeToWrite) return;
-    stall = changed - began;
-    change = no_change_after(change);
-  }
+void LogFile::extend(Files& files, const LogRecord& change) const {
+  Bytes tail;
+  frame(tail, change);
+  files.append(path_, tail);
+  files.sync(path_);
 }
 
 void LogFile::frame(Bytes& file, const LogRecord& record) const {

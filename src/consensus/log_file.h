@@ -10,17 +10,16 @@ namespace myelin::consensus {
 struct LogRecord {
   Marks marks;
   Suffix suffix;
-  Digest file = 0;    // in the second record: which file this is, so that a copy shows
-  Nanos written = 0;  // from the second on, by the disk's clock, so that a copy over this file shows
-  MYELIN_FIELDS(marks, suffix, file, written)
+  // Store formats up to 3 have the file's identity and a time here. Nothing reads them.
+  Digest unused_identity = 0;
+  Nanos unused_time = 0;
+  MYELIN_FIELDS(marks, suffix, unused_identity, unused_time)
 };
 
 struct LoadedLog {
   std::optional<LogState> state;  // up to the first damage
   bool damaged = false;           // more is unreadable than a crash explains
   bool spoiled = false;           // more than a write that was cut short explains
-  Digest file = 0;
-  Nanos written = 0;
 };
 
 // All calls block, and throw DiskError.
@@ -36,7 +35,7 @@ class LogFile {
   Bytes file_of(const LogRecord& whole) const;
   // Both are durable on return.
   void replace(Files& files, const LogRecord& whole) const;
-  void extend(Files& files, LogRecord change) const;
+  void extend(Files& files, const LogRecord& change) const;
 
  private:
   void frame(Bytes& file, const LogRecord& record) const;

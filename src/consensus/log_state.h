@@ -16,19 +16,15 @@ struct Marks {
   LogIndex commit = 0;
   // The last vote, after any earlier ones that reach past `commit`: they may be a commit's only trace.
   std::vector<Position> votes;
-  // Since the log was last shown to be whole, a file of it has had an unreadable end, or has been a copy.
-  bool torn = false;
-  bool restored = false;
+  // Store formats up to 3 have two guesses about the file here. Nothing reads them.
+  bool unused_torn = false;
+  bool unused_restored = false;
   std::vector<NodeId> predecessors;      // the members of the generation before
-  std::vector<std::string> written_off;  // members that were retired when the repair found the log whole
-  MYELIN_FIELDS(epoch, ceiling, accepted, standing, commit, votes, torn, restored, predecessors, written_off)
+  std::vector<std::string> written_off;  // members that the operator gave up when this epoch was founded
+  MYELIN_FIELDS(epoch, ceiling, accepted, standing, commit, votes, unused_torn, unused_restored, predecessors,
+                written_off)
 
   Position last_vote() const { return votes.empty() ? Position{} : votes.back(); }
-  // For a log that is known to lack nothing.
-  void admit(Standing earned) {
-    standing = earned;
-    torn = restored = false;
-  }
 };
 
 // A copy shares the entries and the snapshot.

@@ -20,9 +20,6 @@ namespace {
 // Members compact at the same entry. If they also rewrote their files together, commits would wait.
 constexpr Nanos kRewriteStagger = 250 * kMillisecond;
 
-// The operator repeats it until there is a leader.
-constexpr Nanos kVouchLasts = kSecond;
-
 // A stored log may take seconds to apply, and the node has to answer meanwhile.
 constexpr Nanos kRereadingTurn = 50 * kMillisecond;
 
@@ -42,13 +39,12 @@ void Member::start(LoadedLog loaded) {
   if (loaded.damaged) spdlog::warn("input log: the file of node {} is damaged", options_.self);
   if (loaded.state) log_ = std::move(*loaded.state);
   log_.standing = std::min(log_.standing, Standing::kIntact);
-  if (options_.founding && is_member()) log_.admit(Standing::kVoter);
+  if (options_.founding && is_member()) log_.standing = Standing::kVoter;
   stored_commit_ = log_.commit;
   promised_ = log_.ceiling;
   highest_round_ = promised_.round;
   started_ = true;
   quiet_since_ = now_ = host_.now();
-  if (vouched()) vouch();
   if (!is_member()) return;
   raise_ceiling(highest_round_);
   disk_.touch();
@@ -157,16 +153,17 @@ void Member::count_votes() {
       if (vote.ballot > log_.accepted) continue;
       // A change of members needs the two that stay, so that the next epoch starts with two copies.
       const auto& next = log_.successors();
-      // If the operator says that one of them is gone for good, the other is enough.
-      const bool survives =
-          vouched() && contains(next, options_.self) && (one == options_.self || other == options_.self);
-      const bool may_finish = next.empty() || survives || (contains(next, one) && contains(next, other));
+      const bool may_finish = next.empty() || (contains(next, one) && contains(next, other));
       const LogIndex limit = log_.end() - (may_finish ? 0 : 1);
       const LogIndex commit = std::min(limit, committed_by(vote, vote_of(other)));
       if (commit <= log_.commit) continue;
       log_.commit = commit;
       decisive = vote.ballot;
     }
+  }
+  for (const NodeId node : members()) {
+    LogIndex& synced = contacts_[node].synced;
+    synced = std::max(synced, std::min(synced_by(node), log_.commit));
   }
   if (log_.stopped() && log_.commit == log_.end()) {
     const auto added = std::ranges::mismatch(log_.successors(), members()).in1;
@@ -256,8 +253,33 @@ bool Member::end_epoch(NodeId out, NodeId in) {
   return true;
 }
 
+LogIndex Member::synced_by(NodeId member) const {
+  if (member == options_.self) return committed_by(disk_.synced().last_vote(), log_.position());
+  const auto contact = contacts_.find(member);
+  return contact == contacts_.end() ? 0 : committed_by(contact->second.last.vote, log_.position());
+}
+
 bool Member::voting() const {
   return !disk_.failed() && std::min(log_.standing, disk_.synced().standing) == Standing::kVoter;
+}
+
+bool Member::all_vote() const {
+  return reign_ && voting() && std::ranges::all_of(reign_->followers, [this](const Follower& follower) {
+           if (is_given_up(follower.node)) return true;
+           if (!answers(follower)) return false;
+           const Sender& last = contacts_.at(follower.node).last;
+           return last.standing == Standing::kVoter && !last.disk_failed;
+         });
+}
+
+LogIndex Member::synced_by_all() const {
+  LogIndex synced = log_.commit;
+  for (const NodeId node : members()) {
+    const auto contact = contacts_.find(node);
+    if (!is_given_up(node))
+      synced = std::min(synced, contact == contacts_.end() ? 0 : contact->second.synced);
+  }
+  return synced;
 }
 
 void Member::compact(LogIndex next, Bytes snapshot) {
@@ -286,15 +308,6 @@ void Member::hurry(Nanos silence) {
   leaders_patience_ = silence;
   // Its heartbeats have been rare.
   quiet_since_ = std::max(quiet_since_, host_.now());
-}
-
-void Member::vouch() {
-  vouched_until_ = host_.now() + kVouchLasts;
-  if (log_.standing != Standing::kIntact || !is_member() || is_written_off(options_.self)) return;
-  log_.admit(Standing::kVoter);
-  disk_.touch();
-  campaign_.reset();
-  attempts_ = 0;
 }
 
 Nanos Member::patience_with(NodeId node) const {

@@ -22,17 +22,20 @@ class Member final : public ReplicatedLog {
   bool reinstate_member() override;
   void hand_over(NodeId to) override;
   bool outruns_a_member() const override;
+  LogIndex synced_by(NodeId member) const override;
 
   const std::vector<NodeId>& members() const override { return log_.epoch.members; }
   NodeId leader() const override { return leader_; }
   bool voting() const override;
+  bool all_vote() const override;
+  LogIndex synced_by_all() const override;
   const LogState* state() const override { return takes_part() ? &log_ : nullptr; }
   std::string disk_error() const override { return disk_.error(); }
 
   void compact(LogIndex next, Bytes snapshot) override;
   void set_patience(Nanos silence) override;
   void hurry(Nanos silence) override;
-  void vouch() override;
+  void retire(NodeId node) override { retired_.push_back(node); }
   void store_commit_mark() override { disk_.store_commit_mark(log_); }
   bool owes_commit_mark() const override { return disk_.owes_commit_mark(log_); }
   void rewrite() override { disk_.rewrite_by(host_.now()); }
@@ -43,6 +46,7 @@ class Member final : public ReplicatedLog {
     std::optional<Nanos> heard_at;
     Nanos round_trip = 0;
     Nanos sampled_at = 0;
+    LogIndex synced = 0;         // committed entries that it is known to have had on disk
     CatchUpAllowance allowance;  // outlasts a reign
   };
 
@@ -100,7 +104,7 @@ class Member final : public ReplicatedLog {
   void enter(Epoch epoch);
   void apply_committed();
   bool takes_part() const { return started_ && !rereading_; }
-  bool vouched() const { return now_ < vouched_until_; }
+  bool is_given_up(NodeId node) const { return is_written_off(node) || contains(retired_, node); }
   bool is_member() const { return contains(members(), options_.self); }
   bool is_newcomer() const { return log_.epoch.newcomer == options_.self; }
   Nanos patience_with(NodeId node) const;
@@ -145,7 +149,7 @@ class Member final : public ReplicatedLog {
   LogState log_;
   LogWriter disk_;
   bool started_ = false;
-  Nanos vouched_until_ = INT64_MIN;
+  std::vector<NodeId> retired_;
   Nanos now_ = 0;
   LogIndex applied_ = 0;
   LogIndex stored_commit_ = 0;  // as read from the disk

@@ -34,7 +34,7 @@ struct LogOptions {
   // The run is being created, so this member cannot have forgotten a vote. Otherwise its disk may be old.
   bool founding = false;
   NodeId nodes = kNoNode;            // every member is below this
-  std::vector<std::string> names{};  // by node: the repair writes members off by these
+  std::vector<std::string> names{};  // by node: a founding writes members off by these
 };
 
 // Every node has one. It does nothing until its disk, `founders` or a leader makes it a member.
@@ -63,10 +63,15 @@ class ReplicatedLog {
   virtual void hand_over(NodeId to) = 0;
   // A member is catching up, and may never be done unless proposals that can wait do so.
   virtual bool outruns_a_member() const = 0;
+  // On the leader: how many of its entries that member is known to have synced.
+  virtual LogIndex synced_by(NodeId member) const = 0;
 
   virtual const std::vector<NodeId>& members() const = 0;  // as far as this node knows
   virtual NodeId leader() const = 0;                       // a guess, or kNoNode
   virtual bool voting() const = 0;
+  // The next two are for the leader, and leave out members that are written off or retired.
+  virtual bool all_vote() const = 0;
+  virtual LogIndex synced_by_all() const = 0;            // committed entries
   virtual const consensus::LogState* state() const = 0;  // null until the disk has been read
   // While it is not empty, the member does not vote, and keeps trying to start a fresh file.
   virtual std::string disk_error() const = 0;
@@ -85,8 +90,8 @@ class ReplicatedLog {
   // A follower expects its leader to have just been given that patience too, and no longer goes by the last
   // that it heard of.
   virtual void hurry(Nanos silence) = 0;
-  // For a cold start without one member: a command has found that this log, if intact, lacks nothing.
-  virtual void vouch() = 0;
+  // The operator has taken this node out of the cluster, so an election does not wait for it.
+  virtual void retire(NodeId node) = 0;
 };
 
 // For the disk of a new run's node, before anything else of the run is on it: as a member it then has an
@@ -115,8 +120,8 @@ struct StoredLog {
 
 // Holds every entry that any member applied, given the disks of all members. While they run, the last entries
 // may be written on two disks but not yet synced. Without a member's log, entries past the commit mark may
-// have had its vote: `to_the_end` takes them too, as the next leader will.
+// have had its vote: those before `adopted` are taken too, as the next leader will take them.
 StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt,
-                          bool to_the_end = false);
+                          LogIndex adopted = 0);
 
 }  // namespace myelin

@@ -54,7 +54,7 @@ void Member::accept_log(bool admitted) {
   // In an epoch that may be over, admission says nothing about promises in the next: it lasts one ballot.
   const Standing earned = admitted && !log_.stopped() ? Standing::kVoter : Standing::kCopy;
   if (earned > log_.standing) {
-    log_.admit(earned);
+    log_.standing = earned;
     disk_.touch();
     if (earned == Standing::kVoter) spdlog::info("input log: node {} has caught up and votes", options_.self);
   }

@@ -66,7 +66,7 @@ void found_log(Files& files, const std::string& folder, Digest salt, const std::
 }
 
 StoredLog read_stored_log(std::span<Files* const> disks, const std::string& folder, Digest salt,
-                          bool to_the_end) {
+                          LogIndex adopted) {
   StoredLog stored;
   stored.earlier.resize(disks.size());
   const std::vector<Copy> copies = load_copies(disks, LogFile(folder, salt), stored);
@@ -78,7 +78,7 @@ StoredLog read_stored_log(std::span<Files* const> disks, const std::string& fold
   const Copy& compacted = greatest([](const LogState& log) { return log.snapshot_next(); });
   stored.members = greatest([](const LogState& log) { return log.epoch.number; }).log.epoch.members;
 
-  LogIndex commit = to_the_end ? newest.log.end() : 0;
+  LogIndex commit = adopted;
   for (const Copy& copy : copies) {
     commit = std::max(commit, copy.log.commit);
     for (const Copy& other : copies) {

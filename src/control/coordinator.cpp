@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "consensus/log_state.h"
 #include "control/losses.h"
 #include "control/notes.h"
 #include "control/padding.h"
@@ -129,6 +130,8 @@ void Coordinator::saved(const entry::Save& save) {
 
 void Coordinator::poll(Tick stepping) {
   steps_.poll(stepping);
+  if (std::exchange(seen_clock_, ledger_.progress().clock) != ledger_.progress().clock)
+    prepared_by_ = ledger_.progress().entries;
   if (leadership_ != log_.leadership()) {
     leadership_ = log_.leadership();
     leading_since_ = context_.now;
@@ -180,6 +183,21 @@ bool Coordinator::halted() const {
          context_.now > leading_since_ + (heard_of_clock_ ? kTimeToLearnClock : kSettleTime);
 }
 
+// A member that has lost its seat since the end would not hear of the resume. That takes a founding.
+bool Coordinator::may_resume() const {
+  const Progress& progress = ledger_.progress();
+  return log_.all_vote() && progress.former_members.empty() &&
+         (progress.phase != Phase::kFinished ||
+          std::ranges::is_permutation(ledger_.noted_members(), log_.members()));
+}
+
+// Readers take any two members' word that a run has ended, so all three must know better before it goes on.
+bool Coordinator::awaits_members() const {
+  // Members are not changed meanwhile, so a later epoch shows that they did.
+  return leads() && ledger_.progress().reopening &&
+         std::max(log_.synced_by_all(), log_.state()->epoch.start) < prepared_by_;
+}
+
 bool Coordinator::stopping() const {
   return stop_clock_ == ledger_.progress().clock && !ledger_.progress().over();
 }
@@ -198,7 +216,8 @@ Entry Coordinator::next_phase() {
     return entry::Prepare{proposed_clock_, end};
   };
   const auto resume = std::exchange(resume_, std::nullopt);
-  if (resume && resume->after_clock == progress.clock && (progress.over() ? resume->even_if_over : halted()))
+  if (resume && resume->after_clock == progress.clock &&
+      (progress.over() ? resume->even_if_over : halted()) && may_resume())
     return prepare(resume->end);
   if (progress.clock == 0) return prepare(progress.end);
   if (stopping() && !awaits_deadlines() && !steps_.awaited()) {
@@ -214,10 +233,10 @@ Entry Coordinator::next_phase() {
     }
   }
   if (progress.phase != Phase::kPreparing) return {};
-  if (halted()) return prepare(progress.end);
+  if (halted() && may_resume()) return prepare(progress.end);
   if (std::string conflict = find_conflict(context_, detector_); !conflict.empty())
     return entry::Fail{conflict};
-  if (!context_.has_clock() || !ready_to_start()) return {};
+  if (!context_.has_clock() || awaits_members() || !ready_to_start()) return {};
 
   const RunOptions& options = context_.run->options;
   const Nanos began = context_.run_time() + (options.paced ? kStartNotice + 8 * options.link_delay : 0);
@@ -243,7 +262,8 @@ bool Coordinator::ready_to_start() const {
 Entry Coordinator::next_saved_mark() {
   const Progress& progress = ledger_.progress();
   // A halted run waits to hear where it is to end.
-  if (progress.over() || (stopping() && !steps_.awaited()) || !context_.has_clock()) return {};
+  if (progress.over() || (stopping() && !steps_.awaited()) || !context_.has_clock() || awaits_members())
+    return {};
   Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr) add_usage(*save);
@@ -278,7 +298,7 @@ void Coordinator::review() {
   const std::string loss = ledger_.progress().over() || saving ? "" : find_loss(context_, detector_);
   loss_since_ = loss.empty() ? kNever : std::min(loss_since_, context_.now);
   if (context_.now - kLossTime > loss_since_) return decide(entry::Fail{loss});
-  if (detector_.swamped()) return;
+  if (detector_.swamped() || awaits_members()) return;
   // Members first: with only two, every commit waits for the slower disk.
   if (log_.reinstate_member()) return;
   const auto change = repair_members(context_, detector_);

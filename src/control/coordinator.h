@@ -25,7 +25,10 @@ class Coordinator {
   void poll(Tick stepping = 0);
 
   // An entry that ends the run or replaces its clock is under way, or waits only for the last steps.
-  bool ending() const { return ending_ || (context_.run->options.lockstep && stopping()); }
+  // A reopening is under way until all members have synced it.
+  bool ending() const {
+    return ending_ || awaits_members() || (context_.run->options.lockstep && stopping());
+  }
   // The saved mark, once what is under way is committed.
   Tick proposed_saved() const { return std::max(ledger_.progress().saved, proposed_saved_); }
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
@@ -35,6 +38,8 @@ class Coordinator {
   bool lacks_clock_of(msg::ClockReading reading) const;
   bool halted() const;
   bool stopping() const;
+  bool may_resume() const;
+  bool awaits_members() const;
   bool awaits_deadlines() const;
   bool ready_to_start() const;
 
@@ -70,6 +75,9 @@ class Coordinator {
   std::optional<msg::Resume> resume_;
   std::uint64_t stop_clock_ = 0;  // under which the run has been told to stop
   std::uint64_t proposed_clock_ = 0;
+  // The last clock that this member has seen, and a number of entries that includes its Prepare.
+  std::uint64_t seen_clock_ = 0;
+  LogIndex prepared_by_ = 0;
   NodeId followed_ = kNoNode;
   Nanos plead_at_ = 0;
   Nanos review_at_ = 0;

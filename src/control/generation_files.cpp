@@ -20,13 +20,6 @@ std::optional<LogCopy> log_of(Files& files, RunId run) {
   return read_log_copy(files, layout::input_log(run), run);
 }
 
-// That a disk shows without its setup. An earlier log is left behind on entering a generation.
-std::uint32_t least_generation(Files& files, const Setup& setup) {
-  if (const auto log = if_readable([&] { return log_of(files, setup.id); })) return log->generation;
-  const bool has_left_one = !files.list(earlier_logs(layout::input_log(setup.id))).empty();
-  return has_left_one ? setup.foundings.front().generation : 0;
-}
-
 void check_not_superseded(std::uint32_t stored, std::uint32_t wanted) {
   if (stored > wanted) throw RunError("its input log has been founded anew since: try the command again");
 }
@@ -109,6 +102,33 @@ void cut_module_log(Files& files, const Setup& setup, Tick end) {
   files.replace(path, segment);  // a power cut could undo the removals
 }
 
+// The chunks and snapshots that go beyond what is kept.
+std::vector<std::string> files_past(Files& files, const Setup& setup, const Founding& kept) {
+  std::vector<std::string> paths;
+  for (const auto& [stream, starts] : list_chunks(files, setup.id)) {
+    for (const std::int64_t start : starts) {
+      if (start + kChunkPositions > (stream == kLogStream ? kept.entries : kept.saved))
+        paths.push_back(layout::chunk(setup.id, stream, start));
+    }
+  }
+  for (std::uint32_t number = 0; number < setup.options.snapshots.size(); ++number) {
+    if (setup.options.snapshots[number] <= kept.saved) continue;
+    for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
+      if (const std::string path = layout::snapshot(setup.id, module, number); files.exists(path))
+        paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
+void set_all_ticks_aside(Files& files, const Setup& setup) {
+  const Tick first = setup.options.first_tick;
+  for (const std::string& path : files_past(files, setup, {.entries = 0, .saved = first}))
+    set_aside(files, path, setup.generation);
+  cut_module_log(files, setup, first);
+  files.remove(layout::outcome(setup.id));
+}
+
 }  // namespace
 
 Witness read_witness(Files& files, RunId run, const std::shared_ptr<const Setup>& spare) {
@@ -174,20 +194,7 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
 
 void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster) {
   const Founding kept = shared_history(files, old, roster);
-  std::vector<std::string> paths;
-  for (const auto& [stream, starts] : list_chunks(files, old.id)) {
-    for (const std::int64_t start : starts) {
-      if (start + kChunkPositions > (stream == kLogStream ? kept.entries : kept.saved))
-        paths.push_back(layout::chunk(old.id, stream, start));
-    }
-  }
-  for (std::uint32_t number = 0; number < old.options.snapshots.size(); ++number) {
-    for (ModuleId module = 0; old.options.snapshots[number] > kept.saved && module < old.model.part_count();
-         ++module) {
-      if (const std::string path = layout::snapshot(old.id, module, number); files.exists(path))
-        paths.push_back(path);
-    }
-  }
+  const std::vector<std::string> paths = files_past(files, old, kept);
   const Witness known = read_witness(files, old.id, std::make_shared<const Setup>(old));
   const bool went_on =
       !paths.empty() || known.saved > kept.saved || has_passed_the_horizon(files, old, kept.sealed);
@@ -202,17 +209,17 @@ void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Rost
 
 void presume_foundings_missed(Files& files, const Setup& setup) {
   if (setup.generation == 0 || setup.foundings.empty()) return;
-  msg::Roster roster = msg::Roster::of(setup);
   Setup old = setup;
   old.foundings = read_lineage(files, setup.id);
-  old.generation = old.foundings.empty() ? least_generation(files, setup) : old.foundings.back().generation;
   if (old.foundings.empty()) {
-    // After any other founding, later ticks are far more likely the run's own, and may be their only copy.
-    std::erase_if(roster.foundings, [](const Founding& one) { return !one.lossy; });
-    old.foundings = roster.foundings;
+    // A disk gets a generation's log only after it has set aside what that generation gave up.
+    const auto log = if_readable([&] { return log_of(files, setup.id); });
+    if (!log || log->generation != setup.generation) set_all_ticks_aside(files, setup);
+  } else {
+    old.generation = old.foundings.back().generation;
   }
-  if (!roster.foundings.empty() && old.generation < roster.foundings.back().generation) {
-    set_aside_what_was_given_up(files, old, roster);
+  if (old.generation < setup.generation) {
+    set_aside_what_was_given_up(files, old, msg::Roster::of(setup));
     files.remove(layout::outcome(setup.id));
   }
   if (old.generation <= setup.generation) write_lineage(files, setup);

@@ -17,8 +17,8 @@ msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const
 void obey_founding(Files& files, RunId run, const msg::Refound& order);
 // For a disk that missed a founding, before it takes the new roster.
 void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster);
-// The same for a disk that has lost its setup, before it takes this one. Without a lineage, it has missed
-// every founding that may have given entries up, unless its input log shows otherwise.
+// The same for a disk that has lost its setup, before it takes this one. If nothing shows
+// which foundings it has seen, all its ticks are set aside, and it counts as an empty disk.
 void presume_foundings_missed(Files& files, const Setup& setup);
 // For a generation whose members all have its log: sets aside what the disk has of earlier ones.
 void enter_generation(Files& files, RunId run, const msg::Roster& roster);

@@ -112,7 +112,6 @@ void InputLogMember::receive(NodeId from, msg::ClockProbe probe) {
 }
 
 void InputLogMember::receive(const msg::Resume& resume) {
-  if (resume.vouch && resume.not_for != context_.self) log_->vouch();
   if (seat_) seat_->coordinator.receive(resume);
 }
 
@@ -203,6 +202,7 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
     status.witness = context_.led()
                          ? testify(*context_.run, *log, nullptr, status.progress)
                          : testimony_.give(*context_.run, *log, ledger_.progress(), status.progress);
+    status.witness.voting = seat_ && log_->voting();
   }
   // No leader tells the holders which of their ticks are saved, so a reader must.
   if (!context_.led() && status.progress.last_digests.empty())

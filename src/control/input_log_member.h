@@ -31,7 +31,7 @@ class InputLogMember final : private LogUser {
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
   void describe(msg::Report& report) const;
   std::string trouble() const;  // with the disk
-  void vouch() { log_->vouch(); }
+  void retire(NodeId node) { log_->retire(node); }
   void store_commit_mark() { log_->store_commit_mark(); }
   void rewrite() { log_->rewrite(); }
   bool settled() const { return !seat_ || (chunk_store_.idle() && !log_->owes_commit_mark()); }

@@ -113,6 +113,8 @@ void Ledger::apply(const Entry& entry) {
 }
 
 void Ledger::take(const entry::Prepare& prepare) {
+  progress_.reopening |= progress_.over();
+  progress_.former_members.clear();
   progress_.phase = Phase::kPreparing;
   progress_.failure.clear();
   progress_.clock = prepare.clock;
@@ -129,6 +131,7 @@ void Ledger::take(const entry::Prepare& prepare) {
 
 void Ledger::take(const entry::Start& start) {
   progress_.phase = Phase::kRunning;
+  progress_.reopening = false;
   progress_.origin = start.origin;
   timed_until_ = start.began;
 }
@@ -297,7 +300,13 @@ void Ledger::take(const entry::Fail& fail) {
 
 void Ledger::take(const entry::Note& note) {
   if (note.standing) standings_[note.standing->node] = *note.standing;
-  if (!note.members.empty()) noted_members_ = note.members;
+  if (!note.members.empty()) {
+    std::vector<NodeId>& former = progress_.former_members;
+    if (progress_.over()) former.insert(former.end(), noted_members_.begin(), noted_members_.end());
+    std::erase_if(former,
+                  [&](NodeId node) { return note.founding || std::ranges::count(note.members, node) > 0; });
+    noted_members_ = note.members;
+  }
   if (notes_.size() >= kMostNotes) notes_.erase(notes_.begin());
   notes_.push_back({progress_.entries - 1, note.saved, note.text});
 }

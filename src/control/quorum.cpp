@@ -6,13 +6,14 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
+#include <utility>
+
+#include "base/members.h"
 
 namespace myelin {
 namespace {
 
-using Log = Witness::Log;
-using Names = std::span<const std::string>;
+constexpr int kMajority = 2;
 
 // The logs of one generation.
 struct Generation {
@@ -27,7 +28,7 @@ struct Generation {
     seeded += log.lost_log() ? 0 : 1;
   }
   // Otherwise its founding may have died halfway, and the one before it may have gone on.
-  bool established() const { return seeded >= 2 || newest.witness->had_a_leader(); }
+  bool established() const { return seeded >= kMajority || newest.witness->had_a_leader(); }
   bool overtaken_by(const Generation& older) const {
     if (established()) return false;
     // Attempts that did not know of each other are numbered by chance.
@@ -40,11 +41,7 @@ struct Generation {
     return std::get<1>(origin()) > 0 ? older.newest.witness->position > origin() : reach() < older.reach();
   }
   // All of the ballot that it was founded from.
-  Witness::Position origin() const {
-    Witness::Position ballot = newest.witness->epoch_start;
-    std::get<4>(ballot) = INT64_MAX;
-    return ballot;
-  }
+  Witness::Position origin() const { return Witness::end_of_ballot(newest.witness->epoch_start); }
   std::pair<Tick, Tick> reach() const {
     return {newest.witness->saved_at_end, newest.witness->sealed_at_end};
   }
@@ -56,44 +53,27 @@ std::string listed(const std::vector<std::string_view>& names) {
                      names.size() > kMost ? " and others" : "");
 }
 
-class Scales {
+class QuorumCheck {
  public:
-  Scales(std::span<const Testimony> nodes, const Recollection& folder) : nodes_(nodes), folder_(folder) {
+  QuorumCheck(std::span<const Testimony> nodes, const Recollection& folder) : nodes_(nodes), folder_(folder) {
     choose_generation();
-    for (const auto& [name, witness] : nodes) {
-      if (witness->silent()) {
+    for (const auto& [name, log] : nodes) {
+      if (log->silent()) {
         silent_.push_back(name);
-        continue;
+        if (std::ranges::count(electorate_, name) > 0) result_.absent.push_back(name);
+      } else {
+        note_marks(*log);
       }
-      // A log that has been overtaken hides nothing, but the number of one that nobody shows may.
-      if ((!witness->has_log() || witness->generation != witness->founded) &&
-          folder.begun != witness->founded)
-        rumoured_ = std::max(rumoured_, witness->founded);
-      if (witness->generation != finding_.generation) continue;
-      if (std::pair(witness->entries, witness->over) > std::pair(finding_.entries, over_))
-        std::tie(finding_.entries, finding_.saved, over_) =
-            std::tie(witness->entries, witness->saved, witness->over);
-      if (witness->epoch != finding_.epoch) continue;
-      distrusted_.insert(witness->written_off.begin(), witness->written_off.end());
-      if (std::ranges::count(finding_.members, name) == 0)
-        written_off_.insert(witness->written_off.begin(), witness->written_off.end());
     }
-    std::erase_if(written_off_, [&](const std::string& name) { return may_be_reinstated(name); });
-    std::ranges::copy_if(silent_, std::back_inserter(finding_.needed), [&](std::string_view name) {
-      return std::ranges::count(finding_.members, name) > 0;
-    });
-    if (finding_.needed.empty()) finding_.needed = silent_;
   }
 
-  Finding finding() && {
-    finding_.doubt = doubt();
-    finding_.shown = finding_.doubt.empty() && members_show_all();
-    const std::size_t own = having(Log::kOwn, finding_.members).size();
-    finding_.whole = finding_.shown && (own >= 2 || own + having(Log::kTorn, finding_.members).size() == 3);
-    if (finding_.doubt.empty()) finding_.voters = voters();
-    finding_.relisted =
-        std::ranges::any_of(distrusted_, [&](const std::string& name) { return find(name) != nullptr; });
-    return std::move(finding_);
+  Finding result() && {
+    result_.needed = result_.absent.empty() ? silent_ : result_.absent;
+    result_.intact = count_members(&Witness::intact);
+    result_.readable = readable();
+    result_.doubt = doubt();
+    result_.shown = result_.doubt.empty() && has_quorum();
+    return std::move(result_);
   }
 
  private:
@@ -102,148 +82,151 @@ class Scales {
     for (const Testimony& node : nodes_) {
       if (node.witness->has_log()) generations[node.witness->generation].add(node);
       if (!node.witness->silent())
-        finding_.generation = std::max(finding_.generation, node.witness->generation);
+        result_.generation = std::max(result_.generation, node.witness->generation);
     }
     for (const auto& [number, logs] : generations) {
-      if (logs_ && logs.overtaken_by(*logs_)) {
-        rivals_.emplace_back(logs.newest.witness->members);
-        continue;
+      if (!logs_ || !logs.overtaken_by(*logs_)) {
+        logs_ = logs;
+        result_.generation = number;
+        electorate_.clear();
+        if (!logs.established()) enrol(logs.newest.witness->predecessors);
       }
-      rivals_.clear();
-      logs_ = logs;
-      finding_.generation = number;
+      enrol(logs.latest_epoch->members);
     }
     if (!logs_) return;
-    finding_.newest = logs_->newest;
-    finding_.epoch = logs_->latest_epoch->epoch;
-    finding_.members = logs_->latest_epoch->members;
+    result_.newest = logs_->newest;
+    result_.epoch = logs_->latest_epoch->epoch;
+    result_.members = logs_->latest_epoch->members;
   }
 
-  // Null if it is retired.
+  void enrol(std::span<const std::string> members) {
+    electorate_.insert(electorate_.end(), members.begin(), members.end());
+  }
+
+  void note_marks(const Witness& log) {
+    if ((!log.has_log() || log.generation != log.founded) && log.founded != folder_.tried)
+      unseen_generation_ = std::max(unseen_generation_, log.founded);
+    if (log.generation == result_.generation &&
+        std::pair(log.entries, log.over) > std::pair(result_.entries, over_))
+      std::tie(result_.entries, result_.saved, over_) = std::tie(log.entries, log.saved, log.over);
+  }
+
+  const Witness& newest() const { return *result_.newest.witness; }
+
+  // Null if it has been given up.
   const Witness* find(std::string_view name) const {
     const auto found = std::ranges::find(nodes_, name, &Testimony::node);
     return found == nodes_.end() ? nullptr : found->witness;
   }
 
-  std::vector<std::string_view> having(Log kind, Names members) const {
-    std::vector<std::string_view> names;
-    for (const std::string& name : members) {
-      if (const Witness* witness = find(name); witness != nullptr && witness->log == kind)
-        names.emplace_back(name);
-    }
-    return names;
-  }
-
-  // An outsider may have missed that. The members have not.
-  bool may_be_reinstated(const std::string& name) const {
-    return std::ranges::any_of(having(Log::kOwn, finding_.members), [&](std::string_view member) {
-      const Witness& log = *find(member);
-      return !distrusted_.contains(std::string(member)) &&
-             (log.successors == log.members || std::ranges::count(log.written_off, name) == 0);
+  int count_members(const auto& test) const {
+    return std::ranges::count_if(result_.members, [&](const std::string& name) {
+      const Witness* log = find(name);
+      return log != nullptr && std::invoke(test, *log);
     });
   }
 
-  std::vector<std::string_view> voters() const {
-    if (auto own = having(Log::kOwn, finding_.members); own.size() >= 2) return own;
-    // Two copies would elect a leader without asking the third.
-    const auto copies = having(Log::kRestored, finding_.members);
-    const auto has_all = [&](std::string_view name) {
-      return find(name)->position >= finding_.newest.witness->position;
-    };
-    return copies.size() >= 2 && std::ranges::any_of(copies, has_all) ? copies : decltype(copies)();
+  int lost_disks() const {
+    // Until its first leader, a generation has only what each seed has. A member may never have got one.
+    const bool only_seeded = result_.generation != 0 && !newest().had_a_leader();
+    return std::ranges::count_if(result_.members, [&](const std::string& name) {
+      // It has cast no vote in this epoch, so both others have every commit.
+      if (std::ranges::count(newest().written_off, name) > 0) return false;
+      const Witness* log = find(name);
+      return log == nullptr || (log->lost_log() && !only_seeded);
+    });
   }
 
-  // Whether nothing can have been committed by two of these that the nodes which answer do not show.
-  bool all_is_shown_of(Names members) const {
-    const auto lost = [&](const std::string& name) {
-      return find(name) == nullptr || find(name)->lost_log();
-    };
-    if (having(Log::kSilent, members).empty() && std::ranges::count_if(members, lost) <= 1) return true;
-    // One that was written off has missed any founding since, also if it is listed again.
-    int sure = 0;
-    int written_off = 0;
-    for (const std::string& name : members) {
-      const bool own = find(name) != nullptr && find(name)->log == Log::kOwn;
-      sure += own && !distrusted_.contains(name);
-      written_off +=
-          distrusted_.contains(name) && (own || (find(name) == nullptr && written_off_.contains(name)));
-    }
-    const auto disks =
-        std::ranges::count(nodes_, Log::kOwn, [](const Testimony& node) { return node.witness->log; });
-    return sure >= 2 || (sure + written_off >= 2 && disks >= 2 && silent_.size() <= 1);
+  // Whether the newest log has everything that was ever committed.
+  bool has_quorum() const {
+    if (!logs_ || newest().end() < result_.entries || newest().position < logs_->latest_epoch->epoch_start)
+      return false;
+    // A voter has been admitted since it last started, so it has forgotten nothing.
+    return count_members(&Witness::voting) >= kMajority || (result_.absent.empty() && lost_disks() <= 1) ||
+           (logs_->established() && has_quorum_for_an_end());
   }
 
-  bool members_show_all() const {
-    if (!logs_) return false;
-    const Witness& log = *logs_->newest.witness;
-    return log.end() >= finding_.entries && log.position >= logs_->latest_epoch->epoch_start &&
-           all_is_shown_of(finding_.members) && all_is_shown_of(log.successors) &&
-           std::ranges::all_of(rivals_, std::bind_front(&Scales::all_is_shown_of, this)) &&
-           (logs_->established() || (!may_have_been_passed_by(log) && all_is_shown_of(log.predecessors)));
-  }
-
-  // By a founding that did not know of it. A later seed is stored only once the nodes have the number.
-  bool may_have_been_passed_by(const Witness& seed) const {
-    if (silent_.empty() || !seed.is_first_seed() || folder_.begun == seed.generation) return false;
-    // That one has given its number to two members of the last log that had a leader. If those are the
-    // seed's predecessors, of which two must answer, it shows.
-    const auto was_its_source = [&](const Testimony& node) {
-      const Witness& log = *node.witness;
-      return log.had_a_leader() && std::get<1>(seed.epoch_start) > 0 &&
-             log.epoch == std::get<0>(seed.epoch_start) && log.members == seed.predecessors;
+  // All three members sync a reopening, so any two show it, even if one of their disks is old.
+  bool has_quorum_for_an_end() const {
+    if (!over_ || !newest().over_at_end) return false;
+    if (result_.intact >= kMajority) return true;
+    // The repair replaces the log of a member that is given up. Only a founding reopens such a run, and that
+    // marks every node that answers.
+    const auto has_the_end = [&](const Testimony& node) {
+      return node.witness->intact() && node.witness->epoch == result_.epoch && node.witness->over_at_end;
     };
-    const auto may_hide_one = [&](const Testimony& node) {
-      const Witness& log = *node.witness;
-      return log.lost_log() || (log.founded != log.generation && log.founded != seed.generation);
-    };
-    return silent_.size() > 1 || std::ranges::none_of(nodes_, was_its_source) ||
-           std::ranges::any_of(nodes_, may_hide_one);
+    const auto given_up = [&](const std::string& name) { return find(name) == nullptr; };
+    return silent_.size() <= 1 && std::ranges::any_of(result_.members, given_up) &&
+           std::ranges::count_if(nodes_, has_the_end) >= kMajority;
   }
 
   // With nobody left to ask, an end stands if the folder or a second disk bears it out.
-  bool has_ended() const {
+  bool end_is_undisputed() const {
     const auto knows_the_run = [](const Testimony& node) { return node.witness->entries > 0; };
     return silent_.empty() && over_ &&
-           (finding_.saved >= folder_.ordered_end || std::ranges::count_if(nodes_, knows_the_run) >= 2);
+           (result_.saved >= folder_.ordered_end || std::ranges::count_if(nodes_, knows_the_run) >= 2);
+  }
+
+  // Members store a commit mark after they have acted on it.
+  std::int64_t readable() const {
+    if (!logs_) return result_.entries;
+    std::int64_t on_two_disks = -1;
+    for (const auto& [name, log] : nodes_) {
+      if (log != &newest() && log->has_log() && log->ballot() == newest().ballot())
+        on_two_disks = std::max(on_two_disks, log->end());
+    }
+    // An entry that only one of three members has was not committed, unless another has lost it.
+    const bool none_lost = std::cmp_equal(result_.intact, kMembers) && on_two_disks >= result_.entries;
+    return std::max(result_.entries, std::min(newest().readable, none_lost ? on_two_disks : INT64_MAX));
   }
 
   std::string doubt() const {
     const std::string silence =
-        silent_.empty() ? "" : ", and there is no word of it from " + listed(finding_.needed);
-    const Tick reach = std::max(finding_.saved, logs_ ? logs_->reach().first : 0);
-    if (folder_.generation >= finding_.generation && folder_.saved > reach)
+        silent_.empty() ? "" : ", and there is no word of it from " + listed(result_.needed);
+    const Tick reach = std::max(result_.saved, logs_ ? newest().saved_at_end : 0);
+    if (folder_.generation >= result_.generation && folder_.saved > reach)
       return fmt::format("the run's command saw {} as the saved mark{}", folder_.saved, silence);
-    if (!silent_.empty() && std::max(folder_.generation, rumoured_) > finding_.generation)
+    if (!silent_.empty() && std::max(folder_.generation, unseen_generation_) > result_.generation)
       return "the input log has been founded anew" + silence;
-    if (members_show_all() || has_ended()) return {};
+    if (has_quorum() || end_is_undisputed()) return {};
     if (silent_.empty()) return "fewer than two members of the input log still have it";
-    std::string doubt = "that takes two members of the input log" + silence;
-    for (const auto& [kind, flaw] : {std::pair(Log::kNone, "has none"),
-                                     {Log::kPartial, "has a damaged one, or a copy"},
-                                     {Log::kTorn, "may have lost its end"},
-                                     {Log::kRestored, "may have an old copy"}}) {
-      for (const std::string_view name : having(kind, finding_.members))
-        doubt += fmt::format("; {} {}", name, flaw);
+    std::string doubt =
+        fmt::format("that takes {} members of the input log{}", over_ ? "two" : "all three", silence);
+    for (const std::string& name : result_.members) {
+      if (const Witness* log = find(name); log != nullptr && log->lost_log())
+        doubt += fmt::format("; {} has {}", name, log->has_log() ? "a damaged one, or a copy" : "none");
     }
     return doubt;
   }
 
   std::span<const Testimony> nodes_;
   const Recollection& folder_;
-  Finding finding_;
+  Finding result_;
   std::optional<Generation> logs_;
-  std::vector<Names> rivals_;  // the members of later foundings that seem to have died halfway
+  // The members, and those of the other side of any founding that may have died halfway.
+  std::vector<std::string_view> electorate_;
   std::vector<std::string_view> silent_;
-  std::set<std::string> distrusted_;   // some log has written them off
-  std::set<std::string> written_off_;  // one that is no member's has, so every member that is left knows
-  std::uint32_t rumoured_ = 0;         // the latest generation in any node's setup
+  std::uint32_t unseen_generation_ = 0;  // the latest of which a node has the number, but not the log
   bool over_ = false;
 };
 
 }  // namespace
 
 Finding weigh(std::span<const Testimony> nodes, const Recollection& folder) {
-  return Scales(nodes, folder).finding();
+  return QuorumCheck(nodes, folder).result();
+}
+
+std::string how_to_give_up(std::string_view command, std::span<const std::string> needed) {
+  const std::string line = fmt::format("`{}{}--without {}`", command, command.empty() ? "" : " ",
+                                       fmt::join(needed, " --without "));
+  if (needed.size() > 1) {
+    return "bring them back and try again. Only if they are gone for good, give up what only they have "
+           "with " +
+           line +
+           ". Each then counts as a lost disk until it has caught up, and a run is sure to survive only one";
+  }
+  return "bring it back and try again. Only if it is gone for good, give up what only it has with " + line +
+         ". It then counts as the one lost disk until it has caught up";
 }
 
 }  // namespace myelin

@@ -1,48 +1,52 @@
 // The one rule for which input log is the run's. docs/input-log.md says why it is safe.
+//
+// No disk can show that it is current. A commit is on two members, and one disk may be old, so only all three
+// members together are sure to have it.
 #pragma once
 
-#include <optional>
 #include <span>
 
 #include "protocol/witness.h"
 
 namespace myelin {
 
-// A node that the cluster lists. A member that is not among them has been retired.
+// A node that the cluster lists. A member that is not among them has been given up by the operator.
 struct Testimony {
   std::string_view node;
   const Witness* witness = nullptr;
 };
 
-// What the run's folder knows. It may be an old copy.
+// What the asking command and the run's folder know. The folder may be an old copy.
 struct Recollection {
   std::uint32_t generation = 0;
-  Tick saved = 0;        // the last mark that its command saw, in that generation
-  Tick ordered_end = 0;  // where that command meant the run to end
-  // A founding that the asking command has itself just begun, after which the nodes have stayed out of the
-  // run.
-  std::optional<std::uint32_t> begun{};
-  std::uint32_t tried = 0;  // the last that it has given any order for
+  Tick saved = 0;           // the last mark that its command saw, in that generation
+  Tick ordered_end = 0;     // where that command meant the run to end
+  std::uint32_t tried = 0;  // the last generation that the asking command has begun to found
   Tick goal = INT64_MAX;    // where the asking command is to take the run
 };
 
-// It points into the testimony.
+// It points into the replicas that it was made from.
 struct Finding {
   std::uint32_t generation = 0;
-  Testimony newest;  // the log with the greatest position in that generation; no witness if there is none
+  Testimony newest;  // the log with the greatest position in that generation; null if there is none
   std::uint64_t epoch = 0;
   std::span<const std::string> members;
   // The most that any node knows to be committed.
   std::int64_t entries = 0;
   Tick saved = 0;
-  std::vector<std::string_view> needed;  // the silent members, or else all silent nodes
-  std::vector<std::string_view> voters;  // two or three members that can go on by themselves, or none
+  // With the later entries of the newest log that may have been committed too. Readers get all of these.
+  std::int64_t readable = 0;
+
+  std::vector<std::string_view> absent;  // silent members, without which no command goes on
+  std::vector<std::string_view> needed;  // those, or else all silent nodes
   std::string doubt;                     // why the run may have more than that log; empty if it cannot
-  bool shown = false;                    // that rests on the members' logs, and not just on the run's end
-  bool whole = false;                    // nor on trust that only one member has lost its data
-  bool relisted = false;                 // a member that some log has written off is listed again
+  bool shown = false;                    // that rests on a quorum, and not just on the run's end
+  int intact = 0;                        // members that answer with an undamaged log
 };
 
 Finding weigh(std::span<const Testimony> nodes, const Recollection& folder);
+
+// The end of a refusal: what to type so that `command` goes on without those nodes. It may be empty.
+std::string how_to_give_up(std::string_view command, std::span<const std::string> needed);
 
 }  // namespace myelin

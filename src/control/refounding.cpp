@@ -1,8 +1,9 @@
 #include "control/refounding.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <functional>
+#include <set>
 
 #include "base/codec.h"
 #include "consensus/log_copy.h"
@@ -55,105 +56,157 @@ class Planner {
   }
 
   Refounding plan(Intent intent, std::uint64_t random) {
+    Refounding plan = survey();
+    if (!best_) return without_a_log(std::move(plan), intent);
+    Ledger ledger = replay(*best_, best_->position.end);
+    plan.over = replay(*best_, best_->commit).progress().over() && ledger.progress().over() &&
+                plan.known_saved <= ledger.progress().saved;
+    if (!plan.needed.empty()) return plan;
+    check_horizon(ledger, plan);
+    if (intent == Intent::kLook) return plan;
+    if (intent == Intent::kStop) {
+      plan.over = plan.over && plan.lack.empty() && !can_replace_a_given_up_member();
+      if (plan.over) return plan;
+    }
+    require_all_members(ledger, plan);
+    if (!plan.needed.empty()) return plan;
+
+    Change change{choose_members(run_, seats_, members_),
+                  follow_states(run_, seats_, ledger.placement(), ledger.progress().saved)};
+    if (intent == Intent::kStop) {
+      std::erase_if(change.place.moves, has_no_computer);
+    } else {
+      if (intent == Intent::kResume && goes_on_as_it_is(plan, ledger, change)) return plan;
+      plan.obstacle = obstacle(plan, ledger, change, intent);
+    }
+    if (plan.obstacle.empty() && answering(change.members) >= 2) {
+      LogCopy log = next_log(*best_, change, intent, ledger);
+      log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
+      write_order(std::move(log), ledger, plan);
+    }
+    return plan;
+  }
+
+ private:
+  // What a founding would change.
+  struct Change {
+    std::vector<NodeId> members;
+    entry::Place place;
+  };
+
+  // The run as the nodes have it now.
+  Refounding survey() {
     Refounding plan{.roster = roster_of(finding_.generation), .doubt = finding_.doubt};
     seat(plan.roster);
+    if (best_) members_ = members_in(plan.roster);
     if (!plan.doubt.empty()) plan.needed.assign(finding_.needed.begin(), finding_.needed.end());
     plan.known_saved = known_ ? known_->saved : run_.options.first_tick;
     if (folder_.generation >= finding_.generation)
       plan.known_saved = std::max(plan.known_saved, folder_.saved);
-    plan.end = end_as_it_is(plan.roster);
-    const bool resumes = intent != Intent::kStop;
-    if (!best_) {
-      // Their data folders may be the wrong ones, and a stop must not call that a run of no ticks.
-      if ((resumes || rosters_.size() == 1) && plan.needed.empty() && intent != Intent::kLook)
-        plan.obstacle =
-            "no node has the input log: either the run ended before it began, or their data is lost";
-      return plan;
-    }
+    plan.end = end_as_it_is();
+    return plan;
+  }
 
-    LogCopy log = *best_;
-    Ledger ledger = replay(log, log.position.end);
-    const Tick saved = ledger.progress().saved;
-    plan.over =
-        replay(log, log.commit).progress().over() && ledger.progress().over() && plan.known_saved <= saved;
-    if (!plan.needed.empty()) return plan;
-    // Where the run cannot go on, later ticks do no harm, and their files may be all that has earlier ones.
-    const bool may_cut = !stateless_module(ledger, &Seat::silent);
-    const bool took_in = may_cut && look_past_the_horizon(ledger.progress(), plan);
-    if (intent == Intent::kLook) return plan;
-    plan.over &= plan.lack.empty() || resumes;
-    log.predecessors = members_in(plan.roster);
-    // Readers would go on waiting for a member that has been given up.
-    plan.over &= std::ranges::none_of(log.predecessors, [&](NodeId node) {
-      return seats_[node].retired && intent == Intent::kStop && !is_written_off(node);
-    });
-    log.members = choose_members(run_, seats_, log.predecessors);
-    const std::string crowding = crowding_in(plan.roster);
-    entry::Place place = follow_states(run_, seats_, ledger.placement(), saved);
-    if (!resumes) std::erase_if(place.moves, has_no_computer);
-    const auto answers = [&](NodeId node) { return seats_[node].holdings != nullptr; };
-    const auto answering = std::ranges::count_if(log.members, answers);
-    if (resumes) {
-      const bool crowded = log.members.size() < kMembers && !crowding.empty();
-      const auto has_lost_its_holders = [&](const entry::Move& move) {
-        return std::ranges::all_of(ledger.placement().holders[move.module],
-                                   [&](const Holder& holder) { return seats_[holder.node].retired; });
-      };
-      // With fewer than three machines, new seats would gain nothing.
-      const bool fits =
-          crowding.empty() && (answering < 3 ? std::ranges::none_of(place.moves, has_lost_its_holders)
-                                             : place.moves.empty() && fits_the_cluster(log, plan.roster));
-      // A founding that has been begun may have left its number on a disk that then failed.
-      if (intent == Intent::kResume && !crowded && fits && !plan.unchecked && folder_.tried == 0 &&
-          can_go_on(testimony_, finding_, present_.generation))
-        return plan;
-      plan.obstacle = crowded ? crowding + ", which leaves fewer than three machines that answer"
-                              : obstacle(plan, ledger, intent);
-      // Past a run's end, the spikes of a lost extension are given up without a `stop`.
-      const bool finished = ledger.progress().phase == Phase::kFinished;
-      if (plan.obstacle.empty() && !plan.lack.empty() && intent == Intent::kResume && (took_in || !finished))
-        plan.obstacle = plan.lack + "; `myelin stop` gives up what followed from them";
-      if (const auto move = std::ranges::find_if(place.moves, has_no_computer);
-          plan.obstacle.empty() && move != place.moves.end())
-        plan.obstacle =
-            "no node that answers has the memory for module " + run_.model.part_name(move->module);
-      if (plan.obstacle.empty() && answering < 2)
-        plan.obstacle = "the input log needs two machines that answer";
-      if (!plan.obstacle.empty()) return plan;
+  Refounding without_a_log(Refounding plan, Intent intent) const {
+    // Their data folders may be the wrong ones, and a stop must not call that a run of no ticks.
+    const bool never_began = intent == Intent::kStop && rosters_.size() > 1;
+    if (plan.needed.empty() && intent != Intent::kLook && !never_began)
+      plan.obstacle =
+          "no node has the input log: either the run ended before it began, or their data is lost";
+    return plan;
+  }
+
+  // Otherwise readers would go on waiting for it.
+  bool can_replace_a_given_up_member() const {
+    return finding_.absent.empty() && std::ranges::any_of(members_, [&](NodeId node) {
+             return seats_[node].retired && !is_written_off(node);
+           });
+  }
+
+  // They have lost their seats since the run ended, and may not know it. Two of them would pass for a quorum.
+  std::vector<NodeId> former_members(const Ledger& ledger) const {
+    std::vector<NodeId> former = ledger.progress().former_members;
+    if (ledger.progress().over()) std::ranges::copy(ledger.noted_members(), std::back_inserter(former));
+    std::erase_if(former, [&](NodeId node) { return consensus::contains(members_, node); });
+    return former;
+  }
+
+  void require_all_members(const Ledger& ledger, Refounding& plan) const {
+    std::set<std::string> absent(finding_.absent.begin(), finding_.absent.end());
+    for (const NodeId node : former_members(ledger)) {
+      if (seats_.at(node).silent()) absent.insert(run_.nodes[node].name);
     }
-    if (answering < 2) return plan;
+    if (absent.empty()) return;
+    plan.needed.assign(absent.begin(), absent.end());
+    plan.doubt =
+        fmt::format("that takes all three members of the input log{}, and there is no word of it from {}",
+                    plan.over ? " that ended the run" : "", fmt::join(absent, ", "));
+  }
+
+  bool answers(NodeId node) const { return seats_[node].holdings != nullptr; }
+  std::size_t answering(const std::vector<NodeId>& nodes) const {
+    return std::ranges::count_if(nodes, std::bind_front(&Planner::answers, this));
+  }
+
+  bool goes_on_as_it_is(const Refounding& plan, const Ledger& ledger, const Change& change) const {
+    // A founding that has been begun may have left its number on a disk that then failed.
+    if (plan.unchecked || folder_.tried != 0 || !former_members(ledger).empty()) return false;
+    // A member that missed the founding may lack the log, and no leader has been there to give it.
+    const bool unled = finding_.generation != 0 && !finding_.newest.witness->had_a_leader();
+    return !unled && change.place.moves.empty() && plan.roster.nodes.size() == run_.nodes.size() &&
+           crowding_in(plan.roster).empty() && can_elect(testimony_, finding_, present_.generation);
+  }
+
+  // The newest log with the entries that make the change. The ledger takes them too.
+  LogCopy next_log(LogCopy log, const Change& change, Intent intent, Ledger& ledger) const {
+    log.predecessors = members_;
+    log.members = change.members;
     // A retired member is on no machine. An ended run needs no leader, so its third seat may be on any.
     for (const bool retired : {true, false}) {
-      for (const NodeId node : log.predecessors) {
+      for (const NodeId node : members_) {
         if (log.members.size() < kMembers && seats_[node].retired == retired &&
-            std::ranges::count(log.members, node) == 0)
+            !consensus::contains(log.members, node))
           log.members.push_back(node);
       }
     }
     for (const NodeId member : log.members) {
-      if (seats_[member].retired && is_written_off(member))
-        log.written_off.push_back(run_.nodes[member].name);
+      if (seats_[member].retired) log.written_off.push_back(run_.nodes[member].name);
     }
     const auto append = [&](const Entry& entry) {
       ledger.apply(entry);
       log.entries.push_back(encode_entry(entry));
     };
-    if (!place.moves.empty()) append(place);
-    if (intent == Intent::kStop && !ledger.progress().over()) append(entry::Stop{});
+    const Progress& progress = ledger.progress();
+    if ((intent == Intent::kStop || progress.over()) &&
+        !(progress.former_members.empty() &&
+          std::ranges::is_permutation(ledger.noted_members(), log.members)))
+      append(founding_note(log.members, progress.saved));
+    if (!change.place.moves.empty()) append(change.place);
+    if (intent == Intent::kStop && !progress.over()) append(entry::Stop{});
     // So the first member's log, which keeps the old commit mark, shows that the founding is not complete.
     if (log.commit == log.first + std::ssize(log.entries)) append({});
-    log.generation = ((newest_ >> kAttemptBits) + 1) << kAttemptBits | random % (1U << kAttemptBits);
-    plan.predecessors.assign(finding_.members.begin(), finding_.members.end());
-    plan.from_a_first_seed = finding_.newest.witness->is_first_seed();
+    return log;
+  }
+
+  entry::Note founding_note(const std::vector<NodeId>& members, Tick saved) const {
+    std::vector<std::string> names(members.size());
+    std::ranges::transform(members, names.begin(), [&](NodeId node) { return run_.nodes[node].name; });
+    return {.saved = saved,
+            .text = fmt::format("the input log is founded anew on {}", fmt::join(names, ", ")),
+            .members = members,
+            .founding = true};
+  }
+
+  void write_order(LogCopy log, const Ledger& ledger, Refounding& plan) const {
     plan.committed = std::exchange(log.commit, log.first + std::ssize(log.entries));
     std::vector<Founding> foundings = plan.roster.foundings;
     std::erase_if(foundings,
                   [&](const Founding& attempt) { return attempt.generation > finding_.generation; });
     // Earlier releases listed none, and one that is not listed is no ancestor.
     if (foundings.empty() && finding_.generation != 0) foundings.push_back({finding_.generation});
-    const bool lossy = may_cut && (!finding_.whole || !plan.lack.empty());
-    foundings.push_back({log.generation, log.position.end, saved, lossy,
-                         may_cut ? ledger.progress().sealed : std::vector<Tick>()});
+    const bool lossy = may_cut_ && (!finding_.shown || finding_.intact < 2 || !plan.lack.empty());
+    foundings.push_back({log.generation, log.position.end, ledger.progress().saved, lossy,
+                         may_cut_ ? ledger.progress().sealed : std::vector<Tick>()});
     const msg::Roster roster{log.generation, run_.nodes, std::move(foundings)};
     const auto is_new = [&](NodeId node) {
       return answers(node) && seats_[node].holdings->roster.nodes.empty();
@@ -164,11 +217,9 @@ class Planner {
       log.setup_file = setup_file(setup);
     }
     plan.order = {roster, encode(log)};
-    plan.end = {ledger.progress(), ledger.placement(), log.members, plan.order->roster};
-    return plan;
+    plan.end = {ledger.progress(), ledger.placement(), log.members, roster};
   }
 
- private:
   const msg::Roster& roster_of(std::uint32_t generation) const {
     // A later one begins with the nodes of the one that it was founded from.
     return *std::ranges::max_element(rosters_, {}, [&](const msg::Roster& roster) {
@@ -200,8 +251,7 @@ class Planner {
 
   // Names two nodes on one machine that are members, or that the roster counts as two machines.
   std::string crowding_in(const msg::Roster& roster) const {
-    const std::vector<NodeId> members = members_in(roster);
-    const auto is_member = [&](NodeId node) { return std::ranges::count(members, node) > 0; };
+    const auto is_member = [&](NodeId node) { return consensus::contains(members_, node); };
     std::map<std::uint32_t, std::vector<NodeId>> nodes_on;
     for (NodeId node = 0; node < roster.nodes.size(); ++node) {
       if (seats_[node].retired) continue;
@@ -239,41 +289,36 @@ class Planner {
     return std::ranges::count(finding_.newest.witness->written_off, run_.nodes[member].name) > 0;
   }
 
-  bool fits_the_cluster(const LogCopy& log, const msg::Roster& roster) const {
-    const auto retired = [&](NodeId node) { return seats_[node].retired; };
-    // A member that missed the founding may lack the log, and no leader has been there to give it.
-    const bool unled = log.generation != 0 && !finding_.newest.witness->had_a_leader();
-    return roster.nodes.size() == run_.nodes.size() && std::ranges::none_of(log.predecessors, retired) &&
-           !unled;
-  }
-
   // Logs can be lost unseen, so every node must show that it has nothing from entries that this one lacks.
-  // Gives whether one has taken in their samples.
-  bool look_past_the_horizon(const Progress& progress, Refounding& plan) const {
-    if (progress.sealed.empty()) return false;
+  void check_horizon(const Ledger& ledger, Refounding& plan) {
+    const Progress& progress = ledger.progress();
+    // Where the run cannot go on, later ticks do no harm, and their files may be all that has earlier ones.
+    may_cut_ = !stateless_module(ledger, &Seat::silent);
+    if (!may_cut_ || progress.sealed.empty()) return;
     const Horizon horizon(run_.model, Feeds(run_.model, Wiring(run_.model)), progress.sealed);
-    // An absent member would lose its vote by a founding, and the log its margin for one loss.
-    const auto absent = [&](NodeId member) { return seats_[member].holdings == nullptr; };
-    const bool spares_a_member = finding_.whole && std::ranges::any_of(members_in(plan.roster), absent);
-    bool took_in = false;
     for (NodeId node = 0; node < seats_.size(); ++node) {
       const msg::Holdings* found = seats_[node].holdings;
-      plan.unchecked |= found == nullptr && !spares_a_member;
+      plan.unchecked |= found == nullptr;
       // One that missed a founding is judged by that.
       if (found == nullptr || found->roster.generation < finding_.generation) continue;
       for (const auto& [module, end] : found->furthest) {
-        if (took_in || module >= run_.model.part_count() || !horizon.passed(module, end)) continue;
+        if (took_in_lost_samples_ || module >= run_.model.part_count() || !horizon.passed(module, end))
+          continue;
         plan.lack = horizon.lack(module, end, run_.nodes[node].name);
-        took_in = horizon.passed_directly(module, end);
+        took_in_lost_samples_ = horizon.passed_directly(module, end);
       }
     }
     const bool goes_on = folder_.goal >= progress.saved + (progress.phase == Phase::kFinished ? 1 : 0);
     plan.unchecked = goes_on && (plan.unchecked || !plan.lack.empty());
-    return took_in;
   }
 
-  // Only a stop, or the operator's word, may give up what the lost disks might have had.
-  std::string obstacle(const Refounding& plan, const Ledger& ledger, Intent intent) const {
+  // Why the run cannot be resumed. Only a stop, or the operator's word, gives up what lost disks may have
+  // had.
+  std::string obstacle(const Refounding& plan, const Ledger& ledger, const Change& change,
+                       Intent intent) const {
+    if (const std::string crowding = crowding_in(plan.roster);
+        change.members.size() < kMembers && !crowding.empty())
+      return crowding + ", which leaves fewer than three machines that answer";
     const Tick saved = ledger.progress().saved;
     if (plan.known_saved > saved) {
       return fmt::format("the input log of ticks {} to {} is lost; `myelin stop` ends the run before them",
@@ -287,7 +332,14 @@ class Planner {
       return fmt::format("no node that answers has the state of module {}, whose holders have been retired",
                          run_.model.part_name(*module));
     }
-    return {};
+    // Past a run's end, the spikes of a lost extension are given up without a `stop`.
+    const bool finished = ledger.progress().phase == Phase::kFinished;
+    if (!plan.lack.empty() && intent == Intent::kResume && (took_in_lost_samples_ || !finished))
+      return plan.lack + "; `myelin stop` gives up what followed from them";
+    if (const auto move = std::ranges::find_if(change.place.moves, has_no_computer);
+        move != change.place.moves.end())
+      return "no node that answers has the memory for module " + run_.model.part_name(move->module);
+    return answering(change.members) < 2 ? "the input log needs two machines that answer" : "";
   }
 
   // One whose saved state no node shows, and no holder `may_have`.
@@ -303,11 +355,11 @@ class Planner {
     return std::nullopt;
   }
 
-  msg::Dismiss end_as_it_is(const msg::Roster& roster) const {
+  msg::Dismiss end_as_it_is() const {
     msg::Dismiss end{known_.value_or(initial_progress(run_)), initial_placement(run_), run_.plan.members};
     if (best_) {
       const Ledger ledger = replay(*best_, best_->commit);
-      end = {ledger.progress(), ledger.placement(), members_in(roster)};
+      end = {ledger.progress(), ledger.placement(), members_};
       for (ModuleId module = end.progress.last_digests.size(); module < run_.model.part_count(); ++module)
         end.progress.last_digests.push_back(ledger.digests_for(module, kNoNode).newest);
       // Those entries are on the silent members, who may come back.
@@ -328,28 +380,27 @@ class Planner {
   std::vector<Testimony> testimony_;
   Finding finding_;
   std::optional<LogCopy> best_;
+  std::vector<NodeId> members_;  // of that log
+  bool may_cut_ = false;         // nodes may be told to set ticks past the saved mark aside
+  bool took_in_lost_samples_ = false;
   std::optional<Progress> known_;
   std::uint32_t newest_ = std::max(present_.generation, folder_.tried);
 };
 
 }  // namespace
 
-bool can_go_on(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation) {
+bool can_elect(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation) {
   std::size_t answering = 0;
   std::size_t with_log = 0;
-  std::size_t voters = 0;
   for (const auto& [name, witness] : nodes) {
     generation = std::max({generation, witness->generation, witness->founded});
     if (witness->silent() || std::ranges::count(finding.members, name) == 0) continue;
     ++answering;
-    if (!witness->has_log() || witness->generation != finding.generation) continue;
-    ++with_log;
-    voters += std::ranges::count(finding.voters, name);
+    with_log += witness->has_log() && witness->generation == finding.generation ? 1 : 0;
   }
-  // Only a founding makes the holders drop what they computed from entries that may be lost.
-  // A member that is written off must not vote, since the others count on that.
-  return finding.shown && !finding.relisted && generation == finding.generation &&
-         (voters >= 2 || (answering == kMembers && with_log >= 2));
+  // The leader would reopen the run without waiting for a member that is written off.
+  return finding.shown && finding.newest.witness->written_off.empty() && generation == finding.generation &&
+         answering == kMembers && with_log >= 2;
 }
 
 NodeId source_of_log(const Setup& setup, const AllHoldings& holdings, const Recollection& folder) {

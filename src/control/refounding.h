@@ -17,16 +17,13 @@ enum class Intent : std::uint8_t {
 struct Refounding {
   msg::Roster roster;                 // that the nodes have, which is the order's only once it is carried out
   std::optional<msg::Refound> order;  // for each of end.members that answers
-  // For a stop: how the run ends. Without an order the log stays as it is, since silent members may have
-  // more.
+  // For a stop: how the run ends. With fewer than two machines there is no order, and the log stays as it is.
   msg::Dismiss end;
-  std::vector<std::string> predecessors;  // the old log's members
-  bool from_a_first_seed = false;         // so they are not those of the last log that may have had a leader
-  std::int64_t committed = 0;             // the order's entries that were so before
-  bool over = false;                      // the log says so already, and no node knows of more
-  Tick known_saved = 0;                   // the furthest that any node has seen
-  std::string obstacle;                   // to a resume
-  // The silent nodes without which the log is not known to be the run's, and why.
+  std::int64_t committed = 0;  // the order's entries that were so before
+  bool over = false;           // the log says so already, and no node knows of more
+  Tick known_saved = 0;        // the furthest that any node has seen
+  std::string obstacle;        // to a resume
+  // The silent nodes without which the command must not go on, and why.
   std::vector<std::string> needed;
   std::string doubt;
   std::string lack;        // names samples that a node has computed from, and that the log does not have
@@ -34,7 +31,7 @@ struct Refounding {
 };
 
 // Whether the members can elect a leader with the logs that they have. `generation` is the folder's.
-bool can_go_on(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation);
+bool can_elect(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation);
 
 // `holdings` are by node of `setup`, which has the cluster's outsiders too, and are empty for silent ones.
 // The one node whose log a plan reads, or kNoNode.

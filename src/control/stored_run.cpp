@@ -91,7 +91,7 @@ struct StoredRun::State {
   }
 
   void read_tail(std::size_t disk, const RecoveredLog& log, const msg::Read& request, msg::Items& answer) {
-    const auto [module, from, known] = request;
+    const auto [module, from, known, adopted] = request;
     if (const Tail* tail = tail_in(log, module)) {
       const Tick stop = std::min(answer.limit, confirmed(*tail, module, known));
       read_items(disk, log, tail->blocks(from, stop), answer);
@@ -131,10 +131,10 @@ struct StoredRun::State {
   std::vector<std::vector<SavedDigest>> digests;  // by module
 };
 
-StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks, bool to_the_end)
+StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks, std::int64_t adopted)
     : state_(std::make_unique<State>(std::move(setup), std::vector<State::Disk>(disks.size()))) {
   const Setup& run = *state_->setup;
-  StoredLog& log = state_->input_log = read_stored_log(disks, layout::input_log(run.id), run.id, to_the_end);
+  StoredLog& log = state_->input_log = read_stored_log(disks, layout::input_log(run.id), run.id, adopted);
   Ledger ledger(run);
   if (log.first > 0) ledger.restore(log.snapshot);
   auto& digests = state_->digests;
@@ -191,7 +191,7 @@ const std::vector<SavedDigest>& StoredRun::digests(ModuleId module) const {
 }
 
 msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size_t answer_bytes) const {
-  const auto [stream, from, known] = request;
+  const auto [stream, from, known, adopted] = request;
   const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
   answer.generation = state_->setup->generation;

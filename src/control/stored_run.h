@@ -10,9 +10,9 @@ namespace myelin {
 
 class StoredRun {
  public:
-  // `disks` are any of the run's nodes' folders, and must outlive this. `to_the_end` is as for
+  // `disks` are any of the run's nodes' folders, and must outlive this. `adopted` is as for
   // read_stored_log. Throws RunError.
-  StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks, bool to_the_end = false);
+  StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> disks, std::int64_t adopted = 0);
   ~StoredRun();
 
   const Progress& progress() const;

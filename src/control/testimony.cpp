@@ -10,27 +10,24 @@ namespace {
 
 Witness::Log kind_of(const consensus::Marks& log) {
   if (log.standing == consensus::Standing::kBlank) return Witness::Log::kNone;
-  if (log.standing == consensus::Standing::kCopy) return Witness::Log::kPartial;
-  if (log.torn) return Witness::Log::kTorn;
-  return log.restored ? Witness::Log::kRestored : Witness::Log::kOwn;
+  return log.standing == consensus::Standing::kCopy ? Witness::Log::kPartial : Witness::Log::kIntact;
 }
 
 void look_past_the_mark(const consensus::LogState& log, Progress progress, Witness& witness) {
-  std::vector<std::pair<LogIndex, Tick>> samples;  // each entry's first
   for (LogIndex index = std::max(progress.entries, log.first()); index < log.end(); ++index) {
     const Entry entry = decode_entry(log.at(index));
     if (const auto* save = std::get_if<entry::Save>(&entry)) {
       progress.saved = save->to;
-      witness.readable = index + 1;
     } else if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       MYELIN_WELL_FORMED(seal->sensor < progress.sealed.size());
       progress.sealed[seal->sensor] = seal->to;
-      if (!seal->accepted.empty()) samples.emplace_back(index, seal->accepted.front().tick);
+    } else if (std::holds_alternative<entry::Prepare>(entry)) {
+      progress.phase = Phase::kPreparing;
     }
   }
-  for (const auto& [index, tick] : samples) {
-    if (tick < progress.saved) witness.readable = std::max(witness.readable, index + 1);
-  }
+  // An outcome may know of an end that the commit mark has not reached.
+  const bool by_outcome = witness.over && witness.entries == log.end() && progress.entries < log.end();
+  witness.over_at_end = progress.over() || by_outcome;
   witness.saved_at_end = progress.saved;
   witness.sealed_at_end = std::reduce(progress.sealed.begin(), progress.sealed.end());
 }
@@ -58,9 +55,13 @@ Witness testify(const Setup& setup, const consensus::LogState& log, const Progre
   witness.epoch = log.epoch.number;
   witness.epoch_start = position_of({log.epoch.agreed_in, log.epoch.start});
   witness.members = names(log.epoch.members);
-  if (log.stopped()) witness.successors = names(log.successors());
   if (!witness.had_a_leader()) witness.predecessors = names(log.predecessors);
   witness.written_off = log.written_off;
+  // What a founding has added to its first seed is dropped if that founding has died.
+  const auto founding = std::ranges::find(setup.foundings, witness.generation, &Founding::generation);
+  const LogIndex inherited = founding == setup.foundings.end() ? log.commit : founding->entries;
+  witness.readable = witness.is_first_seed() ? std::min(inherited, log.end()) : log.end();
+  witness.over_at_end = known.over();
   witness.saved_at_end = known.saved;
   witness.sealed_at_end = std::reduce(known.sealed.begin(), known.sealed.end());
   if (committed != nullptr) look_past_the_mark(log, *committed, witness);
@@ -75,7 +76,6 @@ Witness RepeatedTestimony::give(const Setup& setup, const consensus::LogState& l
     last_ = testify(setup, log, &committed, known);
     committed_ = committed.entries;
   }
-  witness.readable = last_->readable;
   witness.saved_at_end = last_->saved_at_end;
   witness.sealed_at_end = last_->sealed_at_end;
   return witness;

@@ -35,17 +35,6 @@ constexpr Nanos kTimeToEndRun = 10 * kSecond;
 constexpr Nanos kTimeToBoot = 10 * kSecond;
 constexpr Nanos kTimeToReadDisks = 300 * kSecond;
 
-Setup without(const RunFolder& folder, const GoneNodes& gone) {
-  Setup setup = *folder.setup();
-  if (folder.manifest().local && !gone.empty()) throw InputError("--without is for a run on a cluster");
-  for (const std::string& name : gone) {
-    const auto node = std::ranges::find(setup.nodes, name, &NodeSpec::name);
-    if (node == setup.nodes.end()) throw InputError("the run's cluster has no node " + name);
-    node->retired = true;
-  }
-  return setup;
-}
-
 Recollection heading_for(Tick goal, const RunFolder& folder) {
   Recollection known = recollection_of(folder);
   known.goal = goal;
@@ -94,14 +83,11 @@ void bring_up_to_date(RunFolder& folder, const msg::Roster& roster, Tick saved) 
   folder.adopt(roster);
 }
 
-std::string way_out(const char* command, const RunFolder& folder, GoneNodes gone, const Refounding& plan) {
-  gone.insert(gone.end(), plan.needed.begin(), plan.needed.end());
-  const bool one = plan.needed.size() == 1;
-  return fmt::format(
-      "start {0} and {1} again. Only if {2} gone for good, give up what only {3} with `myelin {1} {4} "
-      "--without {5}`",
-      one ? "it" : "them", command, one ? "it is" : "they are", one ? "it has" : "they have",
-      folder.path().string(), fmt::join(gone, " --without "));
+[[noreturn]] void refuse(const char* command, const RunFolder& folder, const GoneNodes& gone,
+                         const Refounding& plan, const std::string& errors) {
+  throw RunError(fmt::format("cannot tell whether the run saved more than the ticks before {}: {}{}\n{}",
+                             plan.end.progress.saved, plan.doubt, errors,
+                             how_to_give_up(command_line(command, folder.path(), gone), plan.needed)));
 }
 
 struct LoggedEnd {
@@ -169,8 +155,8 @@ Stopped stopped_as(const Refounding& plan) {
 // The data folders of a local run, whose folder the caller has claimed.
 class LocalDisks {
  public:
-  explicit LocalDisks(RunFolder& folder, Tick goal = kMaxTick)
-      : folder_(folder), setup_(folder.setup()), goal_(goal) {
+  LocalDisks(RunFolder& folder, const GoneNodes& gone, Tick goal = kMaxTick)
+      : folder_(folder), gone_(gone), setup_(folder.without(gone).setup()), goal_(goal) {
     end_orphans(LocalProcesses::logs_of(folder));
     if (folder.any_node_running()) throw RunError("a node of the run is still running, but does not answer");
     disks_ = change_node_data(folder);
@@ -188,23 +174,23 @@ class LocalDisks {
     // The next leader will commit all that the newest log has.
     if (const Witness* log = finding.newest.witness)
       check_not_past(*setup_, {.saved = log->saved_at_end}, goal_);
-    if (finding.generation != setup_->generation || !myelin::can_go_on(nodes, finding, setup_->generation))
-      return false;
-    // No node starts on a disk that cannot be written, so its log casts no vote.
+    // No node starts on a disk that cannot be written.
     for (NodeId node = 0; node < disks_.size(); ++node) {
-      if (witnesses[node].silent() || ::access(folder_.node_data(node).c_str(), W_OK) == 0 || errno == ENOENT)
-        continue;
-      witnesses[node].log = Witness::Log::kSilent;
-      if (!myelin::can_go_on(nodes, finding, setup_->generation)) failures_[node] = "it cannot be written";
+      if (!witnesses[node].silent() && std::ranges::count(finding.members, setup_->nodes[node].name) > 0 &&
+          ::access(folder_.node_data(node).c_str(), W_OK) != 0 && errno != ENOENT)
+        failures_[node] = "it cannot be written";
     }
-    return failures_.empty() && (setup_->model.sensors.empty() || !look(Intent::kLook).unchecked);
+    return gone_.empty() && failures_.empty() && finding.generation == setup_->generation &&
+           can_elect(nodes, finding, setup_->generation) &&
+           (setup_->model.sensors.empty() || !look(Intent::kLook).unchecked);
   }
 
   Refounding look(Intent intent) {
-    setup_ = folder_.setup();
+    setup_ = folder_.without(gone_).setup();
     holdings_.assign(disks_.size(), std::nullopt);
     for (NodeId node = 0; node < disks_.size(); ++node) {
-      if (!failures_.contains(node)) holdings_[node] = read_holdings(*disks_[node], setup_->id, setup_);
+      if (!failures_.contains(node) && !setup_->nodes[node].retired)
+        holdings_[node] = read_holdings(*disks_[node], setup_->id, setup_);
       if (holdings_[node] && holdings_[node]->witness.silent()) holdings_[node].reset();
     }
     return plan_refounding(*setup_, holdings_, heading_for(goal_, folder_), intent, std::random_device()());
@@ -229,12 +215,9 @@ class LocalDisks {
       throw RunError("no node's disk can be written" + failed);
     if (!plan.obstacle.empty()) throw RunError(plan.obstacle + failed);
     if (plan.needed.empty()) return plan;
-    throw RunError(fmt::format(
-        "the input log of {} cannot be {}{}", fmt::join(plan.needed, ", "),
-        failed.empty()
-            ? "read: mend that. Only if that disk is lost for good, move the node's data folder away"
-            : "used: mend that, and give the command again",
-        failed));
+    if (failed.empty())
+      failed = fmt::format("\n  the input log of {} cannot be read", fmt::join(plan.needed, ", "));
+    refuse(intent == Intent::kStop ? "stop" : "resume", folder_, gone_, plan, failed);
   }
 
   // In the steps of a Refounder. False if it must begin again.
@@ -246,21 +229,19 @@ class LocalDisks {
     }
     std::vector<NodeId> members = plan.end.members;
     std::erase_if(members, [&](NodeId member) { return !holdings_[member]; });
-    // After the first seed, a new plan would have to hear the failed disk. So if all others take part, it is
-    // left behind like a member that dies just then.
-    const auto taken = [&](const std::vector<NodeId>& nodes, const msg::Refound& order) {
-      write(nodes, obey_founding, order);
-      return failures_.size() == failed_before || (failures_.size() == 1 && all.size() == disks_.size());
+    const auto taken = [&](std::span<const NodeId> nodes, const msg::Refound& order) {
+      return write(nodes, obey_founding, order) == nodes.size();
     };
-    if (plan.order && !(write({members.at(0)}, obey_founding, first_seed(plan)) == 1 &&
-                        taken(all, {plan.order->roster}) && taken(members, *plan.order)))
+    const std::span seats(members);
+    if (plan.order && !(taken(seats.first(1), first_seed(plan)) && taken(all, {plan.order->roster}) &&
+                        taken(seats.subspan(1), *plan.order) && taken(seats.first(1), *plan.order)))
       return false;
     folder_.adopt(plan.order ? plan.order->roster : plan.roster);
     return intent != Intent::kStop || write(all, dismiss, plan.end) > 0 || failures_.size() == failed_before;
   }
 
   // On how many of them it worked.
-  std::size_t write(const std::vector<NodeId>& nodes, const auto& step, const auto& order) {
+  std::size_t write(std::span<const NodeId> nodes, const auto& step, const auto& order) {
     std::size_t written = 0;
     for (const NodeId node : nodes) {
       if (failures_.contains(node)) continue;
@@ -275,6 +256,7 @@ class LocalDisks {
   }
 
   RunFolder& folder_;
+  const GoneNodes& gone_;
   std::shared_ptr<const Setup> setup_;
   Tick goal_;
   std::vector<std::unique_ptr<Files>> disks_;
@@ -283,24 +265,24 @@ class LocalDisks {
 };
 
 // Of a run that has ended. Only a founding gives up the ticks that `resume` would refuse.
-bool lacks_samples(RunFolder& folder, const Setup& setup) {
+bool lacks_samples(RunFolder& folder, const GoneNodes& gone, const Setup& setup) {
   if (setup.model.sensors.empty()) return false;
   if (!folder.manifest().local) return !Refounded(folder, setup, Intent::kLook).plan().lack.empty();
   return !RunClaim::stands(folder.path()) && !folder.any_node_running() &&
-         !LocalDisks(folder).look(Intent::kLook).lack.empty();
+         !LocalDisks(folder, gone).look(Intent::kLook).lack.empty();
 }
 
 }  // namespace
 
-void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end) {
-  const Setup setup = without(folder, gone);
+void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end, bool stuck) {
+  const Intent intent = gone.empty() ? Intent::kResume : Intent::kResumeWithWhatIsLeft;
+  const Setup setup = *folder.without(gone).setup();
   if (folder.manifest().local) {
-    if (LocalDisks disks(folder, end); !disks.can_go_on()) disks.refound(Intent::kResume);
+    if (LocalDisks disks(folder, gone, end); !disks.can_go_on() || stuck) disks.refound(intent);
     return;
   }
   for (const Nanos began = monotonic_now();; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-    const Refounded refounded(folder, setup, gone.empty() ? Intent::kResume : Intent::kResumeWithWhatIsLeft,
-                              end);
+    const Refounded refounded(folder, setup, intent, end);
     const Refounding& plan = refounded.plan();
     if (plan.needed.empty()) {
       // The nodes would take the folder's word for it, and leave the run.
@@ -309,11 +291,8 @@ void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end) {
             "the run is going on with an older input log than this folder names: `myelin stop` it first");
       return bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
     }
-    if (interrupted() || monotonic_now() - began > (refounded.any_busy() ? kTimeToReadDisks : kTimeToBoot)) {
-      throw RunError(fmt::format("cannot tell whether the run saved more than the ticks before {}: {}{}\n{}",
-                                 plan.end.progress.saved, plan.doubt, refounded.connection_errors(setup),
-                                 way_out("resume", folder, gone, plan)));
-    }
+    if (interrupted() || monotonic_now() - began > (refounded.any_busy() ? kTimeToReadDisks : kTimeToBoot))
+      refuse("resume", folder, gone, plan, refounded.connection_errors(setup));
   }
 }
 
@@ -327,23 +306,19 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
 }
 
 Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
-  const Setup setup = without(folder, gone);
+  const Setup setup = *folder.without(gone).setup();
   call_off_resumes(folder);
   const std::optional<LoggedEnd> end = stop_through_log(folder);
-  if (end && (end->unbroken || !lacks_samples(folder, setup))) return {end->saved};
+  if (end && (end->unbroken || !lacks_samples(folder, gone, setup))) return {end->saved};
   if (folder.manifest().local) {
     const RunClaim claim(folder.path());
-    const Refounding plan = LocalDisks(folder).refound(Intent::kStop);
+    const Refounding plan = LocalDisks(folder, gone).refound(Intent::kStop);
     secure_snapshots(folder);
     return stopped_as(plan);
   }
   const Refounded refounded(folder, setup, Intent::kStop);
   const Refounding& plan = refounded.plan();
-  if (!plan.needed.empty()) {
-    return {plan.end.progress.saved,
-            fmt::format("{} did not answer, and may hold later ticks: {}", fmt::join(plan.needed, ", "),
-                        way_out("stop", folder, gone, plan))};
-  }
+  if (!plan.needed.empty()) refuse("stop", folder, gone, plan, refounded.connection_errors(setup));
   bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
   return stopped_as(plan);
 }

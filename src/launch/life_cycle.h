@@ -5,13 +5,13 @@
 
 namespace myelin {
 
-// Names of a cluster's nodes that the operator has given up.
+// Names of nodes that the operator has given up.
 using GoneNodes = std::vector<std::string>;
 
 // Before a run is resumed: makes sure of its input log, and fits a cluster's run to the present nodes and to
 // where its copies lie. The caller has claimed the folder. Throws RunError, and InputError if the run is past
-// that end.
-void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end);
+// that end. It is `stuck` if its nodes have just failed to go on as they are.
+void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end, bool stuck = false);
 
 // Repairs the data folders of a local run, unless a node has one open. The caller has claimed
 // the folder. Throws RunError.
@@ -23,7 +23,7 @@ struct Stopped {
   std::string caveat;  // for the user, or empty
 };
 
-// Ends the run, through its input log if that has a leader, and otherwise with what the disks hold. Throws
+// Ends the run, through its input log if that has a leader, and otherwise with what all members hold. Throws
 // RunError.
 Stopped stop_run(RunFolder folder, const GoneNodes& gone = {});
 

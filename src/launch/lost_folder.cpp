@@ -71,11 +71,15 @@ Stopped stop_run(RunId run, const fs::path& cluster_file, const GoneNodes& gone)
       .local = false, .key_file = cluster.key_file, .options = {{kClusterOption, cluster.file}}};
   RunFolder::create(stand_in.path(), std::move(*setup), manifest);
   const RunFolder folder = RunFolder::open(stand_in.path());
-  Stopped stopped = stop_run(folder, gone);
-  const std::string path = folder.path();
-  if (const std::size_t at = stopped.caveat.find(path); at != std::string::npos)
-    stopped.caveat.replace(at, path.size(), fmt::format("{} --cluster {}", id, cluster_file.string()));
-  return stopped;
+  try {
+    return stop_run(folder, gone);
+  } catch (const RunError& error) {
+    std::string text = error.what();
+    const std::string path = folder.path();
+    if (const std::size_t at = text.find(path); at != std::string::npos)
+      text.replace(at, path.size(), fmt::format("{} --cluster {}", id, cluster_file.string()));
+    throw RunError(text);
+  }
 }
 
 }  // namespace myelin

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
+#include "control/quorum.h"
+
 namespace myelin {
 namespace {
 
@@ -14,6 +17,12 @@ constexpr Nanos kTimeToElect = 5 * kSecond;
 constexpr int kMinutesToBoot = 5;
 
 }  // namespace
+
+std::string command_line(const char* verb, const std::string& folder, const std::vector<std::string>& gone) {
+  std::string line = fmt::format("myelin {} {}", verb, shell_word(folder));
+  for (const std::string& name : gone) line += " --without " + name;
+  return line;
+}
 
 std::string OutageWatch::reason_to_give_up(const Look& look, Nanos now) {
   waiting_since_ = look.led && look.stranded.empty() ? kNever : std::min(waiting_since_, now);
@@ -38,9 +47,8 @@ std::string OutageWatch::advice(bool led, const std::vector<std::string>& silent
   advised_ = advised_ && !led;
   if (now - kTimeToTakeOver <= stalled_since_ || std::exchange(advised_, true)) return {};
   return fmt::format(
-      "nothing is saved until the input log hears from {0}. To go on without {0}, end this command and use "
-      "`myelin resume {1}`",
-      fmt::join(silent, " and "), folder);
+      "nothing is saved until the input log hears from {}. The run waits; or end this command, {}",
+      fmt::join(silent, " and "), how_to_give_up(command_line("resume", folder), silent));
 }
 
 }  // namespace myelin

@@ -7,6 +7,10 @@
 
 namespace myelin {
 
+// `myelin VERB FOLDER --without NAME...`, as a shell must be given it.
+std::string command_line(const char* verb, const std::string& folder,
+                         const std::vector<std::string>& gone = {});
+
 // Says when a command should give up on a run that is waiting for nodes.
 class OutageWatch {
  public:
@@ -18,7 +22,7 @@ class OutageWatch {
 
   // Empty for as long as the command should wait.
   std::string reason_to_give_up(const Look& look, Nanos now);
-  // Whether a log that only a founding can bring back has been so for long enough to act on.
+  // Whether a run that only a founding can help has been so for long enough to act on.
   bool should_found(bool stuck, Nanos now);
   // What the operator can do about a log that waits for these members, once in each outage.
   std::string advice(bool led, const std::vector<std::string>& silent, const std::string& folder, Nanos now);

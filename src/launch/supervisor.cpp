@@ -20,8 +20,6 @@ namespace {
 
 constexpr Nanos kLookPeriod = 20 * kMillisecond;
 constexpr Nanos kSurveyPeriod = 500 * kMillisecond;  // a survey takes time from every node's ticks
-constexpr Nanos kVouchAfter = 3 * kSecond;
-constexpr Nanos kVouchLocallyAfter = 30 * kSecond;
 constexpr Nanos kMarkPeriod = kSecond;
 constexpr Nanos kTimeToReach = 8 * kSecond;  // for a cluster's nodes, which may be starting too
 constexpr Nanos kTimeToStartLocally = 60 * kSecond;
@@ -41,6 +39,36 @@ std::string stranded_module(const ClusterView& view, const Setup& setup) {
     if (std::ranges::none_of(view.placement().holders[module], up)) return setup.model.part_name(module);
   }
   return {};
+}
+
+bool lacks_a_state(const ClusterView& view, const Setup& setup) {
+  const Tick saved = view.progress().saved;
+  std::set<ModuleId> found;
+  for (const NodeHealth& node : view.health()) {
+    for (const CopyStatus& copy : node.copies) {
+      if (node.up && copy.base <= saved && copy.durable >= saved) found.insert(copy.module);
+    }
+  }
+  return saved > setup.options.first_tick && found.size() < setup.model.part_count() &&
+         !std::ranges::all_of(view.health().first(setup.own_nodes()), &NodeHealth::up);
+}
+
+// Members that are out of reach or cannot use their disks, unless they have been given up.
+std::vector<std::string> absent_members(const ClusterView& view, const Setup& setup) {
+  constexpr Nanos kSilentAfter = 2 * kSecond;
+  const Witness* log = view.finding().newest.witness;
+  std::vector<std::string> absent;
+  for (const NodeId member : view.members()) {
+    const NodeView& node = view.nodes()[member];
+    const NodeSpec& spec = setup.nodes[member];
+    if (spec.retired || (log != nullptr && std::ranges::count(log->written_off, spec.name) > 0)) continue;
+    const bool silent =
+        !node.reachable || !node.status || monotonic_now() > node.sign_of_life() + kSilentAfter;
+    if (silent || (!node.status->witness.voting &&
+                   (!node.status->trouble.empty() || (node.opened && node.opened->disk_failed))))
+      absent.push_back(spec.name);
+  }
+  return absent;
 }
 
 }  // namespace
@@ -166,13 +194,12 @@ void Supervisor::look() {
       const Progress& leaders = view.nodes()[view.leader()].status->progress;
       if (leaders.over() && leaders.clock == last_.progress.clock) last_.progress = leaders;
     }
-    const auto retired = [&](NodeId member) { return setup_.nodes[member].retired; };
-    last_.beside_retired = !last_.led && std::ranges::any_of(view.members(), retired) && view.finding().shown;
-    const auto voters = last_.led ? std::vector<std::string_view>() : view.finding().voters;
+    last_.held_up =
+        !last_.led || last_.progress.reopening || (last_.progress.over() ? !under_way_ : !last_.clocked);
+    if (last_.held_up) last_.absent = absent_members(view, setup_);
+    last_.nodes_reachable = std::ranges::count(view.nodes(), true, &NodeView::reachable);
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
-      if (!node.reachable || std::ranges::count(voters, setup_.nodes[member].name) == 0)
-        last_.unproven.push_back(member);
       last_.any_disk_failed |=
           (node.opened && node.opened->disk_failed) || (node.status && !node.status->trouble.empty());
       const bool refuses = node.opened && !node.opened->refusal.empty();
@@ -215,8 +242,7 @@ void Supervisor::check_start() {
   if (last_.led || last_.members_opened < last_.members_reachable) hopeful_ = now;
   // A disk that hangs may have what the others lack, and may answer yet.
   if (last_.any_disk_hangs && last_.members_reachable >= kQuorum) hopeful_ = now;
-  // Two members that will go on alone have not had their chance yet.
-  if (mode_ == Mode::kResume && may_vouch() && now - began_ < wait_to_vouch()) hopeful_ = now;
+  if (mode_ == Mode::kResume) check_members();
   const bool starting = folder_.manifest().local && last_.disk_errors.empty();
   const Nanos time_to_reach = starting ? kTimeToStartLocally : kTimeToReach;
   const Nanos time_to_lead =
@@ -238,11 +264,16 @@ void Supervisor::check_start() {
 void Supervisor::check_going() {
   // A node that has refused the run has not got its synapse lists, so the modules might never be built.
   if (mode_ == Mode::kFound && startup_pending_ && !last_.refusal.empty()) throw RunError(last_.refusal);
-  const bool stuck = last_.beside_retired && last_.members_without_log == 1;
-  left_waiting_ = mode_ == Mode::kResume && outage_.should_found(stuck, monotonic_now());
-  if (left_waiting_) throw NeedsFounding("the input log is founded anew, without its retired member");
-  const std::string reason =
-      outage_.reason_to_give_up({last_.led, last_.members_without_log, stranded_}, monotonic_now());
+  // Only a founding looks for a module's state beyond its holders.
+  const bool stuck = mode_ == Mode::kResume && last_.led && last_.progress.phase == Phase::kPreparing &&
+                     lacks_state_ && last_.nodes_reachable != attempt_.nodes_searched;
+  left_waiting_ = outage_.should_found(stuck, monotonic_now());
+  if (left_waiting_) {
+    throw NeedsFounding("no holder that answers has a module's state, so the other nodes are asked for it",
+                        {attempt_.gone, true, last_.nodes_reachable});
+  }
+  const std::string reason = outage_.reason_to_give_up(
+      {last_.led && last_.absent.empty(), last_.members_without_log, stranded_}, monotonic_now());
   // A cluster's run goes on waiting for its nodes, as when the command is killed.
   left_waiting_ = !reason.empty() && !folder_.manifest().local;
   if (!reason.empty()) throw RunError(reason);
@@ -254,7 +285,7 @@ void Supervisor::steer() {
   const auto resume = [&] {
     order({.after_clock = progress.clock, .end = end_, .even_if_over = progress.over()});
   };
-  if (!last_.led) return vouch();
+  if (!last_.led) return;
   if (noted_clock_ == 0) noted_clock_ = progress.clock;
   if (last_.halted) {
     check_not_past(setup_, progress, end_);
@@ -266,7 +297,7 @@ void Supervisor::steer() {
   check_not_past(setup_, progress, end_);
   const bool new_clock = ordered_ && progress.clock != ordered_->after_clock;
   under_way_ = progress.end == end_ && (progress.phase != Phase::kFailed || new_clock);
-  under_way_ = under_way_ || mode_ == Mode::kFound || (taken_over_ && progress.over());
+  under_way_ = under_way_ || mode_ == Mode::kFound || (attempt_.was_under_way && progress.over());
   if (under_way_) {
     remember_end();
   } else if (progress.over()) {
@@ -277,26 +308,20 @@ void Supervisor::steer() {
   }
 }
 
-bool Supervisor::may_vouch() const {
-  return last_.unproven.size() <= kMembers - kQuorum && last_.members_opened >= kQuorum;
-}
-
-// Copying a local run's folder hides which of its disks is old, and its nodes are seldom more than slow.
-Nanos Supervisor::wait_to_vouch() const {
-  return folder_.manifest().local && !last_.any_disk_failed ? kVouchLocallyAfter : kVouchAfter;
-}
-
-// The wait only spares the run a start without its third member. The rule says whether that is safe.
-void Supervisor::vouch() {
-  if (mode_ != Mode::kResume || under_way_ || monotonic_now() - began_ < wait_to_vouch()) return;
-  const bool safe = may_vouch();
-  if (!safe && !(ordered_ && ordered_->vouch)) return;
-  if (!ordered_) line_.note("one member of the input log does not take part, so the other two go on alone");
-  order({.after_clock = last_.progress.clock,
-         .end = end_,
-         .vouch = safe,
-         .even_if_over = false,
-         .not_for = last_.unproven.empty() ? kNoNode : last_.unproven.front()});
+// A member that answered a moment ago may have gone since, or may be unable to write.
+void Supervisor::check_members() {
+  if (last_.led && !last_.progress.former_members.empty())
+    throw NeedsFounding("the members of the input log have changed since the run ended", attempt_);
+  const Nanos now = monotonic_now();
+  absent_since_ = last_.absent.size() == 1 ? std::min(absent_since_, now) : kNever;
+  if (absent_since_ == kNever) return;
+  hopeful_ = now;
+  const bool starting = folder_.manifest().local && !last_.any_disk_failed;
+  if (now - absent_since_ < (starting ? kTimeToStartLocally / 2 : kTimeToReach)) return;
+  throw RunError(
+      fmt::format("a resume takes all three members of the input log, and {} does not take part{}\n{}",
+                  last_.absent.front(), last_.disk_errors,
+                  how_to_give_up(command_line("resume", folder_.path(), attempt_.gone), last_.absent)));
 }
 
 void Supervisor::order(const msg::Resume& resume) {
@@ -369,7 +394,6 @@ void Supervisor::withdraw() {
 void Supervisor::report() {
   const Nanos now = monotonic_now();
   Tick tick = 0;
-  std::vector<std::string> silent;
   std::vector<std::string> given_up;
   connection_.with_client([&](Client& client) {
     ClusterView& view = client.cluster();
@@ -377,16 +401,15 @@ void Supervisor::report() {
     if (!view.health().empty()) {
       next_survey_ = now + kSurveyPeriod;
       stranded_ = stranded_module(view, setup_);
+      lacks_state_ = lacks_a_state(view, setup_);
     }
     if (!view.health().empty() || view.leader() == kNoNode) trouble_ = trouble(view, setup_);
     view.survey(!under_way_ || now >= next_survey_);
-    for (const NodeId member : view.members()) {
-      if (now - view.nodes()[member].answered > kSecond) silent.push_back(setup_.nodes[member].name);
-    }
     given_up = describe_given_up(view);
   });
-  if (under_way_ && !folder_.manifest().local) {
-    if (const std::string advice = outage_.advice(last_.led, silent, folder_.path(), now); !advice.empty())
+  if (under_way_ && (!folder_.manifest().local || last_.any_disk_failed)) {
+    if (const std::string advice = outage_.advice(!last_.held_up, last_.absent, folder_.path(), now);
+        !advice.empty())
       line_.note(advice);
   }
   for (const std::string& line : given_up) {

@@ -14,19 +14,20 @@ namespace myelin {
 // Throws InputError if the run has saved ticks from `end` on.
 void check_not_past(const Setup& setup, const Progress& progress, Tick end);
 
-// The input log is whole, but can elect no leader with the members that it has.
-struct NeedsFounding : RunError {
-  using RunError::RunError;
-};
-
 class Supervisor {
  public:
   enum class Mode : std::uint8_t { kFound, kResume };
 
+  // What a `resume` carries from one supervisor to the next.
+  struct Attempt {
+    std::vector<std::string> gone;   // the nodes that the operator has given up
+    bool was_under_way = false;      // so an end that it finds is somebody's `stop`
+    std::size_t nodes_searched = 0;  // for a module's state
+  };
+
   // The caller has claimed the folder.
   Supervisor(RunFolder folder, Mode mode, Tick end);
-  // This command already had the run under way, so an end that it finds is somebody's `stop`.
-  void take_over() { taken_over_ = true; }
+  void follow_on(Attempt attempt) { attempt_ = std::move(attempt); }
   // A `stop` may come before the run is under way. The watch must outlive this.
   void heed(const CallOffWatch& stops) { stops_ = &stops; }
 
@@ -48,8 +49,9 @@ class Supervisor {
     std::size_t members_asked = 0;    // that may have been told to open it, and have not refused
     std::size_t members_opened = 0;
     std::size_t members_without_log = 0;
-    bool beside_retired = false;   // the log is whole, and has a retired member and no leader
-    std::vector<NodeId> unproven;  // members that need the other two to vote
+    bool held_up = false;             // it cannot go on unless all members take part
+    std::vector<std::string> absent;  // members that do not, while it is held up
+    std::size_t nodes_reachable = 0;
     bool any_disk_hangs = false;   // a member's
     bool any_disk_failed = false;  // a member's
     bool may_have_setup = false;   // any node
@@ -63,9 +65,7 @@ class Supervisor {
   void check_start();
   void check_going();
   void steer();
-  bool may_vouch() const;
-  Nanos wait_to_vouch() const;
-  void vouch();
+  void check_members();
   void order(const msg::Resume& resume);
   void remember_end();
   void remember_mark();
@@ -91,8 +91,10 @@ class Supervisor {
   Look last_;
   const CallOffWatch* stops_ = nullptr;
   bool called_off_ = false;
-  bool taken_over_ = false;
-  bool under_way_ = false;  // the log has taken on this command's end
+  Attempt attempt_;
+  Nanos absent_since_ = kNever;
+  bool lacks_state_ = false;  // of a module, on every holder that is up
+  bool under_way_ = false;    // the log has taken on this command's end
   std::optional<msg::Resume> ordered_;
   std::function<void()> on_root_;
   bool took_root_ = false;
@@ -104,6 +106,13 @@ class Supervisor {
   std::string trouble_;
   std::string stranded_;
   std::set<std::string> told_given_up_;
+};
+
+// The run cannot go on with the members or the holders that it has.
+struct NeedsFounding : RunError {
+  NeedsFounding(const std::string& reason, Supervisor::Attempt so_far)
+      : RunError(reason), attempt(std::move(so_far)) {}
+  Supervisor::Attempt attempt;
 };
 
 }  // namespace myelin

@@ -30,14 +30,6 @@ bool carries_ticks(const Message& message) {
          std::holds_alternative<msg::StatePiece>(message) || std::holds_alternative<msg::FileCopy>(message);
 }
 
-// By its own log. One that is unread, shortened or restored may name a member that was replaced long ago.
-bool outlives_a_member(const Participant& participant, const NodeIdentity& identity) {
-  msg::Status status;
-  participant.describe({}, status);
-  const auto retired = [&](const std::string& name) { return std::ranges::count(identity.names, name) == 0; };
-  return status.witness.log == Witness::Log::kOwn && std::ranges::any_of(status.witness.members, retired);
-}
-
 }  // namespace
 
 CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& stored)
@@ -80,7 +72,9 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   if (is_about_a_parcel(message) && !for_snapshot) return refounding_.receive(from, run, message, nullptr);
   if (RefoundingServer::takes(message)) {
     if (joining_) return;
-    const bool led = current && running() && participant_->led();
+    // One that is still preparing may be waiting for a member or a copy that only a founding can replace.
+    const bool led =
+        current && running() && participant_->led() && participant_->progress().phase == Phase::kRunning;
     refounding_.receive(from, run, message, led ? participant_->blueprint().get() : nullptr);
     // A resume goes by what the disk holds. It has its answer, or each inspection would put it off again.
     if (in(run) != nullptr && outdated_ && !running()) reload(run);
@@ -121,11 +115,6 @@ Nanos CurrentRun::poll() {
   if (participant_ && !joining_ && participant_->worth_reloading()) reload(participant_->id());
   if (!participant_) return joining_ ? kNever : refounding_.left_until();
   if (participant_->in_progress()) claim_.reset();
-  // A retired member is the one that is lost, so the other two have all that is left.
-  const auto retired = std::bind_front(&RunHost::retired, &*run_host_);
-  if (!participant_->led() && std::ranges::any_of(participant_->members(), retired) &&
-      outlives_a_member(*participant_, identity_))
-    participant_->vouch();
   if (missed_end()) {
     Message stop = msg::Stop{tenure_.ended().at.clock};
     participant_->receive(*run_host_->in_run(identity_.id), stop);
@@ -272,6 +261,10 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
           run_host_.emplace(host_, identity_.names, *joined.run);
           participant_.emplace(*run_host_, *run_host_->in_run(identity_.id), std::move(joined.run),
                                std::move(joined.log), joined.founding, stored_);
+          refounding_.keep_spare(participant_->blueprint());
+          for (NodeId node = 0; node < participant_->blueprint()->nodes.size(); ++node) {
+            if (run_host_->retired(node)) participant_->retire(node);
+          }
         }
         if (asker) reply(*asker, error, !joined.disk_error.empty());
         end_joining();

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "consensus/replicated_log.h"
+#include "consensus/log_copy.h"
 #include "control/generation_files.h"
 #include "control/lineage.h"
 #include "engine/engine.h"
@@ -38,7 +38,12 @@ void check_can_join(const Setup& setup, const NodeIdentity& identity, bool found
 // Whether the disk is as a new run expects it. A fork's past has been put there, and its members vote with
 // that.
 bool is_untouched(Files& files, const Setup& setup, bool member) {
-  if (!setup.options.forked_at) return files.list(layout::run_folder(setup.id)).empty();
+  if (!setup.options.forked_at) {
+    // It may have died between storing its empty log and the setup.
+    const std::size_t parts = files.list(layout::run_folder(setup.id)).size();
+    const auto log = parts == 1 ? read_log_copy(files, layout::input_log(setup.id), setup.id) : std::nullopt;
+    return parts == 0 || (log && log->position == consensus::Position{});
+  }
   return !files.exists(layout::setup(setup.id)) &&
          (!member || !files.list(layout::input_log(setup.id)).empty());
 }

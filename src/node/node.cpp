@@ -47,7 +47,8 @@ class NodeActor final : public Node {
     if (const auto* inspect = std::get_if<msg::Inspect>(&message))
       return inspections_.receive(from, run, *inspect);
     const auto* read = std::get_if<msg::Read>(&message);
-    if (read != nullptr && is_client(from) && is_past(run)) return stored_.read(from, run, *read);
+    if (read != nullptr && is_client(from) && (is_past(run) || read->adopted > 0))
+      return stored_.read(from, run, *read);
     current_.receive(from, envelope);
   }
 
@@ -99,7 +100,7 @@ class NodeActor final : public Node {
                        .trouble = host_.disk_hangs() ? msg::kHungDisk : "",
                        .awaits_order = run != 0 && current_.left() == run};
     if (called_off_ == run) status.since_call_off = host_.now() - called_off_at_;
-    if (is_past(run)) return stored_.describe(to, run, request.generation, std::move(status));
+    if (is_past(run) || request.adopted > 0) return stored_.describe(to, run, request, std::move(status));
     if (current_.in(run) != nullptr) {
       participant->describe(request, status);
       status.witness.given_up = current_.tenure().given_up();

@@ -24,7 +24,7 @@ class Participant {
   void repair(const msg::Inspection& found, const archive::Inventory& inventory);
   // So that the run can be read after the node has left it.
   void leave();
-  void vouch() { member_.vouch(); }
+  void retire(NodeId node) { member_.retire(node); }
 
   RunId id() const { return context_.run->id; }
   const std::shared_ptr<const Blueprint>& blueprint() const { return context_.run; }

@@ -102,8 +102,8 @@ void RefoundingServer::tell_holdings(Peer to, RunId run, bool left) {
   busy_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [run](Files& files) {
-        msg::Holdings holdings = read_holdings(files, run);
+      [run, spare = spare_ && spare_->id == run ? spare_ : nullptr](Files& files) {
+        msg::Holdings holdings = read_holdings(files, run, spare);
         Parcel log(holdings.log);
         return std::pair(std::move(holdings), std::move(log));
       },

@@ -23,6 +23,8 @@ class RefoundingServer {
   static bool takes(const Message& message);
   // `running` is that run, if the node sees it going on under a leader.
   void receive(Peer from, RunId run, Message& message, const Setup* running);
+  // Of the run that the node joins. It stands in for the file, if that is damaged later.
+  void keep_spare(std::shared_ptr<const Setup> setup) { spare_ = std::move(setup); }
   // For a node that still steers a run which this one is not in.
   void tell_of_end(Peer to, RunId run);
   // The same for one that this node is in.
@@ -48,6 +50,7 @@ class RefoundingServer {
   std::uint32_t threads_;
   std::function<void(RunId)> leave_;
   std::function<void()> changed_;
+  std::shared_ptr<const Setup> spare_;
   RunId left_ = 0;
   Nanos left_until_ = kNever;
   bool busy_ = false;    // requests are dropped meanwhile, and come again

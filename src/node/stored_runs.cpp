@@ -31,13 +31,14 @@ Digest version_of(Files& files, RunId run) {
 
 }  // namespace
 
-const StoredRun* StoredRuns::Cache::open(Files& files, RunId run) {
+const StoredRun* StoredRuns::Cache::open(Files& files, RunId run, std::int64_t adopted) {
   // They may lack what could not be read a moment ago.
   if (const std::uint64_t now = files.failed_reads(); std::exchange(failed_reads, now) != now)
     entries.clear();
   const Digest version = version_of(files, run);
   entries.remove_if([&](const Entry& entry) { return entry.run == run && entry.version != version; });
-  if (const auto found = std::ranges::find(entries, run, &Entry::run); found != entries.end()) {
+  const auto fits = [&](const Entry& entry) { return entry.run == run && entry.adopted == adopted; };
+  if (const auto found = std::ranges::find_if(entries, fits); found != entries.end()) {
     entries.splice(entries.begin(), entries, found);
     return found->stored.get();
   }
@@ -46,18 +47,20 @@ const StoredRun* StoredRuns::Cache::open(Files& files, RunId run) {
   const std::int64_t bytes = memory_of(files, *setup);
   std::int64_t total = bytes;
   entries.remove_if([&](const Entry& entry) { return (total += entry.bytes) > kMostBytes; });
-  auto stored = std::make_unique<StoredRun>(std::make_shared<Setup>(std::move(*setup)), std::vector{&files});
-  return entries.emplace_front(Entry{run, version, bytes, std::move(stored)}).stored.get();
+  auto stored =
+      std::make_unique<StoredRun>(std::make_shared<Setup>(std::move(*setup)), std::vector{&files}, adopted);
+  return entries.emplace_front(Entry{run, adopted, version, bytes, std::move(stored)}).stored.get();
 }
 
 void StoredRuns::forget() { cache_ = std::make_shared<Cache>(); }
 
-void StoredRuns::answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make,
+void StoredRuns::answer(Peer client, RunId run, std::int64_t adopted,
+                        std::function<std::optional<Message>(const StoredRun*)> make,
                         std::function<void()> done) {
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [cache = cache_, run, make = std::move(make)](Files& files) {
-        auto message = make(cache->open(files, run));
+      [cache = cache_, run, adopted, make = std::move(make)](Files& files) {
+        auto message = make(cache->open(files, run, adopted));
         return message ? encode_envelope({run, std::move(*message)}) : Bytes{};
       },
       [this, client, done = std::move(done)](Bytes message, const std::string& /*error*/) {
@@ -66,12 +69,12 @@ void StoredRuns::answer(Peer client, RunId run, std::function<std::optional<Mess
       });
 }
 
-void StoredRuns::describe(Peer client, RunId run, std::uint32_t generation, msg::Status status) {
+void StoredRuns::describe(Peer client, RunId run, const msg::StatusRequest& request, msg::Status status) {
   // Clients ask again.
   constexpr std::size_t kMostAtOnce = 128;
   if (describing_ >= kMostAtOnce) return;
   ++describing_;
-  auto make = [generation, status = std::move(status)](const StoredRun* stored) mutable {
+  auto make = [generation = request.generation, status = std::move(status)](const StoredRun* stored) mutable {
     status.witness = stored == nullptr ? Witness{Witness::Log::kNone} : stored->witness(0);
     if (stored != nullptr) {
       if (const Setup& setup = stored->setup(); setup.generation > generation)
@@ -83,7 +86,7 @@ void StoredRuns::describe(Peer client, RunId run, std::uint32_t generation, msg:
     }
     return std::optional<Message>(std::move(status));
   };
-  answer(client, run, std::move(make), [this] { --describing_; });
+  answer(client, run, request.adopted, std::move(make), [this] { --describing_; });
 }
 
 void StoredRuns::read(Peer client, RunId run, const msg::Read& read) {
@@ -99,7 +102,7 @@ void StoredRuns::answer_next(Peer client, Reader& reader) {
   const auto& [run, read] = reader.waiting.front();
   reader.on_disk = true;
   answer(
-      client, run,
+      client, run, read.adopted,
       [read](const StoredRun* stored) -> std::optional<Message> {
         if (stored == nullptr) return std::nullopt;
         return stored->read(0, read, kAnswerBytesOverNetwork);

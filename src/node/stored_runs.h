@@ -16,7 +16,7 @@ class StoredRuns {
   explicit StoredRuns(Host& host) : host_(host) {}
 
   // `status` says who this node is.
-  void describe(Peer client, RunId run, std::uint32_t generation, msg::Status status);
+  void describe(Peer client, RunId run, const msg::StatusRequest& request, msg::Status status);
   void read(Peer client, RunId run, const msg::Read& read);
   // The same read, as a job for DiskLane::kArchive.
   std::function<msg::Items(Files&)> reading(RunId run, const msg::Read& read) const;
@@ -30,11 +30,12 @@ class StoredRuns {
   struct Cache {
     struct Entry {
       RunId run = 0;
+      std::int64_t adopted = 0;
       Digest version = 0;
       std::int64_t bytes = 0;
       std::unique_ptr<StoredRun> stored;
     };
-    const StoredRun* open(Files& files, RunId run);
+    const StoredRun* open(Files& files, RunId run, std::int64_t adopted = 0);
     std::list<Entry> entries;  // the last used comes first
     std::uint64_t failed_reads = 0;
   };
@@ -44,8 +45,8 @@ class StoredRuns {
     bool on_disk = false;  // the first of them
   };
 
-  void answer(Peer client, RunId run, std::function<std::optional<Message>(const StoredRun*)> make,
-              std::function<void()> done);
+  void answer(Peer client, RunId run, std::int64_t adopted,
+              std::function<std::optional<Message>(const StoredRun*)> make, std::function<void()> done);
   void answer_next(Peer client, Reader& reader);
 
   Host& host_;

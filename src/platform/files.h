@@ -38,16 +38,6 @@ class Files {
   virtual void evict(const std::string& /*path*/) {}
   // 0 for a missing file.
   virtual std::int64_t size(const std::string& path) { return exists(path) ? std::ssize(read(path)) : 0; }
-  // Tells a file from any copy of it, also one that has taken its place. 0 if this disk cannot.
-  virtual Digest identity(const std::string& /*path*/) { return 0; }
-  // By the disk's own clock, or 0. A copy can keep the first, but no program can set the second.
-  struct Times {
-    Nanos written = 0;
-    Nanos changed = 0;
-  };
-  virtual Times times(const std::string& /*path*/) { return {}; }
-  // Sets both to the present.
-  virtual void renew_times(const std::string& /*path*/) {}
   // Of the files directly in it.
   std::int64_t size_of_folder(const std::string& folder) {
     std::int64_t bytes = 0;

@@ -159,7 +159,8 @@ struct Note {
   // What it says, so that no later leader says it again.
   std::optional<NodeStanding> standing;
   std::vector<NodeId> members;
-  MYELIN_FIELDS(saved, text, standing, members)
+  bool founding = false;  // every former member has taken part in it, or has been given up
+  MYELIN_FIELDS(saved, text, standing, members, founding)
 };
 
 }  // namespace entry

@@ -170,7 +170,8 @@ struct Read {
   std::int64_t from = 0;
   // The limit as the reader knows it, if no leader will tell the node. Its digest vouches for a tail.
   SavedDigest known;
-  MYELIN_FIELDS(stream, from, known)
+  std::int64_t adopted = 0;  // as in StatusRequest
+  MYELIN_FIELDS(stream, from, known, adopted)
 };
 
 // The items from the one that holds `from` on, at most to the end of its chunk. With none and `from` below
@@ -412,15 +413,13 @@ struct Opened {
 };
 
 // To every node, again until Progress::clock differs from `after_clock`. The log's leader then resumes a
-// run that is over or halted.
+// run that is over or halted, once all members vote.
 struct Resume {
   std::uint64_t after_clock = 0;
   Tick end = 0;
-  bool vouch = false;  // the members' logs have been weighed: they may vote without hearing the third
   // False if the sender has not seen the run over: a run that kept its clock may have been stopped since.
   bool even_if_over = true;
-  NodeId not_for = kNoNode;  // the member whose log is not vouched for
-  MYELIN_FIELDS(after_clock, end, vouch, even_if_over, not_for)
+  MYELIN_FIELDS(after_clock, end, even_if_over)
 };
 
 // To the members, again until the run is over.
@@ -473,7 +472,9 @@ struct StatusRequest {
   bool with_survey = false;  // a node that is in no run then makes one, for a later answer
   std::uint32_t generation = UINT32_MAX;
   std::int64_t notes_from = INT64_MAX;  // an entry of the input log
-  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation, notes_from)
+  // If not 0, the node answers from its disk, as if that many entries of its log were marked as committed.
+  std::int64_t adopted = 0;
+  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation, notes_from, adopted)
 };
 
 // What the input log has said of a failure, a recovery or a move.

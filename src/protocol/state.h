@@ -84,8 +84,11 @@ struct Progress {
   std::string failure;
   // By module, once the run is over: any node's word then suffices to tell which disks hold the saved copy.
   std::vector<SavedDigest> last_digests;
+  // Those of the input log that have lost their seats since the run ended. A resume needs them too.
+  std::vector<NodeId> former_members;
+  bool reopening = false;  // it has been over, and has not started again yet
   MYELIN_FIELDS(entries, phase, clock, origin, hold, end, saved, sealed, lateness_us, totals, failure,
-                last_digests)
+                last_digests, former_members, reopening)
 
   bool over() const { return phase == Phase::kFinished || phase == Phase::kFailed; }
   // In lock-step: where the robot's last step ends.

@@ -10,12 +10,10 @@ namespace myelin {
 
 struct Witness {
   enum class Log : std::uint8_t {
-    kSilent,    // it has not answered, or cannot tell yet, or cannot read its disk
-    kNone,      // it has no log
-    kPartial,   // its log is damaged, or is a copy of another's
-    kTorn,      // the file ended in a write that was cut short, or else has lost its end
-    kRestored,  // the file is a copy of the one that the node wrote, and may be an old one
-    kOwn,
+    kSilent,   // it has not answered, or cannot tell yet, or cannot read its disk
+    kNone,     // it has no log
+    kPartial,  // its log is damaged, or is a copy of another's
+    kIntact,   // it may still be an old one
   };
   // A ballot's epoch, round, node and incarnation, and a length, as in consensus::Position.
   using Position = std::tuple<std::uint64_t, std::uint64_t, NodeId, std::uint64_t, std::int64_t>;
@@ -34,22 +32,31 @@ struct Witness {
   std::uint64_t epoch = 0;
   Position epoch_start;
   std::vector<std::string> members;
-  std::vector<std::string> successors;    // while a change of members is under way
   std::vector<std::string> predecessors;  // of a generation that has not had a leader
   std::vector<std::string> written_off;
   // If the entries past the commit mark count too: the saved mark, the sum of the seals, and the number of
-  // entries up to the last one that changes what readers get.
+  // entries that readers get.
   Tick saved_at_end = 0;
   Tick sealed_at_end = 0;
   std::int64_t readable = 0;
   std::vector<std::string> given_up;  // the ticks from which the run went on without what the node keeps
+  bool over_at_end = false;           // no entry past the commit mark reopens the run
+  bool voting = false;                // it has been admitted since its node last started
   MYELIN_FIELDS(log, generation, founded, entries, saved, over, position, commit, epoch, epoch_start, members,
-                successors, predecessors, written_off, saved_at_end, sealed_at_end, readable, given_up)
+                predecessors, written_off, saved_at_end, sealed_at_end, readable, given_up, over_at_end,
+                voting)
 
   bool silent() const { return log == Log::kSilent; }
   bool has_log() const { return log > Log::kNone; }
+  bool intact() const { return log == Log::kIntact; }
   bool lost_log() const { return log == Log::kNone || log == Log::kPartial; }
   std::int64_t end() const { return std::get<4>(position); }
+  // The position past every entry of its ballot.
+  static Position end_of_ballot(Position position) {
+    std::get<4>(position) = INT64_MAX;
+    return position;
+  }
+  Position ballot() const { return end_of_ballot(position); }
   bool had_a_leader() const { return std::get<1>(position) > 0; }
   // Of a founding that is not known to have got any further.
   bool is_first_seed() const { return !had_a_leader() && commit < end(); }

@@ -55,9 +55,6 @@ class DiskWatch::WatchedFiles final : public Files {
   }
   std::uint64_t failed_reads() const override { return files_.failed_reads(); }
   std::int64_t size(const std::string& path) override { return timed()->size(path); }
-  Digest identity(const std::string& path) override { return timed()->identity(path); }
-  Times times(const std::string& path) override { return timed()->times(path); }
-  void renew_times(const std::string& path) override { timed()->renew_times(path); }
   void append(const std::string& path, ByteView bytes) override { timed(bytes.size())->append(path, bytes); }
   void sync(const std::string& path) override { timed()->sync(path); }
   void replace(const std::string& path, ByteView bytes) override {

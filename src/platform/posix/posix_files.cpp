@@ -14,7 +14,6 @@
 #include <set>
 
 #include "base/errors.h"
-#include "base/hash.h"
 #include "platform/posix/descriptor.h"
 #include "platform/posix/descriptor_budget.h"
 #include "platform/posix/disk_watch.h"
@@ -142,24 +141,6 @@ class PosixFiles final : public Files {
     return missing ? 0 : static_cast<std::int64_t>(bytes);
   }
 
-  // Numbers of inodes are used again, but no program can set the time of birth.
-  Digest identity(const std::string& path) override {
-    const struct statx found = look_up(path, STATX_INO | STATX_BTIME);
-    return hash(bytes_of(std::vector<std::int64_t>{found.stx_btime.tv_sec, found.stx_btime.tv_nsec}),
-                found.stx_ino);
-  }
-
-  Times times(const std::string& path) override {
-    const struct statx found = look_up(path, STATX_MTIME | STATX_CTIME);
-    const auto nanos = [](statx_timestamp time) { return time.tv_sec * kSecond + time.tv_nsec; };
-    return {nanos(found.stx_mtime), nanos(found.stx_ctime)};
-  }
-
-  void renew_times(const std::string& path) override {
-    if (::utimensat(AT_FDCWD, locate(path).c_str(), nullptr, 0) != 0)
-      fail_disk("write", locate(path), {errno, std::generic_category()});
-  }
-
   void append(const std::string& path, ByteView bytes) override {
     open(path, O_CREAT)->descriptor.write(bytes);
   }
@@ -228,13 +209,6 @@ class PosixFiles final : public Files {
   }
 
  private:
-  struct statx look_up(const std::string& path, unsigned fields) {
-    struct statx found{};
-    if (::statx(AT_FDCWD, locate(path).c_str(), 0, fields, &found) != 0)
-      fail_disk("find", locate(path), {errno, std::generic_category()});
-    return found;
-  }
-
   struct OpenFile {
     OpenFile(const fs::path& path, int flags) : descriptor(path, flags) {}
     Descriptor descriptor;

@@ -9,8 +9,7 @@ constexpr Nanos kLookEvery = 10 * kMillisecond;
 // Longer than a report takes to reach the operator, so that none is from before the last fault.
 constexpr Nanos kTrustAfter = 200 * kMillisecond;
 constexpr Nanos kPrintEvery = 7 * kSecond;
-
-constexpr Nanos kVouchAfter = 3 * kSecond;
+constexpr Nanos kGiveUpAfter = 3 * kSecond;
 
 void print_health(const ClusterView& view) {
   spdlog::info("** leader {}, members {}, phase {}, halted {}", static_cast<int>(view.leader()),
@@ -75,10 +74,51 @@ bool Operator::is_redundant(const ClusterView& view) const {
   return voting.size() >= std::min<std::size_t>(3, cluster_.machines_left());
 }
 
-// Only where that is the truth: a member is gone, and no other disk is in doubt.
-bool Operator::needs_vouching(const ClusterView& view) const {
-  const NodeId lost = cluster_.last_gone();
-  return lost != kNoNode && view.leader() == kNoNode && cluster_.world().now() - led_at_ > kVouchAfter;
+bool Operator::needs_founding(const ClusterView& view, bool unfinished) {
+  const Progress& progress = view.progress();
+  const bool led = view.leader() != kNoNode;
+  if (led && unfinished && !progress.former_members.empty()) return true;
+  const bool going = led && (progress.over() ? !unfinished : view.clocked() && !progress.reopening);
+  if (going) going_at_ = cluster_.world().now();
+  // A founding that was cut short takes another.
+  return (cluster_.last_gone() != kNoNode || !without_the_gone_.nodes.empty()) &&
+         cluster_.world().now() - going_at_ > kGiveUpAfter;
+}
+
+// As `myelin resume --without` does, for the machines that are really gone.
+void Operator::begin_founding() {
+  cluster_.note("resume with a founding");
+  without_the_gone_ = *setup_;
+  for (NodeId node = 0; node < cluster_.nodes(); ++node)
+    without_the_gone_.nodes[node].retired = cluster_.gone(node);
+  const Intent intent = cluster_.last_gone() == kNoNode ? Intent::kResume : Intent::kResumeWithWhatIsLeft;
+  second_terminal_.start([&](Host& host) {
+    auto refounder =
+        std::make_unique<Refounder>(host, without_the_gone_, Recollection{setup_->generation}, intent);
+    refounder_ = refounder.get();
+    return refounder;
+  });
+}
+
+void Operator::end_founding() {
+  try {
+    if (const Refounding& plan = refounder_->result();
+        plan.needed.empty() && plan.roster.generation > setup_->generation) {
+      Setup setup = *setup_;
+      plan.roster.put_into(setup);
+      for (NodeSpec& node : setup.nodes) node.retired = false;
+      setup_ = std::make_shared<const Setup>(std::move(setup));
+    }
+  } catch (const RunError& error) {
+    spdlog::info("** the founding fails: {}", error.what());
+  }
+  refounder_ = nullptr;
+  going_at_ = cluster_.world().now();
+  cluster_.world().after(0, [this] {
+    second_terminal_.kill();
+    machine().kill();
+    start();
+  });
 }
 
 void Operator::restart_everything() {
@@ -97,17 +137,19 @@ Nanos Operator::act(Client& client, Nanos now) {
   ClusterView& view = client.cluster();
   const Progress& progress = view.progress();
   const Nanos true_now = cluster_.world().now();
+  if (second_terminal_.running()) {
+    if (refounder_ != nullptr && refounder_->done()) end_founding();
+    redundant_since_ = kNever;
+    return now + kLookEvery;
+  }
   founding_ = founding_ && progress.clock == 0;
   if (!std::exchange(opened_, true)) {
     view.survey(true);
     client.commands().open(founding_);
-    led_at_ = true_now;
+    going_at_ = true_now;
   }
   for (const NodeView& node : view.nodes()) was_refused_ |= node.opened && !node.opened->refusal.empty();
-  if (view.leader() != kNoNode) {
-    led_at_ = true_now;
-    members_ = view.members();
-  }
+  if (view.leader() != kNoNode) members_ = view.members();
   redundant_since_ = is_redundant(view) ? std::min(redundant_since_, true_now) : kNever;
 
   was_redundant_ = was_redundant_ || redundant_since_ != kNever;
@@ -122,15 +164,16 @@ Nanos Operator::act(Client& client, Nanos now) {
       cluster_.random().chance(0.7)) {
     cluster_.note("exit and resume");
     restart_everything();
-  } else if (needs_vouching(view)) {
-    cluster_.note("resume without a member");
-    client.commands().resume({progress.clock, std::max(wanted, progress.end), true});
-    resumed_after_ = progress.clock;
-    led_at_ = true_now;
-
+  } else if (needs_founding(view, unfinished)) {
+    // The last command ends first, or it would bring nodes back into the run.
+    cluster_.world().after(0, [this] {
+      machine().kill();
+      if (!second_terminal_.running()) begin_founding();
+      start();
+    });
   } else if ((unfinished || (view.halted() && !progress.over())) && resumed_after_ != progress.clock) {
     cluster_.note("resume");
-    client.commands().resume({progress.clock, wanted, false});
+    client.commands().resume({progress.clock, wanted});
     resumed_after_ = progress.clock;
   }
   return now + kLookEvery;

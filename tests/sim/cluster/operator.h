@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/refounder.h"
 #include "sim/cluster/users.h"
 
 namespace myelin::sim {
@@ -8,6 +9,7 @@ namespace myelin::sim {
 class Operator final : public User {
  public:
   explicit Operator(Cluster& cluster);
+  ~Operator() override { second_terminal_.kill(); }
 
   // The run is resumed whenever it ends before this tick.
   Tick wanted;
@@ -32,7 +34,9 @@ class Operator final : public User {
   void forget() override;
   bool is_redundant(const ClusterView& view) const;
   bool has_two_copies(const ClusterView& view, ModuleId module) const;
-  bool needs_vouching(const ClusterView& view) const;
+  bool needs_founding(const ClusterView& view, bool unfinished);
+  void begin_founding();
+  void end_founding();
   void restart_everything();
 
   std::vector<NodeId> members_;
@@ -46,7 +50,11 @@ class Operator final : public User {
   std::optional<std::uint64_t> resumed_after_;  // a clock
   std::uint64_t restarted_after_ = 0;
 
-  Nanos led_at_ = 0;  // in true time, as are the next
+  Machine& second_terminal_ = cluster_.world().add_client();
+  Setup without_the_gone_;
+  const Refounder* refounder_ = nullptr;  // runs there
+
+  Nanos going_at_ = 0;  // in true time, as are the next
   Nanos printed_at_ = 0;
   Nanos redundant_since_ = kNever;
 };

@@ -12,7 +12,7 @@ constexpr Nanos kReopenAfter = 50 * kMillisecond;
 
 class User::Process final : public Actor {
  public:
-  Process(User& user, Host& host) : user_(user), host_(host), client_(host, user.cluster_.scenario().setup) {}
+  Process(User& user, Host& host) : user_(user), host_(host), client_(host, user.setup_) {}
   ~Process() override { user_.forget(); }
 
   void receive(Peer from, ByteView message) override { client_.receive(from, message); }

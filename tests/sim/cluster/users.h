@@ -26,6 +26,7 @@ class User {
   virtual void forget() = 0;
 
   Cluster& cluster_;
+  std::shared_ptr<const Setup> setup_ = cluster_.scenario().setup;  // as its folder has it
 
  private:
   class Process;

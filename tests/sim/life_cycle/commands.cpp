@@ -79,8 +79,6 @@ RunLife::Exit RunLife::resume(const Path& folder, const Interruptions& interrupt
 RunLife::Exit RunLife::stop(const Path& folder, const Interruptions& interruptions) {
   const auto command = [&, owed = given_.saved(), gone = given_up()] {
     const Stopped stopped = stop_run(RunFolder::open(folder), gone);
-    // Its status is 0, but it says that it has not seen all ticks.
-    if (stopped.caveat.find("did not answer") != std::string::npos) throw RunError(stopped.caveat);
     require(stopped.saved >= owed && stopped.caveat.empty(), "`stop` keeps {} of {} saved ticks. {}",
             stopped.saved, owed, stopped.caveat);
     given_.see_saved(stopped.saved);

@@ -157,10 +157,11 @@ TEST_P(LifeCycle, ARetiredFounderLetsNoShortenedLogVote) {
   const std::string log = layout::input_log(site.folder().id) + "/input.log";
   Disk& disk = site.world()[members[1]].files();
 
+  const std::int64_t before = disk.size(log);
+  site.extend(end + 300, end + 101);
   site.world()[members[0]].kill();
   site.off = {members[0]};
-  const std::int64_t before = disk.size(log);
-  site.extend(end + 200, end + 200);
+  site.await_end();
   site.off = {members[2]};
   site.world()[members[1]].kill();
   Bytes file = disk.read(log);

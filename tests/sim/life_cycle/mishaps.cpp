@@ -105,17 +105,17 @@ void RunLife::retire(NodeId machine) {
 
 void RunLife::renew(NodeId machine, Disk disk) {
   world_[machine].lose_power();
-  disk.serial = random().next();
   world_[machine].files() = std::move(disk);
   site_.start(machine);
 }
 
-// A log that is cut off at the end of a record is an old disk that nothing tells from a current one.
 void RunLife::damage(Disk& disk) {
   const std::string log = layout::input_log(run_) + "/input.log";
   if (disk.size(log) > 0 && random().chance(0.7)) {
     if (random().chance(0.6))
-      return disk.damage(log, random().chance(0.8) ? Disk::Damage::kFlipBit : Disk::Damage::kRemove);
+      return disk.damage(log, random().chance(0.6)
+                                  ? Disk::Damage::kFlipBit
+                                  : random().one_of({Disk::Damage::kTruncate, Disk::Damage::kRemove}));
     Bytes file = disk.read(log);
     std::fill(file.end() - random().spread(1, std::ssize(file)), file.end(), 0);
     return disk.replace(log, file);
@@ -123,10 +123,48 @@ void RunLife::damage(Disk& disk) {
   for (auto files = random().spread(1, 8); files > 0 && !disk.sizes().empty(); --files) {
     const auto sizes = disk.sizes();
     const std::string& path = random().pick(sizes).first;
-    const bool cut = path != log && random().chance(0.3);
+    const bool cut = random().chance(0.3);
     disk.damage(path, cut ? Disk::Damage::kTruncate
                           : random().one_of({Disk::Damage::kFlipBit, Disk::Damage::kRemove}));
   }
+}
+
+void RunLife::back_up(NodeId machine) {
+  note("backup", Site::name_of(machine));
+  backups_.insert_or_assign(machine, world_[machine].files().durable());
+}
+
+// Nothing tells any of these from a current disk.
+void RunLife::set_back(NodeId machine) {
+  Disk old = backups_.at(machine);
+  const std::string name = Site::name_of(machine);
+  if (random().chance(0.5) || old.sizes().empty()) {
+    note("loss: an old image", name);
+    return renew(machine, std::move(old));
+  }
+  const auto old_files = old.sizes();
+  const bool folder = random().chance(0.6);
+  const std::string part =
+      folder
+          ? random().one_of({layout::run_folder(run_), layout::input_log(run_), layout::module_log(run_)}) +
+                "/"
+          : random().pick(old_files).first;
+  note(folder ? "loss: an old folder" : "loss: an old file", name + " " + part);
+  world_[machine].lose_power();
+  Disk disk = world_[machine].files();
+  for (const auto& [path, size] : disk.sizes()) {
+    if (path.starts_with(part)) disk.remove(path);
+  }
+  for (const auto& [path, size] : old_files) {
+    if (path.starts_with(part)) disk.replace(path, old.read(path));
+  }
+  renew(machine, disk.durable());
+}
+
+void RunLife::give_up(NodeId machine) {
+  note("loss: given up", Site::name_of(machine));
+  turn_off(victim_ = machine);
+  written_off_ = true;
 }
 
 // Or once more that of the last one, if that has not been made good.
@@ -135,13 +173,14 @@ void RunLife::lose_data(NodeId machine) {
   if (std::ranges::count(retired_, victim_) > 0) return;
   const std::string name = Site::name_of(victim_);
   const double share = random().unit();
-  if (share < 0.2) {
+  if (share < 0.15) {
     note("loss: an empty disk", name);
+    // The folder was only moved aside, and may be moved back later.
+    if (random().chance(0.5)) back_up(victim_);
     renew(victim_, Disk(world_));
-  } else if (share < 0.4) {
-    note("loss: a restored disk", name);
-    renew(victim_, backups_.at(victim_));
-  } else if (share < 0.65) {
+  } else if (share < 0.5) {
+    set_back(victim_);
+  } else if (share < 0.7) {
     note("loss: damage", name);
     const bool restarts = random().chance(0.7);
     if (restarts) world_[victim_].lose_power();
@@ -150,9 +189,7 @@ void RunLife::lose_data(NodeId machine) {
   } else if (share < 0.85) {
     retire(victim_);
   } else {
-    note("loss: given up", name);
-    turn_off(victim_);
-    written_off_ = true;
+    give_up(victim_);
   }
 }
 

@@ -76,10 +76,8 @@ void RunLife::begin() {
   write_new_key(home_ / "key");
   write_cluster_file();
   std::ofstream(home_ / "model.toml") << (random().chance(0.5) ? kSensor : "") << kModules;
-  for (NodeId machine = 0; machine < Site::kMachines; ++machine) {
-    world_[machine].files().serial = random().next();
+  for (NodeId machine = 0; machine < Site::kMachines; ++machine)
     backups_.emplace(machine, world_[machine].files());
-  }
   const Path& folder = folders_.emplace_back(home_ / "run");
   end_ = (random().chance(0.1) ? kChunkTicks : 0) + random().between(300, 2000);
   kill_once_begun();
@@ -120,11 +118,6 @@ void RunLife::start_follower(const RunFolder& folder) {
 void RunLife::take_step() {
   if (random().chance(0.25))
     world_.after(random().spread(1, 5000) * kMillisecond, [this] { shuffle_power(); });
-  const auto back_up = [&] {
-    const NodeId machine = any_machine();
-    note("backup", Site::name_of(machine));
-    backups_.insert_or_assign(machine, world_[machine].files().durable());
-  };
   const auto copy_folder = [&] {
     folders_.push_back(new_path("copy"));
     note("copy of the folder", folders_.back().filename());
@@ -137,7 +130,20 @@ void RunLife::take_step() {
   };
   const auto leave_one_behind = [&] {
     if (victim_ != kNoNode && random().chance(0.7)) make_good();
-    turn_off(any_machine());
+    const NodeId away = any_machine();
+    if (victim_ == kNoNode && random().chance(0.5)) {
+      give_up(away);
+      resume(any_folder(), random().chance(0.5) ? any_interruption() : kUndisturbed);
+      return;
+    }
+    // A resume needs every member to begin, so this one leaves while the run is going, if not before.
+    world_.after(random().spread(1, 1500) * kMillisecond, [this, away] {
+      if (calm_) return;
+      turn_off(away);
+      for (const NodeId machine : site_.listed()) {
+        if (random().chance(0.5)) back_up(machine);
+      }
+    });
     resume(any_folder(), random().chance(0.5) ? any_interruption() : kUndisturbed);
   };
   const auto turn_to_the_stale = [&] {
@@ -150,7 +156,7 @@ void RunLife::take_step() {
              {6, make_good},
              {8, [&] { lose_data(any_machine()); }},
              {8, [&] { edit_cluster(); }},
-             {5, back_up},
+             {5, [&] { back_up(any_machine()); }},
              {4, copy_folder},
              {6, [&] { world_.run_for(random().spread(10, 20'000) * kMillisecond); }},
              {10, leave_one_behind},

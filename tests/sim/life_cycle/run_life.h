@@ -63,6 +63,9 @@ class RunLife {
   void edit_cluster();
   void add_machine();
   void retire(NodeId machine);
+  void back_up(NodeId machine);
+  void set_back(NodeId machine);
+  void give_up(NodeId machine);
   void lose_data(NodeId machine);
   void damage(Disk& disk);
   void renew(NodeId machine, Disk disk);

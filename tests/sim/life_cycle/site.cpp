@@ -216,7 +216,7 @@ void Site::extend(Tick end, Tick saved) {
     const Progress& progress = view().progress();
     if (progress.phase == Phase::kFailed) throw RunError(progress.failure);
     if (view().halted() || (view().leader() != kNoNode && progress.over() && progress.saved < saved))
-      client_->commands().resume({progress.clock, end, false, progress.over()});
+      client_->commands().resume({progress.clock, end, progress.over()});
     return view().leader() != kNoNode && view().known() && progress.saved >= saved &&
            (saved < end || progress.over());
   });

@@ -21,15 +21,12 @@ class Disk final : public Files {
   Bytes read(const std::string& path) override { return content(path); }
   Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) override;
   std::int64_t size(const std::string& path) override;
-  Digest identity(const std::string& /*path*/) override { return serial; }
   void append(const std::string& path, ByteView bytes) override;
   void sync(const std::string& path) override;
   void replace(const std::string& path, ByteView bytes) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& path) override;
 
-  // Another one makes all its files copies. With none, an old disk looks like the current one.
-  Digest serial = 0;
   // While full, an append writes some of its bytes and throws.
   bool full = false;
   // While syncs fail, what they cover stays readable but never reaches the disk, whatever follows.

@@ -84,10 +84,11 @@ class ClientTest : public ::testing::Test {
             .reading = {progress.clock, host.time + kRunClockAhead},
             .progress = progress,
             .members = setup->plan.members,
-            .witness = {.log = Witness::Log::kOwn,
+            .witness = {.log = Witness::Log::kIntact,
                         .entries = progress.entries,
                         .position = {0, 1, 0, 0, progress.entries},
-                        .members = {"n0", "n1", "n2"}}};
+                        .members = {"n0", "n1", "n2"},
+                        .voting = role >= msg::Status::Role::kWorker}};
   }
   void announce(Tick saved, Phase phase = Phase::kRunning) {
     ++progress.entries;

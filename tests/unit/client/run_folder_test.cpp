@@ -85,8 +85,8 @@ TEST_F(Folder, ARunThatNeverBeganHasEndedForItsClients) {
 TEST_F(Folder, RaisesDoubtOnlyWithAGenerationThatThisReleaseStored) {
   RunFolder folder = create();
   const Witness silent;
-  const Witness own{.log = Witness::Log::kOwn, .position = {0, 1, 0, 0, 0}, .members = {"a", "b", "c"}};
-  const std::vector<Testimony> nodes{{"a", &own}, {"b", &own}, {"c", &silent}};
+  const Witness own{.log = Witness::Log::kIntact, .position = {0, 1, 0, 0, 0}, .members = {"a", "b", "c"}};
+  const std::vector<Testimony> nodes{{"a", &own}, {"b", &own}, {"c", &own}, {"d", &silent}};
   folder.adopt({1 << 16, folder.setup()->nodes});
   EXPECT_EQ(weigh(nodes, recollection_of(folder)).doubt, "");
   folder.adopt({2 << 16, folder.setup()->nodes, {{2 << 16, 0, 0}}});

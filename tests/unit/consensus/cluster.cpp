@@ -135,9 +135,11 @@ bool Cluster::replace_member(NodeId out, NodeId in) {
   return log(node).replace_member(out, in);
 }
 
-void Cluster::vouch(NodeId node) {
-  log(node).vouch();
-  (*this)[node].wake();
+void Cluster::retire(NodeId gone, std::initializer_list<NodeId> told) {
+  for (const NodeId node : told) {
+    log(node).retire(gone);
+    (*this)[node].wake();
+  }
 }
 
 NodeId Cluster::leader() {

@@ -91,7 +91,7 @@ class Cluster : public sim::World {
   void rejoin(NodeId node);
   // Asks the leader, if there is one.
   bool replace_member(NodeId out, NodeId in);
-  void vouch(NodeId node);
+  void retire(NodeId gone, std::initializer_list<NodeId> told);
 
   Application& app(NodeId node) { return static_cast<Application&>(*(*this)[node].actor()); }
   ReplicatedLog& log(NodeId node) { return app(node).log(); }

@@ -102,7 +102,6 @@ class Storm {
     soon([=, this] {
       if (cluster_[node].running()) return;
       cluster_.start(node, amnesiacs_vote_ && stale_ == node);
-      if (stale_ != node && random_.chance(0.1)) cluster_.vouch(node);
     });
   }
 

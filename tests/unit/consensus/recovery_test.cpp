@@ -79,14 +79,13 @@ TEST_F(Recovery, AColdStartWithoutOneMachineNeedsTheOperatorsWord) {
   machine(1).files().append(kFile, Bytes(50, 0));  // a torn write is no damage
   for (const NodeId node : {1, 2, 3}) start(node);
   EXPECT_FALSE(commits(1));
-  vouch(1);
-  vouch(2);
+  retire(0, {1, 2});
   ASSERT_TRUE(commits(10, kSecond));
   replace_dead(0, 3);
   EXPECT_TRUE(becomes_healthy() && commits(10));
 }
 
-TEST_F(Recovery, NobodyCanVouchForADamagedOrEmptyDisk) {
+TEST_F(Recovery, RetiringAMemberLetsNoDamagedOrEmptyDiskVote) {
   finish_run();
   flip_a_bit(1, 2000);
   wipe(2);
@@ -94,7 +93,7 @@ TEST_F(Recovery, NobodyCanVouchForADamagedOrEmptyDisk) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     for (const NodeId node : {1, 2}) {
       start(node);
-      vouch(node);
+      retire(0, {node});
     }
     run_for(kSecond);
     EXPECT_FALSE(voting(1) || voting(2));
@@ -111,7 +110,7 @@ TEST_F(Recovery, ADamagedKeptLogDoesNotCountAgainstAMemberThatWasAdmittedSince) 
   ASSERT_TRUE(becomes_healthy() && commits(10));
   lose_all_power();
   for (const NodeId node : {0, 1}) start(node);
-  for (const NodeId node : {0, 1}) vouch(node);
+  retire(2, {0, 1});
   EXPECT_TRUE(commits(10, kSecond));
 }
 
@@ -128,7 +127,7 @@ TEST_F(Recovery, ADiskThatIsDamagedBeforeAChangeOfMembersDoesNotPassForANewOne) 
   for (int attempt = 0; attempt < 2; ++attempt) {
     for (const NodeId node : {0, 1}) start(node);
     ASSERT_TRUE(run_until([&] { return log(1).members()[2] == 3; }, kSecond));
-    for (const NodeId node : {0, 1}) vouch(node);
+    retire(3, {0, 1});
     EXPECT_FALSE(commits(1, kSecond));
     EXPECT_FALSE(voting(1));
     lose_all_power();
@@ -149,7 +148,7 @@ TEST(Founding, IsNotCompletedByACopyOfItsOnlySeed) {
   EXPECT_TRUE(cluster.commits(1, 5 * kSecond));
 }
 
-TEST(NewMember, CanBeVouchedForIfItHasTheLogButWasNeverAdmitted) {
+TEST(NewMember, ElectsBesideARetiredOneIfItHasTheLogButWasNeverAdmitted) {
   Cluster young(1, 4);
   found_log(young[3].files(), kFolder, kSalt, {0, 1, 2});
   young.found();
@@ -164,7 +163,7 @@ TEST(NewMember, CanBeVouchedForIfItHasTheLogButWasNeverAdmitted) {
   young.workload.entry_every = kMillisecond;
   for (const NodeId node : {0, 3}) young.start(node);
   EXPECT_FALSE(young.commits(1, kSecond));
-  for (const NodeId node : {0, 3}) young.vouch(node);
+  young.retire(1, {0, 3});
   EXPECT_TRUE(young.commits(10, kSecond));
 }
 
@@ -177,7 +176,7 @@ TEST_F(Recovery, AFormerMemberWhoseOldFileIsDamagedCountsOnlyOnceItIsAdmittedAga
   lose_all_power();
   for (const NodeId node : {0, 2}) start(node);
   EXPECT_FALSE(commits(1, kSecond));
-  for (const NodeId node : {0, 2}) vouch(node);
+  retire(1, {0, 2});
   EXPECT_FALSE(commits(1, kSecond));
   start(1);
   EXPECT_TRUE(becomes_healthy() && commits(10));
@@ -191,7 +190,7 @@ TEST_F(Recovery, AnEmptiedMemberDoesNotPassForTheNewOneThatItOnceWas) {
   wipe(3);
   for (const NodeId node : {0, 3}) start(node);
   ASSERT_TRUE(run_until([&] { return log(3).members()[2] == 3; }, kSecond));
-  for (const NodeId node : {0, 3}) vouch(node);
+  retire(1, {0, 3});
   EXPECT_FALSE(commits(1, kSecond));
 }
 
@@ -336,25 +335,16 @@ TEST_F(Recovery, MembersFindEachOtherThoughNoneStoredThatAChangeWasCommitted) {
   EXPECT_TRUE(becomes_healthy() && commits(10));
 }
 
-TEST_F(Recovery, AnEarlierAttemptAtAVouchedChangeDoesNotPassForIt) {
-  isolate(0);
-  ASSERT_TRUE(replace_member(2, 3));
-  // The next leader commits other entries in that place, and then the same change, on the leaving member's
-  // vote.
-  ASSERT_TRUE(run_until([&] { return log(1).leadership() != 0; }, kSecond));
-  ASSERT_TRUE(commits(3));
-  ASSERT_TRUE(replace_member(2, 3));
-  vouch(1);
-  ASSERT_TRUE(run_until([&] { return log(3).members()[2] == 3; }, kSecond));
-  isolate(1);
-  machine(2).lose_power();
-  vouch(3);
-  rejoin(0);
-  run_for(3 * kSecond);
-  EXPECT_THAT(log(0).members(), ElementsAre(0, 1, 3));
-  EXPECT_EQ(leader(), kNoNode);
-  rejoin(1);
-  EXPECT_TRUE(becomes_healthy() && commits(10));
+TEST_F(Recovery, AnEntryIsSyncedByAllOnlyOnceTheThirdMemberHasIt) {
+  isolate(2);
+  const LogIndex before = log(0).state()->end();
+  ASSERT_TRUE(commits(1500));
+  EXPECT_LE(log(leader()).synced_by_all(), before);
+  EXPECT_FALSE(log(leader()).all_vote());
+  rejoin(2);
+  ASSERT_TRUE(becomes_healthy() && commits(500));
+  EXPECT_GE(log(leader()).synced_by_all(), before + 1500);
+  EXPECT_TRUE(log(leader()).all_vote());
 }
 
 TEST_F(Recovery, CompactionBoundsTheFile) {
@@ -376,8 +366,11 @@ class WrittenOff : public Recovery {
   void write_off_on(std::initializer_list<NodeId> nodes) {
     finish_run();
     workload.entry_every = kMillisecond;
-    for (const NodeId node : nodes)
-      admit_log(machine(node).files(), kFolder, kSalt, on_disk(node).position(), {"n0"});
+    for (const NodeId node : nodes) {
+      consensus::LogState state = on_disk(node);
+      state.written_off = {"n0"};
+      consensus::LogFile(kFolder, kSalt).replace(machine(node).files(), {state, state.suffix(-1)});
+    }
   }
 
   consensus::LogState on_disk(NodeId node) {
@@ -394,11 +387,17 @@ TEST_F(WrittenOff, NoAdmissionLetsItVoteEvenBesideAMemberThatHadForgotten) {
   EXPECT_EQ(leader(), kNoNode);
 }
 
-TEST_F(WrittenOff, NoVouchingLetsItVote) {
+TEST_F(WrittenOff, TheTwoOthersElectALeaderWithoutIt) {
+  write_off_on({1, 2});
+  for (const NodeId node : {1, 2}) start(node);
+  EXPECT_TRUE(commits(10));
+}
+
+TEST_F(WrittenOff, RetiringAnotherDoesNotLetItVote) {
   write_off_on({1, 2});
   for (const NodeId node : {0, 1}) start(node);
   for (int repeats = 0; repeats < 3; ++repeats) {
-    for (const NodeId node : {0, 1}) vouch(node);
+    retire(2, {0, 1});
     EXPECT_FALSE(commits(1));
   }
   EXPECT_EQ(leader(), kNoNode);

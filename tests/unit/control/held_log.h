@@ -17,6 +17,7 @@ struct HeldLog final : ReplicatedLog {
   bool reinstate_member() override { return false; }
   void hand_over(NodeId /*to*/) override {}
   bool outruns_a_member() const override { return false; }
+  LogIndex synced_by(NodeId /*member*/) const override { return synced; }
   const std::vector<NodeId>& members() const override { return nodes; }
   bool voting() const override { return true; }
   const consensus::LogState* state() const override { return nullptr; }
@@ -27,9 +28,12 @@ struct HeldLog final : ReplicatedLog {
   void compact(LogIndex /*next*/, Bytes /*snapshot*/) override {}
   void set_patience(Nanos /*silence*/) override {}
   void hurry(Nanos /*silence*/) override {}
-  void vouch() override {}
+  void retire(NodeId /*node*/) override {}
+  bool all_vote() const override { return true; }
+  LogIndex synced_by_all() const override { return INT64_MAX; }
 
   std::uint64_t reign = 1;
+  LogIndex synced = 0;
   std::vector<Entry> proposals;
   std::vector<NodeId> nodes{0, 1, 2};
 };

@@ -10,10 +10,9 @@ namespace {
 using Log = Witness::Log;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
-using ::testing::IsEmpty;
 
 // Of a run whose members are a, b and c, with ten ticks saved for each entry.
-Witness log_of(std::int64_t entries, Log kind = Log::kOwn, bool over = false) {
+Witness log_of(std::int64_t entries, Log kind = Log::kIntact, bool over = false) {
   return {.log = kind,
           .entries = entries,
           .saved = 10 * entries,
@@ -21,10 +20,12 @@ Witness log_of(std::int64_t entries, Log kind = Log::kOwn, bool over = false) {
           .position = {0, 1, 0, 0, entries},
           .commit = entries,
           .members = {"a", "b", "c"},
-          .saved_at_end = 10 * entries};
+          .saved_at_end = 10 * entries,
+          .readable = entries,
+          .over_at_end = over};
 }
 
-Witness ended(std::int64_t entries, Log kind = Log::kOwn) { return log_of(entries, kind, true); }
+Witness ended(std::int64_t entries, Log kind = Log::kIntact) { return log_of(entries, kind, true); }
 
 // As a founding leaves it.
 Witness seeded(std::int64_t entries, std::vector<std::string> members) {
@@ -57,57 +58,68 @@ class Quorum : public ::testing::Test {
   std::map<std::string, Witness> nodes_;
 };
 
-TEST_F(Quorum, TwoMembersSufficeEvenIfOneIsStale) {
-  const Finding found = weighed({{"a", log_of(7)}, {"b", kSilent}, {"c", log_of(50)}, {"d", kSilent}});
-  EXPECT_EQ(found.doubt, "");
-  EXPECT_EQ(found.newest.node, "c");
-  EXPECT_THAT(found.voters, ElementsAre("a", "c"));
-}
-
-TEST_F(Quorum, OnlyAnOwnLogCountsBesideASilentMemberAndAnyAmongAllThree) {
-  for (const Witness& flawed :
-       {kEmpty, ended(50, Log::kPartial), ended(50, Log::kTorn), ended(50, Log::kRestored)}) {
-    const Finding found = weighed({{"a", ended(50)}, {"b", flawed}, {"c", kSilent}, {"d", ended(50)}});
-    EXPECT_THAT(found.doubt, HasSubstr("no word of it from c; b "));
-    EXPECT_THAT(found.voters, IsEmpty());
-    EXPECT_TRUE(holds({{"a", log_of(50)}, {"b", flawed}, {"c", log_of(50, Log::kTorn)}, {"d", kSilent}}));
+TEST_F(Quorum, AHaltedRunTakesAllThreeMembers) {
+  const Finding two = weighed({{"a", log_of(50)}, {"b", kSilent}, {"c", log_of(50)}, {"d", kSilent}});
+  EXPECT_THAT(two.doubt, HasSubstr("all three members"));
+  EXPECT_THAT(two.needed, ElementsAre("b"));
+  for (const Witness& lost : {kEmpty, log_of(7), log_of(7, Log::kPartial)}) {
+    const Finding three = weighed({{"a", lost}, {"b", log_of(9)}, {"c", log_of(50)}, {"d", kSilent}});
+    EXPECT_EQ(three.doubt, "");
+    EXPECT_EQ(three.newest.node, "c");
   }
 }
 
-TEST_F(Quorum, TwoCopiedLogsDoNotSpeakForTheThird) {
-  const Witness copy = log_of(50, Log::kRestored);
-  EXPECT_FALSE(holds({{"a", copy}, {"b", copy}, {"c", kSilent}}));
-  EXPECT_THAT(weighed({{"a", copy}, {"b", copy}, {"c", kEmpty}}).voters, ElementsAre("a", "b"));
-  const Finding found = weighed({{"a", copy}, {"b", copy}, {"c", log_of(60)}});
+TEST_F(Quorum, TwoVotersOfALiveRunSuffice) {
+  Witness voter = log_of(50);
+  voter.voting = true;
+  EXPECT_TRUE(holds({{"a", voter}, {"b", kSilent}, {"c", voter}}));
+  EXPECT_FALSE(holds({{"a", voter}, {"b", kSilent}, {"c", log_of(50)}}));
+}
+
+TEST_F(Quorum, AnEndedRunIsReadWithoutOneMemberUnlessEitherOtherShowsAReopening) {
+  const Finding found = weighed({{"a", log_of(7)}, {"b", kSilent}, {"c", ended(50)}, {"d", kSilent}});
   EXPECT_EQ(found.doubt, "");
-  EXPECT_THAT(found.voters, IsEmpty());
+  EXPECT_THAT(found.absent, ElementsAre("b"));
+  Witness reopened = ended(50);
+  reopened.position = {0, 1, 0, 0, 51};
+  reopened.over_at_end = false;
+  EXPECT_FALSE(holds({{"a", ended(50)}, {"b", kSilent}, {"c", reopened}}));
 }
 
-TEST_F(Quorum, AMemberThatWasWrittenOffKnowsOfNoFoundingThoughItIsListedAgain) {
-  Witness log = ended(50);
-  log.written_off = {"a"};
-  EXPECT_FALSE(holds({{"a", ended(50)}, {"b", kSilent}, {"c", log}, {"d", kSilent}}));
-  EXPECT_TRUE(holds({{"a", ended(50)}, {"b", kSilent}, {"c", log}, {"d", log}}));
+TEST_F(Quorum, OnlyAnIntactLogCountsBesideASilentMember) {
+  for (const Witness& flawed : {kEmpty, ended(50, Log::kPartial)}) {
+    const Finding found = weighed({{"a", ended(50)}, {"b", flawed}, {"c", kSilent}, {"d", ended(50)}});
+    EXPECT_THAT(found.doubt, HasSubstr("no word of it from c; b "));
+  }
 }
 
-TEST_F(Quorum, ARetiredMemberMayHaveGoneOnWithASilentOneUnlessItWasWrittenOff) {
-  Witness log = ended(50);
-  EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", log}}));
+TEST_F(Quorum, AMemberThatIsGivenUpIsTheOneLostDiskUnlessItNeverVoted) {
+  Witness log = log_of(50);
+  EXPECT_TRUE(holds({{"b", log_of(7)}, {"c", log}}));
+  EXPECT_FALSE(holds({{"b", kEmpty}, {"c", log}}));
   log.written_off = {"a"};
+  EXPECT_TRUE(holds({{"b", kEmpty}, {"c", log}}));
+  EXPECT_FALSE(holds({{"a", log_of(50)}, {"b", kSilent}, {"c", log}}));
+}
+
+TEST_F(Quorum, TheRepairsCopyOfAnEndStandsInForAMemberThatIsGivenUp) {
+  const Witness log = ended(50);
   EXPECT_TRUE(holds({{"b", kSilent}, {"c", log}, {"d", log}}));
-  EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", ended(50)}})) << "b may not know of it";
-  EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kSilent}, {"c", log}, {"d", log}}));
+  EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", ended(50, Log::kPartial)}}));
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", log}, {"e", kSilent}}));
-  EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", kEmpty}}));
+  EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", log_of(0)}}));
+  EXPECT_FALSE(holds({{"b", kSilent}, {"c", log_of(50)}, {"d", log_of(50)}}));
 }
 
-TEST_F(Quorum, AnOutsiderMayHaveMissedThatAMemberVotesAgain) {
-  Witness log = ended(50);
-  log.written_off = {"a"};
-  EXPECT_FALSE(holds({{"b", kSilent}, {"c", ended(50)}, {"d", log}}));
-  Witness reinstating = log;
-  reinstating.successors = log.members;
-  EXPECT_FALSE(holds({{"b", kSilent}, {"c", reinstating}, {"d", log}}));
+TEST_F(Quorum, ReadersGetEveryEntryThatMayHaveBeenCommitted) {
+  Witness ahead = log_of(50);
+  ahead.position = {0, 1, 0, 0, 53};
+  ahead.readable = 53;
+  Witness second = ahead;
+  second.position = {0, 1, 0, 0, 52};
+  EXPECT_EQ(weighed({{"a", ahead}, {"b", second}, {"c", log_of(7)}}).readable, 52);
+  EXPECT_EQ(weighed({{"a", ahead}, {"b", second}}).readable, 53);
+  EXPECT_EQ(weighed({{"a", ahead}, {"b", log_of(9)}, {"c", log_of(7)}}).readable, 53);
 }
 
 TEST_F(Quorum, OnlyAnEndOutlivesTwoMembersAndOnlyOnceEveryoneHasAnswered) {
@@ -132,24 +144,17 @@ TEST_F(Quorum, AnOutcomeOrTheFolderRaisesDoubt) {
   }
 }
 
-TEST_F(Quorum, AChangeOfMembersThatIsUnderWayNeedsTheNewOnesToo) {
-  Witness changing = log_of(51);
-  changing.successors = {"a", "b", "d"};
-  EXPECT_FALSE(holds({{"a", changing}, {"b", kSilent}, {"c", log_of(50)}, {"d", kSilent}}));
-  EXPECT_TRUE(holds({{"a", changing}, {"b", kSilent}, {"c", log_of(50)}, {"d", log_of(0)}}));
-}
-
 TEST_F(Quorum, ALogThatLacksTheChangeToItsEpochIsNotTheRuns) {
   Witness told = log_of(40);
   told.epoch = 1;
   told.epoch_start = {0, 1, 0, 0, 51};
-  EXPECT_FALSE(holds({{"a", told}, {"b", kSilent}, {"c", log_of(0)}}));
+  EXPECT_FALSE(holds({{"a", told}, {"b", log_of(0)}, {"c", log_of(0)}}));
 }
 
 TEST_F(Quorum, AFoundingCountsOnceTwoHaveIt) {
   const Witness seed = seeded(50, {"a", "d", "e"});
   EXPECT_FALSE(holds({{"a", seed}, {"b", kSilent}, {"c", kSilent}, {"d", log_of(0)}, {"e", log_of(0)}}));
-  EXPECT_TRUE(holds({{"a", seed}, {"b", kSilent}, {"c", kSilent}, {"d", seed}, {"e", kSilent}}));
+  EXPECT_TRUE(holds({{"a", seed}, {"b", kSilent}, {"c", kSilent}, {"d", seed}, {"e", kEmpty}}));
   EXPECT_EQ(weighed({{"a", seed}, {"b", log_of(50)}}).newest.node, "a");
   EXPECT_EQ(weighed({{"a", seed}, {"b", log_of(60)}}).newest.node, "b");
   EXPECT_EQ(weighed({{"a", seed}, {"b", log_of(60)}, {"d", seed}}).newest.node, "a");
@@ -176,47 +181,18 @@ TEST_F(Quorum, ALoneSeedLosesToAFoundingThatDidNotKnowOfItWhateverTheirNumbers) 
   }
 }
 
-TEST_F(Quorum, ALoneSeedMayHaveBeenPassedByOnAnySilentNode) {
-  Witness lone = seeded(50, {"a", "b", "c"});
+TEST_F(Quorum, AFirstSeedTakesAllTheOldMembersAndTheNew) {
+  Witness lone = seeded(50, {"a", "b", "d"});
   lone.commit = lone.entries = 49;
   EXPECT_FALSE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kSilent}}));
-  EXPECT_TRUE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kEmpty}}));
-}
-
-TEST_F(Quorum, AFirstSeedStandsBesideOneSilentNodeIfTheLogThatItStemsFromShowsNoRival) {
-  Witness lone = seeded(50, {"a", "b", "c"});
-  lone.commit = lone.entries = 49;
-  lone.generation = lone.founded = 2;
-  Witness old = log_of(50);
-  lone.epoch_start = old.position;
-  EXPECT_TRUE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
-  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}, {"d", kSilent}}));
-  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}, {"d", kEmpty}}));
-  old.founded = 1;
-  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
-  old.founded = 2;
-  EXPECT_TRUE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
-  lone.predecessors = {"a", "b", "d"};
-  EXPECT_FALSE(holds({{"a", lone}, {"b", old}, {"c", kSilent}}));
-}
-
-TEST_F(Quorum, ALaterSeedShowsThatTheOldMembersHadTheNumber) {
-  EXPECT_TRUE(holds({{"a", seeded(50, {"a", "b", "c"})}, {"b", log_of(50)}, {"c", kSilent}}));
-}
-
-TEST_F(Quorum, NothingHasPassedByTheFirstSeedOfTheCommandThatAsks) {
-  Witness lone = seeded(50, {"a", "b", "c"});
-  lone.commit = lone.entries = 49;
-  const Witness old = log_of(50);
-  const std::vector<Testimony> nodes{{"a", &lone}, {"b", &old}, {"c", &kSilent}};
-  EXPECT_NE(weigh(nodes, {.begun = lone.generation + 1}).doubt, "");
-  EXPECT_EQ(weigh(nodes, {.begun = lone.generation}).doubt, "");
+  EXPECT_FALSE(holds({{"a", lone}, {"b", log_of(50)}, {"c", kSilent}, {"d", kEmpty}}));
+  EXPECT_TRUE(holds({{"a", lone}, {"b", kEmpty}, {"c", log_of(50)}, {"d", kEmpty}}));
 }
 
 TEST_F(Quorum, AGenerationOfWhichOnlyTheNumberIsShownMayBeOnASilentNode) {
   Witness marked = log_of(50);
   marked.founded = 1;
-  EXPECT_FALSE(holds({{"a", marked}, {"b", log_of(50)}, {"c", kSilent}}));
+  EXPECT_FALSE(holds({{"a", marked}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kSilent}}));
   EXPECT_TRUE(holds({{"a", marked}, {"b", log_of(50)}, {"c", log_of(50)}}));
 }
 

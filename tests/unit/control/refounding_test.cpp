@@ -87,8 +87,9 @@ TEST_F(FoundingAnew, TheLastTwoMachinesGetAModuleWhoseHoldersAreRetired) {
 }
 
 TEST_F(FoundingAnew, ANewMemberAnswersForItsSeedThoughNoCommandOpenedTheRun) {
+  setup.nodes[2].retired = true;
   stop({0, 1, 3});
-  EXPECT_EQ(plan(Intent::kResume, {0, 3}).doubt, "");
+  EXPECT_EQ(plan(Intent::kLook, {0, 3}).doubt, "");
 }
 
 TEST_F(FoundingAnew, ANewMemberWithoutASetupSetsAsideWhatWasGivenUp) {
@@ -159,8 +160,32 @@ TEST_F(FoundingAnew, ACommandThatBeginsAgainDoesNotTakeItsOwnNumberForARivals) {
   give({roster, encode(seed)}, {0});
   give({roster}, {1, 2});
   EXPECT_NE(plan(Intent::kResume, {0, 1, 2}).doubt, "");
-  folder.begun = folder.tried = roster.generation;
+  folder.tried = roster.generation;
   EXPECT_EQ(plan(Intent::kResume, {0, 1, 2}).doubt, "");
+}
+
+TEST_F(FoundingAnew, ResumeAndStopTakeEveryMemberOrTheOperatorsWord) {
+  for (const Intent intent : {Intent::kResume, Intent::kStop}) {
+    const Refounding refused = plan(intent, {0, 2, 3});
+    EXPECT_THAT(refused.needed, UnorderedElementsAre("n1"));
+    EXPECT_FALSE(refused.order);
+  }
+  stop({0, 1, 2});
+  EXPECT_TRUE(plan(Intent::kStop, {0, 2, 3}).needed.empty());
+  EXPECT_THAT(plan(Intent::kResume, {0, 2, 3}).needed, UnorderedElementsAre("n1"));
+  setup.nodes[1].retired = true;
+  EXPECT_TRUE(plan(Intent::kResumeWithWhatIsLeft, {0, 2, 3}).order);
+}
+
+TEST_F(FoundingAnew, ANodeWithoutSetupAndLineageCountsAsEmpty) {
+  stop({0, 1, 2});
+  ASSERT_FALSE(setup.foundings.back().lossy);
+  Files& files = world[3].files();
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  files.replace(chunk, Bytes(1));
+  presume_foundings_missed(files, setup);
+  EXPECT_FALSE(files.exists(chunk));
+  EXPECT_TRUE(files.exists(fmt::format("{}.given-up-{}", chunk, setup.generation)));
 }
 
 }  // namespace

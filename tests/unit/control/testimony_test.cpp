@@ -47,5 +47,15 @@ TEST(RepeatedTestimony, FollowsTheLogAndItsCommitMark) {
   expect_as_fresh();
 }
 
+TEST(Testimony, CountsLateMarkersAndNotesPastTheCommitMark) {
+  const myelin::Setup setup = testing::example_setup();
+  const Progress none = initial_progress(setup);
+  for (const Entry& last : {Entry(entry::Seal{.to = 1, .late = {{}}}), Entry(entry::Publish{})}) {
+    consensus::LogState log = log_with(encode_entry(last));
+    log.accepted.round = 1;
+    EXPECT_EQ(testify(setup, log, &none, none).readable, 1);
+  }
+}
+
 }  // namespace
 }  // namespace myelin
