@@ -61,6 +61,7 @@ class RunOptions(MachineOptions, total=False):
 class ForkOptions(RunOptions, total=False):
     silence: Sequence[tuple[Group, int] | tuple[Group, int, int]]  # from a tick, and until one
     set: Sequence[tuple[Group, int, Mapping[str, float]]]
+    set_projection: Sequence[tuple[int, int, Mapping[str, float]]]
 
 
 class Job:
@@ -305,7 +306,7 @@ def _fields(intervention: object) -> Iterator[str]:
         raise InputError(f"silence and set take a list of tuples (group, tick, ...), not of {intervention!r}")
     for field in intervention:
         if isinstance(field, Mapping):
-            yield from (f"{name}={value}" for name, value in field.items())
+            yield from (f"{name}={str(value).lower()}" for name, value in field.items())
         elif field is not None:
             yield str(field)
 
@@ -321,8 +322,9 @@ def _flags(options: Mapping[str, object]) -> list[str]:
             flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]
         elif name == "without":
             flags += [f"--without={node}" for node in np.ravel(np.asarray(value))]
-        elif name in ("silence", "set"):
-            flags += [f"--{name}={','.join(_fields(each))}" for each in cast(Sequence[object], value)]
+        elif name in ("silence", "set", "set_projection"):
+            option = name.replace("_", "-")
+            flags += [f"--{option}={','.join(_fields(each))}" for each in cast(Sequence[object], value)]
         elif name == "pace" and isinstance(value, bool):
             flags += ["--pace", "on" if value else "off"]
         else:

@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kLesionForm = "GROUP,TICK[,UNTIL]";
 constexpr const char* kChangeForm = "GROUP,TICK,NAME=VALUE[,...]";
+constexpr const char* kProjectionForm = "INDEX,TICK,NAME=VALUE[,...]";
 
 std::vector<std::string> fields_of(const char* option, const char* form, const std::string& text,
                                    std::size_t least, std::size_t most) {
@@ -32,6 +33,29 @@ Intervention change_of(Group group, std::span<const std::string> assignments) {
   return change;
 }
 
+ProjectionChange projection_change_of(std::uint32_t projection, std::span<const std::string> assignments) {
+  ProjectionChange change{projection};
+  for (const std::string& assignment : assignments) {
+    const std::string name = assignment.substr(0, assignment.find('='));
+    const auto number = [&] {
+      return number_within(name, assignment.substr(name.size() + 1), limits::kAmplitude.least,
+                           limits::kAmplitude.most);
+    };
+    if (assignment == "learning=true" || assignment == "learning=false") {
+      change.learning = assignment == "learning=true";
+    } else if (assignment.starts_with("scale=")) {
+      change.scale = number();
+    } else if (assignment.starts_with("weights=")) {
+      change.weights = {static_cast<float>(number())};
+    } else {
+      throw InputError(fmt::format(
+          "--set-projection takes learning=true, learning=false, scale=NUMBER or weights=NUMBER, not {}",
+          in_quotes(assignment)));
+    }
+  }
+  return change;
+}
+
 }  // namespace
 
 void PlannedInterventions::add_options(CLI::App& command) {
@@ -40,6 +64,10 @@ void PlannedInterventions::add_options(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_option("--set", changes_, "A change of parameters; may be repeated")
       ->type_name(kChangeForm)
+      ->allow_extra_args(false);
+  command
+      .add_option("--set-projection", projections_, "Freezes, scales or sets a projection; may be repeated")
+      ->type_name(kProjectionForm)
       ->allow_extra_args(false);
 }
 
@@ -62,6 +90,13 @@ std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at
     const auto fields = fields_of("--set", kChangeForm, text, 3, SIZE_MAX);
     add(number_within("the tick of --set", fields[1], at, end - 1),
         change_of(group_named(model, fields[0]), std::span(fields).subspan(2)));
+  }
+  for (const std::string& text : projections_) {
+    const auto fields = fields_of("--set-projection", kProjectionForm, text, 3, SIZE_MAX);
+    const auto index =
+        number_within<std::int64_t>("the index of --set-projection", fields[0], 0, limits::kProjections);
+    add(number_within("the tick of --set-projection", fields[1], at, end - 1),
+        set_projection(model, projection_change_of(index, std::span(fields).subspan(2))));
   }
   return seals;
 }

@@ -1,5 +1,5 @@
-// `fork --silence` and `--set`: interventions that are in a fork's input log before it begins, so that they
-// need no client and cannot be late.
+// `fork --silence`, `--set` and `--set-projection`: interventions that are in a fork's input log before it
+// begins, so that they need no client and cannot be late.
 #pragma once
 
 #include <CLI/App.hpp>
@@ -19,6 +19,7 @@ class PlannedInterventions {
  private:
   std::vector<std::string> lesions_;
   std::vector<std::string> changes_;
+  std::vector<std::string> projections_;
 };
 
 }  // namespace myelin

@@ -12,12 +12,21 @@ std::vector<float> weights_in(std::span<const Synapse> synapses) {
   return weights;
 }
 
+// For weights that are kept in whole units, and that no rule changes.
+void follow_range(Amendment& amendment, const ProjectionChange& change) {
+  std::optional<double>& largest = amendment.largest_set;
+  amendment.gain = scaled(amendment.gain, change.scale.value_or(1));
+  if (largest) largest = scaled(*largest, change.scale.value_or(1));
+  for (const double weight : change.weights) largest = std::max(largest.value_or(0), std::abs(weight));
+}
+
 }  // namespace
 
 struct ProjectionChanges::Saved {
   Amendment amendment;
-  std::optional<std::vector<float>> weights;
-  MYELIN_FIELDS(amendment, weights)
+  std::optional<std::vector<float>> weights;  // of a static projection
+  std::vector<std::uint32_t> plastic_weights;
+  MYELIN_FIELDS(amendment, weights, plastic_weights)
 };
 
 void ProjectionChanges::add(std::uint32_t projection, Bundle& bundle,
@@ -41,6 +50,8 @@ void ProjectionChanges::apply(const ProjectionChange& change, Step step) {
     changed.earlier = weights_in(*changed.weights.listed);
   if (projection.learns()) {
     if (change.learning) amendment.frozen = !*change.learning;
+  } else if (projection.plasticity) {
+    follow_range(amendment, change);
   } else {
     changed.weights.apply(change, [&] { return list(change.projection); });
     amendment.gain = changed.weights.gain;
@@ -112,14 +123,17 @@ Bytes ProjectionChanges::save() const {
   std::map<std::uint32_t, Saved> saved;
   for (const auto& [projection, changed] : changed_) {
     saved[projection].amendment = changed.amendment;
+    if (changed.amendment.largest_set) saved[projection].plastic_weights = learning_.set_weights(projection);
     if (changed.weights.listed) saved[projection].weights = weights_in(*changed.weights.listed);
   }
   return saved.empty() ? Bytes() : encode(saved);
 }
 
 void ProjectionChanges::load(ByteView saved, Step step) {
-  const auto restore = [&](std::uint32_t projection, const Amendment& amendment) {
-    if (!statics_.contains(projection)) return learning_.restore(projection, amendment);
+  const auto restore = [&](std::uint32_t projection, const Saved& state) {
+    const Amendment& amendment = state.amendment;
+    if (!statics_.contains(projection))
+      return learning_.restore(projection, amendment, state.plastic_weights);
     for (Bundle* bundle : statics_.at(projection).bundles)
       bundle->gain = amendment.tick ? std::optional(Gain{amendment.gain, amendment.gain}) : std::nullopt;
   };
@@ -133,7 +147,7 @@ void ProjectionChanges::load(ByteView saved, Step step) {
     MYELIN_WELL_FORMED(limits::kAmplitude.hold(amendment.gain) &&
                        (!amendment.frozen || model_.projections[projection].learns()));
     Changed& changed = changed_[projection] = {amendment, {amendment.gain}};
-    restore(projection, amendment);
+    restore(projection, state);
     if (!state.weights) continue;
     MYELIN_WELL_FORMED(statics_.contains(projection));
     std::vector<Synapse>& synapses = changed.weights.listed.emplace(list(projection));

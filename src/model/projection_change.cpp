@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
+
+#include "model/read_plasticity.h"
 
 namespace myelin {
 namespace {
@@ -29,17 +30,21 @@ std::string fault_in_keys(const ProjectionChange& change, const Projection& proj
   return {};
 }
 
+limits::Bounds settable_weights(const Projection& projection) {
+  if (!projection.plasticity) return limits::kAmplitude;
+  // Under tsodyks they keep their sign. A client knows it, and a node that lacks the list takes only sizes.
+  if (projection.learns() || projection.rows_apart > 0) return weight_bounds(*projection.plasticity);
+  return has_weight_of_sign(projection, -1) ? limits::Bounds{limits::kAmplitude.least, 0}
+                                            : limits::Bounds{0, limits::kAmplitude.most};
+}
+
 std::string fault_in_weights(const ProjectionChange& change, const Projection& projection) {
   if (change.scale) return "give scale or weights, not both";
-  if (projection.plasticity && !projection.learns())
-    return "the weights of a projection with tsodyks can be scaled, but not set";
-  if (!projection.plasticity && projection.synapses() > kMostSetSynapses) {
-    return fmt::format("the weights of a static projection of over {} synapses can be scaled, but not set",
-                       kMostSetSynapses);
+  if (!projection.learns() && projection.synapses() > kMostSetSynapses) {
+    return fmt::format("over {} weights that do not learn can be scaled, but not set", kMostSetSynapses);
   }
   // In single precision, a weight at a bound may lie just past it.
-  const limits::Bounds bounds =
-      projection.plasticity ? weight_bounds(*projection.plasticity) : limits::kAmplitude;
+  const limits::Bounds bounds = settable_weights(projection);
   const limits::Bounds rounded{static_cast<float>(bounds.least), static_cast<float>(bounds.most)};
   for (const float weight : change.weights) {
     if (!rounded.hold(weight))

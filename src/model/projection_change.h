@@ -15,7 +15,7 @@ constexpr std::uint64_t synapse_key(NeuronId source, NeuronId target, std::uint1
 
 // Each takes 12 of an intervention's bytes.
 inline constexpr std::size_t kMostWeightsAtOnce = 1'300'000;
-// Of a static projection whose weights are set. They are then in every checkpoint.
+// Of a projection that does not learn, if its weights are set. They are then in every checkpoint.
 inline constexpr std::size_t kMostSetSynapses = 1U << 24U;
 
 struct ProjectionChange {

@@ -19,12 +19,6 @@ std::string_view modulator_key(const Plasticity& plasticity) {
   return plasticity.rule == Plasticity::Rule::kTeacher ? "teacher" : "modulator";
 }
 
-bool has_weight_of_sign(const Projection& projection, float sign) {
-  if (projection.rule != Rule::kList) return sign * projection.weight.mean() > 0;
-  return std::ranges::any_of(projection.list.packed,
-                             [&](std::uint64_t row) { return sign * unpacked(row).weight > 0; });
-}
-
 // One value for the whole projection leaves one state for each source, not for each synapse.
 double synaptic_time_constant(const Field& table, const Projection& projection, const ModuleSpec& module) {
   std::set<double> values;
@@ -171,6 +165,12 @@ std::optional<std::string> plasticity_fault(const Projection& projection, const 
     return past_limit(limits::kModulatorChannels, "channels of a modulator");
   }
   return plasticity.modulator ? modulator_fault(projection, *plasticity.modulator, sensors) : std::nullopt;
+}
+
+bool has_weight_of_sign(const Projection& projection, float sign) {
+  if (projection.rule != Rule::kList) return sign * projection.weight.mean() > 0;
+  return std::ranges::any_of(projection.list.packed,
+                             [&](std::uint64_t row) { return sign * unpacked(row).weight > 0; });
 }
 
 std::optional<std::string> listed_weight_fault(const SynapseList& list, const Plasticity& plasticity) {

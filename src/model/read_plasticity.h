@@ -16,7 +16,10 @@ std::map<std::string, Field> modulated_groups(const Field& root);
 std::optional<std::string> plasticity_fault(const Projection& projection, const Plasticity& plasticity,
                                             const std::vector<Sensor>& sensors);
 
-// The same, of listed weights alone.
+// A list that is kept apart has neither.
+bool has_weight_of_sign(const Projection& projection, float sign);
+
+// What is wrong with listed weights alone.
 std::optional<std::string> listed_weight_fault(const SynapseList& list, const Plasticity& plasticity);
 
 }  // namespace myelin

@@ -11,7 +11,8 @@ constexpr double kSpikeListBytes = 24;
 constexpr double kWeightBytes = 4;
 constexpr double kEligibilityBytes = 8;
 constexpr double kSourceBytes = 16;
-constexpr double kResourceBytes = 24;  // of a source, under tsodyks
+constexpr double kResourceBytes = 24;                // of a source, under tsodyks
+constexpr double kDrawnBytes = kResourceBytes + 12;  // of a synapse with its own parameters
 constexpr double kPairedTargetBytes = 48;
 constexpr double kDopamineChannelBytes = 24 * 512;
 
@@ -35,7 +36,8 @@ double least_bytes(const Projection& projection, double targets) {
   const double stored = projection.is_redrawn() ? 0 : kStoredSynapseBytes * synapses;
   if (!projection.plasticity || synapses == 0) return stored;
   const bool has_eligibility = projection.plasticity->rule == Plasticity::Rule::kDopamine;
-  return stored + (kWeightBytes + (has_eligibility ? kEligibilityBytes : 0)) * synapses +
+  const double drawn = projection.plasticity->drawn.empty() ? 0 : kDrawnBytes;
+  return stored + (kWeightBytes + drawn + (has_eligibility ? kEligibilityBytes : 0)) * synapses +
          history_bytes(projection, targets);
 }
 

@@ -6,7 +6,8 @@ namespace myelin {
 
 bool learns(const Blueprint& run, ModuleId module) {
   return std::ranges::any_of(run.wiring.modules[module].projections, [&](std::uint32_t projection) {
-    return run.model.projections[projection].learns();
+    const std::optional<Plasticity>& plasticity = run.model.projections[projection].plasticity;
+    return plasticity && plasticity->changes_each_synapse();
   });
 }
 

@@ -115,7 +115,8 @@ class Trial {
         plasticity.pairs_spikes()
             ? spikes_of(segments_, firing_.mean, to.module, to.ranges) * projection.synapses() / to.size()
             : 0;
-    return (events + pairs) * (plasticity.is_modulated() ? kOneByOne : kInKernel);
+    return (events + pairs) *
+           (plasticity.is_modulated() || !plasticity.drawn.empty() ? kOneByOne : kInKernel);
   }
 
   double draws(ModuleId module, Tick tick) const {

@@ -72,6 +72,7 @@ def test_changes_within_a_sweep_of_pages_survive_a_resume_and_a_fork(cli, tmp_pa
             job.connect() as run,
         ):
             run.set_projection(STATIC, 3000, weights=np.linspace(-0.01, 0.03, 200_000))
+            run.set_projection(TSODYKS, 4000, weights=np.linspace(0, 0.05, 200_000))
             for tick in range(3940, 4100, 25):
                 run.set_projection(STDP, tick, scale=0.95, learning=tick % 2 == 1)
                 run.set_projection(TSODYKS, tick, scale=1.1)
@@ -87,6 +88,18 @@ def test_changes_within_a_sweep_of_pages_survive_a_resume_and_a_fork(cli, tmp_pa
         run.step(200)
     for folder in ("fork", "run"):
         assert np.array_equal(potentials(folder, 4600), potentials("whole", 4600))
+
+
+def test_a_fork_tests_what_was_learnt_without_a_client():
+    myelin.run(brain(), "run", 500, pace=False)
+    changes = [(STDP, 400, {"learning": False, "scale": 0.5}), (STATIC, 450, {"weights": -0.25})]
+    with myelin.connect(myelin.fork("run", "fork", 400, 900, pace=False, set_projection=changes)) as run:
+        np.testing.assert_allclose(
+            run.synapses(STDP).weight, run.synapses(STDP, at=400).weight / 2, atol=1e-8
+        )
+        assert np.all(run.synapses(STATIC).weight == -0.25)
+    with pytest.raises(myelin.InputError, match="takes learning=true"):
+        myelin.fork("run", "slip", 400, 900, set_projection=[(STDP, 400, {"weight": 0})])
 
 
 def test_a_change_that_changes_nothing_leaves_every_bit():
@@ -111,7 +124,7 @@ def test_slips_are_refused_and_log_nothing():
             (STATIC, {"weights": np.ones((40, 30))}, "flat sequence"),
             (STATIC, {"weights": np.nan}, "a weight must be from"),
             (STDP, {"weights": 0.05}, "from 0 to 0.04"),
-            (TSODYKS, {"weights": 0.01}, "scaled, but not set"),
+            (TSODYKS, {"weights": -0.01}, "must be from 0 to"),
             (LISTED, {"weights": 1, "synapses": [4]}, "from 0 to 3"),
             (LISTED, {"weights": 1, "synapses": [1, 1]}, "each once"),
             (LISTED, {"scale": 2, "synapses": [1]}, "whole projection"),

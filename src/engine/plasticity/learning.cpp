@@ -24,10 +24,22 @@ void Learning::amend(const ProjectionChange& change, const Amendment& after) {
   amends_ = true;
 }
 
-void Learning::restore(std::uint32_t projection, const Amendment& amendment) {
+void Learning::restore(std::uint32_t projection, const Amendment& amendment,
+                       std::span<const std::uint32_t> set_weights) {
   for (PlasticProjection& each : projections_) {
-    if (each.index() == projection) each.restore(amendment);
+    if (each.index() != projection) continue;
+    each.restore(amendment);
+    if (amendment.largest_set) each.load_set_weights(set_weights);
   }
+  MYELIN_WELL_FORMED(set_weights.empty());
+}
+
+std::vector<std::uint32_t> Learning::set_weights(std::uint32_t projection) const {
+  std::vector<std::uint32_t> weights;
+  for (const PlasticProjection& each : projections_) {
+    if (each.index() == projection) each.append_set_weights(weights);
+  }
+  return weights;
 }
 
 std::size_t Learning::open(Tick tick, const Intake& intake, unsigned threads, bool sending) {

@@ -20,7 +20,9 @@ class Learning {
 
   // As in PlasticProjection.
   void amend(const ProjectionChange& change, const Amendment& after);
-  void restore(std::uint32_t projection, const Amendment& amendment);
+  void restore(std::uint32_t projection, const Amendment& amendment,
+               std::span<const std::uint32_t> set_weights);
+  std::vector<std::uint32_t> set_weights(std::uint32_t projection) const;
 
   // As in Engine, but every tick must be closed before the next is opened. Without `sending`, synapses learn
   // and no input is summed.

@@ -81,13 +81,35 @@ void PlasticProjection::share_with(LearntState& learnt) {
 }
 
 void PlasticProjection::amend(const ProjectionChange& change, const Amendment& after) {
-  changes_.push_back(&change);
-  next_amendment_ = after;
+  changes_.emplace_back(&change, after);
+  if (after.largest_set) keep_first_weights();
+}
+
+double PlasticProjection::unit_under(const Amendment& amendment) const {
+  return std::max(synapses_.unit * amendment.gain, amendment.largest_set.value_or(0) / synapses_.full);
+}
+
+void PlasticProjection::keep_first_weights() {
+  if (first_weights_.empty()) append_set_weights(first_weights_);
+}
+
+void PlasticProjection::append_set_weights(std::vector<std::uint32_t>& weights) const {
+  for (std::uint32_t place = 0; place < synapses_.size(); ++place) weights.push_back(synapses_.weight(place));
+}
+
+void PlasticProjection::load_set_weights(std::span<const std::uint32_t>& weights) {
+  MYELIN_WELL_FORMED(weights.size() >= synapses_.size());
+  keep_first_weights();
+  for (std::uint32_t place = 0; place < synapses_.size(); ++place)
+    synapses_.set_nearest(place, weights[place]);
+  weights = weights.subspan(synapses_.size());
 }
 
 void PlasticProjection::restore(const Amendment& amendment) {
   amendment_ = amendment;
   changes_.clear();
+  if (std::span<const std::uint32_t> first = first_weights_; !amendment.largest_set && !first.empty())
+    load_set_weights(first);
   visits_.set_amended(amendment.tick);
   for (VisitPlan& stale : plans_) stale.tick.reset();
 }
@@ -113,13 +135,15 @@ void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
   tick_ = tick;
   amends_ = pass == Pass::kAmending;
   if (amends_) {
-    stores_ = !changes_.empty() && spec_.changes_weights();
+    stores_ = std::ranges::any_of(changes_, [&](const auto& change) {
+      return spec_.changes_weights() || !change.first->weights.empty();
+    });
     sends_ = false;
     rows_ = stores_ ? synapses_.shape.sources.size() : 0;
     return;
   }
   const bool learns = pass == Pass::kLearning;
-  if (!learns && !changes_.empty()) restore(next_amendment_);
+  if (!learns && !changes_.empty()) restore(Amendment(changes_.back().second));
   stores_ = learns && spec_.changes_each_synapse() && !(amendment_.frozen && uses_kernel());
   sends_ = sending && (learns ? has_late_targets_ : needs_preview_);
   counts_ = learns == has_late_targets_;
@@ -287,11 +311,13 @@ std::uint32_t PlasticProjection::amend_source(NeuronId source, Scratch& scratch)
     }
   }
   const std::uint32_t first = synapses_.subrow(first_row, 0).first;
-  for (const ProjectionChange* change : changes_) {
-    for (std::uint32_t place = first; change->scale && place < first + scratch.synapses.size(); ++place)
-      synapses_.set_nearest(place, synapses_.weight(place) * *change->scale);
+  for (double unit = unit_under(amendment_); const auto& [change, after] : changes_) {
+    const double scaled_unit = std::exchange(unit, unit_under(after)) * change->scale.value_or(1);
+    const double per_unit = unit == 0 ? 0 : 1 / unit;
+    for (std::uint32_t place = first; scaled_unit != unit && place < first + scratch.synapses.size(); ++place)
+      synapses_.set_nearest(place, synapses_.weight(place) * scaled_unit * per_unit);
     for_each_set_weight(*change, scratch.synapses, [&](std::size_t index, float weight) {
-      synapses_.set_nearest(first + index, std::abs(weight) / synapses_.unit);
+      synapses_.set_nearest(first + index, std::abs(weight) * per_unit);
     });
   }
   for (std::uint32_t index = 0; index < scratch.synapses.size(); ++index)

@@ -18,8 +18,11 @@ namespace myelin::engine {
 struct Amendment {
   std::optional<Tick> tick;  // of the last
   bool frozen = false;
-  double gain = 1;  // of weights that no rule changes
-  MYELIN_FIELDS(tick, frozen, gain)
+  // Of weights that no rule changes: the factor of the model's, and the largest that has been set, as scaled
+  // since. They decide the unit, so it is the same in every part.
+  double gain = 1;
+  std::optional<double> largest_set;
+  MYELIN_FIELDS(tick, frozen, gain, largest_set)
 };
 
 class PlasticProjection {
@@ -45,7 +48,7 @@ class PlasticProjection {
   void begin(Pass pass, Tick tick, bool sending);
   Load load_of(std::uint32_t strip) const;
   bool sends() const { return sends_; }
-  float unit_sent() const { return static_cast<float>(synapses_.unit * amendment_.gain); }
+  float unit_sent() const { return static_cast<float>(unit_under(amendment_)); }
   // For every part of the rows in every strip, on any threads. `sums` are needed if it sends().
   Tally visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums);
   void close(Tick tick) { rule_->close(tick); }
@@ -60,6 +63,10 @@ class PlasticProjection {
   void load(State saved, Tick tick);
   // For weights that have it already.
   void restore(const Amendment& amendment);
+  // Weights that no rule changes are not in the LearntState. Once some are set, their owner saves them.
+  void append_set_weights(std::vector<std::uint32_t>& weights) const;
+  // Takes its own from the front. Throws DecodeError.
+  void load_set_weights(std::span<const std::uint32_t>& weights);
 
  private:
   struct Scratch;
@@ -67,6 +74,8 @@ class PlasticProjection {
   RuleContext context(const TargetPart& part) const {
     return {part, part.model.projections[index_], spec_, synapses_};
   }
+  double unit_under(const Amendment& amendment) const;
+  void keep_first_weights();
   bool uses_kernel() const;
   double subrow_size(std::uint32_t strip) const;  // on average
   Tally visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
@@ -90,9 +99,9 @@ class PlasticProjection {
   bool has_late_targets_ = false;  // that add their input a tick later
   bool needs_preview_ = false;
   Amendment amendment_;
-  // Those of the open tick, until they are made, and what they lead to.
-  std::vector<const ProjectionChange*> changes_;
-  Amendment next_amendment_;
+  // Those of the open tick, until they are made, and what each leads to.
+  std::vector<std::pair<const ProjectionChange*, Amendment>> changes_;
+  std::vector<std::uint32_t> first_weights_;  // for going back to before any was set
 
   std::array<VisitPlan, 2> plans_;  // by the tick's parity
 

@@ -17,7 +17,6 @@ Experiment all_changes(const Model& model) {
     const auto add = [&](Tick tick, ProjectionChange change) {
       change.projection = index;
       if (!projection.learns()) change.learning = false;
-      if (projection.plasticity && !projection.learns() && !change.weights.empty()) return;
       plan.emplace(tick, changing(model, change, tick % model.steps_of(projection.to)));
     };
     ProjectionChange some;
@@ -96,7 +95,8 @@ TEST(StaticProjection, KeepsItsBitsInLargeModules) {
                         {50, changing(model, {.projection = 4, .learning = false})}});
 }
 
-class ChangedPair : public testing::Test {
+// Also with a rule that sends the whole weight.
+class ChangedPair : public testing::TestWithParam<const char*> {
  protected:
   // What the two integrators gain from the spike that they take in during the next ten ticks.
   std::vector<float> sent(const std::optional<ProjectionChange>& change = {}) {
@@ -110,19 +110,21 @@ class ChangedPair : public testing::Test {
 
   const Model model_ =
       seeded(module("a") + kTakesInterventions + firing_at("in", "3, 13, 23, 33, 43") + integrator("t", 2) +
-             probe("a.t") + projection("a.in", "a.t", "'all_to_all'", 1, 2) +
+             probe("a.t") + projection("a.in", "a.t", "'all_to_all'", 1, 2) + learns(GetParam()) +
              projection("a.in", "a.t", "'all_to_all'", 0.25, 2));
   Recording recording_{model_};
 };
 
-TEST_F(ChangedPair, MayChangeSignAndComeBackFromZero) {
+TEST_P(ChangedPair, ComesBackFromZero) {
+  const float weight = model_.projections[0].plasticity ? 3 : -3;
   EXPECT_EQ(sent(), (std::vector<float>{1.25, 1.25}));
   EXPECT_EQ(sent({{.scale = 0}}), (std::vector<float>{0.25, 0.25}));
-  EXPECT_EQ(sent({{.weights = {-3}, .synapses = {synapse_key(0, 1)}}}), (std::vector<float>{0.25, -2.75}));
-  EXPECT_EQ(sent({{.scale = 2}}), (std::vector<float>{0.25, -5.75}));
+  EXPECT_EQ(sent({{.weights = {weight}, .synapses = {synapse_key(0, 1)}}}),
+            (std::vector<float>{0.25, weight + 0.25F}));
+  EXPECT_EQ(sent({{.scale = 2}}), (std::vector<float>{0.25, 2 * weight + 0.25F}));
 }
 
-TEST_F(ChangedPair, IsAsItWasOnceAnEarlierStateIsLoaded) {
+TEST_P(ChangedPair, IsAsItWasOnceAnEarlierStateIsLoaded) {
   Engine& engine = *recording_.run.engine(0);
   const Bytes first = engine.save({});
   sent({{.weights = {7}}});
@@ -132,6 +134,8 @@ TEST_F(ChangedPair, IsAsItWasOnceAnEarlierStateIsLoaded) {
   while (engine.tick() < 10) engine.step({.samples = {{}}}, output, recording_.serial);
   EXPECT_EQ(output.probes, (std::vector<float>{1.25, 1.25}));
 }
+
+INSTANTIATE_TEST_SUITE_P(Rules, ChangedPair, testing::Values("", "rule = 'tsodyks', U = 1, tau_rec = 0.1"));
 
 }  // namespace
 }  // namespace myelin::learning_rig
