@@ -61,6 +61,12 @@ CopyFacts Copy::facts() const {
   return facts;
 }
 
+// The others have saved ticks without it. Its own tail may be so far ahead that the run ends first.
+bool Copy::spent() const {
+  return released_at_ && std::min(tail().reach(), *released_at_ + kLongestReach) < context_.progress.saved &&
+         all_archived();
+}
+
 bool Copy::settled() const {
   if (!all_archived() || !snapshots_.idle() || !pages_.idle()) return false;
   return !held() || (chunk_store_.idle() && files_lacking() == 0 &&
@@ -123,6 +129,7 @@ bool Copy::may_grow() const {
 
 void Copy::poll(Tick paced_limit, bool memory_is_short) {
   memory_is_short_ = memory_is_short;
+  released_at_ = held() ? std::nullopt : std::optional(released_at_.value_or(context_.progress.saved));
   start_or_stop_runner();
   if (held()) lists_.poll();
   confirmation_.poll();

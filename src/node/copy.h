@@ -34,7 +34,7 @@ class Copy {
     return role() == HolderRole::kExtra && context_.placement.reserve(module_) == context_.self;
   }
   // It is no longer a holder, and has nothing that anyone could need.
-  bool spent() const { return !held() && tail().reach() < context_.progress.saved && all_archived(); }
+  bool spent() const;
   bool settled() const;
   const std::string& error() const;
   // Another node has asked for that file.
@@ -99,6 +99,7 @@ class Copy {
   const Nanos young_until_;
   // At the last poll.
   bool memory_is_short_ = false;
+  std::optional<Tick> released_at_;  // the saved mark when it ceased to be a holder
   bool late_ = false;
   bool saving_lags_ = false;
 };

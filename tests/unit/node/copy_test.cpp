@@ -118,6 +118,17 @@ TEST_F(CopyTest, AHolderOnItsWayOutAsksForOneCheckpointInAChunk) {
   EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kChunkTicks - 1);
 }
 
+TEST_F(CopyTest, AFormerHolderDropsATailThatIsFarAheadOnceOthersHaveSavedWithoutIt) {
+  context.placement.holders[0] = {{1, true}, {3, true}};
+  while (log.tail(0).end() < kChunkTicks) log.tail(0).extend(testing::block_at(log.tail(0).end()));
+  context.progress.saved = 1024;
+  poll(20);
+  EXPECT_FALSE(copy->spent()) << "it may have the last good copy of the saved state";
+  context.progress.saved = 2048;
+  poll(20);
+  EXPECT_TRUE(copy->spent());
+}
+
 TEST_F(CopyTest, ANewHolderAsksForNoCheckpointWhileSavingWaitsButNotForEver) {
   context.progress.saved = 1024;
   EXPECT_EQ(fetch_at(2000).value_or(msg::Fetch{}).checkpoint, kMaxTick);
