@@ -83,9 +83,10 @@ def _when_written(file: Path) -> int | None:
 class Connection:
     """Any thread may use it. Every call that waits releases the GIL and hears Ctrl-C."""
 
-    def __init__(self, run: str | os.PathLike[str]) -> None:
+    def __init__(self, run: str | os.PathLike[str], *, without: str | Iterable[str] = ()) -> None:
+        self._without = [without] if isinstance(without, str) else list(without)
         self._setup_written = _when_written(Path(run, "setup"))
-        self._folder = in_thread(lambda: _core.RunFolder(run))
+        self._folder = in_thread(lambda: _core.RunFolder(run).without(self._without))
         self.path: Path = self._folder.path()
         self.info = run_info(self._folder.describe())
         self._links = Links(self._folder)
@@ -395,7 +396,7 @@ class Connection:
         written = _when_written(self.path / "setup")
         if written != self._setup_written:
             with contextlib.suppress(InputError, RunError):  # the folder may be gone, or another run's
-                folder = _core.RunFolder(self.path)
+                folder = _core.RunFolder(self.path).without(self._without)
                 if folder.describe()["id"] == self.info.id:
                     self._folder = folder
                 self._setup_written = written
@@ -432,9 +433,9 @@ class Connection:
         )
 
 
-def connect(run: str | os.PathLike[str]) -> Connection:
-    """Opens a run's folder. The run may be starting, live or over."""
-    return Connection(run)
+def connect(run: str | os.PathLike[str], *, without: str | Iterable[str] = ()) -> Connection:
+    """Opens a run's folder. The run may be starting, live or over. The nodes `without` are gone for good."""
+    return Connection(run, without=without)
 
 
 def finish_supplied(run: Path) -> bool:
