@@ -17,37 +17,39 @@ constexpr double kPairedTargetBytes = 48;
 constexpr double kDopamineChannelBytes = 24 * 512;
 
 // What it remembers of its neurons, which can be far more than its synapses.
-double history_bytes(const Projection& projection, double targets) {
+double history_bytes(const Projection& projection, double targets, std::uint32_t steps) {
   const Plasticity& plasticity = projection.plasticity.value();
   double of_source = kSourceBytes;
   double of_targets = plasticity.pairs_spikes() ? kPairedTargetBytes * targets : 0;
   if (plasticity.rule == Plasticity::Rule::kTsodyks) of_source += kResourceBytes;
-  // A bit for each tick of the kernel.
+  // A bit for each step of the kernel.
   if (plasticity.rule == Plasticity::Rule::kTeacher)
-    of_source += (plasticity.onset + 16 * (plasticity.peak - plasticity.onset)) / 8;
+    of_source += (plasticity.onset + 16 * (plasticity.peak - plasticity.onset)) * steps / 8;
   if (plasticity.rule == Plasticity::Rule::kDopamine)
     of_targets +=
         kDopamineChannelBytes * plasticity.modulator.value().channels * targets / projection.to.size();
   return of_source * projection.from.size() + of_targets;
 }
 
-double least_bytes(const Projection& projection, double targets) {
+double least_bytes(const Projection& projection, double targets, std::uint32_t steps) {
   const double synapses = projection.synapses() * targets / projection.to.size();
   const double stored = projection.is_redrawn() ? 0 : kStoredSynapseBytes * synapses;
   if (!projection.plasticity || synapses == 0) return stored;
   const bool has_eligibility = projection.plasticity->rule == Plasticity::Rule::kDopamine;
   const double drawn = projection.plasticity->drawn.empty() ? 0 : kDrawnBytes;
   return stored + (kWeightBytes + drawn + (has_eligibility ? kEligibilityBytes : 0)) * synapses +
-         history_bytes(projection, targets);
+         history_bytes(projection, targets, steps);
 }
 
 }  // namespace
 
 double least_bytes(const Model& model, const Wiring& wiring, ModuleId module) {
   const NeuronRange neurons = model.part(module).neurons;
+  const std::uint32_t steps = model.module_of(module).steps;
   double bytes = kNeuronBytes * neurons.size();
   for (const std::uint32_t index : wiring.modules[module].projections)
-    bytes += least_bytes(model.projections[index], clipped(model.projections[index].to, neurons).size());
+    bytes +=
+        least_bytes(model.projections[index], clipped(model.projections[index].to, neurons).size(), steps);
   return bytes;
 }
 

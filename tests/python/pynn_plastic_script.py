@@ -1,4 +1,4 @@
-"""An ordinary PyNN script with synapses that change: `python pynn_plastic_script.py BACKEND OUT.npz`."""
+"""An ordinary PyNN script with synapses that change: `python pynn_plastic_script.py BACKEND OUT.npz STEP`."""
 
 import importlib
 import sys
@@ -6,7 +6,7 @@ import sys
 import numpy as np
 
 sim = importlib.import_module(sys.argv[1])
-sim.setup(timestep=1.0, min_delay=1.0, spike_precision="on_grid")
+sim.setup(timestep=float(sys.argv[3]), min_delay=1.0, spike_precision="on_grid")
 
 # NEST settles a weight only when a spike passes, so all sources fire once more before each reading.
 random = np.random.default_rng(1)

@@ -34,10 +34,11 @@ def change_by(interval):
     return 0.01 * 0.01 * np.sign(interval) * np.exp(-np.abs(interval) / 20)
 
 
-def test_a_script_learns_what_it_learns_on_nest():
+@pytest.mark.parametrize("step", ["1", "0.1"])
+def test_a_script_learns_what_it_learns_on_nest(step):
     for backend in ("pyNN.nest", "myelin.pynn"):
         script = Path(__file__).with_name("pynn_plastic_script.py")
-        subprocess.run([sys.executable, script, backend, backend], check=True)
+        subprocess.run([sys.executable, script, backend, backend, step], check=True)
     ours, theirs = np.load("myelin.pynn.npz"), np.load("pyNN.nest.npz")
     for name, expected in theirs.items():
         is_voltage = name in ("depressing", "facilitating")

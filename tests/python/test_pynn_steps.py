@@ -42,7 +42,8 @@ def test_a_change_within_a_tick_acts_from_then_on():
     source = sim.Population(1, sim.SpikeSourceArray(spike_times=[2.2, 2.6]))
     current = sim.DCSource(amplitude=1, start=0.5, stop=4.4)
     current.inject_into(cells[1:])
-    cells.record_v()
+    with pytest.deprecated_call():
+        cells.record_v()
     source.record("spikes")
     sim.run(2.3)
     cells[0].i_offset, current.amplitude = 1, 2

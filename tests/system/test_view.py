@@ -66,14 +66,16 @@ def fresh_console(request):
         page.errors()
 
 
-@pytest.mark.parametrize(("first", "split"), [(0, "off"), (2**40, "off"), (0, 3)])
-def test_raster_and_rates_are_those_of_the_record(myelin, first, split):
+@pytest.mark.parametrize(
+    ("first", "split", "step"), [(0, "off", 1), (2**40, "off", 1), (0, 3, 1), (0, 3, 0.1)]
+)
+def test_raster_and_rates_are_those_of_the_record(myelin, first, split, step):
     hidden = table(
         "module.population", {"name": "hidden", "size": 50, "cell": "IF_curr_exp", "record": False}
     )
     model = module("big", hidden, cells("shown", 900, "SpikeSourcePoisson", rate=10.0))
     model += module("small", cells("all", 3, "SpikeSourcePoisson", rate=40.0)) + module("unseen", hidden)
-    myelin.run(myelin.write(model), "run", 5003, "--first-tick", first, "--split", split)
+    myelin.run(myelin.write(f"step = {step}\n" + model), "run", 5003, "--first-tick", first, "--split", split)
     spikes = collections.defaultdict(list)
     for row in myelin.rows("run", "spikes"):
         neuron = int(row["neuron"]) + (50 if row["module"] == "big" else 0)
@@ -91,7 +93,7 @@ def test_raster_and_rates_are_those_of_the_record(myelin, first, split):
             fired = [spike for spike in spikes[described["name"]] if spike[0] in ticks]
             dots = zip(lane["dots"][::2], lane["dots"][1::2])
             shown = [(ticks[offset], described["shown"][row]) for offset, row in dots]
-            assert shown == [spike for spike in fired if spike[1] in described["shown"]]
+            assert shown == [spike for spike in dict.fromkeys(fired) if spike[1] in described["shown"]]
             seconds = [len(ticks[start : start + 32]) / 1000 for start in range(0, len(ticks), 32)]
             total = sum(rate * length for rate, length in zip(lane["rates"], seconds, strict=True))
             assert total * described["recorded"] == pytest.approx(len(fired), rel=1e-3)
