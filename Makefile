@@ -2,15 +2,16 @@
 
 BUILD ?= build
 JOBS ?= $(shell nproc)
-# A test in Python starts a whole cluster, which wants several cores.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# A test in Python takes about one core on average, and the other stages need the rest.
+PYTEST_JOBS ?= $(shell echo $$(( (5 * $(JOBS) + 3) / 8 )))
 
 VENV := .venv/bin
 find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
 CPP_FILES = $(call find_files,src tests benchmarks python,-name '*.cpp' -o -name '*.h')
 PYTHON_SOURCE = $(call find_files,benchmarks python tools examples,-name '*.py')
 
-.PHONY: build demo test sanitize sanitize-address sanitize-thread lint format wheel clean packages configure configure-python
+.PHONY: build build-tests demo test test-cpp test-spec test-python sanitize sanitize-address sanitize-thread
+.PHONY: lint format wheel clean packages packages-test configure configure-python
 
 build: configure
 	cmake --build $(BUILD) --parallel $(JOBS) --target myelin
@@ -18,18 +19,28 @@ build: configure
 demo: build
 	$(BUILD)/myelin demo
 
-# Tests send SIGINT and SIGHUP, which a job in the background or under nohup would inherit as ignored.
-test: configure-python
-	@tools/install-packages.sh packages-test.txt
+# The stages run side by side, and each prints its output when it ends.
+ifneq ($(filter test,$(MAKECMDGOALS)),)
+MAKEFLAGS += --jobs --keep-going --output-sync
+endif
+test: test-cpp test-spec test-python
+
+build-tests: configure-python packages-test
 	cmake --build $(BUILD) --parallel $(JOBS)
-	ctest --test-dir $(BUILD) --parallel $(JOBS) --timeout 600 --output-on-failure
-	$(wildcard spec/check.sh)
-	env --default-signal=INT,HUP $(VENV)/pytest --numprocesses $(PYTEST_JOBS) --dist worksteal
+
+test-cpp: build-tests
+	ctest --test-dir $(BUILD) --parallel $$(( ($(JOBS) + 1) / 2 )) --timeout 600 --output-on-failure
+
+test-spec: packages
+	nice spec/check.sh
+
+# Tests send SIGINT and SIGHUP, which a job in the background or under nohup would inherit as ignored.
+test-python: build-tests packages-test
+	env --default-signal=INT,HUP --unset=MAKEFLAGS $(VENV)/pytest --numprocesses $(PYTEST_JOBS) --dist worksteal
 
 sanitize: sanitize-address sanitize-thread
 
-sanitize-address sanitize-thread: sanitize-%: packages $(VENV)/.installed
-	@tools/install-packages.sh packages-test.txt
+sanitize-address sanitize-thread: sanitize-%: packages-test $(VENV)/.installed
 	JOBS=$(JOBS) tools/sanitize.sh $* $(BUILD)/$*
 
 lint: configure-python
@@ -37,7 +48,7 @@ lint: configure-python
 	$(VENV)/ruff check
 	$(VENV)/ruff format --check
 	@echo mypy && $(VENV)/mypy --strict $(PYTHON_SOURCE)
-	run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet
+	nice run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet
 
 format: $(VENV)/.installed
 	@echo clang-format && clang-format-19 -i $(CPP_FILES)
@@ -53,6 +64,9 @@ clean:
 
 packages:
 	@tools/install-packages.sh packages.txt
+
+packages-test: packages
+	@tools/install-packages.sh packages-test.txt
 
 configure: packages
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja
