@@ -7,4 +7,5 @@
 - **Fix.** In exact arithmetic `v` crosses from below only if the step's drive is more than the leak takes at the threshold. That comparison has a few roundings whatever the step.
   If it fails and `v` would reach the threshold all the same, `v` stays. No other value changes, so the pinned digests hold. Numerics 1 and 2 get a limit of minus infinity, and need no kernel of their own.
 - **Relatives.** Alpha and delta synapses; conductance cells and the EIF cell without its exponential current; a cell whose `v_rest` is its threshold, where `v` underflowed to 0.
-- **Tests.** `rheobase_test.cpp`.
+- **What is left** is the other side: `v` stalls once its change is under half a rounding. With 12 substeps in a step of 0.1 ms, 66 of 168 `IF_cond_alpha` cells stayed silent at 1.0001 times their rheobase, and none at 1.0005.
+- **Tests.** `rheobase_test.cpp`, at steps of 1, 0.1 and 0.01 ms.

@@ -1,4 +1,5 @@
 // At its rheobase a cell only approaches the threshold, however the arithmetic rounds.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <set>
@@ -11,21 +12,23 @@ namespace {
 constexpr std::size_t kRoundCells = 168;
 
 // Cells with round parameters, each under this multiple of its rheobase.
-std::string round_cells(std::string_view cell, double multiple) {
-  std::string text = module("m");
-  int count = 0;
+std::string round_cells(std::string_view cell, double multiple, double step) {
+  std::map<std::string, std::vector<double>> values;
   for (const double cm : {0.1, 0.2, 0.25, 0.281, 0.5, 1.0}) {
     for (const double tau : {0.2, 1.0, 2.0, 10.0, 20.0, 30.0, 50.0}) {
       for (const double gap : {10.0, 15.0, 20.0, 20.2}) {
-        text += population(fmt::format("p{}", count++), 1, cell,
-                           fmt::format("cm = {}, tau_m = {}, v_rest = -70, v_reset = -70, v_thresh = {}, "
-                                       "i_offset = {}{}",
-                                       cm, tau, gap - 70, multiple * gap * cm / tau,
-                                       cell.starts_with("EIF") ? ", delta_T = 0, a = 0" : ""));
+        values["cm"].push_back(cm);
+        values["tau_m"].push_back(tau);
+        values["v_thresh"].push_back(gap - 70);
+        values["i_offset"].push_back(multiple * gap * cm / tau);
       }
     }
   }
-  return text;
+  std::string params = "v_rest = -70, v_reset = -70";
+  if (cell.starts_with("EIF")) params += ", delta_T = 0, a = 0";
+  for (const auto& [name, each] : values)
+    params += fmt::format(", {}.values = [{}]", name, fmt::join(each, ","));
+  return module("m") + fmt::format("step = {}\n", step) + population("p", kRoundCells, cell, params);
 }
 
 std::size_t cells_that_fire(const std::string& text, std::uint32_t numerics = kNumericsVersion) {
@@ -35,17 +38,22 @@ std::size_t cells_that_fire(const std::string& text, std::uint32_t numerics = kN
   std::set<NeuronId> fired;
   while (run.tick() < 2500) {
     run.step();
-    fired.insert(run.outputs()[0].fired.begin(), run.outputs()[0].fired.end());
+    for (const NeuronId spike : run.outputs()[0].fired)
+      fired.insert(neuron_of(spike, model.modules[0].steps));
   }
   return fired.size();
 }
 
 class Rheobase : public testing::TestWithParam<std::string> {};
 
-TEST_P(Rheobase, FiresNoCell) { EXPECT_EQ(cells_that_fire(round_cells(GetParam(), 1)), 0U); }
+TEST_P(Rheobase, FiresNoCell) {
+  for (const double step : {1.0, 0.1, 0.01})
+    EXPECT_EQ(cells_that_fire(round_cells(GetParam(), 1, step)), 0U) << step;
+}
 
 TEST_P(Rheobase, AndALittleMoreFiresEveryCell) {
-  EXPECT_EQ(cells_that_fire(round_cells(GetParam(), 1.00005)), kRoundCells);
+  for (const double step : {1.0, 0.1})
+    EXPECT_EQ(cells_that_fire(round_cells(GetParam(), 1 + 5e-5 / step, step)), kRoundCells) << step;
 }
 
 TEST_P(Rheobase, IsNoCurrentForACellThatRestsAtItsThreshold) {
