@@ -5,6 +5,7 @@
 
 #include "consensus/log_state.h"
 #include "control/losses.h"
+#include "control/member_repair.h"
 #include "control/notes.h"
 #include "control/padding.h"
 #include "control/repair.h"
@@ -156,6 +157,7 @@ void Coordinator::poll(Tick stepping) {
     return;
   }
   if (published_) log_.propose(encode_entry(*std::exchange(published_, std::nullopt)));
+  reported_ |= log_spread_.review(*context_.run, ledger_.progress(), log_, detector_);
   if (!deciding_ && (reported_ || review_due)) decide(next_phase());
   if (!deciding_ && review_due) review();
   if (!deciding_ && leads() && std::exchange(reported_, false)) decide(next_saved_mark());
@@ -264,7 +266,7 @@ Entry Coordinator::next_saved_mark() {
   // A halted run waits to hear where it is to end.
   if (progress.over() || (stopping() && !steps_.awaited()) || !context_.has_clock() || awaits_members())
     return {};
-  Entry entry = next_save(context_, progress, detector_, tracer_);
+  Entry entry = next_save(context_, progress, detector_, tracer_, log_spread_.saving_limit());
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr) add_usage(*save);
   return entry;

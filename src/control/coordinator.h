@@ -2,6 +2,7 @@
 
 #include "consensus/replicated_log.h"
 #include "control/bulletin_sender.h"
+#include "control/log_spread.h"
 #include "control/overrun_tracer.h"
 #include "control/rebalancer.h"
 #include "control/returned_steps.h"
@@ -60,6 +61,7 @@ class Coordinator {
   Rebalancer rebalancer_{context_, detector_};
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};
+  LogSpread log_spread_;
   ReturnedSteps steps_{context_, ledger_.progress()};
 
   std::uint64_t leadership_ = 0;

@@ -153,8 +153,11 @@ class Planner {
     if (plan.unchecked || folder_.tried != 0 || !former_members(ledger).empty()) return false;
     // A member that missed the founding may lack the log, and no leader has been there to give it.
     const bool unled = finding_.generation != 0 && !finding_.newest.witness->had_a_leader();
-    return !unled && change.place.moves.empty() && plan.roster.nodes.size() == run_.nodes.size() &&
-           crowding_in(plan.roster).empty() && can_elect(testimony_, finding_, present_.generation);
+    // Nodes learn of added machines and of new zones only by a founding.
+    const bool same_nodes =
+        std::ranges::equal(plan.roster.nodes, run_.nodes, {}, &NodeSpec::zone, &NodeSpec::zone);
+    return !unled && change.place.moves.empty() && same_nodes && crowding_in(plan.roster).empty() &&
+           can_elect(testimony_, finding_, present_.generation);
   }
 
   // The newest log with the entries that make the change. The ledger takes them too.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "control/failure_detector.h"
-#include "control/member_repair.h"
 
 namespace myelin {
 

@@ -41,7 +41,7 @@ class ClusterLife {
   void damage_every_module_log(RunId run);
   void damage_every_snapshot(RunId run);
   void await_go_ahead(const Setup& run);
-  void lose_host();
+  void lose_host(bool with_its_zone = false);
   void fork_run(SavedRun parent);
   void rely_on_verify();
 

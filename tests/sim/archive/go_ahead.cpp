@@ -1,4 +1,4 @@
-// The invariant of `verify`: it passes in the end, and from that moment any one host may be lost.
+// The invariant of `verify`: it passes in the end, and from that moment any one host or zone may be lost.
 #include <spdlog/spdlog.h>
 
 #include <set>
@@ -60,9 +60,10 @@ void ClusterLife::await_go_ahead(const Setup& run) {
 }
 
 // It comes back with empty disks, or is taken out of the file.
-void ClusterLife::lose_host() {
-  const std::vector<NodeId> machines = site_.on_host_of(any_machine());
-  spdlog::info("** loss of the host of n{}", machines.front());
+void ClusterLife::lose_host(bool with_its_zone) {
+  const NodeId one = any_machine();
+  const std::vector<NodeId> machines = with_its_zone ? site_.in_zone_of(one) : site_.on_host_of(one);
+  spdlog::info("** loss of the {} of n{}", with_its_zone ? "zone" : "host", one);
   for (const NodeId machine : machines) {
     world_[machine].lose_power();
     world_[machine].files() = Disk(world_);
@@ -124,7 +125,7 @@ void ClusterLife::rely_on_verify() {
     if (&other != &run) await_go_ahead(*other.setup);
   }
   await_go_ahead(*run.setup);
-  lose_host();
+  lose_host(/*with_its_zone=*/!site_.named_a_zone);
   spdlog::info("** read {}", layout::run_folder(run.setup->id));
   site_.read_everything(std::bind_front(see_item, std::ref(run)));
   require(site_.view().progress().saved == run.progress.saved, "{} of {} saved ticks can be read",

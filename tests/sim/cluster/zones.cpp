@@ -74,7 +74,7 @@ void ZoneWatcher::look(const ClusterView& view) {
   cluster_.world().after(0, [this, saved = progress.saved] {
     if (cluster_.degraded != kNoNode) return;
     cluster_.note("zones audited after an all-clear");
-    Audit(cluster_, Audit::Unit::kZone).check_record(std::min(saved, cluster_.history().saved()));
+    Audit(cluster_, Audit::Unit::kZone).check_record(saved);
   });
 }
 
@@ -95,7 +95,7 @@ void Trial::await_spread() {
   cluster_.await("seats and holders in different zones", kTimeToSpread, is_spread);
   Audit audit(cluster_, Audit::Unit::kZone);
   audit.check_saved(false);
-  zones == 2 ? audit.check_record(audit.progress().saved) : audit.check_archive();
+  zones == 2 ? audit.check_record(cluster_.history().saved()) : audit.check_archive();
 }
 
 // One that has at most one member. Its disks are emptied, and its machines may never come back.

@@ -7,6 +7,7 @@
 
 #include "client/key_file.h"
 #include "sim/cluster/violation.h"
+#include "sim/cluster/zones.h"
 
 namespace myelin::sim {
 namespace {
@@ -41,6 +42,7 @@ Scenario empty_cluster(std::uint64_t seed) {
 // A fork's setup has its parent's path, whose length must not change what a seed does.
 RunLife::RunLife(std::uint64_t seed, Tally& tally)
     : tally_(tally),
+      has_zones_(has_zones(seed)),
       site_(seed, empty_cluster(seed)),
       home_(fs::temp_directory_path() / fmt::format("myelin-sim-{:010}-{}", getpid(), seed)) {
   fs::create_directories(home_);
@@ -61,6 +63,7 @@ void RunLife::live() {
   begin();
   for (auto steps = random().between(4, 20); steps > 0; --steps) {
     tend_follower();
+    if (has_zones_ && random().chance(0.3)) random().chance(0.5) ? turn_zone_off() : lose_zone();
     take_step();
   }
   finish();

@@ -70,7 +70,12 @@ class RunLife {
   void damage(Disk& disk);
   void renew(NodeId machine, Disk disk);
 
+  // zone_mishaps.cpp
+  void turn_zone_off();
+  void lose_zone();
+
   Tally& tally_;
+  const bool has_zones_;
   Site site_;
   World& world_ = site_.world();
   Terminal terminal_{world_, Site::machine_named};

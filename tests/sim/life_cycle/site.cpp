@@ -9,6 +9,7 @@
 #include "node/node.h"
 #include "node/run_host.h"
 #include "protocol/roster.h"
+#include "sim/cluster/zones.h"
 
 namespace myelin::sim {
 namespace {
@@ -48,7 +49,8 @@ Site::Site(std::uint64_t seed, const Scenario& scenario)
     : world_(seed, kMachines),
       command_(world_.add_client()),
       stored_(*scenario.setup),
-      unused_(stored_.nodes.size()) {
+      unused_(stored_.nodes.size()),
+      zones_(draw_zones(seed, kMachines)) {
   world_.network().wires = scenario.wires;
   world_.network().on_refusal = [](const Machine& from, const Machine& to, const DecodeError& error) {
     throw RunError(fmt::format("machine {} refused a message from {}: {}", to.id(), from.id(), error.what()));
@@ -73,6 +75,7 @@ std::vector<NodeSpec> Site::specs() const {
                      .host = fmt::format("127.0.0.{}", 2 + hosts_[machine]),  // needs no name server
                      .port = static_cast<std::uint16_t>(7000 + machine),
                      .threads = 2,
+                     .zone = zone_of(machine),
                      .machine = hosts_[machine]});
   return nodes;
 }
@@ -122,6 +125,13 @@ void Site::move(NodeId machine, NodeId beside) {
 std::vector<NodeId> Site::on_host_of(NodeId machine) const {
   std::vector<NodeId> machines = listed_;
   std::erase_if(machines, [&](NodeId other) { return hosts_[other] != hosts_[machine]; });
+  return machines;
+}
+
+std::vector<NodeId> Site::in_zone_of(NodeId machine) const {
+  if (zone_of(machine).empty()) return on_host_of(machine);
+  std::vector<NodeId> machines = listed_;
+  std::erase_if(machines, [&](NodeId other) { return zone_of(other) != zone_of(machine); });
   return machines;
 }
 
@@ -268,6 +278,7 @@ std::string Site::verify() {
     return client_->inspections().take();
   };
   const RecordCheck check = check_record(*setup_, view(), ask);
+  named_a_zone = !check.zone_risks.empty();
   if (!check.lost_snapshots.empty() && !without_snapshots.contains(stored_.id))
     return fmt::format("the snapshot at tick {} is lost", check.lost_snapshots.front());
   if (check.shortages.empty()) return check.problems.empty() ? check.exposure : check.problems.front();

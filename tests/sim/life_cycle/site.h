@@ -37,6 +37,9 @@ class Site {
   std::vector<NodeId> on_host_of(NodeId machine) const;
   std::size_t hosts() const;
   NodeId host_of(NodeId machine) const { return hosts_[machine]; }
+  const std::string& zone_of(NodeId machine) const { return zones_[hosts_[machine]]; }
+  // The listed machines of its zone, or of its host if it has none.
+  std::vector<NodeId> in_zone_of(NodeId machine) const;
   void cut_power();
   // It stays in the file, but does not start.
   NodeId broken = kNoNode;
@@ -67,6 +70,7 @@ class Site {
   void read_everything(const SeeItem& see = {});
   // What `verify` would complain of first, or a lost snapshot. Empty if there is neither.
   std::string verify();
+  bool named_a_zone = false;          // as being at risk, in the last of those
   std::set<RunId> without_snapshots;  // every copy of theirs was damaged
   // Whether every node would take a new run. They are left with it.
   bool takes_another_run();
@@ -88,6 +92,7 @@ class Site {
   std::vector<NodeId> listed_;
   std::vector<NodeId> hosts_;  // by machine
   NodeId unused_;
+  std::vector<std::string> zones_;      // by host
   std::shared_ptr<const Setup> setup_;  // of the command
   Client* client_ = nullptr;
 };
