@@ -222,11 +222,10 @@ std::string how_to_give_up(std::string_view command, std::span<const std::string
   if (needed.size() > 1) {
     return "bring them back and try again. Only if they are gone for good, give up what only they have "
            "with " +
-           line +
-           ". Each then counts as a lost disk until it has caught up, and a run is sure to survive only one";
+           line + ". A run may lose only one disk, and each counts as one until it has caught up";
   }
   return "bring it back and try again. Only if it is gone for good, give up what only it has with " + line +
-         ". It then counts as the one lost disk until it has caught up";
+         ". It then counts as the one disk that the run may lose, until it has caught up";
 }
 
 }  // namespace myelin

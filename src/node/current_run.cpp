@@ -173,6 +173,8 @@ void CurrentRun::receive(OpenRequest request) {
   }
   if (std::string refusal = occupation(); !refusal.empty()) return reply(asker, std::move(refusal));
   if (kept()) return;  // the command asks again
+  // A command opens each node once, so no other node may take this one away from it.
+  if (claimed() && !is_client(asker.peer)) return;
   if (claimant() != 0 && claimant() != asker.run && is_client(asker.peer)) {
     if (host_.now() < claim_->since + kTimeToHear) return;  // of its end, or the end of its command
     return reply(asker, "another run is starting");

@@ -136,8 +136,8 @@ class Rig:
         if self.cluster:
             self.cluster.nodes.clear()
 
-    def resume(self):
-        self.command = self.myelin.start("resume", "run")
+    def resume(self, without=()):
+        self.command = self.myelin.start("resume", "run", *(f"--without=n{index}" for index in without))
 
     # Judging
 
@@ -147,12 +147,14 @@ class Rig:
         now = self.status()["tick"]
         self.status_once(lambda status: status["saved_ticks"] >= now, "the ticks of the faults are saved")
         self.until_whole(without)
+        nodes = self.status()["nodes"]
+        absent = [nodes[index]["name"] for index in without if "input_log" in nodes[index]["roles"]]
         self.myelin("stop", "run")
         if self.command.process.returncode is None:
             self.command.wait(status=1)
         # Actuator values left before they were saved. Going on past them lets those be checked too.
         end = max(self.newest(), self.newest("actuator:echo"), self.myelin.status("run")["saved_ticks"]) + 200
-        self.myelin("resume", "run", "--ticks", end)
+        self.myelin("resume", "run", "--ticks", end, *(f"--without={name}" for name in absent))
         self.recorder.close()
         if self.cluster:
             self.until_verified()

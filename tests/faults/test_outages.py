@@ -16,7 +16,7 @@ def test_every_machine_crashes(launch, gone, copies):
         rig.until_burst()
         rig.crash_everything()
         rig.cluster.start(*(index for index in range(4) if index not in lost))
-        rig.resume()
+        rig.resume(without=[] if gone == "outsider" else lost)
         rig.until_saving()
         rig.until_whole(without=lost)
     rig.finish(without=lost)
@@ -30,7 +30,7 @@ def test_every_machine_crashes_while_one_is_already_lost(launch):
     rig.until_saving(100)
     rig.crash_everything()
     rig.cluster.start(*(index for index in range(4) if index != lost))
-    rig.resume()
+    rig.resume(without=[lost])
     rig.finish(without=[lost])
 
 
@@ -55,7 +55,7 @@ def test_one_of_three_is_lost_and_another_restarts(launch):
     rig.cluster.start(1)
     rig.command.process.kill()
     rig.command.process.wait()
-    rig.resume()
+    rig.resume(without=[0])
     rig.finish(without=[0])
 
 

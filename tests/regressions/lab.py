@@ -15,6 +15,11 @@ def index_of(node):
     return int(node["name"].removeprefix("n"))
 
 
+def without(*indices):
+    """The options that give those nodes up."""
+    return [word for index in indices for word in ("--without", f"n{index}")]
+
+
 class Lab(Cluster):
     def data(self, index):
         return self.myelin.folder / f"data{index}"

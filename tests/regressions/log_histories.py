@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from commands import attempt, await_folder, await_verified, begin, finish, saved_if_any
 from harness import wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from models import cells, projection
 from small_models import actuator, placed, sensor
 
@@ -78,8 +78,11 @@ class History(Lab):
         if attempt(self.cli, *arguments).returncode != 0:
             raise Refused
 
-    def resume(self, ticks, *options):
-        self.order("resume", "run", "--ticks", ticks, *options)
+    def without_those_down(self):
+        return without(*self.others(*self.nodes))
+
+    def resume(self, ticks):
+        self.order("resume", "run", "--ticks", ticks, *self.without_those_down())
 
     def go_on(self, ticks):
         """Waits for so many more saved ticks, and gives the saved mark."""
@@ -106,7 +109,7 @@ class History(Lab):
         return Given.of({table: self.cli.export("run", table) for table in TICK_COLUMN})
 
     def resume_until_power_cut(self, ticks):
-        self.command = self.cli.start("resume", "run", "--ticks", 60000)
+        self.command = self.cli.start("resume", "run", "--ticks", 60000, *self.without_those_down())
         self.go_on(ticks - 500)
         followers = {table: begin(self.cli, "export", "run", table, "--follow") for table in TICK_COLUMN}
         self.go_on(500)
@@ -186,7 +189,7 @@ def given_up_and_then_extended(cli):
     saved = history.go_on(1000)
     history.cut_power()
     history.start(2, 3)
-    history.order("stop", "run")
+    cli("stop", "run", status=1)
     history.down(3, 2)
     history.start(0, 1)
     history.resume(max(saved, saved_if_any(cli, "run")) + 3000)
@@ -216,7 +219,7 @@ def machine_listed_again(cli):
     history.kill()
     history.relist(0, 1, 3, 4)
     history.start(1, 3, 4)
-    history.resume(3000, "--without", "n0")
+    history.resume(3000)
     history.kill()
     history.relist(0, 1, 2, 3, 4)
     history.start(1, 3, 4)

@@ -7,9 +7,9 @@ import time
 
 import myelin
 from bad_disks import inject
-from commands import ENDLESS, await_folder, await_verified, kill, retry, run_id
+from commands import ENDLESS, await_folder, await_verified, kill, retry, run_id, saved_if_any
 from harness import wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import rover_module, rover_ring
 
 
@@ -34,12 +34,15 @@ def finished_at_1000(cli, size, homes=(0, 2)):
 
 
 def with_n2_written_off(cli):
-    """Four nodes that are down. The outsider n3 has the mark too, and "copy" is the run's folder as it is."""
+    """Four nodes that are down. The outsider n3 has the log too, and "copy" is the run's folder as it is."""
     lab = Lab(cli, 4)
     # So the run does not know n3, and no leader can give it the seat before the repair has been there.
     lab.relist(0, 1, 2)
     begin_on_first_three(lab, 1000, homes=(0, 1)).wait()
     await_verified(cli, "run")
+    lab.shut_down()
+    lab.start(0, 1)
+    cli("stop", "run", *without(2))
     lab.shut_down()
     lab.relist(0, 1, 3)
     lab.start()
@@ -51,8 +54,21 @@ def with_n2_written_off(cli):
     return lab
 
 
-def extend(cli, ticks):
-    cli("resume", "run", "--ticks", ticks)
+def extend(cli, ticks, *options):
+    cli("resume", "run", "--ticks", ticks, *options)
+    await_verified(cli, "run")
+
+
+def extend_and_lose(lab, index):
+    """That node dies once the ended run is going again, so it is stale and has not been given up."""
+    cli = lab.myelin
+    saved = saved_if_any(cli, "run")
+    command = cli.start("resume", "run", "--ticks", ENDLESS)
+    cli.wait_for_saved("run", saved + 1)
+    lab.kill(index)
+    cli.wait_for_saved("run", saved_if_any(cli, "run") + 500)
+    cli("stop", "run")
+    command.process.wait()
     await_verified(cli, "run")
 
 

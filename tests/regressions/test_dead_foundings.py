@@ -6,9 +6,9 @@ import time
 from bad_disks import inject
 from commands import ENDLESS, attempt, await_verified, begin, retry, run_id, saved_if_any
 from harness import PATIENCE_S, wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import ring
-from stale_nodes import begin_on_first_three, finished_at_1000, with_n2_written_off
+from stale_nodes import begin_on_first_three, extend_and_lose, finished_at_1000, with_n2_written_off
 from test_one_bad_disk import start_with_full_disk
 from verdict import promise
 
@@ -25,12 +25,12 @@ def test_the_repair_does_not_spread_a_founding_that_died(cli):
     for index in (0, 1):
         earlier = lab.data(index) / run_id(cli, "run") / "input-log-earlier"
         inject(cli, lab.nodes[index], "mkdir,mkdirat", "error=EIO:signal=KILL", [earlier])
-    begin(cli, "stop", "run")
+    begin(cli, "stop", "run", *without(2))
     lab.nodes[0].process.wait(PATIENCE_S)
     lab.cut_power()
 
     lab.start(1, 2)
-    cli("resume", "run", "--ticks", saved_if_any(cli, "run") + 5000)
+    cli("resume", "run", "--ticks", saved_if_any(cli, "run") + 5000, *without(0))
     digest = cli.digest("run")
     cli.run(cli.write(ring(2)), "other", 100, *ON_CLUSTER)
     lab.shut_down()
@@ -68,9 +68,8 @@ def test_a_node_that_was_moved_does_not_vouch_for_one_that_is_restored(cli):
     lab = finished_at_1000(cli, 3)
     shutil.copytree(lab.data(0), "backup")
     shutil.copytree("run", "folder")
-    lab.kill(1)
+    extend_and_lose(lab, 1)
     shutil.copytree(lab.data(1), "moved")
-    cli("resume", "run", "--ticks", 2000)
     digest = cli.digest("run")
     lab.cut_power()
     for index, copy in enumerate(["backup", "moved"]):
@@ -90,7 +89,7 @@ def test_a_node_that_was_moved_does_not_vouch_for_one_that_is_restored(cli):
 def test_a_member_that_was_written_off_saves_nothing_that_the_others_can_overlook(cli):
     lab = with_n2_written_off(cli)
     lab.relist(0, 1, 2, 3)
-    lab.start(0, 1, 2)  # without n3, the repair cannot lift the mark, nor a leader give away a seat
+    lab.start(0, 1, 2)  # without n3, no leader can give away a seat
     resume = cli.start("resume", "run", "--ticks", 4000)
     cli.wait_for_saved("run", 1200)
     wait_until(lambda: resume.process.poll() is not None or lab.has_three_voters("run"), "all three vote")

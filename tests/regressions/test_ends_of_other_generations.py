@@ -6,7 +6,7 @@ import signal
 import myelin
 from commands import attempt, await_verified, kill, run_id
 from harness import PATIENCE_S, wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import pacemaker, ring, sensor
 from test_log_returns import in_lock_step
 from test_lost_setups import resume, step_to
@@ -58,7 +58,7 @@ def test_the_end_of_a_history_that_was_given_up_lets_no_second_run_in(cli):
     await_verified(cli, "between")
     lab.kill(1)
     give_up_n1(lab)
-    resume(cli, 9000)
+    resume(cli, 9000, *without(1))
     lab.start(1)
     lab.nodes[1].wait_for(f"taking part in run {run_id(cli, 'run')}")
     step_to(110, 0.3)

@@ -3,7 +3,7 @@
 import pytest
 from bad_disks import with_own_disk
 from commands import ENDLESS, WHOLE, attempt, await_verified, saved_if_any, under, within
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import paged_learner
 from stale_nodes import begin_on_first_three, finished_at_1000
 from test_one_bad_disk import start_with_full_disk
@@ -26,7 +26,11 @@ def test_a_stop_beside_a_full_disk_and_an_absent_outsider_leaves_the_run_readabl
     lab.start(0, 2)
     start_with_full_disk(lab, 1)
     end = saved_if_any(cli, "run") + 3000
-    for command in (["stop", "run"], ["digest", "run"], ["resume", "run", "--ticks", end]):
+    for command in (
+        ["stop", "run", *without(1)],
+        ["digest", "run"],
+        ["resume", "run", "--ticks", end, *without(1)],
+    ):
         result = attempt(cli, *command)
         with promise():
             assert result.returncode == 0, result.stderr
@@ -35,8 +39,8 @@ def test_a_stop_beside_a_full_disk_and_an_absent_outsider_leaves_the_run_readabl
 def test_a_member_that_missed_a_founding_brings_no_doubt_when_it_returns(cli):
     lab = halt(cli, 3)
     lab.start(1, 2)
-    cli("stop", "run")
-    cli("resume", "run", "--ticks", cli.status("run")["saved_ticks"] + 1500)
+    cli("stop", "run", *without(0))
+    cli("resume", "run", "--ticks", cli.status("run")["saved_ticks"] + 1500, *without(0))
     lab.cut_power()
     lab.start(0, 2)
     with promise():
@@ -50,7 +54,8 @@ def test_a_finished_run_resumes_beside_a_full_disk_and_an_absent_outsider(cli):
     lab.launch(0, with_own_disk(cli, lab.data(0), full=True))
     lab.nodes[0].wait_for("listens")
     lab.start(1, 2)
-    resume = attempt(cli, "resume", "run", "--ticks", 2000)
+    assert "--without n0" in cli("resume", "run", "--ticks", 2000, status=1).stderr
+    resume = attempt(cli, "resume", "run", "--ticks", 2000, *without(0))
     with promise():
         assert resume.returncode == 0, resume.stderr
 

@@ -5,7 +5,7 @@ import pytest
 from bad_disks import flip_at_share
 from commands import attempt, await_folder, await_verified, retry, run_id, status_if_any
 from harness import PATIENCE_S, wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import rover_module
 from verdict import promise
 
@@ -32,10 +32,6 @@ def verified_at_1000(cli, size, homes):
     return lab
 
 
-def without(*indices):
-    return [word for index in indices for word in ("--without", f"n{index}")]
-
-
 def extend(cli, end, value, *options):
     command = cli.start("resume", "run", "--ticks", end, *options)
     wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
@@ -45,7 +41,7 @@ def extend(cli, end, value, *options):
 def go_on_without_what_n0_has(lab):
     cli = lab.myelin
     lab.kill(*lab.others(0, 1))
-    extend(cli, 3000, 9.0)
+    extend(cli, 3000, 9.0, *without(*lab.others(0, 1)))
     lab.cut_power()
     lab.lose_disk(1)
     lab.start(*lab.others(0))
@@ -89,7 +85,7 @@ def test_a_history_that_the_last_founding_does_not_descend_from_is_given_up(cli,
     first, second = (0, 1, 3), (2, 4, 5)
     lab = verified_at_1000(cli, 6, (2, 0))
     lab.kill(*second)
-    extend(cli, 9000, 9.0)
+    extend(cli, 9000, 9.0, *without(*second))
     for present, absent, end, value in ((second, first, 5000, 2.0), (first, second, 9500, 9.0)):
         lab.cut_power()
         lab.start(*present)

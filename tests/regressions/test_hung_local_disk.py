@@ -53,7 +53,7 @@ def test_a_local_run_is_read_beside_a_hung_disk(cli, calls):
         "gather run --out copy",
         "fork run --at 1000 --ticks 1100 --out copy --pace off",
         "stop run",
-        "resume run --ticks 1100",
+        "resume run --ticks 1100 --without node0",
         "delete run --yes",
     ],
 )

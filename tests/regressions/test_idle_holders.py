@@ -1,14 +1,14 @@
 """A run with a module that no holder computes."""
 
 import shutil
+import signal
 
 import myelin
-import pytest
-from commands import ENDLESS, await_folder, status_if_any, within
+from commands import ENDLESS, await_folder, ends_within, status_if_any, within
 from harness import wait_until
 from lab import ON_CLUSTER, Lab
 from small_models import rover_module
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def halted_with_its_module_on_n3_and_n4(cli, steps=1):
@@ -42,7 +42,6 @@ def test_status_names_the_module_that_a_resume_waits_for(cli):
         assert named == {"module": "m", "tick": 100, "for": "a computing copy"}
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="only a founding looks beyond the holders")
 def test_a_resume_uses_a_copy_that_comes_late_on_a_node_that_is_no_holder(cli):
     def phase():
         return status_if_any(cli, "run").get("phase")
@@ -61,3 +60,16 @@ def test_a_resume_uses_a_copy_that_comes_late_on_a_node_that_is_no_holder(cli):
     lab.start(3)
     with promise():
         assert within(10, lambda: phase() == "running")
+
+
+def test_a_resume_that_founds_the_log_anew_does_not_undo_a_stop(cli):
+    lab = halted_with_its_module_on_n3_and_n4(cli, steps=50)
+    lab.start(0, 1, 2)
+    resume = cli.start("resume", "run")
+    resume.wait_for("the other nodes are asked")
+    resume.signal(signal.SIGSTOP)
+    cli("stop", "run")
+    resume.signal(signal.SIGCONT)
+    with promise():
+        assert ends_within(60, resume), cli.status("run")
+    assert cli.status("run")["phase"] == "finished"

@@ -9,7 +9,7 @@ import pytest
 from bad_disks import inject
 from commands import ENDLESS, await_folder, await_verified, kill, saved_if_any, status_if_any, within
 from harness import PATIENCE_S, wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from models import cells
 from small_models import module_with, rover_ring
 from stale_nodes import begin_on_first_three, extend, finished_at_1000, readable_record
@@ -24,9 +24,9 @@ def found_halfway(lab, first, second, interrupted=True):
     trace = cli.folder / "removals.txt"
     fault = "error=EIO:delay_enter=600s" if interrupted else "error=EIO:signal=KILL"
     inject(cli, lab.nodes[second], "unlink,unlinkat", fault, [outcome], trace)
-    stop = cli.start("stop", "run")
+    stop = cli.start("stop", "run", *without(*lab.others(first, second)))
     wait_until(lambda: "outcome" in trace.read_text(), "the second member is told")
-    kill(stop) if interrupted else stop.wait()
+    kill(stop) if interrupted else stop.process.wait(PATIENCE_S)
     lab.cut_power()
     assert log.parent.with_name("input-log-earlier").exists()
 
@@ -38,7 +38,7 @@ def test_a_member_with_a_half_founded_log_rejoins_the_run(cli, interrupted):
     lab.cut_power()
     found_halfway(lab, 0, 1, interrupted)
     lab.start(1, 2)
-    cli.start("resume", "run")
+    cli.start("resume", "run", *without(0))
     end = cli.wait_for_saved("run", saved_if_any(cli, "run") + 500)["saved_ticks"]
     before = readable_record(cli, "run", end - 100)
     lab.start(0)
@@ -69,7 +69,7 @@ def test_a_sample_that_only_a_half_founded_log_has_is_never_read(cli):
 
     found_halfway(lab, leader, 2)
     lab.start(*lab.others(leader))
-    resume = cli.start("resume", "run", "--ticks", 500)
+    resume = cli.start("resume", "run", "--ticks", 500, *without(leader))
     lab.leader("run")
     with myelin.connect("run") as robot:
         robot.wait_until_running()
@@ -88,7 +88,7 @@ def give_up_the_ticks_from_1000(cli):
     """n0 has them up to 4500, and is down."""
     lab = finished_at_1000(cli, 3)
     lab.kill(2)
-    extend(cli, 4500)
+    extend(cli, 4500, *without(2))
     lab.cut_power()
     lab.lose_disk(1)
     lab.start(1, 2)
@@ -110,7 +110,7 @@ def test_a_machine_that_was_given_up_and_is_back_for_the_next_founding_sets_its_
 
 def test_the_commands_say_that_a_machine_is_back_with_ticks_that_were_given_up(cli):
     lab = give_up_the_ticks_from_1000(cli)
-    command = cli.start("resume", "run", "--ticks", ENDLESS)
+    command = cli.start("resume", "run", "--ticks", ENDLESS, *without(0))
     cli.wait_for_saved("run", 1100)
     assert "given_up" not in cli.status("run")
     lab.start(0)
@@ -131,7 +131,7 @@ def test_python_can_give_a_machine_up(cli, call):
     lab.lose_disk(1)
     lab.start(0, 1)
     if call == "stop":
-        with pytest.warns(RuntimeWarning, match="--without n2"):
+        with pytest.raises(myelin.RunError, match="--without n2"):
             myelin.stop("run")
         myelin.stop("run", without="n2")
     else:
@@ -142,7 +142,7 @@ def test_python_can_give_a_machine_up(cli, call):
 
 
 def test_two_members_alone_can_confirm_a_lesion_so_the_third_needs_the_operators_word(cli):
-    """Nothing on n1, on the holders n3 and n4, or in the older folder shows that n0 and n2 went on."""
+    """Nothing on n1, on the holders n3 and n4, or in the older folder shows what n0 and n2 accepted."""
     lab = Lab(cli, 5)
     lab.start(0, 1, 2)
     model = cli.write(
@@ -160,9 +160,11 @@ def test_two_members_alone_can_confirm_a_lesion_so_the_third_needs_the_operators
     await_verified(cli, "run")
     shutil.copytree("run", "older")
     lab.cut_power()
-    lab.start(0, 2)
+    lab.start(0, 1, 2)
     cli.start("resume", "run", "--ticks", ENDLESS)
-    wait_until(lambda: status_if_any(cli, "run").get("end") == ENDLESS, "the two have gone on")
+    wait_until(lambda: status_if_any(cli, "run").get("end") == ENDLESS, "the three have gone on")
+    time.sleep(1)  # for n1 to sync that
+    lab.kill(1)
     with myelin.connect("run") as run:
         at = run.tick() + 9000
         assert run.silence("m.p", at).result(PATIENCE_S) == "accepted"

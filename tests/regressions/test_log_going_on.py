@@ -21,7 +21,7 @@ from commands import (
     saved_if_any,
     status_if_any,
 )
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import ring, rover_module, rover_ring
 from stale_nodes import (
     begin_on_first_three,
@@ -89,7 +89,7 @@ def test_resume_does_not_found_the_log_on_a_stale_end(cli):
     stale = [spare, 2 if spare in (0, 1) else 0]
     away, emptied = lab.others(*stale)
     lab.kill(*stale)
-    extend(cli, 3000)
+    extend(cli, 3000, *without(*stale))
     before = readable_record(cli, "run", 3000)
 
     lab.kill()
@@ -219,8 +219,7 @@ def test_an_emptied_member_does_not_pass_for_a_newcomer(cli):
     lab.cut_power()
     lab.start(1, 3)
     end = (saved_if_any(cli, "run") or saved) + 2500
-    if attempt(cli, "resume", "run", "--ticks", end, seconds=120).returncode != 0:
-        return  # n3 had no seat, or may not take it this way
+    cli("resume", "run", "--ticks", end, *without(0, 2))
     await_verified(cli, "run")
     before = readable_record(cli, "run", end)
 
@@ -282,14 +281,9 @@ def test_a_verified_run_resumes_without_one_machine_after_a_repair(cli):
     await_verified(cli, "run")
     lab.kill(1)
 
-    resume = attempt(cli, "resume", "run", "--ticks", 1500)
-    if resume.returncode != 0:
-        attempt(cli, "stop", "run")
-        resume = attempt(cli, "resume", "run", "--ticks", 1500)
-
-    with promise():  # it may ask before it goes on without a machine, but not claim that data is lost
-        assert resume.returncode is not None
-        assert resume.returncode == 0 or "lost" not in resume.stderr
+    resume = attempt(cli, "resume", "run", "--ticks", 1500, *without(1))
+    with promise():
+        assert resume.returncode == 0, resume.stderr
 
 
 def test_a_verified_local_run_survives_the_next_loss(cli):

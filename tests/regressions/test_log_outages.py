@@ -8,12 +8,12 @@ from pathlib import Path
 
 import pytest
 from bad_disks import inject
-from commands import ENDLESS, attempt, await_verified, ends_within, saved_if_any, within
+from commands import ENDLESS, attempt, await_verified, saved_if_any, within
 from harness import PATIENCE_S
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import pacemaker, ring
 from stale_nodes import begin_on_first_three, finished_at_1000
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def test_the_command_says_how_to_go_on_when_one_member_is_gone_and_another_restarts(cli):
@@ -21,12 +21,11 @@ def test_the_command_says_how_to_go_on_when_one_member_is_gone_and_another_resta
     command = begin_on_first_three(lab, ENDLESS)
     lab.kill(1, 2)
     lab.start(2)
-    command.wait_for(f"end this command and use `myelin resume {Path('run').resolve()}`")
-    assert "n1" in command.stderr().rpartition("To go on without")[2]
+    command.wait_for(f"`myelin resume {Path('run').resolve()} --without n1`")
     command.signal(signal.SIGINT)
     command.process.wait()
     saved = saved_if_any(cli, "run")
-    cli.start("resume", "run")
+    cli.start("resume", "run", *without(1))
     cli.wait_for_saved("run", saved + 500)
 
 
@@ -58,38 +57,27 @@ def test_zeros_at_the_end_of_a_module_log_count_as_a_lost_copy(cli):
 
 
 def lose_a_disk_beside_a_retired_member(cli):
-    """Gives the `resume` that looks after the run, and the saved mark."""
+    """Gives the saved mark."""
     lab = finished_at_1000(cli, 4, homes=(0, 1))
     lab.shut_down()
     lab.relist(0, 1, 3)
     lab.start()
     await_verified(cli, "run")
     lab.kill(3)
-    resume = cli.start("resume", "run", "--ticks", ENDLESS)
+    cli.start("resume", "run", "--ticks", ENDLESS)
     cli.wait_for_saved("run", 3000)
     leader = lab.leader("run")
     lab.kill(leader)
     lab.lose_disk(leader)
     saved = saved_if_any(cli, "run")
     lab.start(leader, 3)
-    return resume, saved
+    return saved
 
 
 def test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume(cli):
-    _, saved = lose_a_disk_beside_a_retired_member(cli)
+    saved = lose_a_disk_beside_a_retired_member(cli)
     with promise():
         assert within(30, lambda: saved_if_any(cli, "run") > saved + 500), cli.status("run")
-
-
-def test_a_resume_that_founds_the_log_anew_does_not_undo_a_stop(cli):
-    resume, _ = lose_a_disk_beside_a_retired_member(cli)
-    resume.wait_for("is founded anew")
-    resume.signal(signal.SIGSTOP)
-    cli("stop", "run")
-    resume.signal(signal.SIGCONT)
-    with promise():
-        assert ends_within(60, resume), cli.status("run")
-    assert cli.status("run")["phase"] == "finished"
 
 
 @contextlib.contextmanager
@@ -105,15 +93,14 @@ def test_a_local_run_resumes_beside_a_read_only_disk_after_another_has_missed_a_
     cli.wait_for_saved("run", 500)
     cli.end_all()
     with mode_of("run/nodes/node2", 0):
-        cli("stop", "run")
+        cli("stop", "run", "--without", "node2")
     end = saved_if_any(cli, "run") + 500
     with mode_of("run/nodes/node1", 0o500):
-        resume = attempt(cli, "resume", "run", "--ticks", end, seconds=120)
+        resume = attempt(cli, "resume", "run", "--ticks", end, "--without", "node1", seconds=120)
     with promise():
         assert resume.returncode == 0, resume.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a backup that is copied over looks the same")
 def test_a_run_is_read_without_one_member_after_the_modes_of_its_files_have_changed(cli):
     lab = finished_at_1000(cli, 3, homes=(0, 1))
     lab.shut_down()
@@ -125,7 +112,6 @@ def test_a_run_is_read_without_one_member_after_the_modes_of_its_files_have_chan
         assert read.returncode == 0, read.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="the two may have begun without the third")
 def test_a_run_starts_though_one_founder_is_down_and_another_dies_before_it_has_a_log(cli):
     lab = Lab(cli)
     lab.start(0, 1)

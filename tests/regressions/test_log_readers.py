@@ -8,7 +8,6 @@ import time
 from pathlib import Path
 
 import myelin
-import pytest
 from bad_disks import flip_at_share, with_fault
 from commands import (
     ENDLESS,
@@ -23,12 +22,12 @@ from commands import (
     status_if_any,
 )
 from harness import PATIENCE_S, wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from models import cells
 from robots import LOCKSTEP, spike_count
 from small_models import pacemaker, placed, poisson_module, ring, touch
 from stale_nodes import cut_power_after_a_save, extend, finished_at_1000
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def rows_in(text):
@@ -66,7 +65,7 @@ def test_the_repair_does_not_turn_a_stale_end_into_the_whole_run(cli):
     await_verified(cli, "run")
     stale, emptied = lab.holders("run")
     lab.kill(stale)
-    extend(cli, 4000)
+    extend(cli, 4000, *without(stale))
     whole = cli.export("run", "spikes")
 
     lab.kill()
@@ -91,8 +90,10 @@ def test_a_power_cut_does_not_shorten_the_record(cli):
         for other in lab.others(first):
             lab.start(first, other)
             read = attempt(cli, "export", run, "actuators", seconds=120)
+            told = attempt(cli, "export", run, "actuators", *without(*lab.others(first, other)))
             lab.kill()
             with promise():
+                assert told.returncode == 0 and rows_in(told.stdout) >= seen, told.stderr
                 assert read.returncode != 0 or rows_in(read.stdout) >= seen
         for index in lab.listed:
             lab.lose_disk(index)
@@ -185,7 +186,7 @@ def test_a_stop_that_reaches_only_a_stale_node_does_not_spoil_gather(cli):
     lab.shut_down()
     lab.relist(0, 1, 2, 3)
     lab.start(0, 1, 3)
-    cli("resume", "run", "--ticks", 3000)
+    cli("resume", "run", "--ticks", 3000, *without(2))
     lab.shut_down()
     lab.start(2)
     attempt(cli, "stop", "run", seconds=120)
@@ -209,7 +210,7 @@ def test_the_saved_mark_is_never_behind_a_reader():
 def test_retiring_a_dead_machine_does_not_let_stale_nodes_vouch(cli):
     lab = finished_at_1000(cli, 4)
     lab.kill(2, 3)
-    extend(cli, 3000)
+    extend(cli, 3000, *without(2, 3))
     spikes = cli.export("run", "spikes")
 
     lab.kill()
@@ -223,9 +224,9 @@ def test_retiring_a_dead_machine_does_not_let_stale_nodes_vouch(cli):
 def test_a_former_member_does_not_vouch_for_a_stale_end(cli):
     lab = finished_at_1000(cli, 4)
     lab.kill(2)
-    extend(cli, 3500)
+    extend(cli, 3500, *without(2))
     lab.kill(0)
-    extend(cli, 5000)
+    extend(cli, 5000, *without(0, 2))
     spikes = cli.export("run", "spikes")
 
     lab.kill()
@@ -239,7 +240,7 @@ def test_an_older_copy_of_the_folder_does_not_believe_stale_nodes(cli):
     lab = finished_at_1000(cli, 5)
     shutil.copytree("run", "copy")
     lab.kill(2, 3, 4)
-    extend(cli, 3000)
+    extend(cli, 3000, *without(2, 3, 4))
     spikes = cli.export("run", "spikes")
 
     lab.kill()
@@ -254,7 +255,7 @@ def test_an_older_copy_of_the_folder_does_not_believe_stale_nodes(cli):
 def test_an_old_outcome_does_not_vouch_for_a_damaged_log(cli):
     lab = finished_at_1000(cli, 3)
     lab.kill(2)
-    cli.start("resume", "run", "--ticks", 60000)
+    cli.start("resume", "run", "--ticks", 60000, *without(2))
     saved = cli.wait_for_saved("run", 3500)["saved_ticks"]
     spikes = cli.export("run", "spikes", "--to", saved)
     lab.cut_power()
@@ -273,8 +274,7 @@ def test_a_machine_that_is_listed_again_does_not_outvote_a_resume(cli):
     lab.kill()
     lab.relist(0, 1, 3, 4)
     lab.start(1, 3, 4)
-    if attempt(cli, "resume", "run", "--ticks", 3000, seconds=120).returncode != 0:
-        return  # it may refuse to go on without n0
+    cli("resume", "run", "--ticks", 3000, *without(0))
     await_verified(cli, "run")
     spikes = cli.export("run", "spikes")
 
@@ -323,7 +323,6 @@ def test_a_new_fork_is_not_behind_its_fork_point(cli):
 
 
 # It takes a power cut before either member has marked the last save as committed.
-@pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="only a leader or a command commits entries")
 def test_a_halted_run_that_no_node_takes_part_in_is_read_with_every_machine_back(cli):
     lab = Lab(cli)
     seen, _ = cut_power_after_a_save(lab, "run")

@@ -11,10 +11,10 @@ import pytest
 from bad_disks import inject
 from commands import ENDLESS, await_folder, await_verified, kill, saved_if_any, status_if_any, within
 from harness import PATIENCE_S, wait_until
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import ring, rover_ring, sensor
 from stale_nodes import begin_on_first_three
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 HIDDEN = shutil.ignore_patterns(".*")
 
@@ -69,13 +69,13 @@ def test_the_member_that_missed_a_stop_can_stand_in_for_another(cli):
     before = cli("digest", "run", "--to", end).stdout
     lab.cut_power()
     lab.start(0, 2)
-    cli("stop", "run")
+    cli("stop", "run", *without(1))
     lab.cut_power()
     lab.start(1, 2)
     for _ in range(2):  # before the repair has been there, as a rule, and after
         assert cli("digest", "run", "--to", end).stdout == before
         within(10, lambda: list(lab.data(1).glob("*/input-log-earlier")))
-    cli("resume", "run", "--ticks", cli.status("run")["saved_ticks"] + 500)
+    cli("resume", "run", "--ticks", cli.status("run")["saved_ticks"] + 500, *without(0))
 
 
 def test_a_founding_goes_on_without_a_disk_that_fails_after_the_first_seed(cli):
@@ -83,14 +83,16 @@ def test_a_founding_goes_on_without_a_disk_that_fails_after_the_first_seed(cli):
     begin_on_first_three(lab, ENDLESS, (0, 1))
     lab.cut_power()
     lab.start(0, 1)
-    cli("stop", "run")
+    cli("stop", "run", *without(2))
     lab.start(2)
     wait_until(lambda: list(lab.data(2).glob("*/input-log-earlier")), "n2 has the new log")
     await_verified(cli, "run")
     outcome = lab.input_log(0).relative_to(lab.data(0)).parent.with_name("outcome")
     # It is the first file that a founding touches.
     inject(cli, lab.nodes[2], "unlink,unlinkat", "error=EIO", [lab.data(2) / outcome])
-    cli("resume", "run", "--ticks", cli.status("run")["saved_ticks"] + 500)
+    resume = ["resume", "run", "--ticks", cli.status("run")["saved_ticks"] + 500]
+    assert "--without n2" in cli(*resume, status=1).stderr
+    cli(*resume, *without(2))
 
 
 def test_a_log_whose_writes_were_slow_is_still_the_nodes_own(cli):
@@ -105,7 +107,7 @@ def test_a_log_whose_writes_were_slow_is_still_the_nodes_own(cli):
     assert cli.digest("run") == digest
 
 
-def test_a_backup_of_hard_links_is_recognised(cli):
+def test_a_backup_of_hard_links_takes_no_tick_back(cli):
     lab = Lab(cli)
     kill(begin_on_first_three(lab, ENDLESS))
     lab.kill(2)
@@ -118,7 +120,7 @@ def test_a_backup_of_hard_links_is_recognised(cli):
     lab.lose_disk(0)
     shutil.move("backup", lab.data(0))
     lab.start(0, 2)
-    assert "n0 may have" in cli("resume", "run", "--ticks", 20000, status=1).stderr
+    assert "--without n1" in cli("resume", "run", "--ticks", 20000, status=1).stderr
 
 
 @pytest.mark.parametrize("restart", [False, True])
@@ -211,12 +213,7 @@ def test_a_holder_drops_what_it_computed_in_an_extension_whose_logs_are_lost(cli
         assert_goes_on_as_its_replay_does(cli, 2000)
 
 
-UNCHECKED = pytest.mark.xfail(
-    raises=BrokenPromise, strict=False, reason="nothing is founded without a member"
-)
-
-
-@pytest.mark.parametrize("away", [[3], pytest.param([1, 3], marks=UNCHECKED)], ids=["alone", "with a member"])
+@pytest.mark.parametrize("away", [[3], [1, 3]], ids=["alone", "with a member"])
 def test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension(cli, away):
     lab = lose_the_logs_of_an_extension(cli, "finished")
     shutil.move("without-log", lab.data(2))  # or the repair would copy n3's ticks there
@@ -224,7 +221,7 @@ def test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension(cli, away):
     time.sleep(3)  # for the copies to be admitted
     for index in away:
         lab.kill(index)
-    resume = cli.start("resume", "run", "--ticks", 2000)
+    resume = cli.start("resume", "run", "--ticks", 2000, *without(*away[:-1]))
     wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
     lab.start(*away)
     wait_until(lambda: 3 in lab.holders("run") and not cli.status("run")["degraded"], "n3 is back")

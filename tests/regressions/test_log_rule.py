@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 from commands import attempt, await_verified, kill, saved_if_any
-from lab import ON_CLUSTER, Lab
+from lab import ON_CLUSTER, Lab, without
 from small_models import ring
-from stale_nodes import begin_on_first_three, extend, finished_at_1000, readable_record
-from verdict import BrokenPromise, promise
+from stale_nodes import begin_on_first_three, extend, extend_and_lose, finished_at_1000, readable_record
+from verdict import promise
 
 
 def advice_in(refusal):
@@ -19,7 +19,7 @@ def advice_in(refusal):
     return refusal.stderr.split("`")[-2].split()[1:]
 
 
-def test_a_restored_disk_is_recognised_though_no_command_saw_the_later_ticks(cli):
+def test_a_restored_disk_takes_no_tick_back_though_no_command_saw_the_later_ticks(cli):
     lab = Lab(cli)
     kill(begin_on_first_three(lab, 60000))
     lab.kill(2)
@@ -33,7 +33,7 @@ def test_a_restored_disk_is_recognised_though_no_command_saw_the_later_ticks(cli
     for _ in range(2):  # the second start finds a file that the first has written
         lab.cut_power()
         lab.start(0, 2)
-        assert "n0 may have" in cli("resume", "run", status=1).stderr
+        assert "--without n1" in cli("resume", "run", status=1).stderr
     lab.start(1)
     assert readable_record(cli, "run", end) == before
 
@@ -56,12 +56,12 @@ def test_the_command_that_a_refusal_names_goes_on_without_a_machine(cli):
 def test_a_machine_that_was_given_up_and_comes_back_changes_no_tick(cli, then):
     lab = finished_at_1000(cli, 3)
     lab.kill(2)
-    extend(cli, 4500)
+    extend(cli, 4500, *without(2))
     lab.cut_power()
     lab.lose_disk(1)
     lab.start(1, 2)
     assert "ticks 1000 to 4499" in cli("stop", "run", "--without", "n0").stderr
-    extend(cli, 4500)
+    extend(cli, 4500, *without(0))
     before = readable_record(cli, "run", 4500)
     if then != "latest":
         cli.run("model.toml", "next", 100, *ON_CLUSTER)
@@ -104,7 +104,7 @@ def test_a_verified_run_reads_and_resumes_without_any_machine_after_one_was_repl
     await_verified(cli, "run")
     lab.kill(silent)
     assert cli.digest("run") == digest
-    cli("resume", "run", "--ticks", 1500)
+    cli("resume", "run", "--ticks", 1500, *without(silent))
     assert cli("digest", "run", "--to", 1000).stdout == digest
 
 
@@ -154,7 +154,7 @@ def test_stop_without_a_machine_makes_an_ended_run_readable(cli):
     lab.cut_power()
     lab.lose_disk(1)
     lab.start(0, 1)
-    cli(*advice_in(cli("stop", "run")))
+    cli(*advice_in(cli("stop", "run", status=1)))
     assert cli.digest("run") == digest
 
 
@@ -168,20 +168,19 @@ def test_a_command_leaves_alone_another_run_that_has_taken_its_folders_name(cli)
 
 
 @pytest.mark.parametrize("copy", [shutil.copy2, shutil.copyfile], ids=["with its times", "without"])
-def test_a_backup_that_is_copied_over_a_nodes_files_is_recognised(cli, copy):
+def test_a_backup_that_is_copied_over_a_nodes_files_takes_no_tick_back(cli, copy):
     lab = finished_at_1000(cli, 3)
     restored = [lab.data(0), Path("run")]
     for folder in restored:
         shutil.copytree(folder, f"backup-{folder.name}")
-    lab.kill(2)
-    extend(cli, 1500)
+    extend_and_lose(lab, 2)
     digest = cli.digest("run")
     lab.cut_power()
     for folder in restored:
         shutil.copytree(f"backup-{folder.name}", folder, copy_function=copy, dirs_exist_ok=True)
     lab.start(0, 2)
-    for command in (["digest", "run"], ["resume", "run", "--ticks", 2000]):
-        assert "n0 may have" in cli(*command, status=1).stderr
+    for command in (["digest", "run"], ["resume", "run", "--ticks", 60000]):
+        assert "--without n1" in cli(*command, status=1).stderr
     lab.start(1)
     await_verified(cli, "run")
     assert cli.digest("run") == digest
@@ -197,10 +196,7 @@ def mounted(image, folder):
         subprocess.run(["umount", "--lazy", folder], check=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BrokenPromise, reason="nothing that answers can know of the later ticks"
-)
-def test_a_disk_that_is_set_back_to_an_image_is_recognised(cli):
+def test_a_disk_that_is_set_back_to_an_image_takes_no_tick_back(cli):
     lab = Lab(cli)
     lab.data(0).mkdir()
     subprocess.run(["/usr/sbin/mkfs.ext4", "-q", "disk.img", "64M"], check=True, capture_output=True)
@@ -211,8 +207,8 @@ def test_a_disk_that_is_set_back_to_an_image_is_recognised(cli):
         subprocess.run(["sync", "--file-system", lab.data(0)], check=True)
         shutil.copy("disk.img", "backup.img")
         shutil.copytree("run", "backup")
-        lab.start(0, 1)
-        extend(cli, 1500)
+        lab.start()
+        extend_and_lose(lab, 2)
         digest = cli.digest("run")
         lab.cut_power()
     with mounted("backup.img", lab.data(0)):

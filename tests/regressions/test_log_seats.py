@@ -2,7 +2,8 @@
 
 from commands import ENDLESS, attempt, saved_if_any
 from harness import wait_until
-from stale_nodes import with_n2_written_off
+from lab import without
+from stale_nodes import extend, finished_at_1000, with_n2_written_off
 from verdict import promise
 
 
@@ -24,13 +25,14 @@ def test_a_member_that_is_listed_again_under_a_live_command_is_no_longer_written
     lab.start(1, 3)
     stop = attempt(cli, "stop", "copy")
     with promise():
-        assert "n0 did not answer" in stop.stderr, f"{goal} ticks were saved: {stop}"
+        assert stop.returncode == 1 and "--without n0" in stop.stderr, f"{goal} ticks were saved: {stop}"
 
 
 def test_a_gathered_run_is_whole_though_its_log_ends_in_a_change_of_members(cli):
-    lab = with_n2_written_off(cli)
-    lab.relist(0, 1, 2, 3)
-    lab.start(0, 1, 2)
+    lab = finished_at_1000(cli, 3, homes=(0, 1))
+    lab.kill(2)
+    extend(cli, 1100, *without(2))
+    lab.start(2)
     lab.nodes[2].wait_for("has caught up and votes")
     cli("gather", "run", "--out", "gathered")
     verify = attempt(cli, "verify", "gathered")

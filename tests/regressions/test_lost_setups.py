@@ -6,7 +6,7 @@ import myelin
 import pytest
 from commands import await_verified, status_if_any
 from harness import PATIENCE_S, wait_until
-from lab import Lab
+from lab import Lab, without
 from small_models import ring, sensor
 from test_log_returns import in_lock_step
 from verdict import promise
@@ -18,8 +18,8 @@ def step_to(end, value):
         robot.saved()
 
 
-def resume(cli, end):
-    command = cli.start("resume", "run", "--ticks", end)
+def resume(cli, end, *options):
+    command = cli.start("resume", "run", "--ticks", end, *options)
     wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
     return command
 
@@ -61,7 +61,7 @@ def start_without_setup(lab, index):
 @pytest.mark.parametrize("returns_at", [4500, 5000], ids=["running", "finished"])
 def test_a_node_without_its_setup_sets_aside_what_was_given_up_and_no_more(cli, returns_at):
     lab = give_up_n1(cli)
-    command = resume(cli, 5000)
+    command = resume(cli, 5000, *without(1))
     step_to(returns_at, 0.3)
     given_up = start_without_setup(lab, 1)
     with promise():

@@ -288,4 +288,4 @@ def test_logs_of_a_run_without_a_leader_that_lack_different_segments_mend_each_o
 
     with promise():
         assert within(40, lacks_only_the_third_member)
-        assert cli.digest("run") == digest
+        assert cli("digest", "run", "--without", "n2").stdout == digest

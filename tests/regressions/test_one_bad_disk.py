@@ -41,6 +41,13 @@ def start_with_full_disk(lab, index):
     wait_until(listens_or_has_ended, f"n{index} listens")
 
 
+def refused_and_then_without(name, cli, *arguments):
+    """The result of a command that is given `--without`, once it has asked for that."""
+    refusal = attempt(cli, *arguments, seconds=120)
+    assert refusal.returncode == 1 and f"--without {name}`" in refusal.stderr, refusal
+    return attempt(cli, *arguments, "--without", name, seconds=120)
+
+
 def hang_disk(lab, index):
     return inject(lab.myelin, lab.nodes[index], SYNCS, "delay_enter=1000s")
 
@@ -75,10 +82,12 @@ def test_one_full_disk_does_not_block_the_stop_of_a_halted_run(cli, full):
     lab.start(*lab.others(full))
     start_with_full_disk(lab, full)
 
-    stop = attempt(cli, "stop", "run")
+    stop = refused_and_then_without(f"n{full}", cli, "stop", "run")
     with promise():
         assert stop.returncode == 0, stop.stderr
-    resume = attempt(cli, "resume", "run", "--ticks", saved_if_any(cli, "run") + 1500)
+    resume = refused_and_then_without(
+        f"n{full}", cli, "resume", "run", "--ticks", saved_if_any(cli, "run") + 1500
+    )
     with promise():
         assert resume.returncode == 0, resume.stderr
 
@@ -89,7 +98,7 @@ def test_one_unreadable_input_log_does_not_block_resume(cli):
     (log,) = cli.folder.glob("run/nodes/node2/*/input-log/input.log")
     log.chmod(0)  # which stands in for a bad sector
 
-    resume = attempt(cli, "resume", "run", "--ticks", 2000, seconds=120)
+    resume = refused_and_then_without("node2", cli, "resume", "run", "--ticks", 2000)
     with promise():
         assert resume.returncode == 0, resume.stderr
 
@@ -247,8 +256,8 @@ def test_one_full_disk_blocks_neither_stop_nor_resume_of_a_crashed_local_run(cli
     saved = saved_if_any(cli, "run")
     full = with_own_disk(cli, f"run/nodes/node{node}", full=True)
 
-    stop = attempt(full, "stop", "run")
-    resume = attempt(full, "resume", "run", "--ticks", saved + 1000, seconds=120)
+    stop = refused_and_then_without(f"node{node}", full, "stop", "run")
+    resume = refused_and_then_without(f"node{node}", full, "resume", "run", "--ticks", saved + 1000)
     with promise():
         assert stop.returncode == 0, stop.stderr
         assert resume.returncode == 0, resume.stderr
@@ -285,7 +294,7 @@ def test_a_local_resume_goes_on_without_a_member_that_never_answers(cli):
     (log,) = Path("run").resolve().glob("nodes/node2/*/module-log")
     unreadable = with_fault(cli, "getdents64", "error=EIO", [log])
 
-    resume = attempt(unreadable, "resume", "run", "--ticks", 1100, seconds=120)
+    resume = refused_and_then_without("node2", unreadable, "resume", "run", "--ticks", 1100)
     with promise():
         assert resume.returncode == 0, resume.stderr
 
@@ -296,7 +305,7 @@ def test_one_unusable_data_folder_blocks_neither_resume_nor_delete(cli, mode):
     cli("run", cli.write(ring()), "--out", "run", "--ticks", 1000, *QUICK)
     data = Path("run/nodes/node1")
     data.chmod(mode)
-    resume = attempt(cli, "resume", "run", "--ticks", 1100, seconds=120)
+    resume = refused_and_then_without("node1", cli, "resume", "run", "--ticks", 1100)
     saved = saved_if_any(cli, "run")
     delete = attempt(cli, "delete", "run", "--yes")
     data.chmod(0o700)

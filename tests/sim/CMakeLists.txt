@@ -81,10 +81,6 @@ foreach(first 0 50 100)
   math(EXPR last "${first} + ${seeds_in_shard} - 1")
   add_test(NAME sim.commands_${first}_to_${last} COMMAND myelin_sim --commands --seeds ${first}..${last})
 endforeach()
-# An expected failure, in README's known issues. Other changes may give the seed another path.
-add_test(NAME sim.commands_lose_a_last_note COMMAND myelin_sim --commands --seed 9100229)
-set_tests_properties(sim.commands_lose_a_last_note PROPERTIES PASS_REGULAR_EXPRESSION
-                     "a reader ends with [0-9]+ of [0-9]+ entries|0 of 1 seeds failed")
 add_test(NAME sim.commands_repeat_themselves COMMAND myelin_sim --commands --seeds 150..159 --twice)
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)

@@ -110,7 +110,7 @@ def test_a_halted_run_keeps_its_cluster_until_it_is_stopped(myelin, model, back)
     cluster.start(*back)
     result = myelin("run", model, "--out", "other", "--ticks", 50, "--cluster", cluster.file, status=1)
     assert "halted" in result.stderr
-    myelin("stop", "run")
+    myelin("stop", "run", *([] if 2 in back else ["--without", "n2"]))
     if 2 not in back:
         cluster.start(2)
     myelin.run(model, "other", 50, "--cluster", cluster.file)
@@ -176,7 +176,8 @@ def test_a_stop_that_one_member_stored_reaches_the_others_when_they_return(myeli
     cluster = Cluster(myelin).start()
     command, status = start_run(myelin, model, "--cluster", cluster.file)
     cluster.kill(1, 2)
-    assert "did not answer" in myelin("stop", "run").stderr
+    assert "--without n1 --without n2" in myelin("stop", "run", status=1).stderr
+    myelin("stop", "run", "--without", "n1", "--without", "n2")
     command.wait(1)
     cluster.start(1, 2)
     wait_until(
@@ -217,11 +218,13 @@ def test_a_run_that_was_stopped_without_two_members_goes_on_once_they_are_retire
     myelin.wait_for_saved("run", status["saved_ticks"] + 100)
     lost = two_members_with_no_module_in_common(status)
     cluster.kill(*lost)
-    assert "did not answer" in myelin("stop", "run").stderr
+    without = [word for index in sorted(lost) for word in ("--without", f"n{index}")]
+    assert " ".join(without) in myelin("stop", "run", status=1).stderr
+    myelin("stop", "run", *without)
     command.wait(1)
 
     edit(cluster, [index for index in range(5) if index not in lost])
-    assert "did not answer" not in myelin("stop", "run").stderr
+    assert len(myelin("stop", "run").stderr.splitlines()) == 1
     saved = myelin.status("run")["saved_ticks"]
     assert saved >= status["saved_ticks"]
     myelin("resume", "run", "--ticks", saved + 100)
