@@ -26,7 +26,7 @@ py::dict describe_module(const ModuleSpec& module) {
     std::optional<std::pair<std::uint32_t, std::uint32_t>> shape;
     if (population.shape) shape = {population.shape->rows, population.shape->columns};
     return py::dict("name"_a = population.name, "first"_a = population.neurons.first,
-                    "size"_a = population.neurons.size(), "cell"_a = spec_of(population.cell).name,
+                    "size"_a = population.neurons.size(), "cell"_a = spec_of(population).name,
                     "record"_a = population.record, "shape"_a = shape);
   };
   return py::dict("name"_a = module.name, "steps"_a = module.steps,
@@ -46,9 +46,12 @@ py::dict describe_actuator(const Actuator& actuator) {
 
 py::dict describe_probe(const Model& model, const Probe& probe) {
   const std::uint32_t steps = model.steps_of(probe.of);
+  const bool has_units = std::ranges::all_of(probe.of.ranges, [&](NeuronRange range) {
+    return !population_of(model.modules[probe.of.module], range.first).own;
+  });
   return py::dict("module"_a = probe.of.module, "first"_a = probe.of.ranges.front().first,
                   "size"_a = probe.of.size(), "variable"_a = probe.variable,
-                  "every"_a = in_ms(probe.interval(steps), steps));
+                  "every"_a = in_ms(probe.interval(steps), steps), "has_units"_a = has_units);
 }
 
 py::dict describe_projection(const Projection& projection) {

@@ -20,6 +20,7 @@ from .records import SensorKind
 from .rules import Number, Rule, Synapses
 
 Plasticity = Mapping[str, Any]
+Receptor = str | Mapping[str, float]
 
 
 @dataclass(frozen=True)
@@ -92,6 +93,28 @@ class Model:
         self.seed = seed
         self._tables = Table("model", {} if step is None else {"step": _plain(step)})
 
+    def cell(
+        self,
+        name: str,
+        equations: str,
+        *,
+        threshold: str | None = None,
+        reset: str | None = None,
+        refractory: float | str | None = None,
+        method: str | None = None,
+        receptors: Mapping[str, str] | None = None,
+        params: Mapping[str, Number] | None = None,
+        initial: Mapping[str, Number | str] | None = None,
+        each_step: str | None = None,
+        max_step: float | None = None,
+    ) -> str:
+        """Defines a cell by its equations, and returns the name by which populations take it."""
+        firing = {"threshold": threshold, "reset": reset, "refractory": refractory}
+        stepping = {"method": method, "each_step": each_step, "max_step": max_step}
+        names = {"receptors": receptors, "params": params, "initial": initial}
+        _append(self._tables, "cell", name=name, equations=equations, **firing, **stepping, **names)
+        return name
+
     def module(
         self,
         name: str,
@@ -115,11 +138,12 @@ class Model:
         seed: int | None = None,
         weight_seed: int | None = None,
         plasticity: Plasticity | None = None,
+        receptor: Receptor | None = None,
     ) -> int:
         """Returns the projection's index. With a `seed` of its own, no other projection affects its draws."""
         ends = {"from": source, "to": target}
         seeds = {"seed": seed, "weight_seed": weight_seed}
-        synapses = {"connect": connect, "weight": weight, "delay": delay}
+        synapses = {"connect": connect, "weight": weight, "delay": delay, "receptor": receptor}
         _append(self._tables, "projection", **ends, **synapses, **seeds, plasticity=plasticity)
         return len(self._tables["projection"]) - 1
 
@@ -132,9 +156,19 @@ class Model:
         start: float | None = None,
         stop: float | None = None,
         every: float | None = None,
+        receptor: Receptor | None = None,
     ) -> None:
         poisson = {"rate": rate, "weight": weight}
-        _append(self._tables, "stimulus", to=to, poisson=poisson, start=start, stop=stop, every=every)
+        _append(
+            self._tables,
+            "stimulus",
+            to=to,
+            poisson=poisson,
+            start=start,
+            stop=stop,
+            every=every,
+            receptor=receptor,
+        )
 
     def current(
         self,

@@ -13,7 +13,7 @@ from neo.core.spiketrainlist import SpikeTrainList
 from ._by_neuron import Window, sorted_by_unit
 from ._core import InputError
 from .connection import Connection, Modules
-from .records import UNITS, Lesion
+from .records import Lesion
 
 
 def block(run: Connection, modules: Modules = None, start: int = 0, stop: int | None = None) -> neo.Block:
@@ -97,7 +97,7 @@ def _signals(window: Window) -> Iterator[neo.AnalogSignal]:
         populations, neurons = zip(*window.run.info.probed(index))
         yield neo.AnalogSignal(
             np.concatenate([batch.values[index] for batch in batches]),
-            units=UNITS[probe.variable],
+            units=probe.unit,
             t_start=window.run.info.first_sample_time(index, window.start) * pq.ms,
             sampling_period=probe.every * pq.ms,
             name=probe.variable,

@@ -23,7 +23,7 @@ from numpy.typing import DTypeLike, NDArray
 from ._by_neuron import Ints, Window, times_by_unit
 from ._core import VERSION, InputError
 from .connection import Connection, Modules
-from .records import UNITS, Input, Lesion, SensorInfo, ValueBatch
+from .records import Input, Lesion, SensorInfo, ValueBatch
 
 _TICKS_PER_S = 1000.0
 _CHUNK_VALUES = 16_384
@@ -262,7 +262,7 @@ def _sampled_series(window: Window) -> Iterator[pynwb.TimeSeries]:
             neurons = f"neurons {probe.first} to {probe.first + probe.size - 1}"
             about = f"{probe.variable} of {neurons} of module {info.modules[probe.module].name}"
             first_ms = info.first_sample_time(index, window.start)
-            yield series(f"probe_{index}", about, UNITS[probe.variable], probe.size, first_ms, probe.every)
+            yield series(f"probe_{index}", about, probe.unit, probe.size, first_ms, probe.every)
     for actuator in info.actuators:
         if window.takes(actuator.module):
             yield series(f"actuator_{actuator.name}", "each channel's filtered rate", "Hz", actuator.channels)

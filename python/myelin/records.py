@@ -69,6 +69,11 @@ class ProbeInfo:
     size: int
     variable: str
     every: float  # ms
+    has_units: bool  # cells of equations have bare numbers
+
+    @property
+    def unit(self) -> str:
+        return UNITS[self.variable] if self.has_units else "dimensionless"
 
 
 @dataclass(frozen=True)

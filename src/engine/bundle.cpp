@@ -77,7 +77,8 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
                 .min_delay = subset.min_delay,
                 .rows_per_source = subset.max_delay - subset.min_delay + 1,
                 .weights = subset.weights,
-                .key = key};
+                .key = key,
+                .receptors = projection.receptors};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
   const double degree = bundle.degree = subset.synapses / bundle.sources.size();
   const std::uint32_t widest =

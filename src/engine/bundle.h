@@ -86,6 +86,7 @@ struct Bundle {
   DelayDraw delay_draw;
   SubrowTable subrows;
   StoredSynapses stored;
+  Receptors receptors;
 
   bool is_stored() const { return !stored.first.empty(); }
   bool is_queued() const { return waits > 1; }

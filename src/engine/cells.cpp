@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "engine/numerics.h"
+#include "engine/own/own_cells.h"
 #include "engine/parameters.h"
 #include "model/cells.h"
 
@@ -25,7 +26,20 @@ bool has_alpha(Cell cell) { return spec_of(cell).synapse == SynapseKind::kAlpha;
 
 std::size_t arrays_of(const ModuleSpec& module) {
   const auto any = [&](auto has) { return std::ranges::any_of(module.populations, has, &Population::cell); };
-  return 3 + (any(adapts) ? 1 : 0) + (any(has_alpha) ? 2 : 0);
+  std::size_t arrays = 3 + (any(adapts) ? 1 : 0) + (any(has_alpha) ? 2 : 0);
+  for (const Population& population : module.populations) {
+    if (population.own)
+      arrays = std::max<std::size_t>(arrays, step_of_population(population, module.steps).state_size());
+  }
+  return arrays;
+}
+
+std::size_t most_receptors(const ModuleSpec& module) {
+  std::size_t most = 0;
+  for (const Population& population : module.populations) {
+    if (population.own) most = std::max(most, population.own->receptors.size());
+  }
+  return most;
 }
 
 // Works out a population's terms from its parameters: once, unless one that it needs was drawn.
@@ -297,7 +311,24 @@ CellState::CellState(const ModuleSpec& module, const SlotLayout& layout)
     : arrays_(arrays_of(module)),
       // A quarter of a page more keeps a slot's values in different sets of the cache.
       stride_(round_up(layout.slots(), 1024) + 256),
-      values_(arrays_ * stride_) {}
+      values_((arrays_ + most_receptors(module)) * stride_) {
+  for (std::size_t index = 0; index < module.populations.size(); ++index) {
+    if (const auto& cell = module.populations[index].own)
+      own_.push_back({layout.slots_of_population(index), cell.get()});
+  }
+}
+
+std::span<const Inlet> CellState::find_inlets(const equations::OwnCell& cell, const Receptors& receptors,
+                                              bool inhibitory, std::span<Inlet> room) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < cell.receptors.size(); ++index) {
+    const auto named = receptors.find(cell.receptors[index].name);
+    if (receptors.empty() ? cell.receptors.size() > 1 : named == receptors.end()) continue;
+    const auto factor = static_cast<float>(receptors.empty() ? 1 : named->second);
+    room[count++] = {arrivals(index), inhibitory ? -factor : factor};
+  }
+  return room.first(count);
+}
 
 float CellGroup::potential(const CellState& state, std::uint32_t slot) const {
   const float v = is_refractory(state, slot) ? *terms[Term::kReset].at(slot) : state.v()[slot];
@@ -314,6 +345,7 @@ void CellGroup::shift_potential(CellState& state, std::uint32_t slot, double cha
 }
 
 void retune_cells(const Parameters& parameters, const std::set<std::string>& changed, CellGroup& group) {
+  if (group.own) return group.own->tune(parameters);
   set_terms(TermWriter(parameters, group, changed), spec_of(group.cell));
   static_assert(Term::kOffset == Term{});
   group.varies = std::ranges::any_of(std::span(group.terms.values).subspan(1), &Column::mask);
@@ -325,8 +357,12 @@ CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t populat
   const Parameters parameters(model, module, population, layout.own_neurons());
   CellGroup group{spec.cell, layout.own_among(layout.slots_of_population(population)),
                   overlap(spec.neurons, layout.own_neurons()).first, numerics, model.modules[module].steps};
+  if (spec.own) {
+    group.own = std::make_shared<OwnCells>(model, module, population, group);
+    TermWriter(parameters, group, {}).set(Term::kOffset, [] { return 0.0; });
+  }
   retune_cells(parameters, {}, group);
-  set_initial_state(parameters, group, state);
+  spec.own ? group.own->set_initial_state(parameters, state) : set_initial_state(parameters, group, state);
   return group;
 }
 

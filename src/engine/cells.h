@@ -6,6 +6,7 @@
 
 #include "engine/buffer.h"
 #include "engine/engine.h"
+#include "engine/fold_kernels.h"
 #include "engine/parameters.h"
 #include "engine/slot_layout.h"
 
@@ -38,11 +39,41 @@ class CellState {
   float* adaptation() { return array(3); }
   const float* adaptation() const { return array(3); }
 
+  // What own cells' receptors get in a step. It is zero between steps, and so is not among arrays().
+  float* arrivals(std::size_t receptor) { return array(arrays_ + receptor); }
+  const float* arrivals(std::size_t receptor) const { return array(arrays_ + receptor); }
+  std::size_t receptors() const { return values_.size() / stride_ - arrays_; }
+
+  // Calls add(slots, inlets) with the places where the sizes of such weights go, for all that have some.
+  template <class Add>
+  void for_each_inlet(const Receptors& receptors, bool inhibitory, NeuronRange slots, const Add& add) {
+    const Inlet by_sign{input(inhibitory), 1};
+    auto own =
+        std::ranges::partition_point(own_, [&](const Own& each) { return each.slots.last <= slots.first; });
+    for (; own != own_.end() && own->slots.first < slots.last; slots.first = (own++)->slots.last) {
+      if (slots.first < own->slots.first)
+        add(NeuronRange{slots.first, own->slots.first}, std::span(&by_sign, 1));
+      std::array<Inlet, equations::kMostReceptors> room;
+      const std::span<const Inlet> inlets = find_inlets(*own->cell, receptors, inhibitory, room);
+      if (!inlets.empty()) add(overlap(slots, own->slots), inlets);
+    }
+    if (!is_empty(slots)) add(slots, std::span(&by_sign, 1));
+  }
+
   std::size_t arrays() const { return arrays_; }
   float* array(std::size_t index) { return values_.data() + index * stride_; }
   const float* array(std::size_t index) const { return values_.data() + index * stride_; }
 
  private:
+  struct Own {
+    NeuronRange slots;
+    const equations::OwnCell* cell;
+  };
+
+  std::span<const Inlet> find_inlets(const equations::OwnCell& cell, const Receptors& receptors,
+                                     bool inhibitory, std::span<Inlet> room);
+
+  std::vector<Own> own_;  // the populations of own cells
   std::size_t arrays_;
   std::size_t stride_;
   Buffer<float> values_;
@@ -114,6 +145,8 @@ struct Column {
   const float* at(std::uint32_t slot) const { return values + ((slot - origin) & mask); }
 };
 
+class OwnCells;
+
 // A population that is no spike source.
 struct CellGroup {
   Cell cell = Cell::kIfCurrExp;
@@ -125,6 +158,7 @@ struct CellGroup {
   Terms<Column> terms;
   Terms<float> shared{};  // each term's first value
   Terms<Buffer<float>> storage;
+  std::shared_ptr<OwnCells> own;  // for own cells, whose only term is an offset of 0
 
   // In the units of the model file.
   float potential(const CellState& state, std::uint32_t slot) const;

@@ -350,8 +350,10 @@ std::uint64_t Delivery::deliver(Tick tick, NeuronRange slice, NeuronRange slots,
     const auto carries = scaled != nullptr ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
     for (const LagRun& run : channels_.lag_runs()) {
       if (run.lag != channel.lag || is_empty(overlap(slots, run.slots))) continue;
-      workspace.space.fold({first, last}, overlap(slots, run.slots), unit, state.input(channel.inhibitory),
-                           carries);
+      state.for_each_inlet(channel.receptors, channel.inhibitory, overlap(slots, run.slots),
+                           [&](NeuronRange some, std::span<const Inlet> inlets) {
+                             workspace.space.fold({first, last}, some, unit, inlets, carries);
+                           });
     }
     first = last;
   }

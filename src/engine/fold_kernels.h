@@ -14,6 +14,12 @@ struct SumsView {
   bool clears;
 };
 
+// An array by slot that gets an input, times a factor.
+struct Inlet {
+  float* inputs;
+  float factor;
+};
+
 // Adds the sums in a range of slots to those in `to`, and appends the slots that carry.
 void join_sums(NeuronRange slots, SumsView from, SumsView to, std::vector<std::uint32_t>& carries);
 

@@ -6,9 +6,11 @@ namespace {
 ModuleSpec with_delta_cells(const ModuleSpec& module) {
   ModuleSpec changed;
   for (const Population& population : module.populations) {
-    changed.populations.push_back(
-        {.neurons = population.neurons,
-         .cell = is_source(population.cell) ? population.cell : Cell::kIfCurrDelta});
+    const Cell at_once = population.own ? Cell::kOwnAtOnce : Cell::kIfCurrDelta;
+    changed.populations.push_back({.neurons = population.neurons,
+                                   .cell = is_source(population.cell) ? population.cell : at_once,
+                                   .params = population.params,
+                                   .own = population.own});
   }
   return changed;
 }
@@ -53,6 +55,8 @@ void FreshInput::sum(Tick tick) {
     const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
     for (const bool inhibitory : {false, true})
       std::fill_n(sums_.input(inhibitory) + slots.first, slots.size(), 0);
+    for (std::size_t receptor = 0; receptor < sums_.receptors(); ++receptor)
+      std::fill_n(sums_.arrivals(receptor) + slots.first, slots.size(), 0);
     delivery_->deliver(tick, layout_.own_slots(), slots, workspace_, nothing, sums_);
   }
   stimuli_.add_noise(selection_, tick, layout_.own_slots(), sums_);

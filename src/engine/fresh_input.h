@@ -1,6 +1,6 @@
 // The input that probed cells take in during a tick, and that their state gets only at the start of the next.
-// A probe of an exponential conductance shows it, as NEST's does. It is summed apart from the state, so that
-// a probe changes no bit of anything else.
+// A probe of an exponential conductance, or of what receives in an own cell, shows it. It is summed apart
+// from the state, so that a probe changes no bit of anything else.
 #pragma once
 
 #include "engine/delivery.h"
@@ -30,6 +30,7 @@ class FreshInput {
   void restore(Tick tick) { delivery_->restore(tick); }
   // By slot.
   const float* sums(bool inhibitory) const { return sums_.input(inhibitory); }
+  const CellState& state() const { return sums_; }
 
  private:
   ModuleSpec at_once_;  // the module, with cells that take their input at once

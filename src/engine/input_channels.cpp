@@ -46,6 +46,7 @@ void InputChannels::add(const Bundle& bundle, std::span<const Origin> origins) {
     if (!has_lag(bundle.targets, lag)) continue;
     const Weights& weights = bundle.weights;
     channels_.push_back({lag, weights.inhibitory, weights.exponent, weights.largest});
+    channels_.back().receptors = bundle.receptors;
     if (!has_lag(layout_.own_among(bundle.targets), lag)) continue;
     for (const auto [history, reach] : origins) {
       MYELIN_CHECK(bundle.min_delay + lag >= reach);
@@ -57,13 +58,13 @@ void InputChannels::add(const Bundle& bundle, std::span<const Origin> origins) {
 
 void InputChannels::plan_channels() {
   std::ranges::stable_sort(channels_, {}, [](const InputChannel& channel) {
-    return std::tuple(channel.lag, channel.inhibitory, channel.exponent);
+    return std::tie(channel.lag, channel.receptors, channel.inhibitory, channel.exponent);
   });
   std::vector<InputChannel> merged;
   for (InputChannel& single : channels_) {
     InputChannel* last = merged.empty() ? nullptr : &merged.back();
     if (last == nullptr || last->lag != single.lag || last->inhibitory != single.inhibitory ||
-        !fits(single, *last)) {
+        last->receptors != single.receptors || !fits(single, *last)) {
       merged.push_back(std::move(single));
       continue;
     }

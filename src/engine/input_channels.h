@@ -22,6 +22,7 @@ struct InputChannel {
   int exponent = 0;
   std::uint32_t largest = 0;  // weight of its first bundle
   std::vector<Route> routes;
+  Receptors receptors;
 
   // From a bundle's unit to this one.
   int shift_of(const Bundle& bundle) const { return bundle.weights.exponent - exponent; }

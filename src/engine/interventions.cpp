@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "engine/own/own_cells.h"
 #include "model/cells.h"
 
 namespace myelin::engine {
@@ -95,7 +96,7 @@ void Interventions::set_parameters(const Intervention& set, std::uint32_t popula
   const CellGroup& group = targets_.groups[population];
   std::set<std::string> names;
   for (const auto& [name, given] : set.values) {
-    if (has_variable(populations_[population].cell, name)) continue;
+    if (has_variable(populations_[population], name)) continue;
     names.insert(name);
     const Parameters::Values& before = (*parameters_[population])[name];
     std::vector<double> values = before.drawn;
@@ -111,7 +112,7 @@ void Interventions::set_parameters(const Intervention& set, std::uint32_t popula
       }
     }
     // Potentials are kept above rest, and must stay where they are.
-    for (NeuronId index = 0; name == "v_rest" && index < neurons.size(); ++index) {
+    for (NeuronId index = 0; name == "v_rest" && !group.own && index < neurons.size(); ++index) {
       if (values[index] == before[index]) continue;
       group.shift_potential(targets_.state, group.slots.first + index, before[index] - values[index]);
     }
@@ -151,15 +152,19 @@ void Interventions::set_variables(const Intervention& set, std::uint32_t populat
                                   std::span<const Run> runs) {
   const CellGroup& group = targets_.groups[population];
   for (const auto& [name, given] : set.values) {
-    if (!has_variable(populations_[population].cell, name)) continue;
-    const bool from_rest = name == "v" && group.cell != Cell::kIzhikevich;
+    if (!has_variable(populations_[population], name)) continue;
+    const bool from_rest = name == "v" && group.cell != Cell::kIzhikevich && !group.own;
     const Parameters::Values rest =
         from_rest ? (*parameters_[population])["v_rest"] : Parameters::Values{{0}};
-    float* variable = (name == "v" ? targets_.state.v() : targets_.state.adaptation()) + group.slots.first;
+    const std::uint32_t own_index = group.own ? group.own->index_of(name) : 0;
+    const auto store = [&, is_potential = name == "v"](std::uint32_t slot, double value) {
+      if (group.own) return group.own->set(own_index, slot, value, targets_.state);
+      (is_potential ? targets_.state.v() : targets_.state.adaptation())[slot] = static_cast<float>(value);
+    };
     for (const Run& run : runs) {
       for (NeuronId step = 0; step < run.neurons.size(); ++step) {
         const NeuronId index = run.neurons.first - group.first_neuron + step;
-        variable[index] = static_cast<float>(value_at(given, run.index + step) - rest[index]);
+        store(group.slots.first + index, value_at(given, run.index + step) - rest[index]);
       }
     }
   }

@@ -7,6 +7,7 @@
 #include "engine/cell_kernels.h"
 #include "engine/module_engine.h"
 #include "engine/numerics.h"
+#include "engine/own/own_cells.h"
 
 namespace myelin::engine {
 namespace {
@@ -209,7 +210,10 @@ std::uint64_t ModuleEngine::advance_neurons(Tick tick, Step step, const Slice& s
     const Column currents = stimuli_.currents(stimuli, step, shared.sensor_currents, slots,
                                               group->terms[Term::kOffset], workspace.currents.data());
     NeuronId* const spikes = workspace.fired.data();
-    fired.insert(fired.end(), spikes, advance_cells(*group, slots, currents, state_, spikes));
+    fired.insert(fired.end(), spikes,
+                 group->own ? group->own->advance(step, slots, currents, state_,
+                                                  fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
+                            : advance_cells(*group, slots, currents, state_, spikes));
     if (digests && slots.last == band.last) {
       const std::uint32_t index = band.first / layout_.band_width();
       band_digests_[index] = digest_of_band(index);

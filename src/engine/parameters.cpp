@@ -32,7 +32,7 @@ Parameters::Parameters(const Model& model, ModuleId module, std::uint32_t popula
       seed_(model.seed),
       module_(module),
       index_(population) {
-  for (const Parameter& parameter : spec_of(population_.cell).params) {
+  for (const Parameter& parameter : spec_of(population_).params) {
     if (const auto listed = population_.listed.find(std::string(parameter.name));
         listed != population_.listed.end()) {
       values_.push_back(of_own({listed->second}));
@@ -51,6 +51,8 @@ Parameters::Values Parameters::of_own(Values all) const {
 }
 
 std::size_t Parameters::index_of(std::string_view name) const {
+  if (const auto& own = population_.own)
+    return std::ranges::find(own->parameters, name) - own->parameters.begin();
   const std::vector<Parameter>& specified = spec_of(population_.cell).params;
   return std::ranges::find(specified, name, &Parameter::name) - specified.begin();
 }

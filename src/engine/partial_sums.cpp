@@ -51,8 +51,8 @@ void SumSpace::note_cleared(const PartialSums& part, std::uint32_t slots) {
   if (use.cleared == part.touched.size()) spare(use.memory.sums.size()).push_back(std::move(use.memory));
 }
 
-void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit, float* inputs,
-                    Carries adding) {
+void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit,
+                    std::span<const Inlet> inlets, Carries adding) {
   const auto reached = [&](const PartialSums* part) { return overlap(part->touched, slots); };
   const PartialSums* base = nullptr;  // to which the others are added
   std::size_t count = 0;
@@ -71,22 +71,27 @@ void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots
   for (const PartialSums* part : parts) {
     if (part != base && !is_empty(reached(part))) join_sums(reached(part), view_of(*part), total, carries_);
   }
-  fold_sums(all, total, unit, inputs);
+  for (const Inlet& inlet : inlets)
+    fold_sums(all, {total.sums, total.origin, total.clears && &inlet == &inlets.back()}, unit * inlet.factor,
+              inlet.inputs);
   for (const PartialSums* part : parts) {
     if (is_empty(reached(part))) continue;
     std::ranges::copy_if(part->carries, std::back_inserter(carries_),
                          [&](std::uint32_t slot) { return slot - slots.first < slots.size(); });
     if (part->in_cache_of == this) note_cleared(*part, reached(part).size());
   }
+  const auto carry = [&](std::uint32_t slot, std::uint32_t times) {
+    for (const auto [inputs, factor] : inlets)
+      inputs[slot] += static_cast<float>(times) * (kCarry * unit * factor);
+  };
   if (adding == Carries::kOneByOne) {
-    for (const std::uint32_t slot : carries_) inputs[slot] += kCarry * unit;
+    for (const std::uint32_t slot : carries_) carry(slot, 1);
     return;
   }
   // The sums have been read, so this is free to count in.
   const auto count_of = [&](std::uint32_t slot) -> std::uint32_t& { return scratch_[slot - slots.first]; };
   for (const std::uint32_t slot : carries_) ++count_of(slot);
-  for (const std::uint32_t slot : carries_)
-    inputs[slot] += static_cast<float>(std::exchange(count_of(slot), 0)) * (kCarry * unit);
+  for (const std::uint32_t slot : carries_) carry(slot, std::exchange(count_of(slot), 0));
 }
 
 }  // namespace myelin::engine

@@ -37,9 +37,9 @@ class SumSpace {
   PartialSums& open(std::uint32_t channel, NeuronRange slots);
   // For sums that have stayed untouched.
   void drop(const PartialSums& part) { note_cleared(part, 0); }
-  // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to `inputs`.
-  void fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit, float* inputs,
-            Carries adding = Carries::kOneByOne);
+  // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to each inlet.
+  void fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit,
+            std::span<const Inlet> inlets, Carries adding = Carries::kOneByOne);
 
  private:
   struct Memory {

@@ -85,11 +85,18 @@ std::vector<Synapse> ProjectionChanges::list(std::uint32_t projection) {
 }
 
 void ProjectionChanges::deliver(Step taken_in, NeuronRange slots, CellState& state) const {
-  for (const std::uint32_t projection : listed_) deliver(projection, taken_in, slots, state);
+  for (const std::uint32_t projection : listed_) {
+    for (const bool inhibitory : {false, true}) {
+      state.for_each_inlet(model_.projections[projection].receptors, inhibitory, slots,
+                           [&](NeuronRange some, std::span<const Inlet> inlets) {
+                             deliver(projection, taken_in, some, inhibitory, inlets);
+                           });
+    }
+  }
 }
 
-void ProjectionChanges::deliver(std::uint32_t projection, Step taken_in, NeuronRange slots,
-                                CellState& state) const {
+void ProjectionChanges::deliver(std::uint32_t projection, Step taken_in, NeuronRange slots, bool inhibitory,
+                                std::span<const Inlet> inlets) const {
   const Projection& spec = model_.projections[projection];
   const auto& [bundles, origins] = statics_.at(projection);
   const Changed& changed = changed_.at(projection);
@@ -107,7 +114,9 @@ void ProjectionChanges::deliver(std::uint32_t projection, Step taken_in, NeuronR
         [](const Synapse& each) { return std::pair(each.delay, each.target); });
     for (; next != end && next->delay == delay && first_slot + next->target < slots.last; ++next) {
       const float weight = is_earlier ? changed.earlier[next - synapses] : next->weight;
-      state.input(weight < 0)[first_slot + next->target] += std::abs(weight);
+      if ((weight < 0) != inhibitory) continue;
+      for (const auto [inputs, factor] : inlets)
+        inputs[first_slot + next->target] += std::abs(weight) * factor;
     }
   };
   for (std::uint16_t delay = spec.min_delay; delay <= spec.max_delay; ++delay) {

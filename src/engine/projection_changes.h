@@ -46,7 +46,8 @@ class ProjectionChanges {
   struct Saved;
 
   std::vector<Synapse> list(std::uint32_t projection);
-  void deliver(std::uint32_t projection, Step taken_in, NeuronRange slots, CellState& state) const;
+  void deliver(std::uint32_t projection, Step taken_in, NeuronRange slots, bool inhibitory,
+               std::span<const Inlet> inlets) const;
 
   const Model& model_;
   const SlotLayout& layout_;

@@ -24,6 +24,7 @@ enum class Purpose : std::uint32_t {
   kConnections,
   kSynapses,
   kSynapseParameter,
+  kOwnCell,
 };
 
 class Key {

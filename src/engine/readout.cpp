@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "engine/numerics.h"
+#include "engine/own/own_cells.h"
 #include "model/cells.h"
 
 namespace myelin::engine {
@@ -22,12 +23,14 @@ Readout::Readout(const Model& model, const ModuleWiring& wiring, const SlotLayou
     const std::size_t row_size = probed.size();
     for (std::size_t first_value = probe_values_; const NeuronRange& neurons : probed.ranges) {
       const std::uint32_t first = layout.slot_of(neurons.first);
-      sampled_.push_back({&groups[layout.population_at(first)],
+      const CellGroup& group = groups[layout.population_at(first)];
+      sampled_.push_back({&group,
                           {first, first + neurons.size()},
                           variable_of(probe),
                           first_value,
                           row_size,
-                          probe.interval(steps_)});
+                          probe.interval(steps_),
+                          group.own ? group.own->index_of(probe.variable) : 0});
       first_value += neurons.size();
     }
     probe_values_ += row_size * probe.rows(steps_);
@@ -41,6 +44,7 @@ Readout::Variable Readout::variable_of(const Probe& probe) {
 }
 
 float Readout::value_of(const Sampled& sampled, std::uint32_t slot, const CellState& state) const {
+  if (sampled.group->own) return sampled.group->own->probed(sampled.own_index, slot);
   if (sampled.variable == Variable::kPotential) return sampled.group->potential(state, slot);
   if (sampled.variable == Variable::kAdaptation) return state.adaptation()[slot];
   const bool inhibitory = sampled.variable == Variable::kInhibition;

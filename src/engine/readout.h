@@ -36,6 +36,7 @@ class Readout {
     std::size_t first_value;  // in the probe's first row
     std::size_t row_size;
     Step interval;
+    std::uint32_t own_index;  // in place of `variable`, for own cells
   };
 
   static Variable variable_of(const Probe& probe);

@@ -71,8 +71,13 @@ void Stimuli::add_noise(const Selection& selection, Step step, NeuronRange slots
     const Noise& noise = noises_[index];
     const NeuronRange driven = overlap(slots, noise.slots);
     if (is_empty(driven)) continue;
-    add_poisson(noise.table, noise.key.at(step / steps_), step, driven,
-                static_cast<float>(std::abs(noise.spec.amplitude)), state.input(noise.spec.amplitude < 0));
+    const auto size = static_cast<float>(std::abs(noise.spec.amplitude));
+    state.for_each_inlet(noise.spec.receptors, noise.spec.amplitude < 0, driven,
+                         [&](NeuronRange some, std::span<const Inlet> inlets) {
+                           for (const auto [inputs, factor] : inlets)
+                             add_poisson(noise.table, noise.key.at(step / steps_), step, some, size * factor,
+                                         inputs);
+                         });
   }
 }
 

@@ -6,6 +6,9 @@
 #include <array>
 #include <ranges>
 
+#include "model/wiring.h"
+#include "model/wording.h"
+
 namespace myelin {
 namespace {
 
@@ -67,6 +70,8 @@ std::vector<CellSpec> make_specs() {
        S::kAlpha,
        joined(joined(delta, synapses(0.3, 0.5)), reversal),
        {"v"}},
+      {},
+      {},
   };
 }
 
@@ -100,21 +105,56 @@ const std::vector<CellSpec>& cell_specs() {
 
 const CellSpec& spec_of(Cell cell) { return cell_specs().at(static_cast<std::size_t>(cell)); }
 
-bool has_variable(Cell cell, std::string_view variable) {
-  return std::ranges::count(spec_of(cell).variables, variable) != 0;
+Cell kind_of(const equations::OwnCell& cell) {
+  return takes_arrivals_at_once(cell) ? Cell::kOwnAtOnce : Cell::kOwn;
+}
+
+CellSpec spec_of(const Population& population) {
+  if (!population.own) return spec_of(population.cell);
+  const equations::OwnCell& own = *population.own;
+  CellSpec spec{
+      .name = own.name, .variables = names_of(own.variables), .expressions = names_of(own.expressions)};
+  for (const std::string& name : own.parameters) spec.params.push_back({name, 0, limits::kOwnParameter});
+  return spec;
+}
+
+bool has_variable(const Population& population, std::string_view variable) {
+  return std::ranges::count(spec_of(population).variables, variable) != 0;
 }
 
 std::vector<std::string_view> CellSpec::probed_variables() const {
   std::vector<std::string_view> all = variables;
+  all.insert(all.end(), expressions.begin(), expressions.end());
   if (has_conductances()) all.insert(all.end(), kConductances.begin(), kConductances.end());
   return all;
 }
 
-bool can_probe(Cell cell, std::string_view variable) {
-  return std::ranges::count(spec_of(cell).probed_variables(), variable) != 0;
+bool can_probe(const Population& population, std::string_view variable) {
+  return std::ranges::count(spec_of(population).probed_variables(), variable) != 0;
 }
 
 bool is_conductance(std::string_view variable) { return std::ranges::count(kConductances, variable) != 0; }
+
+std::optional<std::string> receptor_fault(const Receptors& receptors, const ModuleSpec& module,
+                                          const Group& targets) {
+  for (const NeuronRange& range : targets.ranges) {
+    const Population& population = population_of(module, range.first);
+    const auto fault = [&](std::string_view cause) {
+      return fmt::format("in population \"{}\": {}", population.name, cause);
+    };
+    if (!population.own && receptors.empty()) continue;
+    if (!population.own)
+      return fault("a built-in cell has no named receptors, and goes by the weight's sign");
+    const std::vector<std::string_view> known = names_of(population.own->receptors);
+    if (known.empty()) return fault(fmt::format("the cell \"{}\" has no receptors", population.own->name));
+    if (receptors.empty() && known.size() > 1)
+      return fault(fmt::format("receptor must say which of {} is meant", fmt::join(known, ", ")));
+    for (const auto& [name, factor] : receptors) {
+      if (std::ranges::count(known, name) == 0) return fault(unknown_name("receptor", name, known));
+    }
+  }
+  return std::nullopt;
+}
 
 std::optional<std::string> distribution_fault(const Distribution& distribution, limits::Bounds bounds) {
   for (const double value : {distribution.a, highest(distribution)}) {
@@ -136,7 +176,7 @@ std::optional<std::string> distribution_fault(const Distribution& distribution, 
 }
 
 std::optional<std::string> parameter_conflict(const Population& population) {
-  if (!population.params.contains("v_reset")) return std::nullopt;
+  if (population.own || !population.params.contains("v_reset")) return std::nullopt;
   // An adaptive cell may reset above v_thresh, which is how it bursts.
   const bool adaptive = spec_of(population.cell).membrane == MembraneKind::kAdaptive;
   const std::string firing = adaptive ? "v_spike" : "v_thresh";

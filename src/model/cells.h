@@ -26,7 +26,8 @@ struct CellSpec {
   MembraneKind membrane = MembraneKind::kNone;
   SynapseKind synapse = SynapseKind::kNone;
   std::vector<Parameter> params;
-  std::vector<std::string_view> variables;  // what `initial` may set
+  std::vector<std::string_view> variables;    // what `initial` may set
+  std::vector<std::string_view> expressions;  // of an own cell, which can only be probed
 
   bool has_conductances() const {
     return membrane == MembraneKind::kConductance || membrane == MembraneKind::kAdaptive;
@@ -35,12 +36,19 @@ struct CellSpec {
   std::vector<std::string_view> probed_variables() const;
 };
 
-// In the order of Cell.
+// In the order of Cell. Those of own cells are empty.
 const std::vector<CellSpec>& cell_specs();
 const CellSpec& spec_of(Cell cell);
-bool has_variable(Cell cell, std::string_view variable);
-bool can_probe(Cell cell, std::string_view variable);
+Cell kind_of(const equations::OwnCell& cell);
+// The population must outlive it.
+CellSpec spec_of(const Population& population);
+bool has_variable(const Population& population, std::string_view variable);
+bool can_probe(const Population& population, std::string_view variable);
 bool is_conductance(std::string_view variable);
+
+// Why an input with these receptors cannot go to the targets.
+std::optional<std::string> receptor_fault(const Receptors& receptors, const ModuleSpec& module,
+                                          const Group& targets);
 
 // What is wrong with a distribution for a value within `bounds`, worded to follow the value's name.
 // The tails of normal and lognormal ones are the engine's to clip.

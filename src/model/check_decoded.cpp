@@ -33,7 +33,10 @@ void check_population(const Population& population) {
                      static_cast<std::size_t>(population.cell) < cell_specs().size());
   MYELIN_WELL_FORMED(!population.shape || std::uint64_t{population.shape->rows} * population.shape->columns ==
                                               population.neurons.size());
-  const CellSpec& spec = spec_of(population.cell);
+  if (population.own) equations::check_decoded(*population.own);
+  MYELIN_WELL_FORMED(population.own ? population.cell == kind_of(*population.own)
+                                    : !spec_of(population.cell).name.empty());
+  const CellSpec spec = spec_of(population);
   MYELIN_WELL_FORMED(population.params.size() == spec.params.size());
   for (const Parameter& param : spec.params) {
     const auto given = population.params.find(std::string(param.name));
@@ -44,7 +47,7 @@ void check_population(const Population& population) {
     check_distribution(given->second, bounds);
   }
   for (const auto& [variable, distribution] : population.initial) {
-    MYELIN_WELL_FORMED(has_variable(population.cell, variable));
+    MYELIN_WELL_FORMED(has_variable(population, variable));
     check_distribution(distribution, limits::kVoltage);
   }
   for (const auto& [name, values] : population.listed) {
@@ -95,6 +98,11 @@ void check_targets(const Model& model, const Group& group) {
   check_ranges(model, group, [](Cell cell) { return !is_source(cell); });
 }
 
+void check_receptors(const Model& model, const Group& group, const Receptors& receptors) {
+  MYELIN_WELL_FORMED(!receptor_fault(receptors, model.modules[group.module], group));
+  for (const auto& [name, factor] : receptors) MYELIN_WELL_FORMED(limits::kAmplitude.hold(factor));
+}
+
 void check_delays(const DelayBounds& bounds, Step least, Step most) {
   MYELIN_WELL_FORMED(bounds.least() <= least && least <= most && most <= bounds.most());
 }
@@ -140,6 +148,7 @@ void check_plasticity(const Model& model, const Projection& projection, const Pl
 void check_projection(const Model& model, const Projection& projection) {
   check_group(model, projection.from);
   check_targets(model, projection.to);
+  check_receptors(model, projection.to, projection.receptors);
   MYELIN_WELL_FORMED(projection.rule <= Rule::kGaussian && limits::kProbability.hold(projection.probability));
   MYELIN_WELL_FORMED(projection.rule != Rule::kGaussian ||
                      (limits::kPositive.hold(projection.sigma) && !shape_fault(model.modules, projection)));
@@ -160,6 +169,7 @@ void check_projection(const Model& model, const Projection& projection) {
 
 void check_stimulus(const Model& model, const Stimulus& stimulus) {
   check_targets(model, stimulus.to);
+  if (stimulus.kind == Stimulus::Kind::kPoisson) check_receptors(model, stimulus.to, stimulus.receptors);
   MYELIN_WELL_FORMED(stimulus.kind <= Stimulus::Kind::kCurrent);
   MYELIN_WELL_FORMED(limits::kStimulusRate.hold(stimulus.rate) &&
                      limits::kAmplitude.hold(stimulus.amplitude));
@@ -209,7 +219,9 @@ void check_outputs(const Model& model) {
   std::vector<std::size_t> values(model.modules.size());
   for (const Probe& probe : model.probes) {
     check_group(model, probe.of);
-    check_ranges(model, probe.of, [&](Cell cell) { return can_probe(cell, probe.variable); });
+    for (const NeuronRange& range : probe.of.ranges)
+      MYELIN_WELL_FORMED(
+          can_probe(population_of(model.modules[probe.of.module], range.first), probe.variable));
     MYELIN_WELL_FORMED(probe.every >= 0 && probe.every <= limits::kTick);
     values[probe.of.module] += std::size_t{probe.of.size()} * probe.rows(model.steps_of(probe.of));
     MYELIN_WELL_FORMED(values[probe.of.module] <= limits::kProbedValues);

@@ -39,9 +39,9 @@ bool is_well_formed(const Group& group, const Model& model) {
 
 std::string fault_in_values(const std::string& name, std::span<const double> values,
                             const Population& population) {
-  const CellSpec& spec = spec_of(population.cell);
+  const CellSpec spec = spec_of(population);
   const auto parameter = std::ranges::find(spec.params, name, &Parameter::name);
-  if (parameter == spec.params.end() && !has_variable(population.cell, name)) {
+  if (parameter == spec.params.end() && !has_variable(population, name)) {
     std::vector<std::string_view> known = names_of(spec.params);
     known.insert(known.end(), spec.variables.begin(), spec.variables.end());
     if (population.cell == Cell::kArraySource) known.emplace_back("spike_ticks");

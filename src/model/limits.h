@@ -19,6 +19,8 @@ inline constexpr std::size_t kModules = 4096;
 inline constexpr std::size_t kPopulations = 65'536;
 inline constexpr std::size_t kProjections = 262'144;
 inline constexpr std::size_t kGroupRanges = 4'194'304;  // a group counts once for each of its populations
+inline constexpr std::size_t kOwnCells = 256;
+inline constexpr std::size_t kOwnCellNodes = 1 << 20;  // a cell counts once for each of its populations
 inline constexpr std::size_t kListedSynapses = 100'000'000;
 inline constexpr std::size_t kArrayValues = 1U << 27U;
 inline constexpr std::size_t kSensorChannels = 4096;  // of currents and levels
@@ -61,6 +63,7 @@ inline constexpr Bounds kAmplitude{-1e9, 1e9};  // weights, currents and gains
 inline constexpr Bounds kPositive{1e-6, 1e12};  // time constants and capacitances
 inline constexpr Bounds kVoltage{-1e9, 1e9};
 inline constexpr Bounds kThreshold{kVoltage.least, kVoltage.most, true};
+inline constexpr Bounds kOwnParameter{-1e30, 1e30};  // a run checks what comes of these
 inline constexpr Bounds kRefractory{0, 60'000};
 inline constexpr Bounds kSourceRate{0, 1000};
 inline constexpr Bounds kStimulusRate{0, 1e8};

@@ -34,6 +34,9 @@ std::vector<Field> named_tables(const Field& root, std::string_view key,
 std::vector<ModuleSpec> read_modules(const Field& root) {
   std::vector<ModuleSpec> modules;
   std::size_t populations = 0;
+  CellReader cells(named_tables(root, "cell",
+                                {"name", "equations", "threshold", "reset", "refractory", "method",
+                                 "receptors", "params", "initial", "each_step", "max_step"}));
   check_array_sizes(root.tables("module"));
   const std::uint32_t steps = read_steps_in_tick(root, 1);
   for (const Field& table :
@@ -42,7 +45,7 @@ std::vector<ModuleSpec> read_modules(const Field& root) {
     populations += table.tables("population").size();
     if (populations > limits::kPopulations)
       table.fail(past_limit(limits::kPopulations, "populations in a model"));
-    modules.push_back(read_module(table, steps));
+    modules.push_back(read_module(table, steps, cells));
   }
   if (modules.empty()) root.fail("the model has no [[module]]");
   return modules;
@@ -66,15 +69,20 @@ void read_window(const Field& table, std::uint32_t steps, Stimulus& stimulus) {
 }
 
 Stimulus read_stimulus(const Field& table, GroupReader& groups) {
-  table.allow_only({"to", "poisson", "current", "start", "stop", "every"}, "stimulus key");
+  table.allow_only({"to", "poisson", "current", "start", "stop", "every", "receptor"}, "stimulus key");
   Stimulus stimulus{groups.read_targets(table.at("to"))};
   const std::optional<Field> poisson = table.find("poisson");
   if (poisson.has_value() == table.find("current").has_value())
     table.fail("a stimulus takes exactly one of poisson and current");
+  const std::optional<Field> receptor = table.find("receptor");
+  if (receptor && !poisson) receptor->fail("only a poisson stimulus has a receptor; a current goes to I");
   if (poisson) {
-    poisson->allow_only({"rate", "weight"}, "poisson key");
+    poisson->allow_only({"rate", "weight", "receptor"}, "poisson key");
     stimulus.rate = poisson->at("rate").number(limits::kStimulusRate);
     stimulus.amplitude = poisson->at("weight").number(limits::kAmplitude);
+    if (receptor && poisson->find("receptor")) receptor->fail("receptor is given twice");
+    stimulus.receptors = read_receptors(table, receptor ? receptor : poisson->find("receptor"),
+                                        groups.modules()[stimulus.to.module], stimulus.to);
   } else {
     stimulus.kind = Stimulus::Kind::kCurrent;
     stimulus.amplitude = table.at("current").number(limits::kAmplitude);
@@ -107,8 +115,8 @@ std::vector<Probe> read_probes(const Field& root, GroupReader& groups,
     Probe probe{groups.read(table.at("of")), table.at("variable").text()};
     for (const NeuronRange& range : probe.of.ranges) {
       const Population& population = population_of(modules[probe.of.module], range.first);
-      if (can_probe(population.cell, probe.variable)) continue;
-      const CellSpec& spec = spec_of(population.cell);
+      if (can_probe(population, probe.variable)) continue;
+      const CellSpec spec = spec_of(population);
       table.at("variable")
           .fail(fmt::format(
               "in population \"{}\": {}", population.name,
@@ -134,7 +142,8 @@ Model load_model(const std::filesystem::path& file) { return parse_model(read_to
 Model parse_model(std::string_view text, const std::filesystem::path& file) {
   const toml::table document = parse_toml(text, file);
   const Field root(document, "the model");
-  root.allow_only({"seed", "step", "module", "projection", "stimulus", "sensor", "actuator", "probe"});
+  root.allow_only(
+      {"seed", "step", "cell", "module", "projection", "stimulus", "sensor", "actuator", "probe"});
   Model model;
   if (const auto seed = root.find("seed")) model.seed = seed->whole(0, INT64_MAX);
   model.modules = read_modules(root);

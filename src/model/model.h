@@ -4,9 +4,11 @@
 
 #include <array>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "model/equations/own_cell.h"
 #include "model/plasticity.h"
 #include "model/steps.h"
 #include "model/synapse_list.h"
@@ -23,13 +25,16 @@ enum class Cell : std::uint8_t {
   kArraySource,
   kIfCurrAlpha,
   kIfCondAlpha,
+  kOwn,        // defined by equations
+  kOwnAtOnce,  // likewise, and a step needs its own arrivals
 };
 
 constexpr bool is_source(Cell cell) { return cell == Cell::kPoissonSource || cell == Cell::kArraySource; }
 
 // Whether input taken in during a step first moves `v` in the next one.
 constexpr bool responds_next_tick(Cell cell) {
-  return !is_source(cell) && cell != Cell::kIfCurrDelta && cell != Cell::kIzhikevich;
+  return !is_source(cell) && cell != Cell::kIfCurrDelta && cell != Cell::kIzhikevich &&
+         cell != Cell::kOwnAtOnce;
 }
 
 // A grid on the unit square, in row order, with a neuron in the middle of each field.
@@ -50,7 +55,9 @@ struct Population {
   // By parameter or variable: a value for each neuron. Its entry above is then uniform over their range.
   std::map<std::string, std::vector<double>> listed;
   std::optional<Shape> shape;
-  MYELIN_FIELDS(name, neurons, cell, params, initial, record, spike_ticks, listed, shape)
+  std::shared_ptr<const equations::OwnCell> own;  // if equations define it
+  static constexpr std::size_t kFixedFields = 9;
+  MYELIN_FIELDS(name, neurons, cell, params, initial, record, spike_ticks, listed, shape, own)
 };
 
 struct ModuleSpec {
@@ -83,6 +90,10 @@ struct NormalDelay {
   MYELIN_FIELDS(mean, sd, min, max)
 };
 
+// The receptors of own cells that an input feeds, each with a factor for its weight. If there are none, an
+// own cell has just one, and a built-in cell chooses by the weight's sign.
+using Receptors = std::map<std::string, double>;
+
 struct Projection {
   Group from;
   Group to;
@@ -100,6 +111,7 @@ struct Projection {
   double sigma = 0;                          // of kGaussian
   std::optional<Plasticity> plasticity;
   std::optional<NormalDelay> normal_delay;  // without it, drawn delays are uniform
+  Receptors receptors;
   // So that a static model has the bytes, and so the hash, that it had in runs already stored.
   static constexpr std::size_t kFixedFields = 13;
   const Modulator* modulating_spikes() const {
@@ -132,7 +144,7 @@ struct Projection {
     return static_cast<double>(list.size() + rows_apart);
   }
   MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart,
-                weight_seed, sigma, plasticity, normal_delay)
+                weight_seed, sigma, plasticity, normal_delay, receptors)
 };
 
 struct Stimulus {
@@ -143,11 +155,13 @@ struct Stimulus {
   double amplitude = 0;  // the weight of one event, or the current
   Step start = 0;
   Step stop = INT64_MAX;
-  Step every = 0;  // 0: the window does not repeat
+  Step every = 0;       // 0: the window does not repeat
+  Receptors receptors;  // of kPoisson
   bool is_on(Step step) const {
     return step >= start && (every == 0 ? step < stop : (step - start) % every < stop - start);
   }
-  MYELIN_FIELDS(to, kind, rate, amplitude, start, stop, every)
+  static constexpr std::size_t kFixedFields = 7;
+  MYELIN_FIELDS(to, kind, rate, amplitude, start, stop, every, receptors)
 };
 
 // A stream of inputs. Those of kInterventions stand for modules' declarations: they come last, and are named

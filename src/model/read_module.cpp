@@ -15,10 +15,6 @@
 namespace myelin {
 namespace {
 
-Cell read_cell(const Field& field) {
-  return static_cast<Cell>(field.index_among(names_of(cell_specs()), "cell"));
-}
-
 std::vector<double> read_listed_values(const Field& field, limits::Bounds bounds, NeuronId size) {
   const std::string shape = fmt::format("an array of {}, with a number for each neuron", size);
   std::vector<double> values;
@@ -68,16 +64,18 @@ void snap_given_times(Population& population) {
   }
 }
 
-void read_params(const Field& table, Population& population) {
-  const CellSpec& spec = spec_of(population.cell);
+// `defined` is the [[cell]] table of an own cell.
+void read_params(const Field& table, const std::optional<Field>& defined, Population& population) {
+  const CellSpec spec = spec_of(population);
   const std::optional<Field> given = table.find("params");
   if (given) given->allow_only(names_of(spec.params), fmt::format("{} parameter", spec.name));
   for (const Parameter& param : spec.params) {
-    const std::optional<Field> field = given ? given->find(param.name) : std::nullopt;
+    std::optional<Field> field = given ? given->find(param.name) : std::nullopt;
+    if (!field && defined) field = defined->at("params").at(param.name);
     population.params.emplace(param.name, field ? read_neuron_values(*field, param.bounds, population)
                                                 : Distribution{.a = param.standard});
   }
-  snap_given_times(population);
+  if (!defined) snap_given_times(population);
   if (const auto conflict = parameter_conflict(population)) given.value_or(table).fail(*conflict);
 }
 
@@ -116,12 +114,21 @@ void read_spike_ticks(const Field& params, std::uint32_t steps, Population& popu
 }
 
 void read_initial(const Field& initial, Population& population) {
-  const CellSpec& spec = spec_of(population.cell);
+  const CellSpec spec = spec_of(population);
   initial.allow_only(spec.variables, fmt::format("{} variable", spec.name));
   for (const std::string_view variable : spec.variables) {
     if (const auto field = initial.find(variable)) {
       population.initial.emplace(variable, read_neuron_values(*field, limits::kVoltage, population));
     }
+  }
+}
+
+// The cell itself keeps those that are expressions.
+void add_default_initial(const Field& defined, Population& population) {
+  if (!defined.find("initial")) return;
+  for (const Field& value : defined.at("initial").entries()) {
+    if (!value.is_text())
+      population.initial.emplace(value.label(), read_distribution(value, limits::kVoltage));
   }
 }
 
@@ -137,7 +144,7 @@ Shape read_shape(const Field& field, NeuronId size) {
   return shape;
 }
 
-Population read_population(const Field& table, NeuronId first, std::uint32_t steps) {
+Population read_population(const Field& table, NeuronId first, std::uint32_t steps, CellReader& cells) {
   table.allow_only({"name", "size", "shape", "cell", "params", "initial", "record"}, "population key");
   Population population;
   population.name = table.at("name").name();
@@ -148,13 +155,14 @@ Population read_population(const Field& table, NeuronId first, std::uint32_t ste
   }
   if (const auto shape = table.find("shape"))
     population.shape = read_shape(*shape, population.neurons.size());
-  population.cell = read_cell(table.at("cell"));
+  const std::optional<Field> defined = cells.read(table.at("cell"), steps, population);
   if (population.cell == Cell::kArraySource) {
     if (const auto params = table.find("params")) read_spike_ticks(*params, steps, population);
   } else {
-    read_params(table, population);
+    read_params(table, defined, population);
   }
   if (const auto initial = table.find("initial")) read_initial(*initial, population);
+  if (defined) add_default_initial(*defined, population);
   if (const auto record = table.find("record")) population.record = record->boolean();
   return population;
 }
@@ -188,7 +196,7 @@ Distribution read_distribution(const Field& field, limits::Bounds bounds) {
   return distribution;
 }
 
-ModuleSpec read_module(const Field& table, std::uint32_t steps) {
+ModuleSpec read_module(const Field& table, std::uint32_t steps, CellReader& cells) {
   ModuleSpec module;
   module.name = table.at("name").name();
   module.steps = read_steps_in_tick(table, steps);
@@ -197,7 +205,7 @@ ModuleSpec read_module(const Field& table, std::uint32_t steps) {
   if (populations.empty()) table.fail(fmt::format("module \"{}\" has no [[module.population]]", module.name));
   for (const Field& population : populations) {
     const std::string& name =
-        module.populations.emplace_back(read_population(population, module.size(), module.steps)).name;
+        module.populations.emplace_back(read_population(population, module.size(), module.steps, cells)).name;
     if (!names.insert(name).second) {
       population.at("name").fail(
           fmt::format(R"(duplicate population name "{}" in module "{}")", name, module.name));

@@ -24,6 +24,7 @@ double synaptic_time_constant(const Field& table, const Projection& projection, 
   std::set<double> values;
   const std::string name = has_weight_of_sign(projection, -1) ? "tau_syn_I" : "tau_syn_E";
   for (const NeuronRange& range : projection.to.ranges) {
+    if (population_of(module, range.first).own) table.fail("onto a cell of equations, tsodyks needs tau_psc");
     const auto& params = population_of(module, range.first).params;
     const Distribution value = params.contains(name) ? params.at(name) : Distribution{};
     values.insert(value.a);

@@ -129,11 +129,14 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
   for (const Field& table : root.tables("projection")) {
     if (projections.size() == limits::kProjections)
       table.fail(past_limit(limits::kProjections, "projections in a model"));
-    table.allow_only({"from", "to", "connect", "weight", "delay", "seed", "weight_seed", "plasticity"},
-                     "projection key");
+    table.allow_only(
+        {"from", "to", "connect", "weight", "delay", "seed", "weight_seed", "plasticity", "receptor"},
+        "projection key");
     Projection& projection = projections.emplace_back();
     projection.from = groups.read(table.at("from"));
     projection.to = groups.read_targets(table.at("to"));
+    projection.receptors =
+        read_receptors(table, table.find("receptor"), groups.modules()[projection.to.module], projection.to);
     projection.rule = read_rule(table.at("connect"));
     if (projection.rule == Rule::kGaussian) {
       if (const auto fault = shape_fault(groups.modules(), projection)) table.at("connect").fail(*fault);

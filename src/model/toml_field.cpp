@@ -101,6 +101,14 @@ toml::table parse_toml(std::string_view text, const std::filesystem::path& file)
 
 void Field::fail(std::string_view cause) const { fail_at(node_->source(), cause); }
 
+void Field::fail_in_line(std::size_t line, std::string_view cause) const {
+  // From the end, since a line break after the opening quotes is no part of the text.
+  const auto later = static_cast<toml::source_index>(std::ranges::count(text(), '\n') - line);
+  toml::source_region where = node_->source();
+  if (where.end.line >= where.begin.line + later) where.begin.line = where.end.line - later;
+  fail_at(where, cause);
+}
+
 void Field::must_be(std::string_view wanted) const {
   fail(fmt::format("{} must be {}, not {}", label_, wanted, described(*node_)));
 }

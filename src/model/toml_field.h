@@ -22,6 +22,8 @@ class Field {
   std::string_view label() const { return label_; }
   Field called(std::string_view label) const { return {*node_, label}; }
   [[noreturn]] void fail(std::string_view cause) const;
+  // For a line of a text, counting from 0.
+  [[noreturn]] void fail_in_line(std::size_t line, std::string_view cause) const;
   // Fails with "LABEL must be WANTED, not VALUE".
   [[noreturn]] void must_be(std::string_view wanted) const;
 

@@ -7,16 +7,6 @@
 namespace myelin {
 namespace {
 
-std::vector<NeuronRange> united(std::vector<NeuronRange> ranges) {
-  std::ranges::sort(ranges, {}, &NeuronRange::first);
-  std::vector<NeuronRange> disjoint;
-  for (const NeuronRange& range : ranges) {
-    if (disjoint.empty() || range.first > disjoint.back().last) disjoint.push_back(range);
-    disjoint.back().last = std::max(disjoint.back().last, range.last);
-  }
-  return disjoint;
-}
-
 // `divide` gives a group's shares.
 std::vector<Link> links_of(const Model& model, const auto& divide) {
   std::map<std::pair<ModuleId, ModuleId>, Link> by_ends;
@@ -66,13 +56,24 @@ std::vector<std::set<ModuleId>> targets_of_sensors(const Model& model) {
 
 }  // namespace
 
+std::vector<NeuronRange> united(std::vector<NeuronRange> ranges) {
+  std::ranges::sort(ranges, {}, &NeuronRange::first);
+  std::vector<NeuronRange> disjoint;
+  for (const NeuronRange& range : ranges) {
+    if (disjoint.empty() || range.first > disjoint.back().last) disjoint.push_back(range);
+    disjoint.back().last = std::max(disjoint.back().last, range.last);
+  }
+  return disjoint;
+}
+
 std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module) {
   std::vector<NeuronRange> ranges;
   for (const Probe& probe : model.probes) {
-    if (probe.of.module != module || !is_conductance(probe.variable)) continue;
+    if (probe.of.module != module) continue;
     std::ranges::copy_if(probe.of.ranges, std::back_inserter(ranges), [&](NeuronRange range) {
-      return spec_of(population_of(model.modules[module], range.first).cell).synapse ==
-             SynapseKind::kExponential;
+      const Population& population = population_of(model.modules[module], range.first);
+      if (population.cell == Cell::kOwn) return shows_arrivals(*population.own, probe.variable);
+      return is_conductance(probe.variable) && spec_of(population.cell).synapse == SynapseKind::kExponential;
     });
   }
   return united(std::move(ranges));

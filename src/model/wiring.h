@@ -43,6 +43,9 @@ struct Wiring {
   std::vector<std::set<ModuleId>> sensor_targets;  // by sensor: the modules that take its samples
 };
 
+// The same neurons, in ranges that ascend and do not touch.
+std::vector<NeuronRange> united(std::vector<NeuronRange> ranges);
+
 // Those of a module's neurons whose probes show input in the very step when it is taken in: the conductances
 // of exponential synapses.
 std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "engine/narrowing.h"
+#include "engine/own/own_cells.h"
 #include "model/wiring.h"
 
 namespace myelin {
@@ -18,13 +19,16 @@ constexpr double kLearningWork = 4;  // for each event, if its weight changes
 constexpr double kSimpleCellWork = 1;
 constexpr double kConductanceCellWork = 4;
 constexpr double kAdaptiveCellWork = 8;
+constexpr double kOperationWork = 0.1;  // for each node in the graph of an own cell's step
 
 constexpr Tick kLongLoop = 8;  // its delays, there and back
 
 constexpr NeuronId kEvenEdges = 64;
 constexpr int kBisections = 40;
 
-double work_of(Cell cell) {
+double work_of(const Population& population) {
+  if (population.own) return kOperationWork * engine::step_of_population(population, 1).graph.nodes().size();
+  const Cell cell = population.cell;
   if (cell == Cell::kEifCondExp) return kAdaptiveCellWork;
   return cell == Cell::kIfCondExp || cell == Cell::kIfCondAlpha ? kConductanceCellWork : kSimpleCellWork;
 }
@@ -81,7 +85,7 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
     }
   }
   for (const Population& population : spec.populations) {
-    const double work = population.neurons.size() * work_of(population.cell) * spec.steps;
+    const double work = population.neurons.size() * work_of(population) * spec.steps;
     is_source(population.cell) ? add_strip(population.neurons, work)
                                : add_divisible(population.neurons, work);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/cells.h"
 #include "placement/memory.h"
 
 namespace myelin::trial {
@@ -11,7 +12,7 @@ namespace {
 constexpr double kNoise = 1.2;
 
 // Its populations with the steps of their cells in a tick, and how much it stores.
-using Build = std::pair<std::vector<std::pair<Cell, NeuronId>>, double>;
+using Build = std::pair<std::vector<std::pair<std::string_view, NeuronId>>, double>;
 
 double median(const std::vector<ModuleId>& modules, const auto& value_of) {
   std::vector<double> values(modules.size());
@@ -28,7 +29,8 @@ void pool_like_modules(const Model& model, const Wiring& wiring, const std::vect
   for (ModuleId module = 0; module < costs.size(); ++module) {
     Build build{{}, least_bytes(model, wiring, module)};
     for (const Population& population : model.modules[module].populations)
-      build.first.emplace_back(population.cell, population.neurons.size() * model.modules[module].steps);
+      build.first.emplace_back(spec_of(population).name,
+                               population.neurons.size() * model.modules[module].steps);
     by_build[build].push_back(module);
   }
   const auto unit_cost = [&](ModuleId module) { return costs[module].cores / busyness[module]; };

@@ -120,8 +120,11 @@ std::size_t Learning::proceed() {
 void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const {
   const Stage& done = stages_[static_cast<std::size_t>(lag == 0 ? Pass::kPreview : Pass::kLearning)];
   for (std::size_t index = 0; const PlasticProjection& projection : projections_) {
-    space.fold(done.sums[index], slots, done.units[index],
-               state.input(projection.synapses().shape.weights.inhibitory), carries_);
+    const Bundle& shape = projection.synapses().shape;
+    state.for_each_inlet(shape.receptors, shape.weights.inhibitory, slots,
+                         [&](NeuronRange some, std::span<const Inlet> inlets) {
+                           space.fold(done.sums[index], some, done.units[index], inlets, carries_);
+                         });
     ++index;
   }
 }

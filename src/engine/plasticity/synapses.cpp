@@ -106,6 +106,7 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   const Plasticity& plasticity = projection.plasticity.value();
   const bool has_eligibilities = plasticity.rule == Plasticity::Rule::kDopamine;
   full = numerics == 1 && had_narrow_weights(projection) ? UINT16_MAX : 1U << kSummedWeightBits;
+  shape.receptors = projection.receptors;
   // A list's zeros alone make a band that is not inhibitory.
   shape.weights.inhibitory =
       plasticity.w_max < 0 ||

@@ -138,8 +138,9 @@ TEST(Load, AnEmptyListHoldsNobodyUp) {
 TEST(Load, ReadsStimuliSensorsAndActuators) {
   using testing::_;
   const Model model = parse_model(kExample);
-  EXPECT_THAT(model.stimuli, ElementsAre(FieldsAre(_, Stimulus::Kind::kPoisson, 4660, 0.02, 0, INT64_MAX, 0),
-                                         FieldsAre(_, Stimulus::Kind::kCurrent, 0, 1.5, 1000, 1100, 5000)));
+  EXPECT_THAT(model.stimuli,
+              ElementsAre(FieldsAre(_, Stimulus::Kind::kPoisson, 4660, 0.02, 0, INT64_MAX, 0, _),
+                          FieldsAre(_, Stimulus::Kind::kCurrent, 0, 1.5, 1000, 1100, 5000, _)));
   EXPECT_THAT(model.sensors, ElementsAre(FieldsAre("range", _, 32, 0.5, 5, 20, Sensor::Kind::kCurrent)));
   EXPECT_THAT(model.actuators, ElementsAre(FieldsAre("wheels", _, 2, 30)));
 }

@@ -1,0 +1,200 @@
+#include "engine/own/own_cells.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <utility>
+
+#include "base/errors.h"
+#include "model/wiring.h"
+
+namespace myelin::engine {
+namespace {
+
+std::vector<equations::NodeIndex> assigned_values(const std::vector<equations::Assignment>& assignments,
+                                                  std::optional<equations::NodeIndex> last = {}) {
+  std::vector<equations::NodeIndex> values(assignments.size());
+  std::ranges::transform(assignments, values.begin(), &equations::Assignment::value);
+  if (last) values.push_back(*last);
+  return values;
+}
+
+void for_each_tile(NeuronRange slots, const auto& visit) {
+  for (std::uint32_t first = round_down(slots.first, kTileSlots); first < slots.last; first += kTileSlots)
+    visit(overlap(slots, {first, first + kTileSlots}));
+}
+
+}  // namespace
+
+equations::StepGraph step_of_population(const Population& population, std::uint32_t steps) {
+  std::vector<Parameters::Values> typical;
+  for (const std::string& name : population.own->parameters)
+    typical.push_back({{population.params.at(name).mean()}});
+  return equations::step_of(
+      *population.own, 1.0 / steps, [&](const equations::StepGraph& step, equations::NodeIndex id) {
+        double result = 0;
+        Scalars(step, {id}, {typical})
+            .evaluate({0, 1}, 0,
+                      [&](std::size_t /*root*/, NeuronId /*cell*/, double value) { result = value; });
+        return result;
+      });
+}
+
+OwnCells::OwnCells(const Model& model, ModuleId module, std::uint32_t population, const CellGroup& group)
+    : module_(model.modules[module]),
+      population_(module_.populations[population]),
+      cell_(*population_.own),
+      slots_(group.slots),
+      slot_to_neuron_(group.first_neuron - group.slots.first),
+      key_(model, Purpose::kOwnCell, module, population),
+      step_(step_of_population(population_, module_.steps)),
+      probed_(find_probed(model, module)),
+      update_(step_, assigned_values(step_.update, step_.fires), slots_),
+      reset_(step_, assigned_values(step_.reset), slots_),
+      observation_(step_, probed_.nodes, slots_) {}
+
+OwnCells::Probed OwnCells::find_probed(const Model& model, ModuleId module) const {
+  Probed probed;
+  for (const Probe& probe : model.probes) {
+    if (probe.of.module != module) continue;
+    const Group own = clipped(probe.of, {slots_.first + slot_to_neuron_, slots_.last + slot_to_neuron_});
+    if (own.ranges.empty()) continue;
+    probed.ranges.push_back({extent(own).first - slot_to_neuron_, extent(own).last - slot_to_neuron_});
+    probed.slots = hull(probed.slots, probed.ranges.back());
+    const std::uint32_t index = index_of(probe.variable);
+    if (std::ranges::count(probed.indices, index) != 0) continue;
+    probed.indices.push_back(index);
+    probed.nodes.push_back(step_.probed[index]);
+  }
+  probed.ranges = united(std::move(probed.ranges));
+  probed.values.resize(step_.probed.size());
+  for (const std::uint32_t index : probed.indices) probed.values[index] = Buffer<float>(probed.slots.size());
+  return probed;
+}
+
+void OwnCells::tune(const Parameters& parameters) {
+  parameters_.clear();
+  for (const std::string& name : cell_.parameters) parameters_.push_back(parameters[name]);
+  for (Program* program : {&update_, &reset_, &observation_}) program->tune(parameters_);
+}
+
+void OwnCells::set_initial_state(const Parameters& parameters, CellState& state) const {
+  std::vector<Parameters::Values> values;
+  for (const equations::Variable& variable : cell_.variables) {
+    values.push_back(population_.initial.contains(variable.name) ? parameters.initial(variable.name)
+                                                                 : Parameters::Values{{0}});
+  }
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const equations::Variable& variable = cell_.variables[index];
+    if (!variable.initial || population_.initial.contains(variable.name)) continue;
+    std::vector<double> computed;
+    Scalars(step_, {*variable.initial}, {parameters_, values})
+        .evaluate({0, slots_.size()}, 0,
+                  [&](std::size_t /*root*/, NeuronId /*cell*/, double value) { computed.push_back(value); });
+    values[index] = {std::move(computed)};
+  }
+  for (const float added : step_.added) values.push_back({{added}});
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    for (NeuronId cell = 0; cell < slots_.size(); ++cell)
+      state.array(index)[slots_.first + cell] = static_cast<float>(values[index][cell]);
+  }
+}
+
+NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellState& state,
+                            const CellState* fresh, NeuronId* fired) {
+  thread_local Program::Frame frame;
+  if (replaced_count_ != 0) drop_replaced(slots, state);
+  const Program::Moment moment{state,
+                               &state,
+                               currents,
+                               step,
+                               static_cast<double>(step) / module_.steps,
+                               key_.at(step / module_.steps)};
+  NeuronId* end = fired;
+  update_.bind(moment, frame);
+  for_each_tile(slots, [&](NeuronRange tile) {
+    assign(update_, step_.update, moment, tile, frame);
+    end = list_where(update_.result(step_.update.size(), frame), tile, end);
+    for (std::size_t receptor = 0; receptor < cell_.receptors.size(); ++receptor)
+      std::fill_n(state.arrivals(receptor) + tile.first, tile.size(), 0);
+  });
+  reset_.bind(moment, frame);
+  for (NeuronId& slot : std::span(fired, end)) {
+    assign(reset_, step_.reset, moment, {slot, slot + 1}, frame);
+    slot += slot_to_neuron_;
+  }
+  const Program::Moment afterwards{
+      state, fresh, currents, step, static_cast<double>(step + 1) / module_.steps, moment.key};
+  for (const NeuronRange probed : probed_.ranges) {
+    if (!is_empty(overlap(slots, probed))) observe(afterwards, overlap(slots, probed), frame);
+  }
+  return end;
+}
+
+void OwnCells::drop_replaced(NeuronRange slots, CellState& state) {
+  std::size_t dropped = 0;
+  for (std::uint32_t slot = slots.first; slot < slots.last; ++slot) {
+    const auto receptors = std::exchange(replaced_[slot - slots_.first], {});
+    for (std::size_t receptor = 0; receptor < cell_.receptors.size(); ++receptor) {
+      if (receptors.test(receptor)) state.arrivals(receptor)[slot] = 0;
+    }
+    dropped += receptors.count();
+  }
+  replaced_count_ -= dropped;
+}
+
+void OwnCells::assign(const Program& program, const std::vector<equations::Assignment>& assignments,
+                      const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) const {
+  program.run(moment, slots, frame);
+  for (std::size_t index = 0; const equations::Assignment& assignment : assignments) {
+    if (!store_column(program.result(index++, frame), slots, moment.state.array(assignment.variable)))
+      fail(assignment.variable, slots, moment);
+  }
+}
+
+void OwnCells::fail(std::uint32_t array, NeuronRange slots, const Program::Moment& moment) const {
+  const float* values = moment.state.array(array);
+  std::uint32_t slot = slots.first;
+  while (std::isfinite(values[slot])) ++slot;
+  throw RunError(
+      fmt::format("{} became {} in tick {}, in cell {}.{}[{}] of type \"{}\". Check its equations and "
+                  "parameters, or try a shorter step or another method",
+                  array < step_.variables ? "the variable " + cell_.variables[array].name : "the state",
+                  std::isnan(values[slot]) ? "NaN" : "infinite", moment.step / module_.steps, module_.name,
+                  population_.name, slot + slot_to_neuron_ - population_.neurons.first, cell_.name));
+}
+
+void OwnCells::observe(const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) {
+  observation_.bind(moment, frame);
+  for_each_tile(slots, [&](NeuronRange tile) {
+    observation_.run(moment, tile, frame);
+    for (std::size_t index = 0; index < probed_.indices.size(); ++index) {
+      const Column result = observation_.result(index, frame);
+      // Processors do not agree on a NaN's bits.
+      for (std::uint32_t slot = tile.first; slot < tile.last; ++slot)
+        probed_.values[probed_.indices[index]][slot - probed_.slots.first] =
+            std::isnan(*result.at(slot)) ? NAN : *result.at(slot);
+    }
+  });
+}
+
+std::uint32_t OwnCells::index_of(std::string_view name) const {
+  const auto variable = std::ranges::find(cell_.variables, name, &equations::Variable::name);
+  if (variable != cell_.variables.end()) return variable - cell_.variables.begin();
+  return step_.variables + (std::ranges::find(cell_.expressions, name, &equations::NamedExpression::name) -
+                            cell_.expressions.begin());
+}
+
+void OwnCells::set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state) {
+  for (std::uint32_t receptor = 0; receptor < cell_.receptors.size(); ++receptor) {
+    if (cell_.receptors[receptor].variable != variable || !responds_next_tick(population_.cell)) continue;
+    replaced_.resize(slots_.size());
+    if (!replaced_[slot - slots_.first].test(receptor)) ++replaced_count_;
+    replaced_[slot - slots_.first].set(receptor);
+  }
+  state.array(variable)[slot] = static_cast<float>(value);
+  if (const auto remainder = step_.remainders.find(variable); remainder != step_.remainders.end())
+    state.array(remainder->second)[slot] = 0;
+}
+
+}  // namespace myelin::engine

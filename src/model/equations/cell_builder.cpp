@@ -1,0 +1,210 @@
+#include "model/equations/cell_builder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <numbers>
+#include <utility>
+
+#include "model/equations/functions.h"
+#include "model/equations/methods.h"
+#include "model/limits.h"
+#include "model/wording.h"
+
+namespace myelin::equations {
+namespace {
+
+bool is_noise(std::string_view name) { return name == "xi" || name.starts_with("xi_"); }
+
+double number_in(std::string_view text) {
+  double number = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), number).ec != std::errc())
+    throw TextError(text, fmt::format("the number {} is out of range", in_quotes(text)));
+  return number;
+}
+
+void check_size(const Graph& graph, std::string_view where) {
+  if (graph.nodes().size() >= kMostNodes)
+    throw TextError(where, past_limit(kMostNodes, "operations in a cell"));
+}
+
+}  // namespace
+
+std::optional<std::string> name_fault(std::string_view name) {
+  if (!limits::is_valid_name(name) || name.find('-') != std::string_view::npos || name.front() <= '9') {
+    return fmt::format("the name {} must be 1 to {} letters, digits and _, with no digit first",
+                       in_quotes(name), limits::kNameLength);
+  }
+  constexpr std::array kReserved = {"I", "t", "dt", "and", "or", "not", "spike_ticks"};
+  if (is_noise(name) || std::ranges::count(kReserved, name) != 0)
+    return fmt::format("the name {} has a meaning of its own; choose another", in_quotes(name));
+  return std::nullopt;
+}
+
+CellBuilder::CellBuilder(std::vector<std::string> parameters, std::string_view equations)
+    : cell_{.parameters = std::move(parameters)}, statements_(parse_equations(equations)) {
+  values_ = {
+      {"I", graph_.leaf(Op::kCurrent)}, {"t", graph_.leaf(Op::kTime)}, {"dt", graph_.leaf(Op::kStepLength)}};
+  for (std::uint32_t index = 0; const std::string& name : cell_.parameters)
+    values_[name] = graph_.leaf(Op::kParameter, index++);
+  for (const Statement& statement : statements_) declare(statement);
+  for (const Statement& statement : statements_) {
+    const Value value = look_up(statement.name);
+    if (statement.is_differential) {
+      const NodeIndex slope = build(statement.value, Randomness::kNoise).id;
+      cell_.variables[value.node().index].slope = slope;
+    } else if (!statement.sign.empty() && !value.uses(leaves(Op::kNoise))) {
+      cell_.expressions.push_back({std::string(statement.name), value.id});
+    }
+  }
+}
+
+void CellBuilder::declare(const Statement& statement) {
+  const std::string_view name = statement.name;
+  if (const auto fault = name_fault(name)) throw TextError(name, *fault);
+  if (!statement.unless_refractory.empty() && !statement.is_differential)
+    throw TextError(statement.unless_refractory, "only a differential equation can be \"unless refractory\"");
+  if (std::ranges::count(cell_.parameters, name) != 0) {
+    if (statement.sign.empty()) return;  // Brian2 declares parameters so
+    throw TextError(name, fmt::format("{} has an equation, and is in params too", in_quotes(name)));
+  }
+  if (values_.contains(name) || definitions_.contains(name))
+    throw TextError(name, fmt::format("{} is defined twice", in_quotes(name)));
+  if (statement.is_differential || statement.sign.empty()) {
+    if (cell_.variables.size() == kMostVariables)
+      throw TextError(name, past_limit(kMostVariables, "variables in a cell"));
+    values_[name] = graph_.leaf(Op::kVariable, cell_.variables.size());
+    cell_.variables.push_back(
+        {.name = std::string(name), .unless_refractory = !statement.unless_refractory.empty()});
+  } else {
+    if (definitions_.size() == kMostNames)
+      throw TextError(name, past_limit(kMostNames, "named expressions in a cell"));
+    definitions_[name] = &statement;
+  }
+}
+
+Value CellBuilder::build(const Expression& expression, Randomness allowed) {
+  std::vector<Value> stack;
+  for (const Token& token : expression.postfix) {
+    const std::size_t kept = stack.size() - token.arguments;
+    Value value;
+    if (token.kind == Token::Kind::kNumber) {
+      value = graph_.number(number_in(token.text));
+    } else if (token.kind == Token::Kind::kName) {
+      value = look_up(token.text);
+    } else {
+      const bool is_draw = token.text == "rand" || token.text == "randn";
+      value = is_draw ? draw(token) : call(token.text, std::span(stack).subspan(kept));
+    }
+    if (allowed != Randomness::kNoise && value.uses(leaves(Op::kNoise)))
+      throw TextError(token.text, "white noise belongs in a differential equation");
+    if (allowed != Randomness::kDraws && value.uses(leaves(Op::kUniform)))
+      throw TextError(token.text,
+                      fmt::format("{}() belongs in a threshold or a reset; equations take xi", token.text));
+    if (token.text == "xi" && !lies_in(values_.find("xi")->first.data(), expression.text)) {
+      throw TextError(
+          token.text,
+          "xi is in two equations; write xi_1 and xi_2 for independent noise, or xi_1 in both for the same");
+    }
+    check_size(graph_, token.text);
+    stack.resize(kept);
+    stack.push_back(value);
+  }
+  return stack.back();
+}
+
+Value CellBuilder::look_up(std::string_view name) {
+  if (const auto found = values_.find(name); found != values_.end()) return found->second;
+  if (const auto found = definitions_.find(name); found != definitions_.end())
+    return define(*found->second, name);
+  if (is_noise(name)) return values_[name] = graph_.leaf(Op::kNoise, std::exchange(draws_, draws_ + 2));
+  if (name == "pi") return graph_.number(std::numbers::pi);
+  std::vector<std::string_view> known(cell_.parameters.begin(), cell_.parameters.end());
+  for (const Statement& statement : statements_) known.push_back(statement.name);
+  throw TextError(name, unknown_name("name", name, known));
+}
+
+Value CellBuilder::define(const Statement& statement, std::string_view use) {
+  if (const auto first = std::ranges::find(being_defined_, use); first != being_defined_.end()) {
+    throw TextError(use, fmt::format("these definitions form a cycle: {} -> {}",
+                                     fmt::join(first, being_defined_.end(), " -> "), use));
+  }
+  being_defined_.push_back(use);
+  const Value value = build(statement.value, Randomness::kNoise);
+  being_defined_.pop_back();
+  return values_[statement.name] = value;
+}
+
+Value CellBuilder::draw(const Token& token) {
+  if (token.arguments != 0) throw TextError(token.text, fmt::format("{} takes no arguments", token.text));
+  if (token.text == "rand") return graph_.leaf(Op::kUniform, draws_++);
+  return standard_normal(graph_, std::exchange(draws_, draws_ + 2));
+}
+
+void CellBuilder::set_threshold(std::string_view text) {
+  const Expression expression = parse_expression(text);
+  const Value value = build(expression, Randomness::kDraws);
+  if (!is_condition(value.node().op))
+    throw TextError(expression.text, "a threshold must be a condition, such as v >= -50");
+  cell_.threshold = value.id;
+}
+
+std::vector<Assignment> CellBuilder::assignments_in(std::string_view text) {
+  std::vector<Assignment> assignments;
+  for (const Statement& statement : parse_assignments(text)) {
+    const Value target = look_up(statement.name);
+    if (std::ranges::count(cell_.variables, statement.name, &Variable::name) == 0) {
+      throw TextError(statement.name,
+                      fmt::format("only variables can be assigned, and {} is none. A variable has a "
+                                  "differential equation, or a line such as \"x : 1\"",
+                                  in_quotes(statement.name)));
+    }
+    Value value = build(statement.value, Randomness::kDraws);
+    if (statement.sign != "=") value = call(statement.sign.substr(0, 1), std::array{target, value});
+    rewrite_after(graph_, {&value.id}, assignments);
+    std::erase_if(assignments,
+                  [&](const Assignment& earlier) { return earlier.variable == target.node().index; });
+    assignments.push_back({target.node().index, value.id});
+    check_size(graph_, statement.name);
+  }
+  return assignments;
+}
+
+void CellBuilder::set_refractory(std::string_view text) {
+  cell_.refractory = build(parse_expression(text), Randomness::kNone).id;
+}
+
+void CellBuilder::set_initial(std::size_t variable, std::string_view text) {
+  const Value value = build(parse_expression(text), Randomness::kNone);
+  if (value.uses(leaves(Op::kCurrent, Op::kTime)))
+    throw TextError(text, "an initial value cannot depend on I or t");
+  cell_.variables[variable].initial = value.id;
+  const NodeIndex own = graph_.leaf(Op::kVariable, variable).id;
+  for (const Variable& earlier : std::span(cell_.variables).first(variable + 1)) {
+    if (earlier.initial && std::ranges::binary_search(graph_.needed_by({&*earlier.initial, 1}), own)) {
+      throw TextError(
+          text,
+          fmt::format(
+              "the initial value of {} needs this one, but they are worked out in the order of the equations",
+              earlier.name));
+    }
+  }
+}
+
+OwnCell CellBuilder::finish(std::optional<Method> method) {
+  cell_.nodes = graph_.nodes();
+  Misfit last;
+  for (const Method tried :
+       method ? std::vector{*method} : std::vector{Method::kExact, Method::kEuler, Method::kHeun}) {
+    cell_.method = tried;
+    const std::optional<Misfit> misfit = misfit_of(cell_);
+    if (!misfit) return cell_;
+    last = *misfit;
+  }
+  throw TextError(
+      std::ranges::find(statements_, cell_.variables[last.variable].name, &Statement::name)->value.text,
+      last.cause);
+}
+
+}  // namespace myelin::equations

@@ -1,0 +1,50 @@
+// Makes a cell's graph from its texts.
+#pragma once
+
+#include "model/equations/graph.h"
+#include "model/equations/syntax.h"
+
+namespace myelin::equations {
+
+// Why a parameter or a variable cannot be called so.
+std::optional<std::string> name_fault(std::string_view name);
+
+// Every text must outlive the builder. All calls throw TextError.
+class CellBuilder {
+ public:
+  CellBuilder(std::vector<std::string> parameters, std::string_view equations);
+  CellBuilder(const CellBuilder&) = delete;
+  CellBuilder& operator=(const CellBuilder&) = delete;
+
+  const std::vector<Variable>& variables() const { return cell_.variables; }
+
+  void set_threshold(std::string_view text);
+  void set_reset(std::string_view text) { cell_.reset = assignments_in(text); }
+  void set_each_step(std::string_view text) { cell_.each_step = assignments_in(text); }
+  void set_refractory(std::string_view text);
+  void set_refractory(double time) { cell_.refractory = graph_.number(time).id; }
+  void set_initial(std::size_t variable, std::string_view text);
+  // Without a method, it takes the first of exact, euler and heun that fits. The cell has no name or
+  // receptors yet.
+  OwnCell finish(std::optional<Method> method);
+
+ private:
+  enum class Randomness : std::uint8_t { kNone, kNoise, kDraws };
+
+  void declare(const Statement& statement);
+  Value build(const Expression& expression, Randomness allowed);
+  Value look_up(std::string_view name);
+  Value define(const Statement& statement, std::string_view use);
+  Value draw(const Token& token);
+  std::vector<Assignment> assignments_in(std::string_view text);
+
+  OwnCell cell_;
+  Graph graph_;
+  std::vector<Statement> statements_;
+  std::map<std::string_view, Value> values_;
+  std::map<std::string_view, const Statement*> definitions_;  // of the named expressions
+  std::vector<std::string_view> being_defined_;
+  std::uint32_t draws_ = 0;
+};
+
+}  // namespace myelin::equations

@@ -1,0 +1,67 @@
+"""Cells that a model defines, through the whole life of a run."""
+
+import re
+from pathlib import Path
+
+import myelin
+import myelin.neo
+import numpy as np
+import pytest
+
+
+def noisy_model():
+    model = myelin.Model(seed=3, step=0.5)
+    cell = model.cell(
+        "noisy",
+        "dv/dt = (drive + g - v)/10 + 0.1*xi : unless refractory; dg/dt = -g/5",
+        threshold="v > 1",
+        reset="v = 0",
+        refractory=2,
+        receptors={"only": "g"},
+        params={"drive": 1.0},
+    )
+    first, second = (model.module(name).population("cells", 100, cell) for name in "ab")
+    learning = {"rule": "stdp", "w_max": 0.1, "delay_is": "axonal"}
+    model.project(
+        first, second, "all_to_all", weight=0.01, delay=2, receptor={"only": -1}, plasticity=learning
+    )
+    model.poisson(first, rate=100, weight=0.1, receptor="only")
+    model.probe(second[:2], "g")
+    return model
+
+
+def segment_of(run):
+    with myelin.connect(run) as connection:
+        return myelin.neo.block(connection).segments[0]
+
+
+def trains_in(run):
+    return [train.magnitude.tolist() for train in segment_of(run).spiketrains]
+
+
+def test_a_resume_and_a_fork_go_on_with_the_same_noise(tmp_path):
+    whole = myelin.run(noisy_model(), tmp_path / "whole", 300, threads=1)
+    assert all(trains_in(whole)[:100])
+    assert trains_in(
+        myelin.resume(myelin.run(noisy_model(), tmp_path / "half", 150, threads=2), 300)
+    ) == trains_in(whole)
+    assert trains_in(myelin.fork(whole, tmp_path / "same", 100, 300, threads=1)) == trains_in(whole)
+    assert trains_in(myelin.fork(whole, tmp_path / "other", 100, 300, seed=4, threads=1)) != trains_in(whole)
+    (probed,) = segment_of(whole).analogsignals
+    assert probed.dimensionality.string == "dimensionless"
+    assert np.all(probed[-1] < 0)
+
+
+def test_a_variable_that_runs_away_fails_the_run(tmp_path):
+    model = myelin.Model()
+    model.module("m").population("p", 3, model.cell("unstable", "dv/dt = v*v"), initial={"v": [0, 0.001, 0]})
+    with pytest.raises(myelin.RunError, match=r"v became infinite in tick 10\d\d, in cell m\.p\[1\]"):
+        myelin.run(model, tmp_path / "run", 2000, threads=1)
+
+
+def test_the_manuals_example_can_be_checked_and_fires(tmp_path, cli):
+    page = (Path(__file__).parents[2] / "docs" / "own-cells.md").read_text()
+    file = tmp_path / "model.toml"
+    file.write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
+    cli("check", file, "--threads", 1)
+    assert all(trains_in(myelin.run(file, tmp_path / "run", 300, threads=1))[100:])
