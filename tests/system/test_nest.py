@@ -15,12 +15,20 @@ KICKS = {"IF_curr_delta": 20.0, "IF_curr_exp": 18.0, "IF_curr_alpha": 30.0, "Izh
 DRIVES = {"IF_curr_delta": 1.1, "IF_curr_exp": 1.1, "IF_curr_alpha": 1.1, "Izhikevich": 0.007}
 
 
+def step_and_neuron(row, steps):
+    step = int(row["tick"]) * steps + int(row.get("step", 0))
+    return step, row["module"], row["population"], int(row["neuron"])
+
+
 def simulate(myelin, text, ticks, *options):
     """Myelin's spikes, and the reference."""
     myelin.run(myelin.write(text), "run", ticks, "--threads", 2, *options)
     rows = myelin.rows("run", "spikes")
-    spikes = [(int(row["tick"]), row["module"], row["population"], int(row["neuron"])) for row in rows]
-    return spikes, Reference(text, ticks)
+    reference = Reference(text, ticks)
+    spikes = [step_and_neuron(row, reference.model.steps) for row in rows]
+    if reference.model.steps > 1:
+        spikes.sort(key=lambda spike: spike[0])  # a tick's rows go by neuron
+    return spikes, reference
 
 
 def same_spikes(myelin, text, ticks, *options):
@@ -213,3 +221,79 @@ def test_conductance_cell_rates(myelin, cell, tau_syn):
     expected = Counter(spike[1] for spike in reference.spikes())
     assert min(expected.values()) > 500
     assert Counter(spike[1] for spike in spikes) == pytest.approx(expected, rel=0.02)
+
+
+def between_ticks(rng, trains, ticks, rate_hz, steps):
+    return [
+        [tick + rng.randrange(steps) / steps for tick in train]
+        for train in irregular(rng, trains, ticks, rate_hz)
+    ]
+
+
+def random_rows(rng, sources, targets, weight, delays, steps):
+    return [
+        [source, target, rng.uniform(-1, 1.2) * weight, rng.choice(delays) / steps]
+        for source in range(sources)
+        for target in range(targets)
+    ]
+
+
+@pytest.mark.parametrize("steps", [4, 10])
+@pytest.mark.parametrize("cell", KICKS)
+def test_recurrent_network_at_a_fine_step(myelin, cell, steps):
+    rng = random.Random(3)
+    ticks, size, weight = 400, 12, 0.05 * KICKS[cell]
+    params = {"i_offset": DRIVES[cell]} | ({"d": 8.0} if cell == "Izhikevich" else {"tau_refrac": 1.15})
+    text = (
+        f"step = {1 / steps}"
+        + module("input", sources("trains", *between_ticks(rng, 6, ticks, 40, steps)))
+        + module("a", cells("cells", size, cell, **params))
+        + module("b", cells("cells", size, cell, **params))
+        + listed("input", "a", random_rows(rng, 6, size, 2 * weight, range(steps, 9 * steps), steps))
+        + listed("a", "a", random_rows(rng, size, size, weight, range(1, 2 * steps), steps))
+        + listed("a", "b", random_rows(rng, size, size, weight, range(steps, 255 * steps), steps))
+        + listed("b", "a", random_rows(rng, size, size, weight, range(steps, 2 * steps), steps))
+    )
+    spikes = same_spikes(myelin, text, ticks)
+    assert min(count(spikes, "a"), count(spikes, "b")) > 80
+    assert {spike[0] % steps for spike in spikes if spike[1] == "b"} == set(range(steps))
+
+
+@pytest.mark.parametrize("cell", ["IF_cond_exp", "IF_cond_alpha", "EIF_cond_exp_isfa_ista"])
+def test_conductance_cells_at_a_fine_step(myelin, cell):
+    """Both sides integrate these approximately, so a few spikes may fall in a neighbouring step."""
+    rng = random.Random(4)
+    text = (
+        "step = 0.1"
+        + module("input", sources("trains", *between_ticks(rng, 30, 1000, 30, 10)))
+        + module("a", cells("cells", 12, cell, tau_syn_E=2.0, tau_syn_I=4.0, tau_refrac=2.0))
+        + listed("input", "a", random_rows(rng, 30, 12, 0.06, range(10, 50), 10))
+    )
+    spikes, reference = simulate(myelin, text, 1000)
+    ours, theirs = ({(s[0], s[3]) for s in each if s[1] == "a"} for each in (spikes, reference.spikes()))
+    near = {(step + shift, neuron) for step, neuron in theirs for shift in (-1, 0, 1)}
+    assert len(theirs) > 200
+    assert len(ours) == pytest.approx(len(theirs), rel=0.005)
+    assert len(ours & near) >= 0.99 * len(ours)
+    assert len(ours & theirs) >= 0.95 * len(ours)
+
+
+def test_windows_and_probes_at_a_fine_step(myelin):
+    text = (
+        "step = 0.1"
+        + module(
+            "a", sources("train", [3.4, 9.9]), cells("exp", 2, "IF_curr_exp"), cells("cond", 1, "IF_cond_exp")
+        )
+        + projection("a.train", "a.cond", "all_to_all", 0.02, 0.3)
+        + stimulus("a.exp[0:1]", current=9.0, start=1.3, stop=4.1, every=7.7)
+        + probe("a.exp")
+        + "every = 0.1"
+        + probe("a.cond")
+        + "every = 2.5"
+    )
+    spikes, reference = simulate(myelin, text, 30)
+    assert spikes == reference.spikes()
+    assert count(spikes, "a") > 5
+    values = {(*step_and_neuron(row, 10), "v"): float(row["value"]) for row in myelin.rows("run", "probes")}
+    assert len(values) == 2 * 300 + 12
+    assert values == pytest.approx(reference.probes(), abs=1e-3)
