@@ -20,7 +20,8 @@ Each number passes through the same `Field` as one in the text, so the two canno
 
 Forty modules of 200,000 cells with four arrays each, from Python, on three local nodes of a 32-core machine under a load of about 20, in three runs: `start()` returned after 4.0 to 4.5 s,
 and five ticks were saved and the run had ended after 9.2 to 9.4 s. With `uniform` in place of the arrays that took 1.8 s, or 0.5 s once its costs were cached.
-Reading the arrays is under a tenth of the processor's time. Most of the rest goes into a setup of 256 MB, which is encoded three times in the command, and which every node gets and stores whole.
+Reading the arrays is under a tenth of the processor's time. Most of the rest goes into a setup of 256 MB, which every node gets and stores whole.
+Under a load of 54 it took 12.1 and 13.6 s. Three needless copies of the setup were then removed together. From the command line, in turn and under a load of about 40, that made 10.2, 10.3 and 11.1 s into 9.3, 9.7 and 9.5 s.
 The cure is to send each module's arrays only to its holders, as is done with listed synapses. That is not built.
 
 ## Errors

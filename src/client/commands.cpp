@@ -92,10 +92,14 @@ void Commands::send_opens(Outbox& out) {
     const auto at_first = sent.disconnections_at_first.value_or(view.disconnections);
     const bool founding = open_->founding && (at_first == view.disconnections || cannot_have_voted(node));
     if (open_->setup_file.empty()) open_->setup_file = setup_file(without_lists(setup_));
-    Bytes message = encode_envelope(
-        {out.run,
-         msg::Open{open_->setup_file, founding, list_pieces_for(setup_, node), open_->founding && !founding},
-         setup_.generation});
+    Envelope envelope{out.run,
+                      msg::Open{{}, founding, list_pieces_for(setup_, node), open_->founding && !founding},
+                      setup_.generation};
+    // Lent and not copied, since it may be large.
+    Bytes& lent = std::get<msg::Open>(envelope.message).setup_file;
+    lent.swap(open_->setup_file);
+    Bytes message = encode_envelope(envelope);
+    lent.swap(open_->setup_file);
     sent = {out.now + time_to_open(message.size()), view.disconnections, at_first};
     sent.turn_until = out.now + kLongestIdleTurn;
     if (goes_as_parcel(message)) {

@@ -100,7 +100,10 @@ Bytes setup_file(const Setup& setup) {
     return setup_file(own);
   }
   check_packed_size(setup);
-  return single_record_file(FileKind::kSetup, encode(setup), 0);
+  Bytes encoded;
+  encoded.reserve(encoded_size(setup));  // or large arrays are copied each time that it grows
+  append_encoded(encoded, setup);
+  return single_record_file(FileKind::kSetup, encoded, 0);
 }
 
 Setup read_setup_file(ByteView file) {

@@ -42,8 +42,12 @@ std::string program() {
 }
 
 Digest key_of(const Model& model, const TrialMeans& means) {
-  const auto but_the_seed = [](std::uint64_t /*seed*/, const auto&... rest) {
-    return encode(std::tie(rest...));
+  const auto but_the_seed = [](std::uint64_t /*seed*/, const std::vector<ModuleSpec>& modules,
+                               const auto&... rest) {
+    // One at a time, since their arrays may take hundreds of megabytes in all.
+    Digest digest = 0;
+    for (const ModuleSpec& module : modules) digest = hash(encode(module), digest);
+    return encode(std::tie(digest, rest...));
   };
   return hash(std::apply(but_the_seed, model.fields()),
               hash(encode(means), hash(encode(program() + processor()))));
