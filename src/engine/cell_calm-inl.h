@@ -1,5 +1,5 @@
-// A whole tick of a conductance cell in one step, with no division. It holds for *calm* neurons: those whose
-// conductance is moderate, and that cannot fire in this tick. The others must take substeps instead.
+// A whole step of a conductance cell at once, with no division. It holds for *calm* neurons: those whose
+// conductance is moderate, and that cannot fire in this step. The others must take substeps instead.
 #if defined(MYELIN_ENGINE_CELL_CALM_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef MYELIN_ENGINE_CELL_CALM_INL_H
 #undef MYELIN_ENGINE_CELL_CALM_INL_H
@@ -12,7 +12,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-// How `v` moves over a tick if there is no threshold and no exponential current.
+// How `v` moves over a step if there is no threshold and no exponential current.
 struct Drift {
   Floats conductance;  // its mean, over the capacitance
   Floats relaxed;      // the part of an Euler step that relaxation really makes
@@ -25,17 +25,17 @@ struct Drift {
 // Where a relaxing path has its mean, as a share of its change.
 HWY_INLINE Floats middle(Floats conductance) { return conductance * splat(1.0F / 12) + splat(0.5F); }
 
-// The adaptation's change over a tick in which `v` has this mean.
+// The adaptation's change over a step in which `v` has this mean.
 template <class Terms>
 HWY_INLINE Floats adapted(const Neurons& n, Floats mean, const Terms& term) {
-  return term(Term::kTickRate) * (term(Term::kCoupling) * mean - n.adaptation);
+  return term(Term::kStepRate) * (term(Term::kCoupling) * mean - n.adaptation);
 }
 
-// The conductance of one sign over a tick.
+// The conductance of one sign over a step.
 struct Course {
   Floats mean;   // over the capacitance
   Floats pull;   // on `v`, were it to stay
-  Floats early;  // those two, times how long before the middle of the tick they act
+  Floats early;  // those two, times how long before the middle of the step they act
   Floats lead;
 };
 
@@ -55,13 +55,13 @@ HWY_INLINE std::array<Course, 2> courses(const Neurons& n, const Terms& term) {
   const Floats to_e = term(Term::kReversalE) - n.moving;
   const Floats to_i = term(Term::kReversalI) - n.moving;
   if constexpr (kHasAlpha<Equations>) {
-    return {with_fed(n.alpha_excitation * term(Term::kTickEffectE), term(Term::kEarlyE),
-                     n.excitation * term(Term::kTickFedEffectE), term(Term::kFedEarlyE), to_e),
-            with_fed(n.alpha_inhibition * term(Term::kTickEffectI), term(Term::kEarlyI),
-                     n.inhibition * term(Term::kTickFedEffectI), term(Term::kFedEarlyI), to_i)};
+    return {with_fed(n.alpha_excitation * term(Term::kStepEffectE), term(Term::kEarlyE),
+                     n.excitation * term(Term::kStepFedEffectE), term(Term::kFedEarlyE), to_e),
+            with_fed(n.alpha_inhibition * term(Term::kStepEffectI), term(Term::kEarlyI),
+                     n.inhibition * term(Term::kStepFedEffectI), term(Term::kFedEarlyI), to_i)};
   } else {
-    return {decaying(n.excitation * term(Term::kTickEffectE), term(Term::kEarlyE), to_e),
-            decaying(n.inhibition * term(Term::kTickEffectI), term(Term::kEarlyI), to_i)};
+    return {decaying(n.excitation * term(Term::kStepEffectE), term(Term::kEarlyE), to_e),
+            decaying(n.inhibition * term(Term::kStepEffectI), term(Term::kEarlyI), to_i)};
   }
 }
 
@@ -73,8 +73,8 @@ HWY_INLINE void find_drift(const Neurons& n, const Terms& term, Drift& drift) {
                              ? n.current - (n.adaptation + splat(0.5F) * adapted(n, v, term))
                              : n.current;
   const auto [e, i] = courses<Equations>(n, term);
-  const Floats x = e.mean + i.mean + term(Term::kTickLeak);
-  const Floats euler = e.pull + i.pull + (current * term(Term::kTickGain) - v * term(Term::kTickLeak));
+  const Floats x = e.mean + i.mean + term(Term::kStepLeak);
+  const Floats euler = e.pull + i.pull + (current * term(Term::kStepGain) - v * term(Term::kStepLeak));
   const Floats lead = e.lead + i.lead;
   const Floats early = e.early + i.early;
   // (1 - exp(-x)) / x within 1e-4, for x up to 1.
@@ -92,8 +92,8 @@ HWY_INLINE void find_drift(const Neurons& n, const Terms& term, Drift& drift) {
 template <class Terms>
 HWY_INLINE Mask settle_calm(Neurons& n, Floats next, Mask calm, const Terms& term) {
   const Mask held = is_held(n.v);
-  n.excitation *= term(Term::kTickDecayE);
-  n.inhibition *= term(Term::kTickDecayI);
+  n.excitation *= term(Term::kStepDecayE);
+  n.inhibition *= term(Term::kStepDecayI);
   n.v = hn::IfThenElse(held, counted_down(n.v, term(Term::kReset)), next);
   return hn::Or(held, calm);
 }
@@ -103,8 +103,8 @@ template <class Synapses, class Terms>
 HWY_INLINE Mask step_calm(ConductanceBased<Synapses> /*cell*/, Neurons& n, const Drift& d,
                           const Terms& term) {
   if constexpr (std::is_same_v<Synapses, Alpha>) {
-    n.alpha_excitation = n.alpha_excitation * term(Term::kTickDecayE) + n.excitation * term(Term::kTickFeedE);
-    n.alpha_inhibition = n.alpha_inhibition * term(Term::kTickDecayI) + n.inhibition * term(Term::kTickFeedI);
+    n.alpha_excitation = n.alpha_excitation * term(Term::kStepDecayE) + n.excitation * term(Term::kStepFeedE);
+    n.alpha_inhibition = n.alpha_inhibition * term(Term::kStepDecayI) + n.inhibition * term(Term::kStepFeedI);
   }
   const Floats next = n.moving + d.change;
   const Mask below = hn::Max(n.moving, next) + d.swing < term(Term::kThreshold);
@@ -116,7 +116,7 @@ HWY_INLINE void find_growth(const Terms& term, Drift& d) {
   const Floats octaves = term(Term::kSharpness) * splat(std::numbers::log2e_v<float>);
   const Floats widths = d.change * term(Term::kSharpness);
   d.growth = power_of_two((d.mean - term(Term::kOnset)) * octaves) *
-             ((widths * widths * splat(1.0F / 22) + splat(1)) * (d.relaxed * term(Term::kTickLeak)));
+             ((widths * widths * splat(1.0F / 22) + splat(1)) * (d.relaxed * term(Term::kStepLeak)));
 }
 
 // The exponential current's own feedback makes a growth of g into -log(1 - g).

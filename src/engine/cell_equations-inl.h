@@ -1,5 +1,5 @@
 // Each cell's update, for a vector of neurons. `term(name)` gives their constants. A cell has finish(), which
-// completes the tick and says which fired, and may have substeps before it, which no refractory neuron takes.
+// completes the step and says which fired, and may have substeps before it, which no refractory neuron takes.
 #if defined(MYELIN_ENGINE_CELL_EQUATIONS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef MYELIN_ENGINE_CELL_EQUATIONS_INL_H
 #undef MYELIN_ENGINE_CELL_EQUATIONS_INL_H
@@ -64,7 +64,7 @@ HWY_INLINE Floats take_jump(Neurons& n) {
   return jump;
 }
 
-// What the synapses of both signs do over a step: the tick of a current-based cell, or a substep.
+// What the synapses of both signs do over a current-based cell's step, or over a substep.
 struct Effects {
   Floats excitation;
   Floats inhibition;
@@ -231,7 +231,7 @@ struct Adaptive {
     n.adaptation += term(Term::kRate) * (term(Term::kCoupling) * v - n.adaptation);
     const Rise rise = adaptive_rise(v, n.upswing, n.adaptation, membrane, term(Term::kGain), term);
     const Floats risen = short_of_threshold(v, v + rise.size, membrane.current_at(peak) - n.adaptation, term);
-    // A second spike waits at the peak for the next tick.
+    // A second spike waits at the peak for the next step.
     const Floats next = hn::IfThenElse(rise.growth >= splat(1), peak, hn::Min(risen, peak));
     const Mask fires = hn::AndNot(n.fired, next >= peak);
     n.moving = hn::IfThenElse(hn::And(n.fired, refractory), reset, next);

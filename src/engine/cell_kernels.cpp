@@ -133,7 +133,7 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
       vector.slots = hn::BitCast(kInt, hn::LoadU(kWord, &list[std::exchange(at, at + kWidth)]));
       const Scattered read{vector.slots};
       vector.neurons = cells.load(read);
-      for (std::size_t term = 0; kVaries && term < static_cast<std::size_t>(Term::kTickLeak); ++term) {
+      for (std::size_t term = 0; kVaries && term < static_cast<std::size_t>(Term::kStepLeak); ++term) {
         if (group.terms.values[term].values != nullptr)
           vector.terms.values[term] = read(group.terms.values[term]);
       }

@@ -5,7 +5,7 @@
 
 namespace myelin::engine {
 
-// Advances some slots of one population by a tick. Appends the neurons that fire to `fired`, which has room
+// Advances some slots of one population by a step. Appends the neurons that fire to `fired`, which has room
 // for 16 more than can, and returns its new end.
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                         NeuronId* fired);

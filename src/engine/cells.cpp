@@ -100,16 +100,16 @@ class TermWriter {
   const std::set<std::string>& changed_;
 };
 
-// The share of a decaying value that a tick leaves.
-double tick_decay(double tau) { return exp(-1 / tau); }
+// The share of a decaying value that a step leaves.
+double step_decay(double tau) { return exp(-1 / tau); }
 
 // And the share that it takes.
 double step_loss(double tau) { return exp_slope(-1 / tau) / tau; }
 
-// The mean over a tick of a value that decays from 1, over the capacitance.
-double tick_effect(double tau, double cm) { return exp_slope(-1 / tau) / cm; }
+// The mean over a step of a value that decays from 1, over the capacitance.
+double step_effect(double tau, double cm) { return exp_slope(-1 / tau) / cm; }
 
-// What a synaptic current of 1 nA at the start of a tick adds to `v` by its end.
+// What a synaptic current of 1 nA at the start of a step adds to `v` by its end.
 double effect_of_current(double tau_syn, double tau_m, double cm) {
   const double slower = std::max(tau_syn, tau_m);
   return exp(-1 / slower) * exp_slope(1 / slower - 1 / std::min(tau_syn, tau_m)) / cm;
@@ -121,11 +121,11 @@ double fed(double tau, double time) { return time / tau * exp(1 - time / tau); }
 // and this its mean until then.
 double fed_mean(double tau, double time) { return std::numbers::e * time / tau * exp_moment(1, -time / tau); }
 
-// What that course, as a current, adds to `v` within a tick.
+// What that course, as a current, adds to `v` within a step.
 double effect_of_fed_current(double tau_syn, double tau_m, double cm) {
   const double gap = -std::abs(1 / tau_m - 1 / tau_syn);
   const double integral = tau_syn < tau_m ? exp_moment(1, gap) : exp_slope(gap) - exp_moment(1, gap);
-  return std::numbers::e / tau_syn * tick_decay(std::max(tau_syn, tau_m)) * integral / cm;
+  return std::numbers::e / tau_syn * step_decay(std::max(tau_syn, tau_m)) * integral / cm;
 }
 
 void set_reset(const TermWriter& terms) {
@@ -141,9 +141,9 @@ void set_reset(const TermWriter& terms) {
 void set_current_based(const TermWriter& terms, SynapseKind synapse) {
   set_reset(terms);
   terms.above_rest(Term::kThreshold, "v_thresh");
-  const auto decay = terms.steps() == 1 ? tick_decay : step_loss;
+  const auto decay = terms.steps() == 1 ? step_decay : step_loss;
   terms.set(Term::kLeak, decay, "tau_m");
-  terms.set(Term::kGain, tick_effect, "tau_m", "cm");
+  terms.set(Term::kGain, step_effect, "tau_m", "cm");
   const auto rheobase = [](double tau, double threshold, double rest) {
     const double lost = step_loss(tau);
     // A membrane that forgets all within a step does not approach its goal, but takes it.
@@ -167,32 +167,32 @@ void set_current_based(const TermWriter& terms, SynapseKind synapse) {
 // The faster the synapses, the less conductance one step can take.
 double most_calm(double tau_e, double tau_i) { return std::clamp(2 * std::min(tau_e, tau_i), 0.25, 1.0); }
 
-void set_whole_tick(const TermWriter& terms) {
+void set_whole_step(const TermWriter& terms) {
   const auto early = [](double tau) {
     return tau > 1e3 ? 1 / (12 * tau) : 0.5 - tau + tau / exp_slope(1 / tau);
   };
   const auto inverse = [](double value) { return 1 / value; };
-  terms.set(Term::kTickLeak, inverse, "tau_m");
-  terms.set(Term::kTickGain, inverse, "cm");
-  terms.set(Term::kTickDecayE, tick_decay, "tau_syn_E");
-  terms.set(Term::kTickDecayI, tick_decay, "tau_syn_I");
-  terms.set(Term::kTickEffectE, tick_effect, "tau_syn_E", "cm");
-  terms.set(Term::kTickEffectI, tick_effect, "tau_syn_I", "cm");
+  terms.set(Term::kStepLeak, inverse, "tau_m");
+  terms.set(Term::kStepGain, inverse, "cm");
+  terms.set(Term::kStepDecayE, step_decay, "tau_syn_E");
+  terms.set(Term::kStepDecayI, step_decay, "tau_syn_I");
+  terms.set(Term::kStepEffectE, step_effect, "tau_syn_E", "cm");
+  terms.set(Term::kStepEffectI, step_effect, "tau_syn_I", "cm");
   terms.set(Term::kEarlyE, early, "tau_syn_E");
   terms.set(Term::kEarlyI, early, "tau_syn_I");
   terms.set(Term::kMostCalm, most_calm, "tau_syn_E", "tau_syn_I");
 }
 
-void set_alpha_conductances(const TermWriter& terms, double step) {
+void set_alpha_conductances(const TermWriter& terms, double substep) {
   const auto both = [&](Term excitatory, Term inhibitory, const auto& formula, auto... others) {
     terms.set(excitatory, formula, "tau_syn_E", others...);
     terms.set(inhibitory, formula, "tau_syn_I", others...);
   };
-  both(Term::kFeedE, Term::kFeedI, [&](double tau) { return fed(tau, step); });
-  both(Term::kFedEffectE, Term::kFedEffectI, [&](double tau) { return fed_mean(tau, step); });
-  both(Term::kTickFeedE, Term::kTickFeedI, [](double tau) { return fed(tau, 1); });
+  both(Term::kFeedE, Term::kFeedI, [&](double tau) { return fed(tau, substep); });
+  both(Term::kFedEffectE, Term::kFedEffectI, [&](double tau) { return fed_mean(tau, substep); });
+  both(Term::kStepFeedE, Term::kStepFeedI, [](double tau) { return fed(tau, 1); });
   both(
-      Term::kTickFedEffectE, Term::kTickFedEffectI,
+      Term::kStepFedEffectE, Term::kStepFedEffectI,
       [](double tau, double cm) { return fed_mean(tau, 1) / cm; }, "cm");
   both(Term::kFedEarlyE, Term::kFedEarlyI,
        [](double tau) { return 0.5 - exp_moment(2, -1 / tau) / exp_moment(1, -1 / tau); });
@@ -203,31 +203,31 @@ double rounding_of_leak(double cm, double tau, double threshold, double rest) {
   return kRheobaseMargin * cm / tau * std::abs(threshold - rest);
 }
 
-void set_conductance_based(const TermWriter& terms, SynapseKind synapse, double step) {
-  const auto decay = [&](double tau) { return exp(-step / tau); };
-  const auto mean = [&](double tau) { return exp_slope(-step / tau); };
+void set_conductance_based(const TermWriter& terms, SynapseKind synapse, double substep) {
+  const auto decay = [&](double tau) { return exp(-substep / tau); };
+  const auto mean = [&](double tau) { return exp_slope(-substep / tau); };
   set_reset(terms);
   terms.above_rest(Term::kThreshold, "v_thresh");
   terms.set(Term::kLeak, std::divides(), "cm", "tau_m");
   terms.set_rheobase(rounding_of_leak, "cm", "tau_m", "v_thresh", "v_rest");
-  terms.set(Term::kGain, [&](double cm) { return step / cm; }, "cm");
+  terms.set(Term::kGain, [&](double cm) { return substep / cm; }, "cm");
   terms.set(Term::kDecayE, decay, "tau_syn_E");
   terms.set(Term::kDecayI, decay, "tau_syn_I");
   terms.set(Term::kEffectE, mean, "tau_syn_E");
   terms.set(Term::kEffectI, mean, "tau_syn_I");
   terms.above_rest(Term::kReversalE, "e_rev_E");
   terms.above_rest(Term::kReversalI, "e_rev_I");
-  set_whole_tick(terms);
-  if (synapse == SynapseKind::kAlpha) set_alpha_conductances(terms, step);
+  set_whole_step(terms);
+  if (synapse == SynapseKind::kAlpha) set_alpha_conductances(terms, substep);
 }
 
 void set_adaptive(const TermWriter& terms, SynapseKind synapse) {
-  constexpr double kStep = 1.0 / kAdaptiveSubsteps;
+  constexpr double kSubstep = 1.0 / kAdaptiveSubsteps;
   // Without the exponential current, the cell fires at v_thresh.
   constexpr double kLeastWidth = 1e-6;
   // Nor has a cell that never fires that current.
   static constexpr auto kWidthAt = [](double width, double onset) { return std::isinf(onset) ? 0 : width; };
-  set_conductance_based(terms, synapse, kStep);
+  set_conductance_based(terms, synapse, kSubstep);
   const auto peak = [](double width, double spike, double onset, double rest) {
     return (kWidthAt(width, onset) < kLeastWidth ? onset : spike) - rest;
   };
@@ -246,17 +246,17 @@ void set_adaptive(const TermWriter& terms, SynapseKind synapse) {
     return kWidthAt(width, onset) * cm / tau;
   };
   terms.set(Term::kUpswing, upswing, "delta_T", "v_thresh", "cm", "tau_m");
-  terms.set(Term::kRate, [](double tau) { return kStep / tau * exp_slope(-kStep / tau); }, "tau_w");
+  terms.set(Term::kRate, [](double tau) { return kSubstep / tau * exp_slope(-kSubstep / tau); }, "tau_w");
   terms.set(Term::kCoupling, [](double nanosiemens) { return nanosiemens / 1000; }, "a");
   terms.copy(Term::kJump, "b");
 
   terms.set(Term::kWidth, kWidthAt, "delta_T", "v_thresh");
-  terms.set(Term::kTickRate, step_loss, "tau_w");
+  terms.set(Term::kStepRate, step_loss, "tau_w");
   const auto far_below = [](double width, double spike, double onset, double rest) {
     return std::min(onset - 6 * width, spike) - rest;
   };
   terms.set(Term::kFarBelow, far_below, "delta_T", "v_spike", "v_thresh", "v_rest");
-  // Adaptation that feeds back on `v` within a tick always needs substeps.
+  // Adaptation that feeds back on `v` within a step always needs substeps.
   const auto calm = [](double tau_e, double tau_i, double tau_w, double nanosiemens, double cm) {
     return tau_w >= 4 && std::abs(nanosiemens) / 1000 / (tau_w * cm) <= 0.02 ? most_calm(tau_e, tau_i) : -1;
   };

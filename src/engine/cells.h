@@ -13,11 +13,11 @@
 namespace myelin::engine {
 
 // A refractory neuron keeps no potential, so `v` holds its countdown instead: these bits, a float far above
-// any voltage, plus the ticks left. That saves an array that every tick would read and write.
+// any voltage, plus the steps left. That saves an array that every step would read and write.
 inline constexpr std::int32_t kHeld = 0x7e000000;
 
 inline constexpr int kConductanceSubsteps = 4;
-inline constexpr int kAlphaSubsteps = 12;  // a fast one rises and falls within a quarter of a tick
+inline constexpr int kAlphaSubsteps = 12;  // a fast one rises and falls within a quarter of a step
 inline constexpr int kAdaptiveSubsteps = 8;
 
 // Arrays by slot.
@@ -29,7 +29,7 @@ class CellState {
   float* v() { return array(0); }
   const float* v() const { return array(0); }
   // Where weights are added, as sizes: currents or conductances that decay. For delta synapses it is the
-  // input of this tick, and for alpha synapses what feeds alpha().
+  // input of this step, and for alpha synapses what feeds alpha().
   float* input(bool inhibitory) { return array(inhibitory ? 2 : 1); }
   const float* input(bool inhibitory) const { return array(inhibitory ? 2 : 1); }
   // The currents or conductances of alpha synapses, if any of the module's cells has them.
@@ -90,11 +90,11 @@ enum class Term : std::uint8_t {
   kRheobase,   // the strongest drive that only approaches the threshold: see short_of_threshold()
   kReset,
   kAfterSpike,  // the reset, or a countdown
-  kLeak,        // the share of `v` that a tick leaves; in conductance cells, the leak conductance
-  kGain,        // mV for 1 nA over a tick; in conductance cells, over a substep; Izhikevich's step in ms
-  kDecayE,      // the share of the synaptic state that a tick leaves; in conductance cells, a substep
+  kLeak,        // the share of `v` that a step leaves; in conductance cells, the leak conductance
+  kGain,        // mV for 1 nA over a step; in conductance cells, over a substep; Izhikevich's step in ms
+  kDecayE,      // the share of the synaptic state that a step leaves; in conductance cells, a substep
   kDecayI,
-  kEffectE,  // mV for 1 nA at the start of the tick; in conductance cells, the substep's mean over its start
+  kEffectE,  // mV for 1 nA at the start of the step; in conductance cells, the substep's mean over its start
   kEffectI,
   kFeedE,  // alpha synapses: what an input of 1 adds to the current or conductance over that time,
   kFeedI,
@@ -108,22 +108,22 @@ enum class Term : std::uint8_t {
   kOnset,      // of the exponential current: v_thresh,
   kSharpness,  // 1 / delta_T,
   kUpswing,    // and its size at v_thresh
-  // Conductance cells again, for a whole tick in one step. Substeps gather only the terms above these.
-  kTickLeak,  // 1 / tau_m
-  kTickGain,
-  kTickDecayE,
-  kTickDecayI,
-  kTickEffectE,  // the tick's mean over its start, and over the capacitance
-  kTickEffectI,
-  kEarlyE,  // how long before the middle of the tick the conductance acts, on average
+  // Conductance cells again, for a whole step at once. Substeps gather only the terms above these.
+  kStepLeak,  // 1 / tau_m
+  kStepGain,
+  kStepDecayE,
+  kStepDecayI,
+  kStepEffectE,  // the step's mean over its start, and over the capacitance
+  kStepEffectI,
+  kEarlyE,  // how long before the middle of the step the conductance acts, on average
   kEarlyI,
-  kTickFeedE,
-  kTickFeedI,
-  kTickFedEffectE,
-  kTickFedEffectI,
+  kStepFeedE,
+  kStepFeedI,
+  kStepFedEffectE,
+  kStepFedEffectI,
   kFedEarlyE,
   kFedEarlyI,
-  kTickRate,
+  kStepRate,
   kMostCalm,  // the largest conductance, over the capacitance, for which one step is accurate
   kWidth,     // delta_T
   kFarBelow,  // where the exponential current is negligible

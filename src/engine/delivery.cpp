@@ -84,7 +84,7 @@ void Delivery::lay_windows() {
 
 void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel) {
   const Bundle& bundle = inflow.route.bundle();
-  const Tick lag = summed_[channel].planned.lag;
+  const Step lag = summed_[channel].planned.lag;
   for (std::uint32_t strip = 0; strip < bundle.strips; ++strip) {
     const NeuronRange targets = bundle.slots_of_strip(strip);
     if (!channels_.has_lag(layout_.own_among(targets), lag)) continue;
@@ -111,13 +111,13 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel) {
   }
 }
 
-std::size_t Delivery::open(Tick tick, unsigned threads, bool overlaps) {
+std::size_t Delivery::open(Step step, unsigned threads, bool overlaps) {
   overlaps_ = overlaps;
-  tick_ = tick;
+  step_ = step;
   threads_ = threads;
   located_ = false;
-  pass_index_[tick % 2] = threads == 1 ? 0 : 1 - pass_index_[(tick + 1) % 2];
-  Pass& pass = pass_of(tick);
+  pass_index_[step % 2] = threads == 1 ? 0 : 1 - pass_index_[(step + 1) % 2];
+  Pass& pass = pass_of(step);
   pass.due.resize(inflows_.size());
   pass.shared_events = 0;
 
@@ -137,7 +137,7 @@ std::size_t Delivery::open(Tick tick, unsigned threads, bool overlaps) {
   pass.windows.assign(windows_.size(), {});
   cost_ = 0;
   for (const Inflow& inflow : inflows_) {
-    pass.due[inflow.index] = inflow.route.begin_tick(tick, threads);
+    pass.due[inflow.index] = inflow.route.begin_step(step, threads);
     cost_ += locating_load(pass, inflow).cost;
   }
   lend_memory(pass);
@@ -178,11 +178,11 @@ Load Delivery::locating_load(const Pass& pass, const Inflow& inflow) const {
 
 void Delivery::work(std::size_t piece) {
   const Portion portion(cost_, piece, pieces_);
-  located_ ? sum_shared(pass_of(tick_).pieces[piece], portion) : locate(portion);
+  located_ ? sum_shared(pass_of(step_).pieces[piece], portion) : locate(portion);
 }
 
 std::size_t Delivery::proceed() {
-  Pass& pass = pass_of(tick_);
+  Pass& pass = pass_of(step_);
   if (!std::exchange(located_, true)) {
     pieces_ = threads_ == 1 ? 0 : share_windows(pass);
     while (pass.pieces.size() < pieces_) pass.pieces.emplace_back();
@@ -200,7 +200,7 @@ std::size_t Delivery::proceed() {
 }
 
 void Delivery::locate(Portion portion) {
-  const Pass& pass = pass_of(tick_);
+  const Pass& pass = pass_of(step_);
   // Routes wait here, so that their tables are fetched together.
   std::array<std::pair<const Inflow*, NeuronRange>, 16> waiting;
   std::size_t begun = 0;
@@ -227,7 +227,7 @@ void Delivery::choose_shared(Pass& pass) {
   const auto slices_under = [&](const Window& window) {
     return std::span(slice_costs_).subspan(window.slices.first, window.slices.size());
   };
-  // A slice that is still at the last tick has the queues that were not shared then.
+  // A slice that is still at the last step has the queues that were not shared then.
   const auto is_settled = [&](const Window& window) { return window.has_queues && overlaps_; };
   for (const Window& window : windows_) {
     auto& [first, shared, cost] = pass.windows[window.index];
@@ -235,7 +235,7 @@ void Delivery::choose_shared(Pass& pass) {
       cost += load_of(pass.due[strip.inflow].items, pass.due[strip.inflow].weight, strip.row_cost).cost;
     total += cost;
     const std::uint32_t repeats = window.slices.size() - 1;
-    shared = is_settled(window)  ? pass_of(tick_ + 1).windows[window.index].shared
+    shared = is_settled(window)  ? pass_of(step_ + 1).windows[window.index].shared
              : window.has_queues ? repeats > 0
                                  : repeats * cost_of_repeating(cost) > cost_of_sharing(window.targets.size());
     for (Cost& slice : slices_under(window)) slice += shared ? 0 : cost / window.slices.size();
@@ -263,7 +263,7 @@ std::size_t Delivery::share_windows(Pass& pass) {
 }
 
 void Delivery::sum_shared(Piece& piece, Portion portion) {
-  const Pass& pass = pass_of(tick_);
+  const Pass& pass = pass_of(step_);
   piece.workspace.space.begin();
   piece.workspace.own.assign(windows_.size(), nullptr);
   piece.events = 0;
@@ -319,9 +319,9 @@ PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange s
   return nullptr;
 }
 
-std::uint64_t Delivery::deliver(Tick tick, NeuronRange slice, NeuronRange slots, Workspace& workspace,
+std::uint64_t Delivery::deliver(Step step, NeuronRange slice, NeuronRange slots, Workspace& workspace,
                                 Upcoming& upcoming, CellState& state) {
-  const Pass& pass = pass_of(tick);
+  const Pass& pass = pass_of(step);
   std::uint64_t events = 0;
   workspace.parts.clear();
   if (slots.first == slice.first) workspace.own.assign(windows_.size(), nullptr);
@@ -346,7 +346,7 @@ std::uint64_t Delivery::deliver(Tick tick, NeuronRange slice, NeuronRange slots,
         std::ranges::upper_bound(first, workspace.parts.end(), (*first)->channel, {}, &PartialSums::channel);
     const auto& [channel, scaled] = summed_[(*first)->channel];
     auto unit = std::bit_cast<float>((channel.exponent + 127) << 23);
-    if (scaled != nullptr) unit = static_cast<float>(unit * scaled->gain.value().at(tick - channel.lag));
+    if (scaled != nullptr) unit = static_cast<float>(unit * scaled->gain.value().at(step - channel.lag));
     const auto carries = scaled != nullptr ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
     for (const LagRun& run : channels_.lag_runs()) {
       if (run.lag != channel.lag || is_empty(overlap(slots, run.slots))) continue;
@@ -360,13 +360,13 @@ std::uint64_t Delivery::deliver(Tick tick, NeuronRange slice, NeuronRange slots,
   return events;
 }
 
-void Delivery::restore(Tick tick) {
+void Delivery::restore(Step step) {
   std::vector<std::uint64_t> words;
   for (Inflow& inflow : inflows_) {
     Route& route = inflow.route;
     route.reset();
-    for (Tick past = std::max<Tick>(tick - inflow.bundle.delays() + 1, 0); past < tick; ++past) {
-      DueRows due = route.begin_tick(past, 1);
+    for (Step past = std::max<Step>(step - inflow.bundle.delays() + 1, 0); past < step; ++past) {
+      DueRows due = route.begin_step(past, 1);
       if (due.items == 0) continue;
       words.resize(std::size_t{due.rows} * route.words_for_a_row(false));
       route.borrow(due, words.data(), nullptr);

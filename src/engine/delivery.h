@@ -1,9 +1,9 @@
 // Turns the spikes that are due into synaptic input.
 //
 // No input waits in a ring of per-neuron buffers. What is remembered is spikes, and a row is delivered in the
-// tick when it is due. So the sums are scratch space, the size of a strip, and stay in cache.
+// step when it is due. So the sums are scratch space, the size of a strip, and stay in cache.
 //
-// A tick's due rows are located once, and then summed window by window. A *window* holds the strips, of one
+// A step's due rows are located once, and then summed window by window. A *window* holds the strips, of one
 // channel, that have the same bands. A slice sums the windows over it, and of a wider one keeps only its own
 // synapses. Windows that would cost too much to repeat so, or would make one slice far longer than the rest,
 // are *shared*: they are summed first, in equal pieces.
@@ -30,19 +30,19 @@ class Delivery {
            unsigned own_threads);
 
   // As in Engine. For one thread there are no pieces, no window is shared, and that thread must deliver to
-  // all bands before the next tick is opened. If the tick `overlaps`, slices may still be at the last.
-  std::size_t open(Tick tick, unsigned threads, bool overlaps);
+  // all bands before the next step is opened. If the step `overlaps`, slices may still be at the last.
+  std::size_t open(Step step, unsigned threads, bool overlaps);
   void work(std::size_t piece);
   std::size_t proceed();
   // Then this for the own slots of each band, with a slice's bands in order and in one use of the workspace.
   // For one thread, the slice is all own slots. `upcoming` is fetched meanwhile. Returns the events that it
   // summed.
-  std::uint64_t deliver(Tick tick, NeuronRange slice, NeuronRange slots, Workspace& workspace,
+  std::uint64_t deliver(Step step, NeuronRange slice, NeuronRange slots, Workspace& workspace,
                         Upcoming& upcoming, CellState& state);
-  std::uint64_t shared_events(Tick tick) const { return pass_of(tick).shared_events; }
+  std::uint64_t shared_events(Step step) const { return pass_of(step).shared_events; }
 
-  // Puts the routes as they were at the start of `tick`, once the histories are.
-  void restore(Tick tick);
+  // Puts the routes as they were at the start of `step`, once the histories are.
+  void restore(Step step);
 
  private:
   struct Inflow {
@@ -73,10 +73,10 @@ class Delivery {
     NeuronRange targets;
     std::uint32_t first_own = 0;  // of those
     NeuronRange slices;           // that have some
-    bool has_queues = false;      // whose ticks must be summed in order
+    bool has_queues = false;      // whose steps must be summed in order
     std::vector<Strip> strips;
   };
-  // A window in one tick.
+  // A window in one step.
   struct WindowSums {
     PartialSums* first = nullptr;  // if it is shared
     bool shared = false;
@@ -86,7 +86,7 @@ class Delivery {
     Workspace workspace;
     std::uint64_t events = 0;
   };
-  // One tick's work.
+  // One step's work.
   struct Pass {
     std::vector<DueRows> due;  // by inflow
     std::vector<std::uint64_t> words;
@@ -98,8 +98,8 @@ class Delivery {
 
   void lay_windows();
   void lay_windows(Inflow& inflow, std::uint32_t channel);
-  Pass& pass_of(Tick tick) { return passes_[pass_index_[tick % 2]]; }
-  const Pass& pass_of(Tick tick) const { return passes_[pass_index_[tick % 2]]; }
+  Pass& pass_of(Step step) { return passes_[pass_index_[step % 2]]; }
+  const Pass& pass_of(Step step) const { return passes_[pass_index_[step % 2]]; }
   void lend_memory(Pass& pass);
   Load locating_load(const Pass& pass, const Inflow& inflow) const;
   void locate(Portion portion);
@@ -121,10 +121,10 @@ class Delivery {
   unsigned own_threads_;
   std::vector<Cost> slice_costs_;  // scratch
   std::array<Pass, 2> passes_;
-  std::array<std::uint8_t, 2> pass_index_{};  // by the tick's parity
+  std::array<std::uint8_t, 2> pass_index_{};  // by the step's parity
 
-  // Of the tick that was opened last.
-  Tick tick_ = 0;
+  // Of the step that was opened last.
+  Step step_ = 0;
   unsigned threads_ = 1;
   bool overlaps_ = false;
   bool located_ = false;

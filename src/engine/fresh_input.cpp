@@ -47,8 +47,8 @@ void FreshInput::plan_channels() {
   delivery_.emplace(std::move(channels_), layout_, layout_.cut(1), 1);
 }
 
-void FreshInput::sum(Tick tick) {
-  delivery_->open(tick, 1, false);
+void FreshInput::sum(Step step) {
+  delivery_->open(step, 1, false);
   workspace_.space.begin();
   Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t band = layout_.own_bands().first; band < layout_.own_bands().last; ++band) {
@@ -57,9 +57,9 @@ void FreshInput::sum(Tick tick) {
       std::fill_n(sums_.input(inhibitory) + slots.first, slots.size(), 0);
     for (std::size_t receptor = 0; receptor < sums_.receptors(); ++receptor)
       std::fill_n(sums_.arrivals(receptor) + slots.first, slots.size(), 0);
-    delivery_->deliver(tick, layout_.own_slots(), slots, workspace_, nothing, sums_);
+    delivery_->deliver(step, layout_.own_slots(), slots, workspace_, nothing, sums_);
   }
-  stimuli_.add_noise(selection_, tick, layout_.own_slots(), sums_);
+  stimuli_.add_noise(selection_, step, layout_.own_slots(), sums_);
 }
 
 }  // namespace myelin::engine

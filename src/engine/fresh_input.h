@@ -1,4 +1,4 @@
-// The input that probed cells take in during a tick, and that their state gets only at the start of the next.
+// The input that probed cells take in during a step, and that their state gets only at the start of the next.
 // A probe of an exponential conductance, or of what receives in an own cell, shows it. It is summed apart
 // from the state, so that a probe changes no bit of anything else.
 #pragma once
@@ -20,14 +20,14 @@ class FreshInput {
   void plan_channels();
 
   // Once the histories have the tick's intake.
-  void sum(Tick tick);
+  void sum(Step step);
   // Then this for each slice's slots, a band at most at a time.
   void add_previews(const Learning& learning, const ProjectionChanges& changes, Step step, NeuronRange slots,
                     SumSpace& space) {
     learning.deliver(0, layout_.own_among(slots), space, sums_);
     changes.deliver(step, layout_.own_among(slots), sums_);
   }
-  void restore(Tick tick) { delivery_->restore(tick); }
+  void restore(Step step) { delivery_->restore(step); }
   // By slot.
   const float* sums(bool inhibitory) const { return sums_.input(inhibitory); }
   const CellState& state() const { return sums_; }

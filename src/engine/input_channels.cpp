@@ -19,13 +19,13 @@ InputChannels::InputChannels(const ModuleSpec& module, const SlotLayout& layout,
   for (std::size_t index = 0; index < module.populations.size(); ++index) {
     const NeuronRange slots = layout.slots_of_population(index);
     if (is_empty(slots)) continue;
-    const Tick lag = lag_of(module.populations[index].cell);
+    const Step lag = lag_of(module.populations[index].cell);
     if (runs_.empty() || runs_.back().lag != lag) runs_.push_back({slots, lag});
     runs_.back().slots.last = slots.last;
   }
 }
 
-bool InputChannels::has_lag(NeuronRange slots, Tick lag) const {
+bool InputChannels::has_lag(NeuronRange slots, Step lag) const {
   if (is_empty(slots)) return false;
   // Runs adjoin, and have the two lags in turn.
   const LagRun& first =
@@ -33,7 +33,7 @@ bool InputChannels::has_lag(NeuronRange slots, Tick lag) const {
   return first.lag == lag || slots.last > first.slots.last;
 }
 
-bool InputChannels::hears_last_tick(const History& history) const {
+bool InputChannels::hears_last_step(const History& history) const {
   return std::ranges::any_of(channels_, [&](const InputChannel& channel) {
     return std::ranges::any_of(channel.routes, [&](const Route& route) {
       return &route.history() == &history && route.bundle().min_delay + channel.lag == 1;
@@ -42,7 +42,7 @@ bool InputChannels::hears_last_tick(const History& history) const {
 }
 
 void InputChannels::add(const Bundle& bundle, std::span<const Origin> origins) {
-  for (const Tick lag : {0, 1}) {
+  for (const Step lag : {0, 1}) {
     if (!has_lag(bundle.targets, lag)) continue;
     const Weights& weights = bundle.weights;
     channels_.push_back({lag, weights.inhibitory, weights.exponent, weights.largest});

@@ -5,19 +5,19 @@
 
 namespace myelin::engine {
 
-// How many ticks after input is taken in it is added to a cell's state. Cells that respond in the next tick
+// How many steps after input is taken in it is added to a cell's state. Cells that respond in the next step
 // add it at the start of that one, which is the same arithmetic and lets their module run a tick further.
-constexpr Tick lag_of(Cell cell) { return responds_next_tick(cell) ? 1 : 0; }
+constexpr Step lag_of(Cell cell) { return responds_next_tick(cell) ? 1 : 0; }
 
 // Slots whose cells have the same lag.
 struct LagRun {
   NeuronRange slots;
-  Tick lag;
+  Step lag;
 };
 
 // Routes whose weights are summed together, as whole numbers of one unit.
 struct InputChannel {
-  Tick lag = 0;
+  Step lag = 0;
   bool inhibitory = false;
   int exponent = 0;
   std::uint32_t largest = 0;  // weight of its first bundle
@@ -33,10 +33,10 @@ class InputChannels {
   // `threads` is the most that will share a step.
   InputChannels(const ModuleSpec& module, const SlotLayout& layout, unsigned threads = 1);
 
-  // `history` gets the spikes of one part `reach` ticks after they are fired.
+  // `history` gets the spikes of one part `reach` steps after they are fired.
   struct Origin {
     History* history;
-    Tick reach;
+    Step reach;
   };
   // With each part that holds some of its sources. A bundle that misses the own slots still shapes the
   // channels.
@@ -47,9 +47,9 @@ class InputChannels {
   std::vector<InputChannel>& channels() { return channels_; }
   const std::vector<InputChannel>& channels() const { return channels_; }
   const std::vector<LagRun>& lag_runs() const { return runs_; }
-  // Whether a spike in that history can act in the tick after it was fired.
-  bool hears_last_tick(const History& history) const;
-  bool has_lag(NeuronRange slots, Tick lag) const;
+  // Whether a spike in that history can act in the step after it was fired.
+  bool hears_last_step(const History& history) const;
+  bool has_lag(NeuronRange slots, Step lag) const;
 
  private:
   const SlotLayout& layout_;

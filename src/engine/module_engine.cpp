@@ -103,7 +103,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
     }
   }
   channels.plan_channels();
-  hears_own_last_tick_ = channels.hears_last_tick(histories_.back());
+  hears_own_last_tick_ = channels.hears_last_step(histories_.back());
   if (fresh_input_) fresh_input_->plan_channels();
   return channels;
 }

@@ -37,7 +37,7 @@ NeuronRange rows_of_lane(const DueRows& due, std::uint32_t lane) {
 
 }  // namespace
 
-Route::Route(const Bundle& bundle, const History& history, Tick lag, unsigned threads)
+Route::Route(const Bundle& bundle, const History& history, Step lag, unsigned threads)
     : bundle_(&bundle),
       history_(&history),
       lag_(lag),
@@ -73,7 +73,7 @@ void Route::prefetch() const {
   engine::prefetch(queues_.data(), std::min<std::size_t>(queues_.size(), 32));
 }
 
-// A spike is due in its source's first row, a tick later in the next, and so on.
+// A spike is due in its source's first row, a step later in the next, and so on.
 void Route::age() {
   now_ = now_ + 1 == arrivals_.size() ? 0 : now_ + 1;
   const std::uint32_t finished = std::exchange(arrivals_[now_], 0);
@@ -109,24 +109,24 @@ void Route::admit(const std::vector<NeuronId>& spikes) {
   end_ += count;
 }
 
-DueRows Route::begin_tick(Tick tick, unsigned threads) {
+DueRows Route::begin_step(Step step, unsigned threads) {
   age();
-  admit(history_->at(tick - lag_ - bundle_->min_delay));
+  admit(history_->at(step - lag_ - bundle_->min_delay));
   if (under_way_ == 0) return {};
   const std::uint32_t rows = end_ - head_;
-  return has_queues() ? choose_lanes(tick, threads) : DueRows{rows, rows, rows};
+  return has_queues() ? choose_lanes(step, threads) : DueRows{rows, rows, rows};
 }
 
-DueRows Route::choose_lanes(Tick tick, unsigned threads) {
+DueRows Route::choose_lanes(Step step, unsigned threads) {
   const std::uint32_t rows = end_ - head_;
   const std::uint32_t slots = bundle_->slots_of_strip(0).size();
   // A ring is likely to be in another core's cache.
   const Cost least =
       kLeastLaneCost + (sums_ahead_ ? 4 * waits_ * cost_of_sharing(slots) : cost_of_own_sums(slots));
   const std::uint32_t filled = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / least + 1);
-  if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled, tick + waits_ - 1);
+  if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled, step + waits_ - 1);
   const std::uint32_t lanes =
-      std::ranges::count_if(lane_busy_until_, [&](Tick last) { return last >= tick; });
+      std::ranges::count_if(lane_busy_until_, [&](Step last) { return last >= step; });
   // Filling queues of events is about two thirds of the work.
   return {rows, lanes, (sums_ahead_ ? rows : (2 * rows + under_way_ / waits_) / 3) + 1, now_, filled};
 }
@@ -175,7 +175,7 @@ void Route::locate(const DueRows& due, NeuronRange rows) {
   copy(places_, due.places);
 }
 
-// Calls visit(part of the rows, whether the words that they had a tick ago tell of them).
+// Calls visit(part of the rows, whether the words that they had a step ago tell of them).
 template <class Visit>
 void Route::for_each_age(NeuronRange rows, const Visit& visit) const {
   if (sums_ahead_) return;

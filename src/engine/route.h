@@ -8,7 +8,7 @@
 
 namespace myelin::engine {
 
-// What a route has to do in one tick.
+// What a route has to do in one step.
 struct DueRows {
   std::uint32_t rows = 0;    // to locate
   std::uint32_t items = 0;   // to sum in each strip: those rows, or the lanes of its queues
@@ -23,8 +23,8 @@ struct DueRows {
 
 class Route {
  public:
-  // `threads` is the most that will share a tick.
-  Route(const Bundle& bundle, const History& history, Tick lag, unsigned threads);
+  // `threads` is the most that will share a step.
+  Route(const Bundle& bundle, const History& history, Step lag, unsigned threads);
 
   const Bundle& bundle() const { return *bundle_; }
   const History& history() const { return *history_; }
@@ -34,12 +34,12 @@ class Route {
   Cost row_cost(std::uint32_t strip) const;
   Cost locating_cost() const;
 
-  // What begin_tick() and advance() will read.
+  // What begin_step() and advance() will read.
   void prefetch() const;
-  // For each tick in turn.
-  DueRows begin_tick(Tick tick, unsigned threads);
+  // For each step in turn.
+  DueRows begin_step(Step step, unsigned threads);
   // Then this, with so many words for each row. If `numbers` has room for the rows too, they can still be
-  // summed while the route goes on to the next tick.
+  // summed while the route goes on to the next step.
   std::uint32_t words_for_a_row(bool with_numbers) const;
   void borrow(DueRows& due, std::uint64_t* words, std::uint32_t* numbers);
   // Then these two for every part of the rows, on any threads, with the burst fetched between them,
@@ -52,14 +52,14 @@ class Route {
   // Or this, which drops what is due in a strip.
   void skip(const DueRows& due, std::uint32_t strip, int shift);
 
-  // Forgets every spike. The ticks of one spread of delays then catch up.
+  // Forgets every spike. The steps of one spread of delays then catch up.
   void reset();
 
  private:
   void age();
   void admit(const std::vector<NeuronId>& spikes);
   void make_room(std::size_t rows);
-  DueRows choose_lanes(Tick tick, unsigned threads);
+  DueRows choose_lanes(Step step, unsigned threads);
   template <class Visit>
   void for_each_age(NeuronRange rows, const Visit& visit) const;
   LocatedRows located(const DueRows& due);
@@ -69,30 +69,30 @@ class Route {
 
   const Bundle* bundle_;
   const History* history_;
-  Tick lag_;
+  Step lag_;
   bool sums_ahead_;  // in rings, which locate their rows themselves
   std::uint32_t waits_;
-  std::vector<std::uint32_t> arrivals_;  // how many spikes came in each tick, as a ring
+  std::vector<std::uint32_t> arrivals_;  // how many spikes came in each step, as a ring
   std::uint32_t now_ = 0;                // the place in that ring
   std::uint32_t under_way_ = 0;          // the sum of it
   const NeuronId* newest_ = nullptr;
 
-  // The due rows are due_[head_, end_), those of the oldest spikes first. A row stays in its place from tick
-  // to tick, so that threads can advance any parts at once.
+  // The due rows are due_[head_, end_), those of the oldest spikes first. A row stays in its place from step
+  // to step, so that threads can advance any parts at once.
   std::vector<std::uint32_t> due_;
   std::uint32_t head_ = 0;
   std::uint32_t first_new_ = 0;
   std::uint32_t end_ = 0;
   std::uint32_t words_per_row_;  // of sizes and places
-  // With few strips, a word of the table serves a spike for several ticks. Keeping it saves a
+  // With few strips, a word of the table serves a spike for several steps. Keeping it saves a
   // cache miss in all but the first.
   std::uint32_t rows_in_word_;  // or 0 if none is kept
   std::vector<std::uint64_t> sizes_;
   std::vector<std::uint64_t> places_;  // if synapses are stored
 
   // A strip's queues come in *lanes*, which threads fill and empty side by side.
-  std::vector<Tick> lane_busy_until_;
-  std::vector<std::vector<Event>> queues_;  // by lane, strip and tick
+  std::vector<Step> lane_busy_until_;
+  std::vector<std::vector<Event>> queues_;  // by lane, strip and step
   std::vector<SumRing> rings_;              // or these, by lane
 };
 

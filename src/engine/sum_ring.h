@@ -1,7 +1,7 @@
-// Input that is summed ahead, for the ticks in which it is due.
+// Input that is summed ahead, for the steps in which it is due.
 //
 // A source's stored synapses lie together, whatever their delays, and main memory gives them far sooner in
-// one visit than in one for each delay. Where the targets are few, sums for all of those ticks fit the cache.
+// one visit than in one for each delay. Where the targets are few, sums for all of those steps fit the cache.
 #pragma once
 
 #include "engine/synapse_kernels.h"

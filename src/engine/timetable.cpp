@@ -7,7 +7,7 @@ namespace {
 
 using Entry = Timetable::Entry;
 
-Tick note_last_stops(std::span<Entry> tree) {
+Step note_last_stops(std::span<Entry> tree) {
   if (tree.empty()) return 0;
   const std::size_t middle = tree.size() / 2;
   const Stimulus& root = *tree[middle].stimulus;
@@ -17,14 +17,14 @@ Tick note_last_stops(std::span<Entry> tree) {
   return tree[middle].last_stop;
 }
 
-void collect(std::span<const Entry> tree, Tick tick, std::vector<std::uint32_t>& found) {
+void collect(std::span<const Entry> tree, Step step, std::vector<std::uint32_t>& found) {
   while (!tree.empty()) {
     const std::size_t middle = tree.size() / 2;
     const Entry& root = tree[middle];
-    if (root.last_stop <= tick) return;
-    collect(tree.first(middle), tick, found);
-    if (root.stimulus->start > tick) return;
-    if (root.stimulus->is_on(tick)) found.push_back(root.index);
+    if (root.last_stop <= step) return;
+    collect(tree.first(middle), step, found);
+    if (root.stimulus->start > step) return;
+    if (root.stimulus->is_on(step)) found.push_back(root.index);
     tree = tree.subspan(middle + 1);
   }
 }
@@ -36,10 +36,10 @@ Timetable::Timetable(std::vector<Entry> entries) : entries_(std::move(entries)) 
   note_last_stops(entries_);
 }
 
-std::span<const std::uint32_t> Timetable::on(Tick tick) const {
+std::span<const std::uint32_t> Timetable::on(Step step) const {
   thread_local std::vector<std::uint32_t> found;
   found.clear();
-  collect(entries_, tick, found);
+  collect(entries_, step, found);
   if (!std::ranges::is_sorted(found)) std::ranges::sort(found);
   return found;
 }

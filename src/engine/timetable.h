@@ -1,4 +1,4 @@
-// Finds the stimuli that are on in a tick without looking at all: a recorded current has one for each sample.
+// Finds the stimuli that are on in a step without looking at all: a recorded current has one for each sample.
 #pragma once
 
 #include <span>
@@ -12,14 +12,14 @@ class Timetable {
   struct Entry {
     const Stimulus* stimulus;
     std::uint32_t index;  // the caller's
-    Tick last_stop = 0;   // of those below it in the tree
+    Step last_stop = 0;   // of those below it in the tree
   };
 
   Timetable() = default;
   explicit Timetable(std::vector<Entry> entries);
 
   // Their indices, ascending, since the order of a sum decides its bits. Valid until this thread's next call.
-  std::span<const std::uint32_t> on(Tick tick) const;
+  std::span<const std::uint32_t> on(Step step) const;
 
  private:
   std::vector<Entry> entries_;  // by start: an interval tree, in which the middle of a range is its root

@@ -96,11 +96,11 @@ Course course(const Neuron& n, const OwnTerms& t, bool inhibitory) {
   const float input = inhibitory ? n.inhibition : n.excitation;
   const float distance = own(kReversalE, kReversalI) - n.v;
   if (!t.has_alpha()) {
-    const float mean = input * own(kTickEffectE, kTickEffectI);
+    const float mean = input * own(kStepEffectE, kStepEffectI);
     return {mean, mean * own(kEarlyE, kEarlyI), mean * distance * own(kEarlyE, kEarlyI)};
   }
-  const float mean = (inhibitory ? n.alpha_inhibition : n.alpha_excitation) * own(kTickEffectE, kTickEffectI);
-  const float fed = input * own(kTickFedEffectE, kTickFedEffectI);
+  const float mean = (inhibitory ? n.alpha_inhibition : n.alpha_excitation) * own(kStepEffectE, kStepEffectI);
+  const float fed = input * own(kStepFedEffectE, kStepFedEffectI);
   const float early = mean * own(kEarlyE, kEarlyI) + fed * own(kFedEarlyE, kFedEarlyI);
   return {mean + fed, early, early * distance};
 }
@@ -108,9 +108,9 @@ Course course(const Neuron& n, const OwnTerms& t, bool inhibitory) {
 Drift drift(const Neuron& n, const OwnTerms& t, float current) {
   const Course e = course(n, t, false);
   const Course i = course(n, t, true);
-  const float x = e.mean + i.mean + t[kTickLeak];
+  const float x = e.mean + i.mean + t[kStepLeak];
   const float euler = e.mean * (t[kReversalE] - n.v) + i.mean * (t[kReversalI] - n.v) +
-                      (current * t[kTickGain] - n.v * t[kTickLeak]);
+                      (current * t[kStepGain] - n.v * t[kStepLeak]);
   const float lead = e.lead + i.lead;
   const float share = (0.15995F - 0.029F * x) * (x * x) + (1 - 0.49892F * x);
   return {x, share, (euler * (e.early + i.early + 1) - x * lead) * share, lead,
@@ -127,22 +127,22 @@ bool step_calm(Neuron& n, const OwnTerms& t, const Drift& d, float next, float c
     return false;
   }
   if (t.has_alpha()) {
-    n.alpha_excitation = n.alpha_excitation * t[kTickDecayE] + n.excitation * t[kTickFeedE];
-    n.alpha_inhibition = n.alpha_inhibition * t[kTickDecayI] + n.inhibition * t[kTickFeedI];
+    n.alpha_excitation = n.alpha_excitation * t[kStepDecayE] + n.excitation * t[kStepFeedE];
+    n.alpha_inhibition = n.alpha_inhibition * t[kStepDecayI] + n.inhibition * t[kStepFeedI];
   }
-  n.excitation *= t[kTickDecayE];
-  n.inhibition *= t[kTickDecayI];
+  n.excitation *= t[kStepDecayE];
+  n.inhibition *= t[kStepDecayI];
   return true;
 }
 
 bool step_calm_adaptive(Neuron& n, const OwnTerms& t, float current) {
-  const auto adapted = [&](float v) { return t[kTickRate] * (t[kCoupling] * v - n.adaptation); };
+  const auto adapted = [&](float v) { return t[kStepRate] * (t[kCoupling] * v - n.adaptation); };
   const Drift d = drift(n, t, current - (n.adaptation + 0.5F * adapted(n.v)));
   const float middle = d.conductance * (1.0F / 12) + 0.5F;
   const float mean = n.v + d.lead * d.relaxed + d.change * middle;
   const float widths = d.change * t[kSharpness];
   const float growth = power_of_two((mean - t[kOnset]) * (t[kSharpness] * 1.44269504F)) *
-                       ((widths * widths * (1.0F / 22) + 1) * (d.relaxed * t[kTickLeak]));
+                       ((widths * widths * (1.0F / 22) + 1) * (d.relaxed * t[kStepLeak]));
   const float upswing = growth * t[Term::kWidth] * ((growth * 0.4F + middle) * growth + 1);
   const float change = adapted(n.refractory > 0 ? n.v : mean + upswing * 0.5F);
   const float ceiling = (std::abs(d.change) + d.swing) * t[kSharpness] <= 3 ? t[kThreshold] : t[kFarBelow];
