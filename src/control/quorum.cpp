@@ -217,14 +217,18 @@ Finding weigh(std::span<const Testimony> nodes, const Recollection& folder) {
 }
 
 std::string how_to_give_up(std::string_view command, std::span<const std::string> needed) {
+  return fmt::format("bring {} back and try again. {}", needed.size() > 1 ? "them" : "it",
+                     only_if_gone(command, needed));
+}
+
+std::string only_if_gone(std::string_view command, std::span<const std::string> needed) {
   const std::string line = fmt::format("`{}{}--without {}`", command, command.empty() ? "" : " ",
                                        fmt::join(needed, " --without "));
   if (needed.size() > 1) {
-    return "bring them back and try again. Only if they are gone for good, give up what only they have "
-           "with " +
-           line + ". A run may lose only one disk, and each counts as one until it has caught up";
+    return "Only if they are gone for good, give up what only they have with " + line +
+           ". A run may lose only one disk, and each counts as one until it has caught up";
   }
-  return "bring it back and try again. Only if it is gone for good, give up what only it has with " + line +
+  return "Only if it is gone for good, give up what only it has with " + line +
          ". It then counts as the one disk that the run may lose, until it has caught up";
 }
 

@@ -48,5 +48,7 @@ Finding weigh(std::span<const Testimony> nodes, const Recollection& folder);
 
 // The end of a refusal: what to type so that `command` goes on without those nodes. It may be empty.
 std::string how_to_give_up(std::string_view command, std::span<const std::string> needed);
+// Its second half.
+std::string only_if_gone(std::string_view command, std::span<const std::string> needed);
 
 }  // namespace myelin

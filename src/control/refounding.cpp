@@ -244,6 +244,8 @@ class Planner {
       const Seat seat{spec.retired, holdings_[node] ? &*holdings_[node] : nullptr};
       if (numbers.contains(spec.name)) {
         seats_[numbers[spec.name]] = seat;
+        // The nodes of a local run count as machines, though they have one address.
+        run_.nodes[numbers[spec.name]].machine = spec.machine;
       } else if (seat.holdings != nullptr) {
         spec.threads = std::clamp(spec.threads != 0 ? spec.threads : seat.holdings->threads, 1U, kMaxThreads);
         run_.nodes.push_back(std::move(spec));

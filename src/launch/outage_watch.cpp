@@ -47,8 +47,9 @@ std::string OutageWatch::advice(bool led, const std::vector<std::string>& silent
   advised_ = advised_ && !led;
   if (now - kTimeToTakeOver <= stalled_since_ || std::exchange(advised_, true)) return {};
   return fmt::format(
-      "nothing is saved until the input log hears from {}. The run waits; or end this command, {}",
-      fmt::join(silent, " and "), how_to_give_up(command_line("resume", folder), silent));
+      "nothing is saved until the input log hears from {}. The run goes on by itself then. Otherwise end "
+      "this command. {}",
+      fmt::join(silent, " and "), only_if_gone(command_line("resume", folder), silent));
 }
 
 }  // namespace myelin

@@ -39,10 +39,13 @@ void check_can_join(const Setup& setup, const NodeIdentity& identity, bool found
 // that.
 bool is_untouched(Files& files, const Setup& setup, bool member) {
   if (!setup.options.forked_at) {
-    // It may have died between storing its empty log and the setup.
-    const std::size_t parts = files.list(layout::run_folder(setup.id)).size();
-    const auto log = parts == 1 ? read_log_copy(files, layout::input_log(setup.id), setup.id) : std::nullopt;
-    return parts == 0 || (log && log->position == consensus::Position{});
+    // It may have died while it stored its empty log, or just after.
+    const auto is_log = [&](const std::string& name) {
+      return layout::input_log(setup.id).ends_with("/" + name);
+    };
+    if (!std::ranges::all_of(files.list(layout::run_folder(setup.id)), is_log)) return false;
+    const auto log = read_log_copy(files, layout::input_log(setup.id), setup.id);
+    return !log || log->position == consensus::Position{};
   }
   return !files.exists(layout::setup(setup.id)) &&
          (!member || !files.list(layout::input_log(setup.id)).empty());

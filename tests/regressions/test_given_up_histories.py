@@ -40,8 +40,10 @@ def extend(cli, end, value, *options):
 
 def go_on_without_what_n0_has(lab):
     cli = lab.myelin
+    command = cli.start("resume", "run", "--ticks", 3000)
+    wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
     lab.kill(*lab.others(0, 1))
-    extend(cli, 3000, 9.0, *without(*lab.others(0, 1)))
+    step_to(command, 3000, 9.0)
     lab.cut_power()
     lab.lose_disk(1)
     lab.start(*lab.others(0))

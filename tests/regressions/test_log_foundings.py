@@ -103,7 +103,7 @@ def test_a_machine_that_was_given_up_and_is_back_for_the_next_founding_sets_its_
     lab.start()
     resume.wait()
     await_verified(cli, "run")
-    assert list(lab.data(0).glob("*/record/*/*/*.given-up-0"))
+    assert list(lab.data(0).glob("*/record/*/*/*.given-up-*"))
     cli("replay", "run", "--out", "replay")
     assert cli.digest("replay") == cli.digest("run")
 

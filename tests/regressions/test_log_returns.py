@@ -221,7 +221,7 @@ def test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension(cli, away):
     time.sleep(3)  # for the copies to be admitted
     for index in away:
         lab.kill(index)
-    resume = cli.start("resume", "run", "--ticks", 2000, *without(*away[:-1]))
+    resume = cli.start("resume", "run", "--ticks", 2000, *without(*(away if 1 in away else ())))
     wait_until(lambda: status_if_any(cli, "run").get("phase") == "running", "it has resumed")
     lab.start(*away)
     wait_until(lambda: 3 in lab.holders("run") and not cli.status("run")["degraded"], "n3 is back")

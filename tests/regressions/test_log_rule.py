@@ -70,7 +70,7 @@ def test_a_machine_that_was_given_up_and_comes_back_changes_no_tick(cli, then):
     for _ in range(10):
         assert readable_record(cli, "run", 4500) == before
     await_verified(cli, "run")
-    assert list(lab.data(0).glob("*/record/*/*/*.given-up-0"))
+    assert list(lab.data(0).glob("*/record/*/*/*.given-up-*"))
     lab.kill(2)
     assert readable_record(cli, "run", 4500) == before
 

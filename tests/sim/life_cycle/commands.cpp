@@ -50,9 +50,16 @@ std::vector<std::string> RunLife::given_up() {
   return {Site::name_of(victim_)};
 }
 
+// An ended run is read with a member away. What two members logged after the end may then be on no disk that
+// answers, but only if the other has lost it.
+std::int64_t RunLife::owed_entries(const Given& given) const {
+  const bool another_is_off = site_.off.size() > site_.off.count(victim_);
+  return victim_ != kNoNode && another_is_off ? given.essential_entries() : given.entries();
+}
+
 RunLife::Exit RunLife::read(const Path& folder, Given& given, bool follow,
                             const Interruptions& interruptions) {
-  const auto command = [&, owed = given.saved(), entries = given.entries()] {
+  const auto command = [&, owed = given.saved(), entries = owed_entries(given)] {
     const RunFolder run = RunFolder::open(folder);
     StreamReader reader(run, follow);
     for (ModuleId module = 0; module < run.setup()->model.part_count(); ++module)
@@ -90,7 +97,7 @@ RunLife::Exit RunLife::stop(const Path& folder, const Interruptions& interruptio
 // From then on another machine's data may be lost.
 RunLife::Exit RunLife::verify(const Path& folder, const Interruptions& interruptions) {
   const Tick owed = given_.saved();
-  const std::int64_t entries = given_.entries();
+  const std::int64_t entries = owed_entries(given_);
   const Exit exit = report("verify", folder, terminal_.run({"verify", folder}, interruptions));
   if (!exit.done()) return exit;
   const Tick verified = std::stoll(terminal_.printed.substr(std::string_view("ok: ").size()));
@@ -105,7 +112,7 @@ RunLife::Exit RunLife::verify(const Path& folder, const Interruptions& interrupt
 void RunLife::gather(const Path& folder) {
   const Path out = new_path("gathered");
   const Tick owed = given_.saved();
-  const std::int64_t entries = given_.entries();
+  const std::int64_t entries = owed_entries(given_);
   if (!report("gather", folder, terminal_.run({"gather", folder, "--out", out}, any_interruption())).done())
     return;
   const Tick gathered = RunFolder::open(out).manifest().ordered_end();

@@ -50,6 +50,7 @@ class RunLife {
   void fork(const Path& folder);
   void stop_forks();
   std::vector<std::string> given_up();
+  std::int64_t owed_entries(const Given& given) const;
 
   // mishaps.cpp
   void write_cluster_file();
