@@ -35,13 +35,16 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
     return disk.inventory.witness.has_log() && disk.inventory.witness.founded < finding.generation;
   };
   if (!newest.had_a_leader() && std::ranges::any_of(disks, unmarked)) return {};
+  // Members that have the run open store their commit marks themselves, once they have a leader.
+  const bool may_elect = std::ranges::count_if(disks, [&](const Disk& disk) {
+                           return disk.open && std::ranges::count(finding.members, disk.machine.name) > 0;
+                         }) >= 2;
   std::map<std::string, Admission> found;
   for (const auto& [machine, writable, open, inventory] : disks) {
     const Witness& log = inventory.witness;
     const bool has_all = log.has_log() && log.epoch == finding.epoch &&
                          (log.position == newest.position || log.commit >= newest.end());
-    // Members that have the run open store their commit marks themselves, once they have a leader.
-    const std::int64_t commit = open || !finding.absent.empty() ? 0 : finding.readable;
+    const std::int64_t commit = (open && may_elect) || !finding.absent.empty() ? 0 : finding.readable;
     const bool counts = log.intact() && (log.commit >= commit || commit == finding.entries);
     if (has_all && !counts && writable && !inventory.input_log_damaged)
       found[machine.name] = {version_of(inventory), commit};

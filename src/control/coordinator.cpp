@@ -196,7 +196,7 @@ bool Coordinator::may_resume() const {
 // Readers take any two members' word that a run has ended, so all three must know better before it goes on.
 bool Coordinator::awaits_members() const {
   // Members are not changed meanwhile, so a later epoch shows that they did.
-  return leads() && ledger_.progress().reopening &&
+  return leads() && ledger_.progress().reopening && !ledger_.progress().over() &&
          std::max(log_.synced_by_all(), log_.state()->epoch.start) < prepared_by_;
 }
 

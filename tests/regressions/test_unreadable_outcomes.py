@@ -22,7 +22,7 @@ def test_stop_replaces_an_outcome_that_cannot_be_read(cli):
     outcome.chmod(0)
     lab.start(0)
 
-    stop = attempt(cli, "stop", "run")
+    stop = attempt(cli, "stop", "run", "--without", "n1", "--without", "n2")
     with promise():
         assert stop.returncode == 0, stop
 

@@ -131,7 +131,7 @@ def test_resume_after_every_machine_crashed(myelin, model, gone_for_good):
     myelin.end_all()
 
     cluster.start(*(index for index in range(4) if index != member or not gone_for_good))
-    resumed = myelin.start("resume", "run")
+    resumed = myelin.start("resume", "run", *([f"--without=n{member}"] if gone_for_good else []))
     myelin.wait_for_saved("run", status["saved_ticks"] + 2000)
     resumed.signal(signal.SIGINT)
     resumed.wait(status=1)

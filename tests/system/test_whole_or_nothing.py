@@ -57,7 +57,7 @@ def cluster(myelin):
 def test_a_node_that_missed_a_resume_does_not_shorten_the_run(myelin, cluster):
     beginning = myelin("digest", "run", "--to", 100).stdout
     cluster.kill(2)
-    myelin("resume", "run", "--ticks", TICKS + 9_000)
+    myelin("resume", "run", "--ticks", TICKS + 9_000, "--without", "n2")
     whole = myelin.digest("run")
     myelin.run("model.toml", "next", 100, "--cluster", cluster.file)
     cluster.kill()
@@ -159,7 +159,7 @@ def test_a_run_that_ends_short_of_copies_says_so(myelin, cluster, tmp_path):
         if not (folder / str(module)).exists():
             (folder / str(module)).touch()
     cluster.kill(2)
-    assert "only one copy" in myelin("resume", "run").stderr
+    assert "only one copy" in myelin("resume", "run", "--without", "n2").stderr
 
 
 def test_resume_repairs_a_local_run_that_is_over(myelin, local):

@@ -53,7 +53,7 @@ std::vector<std::string> RunLife::given_up() {
 // An ended run is read with a member away. What two members logged after the end may then be on no disk that
 // answers, but only if the other has lost it.
 std::int64_t RunLife::owed_entries(const Given& given) const {
-  const bool another_is_off = site_.off.size() > site_.off.count(victim_);
+  const bool another_is_off = site_.off.size() > site_.off.count(victim_) || world_.now() < booting_until_;
   return victim_ != kNoNode && another_is_off ? given.essential_entries() : given.entries();
 }
 

@@ -96,7 +96,8 @@ class RunLife {
   bool written_off_ = false;  // by the operator, who says so with --without
   std::vector<NodeId> retired_;
   std::map<NodeId, Disk> backups_;
-  bool calm_ = false;  // nothing more is switched off
+  Nanos booting_until_ = 0;  // the last machine that was turned on
+  bool calm_ = false;        // nothing more is switched off
 };
 
 }  // namespace myelin::sim
