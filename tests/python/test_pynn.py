@@ -96,7 +96,7 @@ def run_source(celltype):
     ("attempt", "named"),
     [
         (lambda _: sim.setup(timestep=0.3), "timestep of 0.3"),
-        (lambda _: sim.HH_cond_exp(), "HH_cond_exp"),
+        (lambda _: sim.GIF_cond_exp(), "GIF_cond_exp"),
         (lambda _: sim.STDPMechanism(), "STDPMechanism"),
         (lambda _: sim.NoisyCurrentSource(dt=0.1), "dt of 0.1"),
         (lambda _: sim.Population(1, mock.HH_cond_exp()), "HH_cond_exp"),

@@ -89,17 +89,21 @@ def assert_as_in_brian(myelin, model, published):
 
 def test_four_receptors(myelin):
     decays = {"ampa": 2, "nmda": 100, "gaba_a": 5, "gaba_b": 150}
+    membrane = """dv/dt = (I - 0.025*(v + 70) - ampa*v - nmda*unblocked*v
+        - gaba_a*(v + 70) - gaba_b*(v + 90)) / 0.5 : unless refractory""".replace("\n", "")
+    synapses = [
+        f"dg_{name}/dt = -g_{name}/{tau}; {name} = g_{name}*{tau}/0.1*(1 - exp(-0.1/{tau}))"
+        for name, tau in decays.items()
+    ]
     published = {
         "name": "IF_cond_ampa_nmda_gaba",
-        "equations": "dv/dt = (I - 0.025*(v + 70) - ampa*v - nmda*unblocked*v - gaba_a*(v + 70)"
-        " - gaba_b*(v + 90)) / 0.5 : unless refractory; unblocked : 1"
-        + "".join(f"; d{name}/dt = -{name}/{tau}" for name, tau in decays.items()),
+        "equations": "; ".join([membrane, "unblocked : 1", *synapses]),
         "each_step": "unblocked = 3.57/(3.57 + exp(-0.062*v))",
         "method": "exponential_euler",
         "threshold": "v >= -50",
         "reset": "v = -55",
         "refractory": 2.1,
-        "receptors": {name: name for name in decays},
+        "receptors": {name: f"g_{name}" for name in decays},
         "initial": {"v": -70},
     }
     inputs = [({"ampa": 1, "nmda": 0.125}, 0.015), ({"gaba_a": 1, "gaba_b": 0.0078125}, 0.01)]

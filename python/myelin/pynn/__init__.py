@@ -13,6 +13,18 @@ from pyNN.network import Network
 from pyNN.random import NumpyRNG, RandomDistribution
 from pyNN.space import Space
 
+from .composed import (
+    LIF,
+    AdExp,
+    AlphaPSR,
+    BetaPSR,
+    CondAlphaPostSynapticResponse,
+    CondBetaPostSynapticResponse,
+    CondExpPostSynapticResponse,
+    CurrExpPostSynapticResponse,
+    ExpPSR,
+    PointNeuron,
+)
 from .connectors import (
     AllToAllConnector,
     DisplacementDependentProbabilityConnector,
@@ -45,6 +57,7 @@ from .electrodes import ACSource, DCSource, NoisyCurrentSource, StepCurrentSourc
 from .generators import NativeRNG
 from .models import (
     EIF_cond_exp_isfa_ista,
+    HH_cond_exp,
     IF_cond_alpha,
     IF_cond_exp,
     IF_curr_alpha,
@@ -70,17 +83,26 @@ from .populations import Assembly, Population, PopulationView
 from .projections import Projection
 
 __all__ = [
+    "LIF",
     "ACSource",
+    "AdExp",
     "AdditivePotentiationMultiplicativeDepression",
     "AdditiveWeightDependence",
     "AllToAllConnector",
+    "AlphaPSR",
     "ArrayConnector",
     "Assembly",
+    "BetaPSR",
     "CloneConnector",
+    "CondAlphaPostSynapticResponse",
+    "CondBetaPostSynapticResponse",
+    "CondExpPostSynapticResponse",
+    "CurrExpPostSynapticResponse",
     "DCSource",
     "DisplacementDependentProbabilityConnector",
     "DistanceDependentProbabilityConnector",
     "EIF_cond_exp_isfa_ista",
+    "ExpPSR",
     "FixedNumberPostConnector",
     "FixedNumberPreConnector",
     "FixedProbabilityConnector",
@@ -88,6 +110,7 @@ __all__ = [
     "FromFileConnector",
     "FromListConnector",
     "GutigWeightDependence",
+    "HH_cond_exp",
     "IF_cond_alpha",
     "IF_cond_exp",
     "IF_curr_alpha",
@@ -101,6 +124,7 @@ __all__ = [
     "NoisyCurrentSource",
     "NumpyRNG",
     "OneToOneConnector",
+    "PointNeuron",
     "Population",
     "PopulationView",
     "Projection",

@@ -12,7 +12,7 @@ import numpy as np
 
 from .electrodes import CurrentSource, Injection
 from .poisson import Drive, drives_now, poisson_drives
-from .populations import VARIABLES, Parameters, Population
+from .populations import Parameters, Population
 from .projections import Projection
 from .simulator import Floats, Indices, state
 from .weight_changes import WeightChange
@@ -55,7 +55,7 @@ class History:
                 source: each for source, each in poisson_drives().items() if self._may_be_drive(source)
             }
             self.initial = {
-                each: {name: each.initial(name) for name in VARIABLES if name in each.initial_values}
+                each: {name: each.initial(name) for name in each.variables() if name in each.initial_values}
                 for each in populations
             }
         epoch = Epoch(

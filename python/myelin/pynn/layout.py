@@ -3,6 +3,7 @@
 from typing import Any
 
 from ..model import Model
+from .composed import PointNeuron
 from .populations import Population
 from .simulator import state
 
@@ -17,10 +18,18 @@ def by_module() -> dict[str, list[Population]]:
 def model_with(keys: dict[Population, dict[str, Any]], interventions: dict[str, int] | None = None) -> Model:
     """The modules and populations, each with those keys of its table."""
     model = Model(state.seed(), step=state.dt if state.dt < 1 else None)
+    tables: list[dict[str, Any]] = []
     for name, populations in by_module().items():
         module = model.module(name, interventions=interventions)
         for population in populations:
-            module.population(population.name, population.size, population.cell, **keys.get(population, {}))
+            cell = population.cell
+            if isinstance(population.celltype, PointNeuron):
+                table = population.celltype.table()
+                if table not in tables:
+                    model.cell(f"{cell}-{len(tables)}", **table)
+                    tables.append(table)
+                cell = f"{cell}-{tables.index(table)}"
+            module.population(population.name, population.size, cell, **keys.get(population, {}))
     return model
 
 

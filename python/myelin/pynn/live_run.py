@@ -15,9 +15,10 @@ from numpy.typing import NDArray
 
 from .._core import RunError
 from ..connection import Receipt
-from ..records import UNITS, SpikeBatch, ValueBatch
+from ..records import SpikeBatch, ValueBatch
 from ..rules import Synapses
 from .changes import Change, Changes
+from .composed import in_model
 from .history import Epoch, History
 from .layout import by_module
 from .nodes import start_lockstep
@@ -55,7 +56,9 @@ class LiveRun:
             history, first_tick, self._spiking, self._changes.in_model, _IN_THE_NEXT_TICK, stride
         )
         self._probed = {
-            (each, name): each.recorder.indices(name) for each in state.all(Population) for name in UNITS
+            (each, name): each.recorder.indices(name)
+            for each in state.all(Population)
+            for name in each.signals()
         }
         with ExitStack() as stack:
             self._run = start_lockstep(model, first_tick, stack)
@@ -145,7 +148,7 @@ class LiveRun:
                 change.population.group,
                 in_ticks(change.time, self._first_tick),
                 neurons=None if len(cells) == change.population.size else cells,
-                **{change.name: change.values[part]},
+                **{in_model(change.name): change.values[part]},
             )
             self._receipts.append(receipt)
 

@@ -1,28 +1,13 @@
 """The cell and synapse types. The model file already has PyNN's names and units."""
 
-from typing import Any, ClassVar
+from typing import Any
 
 from pyNN import connectors
-from pyNN.parameters import ParameterSpace
-from pyNN.standardmodels import ModelNotAvailable, build_translations, cells, electrodes, receptors, synapses
+from pyNN.standardmodels import ModelNotAvailable, cells, electrodes, receptors, synapses
 
-from .generators import live
+from .composed import PointNeuron
+from .same_names import SameNames
 from .simulator import state
-
-
-class SameNames:
-    """For a standard model whose parameters need no translation."""
-
-    default_parameters: ClassVar[dict[str, Any]]
-    translations: ClassVar[dict[str, Any]]
-
-    def __init_subclass__(cls) -> None:
-        cls.translations = build_translations(*((name, name) for name in cls.default_parameters))
-
-    def translate(self, parameters: ParameterSpace, copy: bool = True) -> ParameterSpace:
-        return ParameterSpace(
-            {name: live(value) for name, value in parameters.items()}, shape=parameters.shape
-        )
 
 
 class IF_curr_exp(SameNames, cells.IF_curr_exp):
@@ -47,6 +32,10 @@ class IF_cond_alpha(SameNames, cells.IF_cond_alpha):
 
 class EIF_cond_exp_isfa_ista(SameNames, cells.EIF_cond_exp_isfa_ista):
     pass
+
+
+class HH_cond_exp(SameNames, cells.HH_cond_exp):
+    receptor_types = ("excitatory", "inhibitory")  # there are no gap junctions
 
 
 class Izhikevich(SameNames, cells.Izhikevich):
@@ -85,6 +74,7 @@ _CELLS = (
     IF_cond_exp,
     IF_cond_alpha,
     EIF_cond_exp_isfa_ista,
+    HH_cond_exp,
     Izhikevich,
     SpikeSourcePoisson,
     SpikeSourceArray,
@@ -96,13 +86,18 @@ def list_standard_models() -> list[str]:
 
 
 def cell_name(celltype: object) -> str:
-    for cell in _CELLS:
+    for cell in (*_CELLS, PointNeuron):
         if isinstance(celltype, cell):
             return str(cell.__name__)
     supported = ", ".join(list_standard_models())
     raise NotImplementedError(
         f"{type(celltype).__name__} is not a cell of myelin.pynn, which has {supported}"
     )
+
+
+def has_equations(celltype: object) -> bool:
+    """Whether the model has it as equations, with named receptors."""
+    return isinstance(celltype, HH_cond_exp | PointNeuron)
 
 
 def unavailable(name: str) -> type:

@@ -16,14 +16,12 @@ from .. import model
 from . import simulator
 from .blocks import Recorded, Selection
 from .generators import live, usable
-from .models import cell_name, with_rows_listed
+from .models import cell_name, has_equations, with_rows_listed
 from .recording import Recorder
 from .simulator import Floats, Indices, state
 
 DEFAULT_MODULE = "main"
 Parameters = dict[str, NDArray[Any]]
-
-VARIABLES = ("v", "u", "w")  # that may have an initial value
 
 
 class Sampled:
@@ -115,6 +113,15 @@ class Cells(Recorded, Sampled, common.BasePopulation):
     def selections(self, variables: Any) -> list[Selection]:
         return [Selection(self.recorder, self.indices, self.indices, variables)]
 
+    def variables(self) -> list[str]:
+        """Those that may have an initial value."""
+        known = self.celltype.default_initial_values
+        return [name for name in known if name in ("v", "u", "w") or has_equations(self.celltype)]
+
+    def signals(self) -> list[str]:
+        """The variables that can be recorded."""
+        return [name for name in self.celltype.recordable if name != "spikes"]
+
     def is_contiguous(self) -> bool:
         return bool(np.all(np.diff(self.indices) == 1))
 
@@ -135,11 +142,11 @@ class Cells(Recorded, Sampled, common.BasePopulation):
             if variable not in known:
                 raise errors.NonExistentParameterError(variable, self.whole.cell, list(known))
             drawn = LazyArray(live(value), shape=(self.size,), dtype=float).evaluate()
-            if variable not in VARIABLES and np.any(drawn):
+            if variable not in self.variables() and np.any(drawn):
                 raise NotImplementedError(f"an initial {variable} other than 0 is not supported")
             values = self.whole.initial(variable)
             values[self.indices] = drawn
-            if variable not in VARIABLES:
+            if variable not in self.variables():
                 state.refuse_once_running(f"initializing {variable}")
             elif state.t:
                 self.whole.assigned.setdefault(variable, np.zeros(self.whole.size, bool))[self.indices] = True

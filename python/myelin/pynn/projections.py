@@ -18,7 +18,7 @@ from . import simulator
 from .attributes import Attributes
 from .layout import bare_model
 from .listing import SOURCE, TARGET, Columns, Listing, joined
-from .models import StaticSynapse
+from .models import StaticSynapse, has_equations
 from .native import is_clipped, native_form
 from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rule_of, shared_parameters
 from .populations import Cells, FixedCells, Parameters, Population, parts_of, with_offsets
@@ -58,13 +58,19 @@ class Projection(Attributes):
                 f"{postsynaptic_neurons.label} has spike sources, which take no input"
             )
         receptor = None if receptor_type == "default" else receptor_type
+        kinds = getattr(postsynaptic_neurons, "receptor_types", ["excitatory"])
+        default = "excitatory" if "excitatory" in kinds else kinds[0]
         super().__init__(
-            *ends, connector, copy(synapse_type), source, receptor or "excitatory", space or Space(), label
+            *ends, connector, copy(synapse_type), source, receptor or default, space or Space(), label
         )
         if source is not None or connector.location_selector is not None:
             raise NotImplementedError("source and location_selector are not supported: cells are points")
         for part in parts_of(self.pre) + parts_of(self.post):
             part.refuse_if_stale()
+        if isinstance(synapse_type, TsodyksMarkramSynapse) and any(
+            part.whole.cell == "PointNeuron" for part in parts_of(self.post)
+        ):
+            raise NotImplementedError("a TsodyksMarkramSynapse onto a PointNeuron is not supported")
         self.signs = Signs(receptor, self.post.conductance_based, connector.safe)
         self.shared = shared_parameters(self.synapse_type)
         self._indices: list[int] = []  # in the latest model, one for each of _parts()
@@ -83,7 +89,7 @@ class Projection(Attributes):
             self._listing = Listing(self, sum(len(each) for each in state.all(Projection) if not each.native))
             self._columns = self._listing.run(connector)
             del self._listing
-        if self.signs.is_open and self.signs.seen == {-1}:
+        if self.signs.is_open and self.signs.seen == {-1} and "inhibitory" in kinds:
             self.receptor_type = "inhibitory"
         self.signs.may_mix = True
         if connector.callback:
@@ -290,7 +296,15 @@ class Projection(Attributes):
                     columns["delay"][rows],
                 )
                 ends = (source.whole.group, target.whole.group)
-                calls.append(partial(model.project, *ends, synapses, plasticity=plasticity))
+                calls.append(
+                    partial(
+                        model.project,
+                        *ends,
+                        synapses,
+                        plasticity=plasticity,
+                        receptor=self.receptor_of(target),
+                    )
+                )
             self._indices.append(calls[0]())
             more += calls[1:]
         return more
@@ -305,7 +319,8 @@ class Projection(Attributes):
             for name, uses in (("tau_syn_E", ~inhibits), ("tau_syn_I", inhibits))
             if uses.any()
         }
-        if all(np.ptp(each) == 0 for values in wholes.values() for each in values):
+        are_built_in = not self._reaches_equations()
+        if are_built_in and all(np.ptp(each) == 0 for values in wholes.values() for each in values):
             return None
         of_targets = np.zeros((2, self.post.size))
         for name, values in wholes.items():
@@ -335,10 +350,24 @@ class Projection(Attributes):
         values = time_constants[rows]
         return [(rows[values == value], {**plasticity, "tau_psc": value}) for value in np.unique(values)]
 
+    def receptor_of(self, target: Cells) -> dict[str, float] | None:
+        """Its factor gives the model's weights their sign in PyNN again."""
+        return {self.receptor_type: self.signs.in_model} if has_equations(target.celltype) else None
+
+    def _reaches_equations(self) -> bool:
+        return any(has_equations(part.celltype) for part in parts_of(self.post))
+
     def add_placeholders(self, model: Model) -> None:
         """Keeps the indices of later projections, which decide the draws of those without a seed."""
         for (_, source), (_, target) in self._parts():
-            model.project(source.whole.group, target.whole.group, rules.fixed_total(0), weight=0, delay=255)
+            model.project(
+                source.whole.group,
+                target.whole.group,
+                rules.fixed_total(0),
+                weight=0,
+                delay=255,
+                receptor=self.receptor_of(target),
+            )
 
     def _parts(self) -> Iterator[tuple[tuple[int, Cells], tuple[int, Cells]]]:
         """Each source part with each target part, and their offsets: one projection of the model each."""
@@ -348,6 +377,10 @@ class Projection(Attributes):
         """Returns its projections' indices."""
         native = self.native
         assert native
+        plasticity = self.plasticity()
+        if isinstance(self.synapse_type, TsodyksMarkramSynapse) and plasticity and self._reaches_equations():
+            # The loader needs one. This rule only draws the pairs, which a run gets as a list.
+            plasticity = {**plasticity, "tau_psc": 1}
         return [
             model.project(
                 source.group,
@@ -355,7 +388,8 @@ class Projection(Attributes):
                 native.rule,
                 weight=self._exact_at_bounds(native.weight),
                 delay=native.delay,
-                plasticity=self.plasticity(),
+                receptor=self.receptor_of(target),
+                plasticity=plasticity,
                 seed=None if native.seed is None else hashed(native.seed, part),
                 weight_seed=None if native.weight_seed is None else hashed(native.weight_seed, part),
             )

@@ -8,7 +8,7 @@ from pyNN.parameters import simplify
 
 from .. import model as models
 from ..model import Model
-from ..records import UNITS
+from .composed import in_model
 from .electrodes import Injection
 from .history import Epoch, History
 from .layout import model_with
@@ -62,7 +62,9 @@ def with_recorded_spikes() -> list[Population]:
 
 def sampling_stride() -> int:
     """The most steps between samples that give every recorded one, and one at each tick's end."""
-    sampled = [each for each in state.all(Population) if any(len(each.recorder.indices(v)) for v in UNITS)]
+    sampled = [
+        each for each in state.all(Population) if any(len(each.recorder.indices(v)) for v in each.signals())
+    ]
     return math.gcd(state.steps_per_ms, *(each.recorder.trial.sampling_interval for each in sampled))
 
 
@@ -83,7 +85,9 @@ def translate(
         {
             each: {
                 "params": _params(each, first, first_tick, inputs),
-                "initial": {name: simplify(values) for name, values in history.initial[each].items()},
+                "initial": {
+                    in_model(name): simplify(values) for name, values in history.initial[each].items()
+                },
                 "record": each in recorded,
             }
             for each in state.all(Population)
@@ -101,9 +105,9 @@ def translate(
     _add_steps(model, inputs.steps, first_tick)
     probes, every = [], in_ticks(stride or sampling_stride())
     for population in state.all(Population):
-        for variable in UNITS:
+        for variable in population.signals():
             for group in _groups_of(population, population.recorder.indices(variable)):
-                model.probe(group, variable, every=every if every < 1 else None)
+                model.probe(group, in_model(variable), every=every if every < 1 else None)
                 probes.append((population, variable, group.neurons))
     return model, probes
 
@@ -123,7 +127,7 @@ def _params(population: Population, epoch: Epoch, first_tick: int, inputs: Input
     if population in inputs.spike_ticks:
         return {"spike_ticks": inputs.spike_ticks[population]}
     values = engine_parameters(population, epoch, first_tick)
-    return {name: simplify(each) for name, each in values.items()}
+    return {in_model(name): simplify(each) for name, each in values.items()}
 
 
 def _add_drives(model: Model, history: History, first_tick: int) -> None:
@@ -141,6 +145,7 @@ def _add_drives(model: Model, history: History, first_tick: int) -> None:
             parts_of(projection.post)[0].group,
             rate=drive.rate if first < stop else 0,
             weight=drive.weight,
+            receptor=projection.receptor_of(parts_of(projection.post)[0]),
             start=in_ticks(delay + first, first_tick),
             stop=in_ticks(delay + max(stop, first + 1), first_tick),
         )

@@ -9,8 +9,10 @@ std::string_view library_text() {
 name = "IF_cond_ampa_nmda_gaba"
 equations = """
 dv/dt = (v_rest - v)/tau_m + (i_syn + i_offset + I)/cm : unless refractory
-i_syn = (g_ampa + g_nmda*block)*(e_rev_E - v)
-        + g_gaba_a*(e_rev_gaba_a - v) + g_gaba_b*(e_rev_gaba_b - v)
+# The method holds a conductance for a step, so exprel() makes that its mean over the step.
+i_syn = (g_ampa*exprel(-dt/tau_ampa) + g_nmda*exprel(-dt/tau_nmda)*block)*(e_rev_E - v)
+        + g_gaba_a*exprel(-dt/tau_gaba_a)*(e_rev_gaba_a - v)
+        + g_gaba_b*exprel(-dt/tau_gaba_b)*(e_rev_gaba_b - v)
 dg_ampa/dt = -g_ampa/tau_ampa
 dg_nmda/dt = -g_nmda/tau_nmda
 dg_gaba_a/dt = -g_gaba_a/tau_gaba_a
@@ -46,7 +48,8 @@ e_rev_gaba_b = -90
 name = "HH_cond_exp"
 equations = """
 dv/dt = (g_leak*(e_rev_leak - v) + gbar_Na*m**3*h*(e_rev_Na - v) + gbar_K*n**4*(e_rev_K - v)
-         + gsyn_exc*(e_rev_E - v) + gsyn_inh*(e_rev_I - v) + i_offset + I)/cm
+         + gsyn_exc*exprel(-dt/tau_syn_E)*(e_rev_E - v)  # the conductance's mean over the step
+         + gsyn_inh*exprel(-dt/tau_syn_I)*(e_rev_I - v) + i_offset + I)/cm
 u = v - v_offset
 dm/dt = 1.28/exprel((13 - u)/4)*(1 - m) - 1.4/exprel((u - 40)/5)*m
 dh/dt = 0.128*exp((17 - u)/18)*(1 - h) - 4/(1 + exp((40 - u)/5))*h
