@@ -50,6 +50,9 @@ struct EngineOptions {
   const SynapseLists* lists = nullptr;
   double share = 1;  // of those threads' work that is this module's
   std::uint32_t numerics = kNumericsVersion;
+  // A trial has other cells, inputs and ticks than the run, so a NaN in it must not keep the run from
+  // starting.
+  bool fails_unless_finite = true;
 };
 
 struct Synapse {

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "engine/isa.h"
 #include "engine/numerics.h"
+#include "engine/own/own_cells.h"
 
 namespace myelin {
 
@@ -63,6 +64,9 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       band_digests_(layout_.bands()) {
   MYELIN_CHECK(tick_ >= 0 && tick_ <= limits::kTick / steps_ && knows_numerics(numerics_));
   lay_slices(wiring, module, slices_for(options));
+  for (const CellGroup& group : groups_) {
+    if (group.own) group.own->fails_unless_finite = options.fails_unless_finite;
+  }
 }
 
 InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module,

@@ -155,7 +155,8 @@ class Bench {
     intake_.links.resize(wiring_.links.size());
     intake_.samples.resize(rig.model.sensors.size());
     for (const Link& link : wiring_.links) senders_.push_back(senders_of(link));
-    engine_ = Engine::build(rig.model, wiring_, 0, {.threads = kUsualThreads}, setting.parallel);
+    engine_ = Engine::build(rig.model, wiring_, 0, {.threads = kUsualThreads, .fails_unless_finite = false},
+                            setting.parallel);
     if (is_plastic(rig)) deadline_ = Clock::now() + std::chrono::nanoseconds(setting.most_time);
   }
 

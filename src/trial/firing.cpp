@@ -109,7 +109,7 @@ Firing observe_firing(const Model& model, const Segments& segments, Parallel& pa
   splice(small.model, windows);
 
   Serial serial;
-  Lockstep run(small.model, {}, scale < 1 ? parallel : serial, serial);
+  Lockstep run(small.model, {.fails_unless_finite = false}, scale < 1 ? parallel : serial, serial);
   Observer observer(segments, small);
   const auto began = std::chrono::steady_clock::now();
   const auto spent = [&] { return std::chrono::steady_clock::now() - began; };

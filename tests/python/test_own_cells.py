@@ -52,10 +52,14 @@ def test_a_resume_and_a_fork_go_on_with_the_same_noise(tmp_path):
     assert np.all(probed[-1] < 0)
 
 
-def test_a_variable_that_runs_away_fails_the_run(tmp_path):
+def test_a_variable_that_runs_away_fails_the_run(tmp_path, cli):
     model = myelin.Model()
-    model.module("m").population("p", 3, model.cell("unstable", "dv/dt = v*v"), initial={"v": [0, 0.001, 0]})
-    with pytest.raises(myelin.RunError, match=r"v became infinite in tick 10\d\d, in cell m\.p\[1\]"):
+    model.module("m").population("p", 3, model.cell("unstable", "dv/dt = v*v"), initial={"v": [0, 0.01, 0]})
+    # With several modules a trial comes first, which must leave the report to the run.
+    for name in "abc":
+        model.module(name).population("p", 100, "IF_curr_exp")
+    cli("check", model.save(tmp_path / "model.toml"), "--threads", 1)
+    with pytest.raises(myelin.RunError, match=r"v became infinite in tick 1\d\d, in cell m\.p\[1\]"):
         myelin.run(model, tmp_path / "run", 2000, threads=1)
 
 

@@ -13,8 +13,8 @@ from pyNN.parameters import ParameterSpace
 from pyNN.standardmodels import StandardCurrentSource, electrodes
 
 from .generators import seed_from
-from .models import SameNames
 from .populations import Cells, Population, parts_of
+from .same_names import SameNames
 from .simulator import NEVER, Floats, Indices, hashed, in_steps, is_steps, snapped, state
 from .waveforms import Noise, Sine, Steps, Waveform
 

@@ -8,7 +8,8 @@ from pyNN.standardmodels import build_translations, synapses
 
 from .. import plasticity as rules
 from ..model import Plasticity
-from .models import SameNames, StaticSynapse, WithLeastDelay
+from .models import StaticSynapse, WithLeastDelay
+from .same_names import SameNames
 
 _DELAY_IS: dict[float, rules.DelayIs] = {0: "axonal", 1: "dendritic"}
 

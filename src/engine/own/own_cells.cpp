@@ -147,7 +147,8 @@ void OwnCells::assign(const Program& program, const std::vector<equations::Assig
                       const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) const {
   program.run(moment, slots, frame);
   for (std::size_t index = 0; const equations::Assignment& assignment : assignments) {
-    if (!store_column(program.result(index++, frame), slots, moment.state.array(assignment.variable)))
+    if (!store_column(program.result(index++, frame), slots, moment.state.array(assignment.variable)) &&
+        fails_unless_finite)
       fail(assignment.variable, slots, moment);
   }
 }

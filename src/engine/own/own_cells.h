@@ -36,6 +36,8 @@ class OwnCells {
   // Between steps.
   void set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state);
 
+  bool fails_unless_finite = true;
+
  private:
   struct Probed {
     std::vector<std::uint32_t> indices;

@@ -184,12 +184,14 @@ TEST(OwnCells, AValueThatIsSetReplacesEarlierArrivals) {
 }
 
 TEST(OwnCells, WeightsThatAreScaledOrSetKeepTheirReceptors) {
-  const Model model = seeded(own_population(1, "a : 1; b : 1", "receptors = {a = 'a', b = 'b'}") + firing_at("in", "0") +
-                             projection("m.in", "m.p", "'all_to_all'", -1, 2) + "receptor = {a = 1, b = -0.5}\n" + probe("m.p", "a") + probe("m.p", "b"));
+  const Model model = seeded(own_population(1, "a : 1; b : 1", "receptors = {a = 'a', b = 'b'}") +
+                             firing_at("in", "0") + projection("m.in", "m.p", "'all_to_all'", -1, 2) +
+                             "receptor = {a = 1, b = -0.5}\n" + probe("m.p", "a") + probe("m.p", "b"));
   for (const ProjectionChange& change : {ProjectionChange{.scale = 4}, ProjectionChange{.weights = {-4}}}) {
     Serial serial;
     Lockstep run(model, {}, serial, serial);
-    run.samples(0).back() = pack_intervention({.kind = Intervention::Kind::kProjection, .group = model.projections[0].to, .change = change}, 0);
+    run.samples(0).back() = pack_intervention(
+        {.kind = Intervention::Kind::kProjection, .group = model.projections[0].to, .change = change}, 0);
     while (run.tick() < 5) run.step();
     EXPECT_THAT(run.outputs()[0].probes, testing::ElementsAre(-4, 2));
   }
