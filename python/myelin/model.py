@@ -181,6 +181,21 @@ class Model:
     ) -> None:
         _append(self._tables, "stimulus", to=to, current=current, start=start, stop=stop, every=every)
 
+    def noise(
+        self,
+        to: Group,
+        *,
+        sd: float,
+        mean: float = 0,
+        interval: float = 1,
+        start: float | None = None,
+        stop: float | None = None,
+        every: float | None = None,
+    ) -> None:
+        """A normal current that is drawn anew for each cell every `interval` ms."""
+        noise = {"mean": mean, "sd": sd, "interval": interval}
+        _append(self._tables, "stimulus", to=to, noise=noise, start=start, stop=stop, every=every)
+
     def sensor(
         self,
         name: str,

@@ -9,6 +9,7 @@
 #include "engine/generator-inl.h"
 #include "engine/prefetch.h"
 #include "engine/slot_layout.h"
+#include "engine/synapse_draw-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
@@ -65,6 +66,18 @@ void poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange s
                       : table.draws == 1 ? count_events<true, true>
                                          : count_events<true, false>;
   kernel(table, key, tick, slots, weight, inputs);
+}
+
+void normal(const Key& key, Step step, NeuronRange slots, float scale, float* values, std::uint32_t origin) {
+  const Bells bells(Bell{});
+  alignas(64) std::uint32_t drawn[kChunk];
+  for_each_chunk(slots, [&](NeuronRange part, std::uint32_t first) MYELIN_INLINE {
+    fill(key, counter_of(first, 0, step), drawn, part.last - first);
+    for_each_vector(part, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+      const Floats bell = hn::ConvertTo(kFloat, bells.at(hn::Load(kWord, drawn + (slot - first))));
+      lanes.store(hn::Load(kFloat, values + (slot - origin)) + bell * splat(scale), values + (slot - origin));
+    });
+  });
 }
 
 NeuronId* fire(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick, NeuronId first,
@@ -128,6 +141,7 @@ HWY_AFTER_NAMESPACE();
 namespace myelin::engine {
 
 HWY_EXPORT(poisson);
+HWY_EXPORT(normal);
 HWY_EXPORT(fire);
 HWY_EXPORT(fill);
 HWY_EXPORT(gaps);
@@ -136,6 +150,11 @@ HWY_EXPORT(subrows);
 void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
                  float* inputs) {
   HWY_DYNAMIC_DISPATCH(poisson)(table, key, tick, slots, weight, inputs);
+}
+
+void add_normal(const Key& key, Step step, NeuronRange slots, double sd, float* values,
+                std::uint32_t origin) {
+  HWY_DYNAMIC_DISPATCH(normal)(key, step, slots, static_cast<float>(sd / Bell{}.deviation()), values, origin);
 }
 
 NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,

@@ -11,6 +11,9 @@ namespace myelin::engine {
 void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
                  float* inputs);
 
+// Adds an independent normal value with a mean of 0 to values[slot - origin], for a range of slots.
+void add_normal(const Key& key, Step step, NeuronRange slots, double sd, float* values, std::uint32_t origin);
+
 // Appends first + i for each i in `indices` whose word, halved, is at most limits[i]. `fired` has room for
 // 16 more than can. Returns its new end.
 NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,

@@ -37,6 +37,8 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
     const NeuronRange slots = layout.slots_of(stimulus.to);
     if (stimulus.kind == Stimulus::Kind::kCurrent) {
       currents_.push_back({stimulus, slots});
+      if (stimulus.sd > 0)
+        currents_.back().key = std::make_unique<NoiseKey>(model, Purpose::kStimulus, index);
     } else if (stimulus.rate > 0) {
       noises_.push_back({stimulus, slots, NoiseKey(model, Purpose::kStimulus, index),
                          PoissonTable(stimulus.rate / 1000 / steps_)});
@@ -91,7 +93,12 @@ Column Stimuli::currents(const Selection& selection, Step step, std::span<const 
   }
   for (const std::uint32_t index : on) {
     const Current& current = currents_[index];
-    add_current(overlap(slots, current.slots), static_cast<float>(current.spec.amplitude), scratch, origin);
+    const NeuronRange driven = overlap(slots, current.slots);
+    add_current(driven, static_cast<float>(current.spec.amplitude), scratch, origin);
+    if (!current.key) continue;
+    // Drawing it again in each step leaves nothing to save.
+    const Step drawn = current.spec.start_of_interval(step);
+    add_normal(current.key->at(drawn / steps_), drawn, driven, current.spec.sd, scratch, origin);
   }
   for (const std::uint32_t index : selection.sensors) {
     const SensorInput& sensor = sensors_[index];

@@ -44,6 +44,7 @@ class Stimuli {
   struct Current {
     const Stimulus& spec;
     NeuronRange slots;
+    std::unique_ptr<NoiseKey> key;  // of a noise current; plain ones can be very many
   };
   struct SensorInput {
     const Sensor& spec;

@@ -173,6 +173,7 @@ void check_stimulus(const Model& model, const Stimulus& stimulus) {
   MYELIN_WELL_FORMED(stimulus.kind <= Stimulus::Kind::kCurrent);
   MYELIN_WELL_FORMED(limits::kStimulusRate.hold(stimulus.rate) &&
                      limits::kAmplitude.hold(stimulus.amplitude));
+  MYELIN_WELL_FORMED(limits::kDeviation.hold(stimulus.sd) && stimulus.interval >= 1);
   MYELIN_WELL_FORMED(stimulus.start >= 0 && stimulus.start <= limits::kTick &&
                      stimulus.start < stimulus.stop);
   MYELIN_WELL_FORMED(stimulus.every == 0 ||

@@ -69,11 +69,14 @@ void read_window(const Field& table, std::uint32_t steps, Stimulus& stimulus) {
 }
 
 Stimulus read_stimulus(const Field& table, GroupReader& groups) {
-  table.allow_only({"to", "poisson", "current", "start", "stop", "every", "receptor"}, "stimulus key");
+  table.allow_only({"to", "poisson", "current", "noise", "start", "stop", "every", "receptor"},
+                   "stimulus key");
   Stimulus stimulus{groups.read_targets(table.at("to"))};
   const std::optional<Field> poisson = table.find("poisson");
-  if (poisson.has_value() == table.find("current").has_value())
-    table.fail("a stimulus takes exactly one of poisson and current");
+  const std::optional<Field> noise = table.find("noise");
+  if ((poisson ? 1 : 0) + (noise ? 1 : 0) + (table.find("current") ? 1 : 0) != 1)
+    table.fail("a stimulus takes exactly one of poisson, current and noise");
+  const std::uint32_t steps = groups.modules()[stimulus.to.module].steps;
   const std::optional<Field> receptor = table.find("receptor");
   if (receptor && !poisson) receptor->fail("only a poisson stimulus has a receptor; a current goes to I");
   if (poisson) {
@@ -83,11 +86,17 @@ Stimulus read_stimulus(const Field& table, GroupReader& groups) {
     if (receptor && poisson->find("receptor")) receptor->fail("receptor is given twice");
     stimulus.receptors = read_receptors(table, receptor ? receptor : poisson->find("receptor"),
                                         groups.modules()[stimulus.to.module], stimulus.to);
+  } else if (noise) {
+    noise->allow_only({"mean", "sd", "interval"}, "noise key");
+    stimulus.kind = Stimulus::Kind::kCurrent;
+    if (const auto mean = noise->find("mean")) stimulus.amplitude = mean->number(limits::kAmplitude);
+    stimulus.sd = noise->at("sd").number(limits::kDeviation);
+    stimulus.interval = noise->find("interval") ? read_steps(noise->at("interval"), steps, 1) : steps;
   } else {
     stimulus.kind = Stimulus::Kind::kCurrent;
     stimulus.amplitude = table.at("current").number(limits::kAmplitude);
   }
-  read_window(table, groups.modules()[stimulus.to.module].steps, stimulus);
+  read_window(table, steps, stimulus);
   return stimulus;
 }
 

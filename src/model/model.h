@@ -157,11 +157,18 @@ struct Stimulus {
   Step stop = INT64_MAX;
   Step every = 0;       // 0: the window does not repeat
   Receptors receptors;  // of kPoisson
+  // A current with a deviation is noise: each neuron's is drawn anew after each interval.
+  double sd = 0;
+  Step interval = 1;
   bool is_on(Step step) const {
     return step >= start && (every == 0 ? step < stop : (step - start) % every < stop - start);
   }
+  // Intervals count from the start of each window.
+  Step start_of_interval(Step step) const {
+    return step - (every == 0 ? step - start : (step - start) % every) % interval;
+  }
   static constexpr std::size_t kFixedFields = 7;
-  MYELIN_FIELDS(to, kind, rate, amplitude, start, stop, every, receptors)
+  MYELIN_FIELDS(to, kind, rate, amplitude, start, stop, every, receptors, sd, interval)
 };
 
 // A stream of inputs. Those of kInterventions stand for modules' declarations: they come last, and are named

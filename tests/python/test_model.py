@@ -112,3 +112,13 @@ def test_other_mistakes_are_named():
     model.project(cells, cells, myelin.listed([0], [0], 1, 1.5))
     with pytest.raises(myelin.InputError, match=r"delay.*1\.5"):
         myelin.check(model)
+
+
+def test_a_noise_current_gives_the_free_potential_its_known_spread():
+    model, cells = one_population(2000, "IF_curr_exp", params={"v_thresh": 1e3})
+    model.noise(cells, mean=0.25, sd=0.5, interval=4)
+    model.probe(cells, "v")
+    with myelin.connect(myelin.run(model, "run", 200, pace=False)) as run:
+        v = list(run.probes())[-1].values[0][-1]
+    # Through 20 megaohms, and at the end of an interval.
+    np.testing.assert_allclose([v.mean(), v.std()], [-60, 10 * np.sqrt(np.tanh(4 / 20 / 2))], atol=0.25)

@@ -95,6 +95,23 @@ TEST(StaticProjection, KeepsItsBitsInLargeModules) {
                         {50, changing(model, {.projection = 4, .learning = false})}});
 }
 
+TEST(ChangedProjection, FeedsEachReceptorOfACellOfEquations) {
+  const std::string cell =
+      "[[cell]]\nname = 'sums'\nequations = \"dv/dt = 0\\ndu/dt = 0\"\nthreshold = 'v > 99'\nreset = 'v = "
+      "0'\nreceptors = {one = 'v', other = 'u'}\n";
+  for (const char* rule : {"", "rule = 'tsodyks', U = 1, tau_rec = 0.1, tau_psc = 0",
+                           "rule = 'stdp', w_max = -8, delay_is = 'axonal'"}) {
+    const Model model = seeded(cell + module("a") + kTakesInterventions + firing_at("in", "3, 13, 23") +
+                               population("t", 1, "sums") + probe("a.t") + probe("a.t", "u") +
+                               projection("a.in", "a.t", "'all_to_all'", -1, 2) +
+                               "receptor = {one = 1, other = 0.5}\n" + learns(rule));
+    Recording recording(model);
+    recording.plan = {{10, changing(model, {.scale = 2})}, {20, changing(model, {.weights = {-4}})}};
+    while (recording.run.tick() < 30) recording.step();
+    EXPECT_EQ(recording.run.outputs()[0].probes, (std::vector<float>{-7, -3.5})) << rule;
+  }
+}
+
 // Also with a rule that sends the whole weight.
 class ChangedPair : public testing::TestWithParam<const char*> {
  protected:

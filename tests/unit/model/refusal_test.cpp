@@ -110,7 +110,7 @@ TEST(Refusal, MissingKeysBlameTheirTable) {
   expect_refused({
       {"size = 4\n", "", R"(population is missing "size")", -2},
       {"delay = { uniform = [2, 5] }\n", "", R"(projection is missing "delay")", -5},
-      {"current = 1.5\n", "", "exactly one of poisson and current", -2},
+      {"current = 1.5\n", "", "exactly one of poisson, current and noise", -2},
       {"stop = 1100\n", "", "every needs a stop"},
       {"deadline = 5\n", "", R"(sensor is missing "deadline")", -5},
       {"[[module]]", "[[module]]\nname = 'bare'\n[[module]]", "has no [[module.population]]"},
