@@ -95,7 +95,8 @@ void leave_out(ClusterFile& cluster, const std::vector<std::string>& names) {
 }
 
 // A fork's past must be on two machines before it begins, so it does without the nodes that are down.
-void keep_answering_nodes(ClusterFile& cluster, const std::vector<std::string>& unfit) {
+// Gives those of them that have a zone: as the fork's spares, they take seats and copies when that returns.
+std::vector<NodeSpec> keep_answering_nodes(ClusterFile& cluster, const std::vector<std::string>& unfit) {
   leave_out(cluster, unfit);
   const ArchiveSurvey survey(cluster.nodes, cluster.key, 3);
   std::vector<std::string> silent = survey.silent();
@@ -104,7 +105,12 @@ void keep_answering_nodes(ClusterFile& cluster, const std::vector<std::string>& 
     throw RunError(fmt::format("a fork needs three machines; not answering: {}", fmt::join(silent, ", ")));
   if (std::ranges::any_of(survey.runs(), [&](RunId run) { return survey.is_live(run); }))
     throw RunError("another run is in progress on the cluster");
+  std::vector<NodeSpec> spares;
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(spares), [&](const NodeSpec& node) {
+    return !node.zone.empty() && !node.conditions.measured() && std::ranges::count(silent, node.name) > 0;
+  });
   leave_out(cluster, silent);
+  return spares;
 }
 
 // Says which node's disk a failure came from.
@@ -274,8 +280,9 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   const bool forks_on_cluster = lineage.forked_at && !options.machines.cluster.empty();
   if (!options.machines.cluster.empty() && !cluster.key.empty())
     tell_of_missed_ends(cluster.nodes, cluster.key);
+  std::vector<NodeSpec> spares;
   if (forks_on_cluster) {
-    keep_answering_nodes(cluster, options.without);
+    spares = keep_answering_nodes(cluster, options.without);
     drop_pins_outside(cluster.nodes, model);
   }
   Setup setup{.id = random_id(),
@@ -299,6 +306,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     setup.options.reserves = !options.no_reserves && needs_reserves(setup);
   };
   plan();
+  std::ranges::copy(spares, std::back_inserter(setup.nodes));
 
   catch_interrupts();
   const bool existed = fs::exists(options.out);

@@ -195,3 +195,15 @@ def test_a_stored_run_follows_zones_that_are_named_later(myelin, zoned):
 
     myelin("resume", "run", "--ticks", 10000)
     cluster.until_spread()
+
+
+@pytest.mark.parametrize("command", ["run", "fork"])
+def test_a_zone_that_was_down_at_the_start_gets_its_seat(myelin, zoned, command):
+    cluster = zoned("aabbc")
+    model = myelin.write(TWO_MODULES)
+    source = [model] if command == "run" else [myelin.run(model, "parent", 100), "--at", 100]
+    cluster.kill(4)
+    myelin.start(command, *source, "--out", "run", "--ticks", ENDLESS, "--cluster", cluster.file)
+    cluster.until_saving()
+    cluster.start(4)
+    cluster.until_spread()
