@@ -90,6 +90,7 @@ struct Bundle {
 
   bool is_stored() const { return !stored.first.empty(); }
   bool is_queued() const { return waits > 1; }
+  bool has_equal_rows() const { return delay_draw.is_uniform() || rows_per_source == 1; }
   std::uint32_t delays() const { return rows_per_source * waits; }
   std::uint32_t rows() const { return sources.size() * rows_per_source; }
   std::uint32_t subrows_per_source() const { return rows_per_source * strips; }
@@ -101,6 +102,10 @@ struct Bundle {
   // Counting within the group.
   NeuronRange kept_targets() const {
     return {slots_of_strip(0).first - targets.first, slots_of_strip(strips - 1).last - targets.first};
+  }
+  // The mean size of the fullest row of a source with so many synapses.
+  double fullest_row(double synapses) const {
+    return has_equal_rows() ? synapses / rows_per_source : synapses * delay_draw.largest_share();
   }
   // The share of the targets in the fullest strip, or more.
   double strip_share() const { return std::min(1.0, 1.0 * strip_width / targets.size()); }

@@ -122,6 +122,8 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
     return [&](Term name)
                MYELIN_INLINE { return kVaries ? vector.terms[name] : cells.terms(Adjacent{})(name); };
   };
+  const int substeps =
+      substeps_in_step(Equations::kSubsteps, std::is_same_v<Equations, Adaptive> ? 1 : group.steps);
   // Spare lanes repeat a neuron.
   std::fill_n(list.data() + list.size(), kWidth, list.back());
   NeuronId* fired = list.data();
@@ -138,7 +140,7 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
           vector.terms.values[term] = read(group.terms.values[term]);
       }
     }
-    for (int substep = 0; substep < Equations::kSubsteps; ++substep) {
+    for (int substep = 0; substep < substeps; ++substep) {
       if constexpr (std::is_same_v<Equations, Adaptive>) {
         for (Gathered& vector : vectors)
           vector.neurons.upswing = upswing_at(vector.neurons.moving, terms_of(vector));

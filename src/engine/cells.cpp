@@ -280,7 +280,8 @@ void set_terms(const TermWriter& terms, const CellSpec& cell) {
     case MembraneKind::kConductance:
       return set_conductance_based(
           terms, cell.synapse,
-          1.0 / (cell.synapse == SynapseKind::kAlpha ? kAlphaSubsteps : kConductanceSubsteps));
+          1.0 / substeps_in_step(cell.synapse == SynapseKind::kAlpha ? kAlphaSubsteps : kConductanceSubsteps,
+                                 terms.steps()));
     case MembraneKind::kAdaptive:
       return set_adaptive(terms, cell.synapse);
     case MembraneKind::kIzhikevich:

@@ -17,8 +17,15 @@ namespace myelin::engine {
 inline constexpr std::int32_t kHeld = 0x7e000000;
 
 inline constexpr int kConductanceSubsteps = 4;
-inline constexpr int kAlphaSubsteps = 12;  // a fast one rises and falls within a quarter of a step
+inline constexpr int kAlphaSubsteps = 12;  // a fast one rises and falls within a quarter of a tick
 inline constexpr int kAdaptiveSubsteps = 8;
+
+// An IF_cond_ cell shares its substeps out among a tick's steps. Shorter ones would lose more to rounding
+// than they gain.
+constexpr int substeps_in_step(int in_tick, std::uint32_t steps) {
+  return std::max((in_tick - 1) / static_cast<int>(steps) + 1,
+                  2);  // one would overlook a crossing of the threshold
+}
 
 // Arrays by slot.
 class CellState {

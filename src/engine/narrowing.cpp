@@ -47,7 +47,7 @@ bool can_be_narrowed(const Projection& projection, const Bundle& bundle, const S
       rule == Rule::kAllToAll || rule == Rule::kProbability || rule == Rule::kFixedIndegree;
   const bool one_lag = projection.to.ranges.size() == 1;
   return targets_ascend && one_lag && !bundle.is_queued() && bundle.targets.size() <= layout.band_width() &&
-         sure_bound(bundle.degree / bundle.rows_per_source) <= UINT16_MAX;
+         sure_bound(bundle.fullest_row(bundle.degree)) <= UINT16_MAX;
 }
 
 void narrow(Bundle& bundle, NeuronRange own_slots, Parallel& parallel) {

@@ -29,10 +29,7 @@ void count_in_pairs(const Bundle& bundle, std::span<std::uint32_t> words, std::s
 void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double work, Bundle& bundle,
               Parallel& parallel) {
   const double degree = std::ranges::max(degrees);
-  const bool has_equal_rows = bundle.delay_draw.is_uniform() || bundle.rows_per_source == 1;
-  const double fullest_row =
-      has_equal_rows ? degree / bundle.rows_per_source : degree * bundle.delay_draw.largest_share();
-  const double mean = fullest_row * bundle.strip_share();
+  const double mean = bundle.fullest_row(degree) * bundle.strip_share();
   // The table checks that no subrow is larger.
   const auto largest = static_cast<std::uint32_t>(std::min(sure_bound(mean), degree));
   bundle.subrows = SubrowTable(bundle.rows(), bundle.strips, largest);
@@ -48,7 +45,7 @@ void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double 
     std::uint64_t before = std::accumulate(degrees.begin(), degrees.begin() + part.first, std::uint64_t{0});
     for (std::uint32_t source = part.first; source < part.last; before += degrees[source++]) {
       std::ranges::fill(sizes, sizes.size() == 1 ? degrees[source] : 0);
-      if (!has_equal_rows) {
+      if (!bundle.has_equal_rows()) {
         for_each_block(key, source, std::uint64_t{2} * degrees[source],
                        [&](std::span<std::uint32_t> words) { count_in_pairs(bundle, words, sizes); });
       } else if (sizes.size() > 1) {

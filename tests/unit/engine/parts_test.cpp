@@ -155,6 +155,16 @@ TEST(Part, TakesItsShareOfInputThatIsSummedAhead) {
   expect_the_same_ticks(uncut, model);
 }
 
+// Nearly all synapses have one of the delays, so that row is far longer than the mean, and than 2^16.
+TEST(Part, TakesItsShareOfAnUnusuallyLongRow) {
+  const Model uncut = seeded(module("m") + firing_at("s", "0") + integrator("few", 100) + probe("m.few") +
+                             projection("m.s", "m.few", "{fixed_indegree = 1500}",
+                                        "{lognormal = [0.01, 0.007]}", "{normal = [9, 0.1]}"));
+  Model model = uncut;
+  model.parts = {{0, {0, 70}}, {0, {70, 101}}};
+  expect_the_same_ticks(uncut, model);
+}
+
 TEST(Part, HasItsShareOfAMap) {
   const Model uncut = seeded(module("m") + population("noise", 900, "SpikeSourcePoisson", "rate = 100") +
                              "shape = [30, 30]\n" + integrator("cells", 90'000) + "shape = [300, 300]\n" +

@@ -77,6 +77,11 @@ TEST(AtTheRheobase, ASmallInputFiresTheCellOnce) {
   }
 }
 
+TEST(AtTheRheobase, ShortSubstepsDoNotStallACellThatIsJustAbove) {
+  for (const char* cell : {"IF_cond_exp", "IF_cond_alpha"})
+    EXPECT_EQ(cells_that_fire(round_cells(cell, 1.0001, 0.1)), kRoundCells) << cell;
+}
+
 TEST(AtTheRheobase, RunsOfEarlierNumericsStillFire) {
   const std::string text = module("m") + population("cell", 1, "IF_curr_exp", "i_offset = 0.75");
   for (const std::uint32_t numerics : {1, 2}) EXPECT_EQ(cells_that_fire(text, numerics), 1U);
