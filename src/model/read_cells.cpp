@@ -28,7 +28,7 @@ std::vector<Field> entries_at(const Field& table, std::string_view key, std::siz
   std::ranges::copy(table.entries(), std::back_inserter(fields));
   for (const Field& field : fields) {
     if (!field.is_text() || !equations::lies_in(error.place, field.text())) continue;
-    const std::string_view before(field.text().data(), error.place);
+    const std::string_view before(field.text().data(), error.place.begin());
     const auto line = static_cast<std::size_t>(std::ranges::count(before, '\n'));
     field.fail_in_line(
         line, fmt::format("in cell \"{}\", line {}, column {} of {}: {}", table.at("name").text(), line + 1,

@@ -84,3 +84,15 @@ def test_composed_cell_is_the_built_in_one_and_can_be_changed():
     assert trains(composed) == trains(built_in) != [[], []]
     assert voltage(composed) == pytest.approx(voltage(built_in), abs=1e-3)
     assert signal(composed, "fast.isyn")[6] == 3
+
+
+def test_a_poisson_drive_reaches_its_receptor():
+    sim.setup(timestep=0.1, threads=1)
+    cell = sim.Population(1, sim.HH_cond_exp())
+    drive = sim.Population(1, sim.SpikeSourcePoisson(rate=50_000))
+    sim.Projection(
+        drive, cell, sim.OneToOneConnector(), sim.StaticSynapse(weight=0.001), receptor_type="inhibitory"
+    )
+    cell.record("gsyn_inh")
+    sim.run(100)
+    assert signal(cell, "gsyn_inh")[200:].mean() == pytest.approx(0.1, rel=0.1)

@@ -78,8 +78,9 @@ void OwnCells::tune(const Parameters& parameters) {
   for (Program* program : {&update_, &reset_, &observation_}) program->tune(parameters_);
 }
 
-void OwnCells::set_initial_state(const Parameters& parameters, CellState& state) const {
+void OwnCells::set_initial_state(const Parameters& parameters, CellState& state) {
   std::vector<Parameters::Values> values;
+  values.reserve(step_.state_size());
   for (const equations::Variable& variable : cell_.variables) {
     values.push_back(population_.initial.contains(variable.name) ? parameters.initial(variable.name)
                                                                  : Parameters::Values{{0}});
@@ -95,8 +96,10 @@ void OwnCells::set_initial_state(const Parameters& parameters, CellState& state)
   }
   for (const float added : step_.added) values.push_back({{added}});
   for (std::size_t index = 0; index < values.size(); ++index) {
-    for (NeuronId cell = 0; cell < slots_.size(); ++cell)
-      state.array(index)[slots_.first + cell] = static_cast<float>(values[index][cell]);
+    for (NeuronId cell = 0; cell < slots_.size(); ++cell) {
+      const float value = state.array(index)[slots_.first + cell] = static_cast<float>(values[index][cell]);
+      if (!std::isfinite(value) && !faulty_start_) faulty_start_.emplace(index, slots_.first + cell);
+    }
   }
 }
 
@@ -110,6 +113,12 @@ NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellS
                                step,
                                static_cast<double>(step) / module_.steps,
                                key_.at(step / module_.steps)};
+  // A step checks only the variables that it changes.
+  if (faulty_start_ && fails_unless_finite) {
+    const auto [array, slot] = *faulty_start_;
+    if (slot - slots.first < slots.size() && !std::isfinite(state.array(array)[slot]))
+      fail(array, slots, moment);
+  }
   NeuronId* end = fired;
   update_.bind(moment, frame);
   for_each_tile(slots, [&](NeuronRange tile) {

@@ -20,7 +20,7 @@ class OwnCells {
   OwnCells& operator=(const OwnCells&) = delete;
 
   void tune(const Parameters& parameters);
-  void set_initial_state(const Parameters& parameters, CellState& state) const;
+  void set_initial_state(const Parameters& parameters, CellState& state);
 
   // As advance_cells. `fresh` has the sums of FreshInput, if a probe needs them. Throws RunError if a
   // variable stops being finite.
@@ -61,6 +61,8 @@ class OwnCells {
   const NeuronId slot_to_neuron_;
   const NoiseKey key_;
   const equations::StepGraph step_;
+  std::optional<std::pair<std::uint32_t, std::uint32_t>>
+      faulty_start_;  // an array and slot that began as no number
   Probed probed_;
   std::vector<Parameters::Values> parameters_;
   Program update_;  // its last result says which cells fire

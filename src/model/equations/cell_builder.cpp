@@ -102,7 +102,7 @@ Value CellBuilder::build(const Expression& expression, Randomness allowed) {
     if (allowed != Randomness::kDraws && value.uses(leaves(Op::kUniform)))
       throw TextError(token.text,
                       fmt::format("{}() belongs in a threshold or a reset; equations take xi", token.text));
-    if (token.text == "xi" && !lies_in(values_.find("xi")->first.data(), expression.text)) {
+    if (token.text == "xi" && !lies_in(values_.find("xi")->first, expression.text)) {
       throw TextError(
           token.text,
           "xi is in two equations; write xi_1 and xi_2 for independent noise, or xi_1 in both for the same");

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/wording.h"
+
 namespace myelin::equations {
 namespace {
 
@@ -15,6 +17,7 @@ class Equations {
  public:
   Equations(const OwnCell& cell, Graph& graph) : cell_(cell), graph_(graph), zero_(graph.number(0)) {}
 
+  std::size_t node_visits(std::size_t row);
   std::optional<std::string> misfit(std::size_t row);
   Increments integrate(double step, Value refractory);
 
@@ -111,6 +114,12 @@ std::optional<std::string> Equations::noise_misfit(std::size_t row) {
     return "the size of its noise depends on a variable; use heun";
   if (cell_.method != Method::kEuler) return "it has noise; use euler";
   return std::nullopt;
+}
+
+std::size_t Equations::node_visits(std::size_t row) {
+  const Value root = slope(row);
+  return graph_.needed_by({&root.id, 1}).size() *
+         (leaves_in(root, Op::kVariable).size() + leaves_in(root, Op::kNoise).size());
 }
 
 std::optional<std::string> Equations::misfit(std::size_t row) {
@@ -251,6 +260,11 @@ Increments Equations::integrate(double step, Value refractory) {
 std::optional<Misfit> misfit_of(const OwnCell& cell) {
   Graph graph(cell.nodes);
   Equations equations(cell, graph);
+  for (std::size_t row = 0, visits = 0; row < cell.variables.size(); ++row) {
+    if ((visits += equations.node_visits(row)) > kMostNodeVisits)
+      return Misfit{
+          row, past_limit(kMostNodeVisits, "for each equation's operations times its variables, summed")};
+  }
   for (std::size_t row = 0; row < cell.variables.size(); ++row) {
     if (const auto cause = equations.misfit(row)) {
       return Misfit{row, fmt::format("the method {} does not fit d{}/dt: {}",

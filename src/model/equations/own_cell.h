@@ -13,6 +13,8 @@ namespace myelin::equations {
 inline constexpr std::size_t kMostTextBytes = 65'536;  // of each text
 inline constexpr std::size_t kMostDepth = 64;
 inline constexpr std::size_t kMostNodes = 4096;
+// Fitting a method goes through each equation once for each variable or noise in it.
+inline constexpr std::size_t kMostNodeVisits = 1 << 21;
 inline constexpr std::size_t kMostVariables = 64;
 inline constexpr std::size_t kMostNames = 256;  // of parameters, and of named expressions
 inline constexpr std::size_t kMostReceptors = 32;

@@ -12,13 +12,13 @@ namespace myelin::equations {
 
 struct TextError : std::runtime_error {
   // `where` is a piece of the text that was parsed.
-  TextError(std::string_view where, const std::string& cause) : runtime_error(cause), place(where.data()) {}
-  const char* place;
+  TextError(std::string_view where, const std::string& cause) : runtime_error(cause), place(where) {}
+  std::string_view place;
 };
 
 // Its end counts too.
-inline bool lies_in(const char* place, std::string_view text) {
-  return std::less_equal()(text.data(), place) && std::less_equal()(place, text.data() + text.size());
+inline bool lies_in(std::string_view place, std::string_view text) {
+  return std::less_equal()(text.begin(), place.begin()) && std::less_equal()(place.begin(), text.end());
 }
 
 // Every view here is of the parsed text, and so also says where it stands.

@@ -213,6 +213,7 @@ TEST(OwnCells, AValueThatIsNotFiniteFailsTheRunByName) {
         own_population(3, equations, "params = {p = 0}\n" + std::string(more), "p = {values = [9, 9, 2.2]}");
     EXPECT_THAT([&] { simulate(text, 5); }, testing::ThrowsMessage<RunError>(testing::HasSubstr(cause)));
   };
+  fails_with("x : 1", "initial = {x = 'log(p - 3)'}", "x became NaN in tick 0, in cell m.p[2]");
   fails_with("dv/dt = 1; dw/dt = sqrt(p - v)", "",
              "the variable w became NaN in tick 2, in cell m.p[2] of type \"c\"");
   fails_with("dv/dt = 1", "threshold = 'v > p'\nreset = 'v = exp(100*v)'",

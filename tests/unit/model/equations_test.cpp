@@ -78,6 +78,9 @@ TEST(Equations, AreRefusedWithTheFilesLineAndTheTextsLineAndColumn) {
 TEST(Equations, PastTheirLimitsAreRefused) {
   std::string variables;
   std::string chain;
+  std::string entangled = "sum = 1" + times(1000, "+x0");
+  for (int index = 0; index < 64; ++index)
+    entangled = fmt::format("dx{0}/dt = sum\n{1}+x{0}", index, entangled);
   for (int index = 0; index < 300; ++index) {
     variables += fmt::format("x{} : 1\n", index);
     chain += fmt::format("x{} = x{}\n", index, index + 1);
@@ -90,6 +93,7 @@ TEST(Equations, PastTheirLimitsAreRefused) {
       {"dv/dt = " + times(10'000, "exp("), "64 levels of nesting"},
       {"dv/dt = v" + times(30'000, "+v"), "4096 operations"},
       {"dv/dt = v" + times(40'000, "+v"), "65536 bytes"},
+      {entangled, "operations times its variables"},
       {variables, "64 variables"},
       {chain, "256 named expressions"}};
   for (const auto& [text, cause] : texts)

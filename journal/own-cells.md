@@ -1,0 +1,61 @@
+# Cells as equations
+
+## The problem
+
+A model's survey of 30 published networks found that 7 could be written. Nine needed a third receptor and nine a cell of their own.
+Whatever lets users write equations must keep two things: the same bits on every machine, and a model that is data and runs no code.
+
+## Interpret a graph
+
+| Option | Why, or why not |
+|---|---|
+| Generate C++ | every node needs the same compiler, and a received run would execute code |
+| A JIT | executable memory, and a back end for each instruction set. It can be added later from the same graph |
+| **An interpreter over tiles of 256 cells** | a prototype cost 2 to 4 times compiled code for the cells alone |
+
+There are three layers. The setup stores the cell as written (`OwnCell`), with no method applied, so it is small and easy to check.
+`StepGraph` applies the method and fixes the order of the arithmetic, and belongs to the numerics version. `Program` only schedules that graph.
+Every operation rounds its own result, so fusing operations, or keeping conditions in masks, can change no bits.
+
+Nothing is fused yet. `region` for 3,000 ticks on one thread, on a machine with a load of 42 on 32 cores, took 2.35, 2.08 and 2.37 s with the built-in cell,
+and 2.60, 4.87 and 3.91 s as equations. It fired 2,511,953 and 2,512,335 spikes. What is left to gain: a pass over the tile for each operation, a second
+pass that stores each result, an array of arrivals for each receptor that could be scratch memory, and an array for the time since the last spike.
+
+## Single precision, with two exceptions
+
+Double precision would halve the width of every vector, and double the memory that a tick goes through. Single precision fails in two ways.
+
+- A threshold with a time constant of 1e7 ms loses 1e-8 of itself in a step of 0.1 ms, and so never moves. Such a variable keeps Kahan's remainder in a second array.
+  Only variables that are known to go 1/128 of their way in a step do without, so an ordinary cell at 1 ms pays nothing.
+- After 17 minutes, a float `t` has steps of 0.06 ms. Whatever depends only on `t` and parameters is worked out in double precision.
+
+With both, 500 driven cells over 1 s at 0.1 ms gave every one of Brian2's spikes in the same step: 6,055 of a conductance cell with `rk2`, and 30,619 of a linear one with `exact`.
+The guess beforehand was that one in a few thousand would move.
+
+## `exact` is numerical
+
+Brian2 solves linear equations symbolically. Here the matrix exponential is worked out for each distinct cell by scaling and squaring, in the form exp(M h) - 1.
+Equal time constants, rotation and singular matrices then need no cases of their own.
+
+## When arrivals are added
+
+Brian2 adds them between the threshold and the reset. The first version always did, which cost every link a tick of reach, and made plastic projections visit each synapse twice.
+Now, if neither the reset nor refractoriness touches a variable that receives, the next step adds them at its start. A probe of such a variable uses the fresh sums that
+conductances already had, and `set` drops the pending arrivals.
+
+## What the library showed
+
+- E-GLIF clamps its potential in every step, and GLIF resets from the potential before the step. Neither is an equation, so cells got `each_step`.
+- Hodgkin-Huxley at the default step of 1 ms would run and be wrong, so cells got `max_step`.
+- Exponential Euler takes a conductance at its first value, which overstates a synapse of 0.2 ms by 27% at 0.1 ms. NEST gave 304 spikes at 0.01 ms, and 305 at 0.1 ms.
+
+| `HH_cond_exp` | 0.01 ms | 0.1 ms |
+|---|---|---|
+| exponential Euler | 306 | 338 |
+| **the same with mean conductances** | 304 | 284 |
+| `rk4` | 304, each 0.13 to 0.15 ms before NEST's stamp after the peak | not tried |
+
+## Wrong turns
+
+- The decoder asked every stimulus for a receptor, also currents. Only the tests on real nodes met it.
+- `expm1(x)` as `x*exprel(x)` is NaN at minus infinity, which would have silenced a sharp escape rate just when it should fire.
