@@ -25,3 +25,20 @@ A model that wrote none of them read the changes from 2de44c3 to 5f4f6ab, and so
 | K52, placement | The tightest of eight loops is bounded again, the usual network is back beside the slow one, and tiny populations have a test of their memory. Their time has none |
 | K52, `SharesWorkAmongAllNodes` | Unchanged. It repeats, but its 1.3 for tight loops is no rule: with the brain of seed 3, one copy uses six of eight nodes, up to 1.6. Its other bounds held for seeds 1 to 3 |
 | K53, tests that depend on load | Unchanged. `test_a_paused_node_is_named` passed 6 of 6 at a load of over 120 on 32 cores. The fault tests that time out on few cores were not run |
+
+## For the rule of [all three members](all-three-members.md)
+
+The model that changed these wrote this list. No other has checked it yet.
+
+| tests | change |
+|---|---|
+| In `tests/regressions/`: `log_histories`, `stale_nodes`, and `test_` `log_rule`, `log_going_on`, `log_readers`, `log_returns`, `log_outages`, `log_foundings`, `log_seats`, `dead_foundings`, `founding_beside_absent_nodes`, `given_up_histories`, `lost_setups`, `ends_of_other_generations`, `hung_local_disk`, `mending`, `unreadable_outcomes`, `restarts_during_a_stop`. In `tests/system/`: `test_cluster`, `test_life_cycle`, `test_whole_or_nothing`. In `tests/faults/`: `rig`, `test_outages` | `--without` where they go on beside an absent member. A `stop` in doubt must fail, and not warn. Two tests that passed on a refusal now go on |
+| `test_one_bad_disk` | Five tests require the refusal first, and then success with `--without` |
+| The tests of a backup, an image and a moved node; `two_members_alone_can_confirm_a_lesion`; `go_on_without_what_n0_has`; `LifeCycle.ARetiredFounderLetsNoShortenedLogVote` | The stale member dies after the resume, and not before it. With `--without` they would be two losses. Refusals name the absent member, and no longer the old disk |
+| `a_resume_that_founds_the_log_anew_does_not_undo_a_stop` | Its trigger no longer needs a founding. It now waits for a module's state |
+| `a_gathered_run_is_whole_though_its_log_ends_in_a_change_of_members`, `with_n2_written_off` | A founding writes the member off, since the repair no longer does |
+| The six expected failures about old disks, halted runs, a late copy and a launch | No longer expected to fail. `sim.commands_lose_a_last_note`, which passed either way, is gone |
+| `recovery_test`, `random_faults_test`, the simulation's operator | They retire a member or found anew, where they vouched. The test of a vouched change is gone, with `log_file_test` |
+| `quorum_test`, `refounding_test`, `run_folder_test`, the clients' `harness.h` | Cases of deleted exemptions are replaced by cases of the new rule |
+| The judge of `myelin_sim --commands` | **Looser in one place.** While one machine's data is lost and another is off or starting, a reader may lack trailing entries with no tick or input. Its old disks are no longer marked as copies, and folders and files are set back too |
+| `spec/check.sh` | Two foundings are now searched with a loss, and old disks are not recognised. The four searches of vouching and `RETIRED_NOT_COUNTED` are gone. So are `COPY_ELECTS_FIRST_LEADER` and `LONE_SEED_BESIDE_SILENCE`, which no longer fail within the bounds; the product keeps both guards. Four planted faults are new |

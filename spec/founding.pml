@@ -1,5 +1,5 @@
 /*
- * Which log is the run's: `weigh`, the repair's copies and admissions, and founding the log anew, as
+ * Which log is the run's: `find_quorum`, the repair's copies and admissions, and founding the log anew, as
  * docs/input-log.md has them. check.sh sets the bounds (FOUNDINGS <= 2, ENTRIES <= 3, LOSSES) and plants
  * the faults. Nothing committed is ever replaced, and a log that the rule accepts has all of it, whichever
  * nodes are silent.
@@ -8,13 +8,13 @@
  * of input_log.pml, so here an election and the commit of one entry are one step, and a longer log is also
  * that of a later ballot. A command may die between any two of its steps.
  *
- * Left out: entries past the commit mark, the folder (which only raises doubt), members that the repair has
- * written off, ends that stand without the members, and a command that begins again from its own first seed.
+ * Left out: entries past the commit mark, the folder (which only raises doubt), members that are
+ * written off, ended runs (see reopening.pml), and a command that begins again from its own first seed.
  */
 
 #define NOBODY 9
 
-mtype = { blank, copy, own };   /* a log that is damaged, or seen to be restored, is a copy */
+mtype = { blank, copy, own };   /* a damaged log is a copy. An old one passes for the node's own */
 
 typedef Node {
   mtype standing;
@@ -22,6 +22,7 @@ typedef Node {
   byte generation, length;  /* of its log */
   bit led;                  /* that log has had a leader */
   bit first;                /* it is a founding's first seed, or a copy of that */
+  bit voter;                /* it has been admitted since it last started */
   bit left                  /* it has left the run for the present command, and takes its orders */
 };
 
@@ -58,15 +59,14 @@ hidden byte doubt, stands;
 #define votes(n) (node[n].standing == own)
 #endif
 
-/* Raises doubt if two of these may have committed something that those who answer do not show. */
+/* Raises doubt if two of these have lost their logs. */
+#define only_seeded (chosen > 0 && !node[newest].led)
 inline ask(set) {
   count = 0;
-  for (j : 0 .. 3) { count = count + (has((set) & answering, j) && votes(j)) }
-#ifdef RETIRED_NOT_COUNTED
-  count = count + size((set) & ~listed);
-#endif
+  for (j : 0 .. 3) { count = count + (has((set) & answering, j) && (votes(j) || only_seeded)) }
   doubt = doubt || count < 2
 }
+#define hear(set) doubt = doubt || ((set) & silent) != 0
 
 #ifdef ONLY_A_LEADER_OVERTAKES
 #define may_overtake node[newest].led
@@ -82,7 +82,7 @@ inline ask(set) {
 #endif
 
 /* Sets `newest`, its generation `chosen`, and `doubt`. */
-inline weigh() {
+inline find_quorum() {
   newest = NOBODY; chosen = 0; rivals = 0; rumoured = 0; seen = 0; stands = 0;
   for (g : 0 .. FOUNDINGS) {
     best = NOBODY; seeded = 0;
@@ -108,22 +108,11 @@ inline weigh() {
   }
   doubt = (newest == NOBODY || silent != 0 && rumoured > chosen);
   ask(gen[chosen].members);
-  for (g : 1 .. FOUNDINGS) { if :: has(rivals, g) -> ask(gen[g].members) :: else fi }
-  if :: !stands && chosen > 0 -> ask(gen[chosen].predecessors) :: else fi;
-#ifndef LONE_SEED_BESIDE_SILENCE
-  /* A rival founding has marked two members of the last log that had a leader, and one of them answers. */
-  count = 0; lost = 0;
-  for (j : 0 .. 3) {
-    if
-    :: has(answering, j) ->
-       count = count || node[j].led && node[j].generation == gen[chosen].origin &&
-                        gen[node[j].generation].members == gen[chosen].predecessors;
-       lost = lost || !votes(j) || node[j].founded != node[j].generation && node[j].founded != chosen
-    :: else
-    fi
-  }
-  doubt = doubt || !stands && chosen > 0 && silent != 0 && node[newest].first && (!count || lost || size(silent) > 1);
+#ifndef TWO_MEMBERS_SUFFICE
+  hear(gen[chosen].members);
 #endif
+  for (g : 1 .. FOUNDINGS) { if :: has(rivals, g) -> hear(gen[g].members) :: else fi }
+  if :: !stands && chosen > 0 -> hear(gen[chosen].predecessors) :: else fi;
   skip
 }
 
@@ -136,38 +125,36 @@ inline check_newest() {
 
 inline give_log(n, which, its_length, its_led, its_standing) {
   node[n].founded = which; node[n].generation = which;
-  node[n].length = its_length; node[n].led = its_led; node[n].standing = its_standing; node[n].first = 0
+  node[n].length = its_length; node[n].led = its_led; node[n].standing = its_standing; node[n].first = 0;
+  node[n].voter = 0
 }
 
 /*
- * Two members with their own logs are voters, or could be vouched for. All three need no vouching, and admit
- * the one that has lost its log. `out` is the one of those who takes no part, if any.
+ * Two voters go on. So do all members that are listed, if at most one is retired or has lost its log, and they
+ * then are voters. `out` is the one of those who takes no part, if any.
  */
 #define holds(n, which)     (node[n].standing != blank && node[n].generation == which && node[n].founded == which)
-#ifdef COPY_ELECTS_FIRST_LEADER
-#define may_count_copies true
-#else
-#define may_count_copies stands
-#endif
 #define present(which, out) (gen[which].members & listed & ~(1 << out))
 inline go_on(which, out) {
-  count = 0; seeded = 0; best = 0; lost = 0; stands = 0;
+  count = 0; seeded = 0; best = 0; lost = 0; stands = 0; seen = 0;
   for (j : 0 .. 3) {
     if
     :: has(present(which, out), j) && holds(j, which) ->
-       seeded++; count = count + votes(j); stands = stands || node[j].led;
+       seeded++; seen = seen + node[j].voter; count = count + votes(j); stands = stands || node[j].led;
        best = (node[j].length > best -> node[j].length : best)
     :: else -> lost = lost || has(present(which, out), j) && node[j].founded != which
     fi
   }
   if
-  :: !lost && best < ENTRIES && (count >= 2 || size(present(which, out)) == 3 && seeded >= 2 && may_count_copies) ->
+  :: !lost && best < ENTRIES &&
+     (seen >= 2 || !has(gen[which].members & listed, out) && (count >= 2 || seeded >= 2 && stands)) ->
      assert(best == commits);
      for (j : 0 .. best - 1) { assert(gen[which].entry[j] == committed[j]) }
      gen[which].entry[best] = which + 1; committed[best] = which + 1; commits++;
      gen[which].known = 1;
      for (j : 0 .. 3) {
-       if :: has(present(which, out), j) -> give_log(j, which, commits, 1, own); node[j].left = 0 :: else fi
+       if :: has(present(which, out), j) -> give_log(j, which, commits, 1, own); node[j].left = 0; node[j].voter = 1
+       :: else fi
      }
   :: else
   fi
@@ -176,7 +163,7 @@ inline go_on(which, out) {
 /* The nodes that answer leave the run. The new members are all but `out`, and the old ones go first. */
 #define successors(out) (15 - (1 << out))
 inline plan(number, out) {
-  weigh();
+  find_quorum();
   if
   :: accepted && number > seen && gen[number].members == 0 && size(successors(out) & answering) >= 2 &&
      !has(gen[chosen].members & answering, out) ->
@@ -186,7 +173,7 @@ inline plan(number, out) {
      gen[number].origin = (node[newest].led -> chosen : gen[chosen].origin);
      gen[number].base = node[newest].length;
      for (j : 0 .. node[newest].length - 1) { gen[number].entry[j] = gen[chosen].entry[j] }
-     for (j : 0 .. 3) { node[j].left = has(answering, j) }
+     for (j : 0 .. 3) { node[j].left = has(answering, j); node[j].voter = node[j].voter && !node[j].left }
      unmarked = answering;
      unseeded = successors(out) & answering;
      first_seed = (unseeded & gen[chosen].members -> unseeded & gen[chosen].members : unseeded)
@@ -245,7 +232,7 @@ inline copy_newest(n, its_standing) {
 }
 /* The repair copies the newest setup and log that it sees, even in doubt, and admits only under the rule. */
 inline repair(n) {
-  weigh();
+  find_quorum();
   if
   :: newest != NOBODY && has(answering, n) && !any_left ->
      if
@@ -269,12 +256,15 @@ inline repair(n) {
 #define may_lose (losses < LOSSES && victim == NOBODY)
 inline lose(n) { losses++; victim = n; node[n].left = 0 }
 inline wipe(n) { lose(n); give_log(n, 0, 0, 0, blank) }
-inline restore(n) { lose(n); give_log(n, 0, 0, 0, copy) }
-inline retire(n) { lose(n); retired = 1 }
+inline damage(n) { lose(n); give_log(n, 0, 0, 0, copy) }
+inline restore(n) { lose(n); give_log(n, 0, 0, 0, own) }
+#define may_set_back(n) (may_lose && node[n].length > gen[node[n].generation].base)
+inline set_back(n) { lose(n); node[n].length--; node[n].voter = 0 }
+inline retire(n) { lose(n); retired = 1; node[n].voter = 0 }
 
 /* As `verify` does, when every member answers with its own log, and that has everything. */
 inline make_good() {
-  weigh();
+  find_quorum();
   count = 0;
   for (j : 0 .. 3) {
     count = count + (has(gen[chosen].members & answering, j) && holds(j, chosen) && node[j].standing == own &&
@@ -288,6 +278,7 @@ inline make_good() {
   step(may_seed(n), seed(n)) step(may_mark(n), mark(n)) \
   step(may_enter(n, 1), enter(n, 1)) step(may_enter(n, 2), enter(n, 2)) \
   step(may_lose, wipe(n)) step(may_lose, restore(n)) step(may_lose, retire(n)) \
+  step(may_lose, damage(n)) step(may_set_back(n), set_back(n)) \
   step(true, go_on(0, n)) step(true, go_on(1, n)) step(true, go_on(2, n))
 #define may_plan (founding == 0 && foundings < FOUNDINGS)
 #define rule_steps_of(n) \
@@ -309,7 +300,7 @@ end:
        step(answering & ~listed, skip)
        :: (answering & ~listed) == 0 ->
           if
-          step(true, weigh(); if :: accepted -> check_newest() :: else fi)
+          step(true, find_quorum(); if :: accepted -> check_newest() :: else fi)
           step(victim != NOBODY && !retired && losses < LOSSES, make_good())
           rule_steps_of(0) rule_steps_of(1) rule_steps_of(2) rule_steps_of(3)
           fi

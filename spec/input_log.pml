@@ -1,8 +1,8 @@
 /*
  * Agreement in the input log, with take-over, lost disks and one change of members. docs/input-log.md
  * describes the protocol. check.sh sets the bounds (BALLOTS <= 3, ENTRIES <= 2, CHANGE <= 1, LOSSES) and
- * plants the faults. founding.pml has the generations. With START_CHANGED the search begins where the change has just been committed. With
- * VOUCH the operator may vouch, and SUPPORT also checks which members a leader may count on.
+ * plants the faults. founding.pml has the generations. With START_CHANGED the search begins where the change has just been committed.
+ * SUPPORT also checks which members a leader may count on.
  *
  * Epoch 0 has members 0, 1 and 2. The entry STOP ends it, and epoch 1 has members 0, 1 and 3.
  *
@@ -15,13 +15,10 @@
  * - An old disk is an empty one that has accepted an old ballot again, and knows that it is a copy.
  * - A restart that keeps the disk only makes a member do less, which any member is free to do.
  * - So does learning of epoch 1 before meeting one of its ballots, which outrank all of epoch 0.
- * - So does a member that is gone for good. The operator may vouch whether or not one is.
+ * - So does a member that is gone for good. To do without its answer is to take that of an empty disk.
  * - So does a campaign that is abandoned. Instead, a candidate does not promise, stand or lose its disk.
  */
 
-#ifndef VOUCH
-#define VOUCH 0
-#endif
 #ifndef SUPPORT
 #define SUPPORT 0
 #endif
@@ -47,7 +44,6 @@ typedef Ballot {
 
 typedef Node {
   bit voter;
-  bit forgot;               /* it is blank or has a copy. With neither of the two, it is intact */
   byte promised;            /* a rank */
   byte accepted, length;
   byte campaign             /* a ballot, or 0 */
@@ -60,8 +56,6 @@ byte committed[2];
 byte epoch_start;           /* of epoch 1, or 0 while the change is not committed */
 byte stale = NOBODY;        /* the one member whose disk may be behind what it once said */
 bit released;               /* the change was committed, at a time when neither member that stays was stale */
-byte change_rank;           /* with VOUCH: of the ballot whose votes committed the change */
-bit vouched;                /* until all members of epoch 1 have its log */
 byte losses;
 hidden byte i, j, count;
 
@@ -120,18 +114,12 @@ inline plan_entries(b, k) {
 #define may_lead(n, b, k) (b > 0 && node[n].campaign == b && rank(b) > node[n].promised && \
                            (ballot[b].voters + node[n].voter >= 2 || both_answered(b)) && \
                            (k == 0 || CHANGE && ballot[b].epoch == 0))
-#ifdef ANY_CHANGE_WILL_DO
 #define holds_change(b, k) (ballot[b].epoch == 1 || ends_epoch(b, k))
-#else
-#define holds_change(b, k) (weight(b, k) >= change_rank * 4 + epoch_start)
-#endif
 inline lead(n, b, k) {
   promise(n, b);
   if
   :: ballot[b].epoch == 1 && !holds_change(ballot[b].best, ballot[b].best_length) ->
-     /* Only vouching can leave two voters of epoch 1 without the change. The candidate then gives up. */
-     assert(vouched);
-     ballot[b].state = abandoned
+     assert(false)
   :: else ->
      ballot[b].base = ballot[b].best_length;
      assert(ballot[b].epoch == 0 || ballot[b].base >= epoch_start);
@@ -148,7 +136,7 @@ inline lead(n, b, k) {
 #ifdef ANY_TWO_CHANGE_MEMBERS
 #define commits(b, k) two_voted(b, k)
 #else
-#define commits(b, k) (ends_epoch(b, k) && !vouched -> voted(0, b, k) && voted(1, b, k) : two_voted(b, k))
+#define commits(b, k) (ends_epoch(b, k) -> voted(0, b, k) && voted(1, b, k) : two_voted(b, k))
 #endif
 inline count_votes(b) {
   for (count : 1 .. ballot[b].length) {
@@ -158,7 +146,6 @@ inline count_votes(b) {
          assert(committed[i] == 0 || committed[i] == ballot[b].entry[i]);
          committed[i] = ballot[b].entry[i]
        }
-       change_rank = (VOUCH && ends_epoch(b, count) && epoch_start == 0 -> b : change_rank);
        epoch_start = (ends_epoch(b, count) -> count : epoch_start)
     :: else
     fi
@@ -192,11 +179,10 @@ inline accept(n, b, k) {
   fi;
   if
   :: earns_trust(n, b, k) ->
-     node[n].voter = 1; node[n].forgot = 0; stale = (stale == n -> NOBODY : stale); forget_admissions(n)
+     node[n].voter = 1; stale = (stale == n -> NOBODY : stale); forget_admissions(n)
   :: else
   fi;
-  vouched = (vouched && !(in_new_epoch(0) && in_new_epoch(1) && in_new_epoch(IN)));
-  released = (released || epoch_start > 0 && !vouched && stale != 0 && stale != 1)
+  released = (released || epoch_start > 0 && stale != 0 && stale != 1)
 }
 
 /* Once released, the removed member does not count as the one that may be stale. */
@@ -213,34 +199,12 @@ inline lose_disk(n) {
 #ifndef AMNESIAC_VOTES
   node[n].voter = 0;
 #endif
-#ifndef OLD_DISK_UNNOTICED
-  node[n].forgot = VOUCH;
-#endif
 #ifdef ADMIT_LATER_INCARNATION
   for (i : 1 .. 3) { ballot[i].admitted = ballot[i].admitted | ((ballot[i].state != 0) << n) }
 #else
   forget_admissions(n)
 #endif
 }
-
-/*
- * `resume` vouches for members with their own logs, and so does each of them once the third is retired. Any
- * two votes then commit the change, and an intact member is a voter without being admitted. The new member
- * is intact from the start, with its empty log. This holds whenever it happens, and whoever is silent.
- */
-#define may_vouch (VOUCH && !vouched && !(in_new_epoch(IN) && node[IN].voter))
-inline vouch() {
-  vouched = 1;
-  count_votes(0); count_votes(1); count_votes(2); count_votes(3);
-  drop_settled_votes()
-}
-#ifdef ANY_NEWCOMER_TRUSTED
-#define intact(n) (!node[n].voter && (n == IN || !node[n].forgot))
-#else
-#define intact(n) (!node[n].voter && !node[n].forgot)
-#endif
-#define may_trust(n) (vouched && intact(n) && idle(n) && (n != IN || epoch_start > 0))
-inline trust(n) { node[n].voter = 1; forget_admissions(n) }
 
 /*
  * A leader resigns unless a member supports it, and only then does the operator step in. So a supporter
@@ -273,7 +237,6 @@ inline trust(n) { node[n].voter = 1; forget_admissions(n) }
   steps_with_length(n, b, 0) steps_with_length(n, b, 1) steps_with_length(n, b, 2)
 #define steps_of(n) \
   step(may_lose_disk(n), lose_disk(n)) \
-  step(may_trust(n), trust(n)) \
   steps_with_ballot(n, 0) steps_with_ballot(n, 1) steps_with_ballot(n, 2) steps_with_ballot(n, 3)
 
 init {
@@ -289,7 +252,6 @@ init {
   fi;
 end:
   do
-  step(may_vouch, vouch())
   steps_of(0) steps_of(1) steps_of(2) steps_of(3)
   od
 }

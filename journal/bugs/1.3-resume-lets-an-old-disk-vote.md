@@ -19,3 +19,5 @@ The members are a, b and c.
 a, b and the folder have the same blocks in both, and c is silent in both. In 1 the promises say that readers read and `resume` goes on, so in 2 they do too. With one disk set back and one member silent,
 the two that wrote must share *two* disks with the two that are read, and that takes a fourth member. Other listed nodes are no help, since a and c must be able to go on while those are down. When they are up and know of more, the rule doubts, as it does for a folder that is not as old.
 A log of 0.1.0 that is copied with fresh times is the same case: nothing in it says which file it was, or when.
+
+**Mended in 0.3.0.** No disk is trusted: going on takes [all three members](../all-three-members.md). `test_old_disks.py` has the history.

@@ -8,3 +8,5 @@
 - **What stays.** If one founder restarts in that moment and another is down, those two may have begun without the third, so the launch fails. So it does if a founder refuses the run, or two of a fork's founders lack its past.
   The command says so, and no tick or input has been confirmed. `test_a_run_starts_though_one_founder_is_down_and_another_dies_before_it_has_a_log` is expected to fail.
 - **Cost.** A flag in `Open`.
+
+**Mended in 0.3.0.** If the launch has reached only one other founder, and that one has had no leader, nothing can have been voted for. The restarted founder then founds its log again.

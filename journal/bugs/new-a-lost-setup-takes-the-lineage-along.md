@@ -14,3 +14,5 @@
   Generation 0 now has no lineage (`FoundingAnew.AForkDoesNotTakeItsParentsFoundingsForItsOwn`).
 - **Cost.** One more small file in store format 3, and its sync at each founding. A disk that loses both files still guesses.
 - **Left.** The same tester saw `resume` call a member with a damaged setup silent, after a founding was killed. This fix does not mend that, and nothing else was tried.
+
+**Mended in 0.3.0.** A disk without both files sets all its ticks aside, unless it has a log of the present generation. A node whose setup is damaged while it runs answers with the one in its memory.

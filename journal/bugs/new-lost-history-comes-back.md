@@ -40,3 +40,5 @@ The clock's first tick stood in for the sealed marks, which it equals in these r
 Every holder that went on is past the resume's horizon, so any mistake about whether a node missed the resume removes saved ticks, in runs that never lost a disk.
 A safe form needs the marks of all resumes in the log, in order, a mark on the disk that is durable before the node computes, and a rule for disks without one. By reading, it also needs what generations have:
 readers, the repair and the other holders must take nothing from a node until it has been checked, also when no leader is there to send a bulletin.
+
+**Mended in 0.3.0.** A resume beside an absent member takes `--without`, and then always founds the log anew, so the absent holder is checked. The cases that were found by reading stay.

@@ -6,3 +6,5 @@
 - **Cause.** Only a founding looks beyond the holders, and none is planned while the run has a clock. Other nodes report no copy to the leader.
 - **Not fixed,** and no fix was tried: it takes new reports, or a founding under a run that is going. `stop` and then `resume` got out of both cases with every tick.
 - **Test.** `test_idle_holders.py::test_a_resume_uses_a_copy_that_comes_late_on_a_node_that_is_no_holder`, expected to fail.
+
+**Mended in 0.3.0.** A run that is still preparing can be founded anew, and `resume` plans again whenever another node comes up while a module has no state.

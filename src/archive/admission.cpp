@@ -5,13 +5,13 @@
 
 namespace myelin::archive {
 
-Finding weigh_disks(const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
-  static const Witness silence;
-  std::vector<Testimony> nodes;
+Quorum quorum_of(const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
+  static const ReplicaState silence;
+  std::vector<Replica> nodes;
   nodes.reserve(disks.size() + silent.size());
-  for (const Disk& disk : disks) nodes.push_back({disk.machine.name, &disk.inventory.witness});
+  for (const Disk& disk : disks) nodes.push_back({disk.machine.name, &disk.inventory.replica});
   for (const std::string& name : silent) nodes.push_back({name, &silence});
-  return weigh(nodes, {});
+  return find_quorum(nodes, {});
 }
 
 std::vector<std::string> retired_members(const std::vector<Disk>& disks,
@@ -19,7 +19,7 @@ std::vector<std::string> retired_members(const std::vector<Disk>& disks,
   const auto name_of = [](const Disk& disk) { return disk.machine.name; };
   std::vector<std::string> retired;
   std::ranges::copy_if(
-      weigh_disks(disks, silent).members, std::back_inserter(retired), [&](const std::string& name) {
+      quorum_of(disks, silent).members, std::back_inserter(retired), [&](const std::string& name) {
         return std::ranges::count(disks, name, name_of) + std::ranges::count(silent, name) == 0;
       });
   return retired;
@@ -27,25 +27,25 @@ std::vector<std::string> retired_members(const std::vector<Disk>& disks,
 
 std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
                                             const std::vector<std::string>& silent) {
-  const Finding finding = weigh_disks(disks, silent);
-  if (!finding.doubt.empty() || finding.newest.witness == nullptr) return {};
-  const Witness& newest = *finding.newest.witness;
+  const Quorum quorum = quorum_of(disks, silent);
+  if (!quorum.doubt.empty() || quorum.newest.state == nullptr) return {};
+  const ReplicaState& newest = *quorum.newest.state;
   // A lone seed must not get a second while old members can still vote.
   const auto unmarked = [&](const Disk& disk) {
-    return disk.inventory.witness.has_log() && disk.inventory.witness.founded < finding.generation;
+    return disk.inventory.replica.has_log() && disk.inventory.replica.founded < quorum.generation;
   };
   if (!newest.had_a_leader() && std::ranges::any_of(disks, unmarked)) return {};
   // Members that have the run open store their commit marks themselves, once they have a leader.
   const bool may_elect = std::ranges::count_if(disks, [&](const Disk& disk) {
-                           return disk.open && std::ranges::count(finding.members, disk.machine.name) > 0;
+                           return disk.open && std::ranges::count(quorum.members, disk.machine.name) > 0;
                          }) >= 2;
   std::map<std::string, Admission> found;
   for (const auto& [machine, writable, open, inventory] : disks) {
-    const Witness& log = inventory.witness;
-    const bool has_all = log.has_log() && log.epoch == finding.epoch &&
+    const ReplicaState& log = inventory.replica;
+    const bool has_all = log.has_log() && log.epoch == quorum.epoch &&
                          (log.position == newest.position || log.commit >= newest.end());
-    const std::int64_t commit = (open && may_elect) || !finding.absent.empty() ? 0 : finding.readable;
-    const bool counts = log.intact() && (log.commit >= commit || commit == finding.entries);
+    const std::int64_t commit = (open && may_elect) || !quorum.absent.empty() ? 0 : quorum.readable;
+    const bool counts = log.intact() && (log.commit >= commit || commit == quorum.entries);
     if (has_all && !counts && writable && !inventory.input_log_damaged)
       found[machine.name] = {version_of(inventory), commit};
   }
@@ -53,7 +53,7 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
 }
 
 void admit(Files& files, RunId run, const Inventory& seen, const Admission& admission) {
-  const auto [epoch, round, node, incarnation, end] = seen.witness.position;
+  const auto [epoch, round, node, incarnation, end] = seen.replica.position;
   admit_log(files, layout::input_log(run), run, {{epoch, round, node, incarnation}, end}, admission.commit);
 }
 

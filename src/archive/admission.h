@@ -6,7 +6,7 @@
 
 namespace myelin::archive {
 
-Finding weigh_disks(const std::vector<Disk>& disks, const std::vector<std::string>& silent);
+Quorum quorum_of(const std::vector<Disk>& disks, const std::vector<std::string>& silent);
 std::vector<std::string> retired_members(const std::vector<Disk>& disks,
                                          const std::vector<std::string>& silent);
 // By node. Empty unless the rule holds.

@@ -257,7 +257,7 @@ class DiskScan {
       holdings_[module].state = {whole_base(disk.setup->options, tail), tail.reach()};
     found_.input_log_damaged = !attempt([&] { read_input_log(); });
     // A log may be waiting for its setup to be repaired.
-    if (input_log_ || found_.input_log_unread) found_.witness = {};
+    if (input_log_ || found_.input_log_unread) found_.replica = {};
     if (!disk.setup) return;
     found_.setup = disk.setup->generation;
     attempt([&] { confirm(disk.setup, disk.outcome); });
@@ -303,7 +303,7 @@ class DiskScan {
 
   void describe(const Setup& setup) {
     const Progress& progress = stored_->progress();
-    found_.witness = stored_->witness(0);
+    found_.replica = stored_->replica(0);
     found_.entries = progress.entries;
     found_.over = progress.over();
     found_.first_tick = setup.options.first_tick;

@@ -4,7 +4,7 @@
 #include <compare>
 
 #include "protocol/pages.h"
-#include "protocol/witness.h"
+#include "protocol/replica_state.h"
 
 namespace myelin::archive {
 
@@ -101,7 +101,7 @@ struct Inventory {
   bool module_log_damaged = false;
   bool input_log_damaged = false;
   // The rest is the run as this disk knows it, and needs the setup.
-  Witness witness{Witness::Log::kNone};
+  ReplicaState replica{ReplicaState::Log::kNone};
   std::int64_t entries = -1;
   bool over = false;
   Tick first_tick = 0;
@@ -112,7 +112,7 @@ struct Inventory {
   std::vector<std::string> modules;        // their names
   std::vector<std::uint32_t> list_pieces;  // by module
   MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, unread, problems, unread_segments,
-                input_log_unread, module_log_damaged, input_log_damaged, witness, entries, over, first_tick,
+                input_log_unread, module_log_damaged, input_log_damaged, replica, entries, over, first_tick,
                 saved, nodes, holders, members, modules, list_pieces)
 
   const Holding& holding(StreamId stream) const;

@@ -295,15 +295,15 @@ class Assessor {
 // seed by.
 void spare_other_generations(const std::vector<Disk>& disks, const std::vector<std::string>& silent,
                              const Inventory& newest, Assessment& assessment) {
-  const Finding finding = weigh_disks(disks, silent);
-  const bool may_have_died = finding.newest.witness == nullptr || finding.newest.witness->is_first_seed();
+  const Quorum quorum = quorum_of(disks, silent);
+  const bool may_have_died = quorum.newest.state == nullptr || quorum.newest.state->is_first_seed();
   for (const auto& [machine, writable, open, disk] : disks) {
-    const Witness& log = disk.witness;
-    const bool older_log = log.has_log() && log.generation < finding.generation;
+    const ReplicaState& log = disk.replica;
+    const bool older_log = log.has_log() && log.generation < quorum.generation;
     const bool earlier = older_log || may_have_missed_a_founding(disk, newest);
     const bool has_a_rivals_number =
-        older_log && log.founded != log.generation && log.founded != finding.generation;
-    const bool in_doubt = (earlier && may_have_died) || (disk.setup > newest.setup && !finding.shown);
+        older_log && log.founded != log.generation && log.founded != quorum.generation;
+    const bool in_doubt = (earlier && may_have_died) || (disk.setup > newest.setup && !quorum.shown);
     if ((in_doubt && !silent.empty()) || (has_a_rivals_number && may_have_died))
       assessment.orders.erase(machine.name);
   }
@@ -319,13 +319,13 @@ std::string Assessment::verdict() const {
 }
 
 const Inventory* newest_of(const std::vector<Disk>& disks) {
-  const std::uint32_t generation = weigh_disks(disks, {}).generation;
+  const std::uint32_t generation = quorum_of(disks, {}).generation;
   const auto newest = std::ranges::max_element(disks, {}, [&](const Disk& disk) {
     const Inventory& known = disk.inventory;
     // A founding that died may have left its setup and its outcome without its log.
-    const bool overtaken = std::max<std::int64_t>(known.witness.generation, known.setup) > generation;
+    const bool overtaken = std::max<std::int64_t>(known.replica.generation, known.setup) > generation;
     // A disk gets the setup before the log, and its old one may go on with entries that were given up.
-    const bool outlived = known.witness.has_log() && known.witness.generation < generation;
+    const bool outlived = known.replica.has_log() && known.replica.generation < generation;
     return std::tuple(known.entries > 0, !overtaken, known.setup, !outlived,
                       edition(known.entries, known.over));
   });

@@ -11,8 +11,8 @@
 #include "client/archive_survey.h"
 #include "client/cluster_file.h"
 #include "client/key_file.h"
-#include "client/recollection.h"
 #include "client/run_folder.h"
+#include "client/run_hints.h"
 
 namespace myelin {
 namespace {
@@ -80,7 +80,7 @@ void check_reaches_the_record(const RunFolder& folder) {
     if (!unlisted.empty())
       fmt::print(stderr, "not in the cluster file, so any copy stays on: {}\n", fmt::join(unlisted, ", "));
   } else if (unlisted.empty()) {
-    const bool has_record = recollection_of(folder).saved > setup.options.first_tick;
+    const bool has_record = hints_of(folder).saved > setup.options.first_tick;
     if (has_record && survey.silent().empty() && !survey.knows_deleted(setup.id)) {
       throw RunError(
           "nothing was deleted: no node holds the run, so they may have been started with other data "

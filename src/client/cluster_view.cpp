@@ -40,7 +40,7 @@ Nanos rest_until(const NodeView& node, bool surveying) {
 }
 
 bool is_later(const msg::Status& status, const Setup& setup) {
-  return std::max(status.witness.generation, status.witness.founded) > setup.generation;
+  return std::max(status.replica.generation, status.replica.founded) > setup.generation;
 }
 
 // A later generation may have nodes that have joined the cluster since this client began, or left it again.
@@ -72,22 +72,22 @@ ClusterView::ClusterView(const Setup& setup)
       placement_(initial_placement(setup)),
       members_(setup.plan.members),
       nodes_(setup.nodes.size()),
-      witnesses_(nodes_.size()),
+      replicas_(nodes_.size()),
       folder_{setup.generation, 0, kMaxTick},
       generation_(setup.generation) {}
 
-Finding ClusterView::finding() const {
-  std::vector<Testimony> listed;
-  for (NodeId node = 0; node < witnesses_.size(); ++node) {
+Quorum ClusterView::quorum() const {
+  std::vector<Replica> listed;
+  for (NodeId node = 0; node < replicas_.size(); ++node) {
     const NodeSpec& spec = setup_.nodes[node];
-    if (!spec.retired || !witnesses_[node].silent()) listed.push_back({spec.name, &witnesses_[node]});
+    if (!spec.retired || !replicas_[node].silent()) listed.push_back({spec.name, &replicas_[node]});
   }
-  return weigh(listed, folder_);
+  return find_quorum(listed, folder_);
 }
 
 // The nodes may show the whole log, and yet not give all of it.
-std::string ClusterView::weigh_testimony() const {
-  const Finding found = finding();
+std::string ClusterView::reason_to_doubt() const {
+  const Quorum found = quorum();
   if (!found.doubt.empty()) return found.doubt;
   if (found.entries > progress_.entries) return "a node once knew more of the input log than can be read now";
   if (stored_ || leader_ != kNoNode || found.readable <= progress_.entries) return {};
@@ -97,17 +97,17 @@ std::string ClusterView::weigh_testimony() const {
 
 std::string ClusterView::doubt() const {
   std::string text = fmt::format("cannot tell whether the run saved more than the ticks before {}: {}",
-                                 surely_saved(), weigh_testimony());
-  if (const Finding found = finding(); !found.doubt.empty() && !found.needed.empty())
+                                 surely_saved(), reason_to_doubt());
+  if (const Quorum found = quorum(); !found.doubt.empty() && !found.needed.empty())
     text += "; " + how_to_give_up("", std::vector<std::string>(found.needed.begin(), found.needed.end()));
   return text;
 }
 
 // No leader is there to commit them, so this reader takes them as the next leader will.
 void ClusterView::adopt_last_entries(Outbox& out) {
-  const Finding found = finding();
-  const bool electing = std::ranges::count(witnesses_, true, &Witness::voting) >= 2;
-  if (leader_ != kNoNode || electing || !found.doubt.empty() || found.newest.witness == nullptr ||
+  const Quorum found = quorum();
+  const bool electing = std::ranges::count(replicas_, true, &ReplicaState::voting) >= 2;
+  if (leader_ != kNoNode || electing || !found.doubt.empty() || found.newest.state == nullptr ||
       found.readable <= progress_.entries || !out.every(kRoundPeriod, next_adoption_))
     return;
   adopter_ = std::ranges::find(setup_.nodes, found.newest.node, &NodeSpec::name) - setup_.nodes.begin();
@@ -121,7 +121,7 @@ bool ClusterView::shelved() const {
   const auto may_take_part = [](const NodeView& node) {
     if (!node.status) return false;
     return node.status->role > Role::kArchive || node.status->awaits_order ||
-           (node.status->role == Role::kStranger && node.status->witness.silent());
+           (node.status->role == Role::kStranger && node.status->replica.silent());
   };
   const auto has_left = [](const NodeView& node) {
     return node.status && node.status->role == Role::kArchive;
@@ -155,7 +155,7 @@ void ClusterView::survey(bool on) {
 }
 
 void ClusterView::turn_to_disks(const Progress& progress, const Placement& placement,
-                                std::vector<NodeId> members, std::vector<Witness> witnesses) {
+                                std::vector<NodeId> members, std::vector<ReplicaState> replicas) {
   const bool heard_the_end = ended();
   // Disks that lack a tick which was once saved must cause an error, not a shorter record.
   const Tick saved = std::max(progress_.saved, progress.saved);
@@ -164,9 +164,9 @@ void ClusterView::turn_to_disks(const Progress& progress, const Placement& place
   placement_ = placement;
   members_ = std::move(members);
   leader_ = kNoNode;
-  witnesses_ = std::move(witnesses);
+  replicas_ = std::move(replicas);
   known_ = stored_ = true;
-  certain_ = heard_the_end || weigh_testimony().empty();
+  certain_ = heard_the_end || reason_to_doubt().empty();
 }
 
 // The run's folder may know a later generation than any node that answers.
@@ -220,7 +220,7 @@ void ClusterView::follow_leader(NodeId node, const msg::Status& status) {
 
 // Entries of different generations do not compare.
 void ClusterView::follow_generation() {
-  const std::uint32_t generation = finding().generation;
+  const std::uint32_t generation = quorum().generation;
   if (std::exchange(generation_, generation) == generation) return;
   certain_ = false;
   progress_ = initial_progress(setup_);
@@ -230,7 +230,7 @@ void ClusterView::follow_generation() {
 }
 
 void ClusterView::follow_progress(const msg::Status& status) {
-  if (status.witness.generation != generation_ || status.progress.entries < progress_.entries) return;
+  if (status.replica.generation != generation_ || status.progress.entries < progress_.entries) return;
   // A stop that reached too few members stores an end that their logs do not have.
   const bool differs = status.progress.over() != progress_.over();
   if (differs && status.progress.entries == progress_.entries && status.role != Role::kLeader &&
@@ -238,7 +238,7 @@ void ClusterView::follow_progress(const msg::Status& status) {
     return;
   if (differs && status.role == Role::kArchive && certain_) {
     certain_ = false;
-    std::ranges::fill(witnesses_, Witness());
+    std::ranges::fill(replicas_, ReplicaState());
   }
   progress_ = status.progress;
   if (!status.members.empty()) members_ = filled_up(status.members, members_);
@@ -247,14 +247,14 @@ void ClusterView::follow_progress(const msg::Status& status) {
 void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
   if (is_later(status, setup_)) forget_unknown_nodes(status, nodes_.size());
   if (status.role != Role::kStranger) check(status);
-  witnesses_[node] = status.witness;
+  replicas_[node] = status.replica;
   if (status.role != Role::kStranger) {
     first_contact_ = std::min(first_contact_, now);
     last_contact_ = now;
-    generations_differ_ |= status.witness.generation != generation_;
+    generations_differ_ |= status.replica.generation != generation_;
     if (generations_differ_) follow_generation();
     follow_progress(status);
-    if (status.witness.generation == generation_) add_notes(status.notes, status.notes_to);
+    if (status.replica.generation == generation_) add_notes(status.notes, status.notes_to);
     if (status.roster && status.roster->generation == generation_) roster_ = std::move(status.roster);
     if (status.placement && status.placement->version > placement_.version) {
       placement_ = std::move(*status.placement);
@@ -283,7 +283,7 @@ void ClusterView::disconnected(NodeId node) {
   nodes_[node].reachable = false;
   nodes_[node].probed = kNever;
   ++nodes_[node].disconnections;
-  witnesses_[node].voting = false;
+  replicas_[node].voting = false;
   if (node == leader_) leader_ = kNoNode;
 }
 
@@ -359,11 +359,11 @@ void ClusterView::poll(Outbox& out) {
     known_ = known_ || out.due(first_contact_ + kWaitForLeader);
     // Members that were given up and are listed again can elect a leader for their old end.
     const auto has_spoken = [](const NodeView& node) {
-      return node.status ? !node.status->witness.silent() : node.disconnections > 0;
+      return node.status ? !node.status->replica.silent() : node.disconnections > 0;
     };
     const bool newest_had_a_say =
         known_ || (progress_.over() ? std::ranges::all_of(nodes_, has_spoken) : leader_ != kNoNode);
-    certain_ = newest_had_a_say && weigh_testimony().empty();
+    certain_ = newest_had_a_say && reason_to_doubt().empty();
     if (known_ && !certain_) adopt_last_entries(out);
     known_ = known_ || certain_;
   }

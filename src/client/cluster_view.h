@@ -43,7 +43,7 @@ class ClusterView {
   // Without a leader, the entries that count on that node though they are past its commit mark; or 0.
   std::int64_t adopted_on(NodeId node) const { return leader_ == kNoNode && node == adopter_ ? adopted_ : 0; }
   // What the nodes have said of the input log, as far as this view has heard. It does not outlive a poll.
-  Finding finding() const;
+  Quorum quorum() const;
   // The run's nodes, if they are of a later generation than the setup's.
   const std::optional<msg::Roster>& later_roster() const { return roster_; }
   std::uint32_t generation() const { return generation_; }
@@ -99,9 +99,9 @@ class ClusterView {
   // The progress has all that the run had saved, and any end that it had come to, at that local time.
   bool current_as_of(Nanos local) const;
   void ask(std::span<const NodeId> nodes, Outbox& out) const;
-  void recall(const Recollection& folder) { folder_ = folder; }
+  void recall(const RunHints& folder) { folder_ = folder; }
   void turn_to_disks(const Progress& progress, const Placement& placement, std::vector<NodeId> members,
-                     std::vector<Witness> witnesses);
+                     std::vector<ReplicaState> replicas);
 
   // From the answer of a node that has missed a founding.
   void leave_out_what_was_given_up(msg::Items& items) const;
@@ -114,7 +114,7 @@ class ClusterView {
  private:
   void check(const msg::Status& status) const;
   Founding kept_of(std::uint32_t generation) const;
-  std::string weigh_testimony() const;
+  std::string reason_to_doubt() const;
   void adopt_last_entries(Outbox& out);
   msg::StatusRequest request(Outbox& out, bool with_health) const;
   void ask_for_health(std::vector<NodeId> doubted, Outbox& out);
@@ -130,8 +130,8 @@ class ClusterView {
   Placement placement_;
   std::vector<NodeId> members_;
   std::vector<NodeView> nodes_;
-  std::vector<Witness> witnesses_;  // by node
-  Recollection folder_;
+  std::vector<ReplicaState> replicas_;  // by node
+  RunHints folder_;
   std::uint32_t generation_;  // of the progress
   bool generations_differ_ = false;
   std::optional<msg::Roster> roster_;

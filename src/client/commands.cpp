@@ -67,8 +67,8 @@ bool Commands::cannot_have_voted(NodeId node) const {
                 [&](NodeId other) { return other == node || !opens_[other].disconnections_at_first; });
   if (founders.size() != 1 || setup_.options.forked_at) return false;
   const NodeView& other = cluster_.nodes()[founders.front()];
-  return other.reachable && other.status && other.status->witness.voting &&
-         !other.status->witness.had_a_leader();
+  return other.reachable && other.status && other.status->replica.voting &&
+         !other.status->replica.had_a_leader();
 }
 
 void Commands::send_opens(Outbox& out) {

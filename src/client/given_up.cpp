@@ -8,11 +8,11 @@ std::vector<std::string> describe_given_up(const ClusterView& cluster) {
   std::vector<std::string> lines;
   for (NodeId node = 0; node < cluster.nodes().size(); ++node) {
     const std::optional<msg::Status>& status = cluster.nodes()[node].status;
-    if (!status || status->witness.given_up.empty()) continue;
+    if (!status || status->replica.given_up.empty()) continue;
     lines.push_back(
         fmt::format("{} has entries of the input log that the run gave up at saved tick {}, and keeps them "
                     "aside with their ticks",
-                    cluster.setup().nodes[node].name, fmt::join(status->witness.given_up, " and ")));
+                    cluster.setup().nodes[node].name, fmt::join(status->replica.given_up, " and ")));
   }
   return lines;
 }

@@ -234,7 +234,7 @@ std::string Checker::exposure() const {
     std::vector<NodeId> sound;
     for (const auto& [node, inventory] : inventories_) {
       if (std::ranges::count(members_, node) > 0 && inventory.holding(kLogStream).reach >= 0 &&
-          !inventory.witness.lost_log())
+          !inventory.replica.lost_log())
         sound.push_back(node);
     }
     if (std::cmp_greater_equal(machines(sound), kMembers)) return {};
@@ -271,7 +271,7 @@ std::string Checker::exposure() const {
       return transfer.unit.kind == archive::RepairUnit::Kind::kInputLog;
     };
     if (order->second.admission.inventory != 0 ||
-        (disk.inventory.witness.lost_log() && std::ranges::any_of(order->second.transfers, is_log)))
+        (disk.inventory.replica.lost_log() && std::ranges::any_of(order->second.transfers, is_log)))
       return fmt::format("the input log on {} does not count yet, until the repair has checked it",
                          disk.machine.name);
   }

@@ -71,7 +71,7 @@ SavedDigest RecordStream::known_limit() const {
   if (has_digest(progress)) return progress.last_digests[request_.stream];
   // Of a halted run only the members have it.
   for (const NodeView& node : cluster_.nodes()) {
-    if (node.status && node.status->witness.generation == cluster_.generation() &&
+    if (node.status && node.status->replica.generation == cluster_.generation() &&
         has_digest(node.status->progress))
       return node.status->progress.last_digests[request_.stream];
   }

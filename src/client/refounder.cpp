@@ -31,7 +31,7 @@ msg::Refound first_seed(const Refounding& plan) {
   return {plan.order->roster, encode(log)};
 }
 
-Refounder::Refounder(Host& host, const Setup& setup, const Recollection& folder, Intent intent)
+Refounder::Refounder(Host& host, const Setup& setup, const RunHints& folder, Intent intent)
     : host_(host), setup_(setup), folder_(folder), intent_(intent) {
   ask_all(Step::kLook);
 }
@@ -80,7 +80,7 @@ void Refounder::receive(Peer from, ByteView message) {
   } else if (holdings != nullptr && awaited->second.recall) {
     go_on_recalling(from, *holdings);
   } else if (holdings != nullptr && !fetching_ && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
-    if (holdings->running || !holdings->witness.silent()) holdings_[from] = std::move(*holdings);
+    if (holdings->running || !holdings->replica.silent()) holdings_[from] = std::move(*holdings);
     awaited_.erase(awaited);
   } else if (answer != nullptr && step_ >= Step::kFirstSeed) {
     if (!awaited->second.recall) take_answer(from, *answer);
@@ -115,8 +115,8 @@ void Refounder::go_on_recalling(NodeId node, const msg::Holdings& holdings) {
 
 // Whether nothing but this command's orders has changed the node's log since it first left.
 bool Refounder::still_fits_the_plan(NodeId node, const msg::Holdings& holdings) const {
-  const Witness& now = holdings.witness;
-  const Witness& before = holdings_[node]->witness;
+  const ReplicaState& now = holdings.replica;
+  const ReplicaState& before = holdings_[node]->replica;
   if (holdings.running || now.silent()) return false;
   const auto is_planned = [&](std::uint32_t generation) {
     return plan_.order && generation == plan_.order->roster.generation;
@@ -255,7 +255,7 @@ Nanos Refounder::time_for_disks() const {
   for (const auto& found : holdings_) {
     if (!found) continue;
     bytes = std::max(bytes, found->large_log.size);
-    any_log |= found->running || found->witness.has_log();
+    any_log |= found->running || found->replica.has_log();
   }
   // Nobody has told the log's size yet, and disks seldom hang together.
   if (!any_log && awaited_.size() >= 2 && step_ <= Step::kLeave) return kDiskTimeForAnyLog;

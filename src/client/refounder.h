@@ -15,7 +15,7 @@ msg::Refound first_seed(const Refounding& plan);
 class Refounder final : public Actor {
  public:
   // `setup` has the cluster's outsiders too, and must outlive this.
-  Refounder(Host& host, const Setup& setup, const Recollection& folder, Intent intent);
+  Refounder(Host& host, const Setup& setup, const RunHints& folder, Intent intent);
 
   bool done() const { return step_ == Step::kDone; }
   // Once done. It has only a roster, and no end, if the run is going on under a leader. Throws RunError if it
@@ -65,7 +65,7 @@ class Refounder final : public Actor {
 
   Host& host_;
   const Setup& setup_;
-  Recollection folder_;
+  RunHints folder_;
   Intent intent_;
   Step step_ = Step::kLook;
   Message request_;

@@ -10,7 +10,7 @@
 #include "client/key_file.h"
 #include "client/linked_copy.h"
 #include "client/present_cluster.h"
-#include "client/recollection.h"
+#include "client/run_hints.h"
 #include "client/steady_look.h"
 
 namespace myelin {
@@ -71,10 +71,10 @@ void Session::pick_host() {
   }
   const std::lock_guard lock(mutex_);
   client_ ? client_->move_to(*host) : void(client_.emplace(*host, folder_.setup()));
-  client_->cluster().recall(recollection_of(folder_));
+  client_->cluster().recall(hints_of(folder_));
   if (stored) {
     const StoredRun& run = stored->run();
-    client_->cluster().turn_to_disks(run.progress(), run.placement(), run.members(), stored->witnesses());
+    client_->cluster().turn_to_disks(run.progress(), run.placement(), run.members(), stored->replicas());
     client_->cluster().add_notes(run.notes(), run.progress().entries);
   }
   host_ = std::move(host);

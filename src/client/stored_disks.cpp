@@ -42,21 +42,21 @@ StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nod
       folder.gathered() && !run_->progress().over() && !gathered_outcome(folder, problems))
     throw RunError("cannot tell whether the record is whole, since no outcome can be read: " +
                    problems.at(0));
-  const std::vector<Witness> found = witnesses();
-  std::vector<Testimony> nodes;
+  const std::vector<ReplicaState> found = replicas();
+  std::vector<Replica> nodes;
   for (NodeId node = 0; node < found.size(); ++node) {
     const NodeSpec& spec = folder.setup()->nodes[node];
     if (!spec.retired) nodes.push_back({spec.name, &found[node]});
   }
-  if (const std::int64_t readable = weigh(nodes, {}).readable; readable > run_->progress().entries)
+  if (const std::int64_t readable = find_quorum(nodes, {}).readable; readable > run_->progress().entries)
     run_.emplace(folder.setup(), disks, readable);
 }
 
-std::vector<Witness> StoredDisks::witnesses() const {
-  std::vector<Witness> found;
+std::vector<ReplicaState> StoredDisks::replicas() const {
+  std::vector<ReplicaState> found;
   found.reserve(disk_of_.size());
   for (const auto& disk : disk_of_)
-    found.push_back(disk ? run_->witness(*disk) : Witness{Witness::Log::kNone});
+    found.push_back(disk ? run_->replica(*disk) : ReplicaState{ReplicaState::Log::kNone});
   return found;
 }
 

@@ -19,7 +19,7 @@ class StoredDisks {
   // A node's disk as StoredRun numbers them. Nothing if its folder is missing.
   std::optional<std::size_t> disk_of(NodeId node) const { return disk_of_[node]; }
   Files& files(std::size_t disk) const { return *files_[disk]; }
-  std::vector<Witness> witnesses() const;  // by node
+  std::vector<ReplicaState> replicas() const;  // by node
 
  private:
   std::vector<std::unique_ptr<Files>> files_;

@@ -131,13 +131,14 @@ void set_all_ticks_aside(Files& files, const Setup& setup) {
 
 }  // namespace
 
-Witness read_witness(Files& files, RunId run, const std::shared_ptr<const Setup>& spare) {
+ReplicaState read_replica(Files& files, RunId run, const std::shared_ptr<const Setup>& spare) {
   try {
     auto own = read_setup(files, run);
     const auto setup = own ? std::make_shared<const Setup>(std::move(*own)) : spare;
-    if (setup) return StoredRun(setup, {&files}).witness(0);
+    if (setup) return StoredRun(setup, {&files}).replica(0);
     // A log is not lost while it only waits for its setup to be repaired.
-    return {files.list(layout::input_log(run)).empty() ? Witness::Log::kNone : Witness::Log::kSilent};
+    return {files.list(layout::input_log(run)).empty() ? ReplicaState::Log::kNone
+                                                       : ReplicaState::Log::kSilent};
   } catch (const RunError& error) {
     spdlog::warn("{}", error.what());
     return {};
@@ -158,14 +159,14 @@ msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const
     holdings.states.push_back({module, base, tail.reach()});
   }
   holdings.furthest = furthest_ticks(files, run, disk.module_log);
-  holdings.witness = read_witness(files, run, spare);
-  if (!holdings.witness.has_log()) return holdings;
+  holdings.replica = read_replica(files, run, spare);
+  if (!holdings.replica.has_log()) return holdings;
   try {
     if (const auto log = log_of(files, run)) holdings.log = encode(*log);
   } catch (const RunError& error) {
     spdlog::warn("{}", error.what());
   }
-  if (holdings.log.empty()) holdings.witness = {};
+  if (holdings.log.empty()) holdings.replica = {};
   return holdings;
 }
 
@@ -195,7 +196,7 @@ void obey_founding(Files& files, RunId run, const msg::Refound& order) {
 void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster) {
   const Founding kept = shared_history(files, old, roster);
   const std::vector<std::string> paths = files_past(files, old, kept);
-  const Witness known = read_witness(files, old.id, std::make_shared<const Setup>(old));
+  const ReplicaState known = read_replica(files, old.id, std::make_shared<const Setup>(old));
   const bool went_on =
       !paths.empty() || known.saved > kept.saved || has_passed_the_horizon(files, old, kept.sealed);
   if (went_on || known.entries > kept.entries)
@@ -235,7 +236,7 @@ void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
 }
 
 bool is_half_founded(Files& files, RunId run, std::uint32_t generation) {
-  const Witness log = read_witness(files, run);
+  const ReplicaState log = read_replica(files, run);
   if (!log.has_log() || std::max(log.generation, log.founded) <= generation) return false;
   return log.generation <= generation || log.is_first_seed();
 }

@@ -9,7 +9,7 @@
 namespace myelin {
 
 // Silent if the disk cannot be read. The `spare` setup stands in for one that the disk has lost.
-Witness read_witness(Files& files, RunId run, const std::shared_ptr<const Setup>& spare = nullptr);
+ReplicaState read_replica(Files& files, RunId run, const std::shared_ptr<const Setup>& spare = nullptr);
 // Whatever cannot be read is left out.
 msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const Setup>& spare = nullptr);
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/describe_replica.h"
 #include "control/notes.h"
-#include "control/testimony.h"
 #include "platform/discard.h"
 #include "store/layout.h"
 
@@ -199,10 +199,10 @@ void InputLogMember::poll() {
 void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& status) const {
   if (const consensus::LogState* log = log_->state()) {
     // A leader will commit what is past the mark in a moment, and entries may be large.
-    status.witness = context_.led()
-                         ? testify(*context_.run, *log, nullptr, status.progress)
-                         : testimony_.give(*context_.run, *log, ledger_.progress(), status.progress);
-    status.witness.voting = seat_ && log_->voting();
+    status.replica = context_.led()
+                         ? describe_replica(*context_.run, *log, nullptr, status.progress)
+                         : describer_.describe(*context_.run, *log, ledger_.progress(), status.progress);
+    status.replica.voting = seat_ && log_->voting();
   }
   // No leader tells the holders which of their ticks are saved, so a reader must.
   if (!context_.led() && status.progress.last_digests.empty())

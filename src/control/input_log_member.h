@@ -3,10 +3,10 @@
 #include <deque>
 
 #include "control/coordinator.h"
+#include "control/describe_replica.h"
 #include "control/patience.h"
 #include "control/sample_rereader.h"
 #include "control/sealers.h"
-#include "control/testimony.h"
 #include "store/chunk_store.h"
 
 namespace myelin {
@@ -63,7 +63,7 @@ class InputLogMember final : private LogUser {
   // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them:
   // null if it is left out, and empty while it is being encoded.
   LogIndex recent_from_ = 0;
-  mutable RepeatedTestimony testimony_;
+  mutable ReplicaDescriber describer_;
   SampleRereader::Entries recent_;
   std::deque<std::shared_ptr<Bytes>> snapshots_;
   ChunkStore chunk_store_;

@@ -17,34 +17,32 @@ constexpr int kMajority = 2;
 
 // The logs of one generation.
 struct Generation {
-  Testimony newest;
-  const Witness* latest_epoch = nullptr;
+  Replica newest;
+  const ReplicaState* latest_epoch = nullptr;
   int seeded = 0;
 
-  void add(const Testimony& node) {
-    const Witness& log = *node.witness;
-    if (newest.witness == nullptr || log.position > newest.witness->position) newest = node;
+  void add(const Replica& node) {
+    const ReplicaState& log = *node.state;
+    if (newest.state == nullptr || log.position > newest.state->position) newest = node;
     if (latest_epoch == nullptr || log.epoch > latest_epoch->epoch) latest_epoch = &log;
     seeded += log.lost_log() ? 0 : 1;
   }
   // Otherwise its founding may have died halfway, and the one before it may have gone on.
-  bool established() const { return seeded >= kMajority || newest.witness->had_a_leader(); }
+  bool established() const { return seeded >= kMajority || newest.state->had_a_leader(); }
   bool overtaken_by(const Generation& older) const {
     if (established()) return false;
     // Attempts that did not know of each other are numbered by chance.
-    if (!older.newest.witness->had_a_leader()) {
+    if (!older.newest.state->had_a_leader()) {
       return older.origin() > origin() ||
-             (older.origin() == origin() && older.established() && newest.witness->is_first_seed());
+             (older.origin() == origin() && older.established() && newest.state->is_first_seed());
     }
     // Whatever the older one has committed since, it did under a later ballot. Earlier releases did not note
     // it.
-    return std::get<1>(origin()) > 0 ? older.newest.witness->position > origin() : reach() < older.reach();
+    return std::get<1>(origin()) > 0 ? older.newest.state->position > origin() : reach() < older.reach();
   }
   // All of the ballot that it was founded from.
-  Witness::Position origin() const { return Witness::end_of_ballot(newest.witness->epoch_start); }
-  std::pair<Tick, Tick> reach() const {
-    return {newest.witness->saved_at_end, newest.witness->sealed_at_end};
-  }
+  ReplicaState::Position origin() const { return ReplicaState::end_of_ballot(newest.state->epoch_start); }
+  std::pair<Tick, Tick> reach() const { return {newest.state->saved_at_end, newest.state->sealed_at_end}; }
 };
 
 std::string listed(const std::vector<std::string_view>& names) {
@@ -55,7 +53,7 @@ std::string listed(const std::vector<std::string_view>& names) {
 
 class QuorumCheck {
  public:
-  QuorumCheck(std::span<const Testimony> nodes, const Recollection& folder) : nodes_(nodes), folder_(folder) {
+  QuorumCheck(std::span<const Replica> nodes, const RunHints& folder) : nodes_(nodes), folder_(folder) {
     choose_generation();
     for (const auto& [name, log] : nodes) {
       if (log->silent()) {
@@ -67,9 +65,9 @@ class QuorumCheck {
     }
   }
 
-  Finding result() && {
+  Quorum result() && {
     result_.needed = result_.absent.empty() ? silent_ : result_.absent;
-    result_.intact = count_members(&Witness::intact);
+    result_.intact = count_members(&ReplicaState::intact);
     result_.readable = readable();
     result_.doubt = doubt();
     result_.shown = result_.doubt.empty() && has_quorum();
@@ -79,17 +77,16 @@ class QuorumCheck {
  private:
   void choose_generation() {
     std::map<std::uint32_t, Generation> generations;
-    for (const Testimony& node : nodes_) {
-      if (node.witness->has_log()) generations[node.witness->generation].add(node);
-      if (!node.witness->silent())
-        result_.generation = std::max(result_.generation, node.witness->generation);
+    for (const Replica& node : nodes_) {
+      if (node.state->has_log()) generations[node.state->generation].add(node);
+      if (!node.state->silent()) result_.generation = std::max(result_.generation, node.state->generation);
     }
     for (const auto& [number, logs] : generations) {
       if (!logs_ || !logs.overtaken_by(*logs_)) {
         logs_ = logs;
         result_.generation = number;
         electorate_.clear();
-        if (!logs.established()) enrol(logs.newest.witness->predecessors);
+        if (!logs.established()) enrol(logs.newest.state->predecessors);
       }
       enrol(logs.latest_epoch->members);
     }
@@ -103,7 +100,7 @@ class QuorumCheck {
     electorate_.insert(electorate_.end(), members.begin(), members.end());
   }
 
-  void note_marks(const Witness& log) {
+  void note_marks(const ReplicaState& log) {
     if ((!log.has_log() || log.generation != log.founded) && log.founded != folder_.tried)
       unseen_generation_ = std::max(unseen_generation_, log.founded);
     if (log.generation == result_.generation &&
@@ -111,17 +108,17 @@ class QuorumCheck {
       std::tie(result_.entries, result_.saved, over_) = std::tie(log.entries, log.saved, log.over);
   }
 
-  const Witness& newest() const { return *result_.newest.witness; }
+  const ReplicaState& newest() const { return *result_.newest.state; }
 
   // Null if it has been given up.
-  const Witness* find(std::string_view name) const {
-    const auto found = std::ranges::find(nodes_, name, &Testimony::node);
-    return found == nodes_.end() ? nullptr : found->witness;
+  const ReplicaState* find(std::string_view name) const {
+    const auto found = std::ranges::find(nodes_, name, &Replica::node);
+    return found == nodes_.end() ? nullptr : found->state;
   }
 
   int count_members(const auto& test) const {
     return std::ranges::count_if(result_.members, [&](const std::string& name) {
-      const Witness* log = find(name);
+      const ReplicaState* log = find(name);
       return log != nullptr && std::invoke(test, *log);
     });
   }
@@ -132,7 +129,7 @@ class QuorumCheck {
     return std::ranges::count_if(result_.members, [&](const std::string& name) {
       // It has cast no vote in this epoch, so both others have every commit.
       if (std::ranges::count(newest().written_off, name) > 0) return false;
-      const Witness* log = find(name);
+      const ReplicaState* log = find(name);
       return log == nullptr || (log->lost_log() && !only_seeded);
     });
   }
@@ -142,8 +139,8 @@ class QuorumCheck {
     if (!logs_ || newest().end() < result_.entries || newest().position < logs_->latest_epoch->epoch_start)
       return false;
     // A voter has been admitted since it last started, so it has forgotten nothing.
-    return count_members(&Witness::voting) >= kMajority || (result_.absent.empty() && lost_disks() <= 1) ||
-           (logs_->established() && has_quorum_for_an_end());
+    return count_members(&ReplicaState::voting) >= kMajority ||
+           (result_.absent.empty() && lost_disks() <= 1) || (logs_->established() && has_quorum_for_an_end());
   }
 
   // All three members sync a reopening, so any two show it, even if one of their disks is old.
@@ -152,8 +149,8 @@ class QuorumCheck {
     if (result_.intact >= kMajority) return true;
     // The repair replaces the log of a member that is given up. Only a founding reopens such a run, and that
     // marks every node that answers.
-    const auto has_the_end = [&](const Testimony& node) {
-      return node.witness->intact() && node.witness->epoch == result_.epoch && node.witness->over_at_end;
+    const auto has_the_end = [&](const Replica& node) {
+      return node.state->intact() && node.state->epoch == result_.epoch && node.state->over_at_end;
     };
     const auto given_up = [&](const std::string& name) { return find(name) == nullptr; };
     return silent_.size() <= 1 && std::ranges::any_of(result_.members, given_up) &&
@@ -162,7 +159,7 @@ class QuorumCheck {
 
   // With nobody left to ask, an end stands if the folder or a second disk bears it out.
   bool end_is_undisputed() const {
-    const auto knows_the_run = [](const Testimony& node) { return node.witness->entries > 0; };
+    const auto knows_the_run = [](const Replica& node) { return node.state->entries > 0; };
     return silent_.empty() && over_ &&
            (result_.saved >= folder_.ordered_end || std::ranges::count_if(nodes_, knows_the_run) >= 2);
   }
@@ -193,15 +190,15 @@ class QuorumCheck {
     std::string doubt =
         fmt::format("that takes {} members of the input log{}", over_ ? "two" : "all three", silence);
     for (const std::string& name : result_.members) {
-      if (const Witness* log = find(name); log != nullptr && log->lost_log())
+      if (const ReplicaState* log = find(name); log != nullptr && log->lost_log())
         doubt += fmt::format("; {} has {}", name, log->has_log() ? "a damaged one, or a copy" : "none");
     }
     return doubt;
   }
 
-  std::span<const Testimony> nodes_;
-  const Recollection& folder_;
-  Finding result_;
+  std::span<const Replica> nodes_;
+  const RunHints& folder_;
+  Quorum result_;
   std::optional<Generation> logs_;
   // The members, and those of the other side of any founding that may have died halfway.
   std::vector<std::string_view> electorate_;
@@ -212,7 +209,7 @@ class QuorumCheck {
 
 }  // namespace
 
-Finding weigh(std::span<const Testimony> nodes, const Recollection& folder) {
+Quorum find_quorum(std::span<const Replica> nodes, const RunHints& folder) {
   return QuorumCheck(nodes, folder).result();
 }
 

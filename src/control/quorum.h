@@ -6,18 +6,18 @@
 
 #include <span>
 
-#include "protocol/witness.h"
+#include "protocol/replica_state.h"
 
 namespace myelin {
 
 // A node that the cluster lists. A member that is not among them has been given up by the operator.
-struct Testimony {
+struct Replica {
   std::string_view node;
-  const Witness* witness = nullptr;
+  const ReplicaState* state = nullptr;
 };
 
 // What the asking command and the run's folder know. The folder may be an old copy.
-struct Recollection {
+struct RunHints {
   std::uint32_t generation = 0;
   Tick saved = 0;           // the last mark that its command saw, in that generation
   Tick ordered_end = 0;     // where that command meant the run to end
@@ -26,9 +26,9 @@ struct Recollection {
 };
 
 // It points into the replicas that it was made from.
-struct Finding {
+struct Quorum {
   std::uint32_t generation = 0;
-  Testimony newest;  // the log with the greatest position in that generation; null if there is none
+  Replica newest;  // the log with the greatest position in that generation; null if there is none
   std::uint64_t epoch = 0;
   std::span<const std::string> members;
   // The most that any node knows to be committed.
@@ -44,7 +44,7 @@ struct Finding {
   int intact = 0;                        // members that answer with an undamaged log
 };
 
-Finding weigh(std::span<const Testimony> nodes, const Recollection& folder);
+Quorum find_quorum(std::span<const Replica> nodes, const RunHints& folder);
 
 // The end of a refusal: what to type so that `command` goes on without those nodes. It may be empty.
 std::string how_to_give_up(std::string_view command, std::span<const std::string> needed);

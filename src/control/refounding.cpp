@@ -21,14 +21,14 @@ constexpr unsigned kAttemptBits = 16;
 
 using AllHoldings = std::vector<std::optional<msg::Holdings>>;
 
-std::vector<Testimony> testimony_of(const Setup& setup, const AllHoldings& holdings) {
-  static const Witness silence;
-  std::vector<Testimony> testimony;
+std::vector<Replica> replicas_of(const Setup& setup, const AllHoldings& holdings) {
+  static const ReplicaState silence;
+  std::vector<Replica> replicas;
   for (NodeId node = 0; node < holdings.size(); ++node) {
     if (!setup.nodes[node].retired)
-      testimony.push_back({setup.nodes[node].name, holdings[node] ? &holdings[node]->witness : &silence});
+      replicas.push_back({setup.nodes[node].name, holdings[node] ? &holdings[node]->replica : &silence});
   }
-  return testimony;
+  return replicas;
 }
 
 bool has_no_computer(const entry::Move& move) {
@@ -37,19 +37,19 @@ bool has_no_computer(const entry::Move& move) {
 
 class Planner {
  public:
-  Planner(const Setup& setup, const AllHoldings& holdings, const Recollection& folder)
+  Planner(const Setup& setup, const AllHoldings& holdings, const RunHints& folder)
       : present_(setup), holdings_(holdings), folder_(folder), run_(setup) {
     rosters_.push_back(msg::Roster::of(setup));
-    testimony_ = testimony_of(setup, holdings);
-    finding_ = weigh(testimony_, folder);
+    replicas_ = replicas_of(setup, holdings);
+    quorum_ = find_quorum(replicas_, folder);
     for (const auto& found : holdings) {
       if (!found) continue;
       if (!found->roster.nodes.empty()) rosters_.push_back(found->roster);
-      if (&found->witness == finding_.newest.witness) best_ = decode<LogCopy>(found->log);
-      if (found->known && found->roster.generation >= finding_.generation &&
+      if (&found->replica == quorum_.newest.state) best_ = decode<LogCopy>(found->log);
+      if (found->known && found->roster.generation >= quorum_.generation &&
           (!known_ || found->known->entries > known_->entries))
         known_ = found->known;
-      newest_ = std::max({newest_, found->roster.generation, found->witness.generation});
+      newest_ = std::max({newest_, found->roster.generation, found->replica.generation});
     }
     // Every node begins with an empty log.
     if (best_ && best_->position.end == 0 && known_ && known_->entries > 0) best_.reset();
@@ -96,12 +96,12 @@ class Planner {
 
   // The run as the nodes have it now.
   Refounding survey() {
-    Refounding plan{.roster = roster_of(finding_.generation), .doubt = finding_.doubt};
+    Refounding plan{.roster = roster_of(quorum_.generation), .doubt = quorum_.doubt};
     seat(plan.roster);
     if (best_) members_ = members_in(plan.roster);
-    if (!plan.doubt.empty()) plan.needed.assign(finding_.needed.begin(), finding_.needed.end());
+    if (!plan.doubt.empty()) plan.needed.assign(quorum_.needed.begin(), quorum_.needed.end());
     plan.known_saved = known_ ? known_->saved : run_.options.first_tick;
-    if (folder_.generation >= finding_.generation)
+    if (folder_.generation >= quorum_.generation)
       plan.known_saved = std::max(plan.known_saved, folder_.saved);
     plan.end = end_as_it_is();
     return plan;
@@ -118,7 +118,7 @@ class Planner {
 
   // Otherwise readers would go on waiting for it.
   bool can_replace_a_given_up_member() const {
-    return finding_.absent.empty() && std::ranges::any_of(members_, [&](NodeId node) {
+    return quorum_.absent.empty() && std::ranges::any_of(members_, [&](NodeId node) {
              return seats_[node].retired && !is_written_off(node);
            });
   }
@@ -132,7 +132,7 @@ class Planner {
   }
 
   void require_all_members(const Ledger& ledger, Refounding& plan) const {
-    std::set<std::string> absent(finding_.absent.begin(), finding_.absent.end());
+    std::set<std::string> absent(quorum_.absent.begin(), quorum_.absent.end());
     for (const NodeId node : former_members(ledger)) {
       if (seats_.at(node).silent()) absent.insert(run_.nodes[node].name);
     }
@@ -152,12 +152,12 @@ class Planner {
     // A founding that has been begun may have left its number on a disk that then failed.
     if (plan.unchecked || folder_.tried != 0 || !former_members(ledger).empty()) return false;
     // A member that missed the founding may lack the log, and no leader has been there to give it.
-    const bool unled = finding_.generation != 0 && !finding_.newest.witness->had_a_leader();
+    const bool unled = quorum_.generation != 0 && !quorum_.newest.state->had_a_leader();
     // Nodes learn of added machines and of new zones only by a founding.
     const bool same_nodes =
         std::ranges::equal(plan.roster.nodes, run_.nodes, {}, &NodeSpec::zone, &NodeSpec::zone);
     return !unled && change.place.moves.empty() && same_nodes && crowding_in(plan.roster).empty() &&
-           can_elect(testimony_, finding_, present_.generation);
+           can_elect(replicas_, quorum_, present_.generation);
   }
 
   // The newest log with the entries that make the change. The ledger takes them too.
@@ -204,10 +204,10 @@ class Planner {
     plan.committed = std::exchange(log.commit, log.first + std::ssize(log.entries));
     std::vector<Founding> foundings = plan.roster.foundings;
     std::erase_if(foundings,
-                  [&](const Founding& attempt) { return attempt.generation > finding_.generation; });
+                  [&](const Founding& attempt) { return attempt.generation > quorum_.generation; });
     // Earlier releases listed none, and one that is not listed is no ancestor.
-    if (foundings.empty() && finding_.generation != 0) foundings.push_back({finding_.generation});
-    const bool lossy = may_cut_ && (!finding_.shown || finding_.intact < 2 || !plan.lack.empty());
+    if (foundings.empty() && quorum_.generation != 0) foundings.push_back({quorum_.generation});
+    const bool lossy = may_cut_ && (!quorum_.shown || quorum_.intact < 2 || !plan.lack.empty());
     foundings.push_back({log.generation, log.position.end, ledger.progress().saved, lossy,
                          may_cut_ ? ledger.progress().sealed : std::vector<Tick>()});
     const msg::Roster roster{log.generation, run_.nodes, std::move(foundings)};
@@ -284,14 +284,14 @@ class Planner {
 
   std::vector<NodeId> members_in(const msg::Roster& roster) const {
     std::vector<NodeId> members;
-    for (const std::string& name : finding_.members)
+    for (const std::string& name : quorum_.members)
       members.push_back(std::ranges::find(roster.nodes, name, &NodeSpec::name) - roster.nodes.begin());
     check_members(members, roster.nodes.size());
     return members;
   }
 
   bool is_written_off(NodeId member) const {
-    return std::ranges::count(finding_.newest.witness->written_off, run_.nodes[member].name) > 0;
+    return std::ranges::count(quorum_.newest.state->written_off, run_.nodes[member].name) > 0;
   }
 
   // Logs can be lost unseen, so every node must show that it has nothing from entries that this one lacks.
@@ -305,7 +305,7 @@ class Planner {
       const msg::Holdings* found = seats_[node].holdings;
       plan.unchecked |= found == nullptr;
       // One that missed a founding is judged by that.
-      if (found == nullptr || found->roster.generation < finding_.generation) continue;
+      if (found == nullptr || found->roster.generation < quorum_.generation) continue;
       for (const auto& [module, end] : found->furthest) {
         if (took_in_lost_samples_ || module >= run_.model.part_count() || !horizon.passed(module, end))
           continue;
@@ -378,12 +378,12 @@ class Planner {
 
   const Setup& present_;
   const AllHoldings& holdings_;
-  const Recollection& folder_;
+  const RunHints& folder_;
   Setup run_;
   std::vector<Seat> seats_;  // by node of `run_`
   std::vector<msg::Roster> rosters_;
-  std::vector<Testimony> testimony_;
-  Finding finding_;
+  std::vector<Replica> replicas_;
+  Quorum quorum_;
   std::optional<LogCopy> best_;
   std::vector<NodeId> members_;  // of that log
   bool may_cut_ = false;         // nodes may be told to set ticks past the saved mark aside
@@ -394,30 +394,30 @@ class Planner {
 
 }  // namespace
 
-bool can_elect(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation) {
+bool can_elect(std::span<const Replica> nodes, const Quorum& quorum, std::uint32_t generation) {
   std::size_t answering = 0;
   std::size_t with_log = 0;
-  for (const auto& [name, witness] : nodes) {
-    generation = std::max({generation, witness->generation, witness->founded});
-    if (witness->silent() || std::ranges::count(finding.members, name) == 0) continue;
+  for (const auto& [name, replica] : nodes) {
+    generation = std::max({generation, replica->generation, replica->founded});
+    if (replica->silent() || std::ranges::count(quorum.members, name) == 0) continue;
     ++answering;
-    with_log += witness->has_log() && witness->generation == finding.generation ? 1 : 0;
+    with_log += replica->has_log() && replica->generation == quorum.generation ? 1 : 0;
   }
   // The leader would reopen the run without waiting for a member that is written off.
-  return finding.shown && finding.newest.witness->written_off.empty() && generation == finding.generation &&
+  return quorum.shown && quorum.newest.state->written_off.empty() && generation == quorum.generation &&
          answering == kMembers && with_log >= 2;
 }
 
-NodeId source_of_log(const Setup& setup, const AllHoldings& holdings, const Recollection& folder) {
-  const std::vector<Testimony> testimony = testimony_of(setup, holdings);
-  const Witness* newest = weigh(testimony, folder).newest.witness;
+NodeId source_of_log(const Setup& setup, const AllHoldings& holdings, const RunHints& folder) {
+  const std::vector<Replica> replicas = replicas_of(setup, holdings);
+  const ReplicaState* newest = find_quorum(replicas, folder).newest.state;
   for (NodeId node = 0; node < holdings.size(); ++node) {
-    if (holdings[node] && &holdings[node]->witness == newest) return node;
+    if (holdings[node] && &holdings[node]->replica == newest) return node;
   }
   return kNoNode;
 }
 
-Refounding plan_refounding(const Setup& setup, const AllHoldings& holdings, const Recollection& folder,
+Refounding plan_refounding(const Setup& setup, const AllHoldings& holdings, const RunHints& folder,
                            Intent intent, std::uint64_t random) {
   return Planner(setup, holdings, folder).plan(intent, random);
 }

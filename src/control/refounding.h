@@ -31,14 +31,14 @@ struct Refounding {
 };
 
 // Whether the members can elect a leader with the logs that they have. `generation` is the folder's.
-bool can_elect(std::span<const Testimony> nodes, const Finding& finding, std::uint32_t generation);
+bool can_elect(std::span<const Replica> nodes, const Quorum& quorum, std::uint32_t generation);
 
 // `holdings` are by node of `setup`, which has the cluster's outsiders too, and are empty for silent ones.
 // The one node whose log a plan reads, or kNoNode.
 NodeId source_of_log(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings,
-                     const Recollection& folder);
+                     const RunHints& folder);
 // `random` tells this attempt from any other. Throws DecodeError.
 Refounding plan_refounding(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings,
-                           const Recollection& folder, Intent intent, std::uint64_t random);
+                           const RunHints& folder, Intent intent, std::uint64_t random);
 
 }  // namespace myelin

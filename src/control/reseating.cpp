@@ -45,7 +45,7 @@ std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> sea
     if (chosen.size() == kMembers) return chosen;
     std::ranges::stable_sort(next, nodes.end(), {}, [&](NodeId node) {
       return std::tuple(std::ranges::count(old, node) == 0, domains.lost_with(node, chosen),
-                        seats[node].holdings->witness.end() == 0);
+                        seats[node].holdings->replica.end() == 0);
     });
   }
   std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].silent(); });

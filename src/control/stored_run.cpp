@@ -4,9 +4,9 @@
 #include <mutex>
 
 #include "consensus/replicated_log.h"
+#include "control/describe_replica.h"
 #include "control/generation_files.h"
 #include "control/ledger.h"
-#include "control/testimony.h"
 #include "protocol/checks.h"
 #include "store/chunks.h"
 #include "store/layout.h"
@@ -47,7 +47,7 @@ auto age(const Progress& progress) { return std::pair(progress.entries, progress
 struct StoredRun::State {
   struct Disk {
     Files* files = nullptr;
-    Witness witness;
+    ReplicaState replica;
     std::once_flag recovered;
     RecoveredLog whole_log;
     std::mutex outlining;
@@ -109,7 +109,7 @@ struct StoredRun::State {
   LogIndex entries_kept() const {
     std::uint32_t generation = 0;
     for (const Disk& disk : disks) {
-      if (disk.witness.has_log()) generation = std::max(generation, disk.witness.generation);
+      if (disk.replica.has_log()) generation = std::max(generation, disk.replica.generation);
     }
     return inherited(setup->foundings, generation, setup->generation).entries;
   }
@@ -160,8 +160,8 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
     if (const auto own = std::move(log.logs[index])) {
       Progress known = own->end() > 0 ? ledger.progress() : initial_progress(run);
       if (outcome && age(outcome->progress) > age(known)) known = outcome->progress;
-      state_->disks[index].witness = testify(run, *own, &ledger.progress(), known);
-      state_->disks[index].witness.given_up =
+      state_->disks[index].replica = describe_replica(run, *own, &ledger.progress(), known);
+      state_->disks[index].replica.given_up =
           if_readable([&] { return disks[index]->list(layout::given_up(run.id)); });
     }
     if (!outcome) continue;
@@ -185,7 +185,7 @@ const Placement& StoredRun::placement() const { return state_->outcome.placement
 const std::vector<NodeId>& StoredRun::members() const { return state_->outcome.members; }
 const std::vector<msg::LoggedNote>& StoredRun::notes() const { return state_->notes; }
 const Setup& StoredRun::setup() const { return *state_->setup; }
-const Witness& StoredRun::witness(std::size_t disk) const { return state_->disks.at(disk).witness; }
+const ReplicaState& StoredRun::replica(std::size_t disk) const { return state_->disks.at(disk).replica; }
 const std::vector<SavedDigest>& StoredRun::digests(ModuleId module) const {
   return state_->digests.at(module);
 }

@@ -20,7 +20,7 @@ class StoredRun {
   const std::vector<NodeId>& members() const;
   const Setup& setup() const;
   const std::vector<msg::LoggedNote>& notes() const;
-  const Witness& witness(std::size_t disk) const;
+  const ReplicaState& replica(std::size_t disk) const;
   // Those that the disks know to be saved, in no order.
   const std::vector<SavedDigest>& digests(ModuleId module) const;
 

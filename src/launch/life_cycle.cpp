@@ -13,8 +13,8 @@
 #include "client/connection.h"
 #include "client/key_file.h"
 #include "client/node_data.h"
-#include "client/recollection.h"
 #include "client/refounder.h"
+#include "client/run_hints.h"
 #include "client/stalled_disks.h"
 #include "control/generation_files.h"
 #include "launch/call_off.h"
@@ -35,8 +35,8 @@ constexpr Nanos kTimeToEndRun = 10 * kSecond;
 constexpr Nanos kTimeToBoot = 10 * kSecond;
 constexpr Nanos kTimeToReadDisks = 300 * kSecond;
 
-Recollection heading_for(Tick goal, const RunFolder& folder) {
-  Recollection known = recollection_of(folder);
+RunHints heading_for(Tick goal, const RunFolder& folder) {
+  RunHints known = hints_of(folder);
   known.goal = goal;
   return known;
 }
@@ -79,7 +79,7 @@ class Refounded final : public Actor {
 
 // For a run that is known to have these nodes and this saved mark.
 void bring_up_to_date(RunFolder& folder, const msg::Roster& roster, Tick saved) {
-  if (recollection_of(folder).saved > saved) remember_saved(folder, saved);
+  if (hints_of(folder).saved > saved) remember_saved(folder, saved);
   folder.adopt(roster);
 }
 
@@ -164,24 +164,24 @@ class LocalDisks {
 
   // Without sensors it reads only the input logs.
   bool can_go_on() {
-    std::vector<Witness> witnesses(disks_.size());
-    std::vector<Testimony> nodes;
+    std::vector<ReplicaState> replicas(disks_.size());
+    std::vector<Replica> nodes;
     for (NodeId node = 0; node < disks_.size(); ++node) {
-      witnesses[node] = read_witness(*disks_[node], setup_->id, setup_);
-      nodes.push_back({setup_->nodes[node].name, &witnesses[node]});
+      replicas[node] = read_replica(*disks_[node], setup_->id, setup_);
+      nodes.push_back({setup_->nodes[node].name, &replicas[node]});
     }
-    const Finding finding = weigh(nodes, recollection_of(folder_));
+    const Quorum quorum = find_quorum(nodes, hints_of(folder_));
     // The next leader will commit all that the newest log has.
-    if (const Witness* log = finding.newest.witness)
+    if (const ReplicaState* log = quorum.newest.state)
       check_not_past(*setup_, {.saved = log->saved_at_end}, goal_);
     // No node starts on a disk that cannot be written.
     for (NodeId node = 0; node < disks_.size(); ++node) {
-      if (!witnesses[node].silent() && std::ranges::count(finding.members, setup_->nodes[node].name) > 0 &&
+      if (!replicas[node].silent() && std::ranges::count(quorum.members, setup_->nodes[node].name) > 0 &&
           ::access(folder_.node_data(node).c_str(), W_OK) != 0 && errno != ENOENT)
         failures_[node] = "it cannot be written";
     }
-    return gone_.empty() && failures_.empty() && finding.generation == setup_->generation &&
-           can_elect(nodes, finding, setup_->generation) &&
+    return gone_.empty() && failures_.empty() && quorum.generation == setup_->generation &&
+           can_elect(nodes, quorum, setup_->generation) &&
            (setup_->model.sensors.empty() || !look(Intent::kLook).unchecked);
   }
 
@@ -191,7 +191,7 @@ class LocalDisks {
     for (NodeId node = 0; node < disks_.size(); ++node) {
       if (!failures_.contains(node) && !setup_->nodes[node].retired)
         holdings_[node] = read_holdings(*disks_[node], setup_->id, setup_);
-      if (holdings_[node] && holdings_[node]->witness.silent()) holdings_[node].reset();
+      if (holdings_[node] && holdings_[node]->replica.silent()) holdings_[node].reset();
     }
     return plan_refounding(*setup_, holdings_, heading_for(goal_, folder_), intent, std::random_device()());
   }

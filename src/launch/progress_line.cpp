@@ -38,7 +38,8 @@ std::string absence(const NodeView& node) {
 bool members_have_a_leader(const ClusterView& cluster) {
   const auto follows_one = [&](NodeId member) {
     const NodeView& node = cluster.nodes()[member];
-    return node.status && absence(node).empty() && node.status->leader != kNoNode;
+    return node.status && absence(node).empty() && node.status->trouble.empty() &&
+           node.status->leader != kNoNode;
   };
   return std::ranges::count_if(cluster.members(), follows_one) >= 2;
 }

@@ -9,7 +9,7 @@
 #include "client/figures.h"
 #include "client/given_up.h"
 #include "client/key_file.h"
-#include "client/recollection.h"
+#include "client/run_hints.h"
 #include "launch/interrupts.h"
 #include "launch/settling.h"
 #include "launch/this_machine.h"
@@ -56,7 +56,7 @@ bool lacks_a_state(const ClusterView& view, const Setup& setup) {
 // Members that are out of reach or cannot use their disks, unless they have been given up.
 std::vector<std::string> absent_members(const ClusterView& view, const Setup& setup) {
   constexpr Nanos kSilentAfter = 2 * kSecond;
-  const Witness* log = view.finding().newest.witness;
+  const ReplicaState* log = view.quorum().newest.state;
   std::vector<std::string> absent;
   for (const NodeId member : view.members()) {
     const NodeView& node = view.nodes()[member];
@@ -64,7 +64,7 @@ std::vector<std::string> absent_members(const ClusterView& view, const Setup& se
     if (spec.retired || (log != nullptr && std::ranges::count(log->written_off, spec.name) > 0)) continue;
     const bool silent =
         !node.reachable || !node.status || monotonic_now() > node.sign_of_life() + kSilentAfter;
-    if (silent || (!node.status->witness.voting &&
+    if (silent || (!node.status->replica.voting &&
                    (!node.status->trouble.empty() || (node.opened && node.opened->disk_failed))))
       absent.push_back(spec.name);
   }
@@ -208,7 +208,7 @@ void Supervisor::look() {
       if (node.opened && node.opened->disk_failed) continue;  // it is as good as dead
       last_.any_disk_hangs |= node.reachable && node.status && node.status->trouble == msg::kHungDisk;
       last_.members_reachable += node.reachable ? 1 : 0;
-      last_.members_without_log += node.reachable && node.status && node.status->witness.lost_log() ? 1 : 0;
+      last_.members_without_log += node.reachable && node.status && node.status->replica.lost_log() ? 1 : 0;
       last_.members_opening += node.reachable && !node.opened ? 1 : 0;
       last_.members_opened += node.opened && node.opened->refusal.empty() ? 1 : 0;
     }

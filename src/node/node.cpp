@@ -103,7 +103,7 @@ class NodeActor final : public Node {
     if (is_past(run) || request.adopted > 0) return stored_.describe(to, run, request, std::move(status));
     if (current_.in(run) != nullptr) {
       participant->describe(request, status);
-      status.witness.given_up = current_.tenure().given_up();
+      status.replica.given_up = current_.tenure().given_up();
     }
     host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(status)}));
   }

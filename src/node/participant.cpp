@@ -345,11 +345,11 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.trouble = trouble();
   const Blueprint& run = *context_.run;
   if (run.generation > request.generation) status.roster = msg::Roster::of(run);
-  status.witness = {.generation = run.generation};
+  status.replica = {.generation = run.generation};
   member_.describe(request, status);
   if (reporter_.informed()) return;
-  status.witness.entries = std::max(status.witness.entries, recalled_entries_.value_or(0));
-  if (!recalled_entries_) status.witness.log = Witness::Log::kSilent;
+  status.replica.entries = std::max(status.replica.entries, recalled_entries_.value_or(0));
+  if (!recalled_entries_) status.replica.log = ReplicaState::Log::kSilent;
 }
 
 }  // namespace myelin

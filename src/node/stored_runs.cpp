@@ -75,7 +75,7 @@ void StoredRuns::describe(Peer client, RunId run, const msg::StatusRequest& requ
   if (describing_ >= kMostAtOnce) return;
   ++describing_;
   auto make = [generation = request.generation, status = std::move(status)](const StoredRun* stored) mutable {
-    status.witness = stored == nullptr ? Witness{Witness::Log::kNone} : stored->witness(0);
+    status.replica = stored == nullptr ? ReplicaState{ReplicaState::Log::kNone} : stored->replica(0);
     if (stored != nullptr) {
       if (const Setup& setup = stored->setup(); setup.generation > generation)
         status.roster = msg::Roster::of(setup);

@@ -11,7 +11,7 @@ Tenure::Tenure(Files& files, std::shared_ptr<const Setup> setup) : foundings_(se
   try {
     const StoredRun run(std::move(setup), {&files});
     stored_ = run.progress();
-    given_up_ = run.witness(0).given_up;
+    given_up_ = run.replica(0).given_up;
     // A stop may have been stored here without the members, whose log then does not have it.
     if (stored_.over()) ended_ = EndNotice::of(stored_, foundings_);
   } catch (const RunError& error) {

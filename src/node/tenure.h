@@ -22,7 +22,7 @@ class Tenure {
   // It was ended without this node, whose log does not say so yet.
   bool missed_end(const Progress& heard) const;
   const EndNotice& ended() const { return ended_.value(); }
-  const std::vector<std::string>& given_up() const { return given_up_; }  // as in Witness
+  const std::vector<std::string>& given_up() const { return given_up_; }  // as in ReplicaState
 
  private:
   const Progress& newest(const Progress& heard) const {

@@ -511,7 +511,7 @@ struct Status {
   std::uint32_t threads = 0;         // for computing
   std::optional<NodeSurvey> survey;  // its last, if asked for
   bool surveying = false;
-  Witness witness;                // damage may have put its entries beyond `progress`
+  ReplicaState replica;           // damage may have put its entries beyond `progress`
   std::string trouble;            // with its own disk
   std::optional<Roster> roster;   // if it is of a later generation than the asker's
   bool awaits_order = false;      // a command has taken it out of the run, and may bring it back
@@ -520,7 +520,7 @@ struct Status {
   bool saves_steps = false;       // leader only: a stop waits for that
   std::optional<Nanos> since_call_off;
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
-                threads, survey, surveying, witness, trouble, roster, awaits_order, notes, notes_to,
+                threads, survey, surveying, replica, trouble, roster, awaits_order, notes, notes_to,
                 saves_steps, since_call_off)
 };
 

@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "protocol/parcels.h"
+#include "protocol/replica_state.h"
 #include "protocol/state.h"
-#include "protocol/witness.h"
 
 namespace myelin::msg {
 
@@ -49,11 +49,11 @@ struct Holdings {
   std::optional<Progress> known;  // the newest that it has stored
   Bytes log;                      // a LogCopy, if it has one
   std::vector<StateSpan> states;
-  Witness witness;
+  ReplicaState replica;
   ParcelName large_log;               // on the wire, in place of `log`
   std::map<ModuleId, Tick> furthest;  // the end of the last block or chunk, be it of use or not
   std::int64_t memory = 0;            // as in a report
-  MYELIN_FIELDS(left, running, threads, roster, known, log, states, witness, large_log, furthest, memory)
+  MYELIN_FIELDS(left, running, threads, roster, known, log, states, replica, large_log, furthest, memory)
 };
 
 // To a node that has left the run. Answered by Opened.

@@ -31,7 +31,7 @@ def stop_until_the_second_member_dies(cli, step):
     calls, name = STEPS[step]
     inject(cli, lab.nodes[1], calls, "error=EIO:signal=KILL", [lab.input_log(1).parent.with_name(name)])
 
-    command = begin(cli, "stop", "run")
+    command = begin(cli, "stop", "run", "--without", "n2")
     lab.nodes[1].process.wait(PATIENCE_S)
     lab.kill(1)
     return lab, command, digest
@@ -54,7 +54,7 @@ def test_a_second_stop_ends_what_an_interrupted_one_began(cli, step):
     kill(command)
     lab.start(1)
     time.sleep(4)  # for the repair
-    attempt(cli, "stop", "run")
+    attempt(cli, "stop", "run", "--without", "n2")
     read = attempt(cli, "digest", "run")
     with promise():
         assert (read.returncode, read.stdout) == (0, digest), read.stderr
@@ -66,9 +66,9 @@ def test_a_resume_that_a_stop_overtakes_does_not_call_the_log_lost(cli):
     cli.wait_for_saved("run", 100)
     lab.cut_power()
     lab.start(0, 1)
-    command = begin(cli, "resume", "run")
-    time.sleep(0.5)  # both wait 3 s: one before it opens the run, and one before it takes the nodes out of it
-    attempt(cli, "stop", "run")
+    command = begin(cli, "resume", "run", "--without", "n2")
+    time.sleep(0.5)  # so that their foundings overlap
+    attempt(cli, "stop", "run", "--without", "n2")
     resume = finish(command, 40)
     with promise():
         assert "data is lost" not in resume.stderr

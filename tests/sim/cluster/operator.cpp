@@ -94,7 +94,7 @@ void Operator::begin_founding() {
   const Intent intent = cluster_.last_gone() == kNoNode ? Intent::kResume : Intent::kResumeWithWhatIsLeft;
   second_terminal_.start([&](Host& host) {
     auto refounder =
-        std::make_unique<Refounder>(host, without_the_gone_, Recollection{setup_->generation}, intent);
+        std::make_unique<Refounder>(host, without_the_gone_, RunHints{setup_->generation}, intent);
     refounder_ = refounder.get();
     return refounder;
   });

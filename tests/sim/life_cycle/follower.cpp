@@ -4,13 +4,13 @@
 
 #include <ranges>
 
-#include "client/recollection.h"
+#include "client/run_hints.h"
 
 namespace myelin::sim {
 
 Follower::Follower(Host& host, const RunFolder& folder, Given& given, std::function<void(Tick)> ended)
     : host_(host), given_(given), ended_(std::move(ended)), client_(host, folder.setup()) {
-  client_.cluster().recall(recollection_of(folder));
+  client_.cluster().recall(hints_of(folder));
   streams_[kLogStream] = client_.read({kLogStream});
   for (ModuleId module = 0; module < folder.setup()->model.part_count(); ++module) {
     streams_[module] = client_.read({module});

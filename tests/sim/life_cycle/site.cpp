@@ -177,7 +177,7 @@ void Site::log_view() const {
     const auto& status = view().nodes()[node].status;
     if (!status) continue;
     spdlog::info("**   node {} is {}: role {}, {} entries, once knew {}", node, setup_->nodes[node].name,
-                 static_cast<int>(status->role), status->progress.entries, status->witness.entries);
+                 static_cast<int>(status->role), status->progress.entries, status->replica.entries);
   }
 }
 
@@ -193,7 +193,7 @@ void Site::await(const char* what, const std::function<bool()>& done) {
 
 std::optional<Refounding> Site::refound(Intent intent, Nanos time) {
   const auto& refounder = static_cast<Refounder&>(command(stored_, [&](Host& host) {
-    return std::make_unique<Refounder>(host, *setup_, Recollection{stored_.generation}, intent);
+    return std::make_unique<Refounder>(host, *setup_, RunHints{stored_.generation}, intent);
   }));
   if (!world_.run_until([&] { return refounder.done(); }, time)) return std::nullopt;
   const Refounding& plan = refounder.result();

@@ -14,7 +14,7 @@ class AddedNodes : public ClientTest {
 
   void follows_node_4(NodeId node, std::vector<NodeId> members) {
     msg::Status word = status(msg::Status::Role::kWorker);
-    word.witness.generation = word.witness.founded = 1;
+    word.replica.generation = word.replica.founded = 1;
     word.members = std::move(members);
     word.leader = 4;
     from(node, word);

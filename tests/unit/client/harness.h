@@ -84,7 +84,7 @@ class ClientTest : public ::testing::Test {
             .reading = {progress.clock, host.time + kRunClockAhead},
             .progress = progress,
             .members = setup->plan.members,
-            .witness = {.log = Witness::Log::kIntact,
+            .replica = {.log = ReplicaState::Log::kIntact,
                         .entries = progress.entries,
                         .position = {0, 1, 0, 0, progress.entries},
                         .members = {"n0", "n1", "n2"},
@@ -98,7 +98,7 @@ class ClientTest : public ::testing::Test {
     // A newcomer lets every node have its say about an end, but the logs of two members must do.
     if (progress.over() && !client.cluster().certain()) {
       msg::Status without_log = status(msg::Status::Role::kWorker);
-      without_log.witness = {Witness::Log::kNone};
+      without_log.replica = {ReplicaState::Log::kNone};
       for (const NodeId node : {0, 3}) client.receive(node, encode_envelope({setup->id, without_log}));
     }
     if (!client.cluster().certain())

@@ -1,5 +1,8 @@
 #include "client/refounder.h"
 
+#include "base/codec.h"
+#include "consensus/log_copy.h"
+#include "protocol/entries.h"
 #include "unit/client/harness.h"
 
 namespace myelin::testing {
@@ -40,6 +43,35 @@ TEST_F(RefounderTest, NamesTheHungDisksThatItCannotDoWithoutAndWaitsForThem) {
   hang_for(300 * kSecond);
   EXPECT_TRUE(refounder.done());
   EXPECT_THROW(refounder.result(), RunError);
+}
+
+TEST_F(RefounderTest, CommitsOnTheFirstMemberLast) {
+  const LogCopy log{.members = {0, 1, 2},
+                    .position = {{.round = 1}, 1},
+                    .commit = 1,
+                    .entries = {encode_entry(entry::Prepare{5, 1000})}};
+  msg::Holdings holdings{
+      .roster = msg::Roster::of(*setup),
+      .log = encode(log),
+      .replica = {
+          .log = ReplicaState::Log::kIntact, .position = {0, 1, 0, 0, 1}, .members = {"n0", "n1", "n2"}}};
+  Refounder refounder(host, *setup, {}, Intent::kStop);
+  std::vector<std::vector<NodeId>> seeded;  // in each step
+  for (int step = 0; step < 100 && !refounder.done(); ++step) {
+    refounder.poll();
+    std::vector<NodeId> nodes;
+    for (const auto& [node, message] : std::exchange(host.sent, {})) {
+      const auto* request = std::get_if<msg::HoldingsRequest>(&message);
+      const auto* order = std::get_if<msg::Refound>(&message);
+      if (order != nullptr && !order->log.empty()) nodes.push_back(node);
+      if (request != nullptr) holdings.left = request->leave;
+      if (!std::holds_alternative<msg::StatusRequest>(message))
+        refounder.receive(
+            node, encode_envelope({setup->id, request != nullptr ? Message(holdings) : msg::Opened{}}));
+    }
+    if (!nodes.empty()) seeded.push_back(nodes);
+  }
+  EXPECT_EQ(seeded, (std::vector<std::vector<NodeId>>{{0}, {1, 2}, {0}}));
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "client/connection.h"
 #include "client/key_file.h"
-#include "client/recollection.h"
+#include "client/run_hints.h"
 #include "harness.h"
 #include "platform/posix/posix_files.h"
 
@@ -84,13 +84,14 @@ TEST_F(Folder, ARunThatNeverBeganHasEndedForItsClients) {
 // The `stop` of 0.1.0 could store a generation that no node has. It listed no foundings.
 TEST_F(Folder, RaisesDoubtOnlyWithAGenerationThatThisReleaseStored) {
   RunFolder folder = create();
-  const Witness silent;
-  const Witness own{.log = Witness::Log::kIntact, .position = {0, 1, 0, 0, 0}, .members = {"a", "b", "c"}};
-  const std::vector<Testimony> nodes{{"a", &own}, {"b", &own}, {"c", &own}, {"d", &silent}};
+  const ReplicaState silent;
+  const ReplicaState own{
+      .log = ReplicaState::Log::kIntact, .position = {0, 1, 0, 0, 0}, .members = {"a", "b", "c"}};
+  const std::vector<Replica> nodes{{"a", &own}, {"b", &own}, {"c", &own}, {"d", &silent}};
   folder.adopt({1 << 16, folder.setup()->nodes});
-  EXPECT_EQ(weigh(nodes, recollection_of(folder)).doubt, "");
+  EXPECT_EQ(find_quorum(nodes, hints_of(folder)).doubt, "");
   folder.adopt({2 << 16, folder.setup()->nodes, {{2 << 16, 0, 0}}});
-  EXPECT_THAT(weigh(nodes, recollection_of(folder)).doubt, HasSubstr("founded anew"));
+  EXPECT_THAT(find_quorum(nodes, hints_of(folder)).doubt, HasSubstr("founded anew"));
 }
 
 }  // namespace

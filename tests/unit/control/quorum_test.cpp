@@ -7,12 +7,12 @@
 namespace myelin {
 namespace {
 
-using Log = Witness::Log;
+using Log = ReplicaState::Log;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 // Of a run whose members are a, b and c, with ten ticks saved for each entry.
-Witness log_of(std::int64_t entries, Log kind = Log::kIntact, bool over = false) {
+ReplicaState log_of(std::int64_t entries, Log kind = Log::kIntact, bool over = false) {
   return {.log = kind,
           .entries = entries,
           .saved = 10 * entries,
@@ -25,11 +25,11 @@ Witness log_of(std::int64_t entries, Log kind = Log::kIntact, bool over = false)
           .over_at_end = over};
 }
 
-Witness ended(std::int64_t entries, Log kind = Log::kIntact) { return log_of(entries, kind, true); }
+ReplicaState ended(std::int64_t entries, Log kind = Log::kIntact) { return log_of(entries, kind, true); }
 
 // As a founding leaves it.
-Witness seeded(std::int64_t entries, std::vector<std::string> members) {
-  Witness log = log_of(entries);
+ReplicaState seeded(std::int64_t entries, std::vector<std::string> members) {
+  ReplicaState log = log_of(entries);
   log.generation = log.founded = 1;
   log.epoch = 1;
   log.position = {1, 0, 0, 0, entries};
@@ -37,64 +37,64 @@ Witness seeded(std::int64_t entries, std::vector<std::string> members) {
   return log;
 }
 
-const Witness kSilent;
-const Witness kEmpty{Log::kNone};
+const ReplicaState kSilent;
+const ReplicaState kEmpty{Log::kNone};
 
-class Quorum : public ::testing::Test {
+class QuorumTest : public ::testing::Test {
  protected:
   // Those that are left out are retired.
-  Finding weighed(std::map<std::string, Witness> listed) {
+  Quorum weighed(std::map<std::string, ReplicaState> listed) {
     nodes_ = std::move(listed);
-    std::vector<Testimony> testimony;
-    testimony.reserve(nodes_.size());
-    for (const auto& [name, witness] : nodes_) testimony.push_back({name, &witness});
-    return weigh(testimony, folder);
+    std::vector<Replica> replicas;
+    replicas.reserve(nodes_.size());
+    for (const auto& [name, replica] : nodes_) replicas.push_back({name, &replica});
+    return find_quorum(replicas, folder);
   }
-  bool holds(std::map<std::string, Witness> listed) { return weighed(std::move(listed)).doubt.empty(); }
+  bool holds(std::map<std::string, ReplicaState> listed) { return weighed(std::move(listed)).doubt.empty(); }
 
-  Recollection folder;
+  RunHints folder;
 
  private:
-  std::map<std::string, Witness> nodes_;
+  std::map<std::string, ReplicaState> nodes_;
 };
 
-TEST_F(Quorum, AHaltedRunTakesAllThreeMembers) {
-  const Finding two = weighed({{"a", log_of(50)}, {"b", kSilent}, {"c", log_of(50)}, {"d", kSilent}});
+TEST_F(QuorumTest, AHaltedRunTakesAllThreeMembers) {
+  const Quorum two = weighed({{"a", log_of(50)}, {"b", kSilent}, {"c", log_of(50)}, {"d", kSilent}});
   EXPECT_THAT(two.doubt, HasSubstr("all three members"));
   EXPECT_THAT(two.needed, ElementsAre("b"));
-  for (const Witness& lost : {kEmpty, log_of(7), log_of(7, Log::kPartial)}) {
-    const Finding three = weighed({{"a", lost}, {"b", log_of(9)}, {"c", log_of(50)}, {"d", kSilent}});
+  for (const ReplicaState& lost : {kEmpty, log_of(7), log_of(7, Log::kPartial)}) {
+    const Quorum three = weighed({{"a", lost}, {"b", log_of(9)}, {"c", log_of(50)}, {"d", kSilent}});
     EXPECT_EQ(three.doubt, "");
     EXPECT_EQ(three.newest.node, "c");
   }
 }
 
-TEST_F(Quorum, TwoVotersOfALiveRunSuffice) {
-  Witness voter = log_of(50);
+TEST_F(QuorumTest, TwoVotersOfALiveRunSuffice) {
+  ReplicaState voter = log_of(50);
   voter.voting = true;
   EXPECT_TRUE(holds({{"a", voter}, {"b", kSilent}, {"c", voter}}));
   EXPECT_FALSE(holds({{"a", voter}, {"b", kSilent}, {"c", log_of(50)}}));
 }
 
-TEST_F(Quorum, AnEndedRunIsReadWithoutOneMemberUnlessEitherOtherShowsAReopening) {
-  const Finding found = weighed({{"a", log_of(7)}, {"b", kSilent}, {"c", ended(50)}, {"d", kSilent}});
+TEST_F(QuorumTest, AnEndedRunIsReadWithoutOneMemberUnlessEitherOtherShowsAReopening) {
+  const Quorum found = weighed({{"a", log_of(7)}, {"b", kSilent}, {"c", ended(50)}, {"d", kSilent}});
   EXPECT_EQ(found.doubt, "");
   EXPECT_THAT(found.absent, ElementsAre("b"));
-  Witness reopened = ended(50);
+  ReplicaState reopened = ended(50);
   reopened.position = {0, 1, 0, 0, 51};
   reopened.over_at_end = false;
   EXPECT_FALSE(holds({{"a", ended(50)}, {"b", kSilent}, {"c", reopened}}));
 }
 
-TEST_F(Quorum, OnlyAnIntactLogCountsBesideASilentMember) {
-  for (const Witness& flawed : {kEmpty, ended(50, Log::kPartial)}) {
-    const Finding found = weighed({{"a", ended(50)}, {"b", flawed}, {"c", kSilent}, {"d", ended(50)}});
+TEST_F(QuorumTest, OnlyAnIntactLogCountsBesideASilentMember) {
+  for (const ReplicaState& flawed : {kEmpty, ended(50, Log::kPartial)}) {
+    const Quorum found = weighed({{"a", ended(50)}, {"b", flawed}, {"c", kSilent}, {"d", ended(50)}});
     EXPECT_THAT(found.doubt, HasSubstr("no word of it from c; b "));
   }
 }
 
-TEST_F(Quorum, AMemberThatIsGivenUpIsTheOneLostDiskUnlessItNeverVoted) {
-  Witness log = log_of(50);
+TEST_F(QuorumTest, AMemberThatIsGivenUpIsTheOneLostDiskUnlessItNeverVoted) {
+  ReplicaState log = log_of(50);
   EXPECT_TRUE(holds({{"b", log_of(7)}, {"c", log}}));
   EXPECT_FALSE(holds({{"b", kEmpty}, {"c", log}}));
   log.written_off = {"a"};
@@ -102,8 +102,8 @@ TEST_F(Quorum, AMemberThatIsGivenUpIsTheOneLostDiskUnlessItNeverVoted) {
   EXPECT_FALSE(holds({{"a", log_of(50)}, {"b", kSilent}, {"c", log}}));
 }
 
-TEST_F(Quorum, TheRepairsCopyOfAnEndStandsInForAMemberThatIsGivenUp) {
-  const Witness log = ended(50);
+TEST_F(QuorumTest, TheRepairsCopyOfAnEndStandsInForAMemberThatIsGivenUp) {
+  const ReplicaState log = ended(50);
   EXPECT_TRUE(holds({{"b", kSilent}, {"c", log}, {"d", log}}));
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", ended(50, Log::kPartial)}}));
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log}, {"d", log}, {"e", kSilent}}));
@@ -111,48 +111,48 @@ TEST_F(Quorum, TheRepairsCopyOfAnEndStandsInForAMemberThatIsGivenUp) {
   EXPECT_FALSE(holds({{"b", kSilent}, {"c", log_of(50)}, {"d", log_of(50)}}));
 }
 
-TEST_F(Quorum, ReadersGetEveryEntryThatMayHaveBeenCommitted) {
-  Witness ahead = log_of(50);
+TEST_F(QuorumTest, ReadersGetEveryEntryThatMayHaveBeenCommitted) {
+  ReplicaState ahead = log_of(50);
   ahead.position = {0, 1, 0, 0, 53};
   ahead.readable = 53;
-  Witness second = ahead;
+  ReplicaState second = ahead;
   second.position = {0, 1, 0, 0, 52};
   EXPECT_EQ(weighed({{"a", ahead}, {"b", second}, {"c", log_of(7)}}).readable, 52);
   EXPECT_EQ(weighed({{"a", ahead}, {"b", second}}).readable, 53);
   EXPECT_EQ(weighed({{"a", ahead}, {"b", log_of(9)}, {"c", log_of(7)}}).readable, 53);
 }
 
-TEST_F(Quorum, OnlyAnEndOutlivesTwoMembersAndOnlyOnceEveryoneHasAnswered) {
+TEST_F(QuorumTest, OnlyAnEndOutlivesTwoMembersAndOnlyOnceEveryoneHasAnswered) {
   EXPECT_TRUE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", ended(50)}, {"d", ended(50)}}));
   EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", log_of(50)}, {"d", log_of(50)}}));
   EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", ended(50)}, {"d", kSilent}}));
 }
 
-TEST_F(Quorum, ALoneEndNeedsTheRunsFolderToAgree) {
+TEST_F(QuorumTest, ALoneEndNeedsTheRunsFolderToAgree) {
   folder.ordered_end = 500;
   EXPECT_TRUE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", ended(50)}}));
   folder.ordered_end = 501;
   EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", ended(50)}}));
 }
 
-TEST_F(Quorum, AnOutcomeOrTheFolderRaisesDoubt) {
-  const Witness outcome{.log = Log::kNone, .entries = 60};
+TEST_F(QuorumTest, AnOutcomeOrTheFolderRaisesDoubt) {
+  const ReplicaState outcome{.log = Log::kNone, .entries = 60};
   EXPECT_FALSE(holds({{"a", log_of(50)}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", outcome}}));
-  for (const Recollection& known : {Recollection{.generation = 1}, Recollection{.saved = 501}}) {
+  for (const RunHints& known : {RunHints{.generation = 1}, RunHints{.saved = 501}}) {
     folder = known;
     EXPECT_FALSE(holds({{"a", ended(50)}, {"b", ended(50)}, {"c", kSilent}}));
   }
 }
 
-TEST_F(Quorum, ALogThatLacksTheChangeToItsEpochIsNotTheRuns) {
-  Witness told = log_of(40);
+TEST_F(QuorumTest, ALogThatLacksTheChangeToItsEpochIsNotTheRuns) {
+  ReplicaState told = log_of(40);
   told.epoch = 1;
   told.epoch_start = {0, 1, 0, 0, 51};
   EXPECT_FALSE(holds({{"a", told}, {"b", log_of(0)}, {"c", log_of(0)}}));
 }
 
-TEST_F(Quorum, AFoundingCountsOnceTwoHaveIt) {
-  const Witness seed = seeded(50, {"a", "d", "e"});
+TEST_F(QuorumTest, AFoundingCountsOnceTwoHaveIt) {
+  const ReplicaState seed = seeded(50, {"a", "d", "e"});
   EXPECT_FALSE(holds({{"a", seed}, {"b", kSilent}, {"c", kSilent}, {"d", log_of(0)}, {"e", log_of(0)}}));
   EXPECT_TRUE(holds({{"a", seed}, {"b", kSilent}, {"c", kSilent}, {"d", seed}, {"e", kEmpty}}));
   EXPECT_EQ(weighed({{"a", seed}, {"b", log_of(50)}}).newest.node, "a");
@@ -160,37 +160,37 @@ TEST_F(Quorum, AFoundingCountsOnceTwoHaveIt) {
   EXPECT_EQ(weighed({{"a", seed}, {"b", log_of(60)}, {"d", seed}}).newest.node, "a");
 }
 
-TEST_F(Quorum, ALoneSeedLosesToAnyLaterBallotOfTheOlderLog) {
-  Witness seed = seeded(50, {"a", "b", "c"});
+TEST_F(QuorumTest, ALoneSeedLosesToAnyLaterBallotOfTheOlderLog) {
+  ReplicaState seed = seeded(50, {"a", "b", "c"});
   seed.epoch_start = {0, 1, 0, 0, 50};
-  Witness later = log_of(49);
+  ReplicaState later = log_of(49);
   EXPECT_EQ(weighed({{"a", seed}, {"b", later}}).newest.node, "a");
   later.position = {0, 2, 0, 0, 49};
   EXPECT_EQ(weighed({{"a", seed}, {"b", later}}).newest.node, "b");
 }
 
-TEST_F(Quorum, ALoneSeedLosesToAFoundingThatDidNotKnowOfItWhateverTheirNumbers) {
-  Witness lone = seeded(51, {"a", "b", "c"});
+TEST_F(QuorumTest, ALoneSeedLosesToAFoundingThatDidNotKnowOfItWhateverTheirNumbers) {
+  ReplicaState lone = seeded(51, {"a", "b", "c"});
   lone.generation = lone.founded = lone.epoch = std::get<0>(lone.position) = 2;
   lone.commit = lone.entries = 50;
   lone.epoch_start = {0, 2, 0, 0, 51};
-  Witness stopped = seeded(80, {"a", "b", "c"});
+  ReplicaState stopped = seeded(80, {"a", "b", "c"});
   for (const auto& [round, winner] : {std::pair(1, "c"), {2, "a"}, {3, "a"}}) {
     stopped.epoch_start = {0, round, 0, 0, 80};
     EXPECT_EQ(weighed({{"a", stopped}, {"b", stopped}, {"c", lone}}).newest.node, winner) << round;
   }
 }
 
-TEST_F(Quorum, AFirstSeedTakesAllTheOldMembersAndTheNew) {
-  Witness lone = seeded(50, {"a", "b", "d"});
+TEST_F(QuorumTest, AFirstSeedTakesAllTheOldMembersAndTheNew) {
+  ReplicaState lone = seeded(50, {"a", "b", "d"});
   lone.commit = lone.entries = 49;
   EXPECT_FALSE(holds({{"a", lone}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kSilent}}));
   EXPECT_FALSE(holds({{"a", lone}, {"b", log_of(50)}, {"c", kSilent}, {"d", kEmpty}}));
   EXPECT_TRUE(holds({{"a", lone}, {"b", kEmpty}, {"c", log_of(50)}, {"d", kEmpty}}));
 }
 
-TEST_F(Quorum, AGenerationOfWhichOnlyTheNumberIsShownMayBeOnASilentNode) {
-  Witness marked = log_of(50);
+TEST_F(QuorumTest, AGenerationOfWhichOnlyTheNumberIsShownMayBeOnASilentNode) {
+  ReplicaState marked = log_of(50);
   marked.founded = 1;
   EXPECT_FALSE(holds({{"a", marked}, {"b", log_of(50)}, {"c", log_of(50)}, {"d", kSilent}}));
   EXPECT_TRUE(holds({{"a", marked}, {"b", log_of(50)}, {"c", log_of(50)}}));

@@ -59,7 +59,7 @@ class FoundingAnew : public ::testing::Test {
   }
 
   myelin::Setup setup = testing::example_setup();
-  Recollection folder;
+  RunHints folder;
   sim::World world{1, 4};
 };
 

@@ -5,7 +5,7 @@
 
 namespace myelin {
 
-Recollection recollection_of(const RunFolder& folder);
+RunHints hints_of(const RunFolder& folder);
 // Notes a cluster's saved mark in the run's folder, where it outlasts a disk that is set back. Throws
 // DiskError.
 void remember_saved(RunFolder& folder, Tick saved);

@@ -1,4 +1,4 @@
-#include "client/recollection.h"
+#include "client/run_hints.h"
 
 #include <charconv>
 
@@ -9,11 +9,11 @@ constexpr const char* kSavedOption = "saved";
 
 }  // namespace
 
-Recollection recollection_of(const RunFolder& folder) {
+RunHints hints_of(const RunFolder& folder) {
   const RunManifest& manifest = folder.manifest();
   // Earlier releases listed no foundings, and their `stop` could leave a generation that no node has.
   const Setup& setup = *folder.setup();
-  Recollection known{.generation = setup.foundings.empty() ? 0 : setup.generation,
+  RunHints known{.generation = setup.foundings.empty() ? 0 : setup.generation,
                      .ordered_end = manifest.ordered_end()};
   if (const auto found = manifest.options.find(kSavedOption); found != manifest.options.end())
     std::from_chars(found->second.data(), found->second.data() + found->second.size(), known.saved);
@@ -22,7 +22,7 @@ Recollection recollection_of(const RunFolder& folder) {
 
 void remember_saved(RunFolder& folder, Tick saved) {
   // A local run's disks go wherever its folder does.
-  if (folder.manifest().local || recollection_of(folder).saved == saved ||
+  if (folder.manifest().local || hints_of(folder).saved == saved ||
       !RunFolder::holds_run(folder.path()))
     return;
   RunManifest manifest = folder.manifest();

@@ -1,4 +1,4 @@
-// What one node can say of a run's input log. control/quorum.h weighs it.
+// What one node can say of a run's input log. control/quorum.h goes by it.
 #pragma once
 
 #include <string>
@@ -8,7 +8,7 @@
 
 namespace myelin {
 
-struct Witness {
+struct ReplicaState {
   enum class Log : std::uint8_t {
     kSilent,   // it has not answered, or cannot tell yet, or cannot read its disk
     kNone,     // it has no log

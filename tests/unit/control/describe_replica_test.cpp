@@ -1,4 +1,4 @@
-#include "control/testimony.h"
+#include "control/describe_replica.h"
 
 #include <gtest/gtest.h>
 
@@ -19,25 +19,25 @@ consensus::LogState log_with(Bytes entry) {
 
 Bytes save(Tick from) { return encode_entry(entry::Save{.from = from, .to = from + kBlockTicks}); }
 
-TEST(RepeatedTestimony, DecodesAnUnchangedLogOnce) {
+TEST(ReplicaDescriber, DecodesAnUnchangedLogOnce) {
   const myelin::Setup setup = testing::example_setup();
   const Progress none = initial_progress(setup);
-  RepeatedTestimony testimony;
-  EXPECT_EQ(testimony.give(setup, log_with(save(0)), none, none).saved_at_end, kBlockTicks);
+  ReplicaDescriber describer;
+  EXPECT_EQ(describer.describe(setup, log_with(save(0)), none, none).saved_at_end, kBlockTicks);
 
   const consensus::LogState unreadable = log_with({0xff});
-  ASSERT_THROW(testify(setup, unreadable, &none, none), DecodeError);
-  EXPECT_EQ(testimony.give(setup, unreadable, none, none).saved_at_end, kBlockTicks);
+  ASSERT_THROW(describe_replica(setup, unreadable, &none, none), DecodeError);
+  EXPECT_EQ(describer.describe(setup, unreadable, none, none).saved_at_end, kBlockTicks);
 }
 
-TEST(RepeatedTestimony, FollowsTheLogAndItsCommitMark) {
+TEST(ReplicaDescriber, FollowsTheLogAndItsCommitMark) {
   const myelin::Setup setup = testing::example_setup();
   Progress committed = initial_progress(setup);
   consensus::LogState log = log_with(save(0));
-  RepeatedTestimony testimony;
+  ReplicaDescriber describer;
   const auto expect_as_fresh = [&] {
-    EXPECT_EQ(encode(testimony.give(setup, log, committed, committed)),
-              encode(testify(setup, log, &committed, committed)));
+    EXPECT_EQ(encode(describer.describe(setup, log, committed, committed)),
+              encode(describe_replica(setup, log, &committed, committed)));
   };
   expect_as_fresh();
   log.add(save(kBlockTicks));
@@ -47,13 +47,13 @@ TEST(RepeatedTestimony, FollowsTheLogAndItsCommitMark) {
   expect_as_fresh();
 }
 
-TEST(Testimony, CountsLateMarkersAndNotesPastTheCommitMark) {
+TEST(DescribeReplica, CountsLateMarkersAndNotesPastTheCommitMark) {
   const myelin::Setup setup = testing::example_setup();
   const Progress none = initial_progress(setup);
   for (const Entry& last : {Entry(entry::Seal{.to = 1, .late = {{}}}), Entry(entry::Publish{})}) {
     consensus::LogState log = log_with(encode_entry(last));
     log.accepted.round = 1;
-    EXPECT_EQ(testify(setup, log, &none, none).readable, 1);
+    EXPECT_EQ(describe_replica(setup, log, &none, none).readable, 1);
   }
 }
 

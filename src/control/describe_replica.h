@@ -4,26 +4,26 @@
 
 #include "consensus/log_state.h"
 #include "protocol/state.h"
-#include "protocol/witness.h"
+#include "protocol/replica_state.h"
 
 namespace myelin {
 
-Witness::Position position_of(const consensus::Position& position);
+ReplicaState::Position position_of(const consensus::Position& position);
 
 // `known` is the most that the node knows. `committed` is what the log's committed entries add up to; without
 // it, the others are not looked at. Throws DecodeError.
-Witness testify(const Setup& setup, const consensus::LogState& log, const Progress* committed,
+ReplicaState describe_replica(const Setup& setup, const consensus::LogState& log, const Progress* committed,
                 const Progress& known);
 
-// As testify(), for a member that is asked again and again. Its uncommitted entries may take longer to decode
+// As describe_replica(), for a member that is asked again and again. Its uncommitted entries may take longer to decode
 // than a client waits before it asks anew, so they are decoded once.
-class RepeatedTestimony {
+class ReplicaDescriber {
  public:
-  Witness give(const Setup& setup, const consensus::LogState& log, const Progress& committed,
+  ReplicaState describe(const Setup& setup, const consensus::LogState& log, const Progress& committed,
                const Progress& known);
 
  private:
-  std::optional<Witness> last_;
+  std::optional<ReplicaState> last_;
   LogIndex committed_ = 0;  // entries, at that time
 };
 

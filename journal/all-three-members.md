@@ -1,0 +1,34 @@
+# Going on takes all three members
+
+**Problem.** With one member stale, one away and one set back, `resume` replaced saved ticks and exited 0. The only guard was a guess from inodes and file times.
+A disk image or a plain `mv` defeated it, and `chmod -R` set it off for nothing. A model showed all three on real processes.
+
+| option | verdict |
+|---|---|
+| A better guess | None exists. An old image is, byte for byte, a disk that was switched off at that time |
+| Four members | With u away and r set back, it takes 2u + r + 1. But clusters of three and local runs have no fourth, and the admission rule is built for three |
+| The saved mark in the run's folder | Already used. It fails once the command is killed, or with an old copy of the folder |
+| All three, or the operator's word | Chosen. It costs one option after a power cut that also kills a machine |
+
+Deleted with the guess: file identities and times, the torn and restored kinds of log, vouching and its exemption for a change of members, the repair's writing off,
+the case analysis for a first seed beside a silent node, and going on past a member's failed disk.
+
+## What the rule needed beyond its wording
+
+- **Two members must still elect after `--without`.** The founding writes the third off, so the two have every commit. That also survives one of their disks, which used to take another founding.
+- **Members that are replaced after the end.** An ended run is read from any two members. If c was replaced by d after the end, then an old image of a, with c, passes for the run, however many of the new members synced the reopening.
+  Never replacing a member of an ended run would mend that, but machines could then no longer be lost one after another. So the log lists former members, and a resume founds anew to mark them. `spec/reopening.pml` finds the loss without that.
+- **Readers take entries past the commit mark.** With `--without` there is no leader to settle them. Committing them through the repair was considered, but the repair does not have the operator's word.
+
+## What no rule gives
+
+- Notes that are logged after the end are on two members. With one of them old and the other away, a reader lacks them. It has every tick and input.
+- An entry on one of three undamaged logs was either never committed, or lost by a disk that was set back by its last syncs only. Readers leave it out, and `resume` and `stop` adopt it. Giving it would make the record shorter when that one disk is lost.
+- A member that was given up, with an old disk beside it, is two losses. The guess sometimes caught that.
+
+## Wrong guesses
+
+- The first election rule let a retired member stand beside a damaged or new one. Three old directed tests showed the loss at once.
+- A candidate with one member written off and another retired won with no answer at all.
+- The leader waited for the reopening's syncs even after the run had ended again, and repaired nothing meanwhile.
+- The refusal first said "lost disk". An older case reads "lost" as a false claim that data is gone, as a user might.
