@@ -18,8 +18,8 @@ HWY_NOINLINE void fill(const Key& key, const Quad& counter, std::uint32_t* words
   if (count > 0) Generator(key, counter).fill(0, 0, words, count);  // which writes at least a vector
 }
 
-inline Quad counter_of(std::uint32_t index, std::uint32_t draw, Tick tick) {
-  return {index / 4, draw, static_cast<std::uint32_t>(tick), static_cast<std::uint32_t>(tick >> 32)};
+inline Quad counter_of(std::uint32_t index, std::uint32_t draw, Step step) {
+  return {index / 4, draw, static_cast<std::uint32_t>(step), static_cast<std::uint32_t>(step >> 32)};
 }
 
 // Words are drawn this many at a time before they are used. Both in one loop would be too long a chain of
@@ -34,7 +34,7 @@ HWY_INLINE void for_each_chunk(NeuronRange range, const Body& body) {
 }
 
 template <bool kSmall, bool kOneDraw>
-HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots,
+HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
                                float weight, float* inputs) {
   const std::uint32_t* entries = table.entries.data();
   const std::uint32_t draws = kOneDraw ? 1 : table.draws;
@@ -45,7 +45,7 @@ HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Tick t
   alignas(64) std::uint32_t drawn[PoissonTable::kMostDraws][kChunk];
   for_each_chunk(slots, [&](NeuronRange part, std::uint32_t first) MYELIN_INLINE {
     for (std::uint32_t draw = 0; draw < draws; ++draw)
-      fill(key, counter_of(first, draw, tick), drawn[draw], part.last - first);
+      fill(key, counter_of(first, draw, step), drawn[draw], part.last - first);
     for_each_vector(part, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
       Words count = least;
       for (std::uint32_t draw = 0; draw < draws; ++draw) {
@@ -60,12 +60,12 @@ HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Tick t
   });
 }
 
-void poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
+void poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots, float weight,
              float* inputs) {
   const auto kernel = !table.is_small()  ? count_events<false, true>
                       : table.draws == 1 ? count_events<true, true>
                                          : count_events<true, false>;
-  kernel(table, key, tick, slots, weight, inputs);
+  kernel(table, key, step, slots, weight, inputs);
 }
 
 void normal(const Key& key, Step step, NeuronRange slots, float scale, float* values, std::uint32_t origin) {
@@ -80,11 +80,11 @@ void normal(const Key& key, Step step, NeuronRange slots, float scale, float* va
   });
 }
 
-NeuronId* fire(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick, NeuronId first,
+NeuronId* fire(const std::int32_t* limits, NeuronRange indices, const Key& key, Step step, NeuronId first,
                NeuronId* fired) {
   alignas(64) std::uint32_t drawn[kChunk];
   for_each_chunk(indices, [&](NeuronRange part, std::uint32_t start) MYELIN_INLINE {
-    fill(key, counter_of(start, 0, tick), drawn, part.last - start);
+    fill(key, counter_of(start, 0, step), drawn, part.last - start);
     for_each_vector(part, [&](std::uint32_t index, const auto& lanes) MYELIN_INLINE {
       const Ints halved = hn::BitCast(kInt, hn::ShiftRight<1>(hn::Load(kWord, drawn + (index - start))));
       const Mask fires = hn::Not(hn::RebindMask(kFloat, halved > hn::Load(kInt, limits + index)));
@@ -147,9 +147,9 @@ HWY_EXPORT(fill);
 HWY_EXPORT(gaps);
 HWY_EXPORT(subrows);
 
-void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
+void add_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots, float weight,
                  float* inputs) {
-  HWY_DYNAMIC_DISPATCH(poisson)(table, key, tick, slots, weight, inputs);
+  HWY_DYNAMIC_DISPATCH(poisson)(table, key, step, slots, weight, inputs);
 }
 
 void add_normal(const Key& key, Step step, NeuronRange slots, double sd, float* values,
@@ -157,9 +157,9 @@ void add_normal(const Key& key, Step step, NeuronRange slots, double sd, float* 
   HWY_DYNAMIC_DISPATCH(normal)(key, step, slots, static_cast<float>(sd / Bell{}.deviation()), values, origin);
 }
 
-NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,
+NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Step step,
                          NeuronId first, NeuronId* fired) {
-  return HWY_DYNAMIC_DISPATCH(fire)(limits, indices, key, tick, first, fired);
+  return HWY_DYNAMIC_DISPATCH(fire)(limits, indices, key, step, first, fired);
 }
 
 void draw_gaps(const Key& key, const Quad& counter, double scale, std::uint32_t most, std::int32_t* out) {

@@ -1,5 +1,5 @@
-// The inner loops that draw in bulk. In each tick, a neuron's word is that of its index in the sequence whose
-// counter holds the tick.
+// The inner loops that draw in bulk. In each step, a neuron's word is that of its index in the sequence whose
+// counter holds the step.
 #pragma once
 
 #include "engine/poisson.h"
@@ -8,7 +8,7 @@
 namespace myelin::engine {
 
 // Adds `weight` times an independent Poisson count to inputs[slot], for a range of slots.
-void add_poisson(const PoissonTable& table, const Key& key, Tick tick, NeuronRange slots, float weight,
+void add_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots, float weight,
                  float* inputs);
 
 // Adds an independent normal value with a mean of 0 to values[slot - origin], for a range of slots.
@@ -16,7 +16,7 @@ void add_normal(const Key& key, Step step, NeuronRange slots, double sd, float* 
 
 // Appends first + i for each i in `indices` whose word, halved, is at most limits[i]. `fired` has room for
 // 16 more than can. Returns its new end.
-NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Tick tick,
+NeuronId* fire_at_random(const std::int32_t* limits, NeuronRange indices, const Key& key, Step step,
                          NeuronId first, NeuronId* fired);
 
 inline constexpr std::size_t kGapsAtOnce = 64;

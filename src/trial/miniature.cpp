@@ -99,11 +99,10 @@ class Shrinker {
     for (const NeuronId index : projection.list.sources) {
       const NeuronId neuron = projection.from.ranges.front().first + index;
       const NeuronId source = stand_in(segments_.at(projection.from.module, neuron), neuron) - first_source;
-      for (const std::uint64_t packed : projection.list.of(index)) {
-        ListedSynapse synapse = unpacked(packed);
+      for (const std::uint64_t& packed : projection.list.of(index)) {
+        const ListedSynapse synapse = unpacked(packed);
         if (targets[synapse.target] == kDropped) continue;
-        synapse.target = targets[synapse.target];
-        rows[0].push_back({source, synapse});
+        rows[0].emplace_back(source, targets[synapse.target], synapse.weight, projection.list.delay(packed));
       }
     }
     return sort_by_source(std::move(rows));

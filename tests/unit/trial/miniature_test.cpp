@@ -56,6 +56,17 @@ TEST(Miniature, AFewDrivenSourcesKeepTheirShareOfTheInputs) {
   EXPECT_NEAR(inputs_of_each(small.projections[1]), 995, 0.01);
 }
 
+TEST(Miniature, KeepsAListedDelayOfManySteps) {
+  Model model = joined_by("'one_to_one'");
+  model.projections[0].rule = Rule::kList;
+  model.modules[model.projections[0].to.module].steps = 10;
+  model.projections[0].max_delay = 2000;
+  model.projections[0].min_delay = 2000;
+  model.projections[0].list = sort_by_source({{ListedRow(0, 0, 0.5, 2000)}});
+  const SynapseList list = tenth_of(model).projections.at(0).list;
+  EXPECT_EQ(list.delay(list.packed.at(0)), 2000);
+}
+
 TEST(Miniature, AListedTargetKeepsAllItsSynapses) {
   Model model = joined_by("'one_to_one'");
   std::vector<ListedRow> rows;
