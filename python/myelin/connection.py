@@ -231,6 +231,8 @@ class Connection:
         index, tick = self._projection(index), _arrays.time(tick)
         if learning not in (None, False, True):
             raise InputError(f"learning is True or False, not {learning!r}")
+        if scale is not None and len(_arrays.parameter("scale", scale)) != 1:
+            raise InputError("scale is one number for the whole projection: give weights for single synapses")
         values = _arrays.parameter("weights", [] if weights is None else weights)
         chosen, keys = _arrays.indices(synapses, "synapses", "projection"), np.empty(0, np.uint64)
         if weights is None and chosen is not None:

@@ -118,6 +118,7 @@ def test_slips_are_refused_and_log_nothing():
             (STATIC, {"learning": True}, "no rule to learn by"),
             (STDP, {"learning": "off"}, "True or False"),
             (STATIC, {"scale": -1}, "scale must be from 0"),
+            (STATIC, {"scale": [1, 2]}, "one number"),
             (STATIC, {"scale": np.nan}, "scale must be from 0"),
             (STATIC, {"scale": 2, "weights": 1}, "not both"),
             (STATIC, {"weights": [1, 2]}, "one for each of the 1200 synapses"),
