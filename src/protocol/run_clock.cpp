@@ -33,12 +33,17 @@ void RunClock::observe(msg::ClockReading reading, Nanos sent, Nanos received) {
   const bool is_new = reading.clock != clock_;
   const bool stepped = is_new || std::abs(middle - offset_) > round_trip;
   if (is_new) round_trips_.clear();
+  has_kept_ = has_kept_ && !stepped;
   clock_ = reading.clock;
   note_round_trip(round_trip);
 
   // What a reading took beyond the least round trip may have been spent on either way, so the estimate moves
   // only as far as it must. One that was held up then says little, and does no harm.
-  const Nanos doubt = (round_trip - round_trip_) / 2;
+  // A former timekeeper had the exact time, and its first round trips may all have waited out its own pause.
+  constexpr std::size_t kFewRoundTrips = 32;
+  const Nanos least =
+      has_kept_ && round_trips_.size() < kFewRoundTrips ? std::min(round_trip_, kMillisecond) : round_trip_;
+  const Nanos doubt = (round_trip - least) / 2;
   offset_ = stepped ? middle : std::clamp(offset_, middle - doubt, middle + doubt);
   if (stepped || reading.time < at_most(sent) || reading.time > at_most(received))
     bound_ = {sent, reading.time};

@@ -24,7 +24,10 @@ class RunClock {
   // Sets it, for a machine that is to keep the time.
   void start(msg::ClockReading reading, Nanos local);
   // This machine keeps the time, so its estimate is exact.
-  void keep(Nanos local) { bound_ = {local, time(local)}; }
+  void keep(Nanos local) {
+    bound_ = {local, time(local)};
+    has_kept_ = true;
+  }
 
  private:
   struct Bound {
@@ -37,6 +40,7 @@ class RunClock {
   std::uint64_t clock_ = 0;
   Nanos offset_ = 0;
   Bound bound_;
+  bool has_kept_ = false;
   Nanos round_trip_ = 0;  // the least of the recent ones
   std::deque<Nanos> round_trips_;
 };

@@ -18,6 +18,13 @@ class RunClockTest : public ::testing::Test {
   Nanos offset = -1000 * kSecond;
 };
 
+TEST_F(RunClockTest, AFormerTimekeeperIsNotSetBackByAnswersThatWaitedOutItsPause) {
+  clock.start({1, local + offset}, local);
+  ask(100, 115 * kMillisecond);
+  ask(100, 70 * kMillisecond);
+  EXPECT_LE(std::abs(error()), kMillisecond / 2);
+}
+
 TEST_F(RunClockTest, KnowsOnlyTheClockThatItLastHeard) {
   EXPECT_FALSE(clock.knows(0));
   ask(100, 100);
