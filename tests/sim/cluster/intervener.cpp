@@ -41,12 +41,32 @@ Intervention random_intervention(Random& random, const Model& model, ModuleId mo
   return change;
 }
 
+std::optional<Intervention> random_projection_change(Random& random, const Model& model, ModuleId module) {
+  std::vector<std::uint32_t> into;
+  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
+    if (model.projections[index].to.module == module) into.push_back(index);
+  }
+  if (into.empty()) return std::nullopt;
+  ProjectionChange change{random.pick(into)};
+  const Projection& projection = model.projections[change.projection];
+  change.learning = projection.learns() && random.chance(0.7);
+  if (random.chance(0.7)) {
+    change.scale = std::lerp(0.8, 1.2, random.unit());
+  } else {
+    change.weights = {static_cast<float>(projection.weight.mean())};
+  }
+  return Intervention{.kind = Intervention::Kind::kProjection, .group = projection.to, .change = change};
+}
+
 }  // namespace
 
 void Intervener::intervene(Client& client, Tick tick) {
   const Setup& setup = cluster_.setup();
-  const Intervention change =
-      random_intervention(cluster_.random(), setup.model, setup.model.sensors[sensor_].to.module);
+  const ModuleId module = setup.model.sensors[sensor_].to.module;
+  Intervention change = random_intervention(cluster_.random(), setup.model, module);
+  // With draws of its own, so that each seed keeps its faults.
+  if (Random own(tick + calls_); own.chance(0.25))
+    change = random_projection_change(own, setup.model, module).value_or(change);
   // As if from one of two programs.
   const InputLog::InterventionId id{tick, cluster_.random().below(2) << kStampCountBits | ++calls_};
   ++unanswered_;
