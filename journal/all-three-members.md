@@ -24,6 +24,7 @@ the case analysis for a first seed beside a silent node, and going on past a mem
 
 - Notes that are logged after the end are on two members. With one of them old and the other away, a reader lacks them. It has every tick and input.
 - An entry on one of three undamaged logs was either never committed, or lost by a disk that was set back by its last syncs only. Readers leave it out, and `resume` and `stop` adopt it. Giving it would make the record shorter when that one disk is lost.
+- With a member away, a reader is given a last note that only one answering disk has. If that disk is then lost before anything copies it, another note may take its place.
 - A member that was given up, with an old disk beside it, is two losses. The guess sometimes caught that.
 
 ## Wrong guesses

@@ -32,7 +32,7 @@ The model that changed these wrote this list. No other has checked it yet.
 
 | tests | change |
 |---|---|
-| In `tests/regressions/`: `log_histories`, `stale_nodes`, and `test_` `log_rule`, `log_going_on`, `log_readers`, `log_returns`, `log_outages`, `log_foundings`, `log_seats`, `dead_foundings`, `founding_beside_absent_nodes`, `given_up_histories`, `lost_setups`, `ends_of_other_generations`, `hung_local_disk`, `mending`, `unreadable_outcomes`, `restarts_during_a_stop`. In `tests/system/`: `test_cluster`, `test_life_cycle`, `test_whole_or_nothing`. In `tests/faults/`: `rig`, `test_outages` | `--without` where they go on beside an absent member. A `stop` in doubt must fail, and not warn. Two tests that passed on a refusal now go on |
+| In `tests/regressions/`: `log_histories`, `stale_nodes`, and `test_` `log_rule`, `log_going_on`, `log_readers`, `log_returns`, `log_outages`, `log_foundings`, `log_seats`, `dead_foundings`, `founding_beside_absent_nodes`, `given_up_histories`, `lost_setups`, `ends_of_other_generations`, `hung_local_disk`, `mending`, `unreadable_outcomes`, `restarts_during_a_stop`, `large_transfers`. In `tests/system/`: `test_cluster`, `test_life_cycle`, `test_whole_or_nothing`. In `tests/faults/`: `rig`, `test_outages` | `--without` where they go on beside an absent member. A `stop` in doubt must fail, and not warn. Two tests that passed on a refusal now go on |
 | `test_one_bad_disk` | Five tests require the refusal first, and then success with `--without` |
 | The tests of a backup, an image and a moved node; `two_members_alone_can_confirm_a_lesion`; `go_on_without_what_n0_has`; `LifeCycle.ARetiredFounderLetsNoShortenedLogVote` | The stale member dies after the resume, and not before it. With `--without` they would be two losses. Refusals name the absent member, and no longer the old disk |
 | `a_resume_that_founds_the_log_anew_does_not_undo_a_stop` | Its trigger no longer needs a founding. It now waits for a module's state |

@@ -14,6 +14,13 @@ ReplicaState::Log kind_of(const consensus::Marks& log) {
                                                     : ReplicaState::Log::kIntact;
 }
 
+// Of a first seed. What was added by its founding, or by earlier ones that died too, may yet be dropped.
+LogIndex inherited_entries(const Setup& setup, const consensus::LogState& log) {
+  const auto is_incomplete = [&](const Founding& founding) { return founding.entries >= log.commit; };
+  const auto first = std::ranges::find_if(setup.foundings, is_incomplete);
+  return first == setup.foundings.end() ? log.commit : std::min(first->entries, log.end());
+}
+
 void look_past_the_mark(const consensus::LogState& log, Progress progress, ReplicaState& replica) {
   for (LogIndex index = std::max(progress.entries, log.first()); index < log.end(); ++index) {
     const Entry entry = decode_entry(log.at(index));
@@ -59,10 +66,7 @@ ReplicaState describe_replica(const Setup& setup, const consensus::LogState& log
   replica.members = names(log.epoch.members);
   if (!replica.had_a_leader()) replica.predecessors = names(log.predecessors);
   replica.written_off = log.written_off;
-  // What a founding has added to its first seed is dropped if that founding has died.
-  const auto founding = std::ranges::find(setup.foundings, replica.generation, &Founding::generation);
-  const LogIndex inherited = founding == setup.foundings.end() ? log.commit : founding->entries;
-  replica.readable = replica.is_first_seed() ? std::min(inherited, log.end()) : log.end();
+  replica.readable = replica.is_first_seed() ? inherited_entries(setup, log) : log.end();
   replica.over_at_end = known.over();
   replica.saved_at_end = known.saved;
   replica.sealed_at_end = std::reduce(known.sealed.begin(), known.sealed.end());

@@ -82,7 +82,7 @@ def test_a_halted_camera_run_can_be_stopped(cli, wired, link):
     time.sleep(5)
 
     with bad_link(lab, 100) if link == "bad" else contextlib.nullcontext():
-        stop = attempt(cli, "stop", "run", seconds=3 * PATIENCE_S)
+        stop = attempt(cli, "stop", "run", "--without", "n2", seconds=3 * PATIENCE_S)
         with promise():
             assert stop.returncode == 0 and "tick 400" in stop.stderr, stop.stderr
 

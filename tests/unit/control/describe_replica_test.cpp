@@ -57,5 +57,13 @@ TEST(DescribeReplica, CountsLateMarkersAndNotesPastTheCommitMark) {
   }
 }
 
+TEST(DescribeReplica, LeavesOutWhatFoundingsThatDiedHaveAdded) {
+  myelin::Setup setup = testing::example_setup();
+  setup.foundings = {{.generation = 1, .entries = 1}, {.generation = 2, .entries = 2}};
+  consensus::LogState seed = log_with(save(0));
+  seed.add(encode_entry(entry::Stop{}));
+  EXPECT_EQ(describe_replica(setup, seed, nullptr, initial_progress(setup)).readable, 1);
+}
+
 }  // namespace
 }  // namespace myelin
