@@ -24,6 +24,16 @@ A copy may go home into its twin's zone if the twin's home is steady too. Forbid
 The nodes of a lost zone time out up to a report's gap apart. With zones ranked first, the first to time out would have handed its work to a dead neighbour, so nodes that are missed come last.
 The guard against false alarms allowed two overdue nodes, which left a zone of three without stand-ins. It now counts one zone as one failure.
 
+## What the first version missed
+
+- A module whose homes share a zone counted as settled, so saving waited for a second zone that no repair brought. A unit test showed it.
+- A resume went on with the stored zones. Edited ones now take a founding, as added machines do.
+- A fork left out the nodes that were down when it was made, so their zone never got its seat. They are now its spares.
+- In the simulation, a member of an ended run was sometimes never replaced after its zone was wiped. The guess was the choice of a successor. The leader was in fact
+  waiting for a reopening that had ended at once, which has nothing to do with zones.
+
+On real nodes in two zones, the zone with two members was wiped during a run, once for good and once to return empty. Both times the resumed record began with all that a follower had been given.
+
 ## Two addresses of one machine
 
 The first idea was to compare the kernel's boot ids. That makes one machine of all network namespaces, which tests and trials use as machines, and virtual machines restored from one
