@@ -69,7 +69,7 @@ StreamReader SavedSynapses::record_to(std::optional<Tick> tick) {
 }
 
 void SavedSynapses::go_to_without_learning(std::optional<Tick> tick) {
-  if (tick) record_to(tick);
+  if (tick && tick != run_.setup()->options.first_tick) record_to(tick);
   tick_ = tick;
 }
 
@@ -100,6 +100,8 @@ void SavedSynapses::for_each(std::uint32_t projection, const VisitSynapses& visi
   const Model& model = run_.setup()->model;
   const Projection& spec = model.projections.at(projection);
   if (!spec.learns()) {
+    // The model's own weights need no node.
+    if (tick_ == run_.setup()->options.first_tick) return for_each_synapse(model, projection, visit);
     if (logged_.may_change(spec)) {
       const StreamReader record = record_to(tick_);
       logged_.go_to(record, tick_.emplace(tick_.value_or(record.progress().saved)));

@@ -1,5 +1,8 @@
 """Freezing, scaling and setting projections, through every command that computes a run again."""
 
+import itertools
+import shutil
+
 import myelin
 import numpy as np
 import pytest
@@ -134,3 +137,41 @@ def test_slips_are_refused_and_log_nothing():
                 run.set_projection(index, 5, **keys)
         run.step(10)
         assert list(run.interventions()) == []
+
+
+@pytest.mark.parametrize("step", [1, 0.1])
+def test_setting_one_synapse_costs_the_others_no_pair_in_their_dendrites(step):
+    model = myelin.Model(seed=2, step=step)
+    module = model.module("m", interventions=AT_ONCE)
+    sources = module.population("in", 20, "SpikeSourcePoisson", params={"rate": 60})
+    cells = module.population("out", 20, "IF_curr_exp", params={"i_offset": myelin.uniform(1, 2)})
+    common = {"w_max": 1e-9, "delay_is": "dendritic"}  # too weak to move a spike
+    rules = [
+        myelin.stdp(A_plus=1e-3, A_minus=0, **common),
+        myelin.stdp(A_plus=1e-3, A_minus=0, mu_plus=1, mu_minus=1, **common),
+        myelin.dopamine(
+            A_plus=1e-12, A_minus=0, tau_c=1, b=1, modulator={"from": "m.none", "delay": 1}, **common
+        ),
+    ]
+    module.population("none", 1, "SpikeSourcePoisson", params={"rate": 0})
+    for rule in rules:
+        model.project(sources, cells, myelin.all_to_all(), weight=5e-10, delay=8, plasticity=rule)
+
+    def learnt(folder, changes):
+        with myelin.start(model, folder, 500, pace="lockstep") as job, job.connect() as run:
+            for tick, index in itertools.product(changes, range(len(rules))):
+                run.set_projection(index, tick, weights=5e-10, synapses=[0])
+            run.step(500)
+            return np.array([run.synapses(index).weight[1:] / 1e-9 for index in range(len(rules))])
+
+    plain = learnt("plain", [])
+    assert np.all(abs(plain - 0.5).mean(axis=1) > 0.01)
+    np.testing.assert_allclose(learnt("changed", range(5, 450, 5)), plain, atol=2e-5, rtol=0)
+
+
+def test_the_first_weights_are_exported_without_any_node(cli):
+    model = myelin.Model()
+    cells = model.module("m", interventions=AT_ONCE).population("cells", 2, "IF_curr_exp")
+    model.project(cells, cells, myelin.one_to_one(), weight=0.5, delay=1)
+    shutil.rmtree(myelin.run(model, "run", 10, pace=False) / "nodes")
+    assert cli("export", "run", "synapses", "--at", 0).stdout.split()[1:] == ["0,0,0,0.5,1", "0,1,1,0.5,1"]

@@ -73,6 +73,8 @@ class Dopamine final : public PlasticityRule {
     Stretch paired = stretch;
     if (stretch.follows_amendment) --paired.from;
     if (stretch.ends_in_amendment) --paired.to;
+    Stretch overtaken = stretch.overtaken();
+    --overtaken.to;
     for (std::size_t index = 0; index < values.slots.size(); ++index) {
       const std::uint32_t slot = values.slots[index];
       double eligibility = values.eligibilities[index];
@@ -87,6 +89,10 @@ class Dopamine final : public PlasticityRule {
       });
       go_to(stretch.to);
       if (stretch.ends_in_spike) eligibility -= spec_.a_minus * pairing_.target_trace(stretch, slot);
+      if (stretch.overtaken_by > 0) {
+        pairing_.for_each_pair(overtaken, slot,
+                               [&](Tick /*tick*/, double trace) { eligibility += spec_.a_plus * trace; });
+      }
       values.eligibilities[index] = precision_.rounded(eligibility);
     }
   }

@@ -189,8 +189,8 @@ Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const Stri
     if (!is_empty(overlap(rows, kind))) tally.add((this->*way)(strip, overlap(rows, kind), to, scratch));
   };
   const auto usual = uses_kernel() ? &PlasticProjection::visit_in_bulk : &PlasticProjection::visit_plainly;
-  take(&PlasticProjection::visit_plainly, {0, plan_->repeating}, sums);
-  take(usual, {plan_->repeating, plan_->spiking}, sums);
+  take(&PlasticProjection::visit_plainly, {0, plan_->irregular}, sums);
+  take(usual, {plan_->irregular, plan_->spiking}, sums);
   take(usual, {plan_->spiking, rows.last}, nullptr);
   if (!counts_) tally.events = 0;
   return tally;

@@ -26,8 +26,12 @@ struct Stretch {
   // Whether an amendment takes the place of a visit at its start, or at its end.
   bool follows_amendment = false;
   bool ends_in_amendment = false;
+  // How far past its end an amendment took the row, while the spike that ends it was still in the dendrite.
+  std::uint16_t overtaken_by = 0;
 
-  Stretch of_a_repeat() const { return {to, to, true, to, 0, source, delay}; }
+  Stretch of_a_repeat() const { return {to, to, true, to, 0, source, delay, 0, false, false, overtaken_by}; }
+  // The time in which that spike alone has yet to be paired.
+  Stretch overtaken() const { return {to, to + overtaken_by, false, to, 1, source, delay}; }
 };
 
 // A row, and the stretch that its visit ends.

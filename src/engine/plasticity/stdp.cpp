@@ -98,14 +98,16 @@ class Stdp final : public PlasticityRule {
   void change(const Stretch& stretch, const SynapseValues& values) const override {
     for (std::size_t index = 0; double& weight : values.weights) {
       const std::uint32_t slot = values.slots[index++];
-      pairing_.for_each_pair(stretch, slot, [&](Tick /*tick*/, double trace) {
+      const auto potentiate = [&](Tick /*tick*/, double trace) {
         weight += spec_.a_plus * full_ * power((full_ - weight) / full_, spec_.mu_plus) * trace;
         weight = std::clamp(weight, least_, full_);
-      });
+      };
+      pairing_.for_each_pair(stretch, slot, potentiate);
       if (!stretch.ends_in_spike) continue;
       weight -= spec_.a_minus * full_ * power((weight - least_) / full_, spec_.mu_minus) *
                 pairing_.target_trace(stretch, slot);
       weight = std::clamp(weight + spec_.pre_offset * full_, least_, full_);
+      if (stretch.overtaken_by > 0) pairing_.for_each_pair(stretch.overtaken(), slot, potentiate);
     }
   }
 

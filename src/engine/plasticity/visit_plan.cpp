@@ -7,8 +7,10 @@ void VisitPlan::make(Tick of, const Visits& visits, const PlasticSynapses& synap
   rows.clear();
   visits.list(of, true, rows);
   spiking = rows.size();
-  repeating = spiking -
-              std::ranges::partition(rows, [](const DueRow& due) { return due.stretch.repeats > 0; }).size();
+  const auto is_irregular = [](const DueRow& due) {
+    return due.stretch.repeats > 0 || due.stretch.overtaken_by > 0;
+  };
+  irregular = spiking - std::ranges::partition(rows, is_irregular).size();
   visits.list(of, false, rows);
   terms.rows.clear();
   for (const auto& [row, stretch] : rows) terms.rows.push_back({row, dither_seed(row, stretch.to)});

@@ -12,8 +12,8 @@ struct VisitPlan {
   const std::uint32_t* places_in(std::uint32_t strip) const { return &places[strip * rows.size()]; }
 
   std::optional<Tick> tick;
-  std::vector<DueRow> rows;  // those with spikes first, and of them those with several
-  std::uint32_t repeating = 0;
+  std::vector<DueRow> rows;  // those with spikes first, and of them those that no kernel can take
+  std::uint32_t irregular = 0;
   std::uint32_t spiking = 0;
   BulkTerms terms;
   std::vector<std::uint32_t> places;

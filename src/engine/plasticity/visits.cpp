@@ -78,6 +78,7 @@ void Visits::cut_at_amendment(Stretch& stretch) const {
   if (stretch.from >= reached) return;
   stretch.from = std::min(reached, stretch.to);
   stretch.follows_amendment = reached <= stretch.to;
+  if (stretch.ends_in_spike) stretch.overtaken_by = std::max<Tick>(reached - stretch.to, 0);
 }
 
 void Visits::list(Tick tick, bool spiking, std::vector<DueRow>& rows) const {

@@ -32,11 +32,8 @@ class PlainSynapse {
       if (z > 0) add(-rule_.a_minus * most_ * z * std::exp(1 - z));
     }
   }
-  void post() {
-    if (rule_.rule == Plasticity::Rule::kDopamine) eligibility_ += rule_.a_plus * pre_trace_;
-    if (rule_.rule == Plasticity::Rule::kStdp)
-      add(rule_.a_plus * most_ * std::pow((most_ - weight_) / most_, rule_.mu_plus) * pre_trace_);
-  }
+  void post() { pair_with(pre_trace_); }
+  void pair_late(Tick interval) { pair_with(std::pow(left_by_a_step(rule_.tau_plus), interval)); }
   // Returns what it sends.
   double pre(Tick tick, double post_trace) {
     switch (rule_.rule) {
@@ -70,6 +67,11 @@ class PlainSynapse {
  private:
   double left_by_a_step(double tau) const { return tau == 0 ? 0 : std::exp(-step_ / tau); }
   void add(double change) { weight_ = std::clamp(weight_ + (learns_ ? change : 0), least_, most_); }
+  void pair_with(double pre_trace) {
+    if (rule_.rule == Plasticity::Rule::kDopamine) eligibility_ += rule_.a_plus * pre_trace;
+    if (rule_.rule == Plasticity::Rule::kStdp)
+      add(rule_.a_plus * most_ * std::pow((most_ - weight_) / most_, rule_.mu_plus) * pre_trace);
+  }
   void follow_dopamine() {
     const double fading = rule_.modulating_spikes() != nullptr ? 1 / rule_.tau_n : 0;
     const double rate = 1 / rule_.tau_c + fading;
@@ -118,7 +120,11 @@ SynapseFate fate_of(const Plasticity& rule, double weight, const SynapseEvents& 
     for (auto [edit, end] = events.edits.equal_range(tick); edit != end; ++edit) synapse.edit(edit->second);
     if (const auto waiting = under_way.extract(tick)) {
       for (const auto& [passed, trace] : waiting.mapped()) {
-        fate.sent[passed + dendrite] += sign * synapse.pre(passed, trace);
+        synapse.pre(passed, trace);
+        for (Tick since = passed + 1; since < tick; ++since) {
+          if (events.post.contains(since - dendrite)) synapse.pair_late(since - passed);
+        }
+        fate.sent[passed + dendrite] += sign * synapse.weight();
         synapse.trace_late(tick - passed);
       }
     }
