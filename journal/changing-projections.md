@@ -25,7 +25,7 @@ Keeping a log of changes for each row to catch up on would avoid a long tick, bu
 Later stretches are cut at that point. Kernels are untouched, a frozen projection uses the one that only scales, and a synapse's fate still follows from its own value, so pages work as they are.
 
 With a dendritic delay, an input has passed its synapse long before it is taken in. Cutting by the time of arrival would lose no pair, but frozen weights would then differ from those read at the same tick, and reading, normalising and setting would count some pairs twice.
-So the cut is where a reader sees it. It loses a pair only if both of its spikes pass the synapse within one delay before the change.
+So the cut is where a reader sees it. At first that [lost the pairs](bugs/a-change-loses-pairs-in-the-dendrite.md) whose spikes both passed the synapse within one delay before the change.
 
 ## Naming synapses
 

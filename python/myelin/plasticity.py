@@ -10,7 +10,10 @@ DelayIs = Literal["axonal", "dendritic"]
 
 
 def stdp(*, w_max: float, delay_is: DelayIs, **keys: float) -> Plasticity:
-    """Also w_min, tau_plus, tau_minus, A_plus, A_minus, mu_plus, mu_minus and pre_offset."""
+    """Also w_min, tau_plus, tau_minus, A_plus, A_minus, mu_plus, mu_minus and pre_offset.
+
+    A_plus, A_minus and pre_offset are all shares of w_max.
+    """
     return {"rule": "stdp", "w_max": w_max, "delay_is": delay_is, **keys}
 
 
