@@ -112,7 +112,7 @@ void check_normal_delay(const Projection& projection, const NormalDelay& normal)
   for (const double value : {normal.mean, normal.sd, normal.min, normal.max})
     MYELIN_WELL_FORMED(steps.hold(value));
   MYELIN_WELL_FORMED(projection.rule != Rule::kList && limits::kPositive.hold(normal.sd));
-  MYELIN_WELL_FORMED(nearest_step(normal.min) == projection.min_delay &&
+  MYELIN_WELL_FORMED(std::max<Step>(1, nearest_step(normal.min)) == projection.min_delay &&
                      nearest_step(normal.max) >= projection.max_delay);
 }
 

@@ -24,15 +24,14 @@ void read_uniform_delay(const Field& delay, const DelayBounds& bounds, Projectio
   }
 }
 
-// In ms. It need be no whole step, but must round to a delay that is allowed.
+// In ms. It need be no whole step, and within a module it may be under one, so that a model keeps its
+// delays when its step is made coarser.
 double read_least_delay(const Field& delay, const DelayBounds& bounds) {
   const std::optional<Field> given = delay.find("min");
   const double least = given ? given->number({0, kMaxDelay}) : in_ms(1, bounds.n);
-  if (nearest_step(least * bounds.n) >= bounds.least()) return least;
+  if (bounds.between_modules ? nearest_step(least * bounds.n) >= bounds.least() : least > 0) return least;
   if (!given) delay.fail("a delay between modules is at least 1 ms, so this one needs min = 1 or more");
-  given->must_be(bounds.between_modules
-                     ? "at least 1 ms between modules"
-                     : fmt::format("at least half a step, {:g} ms", in_ms(1, bounds.n) / 2));
+  given->must_be(bounds.between_modules ? "at least 1 ms between modules" : "more than 0");
 }
 
 void read_normal_delay(const Field& delay, const DelayBounds& bounds, Projection& projection) {
@@ -49,12 +48,13 @@ void read_normal_delay(const Field& delay, const DelayBounds& bounds, Projection
                     mean, sd, least, most));
   }
   const double n = bounds.n;
+  const auto rounded = [&](double ms) { return std::max<Step>(1, nearest_step(ms * n)); };
   if (sd < limits::kPositive.least) {
-    projection.min_delay = projection.max_delay = nearest_step(std::clamp(mean, least, most) * n);
+    projection.min_delay = projection.max_delay = rounded(std::clamp(mean, least, most));
     return;
   }
-  projection.min_delay = nearest_step(least * n);
-  projection.max_delay = nearest_step(std::min(most, std::max(mean, least) + kLongestTail * sd) * n);
+  projection.min_delay = rounded(least);
+  projection.max_delay = rounded(std::min(most, std::max(mean, least) + kLongestTail * sd));
   if (projection.min_delay < projection.max_delay)
     projection.normal_delay = {mean * n, sd * n, least * n, most * n};
 }

@@ -13,7 +13,9 @@ namespace {
 
 // Whole milliseconds are exact in single precision. Fractions are not: 200.1 comes back as 200.100006.
 double rounding_error_of(double ms, std::uint32_t n) {
-  return n == 1 ? kTimeError : std::clamp(std::abs(ms) * 0x1p-23, kTimeError, 1e-4);
+  constexpr double kMost = 1e-4;
+  if (10'000 % n != 0) return kMost;  // so that 0.3333 and 0.6667 are thirds
+  return n == 1 ? kTimeError : std::clamp(std::abs(ms) * 0x1p-23, kTimeError, kMost);
 }
 
 }  // namespace

@@ -45,6 +45,19 @@ TEST(StepsInAModel, CountDelaysAsTheTargetDoes) {
   EXPECT_EQ(delay_range(delayed("a", "c", "{normal = [200, 50]}")), std::pair(1, 255));
 }
 
+TEST(StepsInAModel, GiveADrawOfUnderHalfAStepOneStep) {
+  EXPECT_EQ(delay_range(delayed("b", "b", "{normal = [1.5, 0.75], min = 0.1}")), std::pair(1, 24));
+  EXPECT_EQ(delay_range(delayed("c", "c", "{normal = [0.2, 0.1], min = 0.1, max = 0.3}")), std::pair(1, 1));
+}
+
+TEST(StepsInAModel, TakeThirdsToAsManyDigitsAsTheStep) {
+  EXPECT_EQ(whole_steps(0.3333, 3), 1);
+  EXPECT_EQ(whole_steps(1.6667, 3), 5);
+  EXPECT_EQ(steps_covering(0.6667, 3), 2);
+  EXPECT_EQ(whole_steps(0.33, 3), std::nullopt);
+  EXPECT_EQ(whole_steps(0.10005, 10), std::nullopt);
+}
+
 TEST(StepsInAModel, GiveALinkItsExtraTickOnlyIfTheTargetHasOne) {
   const auto ticks_of = [](const std::string& text) {
     const Link link = Wiring(parse_model(text)).links.at(0);
@@ -72,7 +85,7 @@ TEST(StepsInAModel, ThatDoNotFitAreRefusedWithTheCause) {
            {delayed("a", "c", "1.5"), "delay must be a whole number from 1 to 255"},
            {delayed("a", "b", "{normal = [5, 1]}"), "needs min = 1 or more"},
            {delayed("a", "b", "{normal = [5, 1], min = 0.5}"), "min must be at least 1 ms between modules"},
-           {delayed("a", "a", "{normal = [5, 1], min = 0}"), "min must be at least half a step, 0.05 ms"},
+           {delayed("a", "a", "{normal = [5, 1], min = 0}"), "min must be more than 0"},
            {delayed("a", "a", "{normal = [5, 1], min = 3, max = 2}"), "max must be from 3 to 255"},
            {delayed("a", "a", "{normal = [5, 1], min = 20}"), "hardly any delay"},
            {delayed("a", "a", "{normal = [5, -1]}"), "standard deviation must be from 0"},
