@@ -3,8 +3,6 @@
 
 #include <thread>
 
-#include <fmt/core.h>
-
 #include "bindings.h"
 #include "client/figures.h"
 #include "rover/rover.h"
@@ -63,9 +61,7 @@ Step steps_in(Time time, std::uint32_t steps) {
     const Tick too_far = limits::kTick / steps + 1;
     return std::clamp(*tick, -too_far, too_far) * steps;
   }
-  if (const auto whole = whole_steps(std::get<double>(time), steps)) return *whole;
-  throw InputError(fmt::format("times are whole numbers of the module's {} ms steps, and {} is not",
-                               ms_text(1, steps), std::get<double>(time)));
+  return step_at(std::get<double>(time), steps);
 }
 
 Receipt intervene_at(Connection& connection, Time time, Intervention change) {

@@ -60,8 +60,8 @@ class RunOptions(MachineOptions, total=False):
 
 class ForkOptions(RunOptions, total=False):
     silence: Sequence[tuple[Group, int] | tuple[Group, int, int]]  # from a tick, and until one
-    set: Sequence[tuple[Group, int, Mapping[str, float]]]
-    set_projection: Sequence[tuple[int, int, Mapping[str, float]]]
+    set: Sequence[tuple[Group, float, Mapping[str, float]]]
+    set_projection: Sequence[tuple[int, float, Mapping[str, float]]]
 
 
 class Job:

@@ -79,6 +79,18 @@ std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at
     const std::uint32_t sensor = interventions_of(model, intervention.group.module);
     seals.push_back({sensor, at, at, {{tick, pack_intervention(intervention, seals.size())}}});
   };
+  // A fraction names a step within the tick.
+  const auto add_at = [&](const std::string& what, const std::string& time, Intervention change) {
+    const std::optional<double> number = parse_number<double>(time);
+    if (!number || parse_number<Tick>(time))
+      return add(number_within(what, time, at, end - 1), std::move(change));
+    const std::uint32_t steps = model.steps_of(change.group);
+    const Step step = step_at(*number, steps);
+    if (step < at * steps || step / steps >= end)
+      throw InputError(fmt::format("{} must be at least {} and under {}, not {}", what, at, end, time));
+    change.step = step % steps;
+    add(step / steps, std::move(change));
+  };
   for (const std::string& text : lesions_) {
     const auto fields = fields_of("--silence", kLesionForm, text, 2, 3);
     const Tick tick = number_within("the tick of --silence", fields[1], at, end - 1);
@@ -88,15 +100,15 @@ std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at
   }
   for (const std::string& text : changes_) {
     const auto fields = fields_of("--set", kChangeForm, text, 3, SIZE_MAX);
-    add(number_within("the tick of --set", fields[1], at, end - 1),
-        change_of(group_named(model, fields[0]), std::span(fields).subspan(2)));
+    add_at("the tick of --set", fields[1],
+           change_of(group_named(model, fields[0]), std::span(fields).subspan(2)));
   }
   for (const std::string& text : projections_) {
     const auto fields = fields_of("--set-projection", kProjectionForm, text, 3, SIZE_MAX);
     const auto index =
         number_within<std::int64_t>("the index of --set-projection", fields[0], 0, limits::kProjections);
-    add(number_within("the tick of --set-projection", fields[1], at, end - 1),
-        set_projection(model, projection_change_of(index, std::span(fields).subspan(2))));
+    add_at("the tick of --set-projection", fields[1],
+           set_projection(model, projection_change_of(index, std::span(fields).subspan(2))));
   }
   return seals;
 }

@@ -12,6 +12,12 @@ Group group_named(const Model& model, const std::string& name) {
   return GroupReader(model.modules).read(Field(text, "the group"));
 }
 
+Step step_at(double time, std::uint32_t steps) {
+  if (const auto whole = whole_steps(time, steps)) return *whole;
+  throw InputError(fmt::format("times are whole numbers of the module's {} ms steps, and {} is not",
+                               ms_text(1, steps), time));
+}
+
 Intervention lesion(Group group, Tick tick, std::optional<Tick> until) {
   if (until && (tick < 0 || *until < tick))
     throw InputError(fmt::format("a lesion from tick {} cannot end at tick {}", tick, *until));

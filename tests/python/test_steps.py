@@ -107,6 +107,17 @@ def test_a_change_acts_from_its_step_and_is_replayed(cli):
         assert float(cli.rows(name, "probes", "--from", 9)[0]["value"]) == pytest.approx(2.5, abs=1e-3)
 
 
+def test_a_forks_change_acts_from_its_step(cli):
+    myelin.run(clockwork(), "run", 3, pace=False, threads=1)
+    for time, refusal in [(2.55, "2.55 is not"), (1.9, "at least 2"), (10.0, "under 10")]:
+        with pytest.raises(myelin.InputError, match=refusal):
+            myelin.fork("run", "fork", 2, 10, pace=False, set=[("fine.cells", time, {"i_offset": 0})])
+    # Of the spikes that arrive in the steps from 4.5 and 5 ms, only the second has the new weight.
+    changes = {"set": [("fine.cells", 2.5, {"i_offset": 0})], "set_projection": [(0, 4.6, {"weights": 10})]}
+    myelin.fork("run", "fork", 2, 10, pace=False, threads=1, **changes)
+    assert float(cli.rows("fork", "probes", "--from", 9)[0]["value"]) == pytest.approx(12.5, abs=1e-3)
+
+
 def test_the_digest_tells_steps_apart(cli):
     for name, time in [("one", 1.1), ("other", 1.2)]:
         model = myelin.Model(step=0.1)
