@@ -4,6 +4,17 @@
 #include <set>
 
 namespace myelin::sonata {
+namespace {
+
+// As PyNN does, so that all its rows from 32,767 on have that index.
+bool counts_in_16_bits(const std::vector<std::uint32_t>& indices) {
+  for (std::size_t row = 0; row < indices.size(); ++row) {
+    if (indices[row] != std::min<std::size_t>(row, INT16_MAX)) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 Value Attributes::Column::operator[](std::size_t row) const {
   if (!by_group_.empty()) {
@@ -16,17 +27,19 @@ Value Attributes::Column::operator[](std::size_t row) const {
 }
 
 Attributes::Attributes(const Hdf5Object& population, const std::string& kind, const Setting& files)
-    : population_(population), type_of_(population.at(kind + "_type_id").ids()) {
+    : population_(population) {
   read_types(kind + "_type_id", files.find(kind + "_types_file"));
   read_groups(kind);
 }
 
 void Attributes::read_types(const std::string& id_name, const std::optional<Setting>& file) {
-  if (!file) {
+  // Circuits without types have an empty name for the file, and -1 for each type.
+  if (!file || file->text().empty()) {
     types_.emplace_back();
-    std::ranges::fill(type_of_, 0);
+    type_of_.resize(population_.at(id_name).size());
     return;
   }
+  type_of_ = population_.at(id_name).ids();
   std::map<double, std::uint32_t> places;
   read_records(file->path(), {id_name}, [&](Record type) {
     if (type.contains("population") && !type["population"].is_among({population_.name()})) return;
@@ -46,6 +59,7 @@ void Attributes::read_groups(const std::string& kind) {
   if (population_.find(kind + "_group_id")) {
     group_of_ = ids(kind + "_group_id");
     index_in_group_ = ids(kind + "_group_index");
+    if (counts_in_16_bits(index_in_group_)) std::iota(index_in_group_.begin(), index_in_group_.end(), 0);
   } else if (population_.find("0")) {
     group_of_.resize(size());
     index_in_group_.resize(size());

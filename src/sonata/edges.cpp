@@ -1,3 +1,5 @@
+#include <set>
+
 #include "model/limits.h"
 #include "sonata/network.h"
 
@@ -127,11 +129,14 @@ void join_close_modules(Network& network) {
 
 void read_edges(const Config& config, Network& network) {
   std::vector<std::pair<Setting, Hdf5Object>> populations;
+  std::set<std::pair<std::filesystem::path, std::string>> seen;
   std::size_t count = 0;
   for (const Setting& files : config.circuit.at("networks").enabled("edges")) {
-    const Hdf5Object root = Hdf5Object::open(files.at("edges_file").path()).at("edges");
+    const std::filesystem::path file = files.at("edges_file").path();
+    const Hdf5Object root = Hdf5Object::open(file).at("edges");
     for (const std::string& name : population_names(root, files)) {
       const Hdf5Object& population = populations.emplace_back(files, root.at(name)).second;
+      if (!seen.emplace(canonical(file), name).second) population.fail("is listed twice in the circuit");
       count += population.at("edge_type_id").size();
       if (count > limits::kListedSynapses)
         population.fail(fmt::format("takes the network past the limit of {} edges", limits::kListedSynapses));

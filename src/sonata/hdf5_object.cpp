@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 #include <hdf5.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <cctype>
 #include <cmath>
+#include <csignal>
 #include <cstring>
 #include <fstream>
+#include <tuple>
 
 #include "base/errors.h"
 #include "model/limits.h"
@@ -16,6 +21,34 @@ namespace {
 
 constexpr const char* kUnreadable =
     "cannot be read: it is damaged, or compressed with a filter that HDF5 lacks";
+constexpr std::size_t kMostTextBytes = 4'000'000'000;
+
+// A name in the file must not steer the terminal.
+std::string refusal(const std::string& place, std::string_view cause) {
+  const bool is_plain =
+      std::ranges::none_of(place, [](unsigned char letter) { return std::iscntrl(letter) != 0; });
+  return is_plain ? fmt::format("{} {}", place, cause) : fmt::format("{:?} {}", place, cause);
+}
+
+// HDF5 trusts a file's headers and its heap of texts, and may crash if they are damaged. While this exists, a
+// crash ends the program as bad input does. Nothing has been written by then.
+class CrashAsRefusal {
+ public:
+  explicit CrashAsRefusal(const std::string& refusal) : before_(std::signal(SIGSEGV, refuse)) {
+    message_ = fmt::format("myelin: {}\n", refusal);
+  }
+  CrashAsRefusal(const CrashAsRefusal&) = delete;
+  ~CrashAsRefusal() { std::signal(SIGSEGV, before_); }
+
+ private:
+  static void refuse(int /*signal*/) {
+    std::ignore = ::write(STDERR_FILENO, message_.data(), message_.size());
+    ::_exit(2);
+  }
+
+  static inline std::string message_;
+  sighandler_t before_;
+};
 
 }  // namespace
 
@@ -33,7 +66,7 @@ Hdf5Object Hdf5Object::open(const std::filesystem::path& file) {
   throw InputError(fmt::format("{}: cannot be read: {}", file.string(), cause));
 }
 
-void Hdf5Object::fail(std::string_view cause) const { throw InputError(fmt::format("{} {}", place_, cause)); }
+void Hdf5Object::fail(std::string_view cause) const { throw InputError(refusal(place_, cause)); }
 
 bool Hdf5Object::is_group() const { return H5Iget_type(*id_) == H5I_GROUP; }
 
@@ -44,6 +77,7 @@ std::vector<std::string> Hdf5Object::read_texts(const Hdf5Object& type, std::siz
   std::vector<std::string> texts;
   if (H5Tis_variable_str(*type.id_) > 0) {
     std::vector<char*> starts(count);
+    const CrashAsRefusal guard(refusal(place_, kUnreadable));
     if (read(static_cast<void*>(starts.data())) < 0) fail(kUnreadable);
     for (char* start : starts) {
       texts.emplace_back(start == nullptr ? "" : start);
@@ -52,6 +86,9 @@ std::vector<std::string> Hdf5Object::read_texts(const Hdf5Object& type, std::siz
     return texts;
   }
   const std::size_t width = H5Tget_size(*type.id_);
+  if (width == 0) fail(kUnreadable);
+  if (width * count > kMostTextBytes)
+    fail(fmt::format("has {} bytes of text, and the limit is {}", width * count, kMostTextBytes));
   std::string all(width * count, '\0');
   if (read(all.data()) < 0) fail(kUnreadable);
   for (std::size_t start = 0; start < all.size(); start += width)
@@ -60,6 +97,7 @@ std::vector<std::string> Hdf5Object::read_texts(const Hdf5Object& type, std::siz
 }
 
 std::optional<std::string> Hdf5Object::text_attribute(const char* name) const {
+  const CrashAsRefusal guard(refusal(place_, kUnreadable));
   if (H5Aexists(*id_, name) <= 0) return std::nullopt;
   const Hdf5Object attribute = held(H5Aopen(*id_, name, H5P_DEFAULT));
   if (H5Sget_simple_extent_npoints(*held(H5Aget_space(*attribute.id_)).id_) != 1)
@@ -83,6 +121,7 @@ std::optional<Hdf5Object> Hdf5Object::find(const std::string& path) const {
   // HDF5 gives the same error for a missing group on the way as for damage, so each is looked up by itself.
   const std::string name = path.substr(0, path.find('/'));
   if (name.empty() || H5Iget_type(*id_) == H5I_DATASET) return std::nullopt;
+  const CrashAsRefusal guard(refusal(place_, kUnreadable));
   const htri_t exists = H5Lexists(*id_, name.c_str(), H5P_DEFAULT);
   if (exists < 0) fail(kUnreadable);
   if (exists == 0) return std::nullopt;

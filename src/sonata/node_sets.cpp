@@ -22,7 +22,12 @@ std::vector<bool> rows_that_match(const Setting& rules, const std::string& popul
   for (const Setting& rule : rules.items()) {
     if (rule.is_object()) rule.fail("must be a value or a list of values in a node set");
     std::set<Value::variant> allowed;
-    for (const Setting& item : rule.items()) allowed.insert(item.value());
+    for (const Setting& item : rule.items()) {
+      const Value value = item.value();
+      allowed.insert(value);
+      // In a CSV file, the layer "4" beside "2/3" looks like a number.
+      if (const auto* text = std::get_if<std::string>(&value)) allowed.insert(Value::from_text(*text));
+    }
     const bool by_id = rule.key() == "node_id" || rule.key() == "node_ids";
     const bool by_population = rule.key() == "population";
     const Attributes::Column column = nodes.attributes.column(rule.key());

@@ -13,6 +13,7 @@ std::string free_name(std::string wanted, const std::vector<Cells>& others, std:
   constexpr std::size_t kRoomForNumber = 8;
   wanted.resize(std::min(wanted.size(), limits::kNameLength - kRoomForNumber));
   std::ranges::replace_if(wanted, [](char letter) { return !limits::is_valid_name({&letter, 1}); }, '_');
+  if (wanted.starts_with('-')) wanted.front() = '_';  // or it is an option to a command, and a formula in CSV
   std::string free = wanted;
   for (int number = 2; std::ranges::count(others, free, name) != 0; ++number)
     free = fmt::format("{}-{}", wanted, number);
@@ -88,13 +89,22 @@ void refuse_unknown_parameters(const Cells& cells, const std::vector<std::uint32
 // `v_init(row, standard)` is the potential of a node whose parameters give none.
 template <class Initial>
 void convert_parameters(Cells& cells, const std::vector<std::uint32_t>& rows, const Columns& given,
-                        const Initial& v_init) {
+                        const Attributes& attributes, const Initial& v_init, Findings& changes) {
+  // PyNN writes a parameter that all nodes share as a plain attribute. BMTK gives NEST no such attribute.
+  const bool takes_attributes = cells.model->name.starts_with("pynn:");
   for (const Conversion& conversion : cells.model->conversions) {
     const auto column = given.find(conversion.theirs);
     const bool is_potential = conversion.ours == "v";
     std::vector<double>& values = cells.values[conversion.ours];
+    const Attributes::Column plain = attributes.column(conversion.theirs);
+    if (!takes_attributes) {
+      changes.add(fmt::format("nodes {}: {} is left out, since it is not among the dynamics_params",
+                              in_quotes(cells.name), in_quotes(conversion.theirs)),
+                  std::ranges::count_if(rows, [&](std::uint32_t row) { return plain[row].given(); }));
+    }
     for (const std::uint32_t row : rows) {
-      const double standard = is_potential ? v_init(row, conversion.standard) : conversion.standard;
+      double standard = is_potential ? v_init(row, conversion.standard) : conversion.standard;
+      if (takes_attributes) standard = plain[row].number_or(standard);
       values.push_back((column == given.end() ? standard : column->second[row].number_or(standard)) /
                        conversion.divisor);
     }
@@ -134,7 +144,7 @@ void read_population(const Config& config, const Setting& files, const Hdf5Objec
   }
   for (const auto& [cells, rows] : rows_of_cells) {
     refuse_unknown_parameters(network.cells[cells], rows, given, network.refusals);
-    convert_parameters(network.cells[cells], rows, given, v_init);
+    convert_parameters(network.cells[cells], rows, given, nodes.attributes, v_init, network.changes);
   }
 }
 

@@ -1,10 +1,12 @@
 #include "sonata/text_table.h"
 
 #include <csv.h>
+#include <strings.h>
 
-#include <charconv>
+#include <array>
 #include <fstream>
 #include <optional>
+#include <set>
 
 #include "base/errors.h"
 
@@ -26,12 +28,18 @@ std::optional<std::vector<std::string>> fields_of(std::string_view line) {
   return parsed ? std::optional(std::move(fields)) : std::nullopt;
 }
 
+// Such a column would pass for a label, and its default would be taken in silence.
+bool has_stray_capitals(const std::string& name) {
+  constexpr std::array kOptional = {"population",      "delay",          "nsyns",           "receptor_type",
+                                    "dynamics_params", "model_template", "weight_function", "v_init"};
+  return std::ranges::any_of(
+      kOptional, [&](const char* known) { return name != known && strcasecmp(name.c_str(), known) == 0; });
+}
+
 Record record_of(const std::vector<std::string>& names, const std::vector<std::string>& fields) {
   Record record;
   for (std::size_t column = 0; const std::string_view text : fields) {
-    double number = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-    const Value value = error == std::errc() && end == text.end() ? Value(number) : Value(std::string(text));
+    const Value value = names[column] == "population" ? Value(std::string(text)) : Value::from_text(text);
     if (!value.is_among({"", "NULL", "NONE", "None"})) record[names[column]] = value;
     ++column;
   }
@@ -51,6 +59,8 @@ void read_records(const std::filesystem::path& file, const std::vector<std::stri
   for (std::string line; std::getline(in, line);) {
     if (++number == 1 && line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
     if (line.find('\0') != std::string::npos) throw refusal(kNotUtf8);
+    if (line.find_first_not_of('\r', line.find('\r')) != std::string::npos)
+      throw refusal("its lines end in a carriage return alone: save it with line feeds");
     auto fields = fields_of(line);
     if (!fields) throw refusal("a quotation mark is misplaced or never closed");
     // Two spaces stand around an empty field only if the row then has as many as the header.
@@ -58,6 +68,10 @@ void read_records(const std::filesystem::path& file, const std::vector<std::stri
     if (fields->empty()) continue;
     if (names.empty()) {
       names = *fields;
+      for (std::set<std::string_view> seen; const std::string& name : names) {
+        if (!seen.insert(name).second) throw refusal(fmt::format("the header has {} twice", in_quotes(name)));
+        if (has_stray_capitals(name)) throw refusal(fmt::format("write {} in lower case", in_quotes(name)));
+      }
       for (const std::string& name : required) {
         if (std::ranges::count(names, name) == 0)
           throw refusal(fmt::format("the header has no \"{}\" among names that spaces separate", name));
@@ -76,6 +90,7 @@ void read_records(const std::filesystem::path& file, const std::vector<std::stri
   if (!in.eof())
     throw InputError(
         fmt::format("{}: cannot be read: {}", file.string(), std::generic_category().message(errno)));
+  if (names.empty()) throw InputError(fmt::format("{}: is empty, and has not even a header", file.string()));
 }
 
 }  // namespace myelin::sonata

@@ -7,6 +7,7 @@
 #include <string>
 #include <variant>
 
+#include "base/text.h"
 #include "model/wording.h"
 
 namespace myelin::sonata {
@@ -14,6 +15,12 @@ namespace myelin::sonata {
 // What a CSV, HDF5 or JSON file has for one attribute. True and false are 1 and 0.
 struct Value : std::variant<std::monostate, double, std::string> {
   using variant::variant;
+
+  // As a CSV file means it.
+  static Value from_text(std::string_view text) {
+    const std::optional<double> number = parse_number<double>(text);
+    return number && std::isfinite(*number) ? Value(*number) : Value(std::string(text));
+  }
 
   bool given() const { return index() != 0; }
   // NaN for text.

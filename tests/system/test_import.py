@@ -1,11 +1,15 @@
 """`myelin import` of SONATA networks."""
 
 import csv
+import struct
 import tomllib
 
 import nest
 import numpy as np
 import pytest
+from pyNN import mock
+from pyNN.network import Network
+from pyNN.serialization import export_to_sonata
 from sonata_circuit import Circuit
 
 VIRTUAL = {"model_type": "virtual"}
@@ -233,3 +237,95 @@ def test_a_folder_with_files_is_left_alone(myelin, circuit):
     small(circuit)
     assert "new or empty" in myelin("import", circuit.write(), "--out", circuit.folder, status=2).stderr
     assert not (circuit.folder / "model.toml").exists()
+
+
+def test_names_that_look_like_numbers_or_formulas_stay_names(myelin, circuit):
+    circuit.nodes("1", [VIRTUAL | {"population": "1"}], [0])
+    circuit.nodes("2", [VIRTUAL], [0])
+    circuit.nodes("-A1", [point() | {"layer": layer} for layer in ("2/3", "4", "inf", "5")], range(4))
+    (circuit.folder / "spikes.csv").write_text("timestamps population node_ids\n1 1 0\n5 2 0\n")
+    circuit.input("trains", "spikes", "csv", "1", input_file="spikes.csv")
+    circuit.input(
+        "pulse", "current_clamp", "IClamp", {"layer": ["2/3", "4", "inf"]}, amp=1, delay=1, duration=1
+    )
+    model, _ = imported(myelin, circuit)
+    assert array_of(myelin, model["module"][0]["population"][0]["params"]["spike_ticks"]) == [0, 0.9]
+    assert [each["to"] for each in model["stimulus"]] == ["_A1._A1[0:3]"]
+
+
+def test_a_refusal_shows_the_control_characters_of_a_name(myelin, circuit):
+    small(circuit)
+    with circuit.open("v1") as file:
+        file.create_group("nodes/\x1b[2J")
+    assert "nodes/\\x1b[2J" in refusal(myelin, circuit.write())
+
+
+def test_edges_need_no_types(myelin, circuit):
+    small(circuit)
+    circuit.networks["edges"][0]["edge_types_file"] = ""
+    with circuit.open("in_to_v1") as file:
+        file["edges/in_to_v1/edge_type_id"][:] = -1
+        file["edges/in_to_v1/0/syn_weight"] = [1000, 2000]
+    imported(myelin, circuit)
+    assert rows_of(myelin, "in.v1.csv") == [["0", "0", "1", "1"], ["1", "3", "2", "1"]]
+
+
+def test_edges_that_are_listed_twice_are_not_doubled(myelin, circuit):
+    small(circuit)
+    circuit.networks["edges"] *= 2
+    assert "in_to_v1 is listed twice" in refusal(myelin, circuit.write())
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (b"", "is empty"),
+        (b"timestamps node_ids Population\n1 0 other\n", '"Population" in lower case'),
+        (b"timestamps node_ids\r1 0\r5 1\r", "carriage return"),
+        (b"timestamps node_ids timestamps\n1 0 2\n", '"timestamps" twice'),
+    ],
+)
+def test_a_spike_file_is_not_misread(myelin, circuit, content, cause):
+    small(circuit)
+    (circuit.folder / "spikes.csv").write_bytes(content)
+    circuit.input("trains", "spikes", "csv", "in", input_file="spikes.csv")
+    assert cause in refusal(myelin, circuit.write())
+
+
+def test_a_damaged_heap_of_texts_is_refused_without_a_crash(myelin, circuit):
+    small(circuit)
+    file = circuit.folder / "parts/in_to_v1.h5"
+    whole = file.read_bytes()
+    # The text "in" is kept as its length, the heap's address and its index there.
+    place = struct.pack("<IQ", 2, whole.index(b"GCOL"))
+    file.write_bytes(whole.replace(place + struct.pack("<I", 1), place + struct.pack("<I", 2**31)))
+    assert "source_node_id cannot be read: it is damaged" in refusal(myelin, circuit.write())
+
+
+def test_oversized_text_is_refused_unread(myelin, circuit):
+    small(circuit)
+    with circuit.open("v1") as file:
+        file.create_dataset("nodes/v1/0/model_template", (10**8,), "S60000", chunks=(1,))
+    assert "bytes of text, and the limit is" in refusal(myelin, circuit.write())
+
+
+def test_a_network_that_pynn_exported_comes_in_whole(myelin):
+    mock.setup()
+    cells = mock.Population(200, mock.IF_cond_exp(cm=0.25, tau_m=np.arange(1.0, 201)), label="exc")
+    weights = np.random.default_rng(1).uniform(size=(200, 200))
+    synapses = mock.Projection(
+        cells, cells, mock.AllToAllConnector(), mock.StaticSynapse(weight=weights, delay=1)
+    )
+    export_to_sonata(Network(cells, synapses), str(myelin.folder / "net"))
+    myelin("import", "net/circuit_config.json", "--out", "model")
+    params = tomllib.loads((myelin.folder / "model/model.toml").read_text())["module"][0]["population"][0][
+        "params"
+    ]
+    source, target, weight, _ = np.array(rows_of(myelin, "exc.exc.csv"), float).T
+    np.testing.assert_allclose(weight, weights[source.astype(int), target.astype(int)], rtol=1e-6)
+    assert (params["cm"], array_of(myelin, params["tau_m"])) == (0.25, list(range(1, 201)))
+
+
+def test_a_parameter_that_nest_would_not_get_is_told(myelin, circuit):
+    circuit.nodes("v1", [point() | {"C_m": 100}], [0])
+    assert '"C_m" is left out' in imported(myelin, circuit)[1]
