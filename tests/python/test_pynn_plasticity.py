@@ -168,6 +168,39 @@ def test_a_poisson_source_keeps_its_spikes_for_a_synapse_that_needs_them():
     }
 
 
+def vogels(**keys):
+    bounds = sim.AdditiveWeightDependence(w_max=0.01)
+    return sim.STDPMechanism(sim.Vogels2011Rule(**keys), bounds, weight=0.005, delay=2)
+
+
+def test_vogels_rule_strengthens_pairs_of_either_order_and_weakens_at_each_input():
+    pre_times = np.array([30, 41, 52, 90])
+    rule = vogels(tau=15, eta=1e-3, rho=0.004)
+    projection = sim.Projection(fired_at(pre_times), fired_at([44]), sim.AllToAllConnector(), rule)
+    sim.run(120)
+    changes = 1e-3 * (np.exp(-abs(44 + 2 - pre_times) / 15) - 2 * 0.004 * 15)
+    np.testing.assert_allclose(projection.get("weight", "array")[:, 0], 0.005 + changes, rtol=1e-6)
+
+
+def drawn_use(name, *parameters, seed=1):
+    return sim.TsodyksMarkramSynapse(weight=1, U=sim.RandomDistribution(name, parameters, sim.NumpyRNG(seed)))
+
+
+def test_each_synapse_draws_its_own_use_from_the_scripts_generator():
+    source = sim.Population(1, sim.SpikeSourceArray(spike_times=[2.0]))
+    cells = sim.Population(4000, sim.IF_curr_delta(tau_m=1e9))
+    cells.record("v")
+    kinds = [drawn_use("uniform", 0.2, 0.6, seed=seed) for seed in (1, 1, 2)]
+    for index, synapse in enumerate([*kinds, drawn_use("normal_clipped_to_boundary", 0.5, 0.5, 0, 1)]):
+        sim.Projection(source, cells[1000 * index : 1000 * (index + 1)], sim.AllToAllConnector(), synapse)
+    first, same, other, _ = (each["weight_seed"] for each in model_tables()["projection"])
+    assert first == same != other
+    sim.run(10)
+    uses = cells.get_data().segments[0].analogsignals[0].magnitude[-1].reshape(4, -1) + 65
+    np.testing.assert_allclose(np.quantile(uses[0], [0, 0.5, 1]), [0.2, 0.4, 0.6], atol=0.02)
+    np.testing.assert_allclose(np.quantile(uses[3], [0.1, 0.5, 0.9]), [0, 0.5, 1], atol=0.06)
+
+
 def connect(synapse, connector=None, **keywords):
     return sim.Projection(cells_of(2), cells_of(2), connector or sim.AllToAllConnector(), synapse, **keywords)
 
@@ -176,7 +209,14 @@ def connect(synapse, connector=None, **keywords):
     ("attempt", "named"),
     [
         (lambda: mechanism(fraction=0.5), "dendritic_delay_fraction of 0.5"),
-        (lambda: sim.Vogels2011Rule(), "Vogels2011Rule"),
+        (lambda: sim.STDPMechanism(sim.Vogels2011Rule(), sim.GutigWeightDependence()), "needs an Additive"),
+        (lambda: (connect(vogels(rho=3.0)), sim.run(1)), "rho is the target rate in kHz"),
+        (
+            lambda: connect(drawn_use("normal", 0.5, 0.25)),
+            "a drawn U must be uniform or normal within 0 to 1",
+        ),
+        (lambda: connect(drawn_use("uniform", 0, 1)).get("U", "list"), "cannot be read or set"),
+        (lambda: connect(drawn_use("uniform", 0, 1)).set(U=0.5), "cannot be read or set"),
         (lambda: sim.StochasticTsodyksMarkramSynapse(), "StochasticTsodyksMarkramSynapse"),
         (lambda: sim.STDPMechanism(sim.SpikePairRule()), "weight dependence"),
         (lambda: connect(mock.TsodyksMarkramSynapse(delay=1)), "not a synapse type of myelin.pynn"),

@@ -78,6 +78,7 @@ from .plasticity import (
     SpikePairRule,
     STDPMechanism,
     TsodyksMarkramSynapse,
+    Vogels2011Rule,
 )
 from .populations import Assembly, Population, PopulationView
 from .projections import Projection
@@ -137,6 +138,7 @@ __all__ = [
     "StaticSynapse",
     "StepCurrentSource",
     "TsodyksMarkramSynapse",
+    "Vogels2011Rule",
     "connect",
     "create",
     "end",

@@ -2,7 +2,7 @@
 
 import os
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -61,6 +61,7 @@ class _InhibitoryFile:
 class Attributes(common.Projection):
     signs: Signs
     shared: dict[str, float]  # the parameters of its plasticity
+    drawn: dict[str, Any]  # the distributions of those that only the engine knows
 
     def columns(self) -> Columns:
         """The synapses at 0 ms, with PyNN's indices and signs, by source and then target."""
@@ -74,6 +75,7 @@ class Attributes(common.Projection):
 
     def column(self, name: str) -> NDArray[Any]:
         """As it is at the script's present time."""
+        self._refuse_drawn([name])
         if name in self.shared:
             return np.broadcast_to(self.shared[name], len(self))
         return self.weights_now() if name == "weight" else self.columns()[name]
@@ -102,6 +104,7 @@ class Attributes(common.Projection):
     def set(self, **attributes: Any) -> None:
         """Also takes a list with a value for each synapse, in the order of get()."""
         self.refuse_if_stale()
+        self._refuse_drawn(attributes)
         known = [*_OF_EACH, *self.shared]
         for name in attributes.keys() - known:
             raise errors.NonExistentParameterError(name, type(self.synapse_type).__name__, known)
@@ -135,6 +138,10 @@ class Attributes(common.Projection):
         if isinstance(path, files.StandardTextFile) and self.signs.in_model < 0 and format == "list":
             path = _InhibitoryFile(path)
         super().save(names, path, format, *arguments, **keywords)
+
+    def _refuse_drawn(self, names: Iterable[str]) -> None:
+        for name in self.drawn.keys() & names:
+            raise NotImplementedError(f"{name} is drawn for each synapse, and cannot be read or set")
 
     def _values(self, name: str, value: Any) -> Any:
         """One for all synapses, or one for each."""

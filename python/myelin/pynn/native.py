@@ -17,6 +17,8 @@ from .synapse_values import LONGEST_DELAY, exact_delay
 
 # Clipping or redrawing a normal distribution this far out touches fewer than one value in three million.
 _FAR_SIGMAS = 5
+# The engine clips what it draws to these.
+_TSODYKS_LIMITS = {"U": (0, 1), "tau_rec": (0.1, 1e5), "tau_facil": (0, 1e5)}
 
 
 @dataclass(frozen=True)
@@ -170,3 +172,31 @@ def _delay(value: Any) -> rules.Number | None:
         if in_steps(least) >= 0.5 and least <= mean <= most <= LONGEST_DELAY:
             return rules.normal(mean, given["sigma"], min=least, max=most)
     return None
+
+
+def drawn_parameters(synapse_type: Any) -> tuple[dict[str, rules.Number], int | None]:
+    """Those of a TsodyksMarkramSynapse that the engine draws for each synapse, and their seed."""
+    values = {
+        name: value
+        for name, value in synapse_type.parameter_space.items()
+        if name in _TSODYKS_LIMITS and _distribution(value)[0]
+    }
+    drawn = {name: _drawn_parameter(name, value) for name, value in values.items()}
+    return drawn, seed_from([value.base_value.rng for value in values.values()])
+
+
+def _drawn_parameter(parameter: str, value: Any) -> rules.Number:
+    (name, given), (least, most) = _distribution(value), _TSODYKS_LIMITS[parameter]
+    low, high = given.get("low", -math.inf), given.get("high", math.inf)
+    if name == "uniform" and least <= low and high <= most:
+        return rules.uniform(low, high)
+    if name.startswith("normal"):
+        mean, reach, clips = given["mu"], _FAR_SIGMAS * given["sigma"], name == "normal_clipped_to_boundary"
+        alike_below = (clips and low == least) or mean - reach >= max(low, least)
+        alike_above = (clips and high == most) or mean + reach <= min(high, most)
+        if alike_below and alike_above:
+            return rules.normal(mean, given["sigma"])
+    raise NotImplementedError(
+        f"a drawn {parameter} must be uniform or normal within {least:g} to {most:g}, "
+        "or normal_clipped_to_boundary at just those ends"
+    )

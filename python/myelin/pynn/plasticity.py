@@ -1,5 +1,6 @@
 """Synapse types that change, and the model file's rule for each."""
 
+from collections.abc import Collection
 from typing import Any, ClassVar
 
 import numpy as np
@@ -20,6 +21,12 @@ class TsodyksMarkramSynapse(WithLeastDelay, SameNames, synapses.TsodyksMarkramSy
 
 class SpikePairRule(SameNames, synapses.SpikePairRule):
     pass
+
+
+class Vogels2011Rule(SameNames, synapses.Vogels2011Rule):
+    """`rho` is in kHz, as on pyNN.neuron. PyNN's default of 3 is the paper's rate in Hz."""
+
+    default_parameters: ClassVar = {**synapses.Vogels2011Rule.default_parameters, "rho": 0.003}
 
 
 class AdditiveWeightDependence(SameNames, synapses.AdditiveWeightDependence):
@@ -50,12 +57,16 @@ class STDPMechanism(WithLeastDelay, synapses.STDPMechanism):
 
     def _build_translations(self) -> None:
         """PyNN's own would add to a table that all mechanisms share."""
-        if not isinstance(self.timing_dependence, SpikePairRule):
+        if not isinstance(self.timing_dependence, SpikePairRule | Vogels2011Rule):
             raise NotImplementedError(
-                "an STDPMechanism needs myelin.pynn's SpikePairRule as timing_dependence"
+                "an STDPMechanism needs myelin.pynn's SpikePairRule or Vogels2011Rule as timing_dependence"
             )
         if not isinstance(self.weight_dependence, SameNames):
             raise NotImplementedError("an STDPMechanism needs one of myelin.pynn's four weight dependences")
+        if isinstance(self.timing_dependence, Vogels2011Rule) and not isinstance(
+            self.weight_dependence, AdditiveWeightDependence
+        ):
+            raise NotImplementedError("Vogels2011Rule needs an AdditiveWeightDependence")
         if self.voltage_dependence is not None:
             raise NotImplementedError("voltage_dependence is not supported")
         shared_value("dendritic_delay_fraction", self.dendritic_delay_fraction)
@@ -79,10 +90,12 @@ def shared_value(name: str, value: Any) -> float:
     return float(distinct[0])
 
 
-def shared_parameters(synapse_type: Any) -> dict[str, float]:
+def shared_parameters(synapse_type: Any, drawn: Collection[str]) -> dict[str, float]:
     space = synapse_type.parameter_space
     return {
-        name: shared_value(name, value) for name, value in space.items() if name not in ("weight", "delay")
+        name: shared_value(name, value)
+        for name, value in space.items()
+        if name not in ("weight", "delay", *drawn)
     }
 
 
@@ -95,4 +108,18 @@ def rule_of(synapse_type: Any, shared: dict[str, float], sign: int) -> Plasticit
     keys = {**synapse_type.weight_dependence.extra_parameters, **shared}
     delay_is = _DELAY_IS[keys.pop("dendritic_delay_fraction")]
     w_min, w_max = sign * keys.pop("w_min"), sign * keys.pop("w_max")
+    if isinstance(synapse_type.timing_dependence, Vogels2011Rule):
+        keys = _vogels_keys(keys["tau"], keys["eta"] / abs(w_max or 1), keys["rho"])
     return rules.stdp(w_min=w_min + 0.0, w_max=w_max, delay_is=delay_is, **keys)
+
+
+def _vogels_keys(tau: float, share: float, rho: float) -> dict[str, float]:
+    if not 0 <= rho < 1:
+        raise ValueError(f"rho is the target rate in kHz, such as 0.003 for 3 Hz, and cannot be {rho:g}")
+    return {
+        "tau_plus": tau,
+        "tau_minus": tau,
+        "A_plus": share,
+        "A_minus": -share,
+        "pre_offset": -2 * rho * tau * share,
+    }

@@ -19,7 +19,7 @@ from .attributes import Attributes
 from .layout import bare_model
 from .listing import SOURCE, TARGET, Columns, Listing, joined
 from .models import StaticSynapse, has_equations
-from .native import is_clipped, native_form
+from .native import drawn_parameters, is_clipped, native_form
 from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rule_of, shared_parameters
 from .populations import Cells, FixedCells, Parameters, Population, parts_of, with_offsets
 from .simulator import Floats, Indices, hashed, state
@@ -72,7 +72,8 @@ class Projection(Attributes):
         ):
             raise NotImplementedError("a TsodyksMarkramSynapse onto a PointNeuron is not supported")
         self.signs = Signs(receptor, self.post.conductance_based, connector.safe)
-        self.shared = shared_parameters(self.synapse_type)
+        self.drawn, self._drawn_seed = drawn_parameters(self.synapse_type)
+        self.shared = shared_parameters(self.synapse_type, self.drawn)
         self._indices: list[int] = []  # in the latest model, one for each of _parts()
         self._learnt: tuple[tuple[int, float], Floats] | None = None  # a trial and time, and its weights
         self._last_moment: tuple[int, float] | None = None  # of its network, once there is another
@@ -84,7 +85,8 @@ class Projection(Attributes):
         self._may_have_moved = False
         self._size: int | None = None
         self._columns: Columns | None = None
-        self.native = native_form(self)
+        # A rule's seeds are taken by its pairs and weights. A list has one to spare.
+        self.native = None if self.drawn else native_form(self)
         if self.native is None:
             self._listing = Listing(self, sum(len(each) for each in state.all(Projection) if not each.native))
             self._columns = self._listing.run(connector)
@@ -111,7 +113,8 @@ class Projection(Attributes):
         return self._columns
 
     def plasticity(self) -> Plasticity | None:
-        return rule_of(self.synapse_type, self.shared, self.signs.in_model)
+        rule = rule_of(self.synapse_type, self.shared, self.signs.in_model)
+        return rule and {**rule, **self.drawn}
 
     def weights_now(self) -> Floats:
         if not self._is_learning():
@@ -287,7 +290,7 @@ class Projection(Attributes):
         for (first_source, source), (first_target, target) in self._parts():
             sources, targets = columns[SOURCE] - first_source, columns[TARGET] - first_target
             inside = (sources >= 0) & (sources < source.size) & (targets >= 0) & (targets < target.size)
-            calls = []
+            calls: list[Callable[[], int]] = []
             for rows, plasticity in self._by_rule(np.flatnonzero(inside), time_constants):
                 synapses = rules.listed(
                     source.indices[sources[rows]],
@@ -296,6 +299,7 @@ class Projection(Attributes):
                     columns["delay"][rows],
                 )
                 ends = (source.whole.group, target.whole.group)
+                seed = self._drawn_seed
                 calls.append(
                     partial(
                         model.project,
@@ -303,6 +307,7 @@ class Projection(Attributes):
                         synapses,
                         plasticity=plasticity,
                         receptor=self.receptor_of(target),
+                        weight_seed=None if seed is None else hashed(seed, len(self._indices), len(calls)),
                     )
                 )
             self._indices.append(calls[0]())
