@@ -7,7 +7,7 @@ Source: "On robot compliance: a cerebellar control approach", IEEE Trans. Cybern
 github.com/EduardoRosLab/EDLUT_BAXTER for the circle.
 
 Published: the cerebellum alone supplies the torques, and learns from its errors to follow the path. Here the
-joints' mean error falls from 0.19 rad to 0.020 in 200 trials. The authors' errors are for another arm, and
+joints' mean error falls from 0.19 rad to 0.02 in 200 trials. The authors' errors are for another arm, and
 have not been compared.
 
 Departures: the network, its rule and the gains are the source's. The arm is our own light one, where that

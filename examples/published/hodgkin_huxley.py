@@ -6,11 +6,11 @@ Source: benchmark 3 of "Simulation of networks of spiking neurons: a review of t
 J. Comput. Neurosci., in Brette's version among Brian2's examples.
 
 Published: activity that sustains itself. That version names no rate, so the reference is its run in Brian2.
-Over eight seeds it gives 31 to 39 Hz, and intervals with a coefficient of variation of 1.90 to 2.01.
-This script gives 30 to 38 Hz, and 1.86 to 2.04.
+Wired as by seeds 1 to 8, it gives 36.4 Hz (32 to 38), and intervals with a coefficient of variation of 1.96.
+This script gives 37.2 Hz (32 to 40), and 1.99.
 
 Departures: delays are one step, where that version has none. A cell can fire again once it has fallen below
--20 mV, where that waits 3 ms.
+-20 mV, where that waits 3 ms. A step uses a conductance's mean, where that uses its first value.
 """
 
 import myelin

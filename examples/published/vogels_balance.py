@@ -10,7 +10,7 @@ here is 3 Hz. The excitatory cells' rate, and the coefficient of variation of th
 
                           before learning   at 10 s        at 30 s        at 200 s
     that version, Brian2  164 Hz, 0.01      8.7 Hz, 0.86   6.1 Hz, 0.95
-    this script           163 Hz, 0.01      8.9 Hz, 0.85   6.1 Hz, 0.94   4.1 Hz, 0.98
+    this script           163 Hz, 0.01      8.7 Hz, 0.86   6.1 Hz, 0.95   4.1 Hz, 0.98
 
 Departures: like that version, it learns for seconds at a high rate, and stores no memories. Its delays are
 one step, where that has none.
