@@ -26,7 +26,7 @@ pass that stores each result, an array of arrivals for each receptor that could 
 Double precision would halve the width of every vector, and double the memory that a tick goes through. Single precision fails in two ways.
 
 - A threshold with a time constant of 1e7 ms loses 1e-8 of itself in a step of 0.1 ms, and so never moves. Such a variable keeps Kahan's remainder in a second array.
-  Only variables that are known to go 1/128 of their way in a step do without, so an ordinary cell at 1 ms pays nothing.
+  Cells that go 1/128 of their way in a step do without. An ordinary population at 1 ms has no such array, [unless its rates differ or can be set](bugs/own-cells-lost-precision.md).
 - After 17 minutes, a float `t` has steps of 0.06 ms. Whatever depends only on `t` and parameters is worked out in double precision.
 
 With both, 500 driven cells over 1 s at 0.1 ms gave every one of Brian2's spikes in the same step: 6,055 of a conductance cell with `rk2`, and 30,619 of a linear one with `exact`.
@@ -54,6 +54,16 @@ conductances already had, and `set` drops the pending arrivals.
 | exponential Euler | 306 | 338 |
 | **the same with mean conductances** | 304 | 284 |
 | `rk4` | 304, each 0.13 to 0.15 ms before NEST's stamp after the peak | not tried |
+
+## An independent check
+
+A model tested the cells as a user. [Three wrong answers](bugs/own-cells-lost-precision.md) came from single precision, and [two from the language](bugs/own-cells-hid-slips.md).
+
+The comparison of `HH_cond_exp` with NEST passed with each of six altered constants, such as `gbar_K` 5% higher. NEST's own solver moves some spikes by 6 ms, so no bound there can be tight.
+The cell is now also compared with Brian2 under the same method. All 315 spikes agree, and the six changes move 17 to 248 of them.
+
+A `set` of one parameter of one cell worked out the matrix exponentials of its whole population: 300 to 520 ms for 100,000 `GLIF` cells. Now only the tiles that changed are worked out,
+which took 11 to 23 ms on the same loaded machine.
 
 ## Wrong turns
 

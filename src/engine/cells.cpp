@@ -24,12 +24,13 @@ bool adapts(Cell cell) {
 
 bool has_alpha(Cell cell) { return spec_of(cell).synapse == SynapseKind::kAlpha; }
 
-std::size_t arrays_of(const ModuleSpec& module) {
+std::size_t arrays_of(const ModuleSpec& module, bool settable) {
   const auto any = [&](auto has) { return std::ranges::any_of(module.populations, has, &Population::cell); };
   std::size_t arrays = 3 + (any(adapts) ? 1 : 0) + (any(has_alpha) ? 2 : 0);
   for (const Population& population : module.populations) {
     if (population.own)
-      arrays = std::max<std::size_t>(arrays, step_of_population(population, module.steps).state_size());
+      arrays =
+          std::max<std::size_t>(arrays, step_of_population(population, module.steps, settable).state_size());
   }
   return arrays;
 }
@@ -308,8 +309,8 @@ void set_initial_state(const Parameters& parameters, const CellGroup& group, Cel
 
 }  // namespace
 
-CellState::CellState(const ModuleSpec& module, const SlotLayout& layout)
-    : arrays_(arrays_of(module)),
+CellState::CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable)
+    : arrays_(arrays_of(module, settable)),
       // A quarter of a page more keeps a slot's values in different sets of the cache.
       stride_(round_up(layout.slots(), 1024) + 256),
       values_((arrays_ + most_receptors(module)) * stride_) {

@@ -30,7 +30,8 @@ constexpr int substeps_in_step(int in_tick, std::uint32_t steps) {
 // Arrays by slot.
 class CellState {
  public:
-  CellState(const ModuleSpec& module, const SlotLayout& layout);
+  // `settable` says whether the module takes interventions.
+  CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable = false);
 
   // Above v_rest, except in Izhikevich cells.
   float* v() { return array(0); }

@@ -48,7 +48,7 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       steps_(model.module_of(module).steps),
       layout_(model.module_of(module), model.part(module).neurons),
       slots_of_slices_(layout_.cut(slices_for(options))),
-      state_(model.module_of(module), layout_),
+      state_(model.module_of(module), layout_, is_settable(model, model.part(module).module)),
       groups_(build_groups(model, model.part(module).module, layout_, state_, numerics_)),
       sources_(model, model.part(module)),
       no_intake_{.samples = std::vector<std::vector<float>>(wiring.modules[module].sensors.size())},

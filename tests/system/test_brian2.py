@@ -89,3 +89,17 @@ def test_adaptive_exponential(myelin):
         "initial": {"v": -70.6},
     }
     assert_same(myelin, network(cell, 0.1, TICKS, [({"ampa": 1.0}, 5)], current=700))
+
+
+@pytest.mark.parametrize(("method", "slope"), [("rk2", 1), ("euler", 0.25)])
+def test_an_upswing_may_overflow_before_its_reset(myelin, method, slope):
+    cell = {
+        "name": "exponential",
+        "equations": f"dv/dt = (-65 - v + {slope}*exp((v + 50)/{slope}) + g + I) / 10; dg/dt = -g / 5",
+        "threshold": "v > 20",
+        "reset": "v = -65",
+        "method": method,
+        "receptors": {"current": "g"},
+        "initial": {"v": -65},
+    }
+    assert_same(myelin, network(cell, 0.1, TICKS, [({"current": 1.0}, 4)], recurrent=False, current=17))

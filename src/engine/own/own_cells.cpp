@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -24,20 +25,41 @@ void for_each_tile(NeuronRange slots, const auto& visit) {
     visit(overlap(slots, {first, first + kTileSlots}));
 }
 
+// By their bits, since 1/x tells 0 from -0.
+bool differ(const Parameters::Values& a, const Parameters::Values& b, NeuronRange cells) {
+  if (a.drawn.size() == 1 && b.drawn.size() == 1) cells = {0, 1};
+  for (NeuronId cell = cells.first; cell < cells.last; ++cell) {
+    if (std::bit_cast<std::uint64_t>(a[cell]) != std::bit_cast<std::uint64_t>(b[cell])) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-equations::StepGraph step_of_population(const Population& population, std::uint32_t steps) {
-  std::vector<Parameters::Values> typical;
-  for (const std::string& name : population.own->parameters)
-    typical.push_back({{population.params.at(name).mean()}});
-  return equations::step_of(
-      *population.own, 1.0 / steps, [&](const equations::StepGraph& step, equations::NodeIndex id) {
-        double result = 0;
-        Scalars(step, {id}, {typical})
-            .evaluate({0, 1}, 0,
-                      [&](std::size_t /*root*/, NeuronId /*cell*/, double value) { result = value; });
+bool is_settable(const Model& model, ModuleId module) {
+  return std::ranges::any_of(model.sensors, [&](const Sensor& sensor) {
+    return sensor.takes_interventions() && sensor.to.module == module;
+  });
+}
+
+equations::StepGraph step_of_population(const Population& population, std::uint32_t steps, bool settable) {
+  const std::vector<std::string>& names = population.own->parameters;
+  std::vector<Parameters::Values> values;
+  values.reserve(names.size());
+  for (const std::string& name : names) values.push_back({{population.params.at(name).mean()}});
+  const auto known = [&](const equations::StepGraph& step, equations::NodeIndex root) {
+    std::optional<double> result;
+    for (const equations::NodeIndex id : step.graph.needed_by({&root, 1})) {
+      const equations::Node& node = step.graph.nodes()[id];
+      if (node.op == equations::Op::kParameter &&
+          (settable || population.params.at(names[node.index]).kind != Distribution::Kind::kConstant))
         return result;
-      });
+    }
+    Scalars(step, {root}, {values})
+        .evaluate({0, 1}, 0, [&](std::size_t /*root*/, NeuronId /*cell*/, double value) { result = value; });
+    return result;
+  };
+  return equations::step_of(*population.own, 1.0 / steps, known);
 }
 
 OwnCells::OwnCells(const Model& model, ModuleId module, std::uint32_t population, const CellGroup& group)
@@ -47,7 +69,7 @@ OwnCells::OwnCells(const Model& model, ModuleId module, std::uint32_t population
       slots_(group.slots),
       slot_to_neuron_(group.first_neuron - group.slots.first),
       key_(model, Purpose::kOwnCell, module, population),
-      step_(step_of_population(population_, module_.steps)),
+      step_(step_of_population(population_, module_.steps, is_settable(model, module))),
       probed_(find_probed(model, module)),
       update_(step_, assigned_values(step_.update, step_.fires), slots_),
       reset_(step_, assigned_values(step_.reset), slots_),
@@ -73,9 +95,21 @@ OwnCells::Probed OwnCells::find_probed(const Model& model, ModuleId module) cons
 }
 
 void OwnCells::tune(const Parameters& parameters) {
-  parameters_.clear();
-  for (const std::string& name : cell_.parameters) parameters_.push_back(parameters[name]);
-  for (Program* program : {&update_, &reset_, &observation_}) program->tune(parameters_);
+  std::vector<NeuronRange> changed;
+  if (parameters_.empty()) {
+    changed.push_back({0, slots_.size()});
+    for (const std::string& name : cell_.parameters) parameters_.push_back(parameters[name]);
+  }
+  for (std::size_t index = 0; index < parameters_.size(); ++index) {
+    Parameters::Values& before = parameters_[index];
+    const Parameters::Values& now = parameters[cell_.parameters[index]];
+    for_each_tile({0, slots_.size()}, [&](NeuronRange tile) {
+      if (differ(before, now, tile)) changed.push_back(tile);
+    });
+    before = now;
+  }
+  changed = united(std::move(changed));
+  for (Program* program : {&update_, &reset_, &observation_}) program->tune(parameters_, changed);
 }
 
 void OwnCells::set_initial_state(const Parameters& parameters, CellState& state) {
@@ -116,21 +150,24 @@ NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellS
   // A step checks only the variables that it changes.
   if (faulty_start_ && fails_unless_finite) {
     const auto [array, slot] = *faulty_start_;
-    if (slot - slots.first < slots.size() && !std::isfinite(state.array(array)[slot]))
-      fail(array, slots, moment);
+    if (slot - slots.first < slots.size()) require_finite(array, {slot, slot + 1}, moment);
   }
   NeuronId* end = fired;
+  bool overflowed = false;
   update_.bind(moment, frame);
   for_each_tile(slots, [&](NeuronRange tile) {
-    assign(update_, step_.update, moment, tile, frame);
+    overflowed |= assign(update_, step_.update, moment, tile, frame);
     end = list_where(update_.result(step_.update.size(), frame), tile, end);
     for (std::size_t receptor = 0; receptor < cell_.receptors.size(); ++receptor)
       std::fill_n(state.arrivals(receptor) + tile.first, tile.size(), 0);
   });
   reset_.bind(moment, frame);
   for (NeuronId& slot : std::span(fired, end)) {
-    assign(reset_, step_.reset, moment, {slot, slot + 1}, frame);
+    overflowed |= assign(reset_, step_.reset, moment, {slot, slot + 1}, frame);
     slot += slot_to_neuron_;
+  }
+  if (overflowed) {
+    for (const std::uint32_t array : step_.may_overflow) require_finite(array, slots, moment);
   }
   const Program::Moment afterwards{
       state, fresh, currents, step, static_cast<double>(step + 1) / module_.steps, moment.key};
@@ -152,20 +189,25 @@ void OwnCells::drop_replaced(NeuronRange slots, CellState& state) {
   replaced_count_ -= dropped;
 }
 
-void OwnCells::assign(const Program& program, const std::vector<equations::Assignment>& assignments,
+bool OwnCells::assign(const Program& program, const std::vector<equations::Assignment>& assignments,
                       const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) const {
   program.run(moment, slots, frame);
+  bool overflowed = false;
   for (std::size_t index = 0; const equations::Assignment& assignment : assignments) {
-    if (!store_column(program.result(index++, frame), slots, moment.state.array(assignment.variable)) &&
-        fails_unless_finite)
-      fail(assignment.variable, slots, moment);
+    if (store_column(program.result(index++, frame), slots, moment.state.array(assignment.variable)) ||
+        !fails_unless_finite)
+      continue;
+    if (!step_.may_overflow.contains(assignment.variable)) require_finite(assignment.variable, slots, moment);
+    overflowed = true;
   }
+  return overflowed;
 }
 
-void OwnCells::fail(std::uint32_t array, NeuronRange slots, const Program::Moment& moment) const {
+void OwnCells::require_finite(std::uint32_t array, NeuronRange slots, const Program::Moment& moment) const {
   const float* values = moment.state.array(array);
   std::uint32_t slot = slots.first;
-  while (std::isfinite(values[slot])) ++slot;
+  while (slot < slots.last && std::isfinite(values[slot])) ++slot;
+  if (slot == slots.last) return;
   throw RunError(
       fmt::format("{} became {} in tick {}, in cell {}.{}[{}] of type \"{}\". Check its equations and "
                   "parameters, or try a shorter step or another method",

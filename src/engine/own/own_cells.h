@@ -9,8 +9,12 @@
 
 namespace myelin::engine {
 
-// It depends on nothing but the population and the step, so it is the same in every part.
-equations::StepGraph step_of_population(const Population& population, std::uint32_t steps);
+// Whether it takes interventions.
+bool is_settable(const Model& model, ModuleId module);
+
+// It is the same in every part.
+equations::StepGraph step_of_population(const Population& population, std::uint32_t steps,
+                                        bool settable = false);
 
 class OwnCells {
  public:
@@ -49,9 +53,10 @@ class OwnCells {
 
   Probed find_probed(const Model& model, ModuleId module) const;
   void drop_replaced(NeuronRange slots, CellState& state);
-  void assign(const Program& program, const std::vector<equations::Assignment>& assignments,
+  // Returns whether a value has overflowed that a reset may yet replace.
+  bool assign(const Program& program, const std::vector<equations::Assignment>& assignments,
               const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) const;
-  [[noreturn]] void fail(std::uint32_t array, NeuronRange slots, const Program::Moment& moment) const;
+  void require_finite(std::uint32_t array, NeuronRange slots, const Program::Moment& moment) const;
   void observe(const Program::Moment& moment, NeuronRange slots, Program::Frame& frame);
 
   const ModuleSpec& module_;

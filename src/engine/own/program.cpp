@@ -69,18 +69,29 @@ std::uint32_t Program::add_input(NodeIndex id) {
   return add_operand(Operand::Kind::kRegister, registers_++);
 }
 
-void Program::tune(std::span<const Parameters::Values> parameters) {
+void Program::tune(std::span<const Parameters::Values> parameters, std::span<const NeuronRange> changed) {
   const Scalars scalars(step_, constant_nodes_, {parameters});
   const std::uint32_t origin = round_down(slots_.first, kLanes);
   for (std::size_t index = 0; index < constants_.size(); ++index) {
-    const std::size_t size = scalars.varies(index) ? slots_.last - origin : kLanes;
-    if (storage_[index].size() != size) storage_[index] = Buffer<float>(size);
-    constants_[index] = {storage_[index].data(), origin, scalars.varies(index) ? UINT32_MAX : 0};
+    const std::uint32_t mask = scalars.varies(index) ? UINT32_MAX : 0;
+    Buffer<float>& values = storage_[index];
+    const bool is_new = values.size() == 0;
+    if (!is_new && constants_[index].mask == mask) continue;
+    // If one value gives way to many, the cells that have not changed keep it.
+    const float kept = is_new ? 0 : values[slots_.first - origin];
+    values = Buffer<float>(mask != 0 ? slots_.last - origin : kLanes);
+    std::fill_n(values.data(), values.size(), kept);
+    constants_[index] = {values.data(), origin, mask};
   }
-  scalars.evaluate({0, slots_.size()}, 0, [&](std::size_t index, NeuronId cell, double value) {
-    if (cell == 0) std::fill_n(storage_[index].data(), kLanes, static_cast<float>(value));
-    storage_[index][slots_.first - origin + cell] = static_cast<float>(value);
-  });
+  for (const NeuronRange cells : changed) {
+    scalars.evaluate(cells, 0, [&](std::size_t index, NeuronId cell, double value) {
+      if (constants_[index].mask != 0) {
+        storage_[index][slots_.first - origin + cell] = static_cast<float>(value);
+      } else {
+        std::fill_n(storage_[index].data(), kLanes, static_cast<float>(value));
+      }
+    });
+  }
   if (!timed_nodes_.empty()) timed_.emplace(step_, timed_nodes_, Scalars::Given{parameters});
 }
 

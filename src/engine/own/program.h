@@ -29,9 +29,9 @@ class Program {
   Program(const equations::StepGraph& step, const std::vector<equations::NodeIndex>& results,
           NeuronRange slots);
 
-  // Works out the constants. The parameters, one for all own cells or one for each, must last until the
-  // next call.
-  void tune(std::span<const Parameters::Values> parameters);
+  // Works out the constants of the cells whose parameters have changed, which at first are all. The
+  // parameters, one for all own cells or one for each, must last until the next call.
+  void tune(std::span<const Parameters::Values> parameters, std::span<const NeuronRange> changed);
 
   void bind(const Moment& moment, Frame& frame) const;
   // For some slots of one tile.

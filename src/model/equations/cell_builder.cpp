@@ -24,6 +24,15 @@ double number_in(std::string_view text) {
   return number;
 }
 
+// For names that Brian2 knows.
+std::string_view advice_on(std::string_view name) {
+  constexpr std::array kUnits = {"ms", "second", "Hz",      "mV", "volt", "nA",    "pA",   "amp",
+                                 "nS", "uS",     "siemens", "nF", "pF",   "farad", "Mohm", "ohm"};
+  if (std::ranges::count(kUnits, name) != 0) return "numbers have no units here, and time is in ms";
+  if (name == "lastspike" || name == "not_refractory") return "write dage/dt = 1, and age = 0 in the reset";
+  return "";
+}
+
 void check_size(const Graph& graph, std::string_view where) {
   if (graph.nodes().size() >= kMostNodes)
     throw TextError(where, past_limit(kMostNodes, "operations in a cell"));
@@ -120,6 +129,9 @@ Value CellBuilder::look_up(std::string_view name) {
     return define(*found->second, name);
   if (is_noise(name)) return values_[name] = graph_.leaf(Op::kNoise, std::exchange(draws_, draws_ + 2));
   if (name == "pi") return graph_.number(std::numbers::pi);
+  if (name == "inf") return operation(Op::kExp, graph_.number(1000));  // since a graph's numbers are finite
+  if (const std::string_view advice = advice_on(name); !advice.empty())
+    throw TextError(name, fmt::format("unknown name {}; {}", in_quotes(name), advice));
   std::vector<std::string_view> known(cell_.parameters.begin(), cell_.parameters.end());
   for (const Statement& statement : statements_) known.push_back(statement.name);
   throw TextError(name, unknown_name("name", name, known));

@@ -18,9 +18,21 @@ using Arguments = std::span<const Value>;
 constexpr double kMostMultipliedPower = 64;
 
 Value is_below(Value a, double b) { return operation(Op::kLess, a, a.graph->number(b)); }
-// If `a` is not a number, neither is the result.
-Value least_of(Value a, Value b) { return if_else(operation(Op::kLess, b, a), b, a); }
-Value most_of(Value a, Value b) { return if_else(operation(Op::kLess, a, b), b, a); }
+
+// Gives `b` if `takes_b` holds, which it does not if either is NaN. A variable's NaN must not be lost.
+Value one_of(Value a, Value b, Value (*takes_b)(Value, Value)) {
+  if (a.is_constant() && b.node().op != Op::kNumber) std::swap(a, b);
+  const Value chosen = if_else(takes_b(a, b), b, a);
+  return b.is_constant() ? chosen : if_else(operation(Op::kEqual, b, b), chosen, b);
+}
+
+Value least_of(Value a, Value b) {
+  return one_of(a, b, [](Value x, Value y) { return operation(Op::kLess, y, x); });
+}
+Value most_of(Value a, Value b) {
+  return one_of(a, b, [](Value x, Value y) { return operation(Op::kLess, x, y); });
+}
+Value whole_quotient(Value a, Value b) { return operation(Op::kFloor, operation(Op::kDivide, a, b)); }
 Value ceiling(Value a) { return -operation(Op::kFloor, -a); }
 
 Value exp_minus_one(Value a) {
@@ -40,6 +52,26 @@ Value hyperbolic_tangent(Value a) {
   const Value below_zero = fall / (fall + 2);
   const Value negative = is_below(a, 0);
   return if_else(negative, below_zero, -below_zero);
+}
+
+Value sign_of(Value a) {
+  const Value negative = is_below(a, 0);
+  return is_below(-a, 0) - negative;
+}
+
+Value tangent(Value a) {
+  const Value sine = operation(Op::kSin, a);
+  return sine / operation(Op::kCos, a);
+}
+
+Value hyperbolic_sine(Value a) {
+  const Value rising = exp_minus_one(a);
+  return (rising - exp_minus_one(-a)) * 0.5;
+}
+
+Value hyperbolic_cosine(Value a) {
+  const Value rising = operation(Op::kExp, a);
+  return (rising + operation(Op::kExp, -a)) * 0.5;
 }
 
 Value whole_power(Value base, unsigned exponent) {
@@ -86,6 +118,8 @@ const std::vector<Function>& functions() {
       {"-", 2, plain<Op::kSubtract>},
       {"*", 2, plain<Op::kMultiply>},
       {"/", 2, plain<Op::kDivide>},
+      {"//", 2, [](Arguments x) { return whole_quotient(x[0], x[1]); }},
+      {"%", 2, [](Arguments x) { return x[0] - whole_quotient(x[0], x[1]) * x[1]; }},
       {"**", 2, [](Arguments x) { return power(x[0], x[1]); }},
       {"<", 2, plain<Op::kLess>},
       {"<=", 2, plain<Op::kLessEqual>},
@@ -97,13 +131,18 @@ const std::vector<Function>& functions() {
       {"and", 2, plain<Op::kAnd>, true},
       {"or", 2, plain<Op::kOr>, true},
       {"abs", 1, plain<Op::kAbs>},
+      {"sign", 1, [](Arguments x) { return sign_of(x[0]); }},
       {"sqrt", 1, plain<Op::kSqrt>},
       {"exp", 1, plain<Op::kExp>},
       {"exprel", 1, plain<Op::kExprel>},
       {"expm1", 1, [](Arguments x) { return exp_minus_one(x[0]); }},
       {"log", 1, plain<Op::kLog>},
+      {"log10", 1, [](Arguments x) { return plain<Op::kLog>(x) * std::numbers::log10e; }},
       {"sin", 1, plain<Op::kSin>},
       {"cos", 1, plain<Op::kCos>},
+      {"tan", 1, [](Arguments x) { return tangent(x[0]); }},
+      {"sinh", 1, [](Arguments x) { return hyperbolic_sine(x[0]); }},
+      {"cosh", 1, [](Arguments x) { return hyperbolic_cosine(x[0]); }},
       {"tanh", 1, [](Arguments x) { return hyperbolic_tangent(x[0]); }},
       {"floor", 1, plain<Op::kFloor>},
       {"ceil", 1, [](Arguments x) { return ceiling(x[0]); }},

@@ -1,7 +1,10 @@
 #include "model/equations/step.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
+
+#include "model/equations/stored_times.h"
 
 namespace myelin::equations {
 namespace {
@@ -59,14 +62,21 @@ std::vector<Assignment> with_arrivals(const OwnCell& cell, std::vector<Value> va
   return as_assignments(values);
 }
 
-// Kahan's summation.
-Value add_with_remainder(StepGraph& step, Value variable, Value increment) {
-  const Value remainder = add_state(step, 0);
-  step.remainders[variable.node().index] = remainder.node().index;
+// Kahan's summation, in the cells where `is_slow` holds.
+Value add_with_remainder(StepGraph& step, Value variable, Value increment, Value is_slow) {
+  if (is_slow.is(0) || increment.is(0)) return variable + increment;
+  const Value remainder = step.add_remainder(variable.node().index);
   const Value due = increment + remainder;
   const Value sum = variable + due;
-  assign(step.update, remainder, due - (sum - variable));
+  assign(step.update, remainder, (due - (sum - variable)) * is_slow);
   return sum;
+}
+
+bool has_exponential_of(Value slope, Value variable) {
+  const Graph& graph = *slope.graph;
+  std::vector<NodeIndex> exponentials = graph.needed_by({&slope.id, 1});
+  std::erase_if(exponentials, [&](NodeIndex id) { return graph.nodes()[id].op != Op::kExp; });
+  return std::ranges::binary_search(graph.needed_by(exponentials), variable.id);
 }
 
 void begin_with(const std::vector<Assignment>& assignments, StepGraph& step) {
@@ -80,6 +90,10 @@ void add_reset(const OwnCell& cell, StepGraph& step) {
     step.reset.push_back(assignment);
     if (const auto found = step.remainders.find(assignment.variable); found != step.remainders.end())
       step.reset.push_back({found->second, step.graph.number(0).id});
+    const std::optional<NodeIndex> slope = cell.variables[assignment.variable].slope;
+    if (slope &&
+        has_exponential_of(step.graph.at(*slope), step.graph.leaf(Op::kVariable, assignment.variable)))
+      step.may_overflow.insert({assignment.variable, step.reset.back().variable});
   }
 }
 
@@ -94,8 +108,13 @@ void add_probed(const OwnCell& cell, const std::vector<Assignment>& pending, Ste
 
 }  // namespace
 
+Value StepGraph::add_remainder(std::uint32_t variable) {
+  remainders[variable] = state_size();
+  return add_state(*this, 0);
+}
+
 StepGraph step_of(const OwnCell& cell, double length,
-                  const std::function<double(const StepGraph&, NodeIndex)>& typical) {
+                  const std::function<std::optional<double>(const StepGraph&, NodeIndex)>& known) {
   StepGraph step{Graph(cell.nodes), length, static_cast<std::uint32_t>(cell.variables.size())};
   Graph& graph = step.graph;
   const Value zero = graph.number(0);
@@ -109,10 +128,13 @@ StepGraph step_of(const OwnCell& cell, double length,
     const Value variable = variables.emplace_back(graph.leaf(Op::kVariable, index));
     const Value increment = increments.values[index];
     const auto linear = as_linear(graph.at(cell.variables[index].slope.value_or(zero.id)), variable);
-    const bool is_fast = linear && linear->factor.is_constant() &&
-                         std::abs(typical(step, linear->factor.id)) * length >= kLeastPlainRate;
-    integrated.push_back(is_fast || increment.is(0) ? variable + increment
-                                                    : add_with_remainder(step, variable, increment));
+    Value is_slow = graph.number(1);
+    if (linear && linear->factor.is_constant()) {
+      const Value rate = operation(Op::kAbs, linear->factor) * length;
+      is_slow = operation(Op::kLess, rate, graph.number(kLeastPlainRate));
+      if (const std::optional<double> always = known(step, is_slow.id)) is_slow = graph.number(*always);
+    }
+    integrated.push_back(add_with_remainder(step, variable, increment, is_slow));
   }
 
   Value crosses = graph.at(cell.threshold.value_or(zero.id));
@@ -136,6 +158,7 @@ StepGraph step_of(const OwnCell& cell, double length,
   });
   add_reset(cell, step);
   add_probed(cell, pending, step);
+  keep_stored_times_precise(cell, step);
   return step;
 }
 

@@ -2,6 +2,8 @@
 // change to it, or to a method, needs a new numerics version.
 #pragma once
 
+#include <set>
+
 #include "model/equations/methods.h"
 
 namespace myelin::equations {
@@ -14,6 +16,9 @@ struct StepGraph {
   std::vector<float> added;     // the initial values of the others
   // By variable: where it keeps what rounding has left out of it so far, if it does.
   std::map<std::uint32_t, std::uint32_t> remainders;
+  // Arrays that may overflow if the same step resets them: those of a variable that its own exponential
+  // drives.
+  std::set<std::uint32_t> may_overflow;
   std::vector<LinearSystem> systems;
   // Integrates, and adds the arrivals: this step's afterwards, or the last one's before. `fires` is worked
   // out along with it, from the same state.
@@ -24,10 +29,11 @@ struct StepGraph {
   std::vector<NodeIndex> probed;
 
   std::uint32_t state_size() const { return variables + added.size(); }
+  Value add_remainder(std::uint32_t variable);
 };
 
-// `typical` gives a constant's value for a typical cell of the population.
+// `known` gives a constant's value if all cells have it for the whole run. That only saves arrays and work.
 StepGraph step_of(const OwnCell& cell, double length,
-                  const std::function<double(const StepGraph&, NodeIndex)>& typical);
+                  const std::function<std::optional<double>(const StepGraph&, NodeIndex)>& known);
 
 }  // namespace myelin::equations

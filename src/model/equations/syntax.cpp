@@ -14,7 +14,7 @@ namespace peg = tao::pegtl;
 // Precedence is Python's. No rule backs out of a part whose action has run.
 namespace grammar {
 
-struct Comment : peg::seq<peg::one<'#'>, peg::star<peg::not_one<'\n'>>> {};
+struct Comment : peg::seq<peg::one<'#'>, peg::star<peg::not_one<'\n', '\r'>>> {};
 struct Blanks : peg::star<peg::blank> {};
 // An expression may go on in the next line, since no statement begins with an operator.
 struct Gap : peg::star<peg::sor<peg::space, Comment, peg::seq<peg::one<'\\'>, peg::eol>>> {};
@@ -43,7 +43,7 @@ struct Signed;
 struct Power
     : peg::seq<peg::sor<Number, Call, Name, Bracket>, peg::opt<Gap, Applied<2, peg::two<'*'>, Signed>>> {};
 struct Signed : peg::sor<Applied<1, peg::one<'-', '+'>, Signed>, Power> {};
-struct Product : Chain<peg::one<'*', '/'>, Signed> {};
+struct Product : Chain<peg::sor<peg::two<'/'>, peg::one<'*', '/', '%'>>, Signed> {};
 struct Sum : Chain<peg::one<'+', '-'>, Product> {};
 struct Relation : peg::sor<peg::seq<peg::one<'<', '>', '=', '!'>, peg::one<'='>>, peg::one<'<', '>'>> {};
 struct Comparison : peg::seq<Sum, peg::opt<Gap, Applied<2, Relation, Sum>>> {};
@@ -71,7 +71,7 @@ struct Equation
 struct Becomes : peg::seq<peg::opt<peg::one<'+', '-', '*', '/'>>, peg::one<'='>> {};
 struct Change : peg::seq<Target, Blanks, peg::must<Becomes>, Gap, peg::must<Formula>> {};
 
-struct LineEnd : peg::sor<peg::one<';'>, Comment, peg::eolf> {};
+struct LineEnd : peg::sor<peg::one<';', '\r'>, Comment, peg::eolf> {};
 struct TextEnd : peg::eof {};
 template <class Line>
 struct Lines : peg::seq<Gap, peg::until<peg::eof, peg::must<Line>, Blanks, peg::must<LineEnd>, Gap>> {};

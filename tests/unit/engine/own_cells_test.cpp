@@ -38,6 +38,12 @@ TEST(OwnCells, FunctionsAgreeWithTheCLibraryForVariablesAndParameters) {
       {"log(x)", 0.01, 3, [](double x) { return std::log(x); }},
       {"sqrt(abs(x))", -9, 9, [](double x) { return std::sqrt(std::abs(x)); }},
       {"tanh(x)", -12, 12, [](double x) { return std::tanh(x); }},
+      {"sinh(x)", -12, 12, [](double x) { return std::sinh(x); }},
+      {"cosh(x)*sign(x)", -12, 12, [](double x) { return std::copysign(std::cosh(x), x); }},
+      {"tan(x)", -1.5, 1.5, [](double x) { return std::tan(x); }},
+      {"log10(clip(x, 2, inf))", 0, 1000, [](double x) { return std::log10(std::max(x, 2.0)); }},
+      {"2*x % 3", -9, 9, [](double x) { return std::fmod(2 * x + 18, 3); }, 1},
+      {"1 + -x // 2 * 3", -9, 9, [](double x) { return 1 + std::floor(-x / 2) * 3; }},
       {"sin(x)", -1000, 1000, [](double x) { return std::sin(x); }, 1},
       {"cos(x)", -1000, 1000, [](double x) { return std::cos(x); }, 1},
       {"-x**2*x**-3", -3, 3, [](double x) { return -1 / x; }},
@@ -87,6 +93,23 @@ TEST(OwnCells, ASlowVariableDoesNotStallInSinglePrecision) {
   EXPECT_NEAR(trace.probed(999), 20 * std::exp(-1e-4), 2e-6);
 }
 
+TEST(OwnCells, ASlowCellDoesNotStallAmongFastOnesOrAfterASet) {
+  const auto cells = [](std::string_view declared, std::string_view rates) {
+    return own_cell("c", "dv/dt = -k*v", "initial = {v = 20}\nparams = {k = 0.05}") + module("m") +
+           std::string(declared) + population("p", 2, "c", rates) + probe("m.p");
+  };
+  const Trace mixed = simulate(cells("", "k = {values = [0.05, 1e-8]}"), 1000);
+  EXPECT_EQ(mixed.probed(999, 0), simulate(cells("", ""), 1000).probed(999, 0));
+  EXPECT_NEAR(mixed.probed(999, 1), 20 * std::exp(-1e-5), 2e-6);
+
+  const Model model = seeded(cells("interventions = {deadline = 0, delay = 0}\n", ""));
+  Serial serial;
+  Lockstep run(model, {}, serial, serial);
+  run.samples(0).back() = pack_intervention({.group = {0, {{1, 2}}}, .values = {{"k", {1e-8}}}}, 0);
+  while (run.tick() < 1000) run.step();
+  EXPECT_EQ(run.outputs()[0].probes, mixed.ticks.back().probes);
+}
+
 TEST(OwnCells, TimeIsPreciseAfterADay) {
   constexpr Tick kDay = 86'400'003;
   const Trace trace = simulate(
@@ -95,6 +118,19 @@ TEST(OwnCells, TimeIsPreciseAfterADay) {
       1, kDay);
   for (const int phase : {0, 1})
     EXPECT_NEAR(trace.probed(0, phase), std::sin(2 * M_PI * 4 / 25 + phase), 1e-6);
+}
+
+TEST(OwnCells, TheTimeSinceAStoredOneIsPreciseAfterADay) {
+  for (const char* due :
+       {"t - last > 1.25", "t > last + 1.25", "-last + t >= 1.3", "exp(last + 1.25 - t) < 1"}) {
+    const std::string text = "step = 0.1\n" +
+                             own_population(1, "last : 1; age = t - last",
+                                            fmt::format("threshold = '{}'\nreset = 'last = t'", due)) +
+                             probe("m.p", "age");
+    const Trace trace = simulate(text, 30, 86'400'003);
+    for (int tick = 0; tick < 30; ++tick)
+      ASSERT_NEAR(trace.probed(tick), (10 * tick + 9) % 13 * 0.1 + 0.1, 1e-5) << due;
+  }
 }
 
 TEST(OwnCells, NoiseHasTheRightSizeAtAnyStep) {
@@ -219,6 +255,10 @@ TEST(OwnCells, AValueThatIsNotFiniteFailsTheRunByName) {
   fails_with("dv/dt = 1", "threshold = 'v > p'\nreset = 'v = exp(100*v)'",
              "v became infinite in tick 2, in cell m.p[2]");
   fails_with("dv/dt = 1/(p - 2.2)", "threshold = 'v > 1'\nreset = 'v = 0'", "v became infinite in tick 0");
+  fails_with("dv/dt = exp(v + 300/p)", "threshold = 'p > 3'\nreset = 'v = 0'",
+             "v became infinite in tick 0, in cell m.p[2]");
+  for (const char* hiding : {"max(0, sqrt(p - v))", "min(v, sqrt(p - v))", "clip(sqrt(p - v), p, v)"})
+    fails_with(fmt::format("dv/dt = 1; dw/dt = {}", hiding), "", "w became NaN in tick 2");
 }
 
 TEST(OwnCells, AnyVariableOrParameterCanBeSetAndOutlastsACheckpoint) {
@@ -235,6 +275,46 @@ TEST(OwnCells, AnyVariableOrParameterCanBeSetAndOutlastsACheckpoint) {
   run.engine(0)->load(saved);
   run.step();
   EXPECT_THAT(run.outputs()[0].probes, testing::ElementsAre(0, testing::FloatEq(5 - 4 * std::exp(-0.5))));
+}
+
+TEST(OwnCells, ASetOfSomeCellsGivesTheConstantsOfANewEngine) {
+  const Model model = seeded(own_population(5, "dv/dt = (g + drive - v)/tau; dg/dt = -g/90",
+                                            "params = {drive = 1, tau = 8}\ninitial = {g = 1}") +
+                             population("q", 1000, "c") + probe("m.q"));
+  const std::vector<Intervention> sets = {
+      {.group = {0, {{600, 601}}}, .values = {{"tau", {3}}}},
+      {.group = {0, {{5, 7}, {1004, 1005}}}, .values = {{"drive", {2, 3, 4}}}},
+      {.group = {0, {{600, 601}}}, .values = {{"tau", {8}}}},
+      {.group = {0, {{5, 1005}}}, .values = {{"drive", {1}}}},
+      {.group = {0, {{5, 1005}}}, .values = {{"tau", {5}}}}};
+  Serial serial;
+  Lockstep kept(model, {}, serial, serial);
+  Lockstep rebuilt(model, {}, serial, serial);
+  std::vector<double> drives(1000, 1);
+  std::vector<double> taus(1000, 8);
+  std::vector<double> expected(1000);
+  for (const Intervention& set : sets) {
+    const auto& [name, values] = *set.values.begin();
+    for (std::size_t index = 0; const NeuronRange range : set.group.ranges) {
+      for (NeuronId cell = range.first; cell < range.last; ++cell)
+        (name == "tau" ? taus : drives)[cell - 5] = values[index++ % values.size()];
+    }
+    for (std::size_t cell = 0; cell < expected.size(); ++cell) {
+      const double driven = std::exp(static_cast<double>(kept.tick()) / -90) / (1 - taus[cell] / 90);
+      expected[cell] = drives[cell] + driven * std::exp(-2.0 / 90) +
+                       (expected[cell] - drives[cell] - driven) * std::exp(-2 / taus[cell]);
+    }
+    for (Lockstep* run : {&kept, &rebuilt}) {
+      run->samples(0).back() = pack_intervention(set, 0);
+      run->step();
+    }
+    const Bytes saved = rebuilt.engine(0)->save({});
+    rebuilt.engine(0) = Engine::build(model, rebuilt.wiring(), 0, {}, serial);
+    rebuilt.engine(0)->load(saved);
+    for (Lockstep* run : {&kept, &rebuilt}) run->step();
+    EXPECT_EQ(kept.outputs()[0].probes, rebuilt.outputs()[0].probes);
+    EXPECT_THAT(expected, testing::Pointwise(testing::DoubleNear(1e-5), kept.outputs()[0].probes));
+  }
 }
 
 // Every operation, on populations that begin within vectors and lie across bands.

@@ -46,6 +46,7 @@ TEST(Equations, AreRefusedWithTheFilesLineAndTheTextsLineAndColumn) {
       {"-rise / 2", "-rise ^ 2", "a power is written **"},
       {"-rise / 2", "−rise / 2", "not ASCII"},
       {"-rise / 2", "-rise / 2 : volt", "numbers have no units"},
+      {"-rise / 2", "-rise / (2*ms)", "column 23 of equations: unknown name \"ms\"; numbers have no units"},
       {"-rise / 2", "rand()", "rand() belongs in a threshold or a reset"},
       {"-rise / 2", "1e999", "out of range"},
       {"-rise / 2", "min(rise)", "min takes 2 arguments, not 1"},
@@ -120,6 +121,11 @@ TEST(Equations, MeanTheSameHoweverTheyAreLaidOut) {
       bytes("dv/dt=(notch-v)/tau:unless refractory;notch=.5"),
       bytes("\r\n  # µV\r\n\tdv / dt = (notch  # goal\r\n - v) \\\r\n / tau : 1 (unless refractory)  \r\n"
             "\r\nnotch = 5e-1 : 1\r\ntau : 1 (constant)\r\n"));
+  const auto with_reset = [](std::string_view text) {
+    return encode(cell_of(
+        model_of_equations("v : 1; w : 1", fmt::format("threshold = 'v > 0'\nreset = \"{}\"", text))));
+  };
+  EXPECT_EQ(with_reset("v = 1; w = 2; v += w"), with_reset(R"(v = 1 # first\rw = 2\rv += w)"));
 }
 
 TEST(Equations, AreCheckedAgainWhenDecoded) {
