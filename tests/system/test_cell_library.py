@@ -87,6 +87,29 @@ def assert_as_in_brian(myelin, model, published):
     assert own_spikes(myelin, model, TICKS) == brian_spikes(model | {"cell": [published]}, TICKS)
 
 
+def test_hodgkin_huxley_with_its_own_method(myelin):
+    """NEST's solver allows only a rough comparison. This one tells any constant of the cell."""
+    published = {
+        "name": "HH_cond_exp",
+        "equations": """
+            dv/dt = -(0.01*(v + 65) + 20*m*m*m*h*(v - 50) + 6*n*n*n*n*(v + 90) + synaptic - I)/0.2
+            synaptic = exc*2*(1 - exp(-0.5))*v + inh*20*(1 - exp(-0.05))*(v + 80)
+            dm/dt = 0.32*(v + 50)/(1 - exp(-(v + 50)/4))*(1 - m) - 0.28*(v + 23)/(exp((v + 23)/5) - 1)*m
+            dh/dt = 0.128*exp(-(v + 46)/18)*(1 - h) - 4/(1 + exp(-(v + 23)/5))*h
+            dn/dt = 0.032*(v + 48)/(1 - exp(-(v + 48)/5))*(1 - n) - 0.5*exp(-(v + 53)/40)*n
+            dexc/dt = -exc/0.2; dinh/dt = -inh/2
+        """,
+        "method": "exponential_euler",
+        "threshold": "v > -20",
+        "refractory": "v > -20",
+        "receptors": {"excitatory": "exc", "inhibitory": "inh"},
+        "initial": {"v": -65, "h": 1},
+    }
+    inputs = [({"excitatory": 1}, 0.3), ({"inhibitory": 1}, 0.02)]
+    model = network("HH_cond_exp", 0.1, TICKS, inputs, recurrent=False, current=0.1)
+    assert_as_in_brian(myelin, model, published)
+
+
 def test_four_receptors(myelin):
     decays = {"ampa": 2, "nmda": 100, "gaba_a": 5, "gaba_b": 150}
     membrane = """dv/dt = (I - 0.025*(v + 70) - ampa*v - nmda*unblocked*v
