@@ -71,6 +71,8 @@ add_test(NAME sim.learning_in_forks COMMAND myelin_sim --forks --seeds 4000..402
 add_test(NAME sim.learning_in_many_runs COMMAND myelin_sim --many-runs --seeds 4000..4019)
 add_test(NAME sim.steps_in_parts_with_experiments COMMAND myelin_sim --seeds 99000..99019)
 add_test(NAME sim.steps_with_learning_in_forks COMMAND myelin_sim --forks --seeds 103000..103009)
+add_test(NAME sim.own_cells_in_parts_with_experiments COMMAND myelin_sim --seeds 4800103000..4800103011)
+add_test(NAME sim.own_cells_in_forks COMMAND myelin_sim --forks --seeds 4800007000..4800007007)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
 add_test(NAME sim.zones COMMAND myelin_sim --seeds 700..739)

@@ -22,6 +22,46 @@ struct CellRecipe {
 constexpr std::array kCells{CellRecipe{"IF_curr_exp", 0.8, 0.8}, CellRecipe{"IF_curr_exp", 0.9, 0.5},
                             CellRecipe{"IF_curr_delta", 0.8, 3}, CellRecipe{"Izhikevich", 0.006, 5}};
 
+// The first leaves its arrivals to the next step, and the second takes them at once.
+constexpr std::string_view kOwnCells = R"(
+[[cell]]
+name = 'own_IF_curr_exp'
+equations = 'dv/dt = (v_rest - v)/tau_m + i + i_offset + I : unless refractory; di/dt = -i/5'
+threshold = 'v >= -50'
+reset = 'v = -65'
+refractory = 'pause'
+receptors = { only = 'i' }
+params = { v_rest = -65, tau_m = 20, i_offset = 0, pause = { uniform = [0, 3] } }
+initial = { v = 'v_rest' }
+[[cell]]
+name = 'own_IF_curr_delta'
+equations = 'dv/dt = (v_rest - v)/tau_m + i_offset + I + 0.3*xi; dtheta/dt = -theta/1000; last : 1'
+threshold = 'v >= theta - 50 - rand() and t - last > 3.25'
+reset = 'v = -65 + randn(); theta += 0.01; last = t'
+refractory = 'v < -65'
+receptors = { only = 'v' }
+params = { v_rest = -65, tau_m = 20, i_offset = 0 }
+initial = { v = -65 }
+[[module]]
+name = 'receptors'
+[[module.population]]
+name = 'main'
+size = 12
+cell = 'IF_cond_ampa_nmda_gaba'
+params = { i_offset = { uniform = [0.4, 0.6] } }
+[[stimulus]]
+to = 'receptors'
+poisson = { rate = 100, weight = 0.002 }
+receptor = { gaba_a = 1, gaba_b = 0.05 }
+[[projection]]
+from = 'm0.main'
+to = 'receptors'
+receptor = { ampa = 1, nmda = 0.25 }
+connect = { fixed_outdegree = 3 }
+weight = 0.004
+delay = { uniform = [4, 9] }
+)";
+
 class ModelWriter {
  public:
   ModelWriter(Random& random, Tick first_tick, bool lab_timing)
@@ -154,6 +194,19 @@ std::string with_steps(Random& random, std::string file) {
     file +=
         fmt::format("[[probe]]\nof = '{}.main[5:8]'\nvariable = 'v'\nevery = {}\n", module.name, some_ms(50));
   }
+  return file;
+}
+
+std::string with_own_cells(Random& random, std::string file) {
+  const auto prefix = [&](std::string_view each, std::string_view with, double chance) {
+    for (auto at = file.rfind(each); at != std::string::npos; at = file.rfind(each, at - 1)) {
+      if (random.chance(chance)) file.insert(at, with);
+    }
+  };
+  prefix("IF_curr_", "own_", 0.8);
+  prefix("tau_facil", "tau_psc = 3, ", 1);
+  file += kOwnCells;
+  if (random.chance(0.5)) file += "[[probe]]\nof = 'receptors.main[3:6]'\nvariable = 'i_syn'\n";
   return file;
 }
 

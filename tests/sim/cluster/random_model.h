@@ -28,6 +28,12 @@ constexpr bool has_steps(std::uint64_t seed) { return seed / 96'000 % 2 == 1; }
 // That file with a step for each module, delays of under a tick, and probes with `every`.
 std::string with_steps(Random& random, std::string file);
 
+// Whether some of their cells are defined by equations.
+constexpr bool has_own_cells(std::uint64_t seed) { return seed / 4'800'000'000 % 2 == 1; }
+
+// That file with own cells in place of most integrate-and-fire ones, and a module with several receptors.
+std::string with_own_cells(Random& random, std::string file);
+
 // Plastic projections of any rule, to append to that model's file.
 std::string random_learning(Random& random, const Model& model, bool lab_timing);
 // So that those few synapses fill from none to hundreds of pages, with checkpoints near or far apart.

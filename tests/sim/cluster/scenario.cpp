@@ -132,6 +132,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   Random for_experiments(seed ^ 0xe8be7U);
   const bool experiments = seed / 2000 % 2 == 1 && mode == Mode::kStorm;
   if (experiments) scenario.model_file = with_experiments(for_experiments, scenario.model_file);
+  if (Random for_cells(seed ^ 0xce115U); has_own_cells(seed) && mode != Mode::kLate)
+    scenario.model_file = with_own_cells(for_cells, scenario.model_file);
   if (Random for_steps(seed ^ 0x57e95U); has_steps(seed) && mode != Mode::kLate)
     scenario.model_file = with_steps(for_steps, scenario.model_file);
   setup.lists_apart = for_lists.chance(0.9);
