@@ -62,7 +62,17 @@ std::uint32_t Visits::open(Tick tick) {
     std::inplace_merge(unsettled.begin(), middle, unsettled.end());
     unsettled.erase(std::ranges::unique(unsettled).begin(), unsettled.end());
   }
+  note_filled(tick);
   return checksum;
+}
+
+void Visits::note_filled(Tick tick) {
+  for (const bool spiking : {false, true}) {
+    const std::vector<Past>& ring = spiking ? state_.spiking : state_.settling;
+    std::deque<Tick>& filled = filled_[spiking ? 1 : 0];
+    if (!filled.empty() && filled.back() <= tick - std::ssize(ring)) filled.pop_back();
+    if (!ring[place_of(tick)].sources.empty()) filled.push_front(tick);
+  }
 }
 
 // Up to the visit that the first row has at `tick`, for the row that is `later`.
@@ -82,8 +92,10 @@ void Visits::cut_at_amendment(Stretch& stretch) const {
 }
 
 void Visits::list(Tick tick, bool spiking, std::vector<DueRow>& rows) const {
-  for (std::uint32_t later = 0; later < shape_.rows_per_source; ++later) {
-    const Past& past = (spiking ? state_.spiking : state_.settling)[place_of(tick - later)];
+  for (const Tick first : filled_[spiking ? 1 : 0]) {
+    if (first > tick || tick - first >= shape_.rows_per_source) continue;
+    const auto later = static_cast<std::uint32_t>(tick - first);
+    const Past& past = (spiking ? state_.spiking : state_.settling)[place_of(first)];
     for (std::size_t index = 0; index < past.sources.size(); ++index) {
       const std::uint32_t source = past.sources[index];
       const double trace = precision_.at(past.traces, index);
@@ -94,7 +106,7 @@ void Visits::list(Tick tick, bool spiking, std::vector<DueRow>& rows) const {
         continue;
       }
       rows.push_back({source * shape_.rows_per_source + later,
-                      stretch_of(source, later, tick - later, past.last_spikes[index], trace)});
+                      stretch_of(source, later, first, past.last_spikes[index], trace)});
       rows.back().stretch.ends_in_spike = spiking;
       cut_at_amendment(rows.back().stretch);
     }
@@ -145,6 +157,8 @@ void Visits::load(State saved, Tick tick) {
     }
   }
   state_ = std::move(saved);
+  filled_ = {};
+  for (Tick past = tick - std::ssize(state_.spiking); past < tick; ++past) note_filled(past);
   for (std::vector<std::uint32_t>& unsettled : unsettled_) unsettled.clear();
   for (std::uint32_t source = 0; source < sources; ++source) {
     if (trace_of(source) != 0) unsettled_[state_.last_spikes[source] % settling_.period].push_back(source);

@@ -2,6 +2,8 @@
 // before, so a visit is worked out once, for the first, and then goes from row to row.
 #pragma once
 
+#include <deque>
+
 #include "engine/plasticity/rule.h"
 
 namespace myelin::engine {
@@ -47,6 +49,7 @@ class Visits {
   Stretch stretch_of(std::uint32_t source, Tick later, Tick tick, Tick last_spike, double trace) const;
   void cut_at_amendment(Stretch& stretch) const;
   double trace_of(std::uint32_t source) const { return precision_.at(state_.traces, source); }
+  void note_filled(Tick tick);
   void append(Past& past, std::uint32_t source, Tick last_spike, double trace) const;
 
   PlasticityRule& rule_;
@@ -59,6 +62,9 @@ class Visits {
   std::optional<Tick> amended_;
   // A ring by tick: the sources that are settled then, unless they have fired meanwhile. Ascending.
   std::vector<std::vector<std::uint32_t>> unsettled_;
+  // The ticks that have visits in the rings of settling and of spiking sources, newest first. At a fine step
+  // most have none.
+  std::array<std::deque<Tick>, 2> filled_;
 };
 
 }  // namespace myelin::engine
