@@ -34,6 +34,13 @@ constexpr Tick kLearningLeadIn = 640;
 // A holder has the newest checkpoint, the one before, and room for the next.
 constexpr double kCheckpointsHeld = 3;
 constexpr int kShrinkings = 3;
+// The first ticks allocate, so a bench is judged only once it has used this share of its time.
+constexpr double kTellingShare = 0.125;
+// With fewer, the fixed costs of a tick would be scaled up as if they were the neurons'.
+constexpr double kFewestTimedNeurons = 1000;
+// At a fine step a spike's synapses are spread over many delays, and an event may take this many times the
+// usual. That is allowed for at once, since building a large module only to give it up takes long too.
+constexpr double kFineStepWork = 16;
 constexpr auto kGrace = std::chrono::seconds(5);
 constexpr double kBenchBytes = 3e6;  // that even the smallest module takes here, so they are not scaled up
 
@@ -78,9 +85,9 @@ double bytes_until_built(const Projection& projection) {
 
 // Plastic synapses also take memory for each source, so if fewer targets do not save enough, there are fewer
 // of both. Returns the share of the targets that are kept.
-double shrink_to(Rig& rig, double scale, double most_bytes) {
+double shrink_to(Rig& rig, double scale, double source_scale, double most_bytes) {
   const Segments segments(rig.model);
-  std::vector<double> scales(rig.model.modules.size(), 1);
+  std::vector<double> scales(rig.model.modules.size(), source_scale);
   scales[0] = scale;
   Miniature small = shrink(rig.model, segments, scales);
   // Tables fall in steps, and not at all once the fewest neurons are left.
@@ -150,29 +157,38 @@ Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
 
 class Bench {
  public:
-  Bench(const BenchSetting& setting, const Rig& rig)
-      : setting_(setting), rig_(rig), wiring_(rig.model), heard_(wiring_.links.size()) {
+  // It gives up as soon as it sees that `planned` ticks would take too long, unless that is 0.
+  Bench(const BenchSetting& setting, const Rig& rig, Tick planned)
+      : setting_(setting), rig_(rig), wiring_(rig.model), heard_(wiring_.links.size()), planned_(planned) {
     intake_.links.resize(wiring_.links.size());
     intake_.samples.resize(rig.model.sensors.size());
     for (const Link& link : wiring_.links) senders_.push_back(senders_of(link));
     engine_ = Engine::build(rig.model, wiring_, 0, {.threads = kUsualThreads, .fails_unless_finite = false},
                             setting.parallel);
-    if (is_plastic(rig)) deadline_ = Clock::now() + std::chrono::nanoseconds(setting.most_time);
+    if (planned != 0) return;
+    // A static module's share of the time may be so short that a busy machine alone would use it up.
+    const std::chrono::nanoseconds time(setting.most_time);
+    deadline_ = Clock::now() + (is_plastic(rig) ? time : time + kGrace);
   }
 
   Tick tick() const { return engine_->tick(); }
+  // How many times its time it would have taken, if it has given up.
+  std::optional<double> excess() const { return excess_; }
   // Learnt weights, unless they are few, are saved in pages that no holder keeps in memory.
   std::size_t state_bytes() const { return engine_->save_unlearnt({}).size(); }
 
   void run_to(Tick end, const Stretch& stretch) {
-    while (tick() < end && Clock::now() < deadline_) step(stretch);
+    while (!excess_ && tick() < end && Clock::now() < deadline_) spend(step(stretch));
   }
 
   // Goes on to `least` for a while after the deadline.
   void warm_up(Tick least, Tick end, const Stretch& stretch) {
-    while (tick() < (Clock::now() < deadline_ ? end : least) && Clock::now() - kGrace < deadline_) {
+    while (!excess_ && tick() < (Clock::now() < deadline_ ? end : least) &&
+           Clock::now() - kGrace < deadline_) {
       take_in(stretch);
+      const Nanos began = thread_time();
       engine_->step(intake_, output_, setting_.parallel);
+      spend(thread_time() - began);
     }
   }
 
@@ -225,6 +241,14 @@ class Bench {
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  void spend(Nanos on_tick) {
+    spent_ += on_tick;
+    const auto allowed = static_cast<double>(std::max<Nanos>(setting_.most_time, 1));
+    if (planned_ == 0 || static_cast<double>(spent_) < kTellingShare * allowed) return;
+    const auto expected = static_cast<double>(spent_ + on_tick * (planned_ - tick()));
+    if (expected > allowed) excess_ = expected / allowed;
+  }
 
   // Sorted.
   std::vector<Nanos> time_ticks(const Stretch& stretch) {
@@ -311,7 +335,10 @@ class Bench {
   Raster fired_;
   std::vector<Raster> heard_;     // by link
   std::vector<Senders> senders_;  // likewise
-  // Past it, only timed ticks are taken. What a plastic synapse costs cannot be told beforehand.
+  Tick planned_;
+  Nanos spent_ = 0;  // on the ticks that are not timed
+  std::optional<double> excess_;
+  // Past it, only timed ticks are taken.
   Clock::time_point deadline_ = Clock::time_point::max();
 };
 
@@ -350,29 +377,51 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   }
 
   const double least = expected_bytes(setting.model, setting.wiring, module);
-  double scale = std::min({1.0, setting.most_bytes / least, setting.most_ticks / ticks});
-  if (scale < 1) scale = shrink_to(rig, scale, setting.most_bytes);
-
-  clear_cache();  // whose memory is not the module's
-  const double bytes_before = resident_bytes();
-  Bench bench(setting, rig);
-  bench.warm_up(all_heard, lead_in, *stretches.front());
-  Timings timings;
-  for (Tick end = lead_in + each; const Stretch* stretch : stretches) {
-    bench.run_to(end - kTimedTicks, *stretch);
-    timings.cores.push_back(static_cast<double>(bench.time_alone(*stretch)) / kTickLength / scale);
-    end += each;
+  const double affordable = std::min({1.0, setting.most_bytes / least, setting.most_ticks / ticks});
+  const Tick planned = lead_in + each * std::ssize(stretches);
+  // An event or a cell's update may take many times the usual, which only running them shows. The next
+  // attempt then has fewer sources as well as targets, so that a spike keeps its synapses and an event its
+  // cost.
+  double thinned = 1;
+  if (steps > 1) {
+    const double fewest = kFewestTimedNeurons / rig.model.modules[0].size();
+    thinned = std::min(1.0, std::max(fewest, setting.most_ticks / (kFineStepWork * ticks)) / affordable);
   }
-  // The first such ticks allocate, and an interrupt only ever adds to a stage.
-  for (Tick tick = 0; tick < kTimedTicksOfMany; ++tick) bench.time_stages(*stretches.back(), timings);
-  const double bytes = resident_bytes() - bytes_before;
-  // Not all of the least grows with the targets, so only the rest is scaled.
-  const double rest =
-      bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes()) - bytes_of_module(rig.model);
-  timings.bytes = least + std::clamp(rest, 0.0, kBenchBytes) + std::max(rest - kBenchBytes, 0.0) / scale;
-  for (const std::uint32_t index : setting.wiring.modules[module].projections)
-    timings.bytes += bytes_until_built(setting.model.projections[index]);
-  return timings;
+  for (int attempt = 0;; ++attempt) {
+    double scale = affordable * thinned;
+    std::optional<Rig> small;
+    if (scale < 1) scale = shrink_to(small.emplace(rig), scale, thinned, setting.most_bytes);
+    const Rig& tried = small ? *small : rig;
+
+    clear_cache();  // whose memory is not the module's
+    const double bytes_before = resident_bytes();
+    const double fewest = kFewestTimedNeurons / tried.model.modules[0].size();
+    const bool is_last = is_plastic(rig) || attempt == kShrinkings || fewest > 0.5;
+    Bench bench(setting, tried, is_last ? 0 : planned);
+    bench.warm_up(all_heard, lead_in, *stretches.front());
+    Timings timings{.scale = scale};
+    for (Tick end = lead_in + each; const Stretch* stretch : stretches) {
+      bench.run_to(end - kTimedTicks, *stretch);
+      if (bench.excess()) break;
+      timings.cores.push_back(static_cast<double>(bench.time_alone(*stretch)) / kTickLength / scale);
+      end += each;
+    }
+    if (const std::optional<double> excess = bench.excess()) {
+      // Ticks grow dearer while the delays fill, so the estimate is low.
+      thinned *= std::max(0.5 / *excess, fewest);
+      continue;
+    }
+    // The first such ticks allocate, and an interrupt only ever adds to a stage.
+    for (Tick tick = 0; tick < kTimedTicksOfMany; ++tick) bench.time_stages(*stretches.back(), timings);
+    const double bytes = resident_bytes() - bytes_before;
+    // Not all of the least grows with the targets, so only the rest is scaled.
+    const double rest =
+        bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes()) - bytes_of_module(tried.model);
+    timings.bytes = least + std::clamp(rest, 0.0, kBenchBytes) + std::max(rest - kBenchBytes, 0.0) / scale;
+    for (const std::uint32_t index : setting.wiring.modules[module].projections)
+      timings.bytes += bytes_until_built(setting.model.projections[index]);
+    return timings;
+  }
 }
 
 }  // namespace myelin::trial

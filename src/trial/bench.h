@@ -12,6 +12,7 @@ struct Timings {
   double serial = 1;          // as in ModuleCost, for the last
   double staged = 1;          // likewise
   double bytes = 0;
+  double scale = 1;  // the share of its neurons with which it was timed
 };
 
 struct BenchSetting {
@@ -22,7 +23,7 @@ struct BenchSetting {
   Yardstick& yardstick;  // is timed beside the ticks
   double most_bytes;     // a larger module is timed in miniature
   double most_ticks;     // and so is one that needs more ticks than this
-  Nanos most_time;       // for the ticks that are not timed, if it has plastic synapses
+  Nanos most_time;       // for the ticks that are not timed
 };
 
 // `stimuli` are those of the module. The busiest stretch comes last.

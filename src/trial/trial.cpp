@@ -60,13 +60,12 @@ class Trial {
     double in_tick = 0;
     for (ModuleId module = 0; module < model.modules.size(); ++module)
       in_tick += busyness(module, firing_.mean);
-    std::set<ModuleId> plastic;
+    all_busyness_ = in_tick;
     for (const Projection& projection : model.projections) {
       if (!projection.plasticity) continue;
-      plastic.insert(projection.to.module);
+      plastic_.insert(projection.to.module);
       in_tick += plastic_work(projection);
     }
-    most_time_ = options.most_time / std::max<Nanos>(std::ssize(plastic), 1);
     most_ticks_ = options.most_work / in_tick;
   }
 
@@ -119,6 +118,13 @@ class Trial {
            (plasticity.is_modulated() || !plasticity.drawn.empty() ? kOneByOne : kInKernel);
   }
 
+  Nanos time_for(ModuleId module) const {
+    if (plastic_.contains(module)) return options_.most_time / std::ssize(plastic_);
+    const double share = std::max(busyness(module, firing_.mean) / all_busyness_,
+                                  1 / static_cast<double>(model_.modules.size()));
+    return std::llround(share * static_cast<double>(options_.most_time));
+  }
+
   double draws(ModuleId module, Tick tick) const {
     const std::uint32_t steps = model_.modules[module].steps;
     double neurons = 0;
@@ -169,8 +175,8 @@ class Trial {
     if (*most > kNotablyOff * *usual) timed.push_back(&stretches[most - busy.begin()]);
 
     const Timings timings = time_module(
-        {model_, wiring_, segments_, team_, yardstick_, options_.most_bytes, most_ticks_, most_time_}, module,
-        stimuli_[module], timed);
+        {model_, wiring_, segments_, team_, yardstick_, options_.most_bytes, most_ticks_, time_for(module)},
+        module, stimuli_[module], timed);
     Curve curve;
     for (std::size_t index = 0; index < timed.size(); ++index)
       curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
@@ -217,7 +223,8 @@ class Trial {
   std::vector<double> mean_busyness_;                  // by module
   std::vector<std::vector<float>> cores_;              // by stretch, then module
   double most_ticks_ = 0;                              // of each module at its full size
-  Nanos most_time_ = 0;                                // of each plastic one
+  double all_busyness_ = 0;
+  std::set<ModuleId> plastic_;
 };
 
 }  // namespace

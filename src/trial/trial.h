@@ -13,7 +13,7 @@ struct TrialOptions {
   unsigned threads = 1;
   double most_bytes = 2e9;         // of one module; a larger one is timed in miniature
   double most_work = 1e11;         // events and cell updates in timing all modules; beyond it, likewise
-  Nanos most_time = 40 * kSecond;  // for the ticks that give plastic synapses a past, in all modules
+  Nanos most_time = 40 * kSecond;  // for the untimed ticks of all static modules, and of all plastic ones
   std::function<void(double)> tell = [](double) {};  // the share that is done, often
 };
 

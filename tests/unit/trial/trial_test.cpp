@@ -10,6 +10,7 @@
 #include "engine/lockstep.h"
 #include "model/load.h"
 #include "placement/memory.h"
+#include "trial/bench.h"
 #include "trial/firing.h"
 #include "trial/phases.h"
 #include "trial/pooling.h"
@@ -128,6 +129,23 @@ TEST(Trial, StillCostsEveryModuleWhenItCannotAffordTheirFullSize) {
     EXPECT_GT(module.cores, 0);
     EXPECT_TRUE(std::isfinite(module.cores));
   }
+}
+
+TEST(Trial, TimesAStaticModuleInMiniatureOnlyIfItsTicksTakeTooLong) {
+  const Model model = network(10'000);
+  const Wiring wiring(model);
+  const Segments segments(model);
+  Serial serial;
+  Yardstick yardstick;
+  const Stretch stretch{.rates = {0.01, 0.01}};
+  const auto within = [&](Nanos time) {
+    return time_module({model, wiring, segments, serial, yardstick, 1e9, 1e9, time}, 1, {}, {&stretch});
+  };
+  EXPECT_EQ(within(3600 * kSecond).scale, 1);
+  const Timings hurried = within(0);
+  EXPECT_NEAR(hurried.scale, 0.1, 0.01);
+  ASSERT_EQ(hurried.cores.size(), 1);
+  EXPECT_GT(hurried.cores[0], 0);
 }
 
 Model plastic(std::string_view rule, std::string_view connect, NeuronId size, int longest_delay) {
