@@ -108,6 +108,7 @@ struct StoredLog {
   std::vector<NodeId> members;
   // By disk: a blank one if it has none, and null if it cannot be read.
   std::vector<std::shared_ptr<const consensus::LogState>> logs;
+  std::vector<bool> spoiled;          // by disk, as in LoadedLog
   std::vector<std::string> problems;  // damage, and disagreement between members
 
   // Members compact at different times, so a disk may still have entries before `first`.

@@ -20,6 +20,7 @@ std::vector<Copy> load_copies(std::span<Files* const> disks, const LogFile& file
   for (std::size_t disk = 0; disk < disks.size(); ++disk) {
     try {
       auto loaded = file.load(*disks[disk]);
+      stored.spoiled[disk] = loaded.spoiled;
       if (loaded.damaged)
         stored.problems.push_back(fmt::format("{} on disk {} is damaged", file.path(), disk));
       stored.logs[disk] = std::make_shared<const LogState>(loaded.state.value_or(LogState()));
@@ -69,6 +70,7 @@ StoredLog read_stored_log(std::span<Files* const> disks, const std::string& fold
                           LogIndex adopted) {
   StoredLog stored;
   stored.earlier.resize(disks.size());
+  stored.spoiled.resize(disks.size());
   const std::vector<Copy> copies = load_copies(disks, LogFile(folder, salt), stored);
   if (copies.empty()) return stored;
   const auto greatest = [&](auto key) -> const Copy& {

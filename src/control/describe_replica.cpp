@@ -78,10 +78,12 @@ ReplicaState ReplicaDescriber::describe(const Setup& setup, const consensus::Log
                                         const Progress& committed, const Progress& known) {
   ReplicaState replica = describe_replica(setup, log, nullptr, known);
   if (!replica.has_log()) return replica;
-  if (!last_ || last_->position != replica.position || committed_ != committed.entries) {
+  if (!last_ || last_->position != replica.position || last_->entries != replica.entries ||
+      last_->over != replica.over || committed_ != committed.entries) {
     last_ = describe_replica(setup, log, &committed, known);
     committed_ = committed.entries;
   }
+  replica.over_at_end = last_->over_at_end;
   replica.saved_at_end = last_->saved_at_end;
   replica.sealed_at_end = last_->sealed_at_end;
   return replica;

@@ -198,8 +198,9 @@ void InputLogMember::poll() {
 
 void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& status) const {
   if (const consensus::LogState* log = log_->state()) {
-    // A leader will commit what is past the mark in a moment, and entries may be large.
-    status.replica = context_.led()
+    // A leader will commit what is past the mark in a moment, and entries may be large. But a reopening must
+    // show.
+    status.replica = context_.led() && !status.progress.over()
                          ? describe_replica(*context_.run, *log, nullptr, status.progress)
                          : describer_.describe(*context_.run, *log, ledger_.progress(), status.progress);
     status.replica.voting = seat_ && log_->voting();

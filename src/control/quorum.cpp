@@ -173,7 +173,8 @@ class QuorumCheck {
         on_two_disks = std::max(on_two_disks, log->end());
     }
     // An entry that only one of three members has was not committed, unless another has lost it.
-    const bool none_lost = std::cmp_equal(result_.intact, kMembers) && on_two_disks >= result_.entries;
+    const bool none_lost = std::cmp_equal(result_.intact, kMembers) &&
+                           count_members(&ReplicaState::spoiled) == 0 && on_two_disks >= result_.entries;
     return std::max(result_.entries, std::min(newest().readable, none_lost ? on_two_disks : INT64_MAX));
   }
 

@@ -161,6 +161,7 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
       Progress known = own->end() > 0 ? ledger.progress() : initial_progress(run);
       if (outcome && age(outcome->progress) > age(known)) known = outcome->progress;
       state_->disks[index].replica = describe_replica(run, *own, &ledger.progress(), known);
+      state_->disks[index].replica.spoiled = log.spoiled[index];
       state_->disks[index].replica.given_up =
           if_readable([&] { return disks[index]->list(layout::given_up(run.id)); });
     }

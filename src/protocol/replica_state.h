@@ -42,9 +42,10 @@ struct ReplicaState {
   std::vector<std::string> given_up;  // the ticks from which the run went on without what the node keeps
   bool over_at_end = false;           // no entry past the commit mark reopens the run
   bool voting = false;                // it has been admitted since its node last started
+  bool spoiled = false;               // its file ends in a record that no write that was cut short explains
   MYELIN_FIELDS(log, generation, founded, entries, saved, over, position, commit, epoch, epoch_start, members,
                 predecessors, written_off, saved_at_end, sealed_at_end, readable, given_up, over_at_end,
-                voting)
+                voting, spoiled)
 
   bool silent() const { return log == Log::kSilent; }
   bool has_log() const { return log > Log::kNone; }

@@ -120,6 +120,8 @@ TEST_F(QuorumTest, ReadersGetEveryEntryThatMayHaveBeenCommitted) {
   EXPECT_EQ(weighed({{"a", ahead}, {"b", second}, {"c", log_of(7)}}).readable, 52);
   EXPECT_EQ(weighed({{"a", ahead}, {"b", second}}).readable, 53);
   EXPECT_EQ(weighed({{"a", ahead}, {"b", log_of(9)}, {"c", log_of(7)}}).readable, 53);
+  second.spoiled = true;
+  EXPECT_EQ(weighed({{"a", ahead}, {"b", second}, {"c", log_of(7)}}).readable, 53);
 }
 
 TEST_F(QuorumTest, OnlyAnEndOutlivesTwoMembersAndOnlyOnceEveryoneHasAnswered) {
