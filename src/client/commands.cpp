@@ -39,11 +39,19 @@ void Commands::stop() {
   next_ = 0;
 }
 
+// A disk that was set back may be from before the last founding, and nodes pass that on only under a leader.
+bool Commands::is_open(NodeId node) const {
+  const NodeView& view = cluster_.nodes()[node];
+  const bool set_back = view.disconnections > 0 && view.status && !view.status->replica.silent() &&
+                        view.status->replica.founded < setup_.generation;
+  return view.opened && !(set_back && cluster_.leader() == kNoNode);
+}
+
 void Commands::send_pieces(Outbox& out) {
   for (NodeId node = 0; node < opens_.size(); ++node) {
     const NodeView& view = cluster_.nodes()[node];
     // It may say that the node is founding, which holds only for the first connection.
-    if (view.opened || view.disconnections != opens_[node].disconnections) opens_[node].parcel.reset();
+    if (is_open(node) || view.disconnections != opens_[node].disconnections) opens_[node].parcel.reset();
   }
   for (const auto& [node, request] : std::exchange(requests_, {})) {
     if (node >= opens_.size() || !opens_[node].parcel) continue;
@@ -82,7 +90,7 @@ void Commands::send_opens(Outbox& out) {
   for (const NodeId node : nodes) {
     const NodeView& view = cluster_.nodes()[node];
     Sent& sent = opens_[node];
-    if (view.opened) continue;
+    if (is_open(node)) continue;
     all_opened = false;
     const bool lost = view.disconnections != sent.disconnections || out.now >= sent.again;
     if (sent.parcel && out.every(kOpenPeriod, sent.again)) out.send(node, notice_of(*sent.parcel));
@@ -115,6 +123,9 @@ void Commands::poll(Outbox& out) {
   if (resume_ && cluster_.known() && cluster_.progress().clock != resume_->after_clock) resume_.reset();
   if (!resume_ && cluster_.ended()) stopping_ = false;
   send_pieces(out);
+  for (NodeId node = 0; !open_ && cluster_.leader() == kNoNode && node < opens_.size(); ++node) {
+    if (!is_open(node)) open_ = Opening{false};
+  }
   if (cluster_.stored() || !(open_ || resume_ || stopping_)) return;
   if (open_) send_opens(out);
   if (!out.every(kRepeatPeriod, next_)) return;

@@ -22,6 +22,7 @@ class Commands {
 
  private:
   bool cannot_have_voted(NodeId node) const;
+  bool is_open(NodeId node) const;
   void send_opens(Outbox& out);
   void send_pieces(Outbox& out);
 

@@ -1,6 +1,7 @@
 """Failures that leave the input log without a leader, or a log without its end."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import time
@@ -27,6 +28,26 @@ def test_the_command_says_how_to_go_on_when_one_member_is_gone_and_another_resta
     saved = saved_if_any(cli, "run")
     cli.start("resume", "run", *without(1))
     cli.wait_for_saved("run", saved + 500)
+
+
+def test_a_command_resumes_by_itself_beside_a_disk_from_before_the_last_founding(cli):
+    lab = Lab(cli)
+    begin_on_first_three(lab, ENDLESS)
+    lab.cut_power()
+    shutil.copytree(lab.data(0), "backup")
+    lab.start(0, 1)
+    cli.start("resume", "run", *without(2))
+    cli.wait_for_saved("run", saved_if_any(cli, "run") + 200)
+    lab.start(2)
+    assert within(PATIENCE_S, lambda: lab.has_three_voters("run"))
+    await_verified(cli, "run")
+    saved = saved_if_any(cli, "run")
+    lab.kill()
+    lab.lose_disk(0)
+    shutil.move("backup", lab.data(0))
+    lab.start()
+    with promise():
+        assert within(40, lambda: saved_if_any(cli, "run") > saved + 2000), cli.status("run")
 
 
 def test_a_run_starts_though_two_founders_die_before_they_have_a_log(cli):
